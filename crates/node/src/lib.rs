@@ -1,0 +1,1 @@
+//! Bulwark's node crate.

@@ -1,0 +1,1 @@
+//! Bulwark's transport crate.
