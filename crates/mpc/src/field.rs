@@ -1,0 +1,268 @@
+//! The prime field of order `p = 2^61 - 1`, and its wire encoding.
+
+use std::fmt;
+use std::iter::Sum;
+use std::ops::{Add, AddAssign, Mul, MulAssign, Neg, Sub, SubAssign};
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::simd::vectorize;
+
+const P: u64 = (1 << 61) - 1;
+
+/// The length of an encoded element in bytes.
+pub const ELEMENT_LENGTH: usize = 8;
+
+/// The little-endian encoding of an element.
+pub(crate) type Word = [u8; ELEMENT_LENGTH];
+
+/// Why bytes do not encode field elements.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+pub enum DecodeError {
+    /// The input ends inside an element.
+    #[error("length {0} is not a multiple of the element length 8")]
+    Length(usize),
+    /// An integer is not reduced.
+    #[error("field element is not below the modulus 2^61 - 1")]
+    NotCanonical,
+}
+
+/// A field element, always reduced. It may be a share, so `Debug` does not print its value.
+#[derive(Clone, Copy, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(try_from = "u64", into = "u64")]
+pub struct Fp(u64);
+
+impl zeroize::DefaultIsZeroes for Fp {}
+
+impl Fp {
+    /// The order of the field.
+    pub const MODULUS: u64 = P;
+    /// The additive identity.
+    pub const ZERO: Self = Self(0);
+    /// The multiplicative identity.
+    pub const ONE: Self = Self(1);
+
+    /// Reduces `value` modulo [`Self::MODULUS`].
+    #[inline(always)]
+    pub const fn new(value: u64) -> Self {
+        Self::reduce_once(fold(value))
+    }
+
+    /// Returns the representative in `0..MODULUS`.
+    #[inline(always)]
+    pub const fn value(self) -> u64 {
+        self.0
+    }
+
+    /// Draws a uniform element by rejection sampling.
+    pub fn random(rng: &mut impl rand::RngCore) -> Self {
+        loop {
+            if let Ok(element) = Self::try_from(rng.next_u64() & P) {
+                return element;
+            }
+        }
+    }
+
+    /// Maps 8 uniform bytes to an element, at statistical distance `2^-61` from uniform.
+    #[inline(always)]
+    pub fn from_random_bytes(bytes: [u8; ELEMENT_LENGTH]) -> Self {
+        Self::reduce_once(u64::from_le_bytes(bytes) & P)
+    }
+
+    /// Raises the element to the power `exponent`, in time that depends on `exponent` only.
+    pub fn pow(self, exponent: u64) -> Self {
+        let bit_count = u64::BITS - exponent.leading_zeros();
+        (0..bit_count).rev().fold(Self::ONE, |power, bit| {
+            let square = power * power;
+            if exponent >> bit & 1 == 1 {
+                square * self
+            } else {
+                square
+            }
+        })
+    }
+
+    /// Returns the multiplicative inverse, or `None` for zero.
+    pub fn invert(self) -> Option<Self> {
+        (self != Self::ZERO).then(|| self.pow(P - 2))
+    }
+
+    /// Divides by two, which is a rotation of the 61 bits.
+    #[inline(always)]
+    pub(crate) fn halve(self) -> Self {
+        Self(self.0 >> 1 | (self.0 & 1) << 60)
+    }
+
+    /// Multiplies from 32-bit limbs. Unlike `*`, this vectorizes.
+    #[inline(always)]
+    pub(crate) fn multiply_limbs(self, other: Self) -> Self {
+        Self::new(multiply_unreduced(self.0, other.0))
+    }
+
+    /// Reads a word that [`check_words`] accepted.
+    #[inline(always)]
+    pub(crate) fn from_word(word: Word) -> Self {
+        Self(u64::from_le_bytes(word))
+    }
+
+    #[inline(always)]
+    pub(crate) fn to_word(self) -> Word {
+        self.0.to_le_bytes()
+    }
+
+    /// Reduces `value < 2p`.
+    #[inline(always)]
+    const fn reduce_once(value: u64) -> Self {
+        let difference = value.wrapping_sub(P);
+        Self(if difference < value {
+            difference
+        } else {
+            value
+        })
+    }
+}
+
+/// Returns an integer that is congruent to `value` and at most `p + 7`.
+#[inline(always)]
+pub(crate) const fn fold(value: u64) -> u64 {
+    (value & P).wrapping_add(value >> 61)
+}
+
+/// Returns an integer below `3 * 2^61 + 2^35` that is congruent to `left * right`, for operands of
+/// at most `p + 7`. Nothing wraps; the wrapping operations only keep overflow checks, which prevent
+/// vectorization, out of the development profile.
+#[inline(always)]
+pub(crate) const fn multiply_unreduced(left: u64, right: u64) -> u64 {
+    const LOW: u64 = u32::MAX as u64;
+    let (left_high, left_low) = (left >> 32, left & LOW);
+    let (right_high, right_low) = (right >> 32, right & LOW);
+    let middle = left_high
+        .wrapping_mul(right_low)
+        .wrapping_add(left_low.wrapping_mul(right_high));
+    (left_high.wrapping_mul(right_high) << 3)
+        .wrapping_add(middle >> 29)
+        .wrapping_add(middle << 32 & P)
+        .wrapping_add(fold(left_low.wrapping_mul(right_low)))
+}
+
+impl TryFrom<u64> for Fp {
+    type Error = DecodeError;
+
+    fn try_from(value: u64) -> Result<Self, DecodeError> {
+        if value < P {
+            Ok(Self(value))
+        } else {
+            Err(DecodeError::NotCanonical)
+        }
+    }
+}
+
+impl From<Fp> for u64 {
+    fn from(element: Fp) -> u64 {
+        element.0
+    }
+}
+
+impl fmt::Debug for Fp {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str("Fp(..)")
+    }
+}
+
+impl Add for Fp {
+    type Output = Self;
+
+    #[inline(always)]
+    fn add(self, other: Self) -> Self {
+        Self::reduce_once(self.0.wrapping_add(other.0))
+    }
+}
+
+impl Sub for Fp {
+    type Output = Self;
+
+    #[inline(always)]
+    fn sub(self, other: Self) -> Self {
+        let difference = self.0.wrapping_sub(other.0);
+        Self(difference.min(difference.wrapping_add(P)))
+    }
+}
+
+impl Neg for Fp {
+    type Output = Self;
+
+    #[inline(always)]
+    fn neg(self) -> Self {
+        Self::ZERO - self
+    }
+}
+
+impl Mul for Fp {
+    type Output = Self;
+
+    #[inline(always)]
+    fn mul(self, other: Self) -> Self {
+        let product = u128::from(self.0) * u128::from(other.0);
+        Self::reduce_once((product as u64 & P) + (product >> 61) as u64)
+    }
+}
+
+impl AddAssign for Fp {
+    #[inline(always)]
+    fn add_assign(&mut self, other: Self) {
+        *self = *self + other;
+    }
+}
+
+impl SubAssign for Fp {
+    #[inline(always)]
+    fn sub_assign(&mut self, other: Self) {
+        *self = *self - other;
+    }
+}
+
+impl MulAssign for Fp {
+    #[inline(always)]
+    fn mul_assign(&mut self, other: Self) {
+        *self = *self * other;
+    }
+}
+
+impl Sum for Fp {
+    fn sum<I: Iterator<Item = Self>>(elements: I) -> Self {
+        elements.fold(Self::ZERO, Add::add)
+    }
+}
+
+/// Encodes each element as 8 little-endian bytes.
+pub fn encode_elements(elements: &[Fp]) -> Bytes {
+    let words: Vec<Word> = elements.iter().map(|element| element.to_word()).collect();
+    words.into_flattened().into()
+}
+
+/// Decodes the output of [`encode_elements`], and refuses integers that are not reduced.
+pub fn decode_elements(bytes: &[u8]) -> Result<Vec<Fp>, DecodeError> {
+    Ok(check_words(bytes)?
+        .iter()
+        .map(|word| Fp::from_word(*word))
+        .collect())
+}
+
+/// Splits `bytes` into words, and checks that each is reduced.
+pub(crate) fn check_words(bytes: &[u8]) -> Result<&[Word], DecodeError> {
+    let (words, []) = bytes.as_chunks() else {
+        return Err(DecodeError::Length(bytes.len()));
+    };
+    let maximum = vectorize(
+        #[inline(always)]
+        || {
+            let mut maximum = 0;
+            for word in words {
+                maximum = u64::from_le_bytes(*word).max(maximum);
+            }
+            maximum
+        },
+    );
+    Fp::try_from(maximum).map(|_| words)
+}

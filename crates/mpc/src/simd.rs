@@ -1,0 +1,27 @@
+//! Runtime selection of the instruction set for loops over field elements.
+
+use fearless_simd::{Level, dispatch};
+
+/// Runs `kernel` compiled for the best instruction set of this processor.
+///
+/// `kernel` and everything that it calls in a loop must be `#[inline(always)]`. Code that is not
+/// inlined is still correct, but is compiled for the baseline instruction set.
+#[inline(always)]
+pub(crate) fn vectorize<R>(kernel: impl FnOnce() -> R) -> R {
+    dispatch!(get_level(), _simd => kernel())
+}
+
+#[cfg(not(test))]
+fn get_level() -> Level {
+    Level::new()
+}
+
+#[cfg(test)]
+thread_local! {
+    pub(crate) static LEVEL: std::cell::Cell<Level> = std::cell::Cell::new(Level::new());
+}
+
+#[cfg(test)]
+fn get_level() -> Level {
+    LEVEL.get()
+}
