@@ -49,6 +49,12 @@ impl Fp {
         Self::reduce_once(fold(value))
     }
 
+    /// Reduces a signed `value` modulo [`Self::MODULUS`].
+    pub fn from_signed(value: i64) -> Self {
+        let magnitude = Self::new(value.unsigned_abs());
+        if value < 0 { -magnitude } else { magnitude }
+    }
+
     /// Returns the representative in `0..MODULUS`.
     #[inline(always)]
     pub const fn value(self) -> u64 {
@@ -97,7 +103,7 @@ impl Fp {
     /// Multiplies from 32-bit limbs. Unlike `*`, this vectorizes.
     #[inline(always)]
     pub(crate) fn multiply_limbs(self, other: Self) -> Self {
-        Self::new(multiply_unreduced(self.0, other.0))
+        Self::new(sum_products([(self.0, other.0)]))
     }
 
     /// Reads a word that [`check_words`] accepted.
@@ -113,7 +119,7 @@ impl Fp {
 
     /// Reduces `value < 2p`.
     #[inline(always)]
-    const fn reduce_once(value: u64) -> Self {
+    pub(crate) const fn reduce_once(value: u64) -> Self {
         let difference = value.wrapping_sub(P);
         Self(if difference < value {
             difference
@@ -129,21 +135,78 @@ pub(crate) const fn fold(value: u64) -> u64 {
     (value & P).wrapping_add(value >> 61)
 }
 
-/// Returns an integer below `3 * 2^61 + 2^35` that is congruent to `left * right`, for operands of
-/// at most `p + 7`. Nothing wraps; the wrapping operations only keep overflow checks, which prevent
-/// vectorization, out of the development profile.
+/// Returns an integer below `3 * 2^62` that is congruent to the sum of the products of `pairs`.
+///
+/// Operands are at most `p + 7`, and are split into limbs of 31 and 30 bits, so that the partial
+/// products of three pairs add up without a reduction. Unlike `Fp * Fp`, this vectorizes. Nothing
+/// wraps: the wrapping operations keep overflow checks, which prevent vectorization, out of the
+/// development profile.
 #[inline(always)]
-pub(crate) const fn multiply_unreduced(left: u64, right: u64) -> u64 {
-    const LOW: u64 = u32::MAX as u64;
-    let (left_high, left_low) = (left >> 32, left & LOW);
-    let (right_high, right_low) = (right >> 32, right & LOW);
-    let middle = left_high
-        .wrapping_mul(right_low)
-        .wrapping_add(left_low.wrapping_mul(right_high));
-    (left_high.wrapping_mul(right_high) << 3)
-        .wrapping_add(middle >> 29)
-        .wrapping_add(middle << 32 & P)
-        .wrapping_add(fold(left_low.wrapping_mul(right_low)))
+pub(crate) fn sum_products<const N: usize>(pairs: [(u64, u64); N]) -> u64 {
+    const { assert!(N <= 3) };
+    let split = |value: u64| (u64::from((value >> 31) as u32), value & 0x7fff_ffff);
+    let (mut high, mut middle, mut low) = (0u64, 0u64, 0u64);
+    let mut index = 0;
+    while index < N {
+        let (left_high, left_low) = split(pairs[index].0);
+        let (right_high, right_low) = split(pairs[index].1);
+        high = high.wrapping_add(left_high.wrapping_mul(right_high));
+        middle = middle
+            .wrapping_add(left_high.wrapping_mul(right_low))
+            .wrapping_add(left_low.wrapping_mul(right_high));
+        low = low.wrapping_add(left_low.wrapping_mul(right_low));
+        index += 1;
+    }
+    let low = if N == 1 { low } else { fold(low) };
+    (high << 1)
+        .wrapping_add(middle >> 30)
+        .wrapping_add(middle << 31 & P)
+        .wrapping_add(low)
+}
+
+/// Raises each of `elements` to the power `2^bit_count - 1`.
+///
+/// With 60 bits this is the Legendre symbol. With 59 bits it maps `a^2` to `legendre(a) / a`.
+pub(crate) fn raise_to_mersenne_power(elements: &mut [Fp], bit_count: u32) {
+    /// Enough independent lanes to hide the latency of a multiplication.
+    const LANE_COUNT: usize = 64;
+    type Lanes = [u64; LANE_COUNT];
+
+    /// Computes `power^(2^squaring_count) * factor`.
+    #[inline(always)]
+    fn square_and_multiply(power: &mut Lanes, squaring_count: u32, factor: &Lanes) {
+        for _ in 0..squaring_count {
+            for lane in power.iter_mut() {
+                *lane = fold(sum_products([(*lane, *lane)]));
+            }
+        }
+        for (lane, factor) in power.iter_mut().zip(factor) {
+            *lane = fold(sum_products([(*lane, *factor)]));
+        }
+    }
+
+    vectorize(
+        #[inline(always)]
+        || {
+            for chunk in elements.chunks_mut(LANE_COUNT) {
+                let mut base = [0; LANE_COUNT];
+                for (lane, element) in base.iter_mut().zip(&*chunk) {
+                    *lane = element.0;
+                }
+                let mut power = base;
+                for shift in (0..bit_count.ilog2()).rev() {
+                    let factor = power;
+                    square_and_multiply(&mut power, bit_count >> (shift + 1), &factor);
+                    if bit_count >> shift & 1 == 1 {
+                        square_and_multiply(&mut power, 1, &base);
+                    }
+                }
+                for (element, lane) in chunk.iter_mut().zip(&power) {
+                    *element = Fp::new(*lane);
+                }
+            }
+        },
+    );
 }
 
 impl TryFrom<u64> for Fp {

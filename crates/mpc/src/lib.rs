@@ -1,11 +1,18 @@
 //! Secure computation among five parties with degree-2 Shamir sharing over `p = 2^61 - 1`.
 //!
-//! The crate has no sockets and no clock. `docs/mpc.md` has the protocol and its privacy argument.
+//! [`preprocessing`] makes blocks of correlated randomness without a dealer, and an [`Evaluator`]
+//! consumes them to evaluate a [`circuit`], such as the [`loan`] check. The crate has no sockets
+//! and no clock. `docs/mpc.md` has the protocol and its privacy argument.
 
+pub mod circuit;
+pub mod evaluator;
 pub mod field;
 pub mod loan;
+pub mod preprocessing;
 pub mod shamir;
+mod sign_test;
 mod simd;
+pub mod testing;
 
-/// The number of triples in one block of preprocessed material.
-pub const BLOCK_TRIPLE_COUNT: u64 = 165;
+pub use evaluator::{Evaluator, EvaluatorError, Outcome};
+pub use preprocessing::BLOCK_TRIPLE_COUNT;

@@ -2,6 +2,8 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::circuit::{Circuit, CircuitBuilder, Wire};
+
 /// The largest valid input amount, in cents.
 pub const MAX_AMOUNT: u64 = (1 << 34) - 1;
 /// The largest number of contributors to one check.
@@ -131,4 +133,63 @@ pub fn count_blocks(policy: &LoanPolicy, contributor_count: usize) -> u64 {
     // The debt-to-income test, the exposure test, the threshold on passed scenarios, and one block
     // for the consistency mask and the validity test.
     (range_test_count + policy.scenarios.len() + 4) as u64
+}
+
+/// Builds the circuit of a check under a `policy` that passes [`LoanPolicy::validate`], with at
+/// most [`MAX_CONTRIBUTOR_COUNT`] contributors.
+///
+/// The inputs are the monthly income, the requested amount, the monthly payment and the verdict
+/// mask, then each contributor's balance, variable-rate balance and monthly payment. The only
+/// output is `mask + dti_ok + 2 * exposure_ok + 4 * stress_ok`. It is opened only if every input
+/// but the mask is at most [`MAX_AMOUNT`].
+pub fn build_circuit(policy: &LoanPolicy, contributor_count: usize) -> Circuit {
+    let mut builder = CircuitBuilder::new();
+    let income = add_amount_input(&mut builder);
+    let mut balances = vec![add_amount_input(&mut builder)];
+    let mut payments = vec![add_amount_input(&mut builder)];
+    let mask = builder.add_input();
+    let mut variable_rate_balances = Vec::new();
+    for _ in 0..contributor_count {
+        balances.push(add_amount_input(&mut builder));
+        variable_rate_balances.push(add_amount_input(&mut builder));
+        payments.push(add_amount_input(&mut builder));
+    }
+    let balance = builder.sum(&balances);
+    let variable_rate_balance = builder.sum(&variable_rate_balances);
+    let payment = builder.sum(&payments);
+
+    let dti_ok = builder.test_nonnegative(
+        &[(policy.max_dti_bps.into(), income), (-10_000, payment)],
+        0,
+    );
+    let exposure_ok = builder.test_nonnegative(
+        &[(policy.max_exposure_months.into(), income), (-1, balance)],
+        0,
+    );
+    let passed_scenarios: Vec<(i64, Wire)> = policy
+        .scenarios
+        .iter()
+        .map(|scenario| {
+            let margin = [
+                (12 * i64::from(scenario.max_dti_bps), income),
+                (-120_000, payment),
+                (-i64::from(scenario.rate_shock_bps), variable_rate_balance),
+            ];
+            (1, builder.test_nonnegative(&margin, 0))
+        })
+        .collect();
+    let stress_ok =
+        builder.test_nonnegative(&passed_scenarios, -i64::from(policy.min_passed_scenarios));
+    let masked_verdict = builder.combine(
+        &[(1, mask), (1, dti_ok), (2, exposure_ok), (4, stress_ok)],
+        0,
+    );
+    builder.build(&[masked_verdict])
+}
+
+fn add_amount_input(builder: &mut CircuitBuilder) -> Wire {
+    let amount = builder.add_input();
+    builder.require_nonnegative(&[(1, amount)], 0);
+    builder.require_nonnegative(&[(-1, amount)], MAX_AMOUNT as i64);
+    amount
 }

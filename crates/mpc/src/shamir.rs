@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::field::{Fp, fold, multiply_unreduced};
+use crate::field::{Fp, sum_products};
 use crate::simd::vectorize;
 
 /// The number of members in a group.
@@ -49,10 +49,11 @@ pub fn reconstruct(shares: [(usize, &[Fp]); QUORUM_SIZE]) -> Result<Vec<Fp>, Sha
         #[inline(always)]
         || {
             for (((secret, a), b), c) in secrets.iter_mut().zip(first).zip(second).zip(third) {
-                let partial = multiply_unreduced(a.value(), weights[0].value())
-                    .wrapping_add(multiply_unreduced(b.value(), weights[1].value()));
-                let last = multiply_unreduced(c.value(), weights[2].value());
-                *secret = Fp::new(fold(partial).wrapping_add(last));
+                *secret = Fp::new(sum_products([
+                    (a.value(), weights[0].value()),
+                    (b.value(), weights[1].value()),
+                    (c.value(), weights[2].value()),
+                ]));
             }
         },
     );

@@ -11,6 +11,24 @@ pub(crate) fn vectorize<R>(kernel: impl FnOnce() -> R) -> R {
     dispatch!(get_level(), _simd => kernel())
 }
 
+/// Replaces each of `targets` with `update(target, operand)`. `update` must be inlined.
+#[inline(always)]
+pub(crate) fn update_each<T: Copy, U: Copy>(
+    targets: &mut [T],
+    operands: &[U],
+    update: impl Fn(T, U) -> T,
+) {
+    debug_assert_eq!(targets.len(), operands.len());
+    vectorize(
+        #[inline(always)]
+        || {
+            for (target, operand) in targets.iter_mut().zip(operands) {
+                *target = update(*target, *operand);
+            }
+        },
+    );
+}
+
 #[cfg(not(test))]
 fn get_level() -> Level {
     Level::new()

@@ -1,0 +1,269 @@
+//! Arithmetic circuits with exact sign tests, scheduled into rounds of openings.
+
+use std::ops::Range;
+
+use crate::field::Fp;
+use crate::preprocessing::BLOCK_TRIPLE_COUNT;
+use crate::preprocessing::layout::FACTOR_COUNT;
+use crate::sign_test::OPENING_COUNTS;
+
+/// The Beaver triple whose `a` masks the consistency check.
+pub(crate) const CONSISTENCY_TRIPLE: usize = 0;
+/// The Beaver triple that blinds the number of failed requirements.
+pub(crate) const VALIDITY_TRIPLE: usize = 1;
+
+/// A secret value of the [`CircuitBuilder`] that returned it.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Wire(pub(crate) usize);
+
+/// `output = constant + sum(coefficient * wire)`.
+#[derive(Debug, Clone)]
+pub(crate) struct Combination {
+    pub terms: Vec<(Fp, Wire)>,
+    pub constant: Fp,
+    pub output: Wire,
+}
+
+/// `output = left * right`, with the Beaver triple of index `triple`.
+#[derive(Debug, Clone, Copy)]
+pub(crate) struct Multiplication {
+    pub left: Wire,
+    pub right: Wire,
+    pub output: Wire,
+    pub triple: usize,
+}
+
+/// The gates whose operands are known after the same number of openings.
+#[derive(Debug, Clone, Default)]
+pub(crate) struct Layer {
+    /// Evaluated in order, before the other gates start.
+    pub combinations: Vec<Combination>,
+    /// Each test's operand and result.
+    pub sign_tests: Vec<(Wire, Wire)>,
+    /// The block of the first sign test. The others follow it.
+    pub first_block: usize,
+    pub multiplications: Vec<Multiplication>,
+}
+
+/// A run of values in a round's opening. A round opens its parts in the order of [`PARTS`].
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Part {
+    /// The first round of the sign tests of this round's layer.
+    MaskedInputs,
+    /// The second round of the sign tests of the previous layer.
+    MaskedScores,
+    /// The third round of the sign tests of the layer before that.
+    BlindedFactors,
+    /// `left - a` and `right - b` of each multiplication.
+    MaskedOperands,
+    /// The number of failed requirements, less `a`.
+    MaskedFailureCount,
+    /// The number of failed requirements, times the nonzero `b`.
+    Validity,
+    /// The circuit's outputs.
+    Outputs,
+}
+
+pub(crate) const PARTS: [Part; 7] = [
+    Part::MaskedInputs,
+    Part::MaskedScores,
+    Part::BlindedFactors,
+    Part::MaskedOperands,
+    Part::MaskedFailureCount,
+    Part::Validity,
+    Part::Outputs,
+];
+
+/// Builds a [`Circuit`]. Each gate is scheduled in the earliest round that its operands allow.
+#[derive(Debug, Default)]
+pub struct CircuitBuilder {
+    /// For each wire, the number of openings after which it is known.
+    depths: Vec<usize>,
+    inputs: Vec<Wire>,
+    layers: Vec<Layer>,
+    multiplication_count: usize,
+    requirements: Vec<Wire>,
+}
+
+impl CircuitBuilder {
+    /// Creates an empty circuit.
+    pub fn new() -> Self {
+        Self::default()
+    }
+
+    /// Appends an input.
+    pub fn add_input(&mut self) -> Wire {
+        let wire = self.add_wire(0);
+        self.inputs.push(wire);
+        wire
+    }
+
+    /// Returns `constant + sum(coefficient * wire)` over `terms`. It needs no interaction.
+    pub fn combine(&mut self, terms: &[(i64, Wire)], constant: i64) -> Wire {
+        let depth = terms
+            .iter()
+            .map(|(_, wire)| self.depths[wire.0])
+            .max()
+            .unwrap_or(0);
+        let output = self.add_wire(depth);
+        let terms = terms
+            .iter()
+            .map(|&(coefficient, wire)| (Fp::from_signed(coefficient), wire))
+            .collect();
+        self.layers[depth].combinations.push(Combination {
+            terms,
+            constant: Fp::from_signed(constant),
+            output,
+        });
+        output
+    }
+
+    /// Returns the sum of `wires`. It needs no interaction.
+    pub fn sum(&mut self, wires: &[Wire]) -> Wire {
+        self.combine(&wires.iter().map(|wire| (1, *wire)).collect::<Vec<_>>(), 0)
+    }
+
+    /// Returns `left * right`. It takes one round and a tenth of a block.
+    pub fn multiply(&mut self, left: Wire, right: Wire) -> Wire {
+        let depth = self.depths[left.0].max(self.depths[right.0]);
+        let output = self.add_wire(depth + 1);
+        self.multiplication_count += 1;
+        let triple = VALIDITY_TRIPLE + self.multiplication_count;
+        self.layers[depth].multiplications.push(Multiplication {
+            left,
+            right,
+            output,
+            triple,
+        });
+        output
+    }
+
+    /// Returns 1 if the combination of `terms` and `constant` is in `0..2^60` modulo `p`, and
+    /// otherwise 0. It takes three rounds and one block.
+    pub fn test_nonnegative(&mut self, terms: &[(i64, Wire)], constant: i64) -> Wire {
+        let operand = self.combine(terms, constant);
+        let depth = self.depths[operand.0];
+        let result = self.add_wire(depth + OPENING_COUNTS.len());
+        self.layers[depth].sign_tests.push((operand, result));
+        result
+    }
+
+    /// Makes the evaluation end as invalid, with no output opened, unless
+    /// [`Self::test_nonnegative`] gives 1 for `terms` and `constant`.
+    pub fn require_nonnegative(&mut self, terms: &[(i64, Wire)], constant: i64) {
+        let result = self.test_nonnegative(terms, constant);
+        self.requirements.push(result);
+    }
+
+    /// Finishes a circuit that opens its validity, and in the next round its `outputs`.
+    pub fn build(mut self, outputs: &[Wire]) -> Circuit {
+        let terms: Vec<_> = self
+            .requirements
+            .iter()
+            .map(|result| (-1, *result))
+            .collect();
+        let failure_count = self.combine(&terms, terms.len() as i64);
+        let round_count = self.layers.len().max(self.depths[failure_count.0] + 3);
+        self.layers.resize_with(round_count, Layer::default);
+        let mut block_count =
+            (VALIDITY_TRIPLE + 1 + self.multiplication_count).div_ceil(FACTOR_COUNT);
+        for layer in &mut self.layers {
+            layer.first_block = block_count;
+            block_count += layer.sign_tests.len();
+        }
+        Circuit {
+            wire_count: self.depths.len(),
+            inputs: self.inputs,
+            layers: self.layers,
+            failure_count,
+            outputs: outputs.to_vec(),
+            block_count,
+        }
+    }
+
+    fn add_wire(&mut self, depth: usize) -> Wire {
+        if self.layers.len() <= depth {
+            self.layers.resize_with(depth + 1, Layer::default);
+        }
+        self.depths.push(depth);
+        Wire(self.depths.len() - 1)
+    }
+}
+
+/// A circuit with one layer for each round. Its first blocks supply Beaver triples, and each of
+/// the others serves one sign test.
+#[derive(Debug, Clone)]
+pub struct Circuit {
+    pub(crate) wire_count: usize,
+    pub(crate) inputs: Vec<Wire>,
+    pub(crate) layers: Vec<Layer>,
+    pub(crate) failure_count: Wire,
+    pub(crate) outputs: Vec<Wire>,
+    block_count: usize,
+}
+
+impl Circuit {
+    /// Returns the number of inputs.
+    pub fn get_input_count(&self) -> usize {
+        self.inputs.len()
+    }
+
+    /// Returns the number of blocks that one evaluation consumes.
+    pub fn get_block_count(&self) -> u64 {
+        self.block_count as u64
+    }
+
+    /// Returns the number of triples in the blocks that one evaluation consumes.
+    pub fn get_triple_count(&self) -> u64 {
+        self.get_block_count() * BLOCK_TRIPLE_COUNT
+    }
+
+    /// Returns the number of rounds of openings, without the consistency check.
+    pub fn get_round_count(&self) -> usize {
+        self.layers.len()
+    }
+
+    /// Returns whether `round` opens the validity or the outputs. These are the last two rounds.
+    pub fn is_output_round(&self, round: usize) -> bool {
+        (self.layers.len() - 2..self.layers.len()).contains(&round)
+    }
+
+    /// Returns the number of values that `round` opens, or zero if there is no such round.
+    pub fn get_opening_count(&self, round: usize) -> usize {
+        if round >= self.layers.len() {
+            return 0;
+        }
+        PARTS
+            .iter()
+            .map(|part| self.get_part_length(round, *part))
+            .sum()
+    }
+
+    /// Returns the indexes of `part` in the opening of `round`.
+    pub(crate) fn locate_part(&self, round: usize, part: Part) -> Range<usize> {
+        let earlier_parts = PARTS.iter().take_while(|other| **other != part);
+        let start = earlier_parts
+            .map(|other| self.get_part_length(round, *other))
+            .sum();
+        start..start + self.get_part_length(round, part)
+    }
+
+    fn get_part_length(&self, round: usize, part: Part) -> usize {
+        let count_test_openings = |age: usize| {
+            round.checked_sub(age).map_or(0, |layer| {
+                self.layers[layer].sign_tests.len() * OPENING_COUNTS[age]
+            })
+        };
+        let remaining_round_count = self.layers.len() - 1 - round;
+        match part {
+            Part::MaskedInputs => count_test_openings(0),
+            Part::MaskedScores => count_test_openings(1),
+            Part::BlindedFactors => count_test_openings(2),
+            Part::MaskedOperands => 2 * self.layers[round].multiplications.len(),
+            Part::MaskedFailureCount => usize::from(remaining_round_count == 2),
+            Part::Validity => usize::from(remaining_round_count == 1),
+            Part::Outputs if remaining_round_count == 0 => self.outputs.len(),
+            Part::Outputs => 0,
+        }
+    }
+}

@@ -1,0 +1,311 @@
+//! One member's evaluation of one circuit on one block range.
+
+use std::fmt;
+use std::sync::Arc;
+
+use zeroize::Zeroizing;
+
+use crate::circuit::{CONSISTENCY_TRIPLE, Circuit, PARTS, Part, VALIDITY_TRIPLE};
+use crate::field::Fp;
+use crate::preprocessing::BlockRange;
+use crate::preprocessing::layout::{FACTOR_COUNT, TRIPLE_A, TRIPLE_B, TRIPLE_PRODUCT};
+use crate::sign_test::{OPENING_COUNTS, SignTests};
+
+/// Why an [`Evaluator`] refused a call. Its state is unchanged.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+pub enum EvaluatorError {
+    /// The number of inputs, blocks or opened values does not match the circuit.
+    #[error("expected {expected} {name}, but got {actual}")]
+    Count {
+        /// What was counted.
+        name: &'static str,
+        /// The number that the circuit needs.
+        expected: usize,
+        /// The number that was passed.
+        actual: usize,
+    },
+    /// The round depends on openings that have not been applied.
+    #[error("round {round} is after the current round {current_round}")]
+    NotReached {
+        /// The requested round.
+        round: usize,
+        /// The number of applied openings.
+        current_round: usize,
+    },
+    /// Every round has been opened, or the inputs are invalid and the outputs stay secret.
+    #[error("the evaluation ended before round {0}")]
+    Finished(usize),
+}
+
+/// How an evaluation ended.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub enum Outcome {
+    /// A requirement of the circuit failed. No output was opened.
+    Invalid,
+    /// The circuit's outputs.
+    Valid(Vec<Fp>),
+}
+
+/// Evaluates a circuit on one member's shares.
+///
+/// Each round, any three members' [`Self::get_shares`] reconstruct the values that every member
+/// passes to [`Self::apply_opening`]. Shares are a pure function of the inputs, the blocks and the
+/// earlier openings, so a standby catches up by applying the openings in order.
+///
+/// A block range must serve one circuit and one set of inputs only.
+pub struct Evaluator {
+    circuit: Arc<Circuit>,
+    blocks: BlockRange,
+    wires: Zeroizing<Vec<Fp>>,
+    openings: Vec<Vec<Fp>>,
+}
+
+impl Evaluator {
+    /// Starts an evaluation. `blocks` must have exactly the circuit's block count.
+    pub fn new(
+        circuit: Arc<Circuit>,
+        input_shares: Vec<Fp>,
+        blocks: BlockRange,
+    ) -> Result<Self, EvaluatorError> {
+        let input_shares = Zeroizing::new(input_shares);
+        check_count(
+            "input shares",
+            circuit.get_input_count(),
+            input_shares.len(),
+        )?;
+        check_count(
+            "blocks",
+            circuit.get_block_count() as usize,
+            blocks.get_block_count(),
+        )?;
+        let mut wires = Zeroizing::new(vec![Fp::ZERO; circuit.wire_count]);
+        for (wire, share) in circuit.inputs.iter().zip(input_shares.iter()) {
+            wires[wire.0] = *share;
+        }
+        let mut evaluator = Self {
+            circuit,
+            blocks,
+            wires,
+            openings: Vec::new(),
+        };
+        evaluator.evaluate_combinations();
+        Ok(evaluator)
+    }
+
+    /// Returns this member's share of a random combination of the inputs plus a random mask.
+    ///
+    /// `challenge` must be unpredictable until the inputs are fixed. The mask comes from the block
+    /// range, so a block range must be used with one `challenge` only.
+    pub fn get_consistency_share(&self, challenge: &[u8; 32]) -> Fp {
+        let mut hasher = blake3::Hasher::new_keyed(challenge);
+        let mut bytes = vec![[0; 8]; self.circuit.inputs.len()];
+        hasher
+            .update(b"bulwark consistency coefficients v1")
+            .finalize_xof()
+            .fill(bytes.as_flattened_mut());
+        let terms = self.circuit.inputs.iter().zip(bytes);
+        let combination: Fp = terms
+            .map(|(wire, bytes)| self.wires[wire.0] * Fp::from_random_bytes(bytes))
+            .sum();
+        combination + self.get_triple(CONSISTENCY_TRIPLE)[0]
+    }
+
+    /// Returns the number of applied openings, which is the index of the next round to open.
+    pub fn get_round(&self) -> usize {
+        self.openings.len()
+    }
+
+    /// Returns the applied openings, in order.
+    pub fn get_openings(&self) -> &[Vec<Fp>] {
+        &self.openings
+    }
+
+    /// Returns whether `round` opens the validity or the outputs.
+    pub fn is_output_round(&self, round: usize) -> bool {
+        self.circuit.is_output_round(round)
+    }
+
+    /// Returns the outcome, once the evaluation has ended.
+    pub fn get_outcome(&self) -> Option<Outcome> {
+        let output_round = self.circuit.get_round_count() - 1;
+        if self.get_round() < output_round {
+            None
+        } else if self.get_opened(output_round - 1, Part::Validity) != [Fp::ZERO] {
+            Some(Outcome::Invalid)
+        } else {
+            self.openings.get(output_round).cloned().map(Outcome::Valid)
+        }
+    }
+
+    /// Returns this member's shares of the values that `round` opens, for the current round or any
+    /// earlier one. It refuses the outputs' round if the inputs are invalid.
+    pub fn get_shares(&self, round: usize) -> Result<Vec<Fp>, EvaluatorError> {
+        self.check_round(round)?;
+        let mut shares = vec![Fp::ZERO; self.circuit.get_opening_count(round)];
+        for part in PARTS {
+            let indexes = self.circuit.locate_part(round, part);
+            if !indexes.is_empty() {
+                self.write_shares(round, part, &mut shares[indexes]);
+            }
+        }
+        Ok(shares)
+    }
+
+    /// Applies the opened `values` of the current round.
+    pub fn apply_opening(&mut self, values: Vec<Fp>) -> Result<(), EvaluatorError> {
+        let round = self.get_round();
+        self.check_round(round)?;
+        check_count(
+            "opened values",
+            self.circuit.get_opening_count(round),
+            values.len(),
+        )?;
+        self.openings.push(values);
+        self.finish_multiplications(round);
+        if !self.get_opened(round, Part::BlindedFactors).is_empty() {
+            self.finish_sign_tests(round + 1 - OPENING_COUNTS.len(), round);
+        }
+        self.evaluate_combinations();
+        Ok(())
+    }
+
+    fn check_round(&self, round: usize) -> Result<(), EvaluatorError> {
+        let current_round = self.get_round();
+        if round >= current_round && self.get_outcome().is_some() {
+            Err(EvaluatorError::Finished(round))
+        } else if round > current_round {
+            Err(EvaluatorError::NotReached {
+                round,
+                current_round,
+            })
+        } else {
+            Ok(())
+        }
+    }
+
+    fn write_shares(&self, round: usize, part: Part, shares: &mut [Fp]) {
+        let layer = &self.circuit.layers[round];
+        match part {
+            Part::MaskedInputs => {
+                for (share, (operand, _)) in shares.iter_mut().zip(&layer.sign_tests) {
+                    *share = self.wires[operand.0];
+                }
+                self.get_sign_tests(round).mask_inputs(shares);
+            }
+            Part::MaskedScores => {
+                let masked_inputs = self.get_opened(round - 1, Part::MaskedInputs);
+                self.get_sign_tests(round - 1)
+                    .mask_scores(masked_inputs, shares);
+            }
+            Part::BlindedFactors => {
+                shares.copy_from_slice(self.get_opened(round - 1, Part::MaskedScores));
+                self.get_sign_tests(round - 2).blind_factors(shares);
+            }
+            Part::MaskedOperands => {
+                for (pair, gate) in shares
+                    .as_chunks_mut()
+                    .0
+                    .iter_mut()
+                    .zip(&layer.multiplications)
+                {
+                    let [a, b, _] = self.get_triple(gate.triple);
+                    *pair = [self.wires[gate.left.0] - a, self.wires[gate.right.0] - b];
+                }
+            }
+            Part::MaskedFailureCount => {
+                shares[0] =
+                    self.wires[self.circuit.failure_count.0] - self.get_triple(VALIDITY_TRIPLE)[0];
+            }
+            Part::Validity => {
+                let [_, b, product] = self.get_triple(VALIDITY_TRIPLE);
+                shares[0] = self.get_opened(round - 1, Part::MaskedFailureCount)[0] * b + product;
+            }
+            Part::Outputs => {
+                for (share, output) in shares.iter_mut().zip(&self.circuit.outputs) {
+                    *share = self.wires[output.0];
+                }
+            }
+        }
+    }
+
+    fn finish_multiplications(&mut self, round: usize) {
+        for (index, gate) in self.circuit.layers[round]
+            .multiplications
+            .iter()
+            .enumerate()
+        {
+            let [left, right] = self.get_opened(round, Part::MaskedOperands).as_chunks().0[index];
+            let [a, b, product] = self.get_triple(gate.triple);
+            self.wires[gate.output.0] = left * (right + b) + right * a + product;
+        }
+    }
+
+    fn finish_sign_tests(&mut self, layer: usize, round: usize) {
+        let results = Zeroizing::new(self.get_sign_tests(layer).get_results(
+            self.get_opened(layer, Part::MaskedInputs),
+            self.get_opened(round, Part::BlindedFactors),
+        ));
+        for ((_, wire), result) in self.circuit.layers[layer]
+            .sign_tests
+            .iter()
+            .zip(results.iter())
+        {
+            self.wires[wire.0] = *result;
+        }
+    }
+
+    fn evaluate_combinations(&mut self) {
+        let Some(layer) = self.circuit.layers.get(self.get_round()) else {
+            return;
+        };
+        for gate in &layer.combinations {
+            let sum: Fp = gate
+                .terms
+                .iter()
+                .map(|(coefficient, wire)| *coefficient * self.wires[wire.0])
+                .sum();
+            self.wires[gate.output.0] = sum + gate.constant;
+        }
+    }
+
+    fn get_opened(&self, round: usize, part: Part) -> &[Fp] {
+        &self.openings[round][self.circuit.locate_part(round, part)]
+    }
+
+    fn get_sign_tests(&self, layer: usize) -> SignTests<'_> {
+        let layer = &self.circuit.layers[layer];
+        SignTests {
+            range: &self.blocks,
+            blocks: layer.first_block..layer.first_block + layer.sign_tests.len(),
+        }
+    }
+
+    /// Returns shares of `[a, b, a * b]`.
+    fn get_triple(&self, index: usize) -> [Fp; 3] {
+        [TRIPLE_A, TRIPLE_B, TRIPLE_PRODUCT].map(|column| {
+            self.blocks
+                .get_share(index / FACTOR_COUNT, column + index % FACTOR_COUNT)
+        })
+    }
+}
+
+fn check_count(name: &'static str, expected: usize, actual: usize) -> Result<(), EvaluatorError> {
+    if expected == actual {
+        Ok(())
+    } else {
+        Err(EvaluatorError::Count {
+            name,
+            expected,
+            actual,
+        })
+    }
+}
+
+impl fmt::Debug for Evaluator {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter
+            .debug_struct("Evaluator")
+            .field("round", &self.get_round())
+            .finish_non_exhaustive()
+    }
+}

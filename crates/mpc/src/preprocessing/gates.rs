@@ -1,0 +1,332 @@
+//! One seat's arithmetic for one column: random sharings, and both sides of a multiplication.
+//!
+//! The four other seats form a ring after the king. Each sends its additive share of the product,
+//! masked by the streams that it shares with its two neighbours. The king opens the sum. For a
+//! degree reduction the sum includes a random `R` that the king does not know, and the king deals
+//! it again: the first two seats of the ring draw their shares from streams, and the last two
+//! receive theirs.
+
+use super::batch::SecretBuffer;
+use super::keys::{ALL_SEATS, Label, SeatSet, SharedRandomness};
+use super::{GeneratorError, SEAT_COUNT};
+use crate::field::{Fp, Word, fold, sum_products};
+use crate::simd::vectorize;
+
+/// The number of seats in the ring.
+pub(super) const RING_LENGTH: usize = SEAT_COUNT - 1;
+/// The number of seats, at the start of the ring, that draw the king's resharing from a stream.
+pub(super) const SEEDED_SEAT_COUNT: usize = 2;
+
+/// Returns the seat at `position` of the ring after `king`.
+pub(super) fn get_ring_seat(king: usize, position: usize) -> usize {
+    (king + 1 + position % RING_LENGTH) % SEAT_COUNT
+}
+
+/// Returns the position of `seat` in the ring after `king`, which is [`RING_LENGTH`] for the king.
+pub(super) fn get_ring_position(king: usize, seat: usize) -> usize {
+    (seat + RING_LENGTH - king) % SEAT_COUNT
+}
+
+/// Returns the Lagrange weight of `nodes[index]` for the value at `point`.
+fn get_weight(nodes: &[Fp], index: usize, point: Fp) -> Result<u64, GeneratorError> {
+    let (mut numerator, mut denominator) = (Fp::ONE, Fp::ONE);
+    for (_, &node) in nodes
+        .iter()
+        .enumerate()
+        .filter(|(other, _)| *other != index)
+    {
+        numerator *= point - node;
+        denominator *= nodes[index] - node;
+    }
+    Ok((numerator * denominator.invert().ok_or(GeneratorError::Points)?).value())
+}
+
+/// Reads the low 61 bits of a pseudorandom word. The value `p` stands for zero.
+#[inline(always)]
+fn read_random(word: Word) -> u64 {
+    u64::from_le_bytes(word) & Fp::MODULUS
+}
+
+/// Returns a value of at most `2p` that is congruent to the difference of two pseudorandom words.
+#[inline(always)]
+fn subtract_random(minuend: Word, subtrahend: Word) -> u64 {
+    read_random(minuend).wrapping_add(read_random(subtrahend) ^ Fp::MODULUS)
+}
+
+/// Returns the inner product of `weights` and the words at `lane` of three `streams`.
+#[inline(always)]
+fn combine_random(streams: [&[Word]; 3], weights: [u64; 3], lane: usize) -> u64 {
+    sum_products([
+        (read_random(streams[0][lane]), weights[0]),
+        (read_random(streams[1][lane]), weights[1]),
+        (read_random(streams[2][lane]), weights[2]),
+    ])
+}
+
+/// The number of streams that one column needs at most.
+const STREAM_COUNT: usize = 6;
+
+/// One seat's constants and streams.
+pub(super) struct Seat<R> {
+    pub index: usize,
+    pub randomness: R,
+    /// The weight of this seat in the interpolation of a degree-4 polynomial at zero.
+    product_weight: u64,
+    /// For each set of three seats that has this one: the value here of a polynomial that is zero at
+    /// the other two seats.
+    set_weights: Vec<(SeatSet, u64)>,
+    /// As king: for the last two seats of the ring and for itself, the weights of the dealt value
+    /// and of the two seeded shares.
+    resharing_weights: [[u64; 3]; 3],
+    buffers: [SecretBuffer<Word>; STREAM_COUNT],
+}
+
+impl<R: SharedRandomness> Seat<R> {
+    pub fn new(
+        index: usize,
+        points: [Fp; SEAT_COUNT],
+        block_count: usize,
+        randomness: R,
+    ) -> Result<Self, GeneratorError> {
+        if (0..SEAT_COUNT)
+            .any(|seat| points[seat] == Fp::ZERO || points[..seat].contains(&points[seat]))
+        {
+            return Err(GeneratorError::Points);
+        }
+        let set_weights = (0..ALL_SEATS)
+            .filter(|set| set.count_ones() == 3 && set >> index & 1 == 1)
+            .map(|set| {
+                let outsiders = (0..SEAT_COUNT).filter(|seat| set >> seat & 1 == 0);
+                (
+                    set,
+                    outsiders
+                        .fold(Fp::ONE, |value, seat| {
+                            value * (points[index] - points[seat])
+                        })
+                        .value(),
+                )
+            })
+            .collect();
+        let nodes = [
+            Fp::ZERO,
+            points[get_ring_seat(index, 0)],
+            points[get_ring_seat(index, 1)],
+        ];
+        let mut resharing_weights = [[0; 3]; 3];
+        let recipients = [get_ring_seat(index, 2), get_ring_seat(index, 3), index];
+        for (weights, recipient) in resharing_weights.iter_mut().zip(recipients) {
+            for (node, weight) in weights.iter_mut().enumerate() {
+                *weight = get_weight(&nodes, node, points[recipient])?;
+            }
+        }
+        Ok(Self {
+            index,
+            randomness,
+            product_weight: get_weight(&points, index, Fp::ZERO)?,
+            set_weights,
+            resharing_weights,
+            buffers: std::array::from_fn(|_| SecretBuffer::new(block_count)),
+        })
+    }
+
+    /// Fills the first buffers from the keys of the three-seat sets that avoid `excluded`, and
+    /// returns their weights.
+    fn draw_set_streams(&mut self, excluded: SeatSet, label: Label) -> [u64; STREAM_COUNT] {
+        let mut weights = [0; STREAM_COUNT];
+        let sets = self
+            .set_weights
+            .iter()
+            .filter(|(set, _)| set & excluded == 0);
+        for (index, &(set, weight)) in sets.enumerate() {
+            self.randomness.fill(set, label, &mut self.buffers[index]);
+            weights[index] = weight;
+        }
+        weights
+    }
+
+    fn draw_pair_stream(&mut self, peer: usize, label: Label, buffer: usize) {
+        self.randomness.fill(
+            1 << self.index | 1 << peer,
+            label,
+            &mut self.buffers[buffer],
+        );
+    }
+
+    /// Fills buffers 3 and 4 from the keys shared with the next and the previous seat of the ring.
+    fn draw_ring_streams(&mut self, king: usize, label: Label) {
+        let position = get_ring_position(king, self.index);
+        self.draw_pair_stream(get_ring_seat(king, position + 1), label, 3);
+        self.draw_pair_stream(get_ring_seat(king, position + RING_LENGTH - 1), label, 4);
+    }
+
+    /// Writes shares of values that no two seats know.
+    pub fn share_random(&mut self, label: Label, shares: &mut [Fp]) {
+        let [w0, w1, w2, w3, w4, w5] = self.draw_set_streams(0, label);
+        vectorize(
+            #[inline(always)]
+            || {
+                let count = shares.len();
+                let [s0, s1, s2, s3, s4, s5] = get_streams(&self.buffers, count);
+                for (lane, share) in (0..count).zip(shares) {
+                    let first = fold(combine_random([s0, s1, s2], [w0, w1, w2], lane));
+                    *share = Fp::new(first.wrapping_add(combine_random(
+                        [s3, s4, s5],
+                        [w3, w4, w5],
+                        lane,
+                    )));
+                }
+            },
+        );
+    }
+
+    /// Writes this ring seat's `message` for the opening of `left * right`.
+    pub fn contribute_opening(
+        &mut self,
+        king: usize,
+        label: Label,
+        [left, right]: [&[Fp]; 2],
+        message: &mut [Word],
+    ) {
+        self.draw_ring_streams(king, label);
+        let weight = self.product_weight;
+        vectorize(
+            #[inline(always)]
+            || {
+                let count = message.len();
+                let (left, right) = (&left[..count], &right[..count]);
+                let [_, _, _, next, previous, _] = get_streams(&self.buffers, count);
+                for lane in 0..count {
+                    let product = fold(sum_products([(left[lane].value(), right[lane].value())]));
+                    let mask = subtract_random(next[lane], previous[lane]);
+                    message[lane] =
+                        Fp::new(sum_products([(product, weight)]).wrapping_add(mask)).to_word();
+                }
+            },
+        );
+    }
+
+    /// Writes this ring seat's `message` for the degree reduction of `left * right`, and its `shares`
+    /// of the result. A seat that is not seeded must still add the king's reply to `shares`.
+    pub fn contribute_product(
+        &mut self,
+        king: usize,
+        label: Label,
+        [left, right]: [&[Fp]; 2],
+        message: &mut [Word],
+        shares: &mut [Fp],
+    ) {
+        let [w0, w1, w2, ..] = self.draw_set_streams(1 << king, label);
+        self.draw_ring_streams(king, label);
+        let is_seeded = get_ring_position(king, self.index) < SEEDED_SEAT_COUNT;
+        if is_seeded {
+            self.draw_pair_stream(king, label, 5);
+        }
+        let seed_bits = if is_seeded { Fp::MODULUS } else { 0 };
+        let weight = self.product_weight;
+        vectorize(
+            #[inline(always)]
+            || {
+                let count = message.len();
+                let (left, right, shares) = (&left[..count], &right[..count], &mut shares[..count]);
+                let [s0, s1, s2, next, previous, seeded] = get_streams(&self.buffers, count);
+                for lane in 0..count {
+                    let random = Fp::new(combine_random([s0, s1, s2], [w0, w1, w2], lane));
+                    let product = sum_products([(left[lane].value(), right[lane].value())]);
+                    let sum = fold(product.wrapping_add(random.value()));
+                    let mask = subtract_random(next[lane], previous[lane]);
+                    message[lane] =
+                        Fp::new(sum_products([(sum, weight)]).wrapping_add(mask)).to_word();
+                    shares[lane] =
+                        Fp::reduce_once(u64::from_le_bytes(seeded[lane]) & seed_bits) - random;
+                }
+            },
+        );
+    }
+
+    /// As king, adds its own part of `left * right` to the ring's `contributions`.
+    pub fn open_product(
+        &self,
+        [left, right]: [&[Fp]; 2],
+        contributions: [&[Word]; RING_LENGTH],
+        values: &mut [Fp],
+    ) {
+        let weight = self.product_weight;
+        vectorize(
+            #[inline(always)]
+            || {
+                let count = values.len();
+                let (left, right) = (&left[..count], &right[..count]);
+                let [a, b, c, d] = contributions;
+                let (a, b, c, d) = (&a[..count], &b[..count], &c[..count], &d[..count]);
+                for lane in 0..count {
+                    let product = fold(sum_products([(left[lane].value(), right[lane].value())]));
+                    let sum = u64::from_le_bytes(a[lane])
+                        .wrapping_add(u64::from_le_bytes(b[lane]))
+                        .wrapping_add(u64::from_le_bytes(c[lane]))
+                        .wrapping_add(u64::from_le_bytes(d[lane]));
+                    values[lane] =
+                        Fp::new(sum_products([(product, weight)]).wrapping_add(fold(sum)));
+                }
+            },
+        );
+    }
+
+    /// As king, deals `values`: writes the `replies` to the last two seats of the ring, and replaces
+    /// `values` with its own shares. Its share of `R` is zero.
+    pub fn reshare(
+        &mut self,
+        label: Label,
+        values: &mut [Fp],
+        [first_reply, second_reply]: [&mut [Word]; 2],
+    ) {
+        for position in 0..SEEDED_SEAT_COUNT {
+            self.draw_pair_stream(get_ring_seat(self.index, position), label, position);
+        }
+        let [first, second, own] = self.resharing_weights;
+        vectorize(
+            #[inline(always)]
+            || {
+                let count = values.len();
+                let (first_reply, second_reply) =
+                    (&mut first_reply[..count], &mut second_reply[..count]);
+                let [s0, s1, ..] = get_streams(&self.buffers, count);
+                for lane in 0..count {
+                    let known = [
+                        values[lane].value(),
+                        read_random(s0[lane]),
+                        read_random(s1[lane]),
+                    ];
+                    first_reply[lane] = interpolate(known, first).to_word();
+                    second_reply[lane] = interpolate(known, second).to_word();
+                    values[lane] = interpolate(known, own);
+                }
+            },
+        );
+    }
+}
+
+#[inline(always)]
+fn interpolate(values: [u64; 3], weights: [u64; 3]) -> Fp {
+    Fp::new(sum_products([
+        (values[0], weights[0]),
+        (values[1], weights[1]),
+        (values[2], weights[2]),
+    ]))
+}
+
+/// Cuts every buffer to `count` words, so that loops up to `count` need no bounds checks.
+#[inline(always)]
+fn get_streams(
+    buffers: &[SecretBuffer<Word>; STREAM_COUNT],
+    count: usize,
+) -> [&[Word]; STREAM_COUNT] {
+    let [a, b, c, d, e, f] = buffers;
+    [
+        &a[..count],
+        &b[..count],
+        &c[..count],
+        &d[..count],
+        &e[..count],
+        &f[..count],
+    ]
+}

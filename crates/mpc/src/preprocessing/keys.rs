@@ -1,0 +1,98 @@
+//! The keys of one epoch: one for each set of two or three seats, known to that set only.
+
+use aes::Aes128;
+use aes::cipher::{KeyIvInit, StreamCipher, StreamCipherSeek};
+use ctr::Ctr128BE;
+use rand::CryptoRng;
+use zeroize::Zeroizing;
+
+use super::SEAT_COUNT;
+use crate::field::Word;
+
+const KEY_LENGTH: usize = 16;
+
+/// A set of seats, with bit `i` for seat `i`.
+pub(super) type SeatSet = usize;
+
+/// The set of every seat.
+pub(super) const ALL_SEATS: SeatSet = (1 << SEAT_COUNT) - 1;
+
+/// Names one column's worth of every key's stream. No two uses in an epoch have the same label.
+#[derive(Debug, Clone, Copy)]
+pub(super) struct Label {
+    pub batch_index: u64,
+    pub index: u16,
+}
+
+/// Random words that exactly the seats of `holders` know.
+pub(super) trait SharedRandomness {
+    fn fill(&mut self, holders: SeatSet, label: Label, words: &mut [Word]);
+}
+
+/// One seat's AES-CTR streams, indexed by [`SeatSet`].
+pub(super) struct EpochKeys {
+    seat: usize,
+    streams: Vec<Option<Box<Ctr128BE<Aes128>>>>,
+}
+
+/// Returns the sets whose key `dealer`, their lowest seat, sends to `recipient`.
+fn get_dealt_sets(dealer: usize, recipient: usize) -> impl Iterator<Item = SeatSet> {
+    (1..ALL_SEATS).filter(move |set| {
+        matches!(set.count_ones(), 2 | 3)
+            && set.trailing_zeros() as usize == dealer
+            && set >> recipient & 1 == 1
+    })
+}
+
+/// Returns the length of the keys that `dealer` sends to `recipient`.
+pub(super) fn get_payload_length(dealer: usize, recipient: usize) -> usize {
+    get_dealt_sets(dealer, recipient).count() * KEY_LENGTH
+}
+
+impl EpochKeys {
+    /// Draws the keys that `seat` deals, and passes each higher seat's keys to `send`.
+    pub fn deal(seat: usize, rng: &mut impl CryptoRng, mut send: impl FnMut(usize, &[u8])) -> Self {
+        let mut keys = Zeroizing::new([[0; KEY_LENGTH]; ALL_SEATS]);
+        rng.fill_bytes(keys.as_flattened_mut());
+        let mut epoch_keys = Self {
+            seat,
+            streams: (0..ALL_SEATS).map(|_| None).collect(),
+        };
+        for recipient in seat..SEAT_COUNT {
+            let mut payload =
+                Zeroizing::new(Vec::with_capacity(get_payload_length(seat, recipient)));
+            payload.extend(get_dealt_sets(seat, recipient).flat_map(|set| keys[set]));
+            if recipient == seat {
+                epoch_keys.insert(seat, &payload);
+            } else {
+                send(recipient, &payload);
+            }
+        }
+        epoch_keys
+    }
+
+    /// Stores the keys in `payload` from `dealer`. A key that is already known is never replaced.
+    pub fn insert(&mut self, dealer: usize, payload: &[u8]) {
+        for (set, key) in get_dealt_sets(dealer, self.seat).zip(payload.as_chunks::<KEY_LENGTH>().0)
+        {
+            self.streams[set]
+                .get_or_insert_with(|| Box::new(Ctr128BE::new(key.into(), &[0; 16].into())));
+        }
+    }
+
+    /// Returns whether every lower seat's keys have arrived.
+    pub fn is_complete(&self) -> bool {
+        (0..self.seat).all(|dealer| self.streams[1 << dealer | 1 << self.seat].is_some())
+    }
+}
+
+impl SharedRandomness for EpochKeys {
+    fn fill(&mut self, holders: SeatSet, label: Label, words: &mut [Word]) {
+        const { assert!(super::MAX_BATCH_BLOCK_COUNT * size_of::<Word>() <= 1 << 16) };
+        let stream = self.streams[holders]
+            .as_mut()
+            .expect("batches run only when the keys are complete");
+        stream.seek(u128::from(label.batch_index) << 32 | u128::from(label.index) << 16);
+        stream.write_keystream(words.as_flattened_mut());
+    }
+}

@@ -1,0 +1,92 @@
+//! The wire format of generation messages: a 16-byte header, then keys or field elements.
+//!
+//! The header is the version, the kind (a level, or 255 for keys), six zero bytes and the batch
+//! index in little-endian order.
+
+use bytes::Bytes;
+
+use super::GeneratorError;
+use crate::field::{Fp, Word};
+
+const VERSION: u8 = 1;
+const KEYS_KIND: u8 = u8::MAX;
+const HEADER_WORD_COUNT: usize = 2;
+const HEADER_LENGTH: usize = HEADER_WORD_COUNT * size_of::<Word>();
+
+/// What a message carries.
+#[derive(Debug, Clone, Copy)]
+pub(super) enum Header {
+    Keys,
+    Level { batch_index: u64, level: usize },
+}
+
+impl Header {
+    fn encode(self) -> [Word; HEADER_WORD_COUNT] {
+        let (kind, batch_index) = match self {
+            Self::Keys => (KEYS_KIND, 0),
+            Self::Level { batch_index, level } => (level as u8, batch_index),
+        };
+        [[VERSION, kind, 0, 0, 0, 0, 0, 0], batch_index.to_le_bytes()]
+    }
+}
+
+/// Splits a `message` from `seat` into its header and its payload.
+pub(super) fn parse_message(
+    seat: usize,
+    message: &Bytes,
+) -> Result<(Header, Bytes), GeneratorError> {
+    let [[version, kind, ..], batch_index, ..] = *message.as_chunks::<8>().0 else {
+        return Err(GeneratorError::Message {
+            seat,
+            field: "length",
+        });
+    };
+    if version != VERSION {
+        return Err(GeneratorError::Message {
+            seat,
+            field: "version",
+        });
+    }
+    let header = match kind {
+        KEYS_KIND => Header::Keys,
+        level => Header::Level {
+            batch_index: u64::from_le_bytes(batch_index),
+            level: level.into(),
+        },
+    };
+    Ok((header, message.slice(HEADER_LENGTH..)))
+}
+
+/// Builds a message that carries `keys`, and is zeroed when dropped.
+pub(super) fn build_key_message(keys: &[u8]) -> Bytes {
+    Bytes::from_owner(zeroize::Zeroizing::new(
+        [Header::Keys.encode().as_flattened(), keys].concat(),
+    ))
+}
+
+/// A message of field elements that gates write in place, one column after another.
+pub(super) struct MessageBuilder(Vec<Word>);
+
+impl MessageBuilder {
+    pub fn new(header: Header, element_count: usize) -> Self {
+        let mut words = Vec::with_capacity(HEADER_WORD_COUNT + element_count);
+        words.extend(header.encode());
+        Self(words)
+    }
+
+    /// Appends `element_count` words, for the caller to overwrite.
+    pub fn append(&mut self, element_count: usize) -> &mut [Word] {
+        let start = self.0.len();
+        self.0.resize(start + element_count, Word::default());
+        &mut self.0[start..]
+    }
+
+    pub fn extend(&mut self, elements: &[Fp]) {
+        self.0
+            .extend(elements.iter().map(|element| element.to_word()));
+    }
+
+    pub fn finish(self) -> Bytes {
+        self.0.into_flattened().into()
+    }
+}

@@ -1,0 +1,293 @@
+//! One seat's progress through the levels of one batch.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::mem;
+
+use bytes::Bytes;
+
+use super::batch::{BlockBatch, Column};
+use super::gates::{RING_LENGTH, SEEDED_SEAT_COUNT, Seat, get_ring_position, get_ring_seat};
+use super::keys::{EpochKeys, Label};
+use super::layout::{self, COLUMN_COUNT, Gate, LEVELS, Level, MASK, PARITY, STORED_COLUMN_COUNT};
+use super::message::{Header, MessageBuilder};
+use super::{GeneratorError, SEAT_COUNT};
+use crate::field::{Fp, Word, raise_to_mersenne_power};
+use crate::simd::update_each;
+
+/// Messages to send, each with its recipient's seat.
+pub(super) type Outbox = VecDeque<(usize, Bytes)>;
+
+fn get_king(batch_index: u64) -> usize {
+    (batch_index % SEAT_COUNT as u64) as usize
+}
+
+/// Returns the number of columns that `sender` sends to `recipient` at `level`.
+pub(super) fn count_message_columns(
+    batch_index: u64,
+    level: &Level,
+    sender: usize,
+    recipient: usize,
+) -> usize {
+    let king = get_king(batch_index);
+    if recipient != king && sender != king {
+        0
+    } else if get_ring_position(king, recipient) < SEEDED_SEAT_COUNT {
+        level.openings.len()
+    } else {
+        level.get_gate_count()
+    }
+}
+
+/// A batch under construction.
+pub(super) struct BatchRun {
+    batch_index: u64,
+    block_count: usize,
+    level: usize,
+    has_contributed: bool,
+    /// Empty until the run first advances.
+    columns: Vec<Column>,
+    /// Checked payloads by level and sender.
+    inbox: BTreeMap<(usize, usize), Bytes>,
+}
+
+impl BatchRun {
+    pub fn new(batch_index: u64, block_count: usize) -> Self {
+        Self {
+            batch_index,
+            block_count,
+            level: 0,
+            has_contributed: false,
+            columns: Vec::new(),
+            inbox: BTreeMap::new(),
+        }
+    }
+
+    /// Buffers a `payload` of the length that [`count_message_columns`] gives.
+    pub fn receive(&mut self, level: usize, sender: usize, payload: Bytes) {
+        if level >= self.level {
+            self.inbox.entry((level, sender)).or_insert(payload);
+        }
+    }
+
+    /// Runs every level whose messages have arrived, and returns the batch after the last.
+    pub fn advance(
+        &mut self,
+        seat: &mut Seat<EpochKeys>,
+        outbox: &mut Outbox,
+    ) -> Result<Option<BlockBatch>, GeneratorError> {
+        if self.columns.is_empty() {
+            self.columns.resize_with(COLUMN_COUNT, Column::default);
+            for column in layout::get_random_columns() {
+                self.columns[column] = Column::new(self.block_count);
+                let label = Label {
+                    batch_index: self.batch_index,
+                    index: column as u16,
+                };
+                seat.share_random(label, &mut self.columns[column]);
+            }
+        }
+        while let Some(level) = LEVELS.get(self.level) {
+            let is_done = if seat.index == get_king(self.batch_index) {
+                self.run_as_king(level, seat, outbox)?
+            } else {
+                self.run_in_ring(level, seat, outbox)
+            };
+            if !is_done {
+                return Ok(None);
+            }
+            self.finish_level(level);
+        }
+        self.columns.truncate(STORED_COLUMN_COUNT);
+        Ok(Some(BlockBatch {
+            columns: mem::take(&mut self.columns),
+        }))
+    }
+
+    /// Returns a label that no random column and no other gate has.
+    fn get_gate_label(&self, gate: &Gate) -> Label {
+        Label {
+            batch_index: self.batch_index,
+            index: ((self.level + 1) * COLUMN_COUNT + gate.target) as u16,
+        }
+    }
+
+    fn get_operands(&self, gate: &Gate) -> [&[Fp]; 2] {
+        [&self.columns[gate.left], &self.columns[gate.right]]
+    }
+
+    fn start_message(&self, column_count: usize) -> MessageBuilder {
+        let header = Header::Level {
+            batch_index: self.batch_index,
+            level: self.level,
+        };
+        MessageBuilder::new(header, column_count * self.block_count)
+    }
+
+    /// Returns whether the level is done.
+    fn run_in_ring(
+        &mut self,
+        level: &Level,
+        seat: &mut Seat<EpochKeys>,
+        outbox: &mut Outbox,
+    ) -> bool {
+        let king = get_king(self.batch_index);
+        if !mem::replace(&mut self.has_contributed, true) {
+            outbox.push_back((king, self.contribute(level, seat)));
+        }
+        if count_message_columns(self.batch_index, level, king, seat.index) == 0 {
+            return true;
+        }
+        let Some(reply) = self.inbox.remove(&(self.level, king)) else {
+            return false;
+        };
+        let mut reply_columns = reply.as_chunks().0.chunks_exact(self.block_count);
+        for (gate, scales) in level.openings.iter().zip(&mut reply_columns) {
+            update_each(
+                &mut self.columns[gate.target],
+                scales,
+                #[inline(always)]
+                |share, scale| share.multiply_limbs(Fp::from_word(scale)),
+            );
+        }
+        for (gate, dealt) in level.products.iter().zip(reply_columns) {
+            update_each(&mut self.columns[gate.target], dealt, |share, dealt| {
+                share + Fp::from_word(dealt)
+            });
+        }
+        true
+    }
+
+    fn contribute(&mut self, level: &Level, seat: &mut Seat<EpochKeys>) -> Bytes {
+        let king = get_king(self.batch_index);
+        let mut message = self.start_message(level.get_gate_count());
+        for gate in &level.openings {
+            let words = message.append(self.block_count);
+            seat.contribute_opening(
+                king,
+                self.get_gate_label(gate),
+                self.get_operands(gate),
+                words,
+            );
+        }
+        for gate in &level.products {
+            let (words, mut shares) = (
+                message.append(self.block_count),
+                Column::new(self.block_count),
+            );
+            seat.contribute_product(
+                king,
+                self.get_gate_label(gate),
+                self.get_operands(gate),
+                words,
+                &mut shares,
+            );
+            self.columns[gate.target] = shares;
+        }
+        message.finish()
+    }
+
+    /// Returns whether the level is done.
+    fn run_as_king(
+        &mut self,
+        level: &Level,
+        seat: &mut Seat<EpochKeys>,
+        outbox: &mut Outbox,
+    ) -> Result<bool, GeneratorError> {
+        if self
+            .inbox
+            .range((self.level, 0)..(self.level + 1, 0))
+            .count()
+            < RING_LENGTH
+        {
+            return Ok(false);
+        }
+        let payloads: [Bytes; RING_LENGTH] = std::array::from_fn(|_| {
+            self.inbox
+                .pop_first()
+                .map(|(_, payload)| payload)
+                .unwrap_or_default()
+        });
+        let block_count = self.block_count;
+        let get_contributions = |index: usize| -> [&[Word]; RING_LENGTH] {
+            payloads
+                .each_ref()
+                .map(|payload| &payload.as_chunks().0[index * block_count..])
+        };
+        let mut short_reply = self.start_message(level.openings.len());
+        let mut long_replies = [(); 2].map(|()| self.start_message(level.get_gate_count()));
+
+        let mut scales = Column::new(block_count);
+        for (index, gate) in level.openings.iter().enumerate() {
+            seat.open_product(
+                self.get_operands(gate),
+                get_contributions(index),
+                &mut scales,
+            );
+            if scales.contains(&Fp::ZERO) {
+                return Err(GeneratorError::ZeroValue(self.batch_index));
+            }
+            raise_to_mersenne_power(&mut scales, level.exponent_bit_count);
+            update_each(&mut self.columns[gate.target], &scales, Fp::multiply_limbs);
+            for reply in long_replies.iter_mut().chain([&mut short_reply]) {
+                reply.extend(&scales);
+            }
+        }
+        for (index, gate) in level.products.iter().enumerate() {
+            let mut values = Column::new(block_count);
+            seat.open_product(
+                self.get_operands(gate),
+                get_contributions(level.openings.len() + index),
+                &mut values,
+            );
+            let words = long_replies
+                .each_mut()
+                .map(|reply| reply.append(block_count));
+            seat.reshare(self.get_gate_label(gate), &mut values, words);
+            self.columns[gate.target] = values;
+        }
+
+        if !level.openings.is_empty() {
+            let reply = short_reply.finish();
+            outbox.extend(
+                (0..SEEDED_SEAT_COUNT)
+                    .map(|position| (get_ring_seat(seat.index, position), reply.clone())),
+            );
+        }
+        for (position, reply) in (SEEDED_SEAT_COUNT..).zip(long_replies) {
+            outbox.push_back((get_ring_seat(seat.index, position), reply.finish()));
+        }
+        Ok(true)
+    }
+
+    fn finish_level(&mut self, level: &Level) {
+        if self.level == 0 {
+            self.convert_signs_to_bits();
+        }
+        for &[target, bit, conjunction] in &level.disjunctions {
+            let mut shares = mem::take(&mut self.columns[target]);
+            update_each(&mut shares, &self.columns[bit], |share, bit| share + bit);
+            update_each(
+                &mut shares,
+                &self.columns[conjunction],
+                |share, conjunction| share - conjunction,
+            );
+            self.columns[target] = shares;
+        }
+        self.level += 1;
+        self.has_contributed = false;
+    }
+
+    /// Turns each sign `(-1)^bit` of the mask into the bit, and adds the bits up to the mask.
+    fn convert_signs_to_bits(&mut self) {
+        self.columns[PARITY] = self.columns[layout::get_step_column(0, 0)].clone();
+        let mut mask = Column::new(self.block_count);
+        for column in layout::get_bit_columns().rev() {
+            let shares = &mut self.columns[column];
+            update_each(shares, &vec![(); self.block_count], |sign, ()| {
+                (Fp::ONE - sign).halve()
+            });
+            update_each(&mut mask, shares, |mask, bit| mask + mask + bit);
+        }
+        self.columns[MASK] = mask;
+    }
+}
