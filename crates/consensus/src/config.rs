@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use crate::ReplicaIndex;
+use crate::{ReplicaIndex, StartError};
 
 /// Settings of one replica. All replicas of a shard use the same values, except `replica_index`.
 #[derive(Clone, Debug)]
@@ -17,6 +17,13 @@ pub struct Config {
     pub snapshot_interval: Duration,
     /// The number of command bytes applied since the last snapshot that triggers the next one.
     pub snapshot_threshold_bytes: u64,
+    /// The size of the log in memory at which a replica appends no more until it has compacted.
+    pub max_log_bytes: u64,
+    /// How long a follower waits for a silent leader before it campaigns.
+    pub election_timeout: Duration,
+    /// The shortest time between two entries, unless the second is full. A command that arrives
+    /// at an idle leader is not delayed. See `journal/consensus-batching.md`.
+    pub min_entry_interval: Duration,
 }
 
 impl Config {
@@ -27,7 +34,45 @@ impl Config {
             replica_count,
             clock_skew_bound: Duration::from_millis(100),
             snapshot_interval: Duration::from_secs(30),
-            snapshot_threshold_bytes: 128 << 20,
+            snapshot_threshold_bytes: 64 << 20,
+            max_log_bytes: 512 << 20,
+            election_timeout: Duration::from_millis(250),
+            min_entry_interval: Duration::from_millis(2),
         }
+    }
+
+    pub(crate) fn validate(&self) -> Result<(), StartError> {
+        if self.replica_index >= self.replica_count {
+            return Err(StartError::InvalidConfig(format!(
+                "replica_index {} is not below replica_count {}",
+                self.replica_index, self.replica_count
+            )));
+        }
+        if self.election_timeout < Duration::from_millis(50) {
+            return Err(StartError::InvalidConfig(format!(
+                "election_timeout {:?} is below 50ms",
+                self.election_timeout
+            )));
+        }
+        if self.max_log_bytes / 2 < self.snapshot_threshold_bytes {
+            return Err(StartError::InvalidConfig(format!(
+                "max_log_bytes {} is below twice snapshot_threshold_bytes {}",
+                self.max_log_bytes, self.snapshot_threshold_bytes
+            )));
+        }
+        Ok(())
+    }
+
+    pub(crate) fn get_majority(&self) -> usize {
+        usize::from(self.replica_count) / 2 + 1
+    }
+
+    pub(crate) fn get_heartbeat_interval(&self) -> Duration {
+        self.election_timeout / 6
+    }
+
+    pub(crate) fn list_peers(&self) -> impl Iterator<Item = ReplicaIndex> + use<> {
+        let own_index = self.replica_index;
+        (0..self.replica_count).filter(move |index| *index != own_index)
     }
 }

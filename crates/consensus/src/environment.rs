@@ -1,4 +1,4 @@
-//! The network, disk and clock of a replica, as traits, so that a simulator can replace them.
+//! The network, disk, clock and scheduler of a replica, as traits, so that a simulator can replace them.
 
 use std::io;
 use std::path::Path;
@@ -8,7 +8,7 @@ use std::time::{Duration, SystemTime};
 use bytes::Bytes;
 use futures::future::BoxFuture;
 
-use crate::ReplicaIndex;
+use crate::{FileDisk, ReplicaIndex};
 
 /// A call that returned no response. The peer may or may not have handled the request.
 #[derive(Clone, Debug, thiserror::Error)]
@@ -45,8 +45,38 @@ impl Clock for SystemClock {
     }
 }
 
-/// One directory of files.
-pub trait Disk: Send + Sync + 'static {}
+/// One directory of files. Each change is durable when its future returns `Ok`; a crash before
+/// that may leave any part of it.
+pub trait Disk: Send + Sync + 'static {
+    /// Returns the names of all files.
+    fn list_files(&self) -> BoxFuture<'static, io::Result<Vec<String>>>;
+    /// Returns the contents of file `name`.
+    fn read_file(&self, name: &str) -> BoxFuture<'static, io::Result<Bytes>>;
+    /// Appends `data` to file `name`, which is created if it does not exist.
+    fn append_file(&self, name: &str, data: Bytes) -> BoxFuture<'static, io::Result<()>>;
+    /// Shortens file `name` to `length` bytes, and makes those bytes durable.
+    fn truncate_file(&self, name: &str, length: u64) -> BoxFuture<'static, io::Result<()>>;
+    /// Atomically renames file `name`, replacing any file `new_name`.
+    fn rename_file(&self, name: &str, new_name: &str) -> BoxFuture<'static, io::Result<()>>;
+    /// Removes file `name`, if it exists.
+    fn remove_file(&self, name: &str) -> BoxFuture<'static, io::Result<()>>;
+}
+
+/// Runs a replica's background tasks, inside a Tokio runtime.
+pub trait Executor: Send + Sync + 'static {
+    /// Starts `task`.
+    fn spawn_task(&self, task: BoxFuture<'static, ()>);
+}
+
+/// Runs tasks on the current Tokio runtime.
+#[derive(Clone, Copy, Debug)]
+pub struct TokioExecutor;
+
+impl Executor for TokioExecutor {
+    fn spawn_task(&self, task: BoxFuture<'static, ()>) {
+        tokio::spawn(task);
+    }
+}
 
 /// Everything nondeterministic that a replica uses, except the network.
 pub struct Environment {
@@ -54,13 +84,20 @@ pub struct Environment {
     pub disk: Arc<dyn Disk>,
     /// The wall clock.
     pub clock: Arc<dyn Clock>,
+    /// Runs the background tasks.
+    pub executor: Arc<dyn Executor>,
     /// Seeds all of the replica's random values. It must be secret and differ at every boot.
     pub random_seed: [u8; 32],
 }
 
 impl Environment {
     /// Returns the production environment, with storage in `data_directory/raft`.
-    pub fn open(_data_directory: &Path) -> io::Result<Self> {
-        unimplemented!()
+    pub fn open(data_directory: &Path) -> io::Result<Self> {
+        Ok(Self {
+            disk: Arc::new(FileDisk::open(data_directory)?),
+            clock: Arc::new(SystemClock),
+            executor: Arc::new(TokioExecutor),
+            random_seed: rand::random(),
+        })
     }
 }

@@ -38,6 +38,9 @@ pub enum StartError {
     /// `initialize` found existing storage.
     #[error("the data directory already holds replication storage")]
     AlreadyInitialized,
+    /// A file was written by another version of the storage format.
+    #[error("replication file {0} has an unsupported format version; this build reads v1")]
+    UnsupportedFormat(String),
     /// The disk failed.
     #[error("replication storage failed: {0}")]
     Storage(#[from] io::Error),

@@ -1,21 +1,37 @@
 //! Replication of one ledger shard: Raft, a durable log, ledger time and recovery, generic over
 //! an application [`StateMachine`]. `docs/replication.md` describes the protocols.
 
+mod applier;
+mod compaction;
 mod config;
+mod election;
 mod environment;
 mod error;
+mod leadership;
+mod ledger_clock;
+mod peer;
+mod proposer;
+mod reader;
+mod recovery;
 mod replica;
+mod runtime;
+mod shared;
 mod state_machine;
 mod status;
+mod storage;
+mod types;
 
 pub use config::Config;
-pub use environment::{Clock, Disk, Environment, Network, NetworkError, SystemClock};
+pub use environment::{
+    Clock, Disk, Environment, Executor, Network, NetworkError, SystemClock, TokioExecutor,
+};
 pub use error::{NotLeader, ProposeError, StartError};
-pub use replica::{Replica, force_recovery, initialize};
+pub use replica::Replica;
 pub use state_machine::{
     AppliedEntry, Certification, RestoreSource, SnapshotFuture, StateMachine, StateMachineError,
 };
-pub use status::{Role, Status};
+pub use status::{Role, Statistics, Status};
+pub use storage::{FORCE_MARKER, FileDisk, INTACT_MARKER, force_recovery, initialize};
 
 /// The position of a replica in its shard, from 0 to `replica_count - 1`.
 pub type ReplicaIndex = u8;

@@ -5,7 +5,7 @@ use crate::ReplicaIndex;
 /// A replica's current function in its shard.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Role {
-    /// Booted, and not yet allowed to vote, campaign or count toward a commit.
+    /// Booted, and not yet known to hold everything that it promised before the boot.
     Recovering,
     /// A full member that is not the leader.
     Follower,
@@ -22,8 +22,21 @@ pub struct Status {
     pub role: Role,
     /// The replica that this one takes for the leader.
     pub leader: Option<ReplicaIndex>,
-    /// The current Raft term.
+    /// The current term. No two leaders have the same one.
     pub term: u64,
     /// The error that halted the replica. The process should exit with it.
     pub failure: Option<String>,
+}
+
+/// A replica's progress, for monitoring.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Statistics {
+    /// The index of the last entry in the log.
+    pub last_log_index: u64,
+    /// The index of the last entry passed to the state machine.
+    pub applied_index: u64,
+    /// The index of the last entry that the current snapshot covers.
+    pub snapshot_index: u64,
+    /// The size of the log in memory.
+    pub log_bytes: u64,
 }

@@ -1,0 +1,262 @@
+//! Connects the application's state machine to openraft.
+
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+
+use futures::future::BoxFuture;
+use futures::{Stream, TryStreamExt};
+use openraft::alias::{SnapshotMetaOf, SnapshotOf, StoredMembershipOf};
+use openraft::storage::{EntryResponder, RaftStateMachine};
+use openraft::{EntryPayload, Membership, RaftSnapshotBuilder};
+use tokio::sync::Mutex;
+
+use crate::proposer::Proposer;
+use crate::shared::Shared;
+use crate::storage::SnapshotStore;
+use crate::types::{
+    AppliedState, Batch, Entry, LogId, Snapshot, Types, convert_to_term, measure_entry,
+};
+use crate::{
+    AppliedEntry, Certification, Config, ReplicaIndex, RestoreSource, SnapshotFuture, StateMachine,
+    StateMachineError,
+};
+
+type Result<T> = std::result::Result<T, StateMachineError>;
+
+/// A [`StateMachine`] and its proposer without their type parameters.
+trait Application: Send {
+    fn apply_entry(&mut self, entry: AppliedEntry) -> BoxFuture<'_, Result<()>>;
+    fn build_snapshot(&mut self) -> SnapshotFuture;
+    fn restore_snapshot(&mut self, source: RestoreSource) -> BoxFuture<'_, Result<()>>;
+}
+
+impl<S: StateMachine> Application for (S, Arc<Proposer<S::Response>>) {
+    fn apply_entry(&mut self, entry: AppliedEntry) -> BoxFuture<'_, Result<()>> {
+        Box::pin(async move {
+            let (seed, command_count) = (entry.seed, entry.commands.len());
+            let responses = self.0.apply(entry).await?;
+            if responses.len() != command_count {
+                return Err(StateMachineError::Fatal(format!(
+                    "apply returned {} responses for {command_count} commands",
+                    responses.len()
+                )));
+            }
+            self.1.complete_batch(&seed, responses.into_iter().map(Ok));
+            Ok(())
+        })
+    }
+
+    fn build_snapshot(&mut self) -> SnapshotFuture {
+        self.0.build_snapshot()
+    }
+
+    fn restore_snapshot(&mut self, source: RestoreSource) -> BoxFuture<'_, Result<()>> {
+        Box::pin(self.0.restore(source))
+    }
+}
+
+/// The application's state. It can be ahead of Raft, because a snapshot from the leader is restored
+/// before Raft sees it: openraft treats a failed installation as fatal, and blocks during a slow one.
+pub(crate) struct Machine {
+    application: Box<dyn Application>,
+    applied: AppliedState,
+    shared: Arc<Shared>,
+}
+
+impl Machine {
+    pub fn new<S: StateMachine>(
+        state_machine: S,
+        proposer: Arc<Proposer<S::Response>>,
+        shared: Arc<Shared>,
+    ) -> Self {
+        let applied = shared
+            .snapshot
+            .lock()
+            .as_ref()
+            .map(|snapshot| snapshot.applied);
+        let application = Box::new((state_machine, proposer));
+        let mut machine = Self {
+            application,
+            applied: AppliedState::default(),
+            shared,
+        };
+        machine.set_applied(applied.unwrap_or_default());
+        machine
+    }
+
+    /// A snapshot holds committed state only, so restoring it is safe whoever leads by now.
+    pub async fn restore_from_peer(
+        &mut self,
+        snapshot: &Snapshot,
+        replica_index: ReplicaIndex,
+    ) -> Result<()> {
+        if snapshot.applied.last_log_id > self.applied.last_log_id {
+            let source = RestoreSource::Peer {
+                snapshot: snapshot.application_state.clone(),
+                replica_index,
+            };
+            self.application.restore_snapshot(source).await?;
+            self.set_applied(snapshot.applied);
+        }
+        Ok(())
+    }
+
+    fn set_applied(&mut self, applied: AppliedState) {
+        self.applied = applied;
+        let index = applied.last_log_id.map_or(0, |log_id| log_id.index);
+        self.shared.applied_index.store(index, Ordering::SeqCst);
+        self.shared
+            .ledger_clock
+            .lock()
+            .observe_time(applied.time_ms);
+    }
+
+    async fn apply_entry(&mut self, entry: Entry) -> Result<()> {
+        let last_log_id = Some(entry.log_id);
+        if last_log_id <= self.applied.last_log_id {
+            return Ok(());
+        }
+        self.shared
+            .bytes_since_snapshot
+            .fetch_add(measure_entry(&entry), Ordering::Relaxed);
+        let ballot = Some(entry.log_id.leader_id);
+        if let EntryPayload::Normal(batch) = entry.payload {
+            let entry = self.convert_batch(entry.log_id, batch)?;
+            // Set first, so that a tick requested inside `apply` certifies this entry.
+            self.set_applied(AppliedState {
+                last_log_id,
+                time_ms: entry.time_ms,
+                batch_ballot: ballot,
+            });
+            return self.application.apply_entry(entry).await;
+        }
+        self.set_applied(AppliedState {
+            last_log_id,
+            ..self.applied
+        });
+        self.shared
+            .update_leadership(|leadership| leadership.applied_ballot = ballot);
+        Ok(())
+    }
+
+    fn convert_batch(&self, log_id: LogId, batch: Batch) -> Result<AppliedEntry> {
+        let time_ms = batch.time_ms.max(self.applied.time_ms);
+        Ok(AppliedEntry {
+            index: log_id.index,
+            term: convert_to_term(log_id.leader_id, self.shared.config.replica_count),
+            is_first_of_term: self.applied.batch_ballot != Some(log_id.leader_id),
+            time_ms,
+            seed: batch.seed,
+            certification: Certification {
+                commit_index: batch.commit_index,
+                time_ms,
+            },
+            commands: batch.decode_commands().ok_or_else(|| {
+                StateMachineError::Fatal(format!("entry {log_id} has malformed commands"))
+            })?,
+        })
+    }
+}
+
+/// The membership is constant, so no entry records it.
+fn build_membership(config: &Config) -> StoredMembershipOf<Types> {
+    let voters = (0..config.replica_count).collect();
+    StoredMembershipOf::<Types>::new(None, Membership::new_with_defaults(vec![voters], []))
+}
+
+pub(crate) fn wrap_snapshot(snapshot: Snapshot, config: &Config) -> SnapshotOf<Types, Snapshot> {
+    let last_log_id = snapshot.applied.last_log_id;
+    let meta = SnapshotMetaOf::<Types> {
+        last_log_id,
+        last_membership: build_membership(config),
+    };
+    openraft::Snapshot { meta, snapshot }
+}
+
+pub(crate) struct Applier {
+    pub machine: Arc<Mutex<Machine>>,
+    pub snapshots: SnapshotStore,
+    pub shared: Arc<Shared>,
+    /// The last entry that Raft has applied or installed.
+    pub last_log_id: Option<LogId>,
+}
+
+impl RaftStateMachine<Types> for Applier {
+    type SnapshotData = Snapshot;
+    type SnapshotBuilder = SnapshotBuilder;
+
+    async fn applied_state(&mut self) -> io::Result<(Option<LogId>, StoredMembershipOf<Types>)> {
+        Ok((self.last_log_id, build_membership(&self.shared.config)))
+    }
+
+    async fn apply<S>(&mut self, mut entries: S) -> io::Result<()>
+    where
+        S: Stream<Item = io::Result<EntryResponder<Types>>> + Unpin + Send,
+    {
+        let mut machine = self.machine.lock().await;
+        while let Some((entry, responder)) = entries.try_next().await? {
+            self.last_log_id = Some(entry.log_id);
+            machine.apply_entry(entry).await.map_err(io::Error::other)?;
+            if let Some(responder) = responder {
+                responder.send(());
+            }
+        }
+        Ok(())
+    }
+
+    async fn try_create_snapshot_builder(&mut self, _force: bool) -> Option<SnapshotBuilder> {
+        let mut machine = self.machine.lock().await;
+        let is_in_step = machine.applied.last_log_id == self.last_log_id;
+        is_in_step.then(|| self.capture_state(&mut machine))
+    }
+
+    async fn get_snapshot_builder(&mut self) -> SnapshotBuilder {
+        self.capture_state(&mut *self.machine.lock().await)
+    }
+
+    /// The state machine has already restored `snapshot`.
+    async fn install_snapshot(
+        &mut self,
+        meta: &SnapshotMetaOf<Types>,
+        snapshot: Snapshot,
+    ) -> io::Result<()> {
+        self.last_log_id = meta.last_log_id;
+        self.snapshots.save_snapshot(&snapshot).await
+    }
+
+    async fn get_current_snapshot(&mut self) -> io::Result<Option<SnapshotOf<Types, Snapshot>>> {
+        let snapshot = self.shared.snapshot.lock().clone();
+        Ok(snapshot.map(|snapshot| wrap_snapshot(snapshot, &self.shared.config)))
+    }
+}
+
+impl Applier {
+    fn capture_state(&self, machine: &mut Machine) -> SnapshotBuilder {
+        self.shared.bytes_since_snapshot.store(0, Ordering::Relaxed);
+        let (applied, application_state) = (machine.applied, machine.application.build_snapshot());
+        let (snapshots, config) = (self.snapshots.clone(), self.shared.config.clone());
+        SnapshotBuilder(parking_lot::Mutex::new(Box::pin(async move {
+            let application_state = application_state.await.map_err(io::Error::other)?;
+            let snapshot = Snapshot {
+                applied,
+                application_state,
+            };
+            snapshots.save_snapshot(&snapshot).await?;
+            Ok(wrap_snapshot(snapshot, &config))
+        })))
+    }
+}
+
+type BuildResult = io::Result<SnapshotOf<Types, Snapshot>>;
+
+/// The mutex only makes the builder `Sync`.
+pub(crate) struct SnapshotBuilder(parking_lot::Mutex<BoxFuture<'static, BuildResult>>);
+
+impl RaftSnapshotBuilder<Types> for SnapshotBuilder {
+    type SnapshotData = Snapshot;
+
+    async fn build_snapshot(&mut self) -> BuildResult {
+        self.0.get_mut().await
+    }
+}

@@ -1,0 +1,40 @@
+//! Decides when to snapshot and when to purge the log from memory.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use openraft::errors::Fatal;
+use tokio::time::{Instant, sleep};
+
+use crate::shared::Shared;
+use crate::types::{Raft, Types};
+
+const CHECK_INTERVAL: Duration = Duration::from_millis(100);
+
+/// Purges up to the previous snapshot when the next is due, so that a follower that is less than
+/// one snapshot behind catches up from the log.
+pub(crate) async fn run_compaction(shared: Arc<Shared>, raft: Raft) -> Result<(), Fatal<Types>> {
+    let config = &shared.config;
+    let mut last_compaction = Instant::now();
+    loop {
+        sleep(CHECK_INTERVAL.min(config.snapshot_interval)).await;
+        let new_bytes = shared.bytes_since_snapshot.load(Ordering::Relaxed);
+        let is_due = new_bytes >= config.snapshot_threshold_bytes
+            || last_compaction.elapsed() >= config.snapshot_interval
+            || shared.is_log_full();
+        if !is_due {
+            continue;
+        }
+        last_compaction = Instant::now();
+        if let Some(covered) = shared.get_snapshot_log_id() {
+            shared
+                .retained_index
+                .store(covered.index + 1, Ordering::Relaxed);
+            raft.trigger().purge_log(covered.index).await?;
+        }
+        if new_bytes > 0 {
+            raft.trigger().snapshot().await?;
+        }
+    }
+}

@@ -1,0 +1,144 @@
+//! The wire format: a version byte, the sender's `replica_count`, and a postcard value.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use openraft::raft::{
+    AppendEntriesRequest, AppendError, AppendResult, ConflictHint, TransferLeaderRequest,
+    VoteRequest, VoteResponse,
+};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use super::epochs::Epoch;
+use crate::types::{AppliedState, Ballot, LogId, Types, Vote, encode_after};
+use crate::{Config, NetworkError, ReplicaIndex};
+
+const WIRE_VERSION: u8 = 1;
+
+#[derive(Serialize, Deserialize)]
+pub(super) enum Request {
+    /// Answered with a [`Report`].
+    Probe { boot_id: u64, is_recovered: bool },
+    /// Answered with an [`AppendReply`].
+    Append(AppendEntriesRequest<Types>),
+    /// Answered with a [`VoteReply`].
+    Vote {
+        request: VoteRequest<Types>,
+        is_pre_vote: bool,
+    },
+    /// Answered with a [`SnapshotReply`].
+    Snapshot(SnapshotChunk),
+    /// Answered with `()`.
+    TransferLeader(TransferLeaderRequest<Types>),
+}
+
+/// Why a request was not handled. A response is a `Result<Reply, Refusal>`.
+#[derive(Debug, Serialize, Deserialize, thiserror::Error)]
+pub(super) enum Refusal {
+    #[error("the request is malformed, or its wire version or replica_count differs")]
+    Malformed,
+    #[error("the replica is recovering")]
+    Recovering,
+    #[error("the replica's log has reached max_log_bytes")]
+    LogFull,
+    #[error("the replica could not restore the snapshot")]
+    RestoreFailed,
+    #[error("the replica has stopped")]
+    Stopped,
+}
+
+/// A replica's answer to a probe.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Report {
+    pub replica_index: ReplicaIndex,
+    pub(super) epoch: Epoch,
+    pub wall_time: Duration,
+    pub ballot: Option<Ballot>,
+    pub last_log_id: Option<LogId>,
+    /// It won the election for `ballot` during this boot.
+    pub is_leader: bool,
+    /// It has raised its vote to its floor during this boot.
+    pub has_floor: bool,
+    pub is_recovered: bool,
+    /// Its storage is not known to have lost anything.
+    pub is_intact: bool,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct VoteReply {
+    pub response: VoteResponse<Types>,
+    /// Read after the vote was cast.
+    pub epoch: Epoch,
+}
+
+/// [`AppendResult`], which has no serialization of its own.
+#[derive(Serialize, Deserialize)]
+pub(super) enum AppendReply {
+    Matched(Option<LogId>),
+    Conflict(LogId, Option<Vec<LogId>>),
+    HigherVote(Vote),
+}
+
+impl From<AppendResult<Types>> for AppendReply {
+    fn from(result: AppendResult<Types>) -> Self {
+        match result {
+            Ok(log_id) => Self::Matched(log_id),
+            Err(AppendError::Conflict { log_id, hint }) => {
+                Self::Conflict(log_id, hint.map(|hint| hint.log_ids))
+            }
+            Err(AppendError::HigherVote(vote)) => Self::HigherVote(vote),
+        }
+    }
+}
+
+impl From<AppendReply> for AppendResult<Types> {
+    fn from(reply: AppendReply) -> Self {
+        match reply {
+            AppendReply::Matched(log_id) => Ok(log_id),
+            AppendReply::Conflict(log_id, hint) => Err(AppendError::Conflict {
+                log_id,
+                hint: hint.map(ConflictHint::new),
+            }),
+            AppendReply::HigherVote(vote) => Err(AppendError::HigherVote(vote)),
+        }
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct SnapshotChunk {
+    pub vote: Vote,
+    pub applied: AppliedState,
+    pub total_bytes: u64,
+    pub offset: u64,
+    pub data: Bytes,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(super) enum SnapshotReply {
+    /// The receiver needs the bytes from this offset.
+    Continue(u64),
+    /// A restore is in progress; the sender asks again.
+    Restoring,
+    /// The receiver's vote. It installed the snapshot, unless that is above the sender's.
+    Finished(Vote),
+}
+
+pub(super) fn encode_message(config: &Config, message: &impl Serialize) -> Bytes {
+    encode_after(&[WIRE_VERSION, config.replica_count], message).into()
+}
+
+pub(super) fn decode_message<T: DeserializeOwned>(
+    config: &Config,
+    data: &[u8],
+) -> Result<T, Refusal> {
+    data.strip_prefix(&[WIRE_VERSION, config.replica_count])
+        .and_then(|payload| postcard::from_bytes(payload).ok())
+        .ok_or(Refusal::Malformed)
+}
+
+impl From<Refusal> for NetworkError {
+    fn from(refusal: Refusal) -> Self {
+        Self(refusal.to_string())
+    }
+}

@@ -1,0 +1,15 @@
+//! The protocol between the replicas of a shard.
+
+mod client;
+mod epochs;
+mod message;
+mod probe;
+mod server;
+mod snapshot_transfer;
+
+pub(crate) use client::ClientFactory;
+pub(crate) use epochs::Epochs;
+pub(crate) use message::Report;
+pub(crate) use probe::{build_report, probe_peers};
+pub(crate) use server::Server;
+pub(crate) use snapshot_transfer::IncomingSnapshot;

@@ -1,0 +1,153 @@
+//! Handles the requests of peers, and withholds them from Raft while recovery forbids them.
+
+use std::sync::{Arc, Weak};
+
+use bytes::Bytes;
+use futures::FutureExt;
+use futures::future::{BoxFuture, ready};
+use openraft::LogIdOptionExt;
+use openraft::raft::{AppendEntriesRequest, TransferLeaderRequest, VoteRequest};
+use serde::Serialize;
+use tokio::sync::Mutex;
+
+use super::message::{
+    AppendReply, Refusal, Report, Request, VoteReply, decode_message, encode_message,
+};
+use super::probe::build_report;
+use crate::ReplicaIndex;
+use crate::applier::Machine;
+use crate::shared::Shared;
+use crate::types::{Raft, Types};
+
+pub(crate) struct Server {
+    pub shared: Arc<Shared>,
+    /// Weak, so that a stopped replica releases the state machine.
+    pub machine: Weak<Mutex<Machine>>,
+}
+
+impl Server {
+    /// Polls the handler once, which passes entries to Raft in the order of the calls.
+    pub fn handle_request(
+        self: Arc<Self>,
+        from_index: ReplicaIndex,
+        request: Bytes,
+    ) -> BoxFuture<'static, Bytes> {
+        let mut response = async move { self.dispatch_request(from_index, request).await }.boxed();
+        match tokio::task::unconstrained(&mut response).now_or_never() {
+            Some(response) => ready(response).boxed(),
+            None => response,
+        }
+    }
+
+    async fn dispatch_request(&self, from_index: ReplicaIndex, request: Bytes) -> Bytes {
+        match self.decode_request(from_index, request) {
+            Err(refusal) => self.encode_response::<()>(Err(refusal)),
+            Ok(Request::Probe {
+                boot_id,
+                is_recovered,
+            }) => self.encode_response(Ok(self.handle_probe(from_index, boot_id, is_recovered))),
+            Ok(Request::Append(request)) => self.encode_response(self.handle_append(request).await),
+            Ok(Request::Vote {
+                request,
+                is_pre_vote,
+            }) => self.encode_response(self.handle_vote(request, is_pre_vote).await),
+            Ok(Request::Snapshot(chunk)) => {
+                self.encode_response(self.handle_snapshot_chunk(from_index, chunk).await)
+            }
+            Ok(Request::TransferLeader(request)) => {
+                self.encode_response(self.handle_transfer(request).await)
+            }
+        }
+    }
+
+    fn decode_request(&self, from_index: ReplicaIndex, request: Bytes) -> Result<Request, Refusal> {
+        if self.shared.leadership.lock().is_stopped {
+            return Err(Refusal::Stopped);
+        }
+        if !self
+            .shared
+            .config
+            .list_peers()
+            .any(|index| index == from_index)
+        {
+            return Err(Refusal::Malformed);
+        }
+        decode_message(&self.shared.config, &request)
+    }
+
+    fn encode_response<T: Serialize>(&self, response: Result<T, Refusal>) -> Bytes {
+        encode_message(&self.shared.config, &response)
+    }
+
+    pub(super) fn get_raft(&self) -> Result<&Raft, Refusal> {
+        self.shared.raft.get().ok_or(Refusal::Recovering)
+    }
+
+    /// The epoch changes before the report is built, so a vote under the old epoch is in it.
+    fn handle_probe(&self, from_index: ReplicaIndex, boot_id: u64, is_recovered: bool) -> Report {
+        self.shared
+            .epochs
+            .lock()
+            .record_probe(from_index, boot_id, is_recovered);
+        if !is_recovered {
+            // The other replicas' epochs are changing too.
+            self.shared.probe_request.notify_one();
+        }
+        build_report(&self.shared)
+    }
+
+    async fn handle_append(
+        &self,
+        request: AppendEntriesRequest<Types>,
+    ) -> Result<AppendReply, Refusal> {
+        let indexes = request.entries.iter().map(|entry| entry.log_id.index);
+        if !indexes
+            .zip(request.prev_log_id.next_index()..)
+            .all(|(actual, expected)| actual == expected)
+        {
+            return Err(Refusal::Malformed);
+        }
+        // A full log can be compacted only once the leader has committed in its own term.
+        let can_compact =
+            request.leader_commit.map(|log_id| log_id.leader_id) == Some(request.vote.leader_id);
+        let last_index = self.shared.log.lock().get_last_log_id().index();
+        let grows_log = request.entries.last().map(|entry| entry.log_id.index) > last_index;
+        if grows_log && can_compact && self.shared.is_log_full() {
+            return Err(Refusal::LogFull);
+        }
+        let result = self.get_raft()?.append_entries(request).await;
+        Ok(result.map_err(|_| Refusal::Stopped)?.into())
+    }
+
+    async fn handle_vote(
+        &self,
+        request: VoteRequest<Types>,
+        is_pre_vote: bool,
+    ) -> Result<VoteReply, Refusal> {
+        let raft = self.get_raft()?;
+        if request.last_log_id < *self.shared.log_floor.lock() {
+            return Err(Refusal::Recovering);
+        }
+        let result = if is_pre_vote {
+            raft.pre_vote(request).await
+        } else {
+            raft.vote(request).await
+        };
+        let response = result.map_err(|_| Refusal::Stopped)?;
+        Ok(VoteReply {
+            response,
+            epoch: self.shared.epochs.lock().own,
+        })
+    }
+
+    async fn handle_transfer(&self, request: TransferLeaderRequest<Types>) -> Result<(), Refusal> {
+        if !self.shared.leadership.lock().is_recovered {
+            return Err(Refusal::Recovering);
+        }
+        self.get_raft()?
+            .handle_transfer_leader(request)
+            .await
+            .map(drop)
+            .map_err(|_| Refusal::Stopped)
+    }
+}

@@ -1,0 +1,45 @@
+//! The recovery rule. `docs/replication.md` has its proof.
+
+use crate::Config;
+use crate::peer::Report;
+use crate::types::{Ballot, LogId};
+
+/// An upper bound on every promise of this replica's earlier boots that any quorum can count.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) struct Floor {
+    pub ballot: Option<Ballot>,
+    pub log_id: Option<LogId>,
+}
+
+/// Returns the floor, if `peers` suffice. Each must be from one round of probes, under an epoch
+/// that was known before the round began.
+pub(super) fn compute_floor(
+    config: &Config,
+    own: &Report,
+    peers: &[Report],
+    is_forced: bool,
+) -> Option<Floor> {
+    let majority = config.get_majority();
+    let reports = || peers.iter().chain([own]);
+    let intact_count = reports().filter(|report| report.is_intact).count();
+    let is_sufficient = has_confirmed_leader(peers, majority)
+        || (peers.len() == config.list_peers().count() && intact_count >= majority)
+        || (is_forced && reports().count() >= majority && intact_count > 0);
+    is_sufficient.then(|| Floor {
+        ballot: reports().filter_map(|report| report.ballot).max(),
+        log_id: peers.iter().filter_map(|report| report.last_log_id).max(),
+    })
+}
+
+/// Whether a majority of the shard, all past their own poll, has no ballot above its leader's.
+fn has_confirmed_leader(peers: &[Report], majority: usize) -> bool {
+    peers
+        .iter()
+        .filter(|leader| leader.is_leader)
+        .any(|leader| {
+            let confirming = peers
+                .iter()
+                .filter(|peer| peer.has_floor && peer.ballot <= leader.ballot);
+            confirming.count() >= majority
+        })
+}

@@ -1,0 +1,157 @@
+//! Takes a replica from boot to full membership, and then keeps its clock anchored.
+//!
+//! A replica cannot tell whether its disk has forgotten a vote or an entry. So it polls its peers
+//! for a floor, raises its vote to the floor, and only then starts Raft. It campaigns once its
+//! log has reached the floor; until then it votes as if its log ended there.
+
+mod floor;
+
+use std::error::Error;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use openraft::storage::RaftLogStorage;
+use tokio::time::{Instant, sleep, timeout};
+
+use self::floor::{Floor, compute_floor};
+use crate::applier::Applier;
+use crate::compaction::run_compaction;
+use crate::election::run_elections;
+use crate::peer::{ClientFactory, Report, build_report, probe_peers};
+use crate::shared::Shared;
+use crate::storage::LogStore;
+use crate::types::{Raft, Vote};
+use crate::{Disk, FORCE_MARKER, INTACT_MARKER};
+
+const POLL_INTERVAL: Duration = Duration::from_millis(20);
+const CLOCK_PROBE_INTERVAL: Duration = Duration::from_millis(500);
+/// How long the normal rule is tried before a force marker counts, and between warnings.
+const STALL_INTERVAL: Duration = Duration::from_secs(2);
+
+type Result<T> = std::result::Result<T, Box<dyn Error + Send + Sync>>;
+
+pub(crate) struct Recovery {
+    pub shared: Arc<Shared>,
+    pub disk: Arc<dyn Disk>,
+    pub raft_config: openraft::Config,
+}
+
+impl Recovery {
+    pub async fn run(self, applier: Applier) -> Result<()> {
+        let floor = self.wait_for_floor().await?;
+        self.start_raft(floor, applier).await?;
+        self.wait_for_catch_up().await?;
+        self.shared
+            .update_leadership(|leadership| leadership.is_recovered = true);
+        loop {
+            timeout(CLOCK_PROBE_INTERVAL, self.shared.probe_request.notified())
+                .await
+                .ok();
+            probe_peers(&self.shared).await;
+            sleep(POLL_INTERVAL).await;
+        }
+    }
+
+    async fn poll_floor(&self, is_forced: bool) -> (Option<Floor>, Vec<Report>) {
+        let peers = probe_peers(&self.shared).await;
+        let own = build_report(&self.shared);
+        (
+            compute_floor(&self.shared.config, &own, &peers, is_forced),
+            peers,
+        )
+    }
+
+    async fn wait_for_floor(&self) -> Result<Floor> {
+        let (mut is_forced, mut checked_at) = (false, Instant::now());
+        loop {
+            let (floor, peers) = self.poll_floor(is_forced).await;
+            if let Some(floor) = floor {
+                tracing::info!(?floor, is_forced, "recovery has its floor");
+                self.disk.remove_file(FORCE_MARKER).await?;
+                return Ok(floor);
+            }
+            if checked_at.elapsed() >= STALL_INTERVAL {
+                checked_at = Instant::now();
+                is_forced = self
+                    .disk
+                    .list_files()
+                    .await?
+                    .iter()
+                    .any(|name| name == FORCE_MARKER);
+                tracing::warn!(
+                    answering_peers = ?peers.iter().map(|peer| peer.replica_index).collect::<Vec<_>>(),
+                    intact_peer_count = peers.iter().filter(|peer| peer.is_intact).count(),
+                    "recovery waits for a leader with a majority, or for all peers with a majority of intact disks"
+                );
+            }
+            sleep(POLL_INTERVAL).await;
+        }
+    }
+
+    async fn start_raft(&self, floor: Floor, applier: Applier) -> Result<()> {
+        let shared = &self.shared;
+        let mut log_store = LogStore(shared.clone());
+        if let Some(ballot) = floor.ballot {
+            log_store
+                .save_vote(&Vote::new(ballot.term, ballot.node_id))
+                .await?;
+        }
+        *shared.log_floor.lock() = floor.log_id;
+        let (index, config) = (
+            shared.config.replica_index,
+            Arc::new(self.raft_config.clone()),
+        );
+        let raft = Raft::new(
+            index,
+            config,
+            ClientFactory(shared.clone()),
+            log_store,
+            applier,
+        )
+        .await?;
+        shared.raft.get_or_init(|| raft.clone());
+        shared.spawn_essential(run_elections(shared.clone(), raft.clone()));
+        shared.spawn_essential(run_compaction(shared.clone(), raft));
+        Ok(())
+    }
+
+    /// Keeps polling, because the floor may be an uncommitted entry that a crash has since lost.
+    /// Every floor is valid, so the lowest one counts.
+    async fn wait_for_catch_up(&self) -> Result<()> {
+        let shared = &self.shared;
+        let mut warned_at = Instant::now();
+        loop {
+            let has_time = shared
+                .ledger_clock
+                .lock()
+                .read_time_ms(Instant::now())
+                .is_some();
+            let log_floor = *shared.log_floor.lock();
+            let has_log = build_report(shared).last_log_id >= log_floor;
+            if has_time && has_log {
+                break;
+            }
+            if warned_at.elapsed() >= STALL_INTERVAL {
+                warned_at = Instant::now();
+                tracing::warn!(
+                    has_time,
+                    has_log,
+                    "recovery waits for the log or for agreeing clocks"
+                );
+            }
+            sleep(POLL_INTERVAL).await;
+            if let (Some(floor), _) = self.poll_floor(false).await {
+                *shared.log_floor.lock() = floor.log_id.min(log_floor);
+            }
+        }
+        // From here on, the replica's own log bounds its votes.
+        *shared.log_floor.lock() = None;
+        if !*shared.is_intact.lock() {
+            shared.write_queue.flush_records().await?;
+            self.disk.append_file(INTACT_MARKER, Bytes::new()).await?;
+            *shared.is_intact.lock() = true;
+        }
+        Ok(())
+    }
+}

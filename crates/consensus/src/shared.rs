@@ -1,0 +1,126 @@
+//! The state that a replica's tasks share.
+
+use std::fmt::Display;
+use std::sync::atomic::AtomicU64;
+use std::sync::{Arc, OnceLock};
+
+use parking_lot::Mutex;
+use rand::Rng;
+use rand::distr::{Distribution, StandardUniform};
+use rand_chacha::ChaCha12Rng;
+use tokio::sync::{Notify, watch};
+
+use crate::leadership::Leadership;
+use crate::ledger_clock::LedgerClock;
+use crate::peer::{Epochs, IncomingSnapshot};
+use crate::runtime::TaskGroup;
+use crate::storage::{Log, WriteQueue};
+use crate::types::{Ballot, LogId, Raft, Snapshot};
+use crate::{Clock, Config, Network, NotLeader, Status};
+
+pub(crate) struct Shared {
+    pub config: Config,
+    pub network: Arc<dyn Network>,
+    pub clock: Arc<dyn Clock>,
+    pub tasks: TaskGroup,
+    pub random: Mutex<ChaCha12Rng>,
+
+    /// Set when recovery has raised the vote. Until then the replica answers only probes.
+    pub raft: OnceLock<Raft>,
+    /// The log ID that recovery found; this replica votes for no candidate below it.
+    pub log_floor: Mutex<Option<LogId>>,
+    /// Whether [`crate::INTACT_MARKER`] existed at boot, or has been created since.
+    pub is_intact: Mutex<bool>,
+    pub epochs: Mutex<Epochs>,
+    /// Makes a recovered replica probe its peers now.
+    pub probe_request: Notify,
+
+    pub log: Mutex<Log>,
+    pub write_queue: WriteQueue,
+    /// The snapshot on the disk.
+    pub snapshot: Mutex<Option<Snapshot>>,
+    pub incoming_snapshot: Mutex<IncomingSnapshot>,
+    /// The index of the entry being applied, or of the last one applied. It is committed.
+    pub applied_index: AtomicU64,
+    pub bytes_since_snapshot: AtomicU64,
+    /// Compaction has asked Raft to purge the entries below this index.
+    pub retained_index: AtomicU64,
+
+    pub ledger_clock: Mutex<LedgerClock>,
+    pub leadership: Mutex<Leadership>,
+    pub status: watch::Sender<Status>,
+}
+
+impl Shared {
+    /// Applies `change`, and publishes the resulting status if it differs.
+    pub fn update_leadership(&self, change: impl FnOnce(&mut Leadership)) {
+        let mut leadership = self.leadership.lock();
+        change(&mut leadership);
+        let status = leadership.build_status(&self.config);
+        if *self.status.borrow() != status {
+            tracing::info!(role = ?status.role, leader = status.leader, term = status.term, "status");
+            self.status.send_replace(status);
+        }
+    }
+
+    pub fn get_serving_ballot(&self) -> Result<Ballot, NotLeader> {
+        let ballot = self.leadership.lock().get_serving_ballot(&self.config);
+        ballot.ok_or_else(|| self.build_not_leader())
+    }
+
+    pub fn build_not_leader(&self) -> NotLeader {
+        NotLeader {
+            leader_hint: self.status.borrow().leader,
+        }
+    }
+
+    /// Waits until this replica no longer serves under `ballot`.
+    pub async fn wait_for_step_down(&self, ballot: Ballot) {
+        let mut status = self.status.subscribe();
+        while self.get_serving_ballot() == Ok(ballot) && status.changed().await.is_ok() {}
+    }
+
+    pub fn get_snapshot_log_id(&self) -> Option<LogId> {
+        self.snapshot
+            .lock()
+            .as_ref()
+            .and_then(|snapshot| snapshot.applied.last_log_id)
+    }
+
+    pub fn is_log_full(&self) -> bool {
+        self.log.lock().byte_count >= self.config.max_log_bytes
+    }
+
+    pub fn draw_random<T>(&self) -> T
+    where
+        StandardUniform: Distribution<T>,
+    {
+        self.random.lock().random()
+    }
+
+    /// Stops every task. The disk is left as after a crash, which is always safe.
+    pub fn stop_replica(&self, failure: Option<String>) {
+        self.update_leadership(|leadership| {
+            if !std::mem::replace(&mut leadership.is_stopped, true) {
+                if let Some(failure) = &failure {
+                    tracing::error!(failure, "the replica stops");
+                }
+                leadership.failure = failure;
+            }
+        });
+        self.tasks.cancel_tasks();
+    }
+
+    /// Starts `task`, and stops the replica if it fails.
+    pub fn spawn_essential<E: Display>(
+        self: &Arc<Self>,
+        task: impl Future<Output = Result<(), E>> + Send + 'static,
+    ) {
+        let shared = self.clone();
+        self.tasks.spawn_task(async move {
+            if let Err(error) = task.await {
+                shared.stop_replica(Some(error.to_string()));
+            }
+        });
+    }
+}

@@ -1,0 +1,175 @@
+//! Reads and checks a replica's files at boot.
+
+use std::collections::VecDeque;
+use std::io;
+
+use openraft::LogIdOptionExt;
+
+use super::frame::decode_frame;
+use super::segment::{Record, Segment};
+use super::snapshot::SNAPSHOT_SALT;
+use super::{FORMAT_SUFFIX, INTACT_MARKER, SNAPSHOT_FILE};
+use crate::types::{Ballot, Entry, Snapshot};
+use crate::{Disk, StartError};
+
+const SET_ASIDE_PREFIX: &str = "corrupt-";
+
+/// The contents of the disk at boot.
+#[derive(Default)]
+pub(crate) struct Loaded {
+    pub is_intact: bool,
+    pub ballot: Option<Ballot>,
+    pub snapshot: Option<Snapshot>,
+    /// The consecutive entries after `snapshot`.
+    pub entries: VecDeque<Entry>,
+    pub segments: VecDeque<Segment>,
+}
+
+pub(crate) enum LoadError {
+    /// The files are damaged, and the replica can recover without them.
+    Corrupt(String),
+    Fatal(StartError),
+}
+
+impl From<io::Error> for LoadError {
+    fn from(error: io::Error) -> Self {
+        Self::Fatal(error.into())
+    }
+}
+
+pub(crate) async fn load_storage(disk: &dyn Disk) -> Result<Loaded, LoadError> {
+    let names = disk.list_files().await?;
+    if let Some(name) = names.iter().find(|name| has_other_version(name)) {
+        return Err(LoadError::Fatal(StartError::UnsupportedFormat(
+            name.clone(),
+        )));
+    }
+    let mut loaded = Loaded {
+        is_intact: names.iter().any(|name| name == INTACT_MARKER),
+        ..Loaded::default()
+    };
+    if names.iter().any(|name| name == SNAPSHOT_FILE) {
+        let (snapshot, _) = decode_frame(SNAPSHOT_SALT, &disk.read_file(SNAPSHOT_FILE).await?)
+            .ok_or_else(|| LoadError::Corrupt(format!("{SNAPSHOT_FILE} fails its checksum")))?;
+        loaded.snapshot = Some(snapshot);
+    }
+    let segments = list_segments(&names);
+    for segment in &segments {
+        loaded
+            .replay_segment(disk, *segment, segments.last() == Some(segment))
+            .await?;
+    }
+    loaded.drop_covered_entries()?;
+    Ok(loaded)
+}
+
+/// Renames the files so that the replica starts empty, and removes those renamed earlier.
+pub(crate) async fn set_aside_storage(disk: &dyn Disk) -> io::Result<()> {
+    disk.remove_file(INTACT_MARKER).await?;
+    let names = disk.list_files().await?;
+    for name in names
+        .iter()
+        .filter(|name| name.starts_with(SET_ASIDE_PREFIX))
+    {
+        disk.remove_file(name).await?;
+    }
+    for name in &names {
+        if name == SNAPSHOT_FILE || Segment::parse_name(name).is_some() {
+            disk.rename_file(name, &format!("{SET_ASIDE_PREFIX}{name}"))
+                .await?;
+        }
+    }
+    Ok(())
+}
+
+fn has_other_version(name: &str) -> bool {
+    let has_version = name
+        .rsplit_once(".v")
+        .is_some_and(|(_, version)| version.parse::<u32>().is_ok());
+    has_version && !name.ends_with(FORMAT_SUFFIX) && !name.starts_with(SET_ASIDE_PREFIX)
+}
+
+fn list_segments(names: &[String]) -> Vec<Segment> {
+    let mut segments: Vec<_> = names
+        .iter()
+        .filter_map(|name| Segment::parse_name(name))
+        .collect();
+    segments.sort();
+    segments
+}
+
+impl Loaded {
+    /// Only the last frame of the last segment can be torn, because a frame is written after the
+    /// previous one is durable. Any other invalid frame is corruption.
+    async fn replay_segment(
+        &mut self,
+        disk: &dyn Disk,
+        mut segment: Segment,
+        is_last: bool,
+    ) -> Result<(), LoadError> {
+        let name = segment.format_name();
+        let data = disk.read_file(&name).await?;
+        let salt = segment.salt;
+        let decode_at = |offset: usize| decode_frame::<Vec<Record>>(salt, &data[offset..]);
+        let mut offset = 0;
+        while let Some((records, frame_bytes)) = decode_at(offset) {
+            records
+                .into_iter()
+                .for_each(|record| self.replay_record(record, &mut segment));
+            offset += frame_bytes;
+        }
+        if (offset..data.len()).any(|later| !is_last || decode_at(later).is_some()) {
+            return Err(LoadError::Corrupt(format!(
+                "{name} fails its checksum at byte {offset}"
+            )));
+        }
+        if is_last {
+            // Also syncs frames that the previous process wrote and did not sync.
+            disk.truncate_file(&name, offset as u64).await?;
+        }
+        self.segments.push_back(segment);
+        Ok(())
+    }
+
+    fn replay_record(&mut self, record: Record, segment: &mut Segment) {
+        match record {
+            Record::Ballot(ballot) => self.ballot = Some(ballot),
+            Record::TruncateFrom(index) => self.entries.retain(|entry| entry.log_id.index < index),
+            Record::Entry(entry) => {
+                let index = entry.log_id.index;
+                // A gap is valid if a snapshot covers it, which `drop_covered_entries` checks.
+                if self
+                    .entries
+                    .back()
+                    .is_some_and(|last| last.log_id.index + 1 != index)
+                {
+                    self.entries.clear();
+                }
+                segment.end_index = segment.end_index.max(index + 1);
+                self.entries.push_back(entry);
+            }
+        }
+    }
+
+    fn drop_covered_entries(&mut self) -> Result<(), LoadError> {
+        let covered = self
+            .snapshot
+            .as_ref()
+            .and_then(|snapshot| snapshot.applied.last_log_id);
+        let expected_index = covered.next_index();
+        self.entries
+            .retain(|entry| entry.log_id.index >= expected_index);
+        if let Some(first) = self.entries.front()
+            && first.log_id.index != expected_index
+        {
+            return Err(LoadError::Corrupt(format!(
+                "the log starts at index {}, and index {expected_index} is missing",
+                first.log_id.index
+            )));
+        }
+        if covered.is_some() && self.ballot.is_none() {
+            return Err(LoadError::Corrupt("the snapshot has no log segment".into()));
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,25 @@
+//! A replica's files: log segments, one snapshot and two markers.
+
+mod file_disk;
+mod frame;
+mod load;
+mod log;
+mod segment;
+mod snapshot;
+mod writer;
+
+pub use file_disk::{FileDisk, force_recovery, initialize};
+pub(crate) use load::{LoadError, Loaded, load_storage, set_aside_storage};
+pub(crate) use log::{Log, LogStore};
+pub(crate) use snapshot::SnapshotStore;
+pub(crate) use writer::{LogWriter, WriteQueue};
+
+/// An empty file that exists if the storage was initialized or has completed a recovery. Creating
+/// it on an empty [`crate::Disk`] is all that [`initialize`] does.
+pub const INTACT_MARKER: &str = "intact.v1";
+
+/// An empty file that permits one recovery with peers missing. See [`force_recovery`].
+pub const FORCE_MARKER: &str = "force-recovery.v1";
+
+const FORMAT_SUFFIX: &str = ".v1";
+const SNAPSHOT_FILE: &str = "snapshot.v1";

@@ -1,0 +1,41 @@
+//! The name and the records of a log segment.
+
+use serde::{Deserialize, Serialize};
+
+use super::FORMAT_SUFFIX;
+use crate::types::{Ballot, Entry};
+
+/// One change of the log. A frame of a segment holds a list of records.
+#[derive(Serialize, Deserialize)]
+pub(super) enum Record {
+    /// The highest ballot that this replica has voted for or followed. Each segment starts with one.
+    Ballot(Ballot),
+    Entry(Entry),
+    /// Removes the entries from this index on.
+    TruncateFrom(u64),
+}
+
+/// One file of the log.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Segment {
+    pub(super) sequence: u64,
+    pub(super) salt: u32,
+    /// One more than the highest index written to the file.
+    pub(super) end_index: u64,
+}
+
+impl Segment {
+    pub(super) fn format_name(&self) -> String {
+        format!("log-{:012}-{:08x}{FORMAT_SUFFIX}", self.sequence, self.salt)
+    }
+
+    pub(super) fn parse_name(name: &str) -> Option<Self> {
+        let fields = name.strip_prefix("log-")?.strip_suffix(FORMAT_SUFFIX)?;
+        let (sequence, salt) = fields.split_once('-')?;
+        Some(Self {
+            sequence: sequence.parse().ok()?,
+            salt: u32::from_str_radix(salt, 16).ok()?,
+            end_index: 0,
+        })
+    }
+}

@@ -1,0 +1,131 @@
+//! The types that instantiate openraft, and the payload of a log entry.
+
+use std::fmt;
+
+use bytes::{Buf, BufMut, Bytes};
+use openraft::alias;
+use serde::{Deserialize, Serialize};
+
+use crate::ReplicaIndex;
+use crate::runtime::ScopedRuntime;
+
+openraft::declare_raft_types!(
+    pub(crate) Types:
+        D = Batch,
+        R = (),
+        NodeId = ReplicaIndex,
+        Node = openraft::EmptyNode,
+        Responder<T> = WriteCallback<T>,
+        AsyncRuntime = ScopedRuntime,
+);
+
+pub(crate) type Raft = openraft::Raft<Types, crate::applier::Applier>;
+pub(crate) type Entry = alias::EntryOf<Types>;
+pub(crate) type LogId = alias::LogIdOf<Types>;
+pub(crate) type Vote = alias::VoteOf<Types>;
+/// A Raft term and a candidate. Ballots are totally ordered, so votes never split.
+pub(crate) type Ballot = alias::LeaderIdOf<Types>;
+
+/// Maps `ballot` to the term that the application sees, preserving order and uniqueness.
+pub(crate) fn convert_to_term(ballot: Ballot, replica_count: u8) -> u64 {
+    ballot.term * u64::from(replica_count) + u64::from(ballot.node_id)
+}
+
+/// The commands of one log entry, with the leader's stamp.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Batch {
+    /// Ledger time, read after `commit_index`.
+    pub time_ms: u64,
+    pub commit_index: u64,
+    /// Random, so it also identifies the batch.
+    pub seed: [u8; 32],
+    /// Each command after its length as a little-endian `u32`.
+    pub encoded_commands: Bytes,
+}
+
+const LENGTH_BYTES: usize = size_of::<u32>();
+
+/// The bytes that a command adds to a batch.
+pub(crate) fn measure_command(command: &Bytes) -> usize {
+    LENGTH_BYTES + command.len()
+}
+
+/// The approximate size of `entry`, in memory and encoded.
+pub(crate) fn measure_entry(entry: &Entry) -> u64 {
+    let command_bytes = match &entry.payload {
+        openraft::EntryPayload::Normal(batch) => batch.encoded_commands.len(),
+        _ => 0,
+    };
+    (size_of::<Entry>() + command_bytes) as u64
+}
+
+impl Batch {
+    pub fn encode_commands(commands: &[Bytes]) -> Bytes {
+        let mut buffer = Vec::with_capacity(commands.iter().map(measure_command).sum());
+        for command in commands {
+            buffer.put_u32_le(command.len() as u32);
+            buffer.put_slice(command);
+        }
+        buffer.into()
+    }
+
+    /// Returns `None` if a length exceeds the buffer.
+    pub fn decode_commands(&self) -> Option<Vec<Bytes>> {
+        let mut remaining = self.encoded_commands.clone();
+        let mut commands = Vec::new();
+        while !remaining.is_empty() {
+            let length = remaining.try_get_u32_le().ok()? as usize;
+            commands.push((length <= remaining.len()).then(|| remaining.split_to(length))?);
+        }
+        Some(commands)
+    }
+}
+
+/// Shows no command bytes, because openraft logs entries.
+impl fmt::Display for Batch {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let byte_count = self.encoded_commands.len();
+        write!(formatter, "{byte_count} bytes at {} ms", self.time_ms)
+    }
+}
+
+impl fmt::Debug for Batch {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        fmt::Display::fmt(self, formatter)
+    }
+}
+
+/// The replication layer's own part of the replicated state.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct AppliedState {
+    pub last_log_id: Option<LogId>,
+    /// The time of the last batch.
+    pub time_ms: u64,
+    /// The leader of the last batch.
+    pub batch_ballot: Option<Ballot>,
+}
+
+/// A snapshot, as it is stored and sent.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Snapshot {
+    pub applied: AppliedState,
+    pub application_state: Bytes,
+}
+
+/// Receives the result of a write on Raft's own task, which saves a wake-up.
+pub(crate) struct WriteCallback<T>(pub Box<dyn FnOnce(T) + Send>);
+
+impl<T: 'static> openraft::raft::responder::Responder<Types, T> for WriteCallback<T> {
+    fn on_complete(self, result: T) {
+        (self.0)(result);
+    }
+}
+
+/// Appends the encoding of `value` to `prefix`, with one allocation.
+pub(crate) fn encode_after(prefix: &[u8], value: &impl Serialize) -> Vec<u8> {
+    const REASON: &str = "every encoded sequence has a known length";
+    let size = postcard::serialize_with_flavor(value, postcard::ser_flavors::Size::default());
+    let mut buffer = Vec::with_capacity(prefix.len() + size.expect(REASON));
+    buffer.extend_from_slice(prefix);
+    postcard::to_io(value, buffer).expect(REASON)
+}

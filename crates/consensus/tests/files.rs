@@ -1,0 +1,167 @@
+//! The replication layer on real files.
+
+mod support;
+
+use std::fs;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use bulwark_consensus::{
+    Config, MAX_COMMAND_BYTES, ProposeError, Role, StartError, force_recovery, initialize,
+};
+use bytes::Bytes;
+use support::{REPLICA_COUNT, Shard, wait_until};
+
+fn build_config() -> Config {
+    Config::new(0, REPLICA_COUNT)
+}
+
+/// Returns the command's position. An unknown outcome is retried, so it may be applied twice.
+async fn write_command(shard: &Shard, command: &[u8]) -> u64 {
+    loop {
+        if let Ok(position) = shard
+            .wait_for_leader()
+            .await
+            .propose(Bytes::copy_from_slice(command))
+            .await
+        {
+            return position;
+        }
+        tokio::time::sleep(Duration::from_millis(5)).await;
+    }
+}
+
+async fn create_written_shard() -> (Shard, u64) {
+    let shard = Shard::create(build_config()).await;
+    let mut position = 0;
+    for _ in 0..5 {
+        position = write_command(&shard, b"command").await;
+    }
+    wait_for_recovery(&shard).await;
+    (shard, position)
+}
+
+async fn wait_for_recovery(shard: &Shard) {
+    wait_until(|| {
+        let replicas = shard.replicas.read();
+        replicas
+            .values()
+            .all(|replica| replica.watch_status().borrow().role != Role::Recovering)
+            .then_some(())
+    })
+    .await;
+}
+
+fn list_files(shard: &Shard, index: u8, prefix: &str) -> Vec<PathBuf> {
+    let entries =
+        fs::read_dir(shard.get_data_directory(index).join("raft")).expect("a raft directory");
+    let entries = entries
+        .flatten()
+        .filter(|entry| entry.file_name().to_string_lossy().starts_with(prefix));
+    entries.map(|entry| entry.path()).collect()
+}
+
+#[tokio::test]
+async fn a_whole_shard_restart_keeps_acknowledged_writes() {
+    let (shard, position) = create_written_shard().await;
+    shard.replicas.write().clear();
+    tokio::time::sleep(Duration::from_millis(10)).await;
+    for index in 0..REPLICA_COUNT {
+        shard.start_replica(index).await.unwrap();
+    }
+    assert!(write_command(&shard, b"command").await > position);
+}
+
+#[tokio::test]
+async fn a_forced_majority_recovers_without_the_others() {
+    let (shard, position) = create_written_shard().await;
+    for index in 0..REPLICA_COUNT {
+        shard.stop_replica(index).await;
+    }
+    for index in 0..3 {
+        force_recovery(&shard.get_data_directory(index)).unwrap();
+        shard.start_replica(index).await.unwrap();
+    }
+    assert!(write_command(&shard, b"command").await > position);
+    assert!(list_files(&shard, 0, "force").is_empty());
+}
+
+#[tokio::test]
+async fn a_torn_tail_is_dropped_and_corruption_is_set_aside() {
+    let (shard, position) = create_written_shard().await;
+    for (index, is_torn) in [(0, true), (1, false)] {
+        shard.stop_replica(index).await;
+        let segment = list_files(&shard, index, "log-").remove(0);
+        let mut data = fs::read(&segment).unwrap();
+        if is_torn {
+            data.pop();
+        } else {
+            data[17] ^= 1;
+        }
+        fs::write(&segment, data).unwrap();
+        shard.start_replica(index).await.unwrap();
+        assert_eq!(list_files(&shard, index, "corrupt-").is_empty(), is_torn);
+        wait_for_recovery(&shard).await;
+        assert_eq!(list_files(&shard, index, "intact").len(), 1);
+    }
+    assert!(write_command(&shard, b"command").await > position);
+}
+
+#[tokio::test]
+async fn commands_leave_the_disk_of_an_idle_shard() {
+    const SECRET: &[u8] = b"sealed input";
+    let shard = Shard::create(Config {
+        snapshot_interval: Duration::from_millis(200),
+        ..build_config()
+    })
+    .await;
+    write_command(&shard, SECRET).await;
+    let has_secret = |path: PathBuf| {
+        fs::read(path).is_ok_and(|data| data.windows(SECRET.len()).any(|window| window == SECRET))
+    };
+    wait_until(|| {
+        let has_snapshots = shard
+            .replicas
+            .read()
+            .values()
+            .all(|replica| replica.get_statistics().snapshot_index > 0);
+        (has_snapshots
+            && !(0..REPLICA_COUNT)
+                .flat_map(|index| list_files(&shard, index, ""))
+                .any(has_secret))
+        .then_some(())
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn bad_input_is_refused_by_name() {
+    let (shard, _) = create_written_shard().await;
+    let leader = shard.wait_for_leader().await;
+    let result = leader.propose(vec![0; MAX_COMMAND_BYTES + 1].into()).await;
+    assert_eq!(result, Err(ProposeError::TooLarge(MAX_COMMAND_BYTES + 1)));
+    for request in [
+        &[][..],
+        &[1, 5],
+        &[1, 5, 1, 255, 255, 255],
+        &[2, 5, 0, 0, 0],
+    ] {
+        for from_index in 0..=REPLICA_COUNT {
+            leader
+                .handle_peer_request(from_index, Bytes::copy_from_slice(request))
+                .await;
+        }
+    }
+    write_command(&shard, &vec![0; MAX_COMMAND_BYTES]).await;
+
+    assert!(matches!(
+        initialize(&shard.get_data_directory(0)),
+        Err(StartError::AlreadyInitialized)
+    ));
+    shard.stop_replica(0).await;
+    fs::write(shard.get_data_directory(0).join("raft/snapshot.v2"), b"").unwrap();
+    assert!(matches!(
+        shard.start_replica(0).await,
+        Err(StartError::UnsupportedFormat(_))
+    ));
+}
