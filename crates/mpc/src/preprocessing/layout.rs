@@ -40,7 +40,7 @@ pub(crate) const STORED_COLUMN_COUNT: usize = TRIPLE_PRODUCT + FACTOR_COUNT;
 /// A temporary copy of `(-1)^r`.
 pub(super) const PARITY: usize = STORED_COLUMN_COUNT;
 /// A temporary random value whose square hides all but the Legendre symbol of a product.
-const BLINDING: usize = PARITY + 1;
+pub(super) const BLINDING: usize = PARITY + 1;
 /// The first temporary column of the product tree.
 const TREE: usize = BLINDING + 1;
 /// The number of columns of a block under construction.

@@ -9,7 +9,11 @@ mod generator;
 mod keys;
 pub(crate) mod layout;
 mod message;
+#[cfg(test)]
+mod privacy_tests;
 mod run;
+#[cfg(test)]
+mod tests;
 
 pub use batch::{BlockBatch, BlockRange, BlockRangeError};
 pub use generator::{Generator, GeneratorConfig};

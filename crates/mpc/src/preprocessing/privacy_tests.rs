@@ -1,0 +1,200 @@
+//! Rank tests of the production gates: what a pair of seats sees is independent of the operands.
+
+use std::array;
+
+use rand::SeedableRng;
+use rand_chacha::ChaCha8Rng;
+
+use super::gates::{SEEDED_SEAT_COUNT, Seat, get_ring_seat};
+use super::keys::{ALL_SEATS, Label, SeatSet, SharedRandomness};
+use crate::field::{Fp, Word};
+use crate::rank::{Span, list_pairs, share_hidden_one, subtract_vectors};
+use crate::shamir::Polynomial;
+
+const LABEL: Label = Label {
+    batch_index: 0,
+    index: 0,
+};
+const COMMITTEES: [[u64; 5]; 2] = [[1, 2, 3, 4, 5], [17, 2, 5, 4, 401]];
+
+/// One value for each set's stream.
+type Masks = [Fp; ALL_SEATS];
+
+struct FixedRandomness {
+    seat: usize,
+    masks: Masks,
+}
+
+impl SharedRandomness for FixedRandomness {
+    fn fill(&mut self, holders: SeatSet, _: Label, words: &mut [Word]) {
+        assert!(
+            holders >> self.seat & 1 == 1,
+            "a seat reads only its own keys"
+        );
+        words.fill(self.masks[holders].to_word());
+    }
+}
+
+#[derive(Clone, Copy)]
+struct Case {
+    points: [Fp; 5],
+    king: usize,
+    pair: [usize; 2],
+    is_opening: bool,
+}
+
+fn list_cases(is_opening: bool) -> impl Iterator<Item = Case> {
+    COMMITTEES.into_iter().flat_map(move |points| {
+        (0..5).flat_map(move |king| {
+            list_pairs(5).map(move |pair| Case {
+                points: points.map(Fp::new),
+                king,
+                pair,
+                is_opening,
+            })
+        })
+    })
+}
+
+impl Case {
+    fn create_seats(self, masks: Masks) -> [Seat<FixedRandomness>; 5] {
+        array::from_fn(|seat| {
+            Seat::new(seat, self.points, 1, FixedRandomness { seat, masks }).unwrap()
+        })
+    }
+
+    /// Runs one gate, and returns every message that the pair receives and its shares of the result.
+    fn get_view(self, operands: [[Fp; 5]; 2], masks: Masks) -> Vec<Fp> {
+        let mut seats = self.create_seats(masks);
+        let get_operands = |seat: usize| operands.each_ref().map(|shares| &shares[seat..=seat]);
+        let (mut shares, mut received) = ([[Fp::ZERO]; 5], [const { Vec::new() }; 5]);
+        let contributions: [[Word; 1]; 4] = array::from_fn(|position| {
+            let (seat, mut message) = (get_ring_seat(self.king, position), [Word::default()]);
+            if self.is_opening {
+                seats[seat].contribute_opening(self.king, LABEL, get_operands(seat), &mut message);
+            } else {
+                seats[seat].contribute_product(
+                    self.king,
+                    LABEL,
+                    get_operands(seat),
+                    &mut message,
+                    &mut shares[seat],
+                );
+            }
+            received[self.king].push(Fp::from_word(message[0]));
+            message
+        });
+        seats[self.king].open_product(
+            get_operands(self.king),
+            contributions.each_ref().map(|words| &words[..]),
+            &mut shares[self.king],
+        );
+        if !self.is_opening {
+            let mut replies = [[Word::default()]; 2];
+            seats[self.king].reshare(
+                LABEL,
+                &mut shares[self.king],
+                replies.each_mut().map(|words| &mut words[..]),
+            );
+            for (position, [reply]) in (SEEDED_SEAT_COUNT..).zip(replies) {
+                received[get_ring_seat(self.king, position)].push(Fp::from_word(reply));
+            }
+        }
+        self.pair
+            .iter()
+            .flat_map(|seat| received[*seat].iter().chain(&shares[*seat]))
+            .copied()
+            .collect()
+    }
+
+    /// Returns whether the view is independent of the operands, apart from an opened product, if the
+    /// streams of the sets that `is_removed` selects are constant.
+    fn is_private(self, is_removed: impl Fn(SeatSet) -> bool) -> bool {
+        let mut rng = ChaCha8Rng::seed_from_u64(1);
+        let mut draw = || Fp::random(&mut rng);
+        let masks: Masks = array::from_fn(|_| draw());
+        let polynomials = [(); 2].map(|()| Polynomial([draw(), draw(), draw()]));
+        let operands =
+            polynomials.map(|polynomial| self.points.map(|point| polynomial.evaluate(point)));
+        let view = self.get_view(operands, masks);
+
+        let is_hidden =
+            |set: &SeatSet| self.pair.iter().all(|seat| set >> seat & 1 == 0) && !is_removed(*set);
+        let get_column = |set: SeatSet| {
+            let mut masks = masks;
+            masks[set] += Fp::ONE;
+            subtract_vectors(&self.get_view(operands, masks), &view)
+        };
+        let span: Span = (0..ALL_SEATS).filter(is_hidden).map(get_column).collect();
+
+        let hidden_one = share_hidden_one(self.points, self.pair.map(|seat| self.points[seat]));
+        let secrets = polynomials.map(|polynomial| polynomial.get_secret());
+        (0..4).all(|_| {
+            let left = draw();
+            let right = if self.is_opening {
+                secrets[0] * secrets[1] * left.invert().unwrap()
+            } else {
+                draw()
+            };
+            let changes = [left - secrets[0], right - secrets[1]];
+            let other_operands = array::from_fn(|side| {
+                array::from_fn(|seat| operands[side][seat] + changes[side] * hidden_one[seat])
+            });
+            // Drawing the hidden masks again also checks that the view is affine in them.
+            let other_masks =
+                array::from_fn(|set| if is_hidden(&set) { draw() } else { masks[set] });
+            span.contains(&subtract_vectors(
+                &self.get_view(other_operands, other_masks),
+                &view,
+            ))
+        })
+    }
+}
+
+#[test]
+fn no_pair_learns_more_than_an_opened_product() {
+    for case in list_cases(false).chain(list_cases(true)) {
+        assert!(
+            case.is_private(|_| false),
+            "king {}, pair {:?}",
+            case.king,
+            case.pair
+        );
+    }
+}
+
+#[test]
+fn removing_any_stream_of_a_degree_reduction_leaks() {
+    let ring = [0b00110, 0b01100, 0b11000, 0b10010];
+    let random_sharing = [0b11100, 0b11010, 0b10110, 0b01110];
+    let resharing = [0b00011, 0b00101];
+    for removed in ring.into_iter().chain(random_sharing).chain(resharing) {
+        let mut cases = list_cases(false).filter(|case| case.king == 0);
+        assert!(
+            cases.any(|case| !case.is_private(|set| set == removed)),
+            "set {removed:05b}"
+        );
+    }
+}
+
+#[test]
+fn removing_the_ring_streams_of_an_opening_leaks() {
+    for case in list_cases(true).filter(|case| case.pair.contains(&case.king)) {
+        assert!(!case.is_private(|set| set.count_ones() == 2));
+    }
+}
+
+#[test]
+fn a_random_sharing_depends_on_a_key_that_the_pair_lacks() {
+    for case in list_cases(false).filter(|case| case.king == 0) {
+        let mut masks = [Fp::ZERO; ALL_SEATS];
+        masks[ALL_SEATS ^ 1 << case.pair[0] ^ 1 << case.pair[1]] = Fp::ONE;
+        let shares = case.create_seats(masks).map(|mut seat| {
+            let mut share = [Fp::ZERO];
+            seat.share_random(LABEL, &mut share);
+            share[0]
+        });
+        let hidden_one = share_hidden_one(case.points, case.pair.map(|seat| case.points[seat]));
+        assert!(Span::from_iter([shares.to_vec()]).contains(&hidden_one));
+    }
+}

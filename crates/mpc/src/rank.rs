@@ -1,0 +1,71 @@
+//! Linear algebra for the privacy tests.
+//!
+//! A view that is affine in uniform masks is uniform on a coset of the span of the masks' columns.
+//! It is independent of a secret exactly if changing the secret moves the view within that span.
+
+use crate::field::Fp;
+
+/// A subspace, as a basis in echelon form with each vector's pivot index.
+#[derive(Default)]
+pub(crate) struct Span(Vec<(usize, Vec<Fp>)>);
+
+impl Span {
+    pub fn contains(&self, vector: &[Fp]) -> bool {
+        self.reduce(vector.to_vec())
+            .iter()
+            .all(|entry| *entry == Fp::ZERO)
+    }
+
+    fn reduce(&self, mut vector: Vec<Fp>) -> Vec<Fp> {
+        for (pivot, basis) in &self.0 {
+            let scale = vector[*pivot];
+            if scale != Fp::ZERO {
+                vector
+                    .iter_mut()
+                    .zip(basis)
+                    .for_each(|(entry, basis)| *entry -= scale * *basis);
+            }
+        }
+        vector
+    }
+}
+
+impl FromIterator<Vec<Fp>> for Span {
+    fn from_iter<I: IntoIterator<Item = Vec<Fp>>>(vectors: I) -> Self {
+        let mut span = Self::default();
+        for vector in vectors {
+            let vector = span.reduce(vector);
+            if let Some((pivot, scale)) = vector
+                .iter()
+                .enumerate()
+                .find_map(|(index, entry)| Some((index, entry.invert()?)))
+            {
+                span.0.push((
+                    pivot,
+                    vector.into_iter().map(|entry| entry * scale).collect(),
+                ));
+            }
+        }
+        span
+    }
+}
+
+pub(crate) fn subtract_vectors(left: &[Fp], right: &[Fp]) -> Vec<Fp> {
+    assert_eq!(left.len(), right.len());
+    left.iter()
+        .zip(right)
+        .map(|(left, right)| *left - *right)
+        .collect()
+}
+
+/// Returns the sharing of 1 that is zero at both points of `pair`. Adding a multiple of it changes a
+/// secret without changing that pair's shares.
+pub(crate) fn share_hidden_one(points: [Fp; 5], pair: [Fp; 2]) -> [Fp; 5] {
+    let scale = (pair[0] * pair[1]).invert().unwrap();
+    points.map(|point| (point - pair[0]) * (point - pair[1]) * scale)
+}
+
+/// Returns every pair of indexes below `count`.
+pub(crate) fn list_pairs(count: usize) -> impl Iterator<Item = [usize; 2]> {
+    (0..count).flat_map(|second| (0..second).map(move |first| [first, second]))
+}
