@@ -1,8 +1,8 @@
 //! The keys of one epoch: one for each set of two or three seats, known to that set only.
 
 use aes::Aes128;
-use aes::cipher::{KeyIvInit, StreamCipher, StreamCipherSeek};
-use ctr::Ctr128BE;
+use aes::cipher::{InnerIvInit, KeyInit, StreamCipher};
+use ctr::{Ctr64LE, CtrCore};
 use rand::CryptoRng;
 use zeroize::Zeroizing;
 
@@ -29,10 +29,10 @@ pub(super) trait SharedRandomness {
     fn fill(&mut self, holders: SeatSet, label: Label, words: &mut [Word]);
 }
 
-/// One seat's AES-CTR streams, indexed by [`SeatSet`].
+/// One seat's ciphers, indexed by [`SeatSet`].
 pub(super) struct EpochKeys {
     seat: usize,
-    streams: Vec<Option<Box<Ctr128BE<Aes128>>>>,
+    ciphers: Vec<Option<Aes128>>,
 }
 
 /// Returns the sets whose key `dealer`, their lowest seat, sends to `recipient`.
@@ -56,7 +56,7 @@ impl EpochKeys {
         rng.fill_bytes(keys.as_flattened_mut());
         let mut epoch_keys = Self {
             seat,
-            streams: (0..ALL_SEATS).map(|_| None).collect(),
+            ciphers: (0..ALL_SEATS).map(|_| None).collect(),
         };
         for recipient in seat..SEAT_COUNT {
             let mut payload =
@@ -75,24 +75,24 @@ impl EpochKeys {
     pub fn insert(&mut self, dealer: usize, payload: &[u8]) {
         for (set, key) in get_dealt_sets(dealer, self.seat).zip(payload.as_chunks::<KEY_LENGTH>().0)
         {
-            self.streams[set]
-                .get_or_insert_with(|| Box::new(Ctr128BE::new(key.into(), &[0; 16].into())));
+            self.ciphers[set].get_or_insert_with(|| Aes128::new(key.into()));
         }
     }
 
     /// Returns whether every lower seat's keys have arrived.
     pub fn is_complete(&self) -> bool {
-        (0..self.seat).all(|dealer| self.streams[1 << dealer | 1 << self.seat].is_some())
+        (0..self.seat).all(|dealer| self.ciphers[1 << dealer | 1 << self.seat].is_some())
     }
 }
 
 impl SharedRandomness for EpochKeys {
     fn fill(&mut self, holders: SeatSet, label: Label, words: &mut [Word]) {
-        const { assert!(super::MAX_BATCH_BLOCK_COUNT * size_of::<Word>() <= 1 << 16) };
-        let stream = self.streams[holders]
-            .as_mut()
+        let cipher = self.ciphers[holders]
+            .as_ref()
             .expect("batches run only when the keys are complete");
-        stream.seek(u128::from(label.batch_index) << 32 | u128::from(label.index) << 16);
-        stream.write_keystream(words.as_flattened_mut());
+        // The counter runs in the low 32 bits, below the label.
+        let nonce = u128::from(label.batch_index) << 64 | u128::from(label.index) << 32;
+        Ctr64LE::from_core(CtrCore::inner_iv_init(cipher, &nonce.to_le_bytes().into()))
+            .write_keystream(words.as_flattened_mut());
     }
 }
