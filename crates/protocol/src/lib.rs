@@ -1,1 +1,28 @@
-//! Bulwark's protocol crate.
+//! The vocabulary that Bulwark's processes share: identifiers, topology, messages, sealed inputs
+//! and receipts. Nothing here opens a socket or reads a clock.
+
+pub mod agent_api;
+pub mod config;
+pub mod ids;
+pub mod job;
+pub mod ledger_api;
+pub mod time;
+pub mod topology;
+pub mod wire;
+
+/// Members of a worker group, and seats of a preprocessing committee.
+pub const GROUP_SIZE: usize = 5;
+/// Members that evaluate and sign one job.
+pub const GROUP_QUORUM: usize = 3;
+/// Replicas of a ledger shard.
+pub const REPLICA_COUNT: usize = 5;
+/// Most contributors that one job names.
+pub const MAX_CONTRIBUTOR_COUNT: usize = 60;
+/// Most candidate groups that one job names.
+pub const MAX_CANDIDATE_COUNT: usize = 2;
+/// Most leases of one job to one candidate group. Each lease has its own verdict mask.
+pub const MAX_ATTEMPT_COUNT: usize = 3;
+/// Largest amount of money, in cents.
+pub const MAX_AMOUNT_CENTS: u64 = (1 << 34) - 1;
+/// Valid values of a job's `timeout_ms`.
+pub const TIMEOUT_RANGE_MS: std::ops::RangeInclusive<u32> = 200..=60_000;

@@ -1,0 +1,288 @@
+//! Identifiers of banks, groups, shards, processes and jobs.
+
+use std::{fmt, str::FromStr};
+
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+use crate::{GROUP_SIZE, REPLICA_COUNT};
+
+/// A string is not the text form of the expected identifier.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+#[error("{text:?} is not a valid {expected}")]
+pub struct ParseIdError {
+    text: String,
+    expected: &'static str,
+}
+
+impl ParseIdError {
+    fn new(text: &str, expected: &'static str) -> Self {
+        Self {
+            text: text.chars().take(80).collect(),
+            expected,
+        }
+    }
+}
+
+/// Serializes a type as its text form in JSON and TOML, and as `$binary` on the wire.
+macro_rules! implement_text_serde {
+    ($name:ty, $binary:ty, $to_binary:expr, $from_binary:expr) => {
+        impl Serialize for $name {
+            fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+                if serializer.is_human_readable() {
+                    serializer.collect_str(self)
+                } else {
+                    $to_binary(self).serialize(serializer)
+                }
+            }
+        }
+
+        impl<'de> Deserialize<'de> for $name {
+            fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+                if deserializer.is_human_readable() {
+                    String::deserialize(deserializer)?
+                        .parse()
+                        .map_err(serde::de::Error::custom)
+                } else {
+                    <$binary>::deserialize(deserializer).map($from_binary)
+                }
+            }
+        }
+    };
+}
+
+/// Defines a fixed-size public byte string whose text form is lowercase hexadecimal.
+macro_rules! define_byte_string {
+    ($(#[$attribute:meta])* $name:ident, $length:literal, $expected:literal) => {
+        $(#[$attribute])*
+        #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+        pub struct $name(pub [u8; $length]);
+
+        impl fmt::Display for $name {
+            fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+                formatter.write_str(&hex::encode(self.0))
+            }
+        }
+
+        impl fmt::Debug for $name {
+            fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+                fmt::Display::fmt(self, formatter)
+            }
+        }
+
+        impl FromStr for $name {
+            type Err = ParseIdError;
+
+            fn from_str(text: &str) -> Result<Self, ParseIdError> {
+                hex::FromHex::from_hex(text).map(Self).map_err(|_| ParseIdError::new(text, $expected))
+            }
+        }
+
+        implement_text_serde!($name, [u8; $length], |value: &$name| value.0, $name);
+    };
+}
+
+define_byte_string!(
+    /// A job's identifier: a PRF of the submitter's secret and the idempotency key.
+    JobId, 16, "job ID (32 hexadecimal digits)"
+);
+define_byte_string!(
+    /// A 256-bit hash or keyed hash.
+    Digest, 32, "digest (64 hexadecimal digits)"
+);
+define_byte_string!(
+    /// An Ed25519 or X25519 public key.
+    PublicKey, 32, "public key (64 hexadecimal digits)"
+);
+
+/// A member bank. The text form is `bank-00`, `bank-01`, and so on.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct BankId(pub u16);
+
+impl fmt::Display for BankId {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "bank-{:02}", self.0)
+    }
+}
+
+impl FromStr for BankId {
+    type Err = ParseIdError;
+
+    fn from_str(text: &str) -> Result<Self, ParseIdError> {
+        text.strip_prefix("bank-")
+            .and_then(|number| number.parse().ok())
+            .map(Self)
+            .filter(|bank| bank.to_string() == text)
+            .ok_or_else(|| ParseIdError::new(text, "bank ID (such as bank-07)"))
+    }
+}
+
+implement_text_serde!(BankId, u16, |bank: &BankId| bank.0, BankId);
+
+/// Defines an integer identifier that serializes and prints as the bare number.
+macro_rules! define_number {
+    ($(#[$attribute:meta])* $name:ident, $integer:ty) => {
+        $(#[$attribute])*
+        #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+        #[serde(transparent)]
+        pub struct $name(pub $integer);
+
+        impl fmt::Display for $name {
+            fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+                self.0.fmt(formatter)
+            }
+        }
+    };
+}
+
+define_number!(
+    /// A group of five workers. Unique across shards.
+    GroupId, u16
+);
+define_number!(
+    /// A ledger shard.
+    ShardId, u16
+);
+define_number!(
+    /// The fencing token of a lease. It increases with every lease that a shard grants.
+    FencingToken, u64
+);
+
+/// One preprocessing epoch of a group. Ordered by age.
+#[derive(
+    Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
+pub struct EpochId {
+    /// The ledger-assigned term of the coordinator that started the epoch.
+    pub term: u64,
+    /// Counts the epochs of that term.
+    pub sequence: u32,
+}
+
+/// One member of one group.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct WorkerId {
+    /// The worker's group.
+    pub group: GroupId,
+    /// The index in the group, below [`GROUP_SIZE`]. The evaluation point is `member + 1`.
+    pub member: u8,
+}
+
+/// One replica of one ledger shard.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct ReplicaId {
+    /// The replica's shard.
+    pub shard: ShardId,
+    /// The index in the shard, below [`REPLICA_COUNT`].
+    pub replica: u8,
+}
+
+/// A process. The text form is `worker:GROUP:MEMBER`, `ledger:SHARD:REPLICA` or `bank:BANK`.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum NodeId {
+    /// A bank's agent.
+    Bank(BankId),
+    /// A ledger replica.
+    Ledger(ReplicaId),
+    /// A worker.
+    Worker(WorkerId),
+}
+
+#[derive(Serialize, Deserialize)]
+enum BinaryNodeId {
+    Bank(BankId),
+    Ledger(ReplicaId),
+    Worker(WorkerId),
+}
+
+implement_text_serde!(
+    NodeId,
+    BinaryNodeId,
+    |node: &NodeId| match *node {
+        NodeId::Bank(bank) => BinaryNodeId::Bank(bank),
+        NodeId::Ledger(replica) => BinaryNodeId::Ledger(replica),
+        NodeId::Worker(worker) => BinaryNodeId::Worker(worker),
+    },
+    |node| match node {
+        BinaryNodeId::Bank(bank) => NodeId::Bank(bank),
+        BinaryNodeId::Ledger(replica) => NodeId::Ledger(replica),
+        BinaryNodeId::Worker(worker) => NodeId::Worker(worker),
+    }
+);
+
+impl fmt::Display for NodeId {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Bank(bank) => write!(formatter, "bank:{bank}"),
+            Self::Ledger(id) => write!(formatter, "ledger:{}:{}", id.shard, id.replica),
+            Self::Worker(id) => write!(formatter, "worker:{}:{}", id.group, id.member),
+        }
+    }
+}
+
+impl FromStr for NodeId {
+    type Err = ParseIdError;
+
+    fn from_str(text: &str) -> Result<Self, ParseIdError> {
+        let parse_pair = |pair: &str, index_limit: usize| {
+            let (number, index) = pair.split_once(':')?;
+            let index = index
+                .parse::<u8>()
+                .ok()
+                .filter(|&index| usize::from(index) < index_limit)?;
+            Some((number.parse::<u16>().ok()?, index))
+        };
+        match text.split_once(':') {
+            Some(("bank", bank)) => bank.parse().ok().map(Self::Bank),
+            Some(("ledger", pair)) => parse_pair(pair, REPLICA_COUNT).map(|(shard, replica)| {
+                Self::Ledger(ReplicaId {
+                    shard: ShardId(shard),
+                    replica,
+                })
+            }),
+            Some(("worker", pair)) => parse_pair(pair, GROUP_SIZE).map(|(group, member)| {
+                Self::Worker(WorkerId {
+                    group: GroupId(group),
+                    member,
+                })
+            }),
+            _ => None,
+        }
+        .ok_or_else(|| {
+            ParseIdError::new(
+                text,
+                "process name (worker:0:3, ledger:0:1 or bank:bank-07)",
+            )
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn node_names_round_trip_as_text_and_binary() {
+        for name in ["worker:12:3", "ledger:0:4", "bank:bank-07", "bank:bank-123"] {
+            let node: NodeId = name.parse().unwrap();
+            assert_eq!(node.to_string(), name);
+            assert_eq!(
+                crate::wire::decode::<NodeId>(&crate::wire::encode(&node)).unwrap(),
+                node
+            );
+        }
+    }
+
+    #[test]
+    fn malformed_node_names_are_rejected() {
+        for name in [
+            "worker:0:5",
+            "ledger:0",
+            "bank:bank-7",
+            "bank:bank-+07",
+            "bank-07",
+            "",
+        ] {
+            assert!(name.parse::<NodeId>().is_err(), "{name}");
+        }
+    }
+}

@@ -1,0 +1,374 @@
+//! Requests to a ledger shard, and its responses.
+//!
+//! The caller's bank or group is never a field: the ledger takes it from the TLS identity. Every
+//! request is idempotent, so a client repeats it until it has a response.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    GROUP_SIZE,
+    ids::{EpochId, FencingToken, GroupId, JobId, PublicKey, WorkerId},
+    job::{BlockRange, Job, JobHeader, Lease, SignedResult},
+    time::Timestamp,
+};
+
+/// A request to one replica.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub enum LedgerRequest {
+    /// Answered by any replica with [`LedgerResponse::Leader`], once it knows the leader of a term
+    /// above `known_term` or after `wait_ms`.
+    WatchLeader {
+        /// The newest Raft term whose leader the caller knows.
+        known_term: u64,
+        /// The longest wait.
+        wait_ms: u32,
+    },
+    /// A request of an agent to the leader.
+    Bank(BankRequest),
+    /// A request of a worker to the leader.
+    Group(GroupRequest),
+}
+
+/// A replica's response.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub enum LedgerResponse {
+    /// The leader that the replica knows.
+    Leader(Option<LeaderHint>),
+    /// The replica does not lead, and the request had no effect.
+    NotLeader(Option<LeaderHint>),
+    /// The replica lost its leadership during the request, which may still take effect.
+    OutcomeUnknown,
+    /// The request is malformed or not authorized, and had no effect.
+    Rejected(String),
+    /// The response to a [`BankRequest`].
+    Bank(BankResponse),
+    /// The response to a [`GroupRequest`].
+    Group(GroupResponse),
+}
+
+/// The leader of one Raft term.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LeaderHint {
+    /// The Raft term.
+    pub term: u64,
+    /// The leader's index in the shard.
+    pub replica: u8,
+}
+
+/// What an agent asks of the leader.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub enum BankRequest {
+    /// Saves a job. Answered with `Job`, `Conflict` or `Overloaded`; the last only after a
+    /// linearizable check that no job has this ID.
+    Submit(Arc<Job>),
+    /// Predicts the answer to `Submit` before the inputs are collected: `Job`, `Conflict`,
+    /// `Overloaded`, or `NotFound` if the job would be admitted. Linearizable; saves nothing.
+    CheckAdmission {
+        /// The job's header.
+        header: JobHeader,
+        /// The job's `block_count`.
+        block_count: u64,
+    },
+    /// Reads a job, linearizably. Answered with `Job` or `NotFound`.
+    GetJob {
+        /// The job's ID.
+        job_id: JobId,
+        /// How long to wait for the terminal state.
+        wait_ms: u32,
+    },
+    /// Answered with `Directory`.
+    GetDirectory,
+    /// Answered with `GroupKeys`.
+    GetGroupKeys,
+    /// Reads the bank's outbox in sequence order. Answered with `Callbacks`.
+    PollCallbacks {
+        /// Only callbacks with a higher sequence number are returned. Sequence numbers start at 1.
+        after_sequence: u64,
+        /// The most callbacks to return.
+        max_count: u32,
+        /// How long to wait for the first callback.
+        wait_ms: u32,
+    },
+    /// Removes delivered callbacks from the outbox, by sequence number. Answered with `Done`.
+    AcknowledgeCallbacks(Vec<u64>),
+    /// Enqueues a terminal job's callback again. Answered with `Job` or `NotFound`.
+    Redeliver(JobId),
+    /// Reads the bank's fee totals, linearizably. Answered with `Account`.
+    GetAccount,
+    /// Lists the bank's terminal jobs in the order of their decision. Answered with `Jobs`.
+    ListJobs {
+        /// Only jobs with a higher sequence number are returned.
+        after_sequence: u64,
+        /// Only jobs decided at or after this time are returned.
+        decided_from: Timestamp,
+        /// The most jobs to return.
+        max_count: u32,
+    },
+}
+
+/// The leader's response to an agent.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub enum BankResponse {
+    /// The saved job. After the job's cut-off it is always terminal.
+    Job(JobRecord),
+    /// The bank has no job with this ID.
+    NotFound,
+    /// A job with this ID has another `request_digest`.
+    Conflict,
+    /// The job was not saved, because it could not finish in time.
+    Overloaded {
+        /// When a retry is likely to be admitted.
+        retry_after_ms: u32,
+    },
+    /// The shard's groups.
+    Directory(Directory),
+    /// The public key of every group that the shard has ever had.
+    GroupKeys(Vec<(GroupId, PublicKey)>),
+    /// Undelivered callbacks with their sequence numbers.
+    Callbacks(Vec<(u64, JobRecord)>),
+    /// The bank's fee totals in this shard.
+    Account(Account),
+    /// Terminal jobs with their sequence numbers.
+    Jobs(Vec<(u64, JobRecord)>),
+    /// The request took effect.
+    Done,
+}
+
+/// A job without its sealed inputs.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct JobRecord {
+    /// The job's header.
+    pub header: JobHeader,
+    /// The fee: held while the job is live, charged for a success and refunded otherwise.
+    pub fee_cents: u64,
+    /// The job's state.
+    pub state: JobState,
+}
+
+/// The state of a job. A result that is not yet certified shows as `Leased`.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum JobState {
+    /// Waits for a group.
+    Queued,
+    /// A group evaluates it.
+    Leased,
+    /// Ended with a signed success or failure.
+    Completed {
+        /// The ledger time at which a majority was known to hold the result.
+        decided_at: Timestamp,
+        /// The result.
+        result: SignedResult,
+    },
+    /// Ended without a result.
+    Expired {
+        /// The ledger time of the expiry.
+        decided_at: Timestamp,
+    },
+}
+
+/// A bank's fee totals.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Account {
+    /// Live jobs.
+    pub held_count: u64,
+    /// Succeeded jobs.
+    pub charged_count: u64,
+    /// Failed and expired jobs.
+    pub refunded_count: u64,
+    /// Fees of live jobs.
+    pub held_cents: u64,
+    /// Fees of succeeded jobs.
+    pub charged_cents: u64,
+    /// Fees of failed and expired jobs.
+    pub refunded_cents: u64,
+}
+
+/// The leader's view of its shard, from which agents pick candidates. Not linearizable.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Directory {
+    /// Ledger time when the response was built. Agents derive deadlines from it.
+    pub ledger_time: Timestamp,
+    /// The leader.
+    pub leader: LeaderHint,
+    /// Bit `i` is set if replica `i` is a caught-up voter.
+    pub voter_mask: u8,
+    /// The shard's totals.
+    pub totals: ShardTotals,
+    /// Every group that has registered its key.
+    pub groups: Vec<GroupStatus>,
+}
+
+/// Counters over the life of a shard.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ShardTotals {
+    /// Admitted jobs.
+    pub admitted_count: u64,
+    /// Succeeded jobs.
+    pub succeeded_count: u64,
+    /// Failed jobs.
+    pub failed_count: u64,
+    /// Expired jobs.
+    pub expired_count: u64,
+    /// Submissions that the current leader refused.
+    pub refused_count: u64,
+    /// Granted leases.
+    pub lease_count: u64,
+    /// Blocks in all granted leases.
+    pub leased_block_count: u64,
+    /// Blocks that the jobs with a signed result needed.
+    pub completed_block_count: u64,
+    /// Element `i` counts the successes decided less than `2^i` ms after admission, and in no earlier element.
+    pub latency_histogram: [u64; 17],
+}
+
+/// One group as the leader sees it.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct GroupStatus {
+    /// The group.
+    pub group: GroupId,
+    /// Whether the group's coordinator reports regularly, with a quorum of members.
+    pub is_available: bool,
+    /// The coordinator's index in the group.
+    pub coordinator: u8,
+    /// Offered blocks that no lease has taken.
+    pub stock_block_count: u64,
+    /// Jobs that the group is evaluating.
+    pub leased_count: u32,
+    /// Queued jobs that have the group as a candidate.
+    pub queued_count: u32,
+    /// The coordinator's newest report.
+    pub health: GroupHealth,
+}
+
+/// What a coordinator reports about its group.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct GroupHealth {
+    /// Which members are live.
+    pub live_members: [bool; GROUP_SIZE],
+    /// The guests of the current committee.
+    pub guests: Vec<WorkerId>,
+    /// Blocks per second that the committee generates while its pool is not full.
+    pub production_blocks_per_second: u64,
+    /// Blocks that this coordinator dropped unused. In a [`GroupStatus`], the sum over all coordinators.
+    pub discarded_block_count: u64,
+}
+
+/// What a worker asks of the leader.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub enum GroupRequest {
+    /// Reads the group's key and coordinator, linearizably. Answered with `Group`.
+    GetGroup,
+    /// Records the group's key unless it has one. Answered with `Group`.
+    RegisterKey(GroupKey),
+    /// Makes the caller the coordinator under term `previous_term + 1`, if the group's term is
+    /// `previous_term`. Withdraws the offer and extends the live leases. Answered with `Group`.
+    ClaimCoordinator {
+        /// The term to replace.
+        previous_term: u64,
+        /// The caller's random boot ID, by which it recognizes its own claim.
+        incarnation: u64,
+    },
+    /// The coordinator's offer, renewals and results. Answered with `Reported`, or with `Group`
+    /// if `term` is not the group's term (the completions still count).
+    Report(GroupReport),
+    /// Waits for live leases with a token above `after_token`. Answered with `Leases` in token
+    /// order, or with `Group` if `term` is not the group's term.
+    PollLeases {
+        /// The coordinator's term.
+        term: u64,
+        /// The highest token that the coordinator has received in this term, or 0.
+        after_token: FencingToken,
+        /// The longest wait.
+        wait_ms: u32,
+    },
+}
+
+/// The leader's response to a worker.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub enum GroupResponse {
+    /// The group's replicated state.
+    Group(GroupRecord),
+    /// The report is committed.
+    Reported {
+        /// The renewed tokens that are no longer live.
+        lost_tokens: Vec<FencingToken>,
+    },
+    /// Committed leases.
+    Leases(Vec<Lease>),
+}
+
+/// A group's threshold public key.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct GroupKey {
+    /// The Ed25519 key that verifies the group's receipts.
+    pub public_key: PublicKey,
+    /// The serialized FROST public key package, with each member's verifying share.
+    pub public_key_package: Bytes,
+}
+
+/// The replicated state of one group.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct GroupRecord {
+    /// The group's key, once registered. It never changes.
+    pub key: Option<GroupKey>,
+    /// The coordinator's term; 0 before the first claim.
+    pub term: u64,
+    /// The coordinator's index in the group.
+    pub coordinator: u8,
+    /// The `incarnation` of the coordinator's claim.
+    pub incarnation: u64,
+    /// For each recent epoch, the index after its last leased block.
+    pub leased_ends: Vec<(EpochId, u64)>,
+    /// No block of an epoch older than this one is ever leased again.
+    pub oldest_epoch: EpochId,
+    /// The live leases. `PollLeases` returns their jobs.
+    pub live_leases: Vec<(FencingToken, BlockRange)>,
+}
+
+/// One message of a coordinator to the ledger. The ledger applies the completions first and the offer last.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct GroupReport {
+    /// The coordinator's term.
+    pub term: u64,
+    /// Increases within a term. An offer and health replace only those of a lower sequence number.
+    pub sequence: u64,
+    /// Signed results.
+    pub completions: Vec<(FencingToken, SignedResult)>,
+    /// Leases that the group cannot finish. Their jobs are queued again.
+    pub releases: Vec<(FencingToken, ReleaseReason)>,
+    /// Leases to extend.
+    pub renewals: Vec<FencingToken>,
+    /// The standing offer.
+    pub offer: Offer,
+    /// The group's health.
+    pub health: GroupHealth,
+}
+
+/// Why a group gives up a lease.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ReleaseReason {
+    /// Fewer than three live members hold the range. The group can take the job again.
+    TriplesLost,
+    /// The group cannot evaluate this job at all, so it does not get the job again.
+    Unsupported,
+}
+
+/// Stock against which the ledger grants leases as jobs arrive, until it is replaced or becomes stale.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Offer {
+    /// At most [`MAX_OFFER_RANGE_COUNT`] ranges, the preferred one first. A lease takes the lowest
+    /// blocks above the epoch's leased end from the first range that has enough.
+    pub ranges: Vec<BlockRange>,
+    /// The most live leases that the group accepts.
+    pub max_lease_count: u32,
+}
+
+/// Most ranges in one [`Offer`].
+pub const MAX_OFFER_RANGE_COUNT: usize = 8;
+/// How long a lease lasts after its grant or renewal.
+pub const LEASE_DURATION_MS: u64 = 800;
+/// The longest interval between the reports of a coordinator.
+pub const REPORT_INTERVAL_MS: u64 = 200;

@@ -1,0 +1,86 @@
+//! Timestamps.
+
+use std::fmt;
+
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+/// Milliseconds since the Unix epoch. The text form is RFC 3339 in UTC with milliseconds.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Timestamp(pub u64);
+
+impl Timestamp {
+    /// Returns the timestamp `duration_ms` later, saturating.
+    #[must_use]
+    pub fn add_ms(self, duration_ms: u64) -> Self {
+        Self(self.0.saturating_add(duration_ms))
+    }
+
+    /// Returns the timestamp `duration_ms` earlier, saturating.
+    #[must_use]
+    pub fn subtract_ms(self, duration_ms: u64) -> Self {
+        Self(self.0.saturating_sub(duration_ms))
+    }
+
+    /// Returns the milliseconds from `earlier` to `self`, or 0 if `earlier` is later.
+    pub fn get_ms_since(self, earlier: Self) -> u64 {
+        self.0.saturating_sub(earlier.0)
+    }
+}
+
+impl From<std::time::SystemTime> for Timestamp {
+    fn from(time: std::time::SystemTime) -> Self {
+        Self(
+            time.duration_since(std::time::UNIX_EPOCH)
+                .unwrap_or_default()
+                .as_millis() as u64,
+        )
+    }
+}
+
+impl fmt::Display for Timestamp {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let time = i64::try_from(self.0)
+            .ok()
+            .and_then(|milliseconds| jiff::Timestamp::from_millisecond(milliseconds).ok())
+            .unwrap_or(jiff::Timestamp::MAX);
+        write!(formatter, "{time:.3}")
+    }
+}
+
+impl Serialize for Timestamp {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        if serializer.is_human_readable() {
+            serializer.collect_str(self)
+        } else {
+            self.0.serialize(serializer)
+        }
+    }
+}
+
+impl<'de> Deserialize<'de> for Timestamp {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        if deserializer.is_human_readable() {
+            let time = jiff::Timestamp::deserialize(deserializer)?;
+            u64::try_from(time.as_millisecond())
+                .map(Self)
+                .map_err(serde::de::Error::custom)
+        } else {
+            u64::deserialize(deserializer).map(Self)
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn text_form_always_has_milliseconds() {
+        let json = serde_json::to_string(&Timestamp(1_799_000_000_000)).unwrap();
+        assert_eq!(json, "\"2027-01-03T18:13:20.000Z\"");
+        assert_eq!(
+            serde_json::from_str::<Timestamp>(&json).unwrap(),
+            Timestamp(1_799_000_000_000)
+        );
+    }
+}

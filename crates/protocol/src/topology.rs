@@ -1,0 +1,153 @@
+//! The public description of a cluster. Every process holds its own copy, as a JSON file.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    GROUP_SIZE, REPLICA_COUNT,
+    ids::{BankId, Digest, GroupId, JobId, NodeId, PublicKey, ShardId, WorkerId},
+};
+
+/// Version of the topology file format.
+pub const TOPOLOGY_FORMAT_VERSION: u32 = 1;
+
+/// Every process of a cluster, with its address and public keys.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Topology {
+    /// Always [`TOPOLOGY_FORMAT_VERSION`].
+    pub format_version: u32,
+    /// Increases with every change. A running process never reloads a lower revision.
+    pub revision: u64,
+    /// Settings on which all processes must agree.
+    pub settings: ClusterSettings,
+    /// The member banks.
+    pub banks: BTreeMap<BankId, BankEntry>,
+    /// The replicas of each ledger shard.
+    pub shards: BTreeMap<ShardId, [Endpoint; REPLICA_COUNT]>,
+    /// The worker groups.
+    pub groups: BTreeMap<GroupId, GroupEntry>,
+    /// Maps job IDs to shards. Fixed for the life of the cluster's retained jobs.
+    pub shard_table: Vec<ShardId>,
+}
+
+/// Settings on which all processes must agree.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct ClusterSettings {
+    /// Bound on the error of ledger time. A job's cut-off is its deadline less this bound.
+    pub clock_skew_bound_ms: u64,
+    /// The fee of one successful check.
+    pub fee_cents: u64,
+    /// How long terminal jobs are kept. `None` keeps them indefinitely.
+    pub retention_seconds: Option<u64>,
+}
+
+impl Default for ClusterSettings {
+    fn default() -> Self {
+        Self {
+            clock_skew_bound_ms: 100,
+            fee_cents: 25,
+            retention_seconds: None,
+        }
+    }
+}
+
+/// Where a process listens for other processes, and the TLS key that it must present.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Endpoint {
+    /// `host:port`.
+    pub address: String,
+    /// SHA-256 of the DER SubjectPublicKeyInfo in the process's certificate.
+    pub tls_key_digest: Digest,
+}
+
+/// One bank's agent.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct BankEntry {
+    /// The agent's endpoint.
+    pub endpoint: Endpoint,
+    /// The Ed25519 key that verifies the bank's contributions.
+    pub verifying_key: PublicKey,
+}
+
+/// One worker group.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct GroupEntry {
+    /// The shard that leases jobs to the group.
+    pub shard: ShardId,
+    /// A draining group finishes its jobs, and is no candidate for new ones.
+    #[serde(default)]
+    pub is_draining: bool,
+    /// The members, whose operators are distinct.
+    pub members: [WorkerEntry; GROUP_SIZE],
+}
+
+/// One worker.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct WorkerEntry {
+    /// The worker's endpoint.
+    pub endpoint: Endpoint,
+    /// The bank that hosts the worker.
+    pub operator: BankId,
+    /// The X25519 key to which input shares are sealed.
+    pub sealing_key: PublicKey,
+}
+
+impl Topology {
+    /// Returns the endpoint of `node`, or `None` if the cluster has no such process.
+    pub fn get_endpoint(&self, node: NodeId) -> Option<&Endpoint> {
+        match node {
+            NodeId::Bank(bank) => self.banks.get(&bank).map(|entry| &entry.endpoint),
+            NodeId::Ledger(id) => self.shards.get(&id.shard)?.get(usize::from(id.replica)),
+            NodeId::Worker(id) => self.get_worker(id).map(|entry| &entry.endpoint),
+        }
+    }
+
+    /// Returns the entry of `worker`, or `None` if the cluster has no such worker.
+    pub fn get_worker(&self, worker: WorkerId) -> Option<&WorkerEntry> {
+        self.groups
+            .get(&worker.group)?
+            .members
+            .get(usize::from(worker.member))
+    }
+
+    /// Returns the shard that owns `job_id`.
+    ///
+    /// # Panics
+    /// If `shard_table` is empty.
+    pub fn get_job_shard(&self, job_id: JobId) -> ShardId {
+        let slot = usize::from(u16::from_be_bytes([job_id.0[0], job_id.0[1]]));
+        self.shard_table[slot % self.shard_table.len()]
+    }
+
+    /// Iterates over the groups of `shard`.
+    pub fn list_shard_groups(
+        &self,
+        shard: ShardId,
+    ) -> impl Iterator<Item = (GroupId, &GroupEntry)> {
+        self.groups
+            .iter()
+            .filter(move |(_, entry)| entry.shard == shard)
+            .map(|(&id, entry)| (id, entry))
+    }
+}
+
+impl GroupEntry {
+    /// Returns the one evaluation point that `operator` has in this group, as member or guest.
+    pub fn get_evaluation_point(&self, operator: BankId) -> u64 {
+        match self
+            .members
+            .iter()
+            .position(|member| member.operator == operator)
+        {
+            Some(member) => member as u64 + 1,
+            None => GROUP_SIZE as u64 + 1 + u64::from(operator.0),
+        }
+    }
+}
