@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use bulwark_mpc::Outcome;
 use bulwark_mpc::circuit::CircuitBuilder;
-use bulwark_mpc::field::{DecodeError, Fp};
+use bulwark_mpc::field::Fp;
 use bulwark_mpc::preprocessing::{
     Generator, GeneratorConfig, GeneratorError, MAX_BATCH_BLOCK_COUNT, MAX_BATCHES_IN_FLIGHT,
 };
@@ -132,10 +132,6 @@ fn malformed_messages_name_their_fault() {
         build_error("sender")
     );
     assert_eq!(deliver(1, 2, |_| ()), build_error("sender"));
-    assert_eq!(
-        deliver(1, 0, |message| message[23] = 255),
-        Err(DecodeError::NotCanonical.into())
-    );
     assert_eq!(deliver(0, 0, |_| ()), Err(GeneratorError::Seat(0)));
     assert_eq!(deliver(5, 0, |_| ()), Err(GeneratorError::Seat(5)));
     assert_eq!(deliver(1, 0, |_| ()), Ok(()));

@@ -185,7 +185,7 @@ impl<R: SharedRandomness> Seat<R> {
         king: usize,
         label: Label,
         [left, right]: [&[Fp]; 2],
-        message: &mut [Word],
+        message: &mut [Fp],
     ) {
         self.draw_ring_streams(king, label);
         let weight = self.product_weight;
@@ -198,8 +198,7 @@ impl<R: SharedRandomness> Seat<R> {
                 for lane in 0..count {
                     let product = fold(sum_products([(left[lane].value(), right[lane].value())]));
                     let mask = subtract_random(next[lane], previous[lane]);
-                    message[lane] =
-                        Fp::new(sum_products([(product, weight)]).wrapping_add(mask)).to_word();
+                    message[lane] = Fp::new(sum_products([(product, weight)]).wrapping_add(mask));
                 }
             },
         );
@@ -212,7 +211,7 @@ impl<R: SharedRandomness> Seat<R> {
         king: usize,
         label: Label,
         [left, right]: [&[Fp]; 2],
-        message: &mut [Word],
+        message: &mut [Fp],
         shares: &mut [Fp],
     ) {
         let [w0, w1, w2, ..] = self.draw_set_streams(1 << king, label);
@@ -234,8 +233,7 @@ impl<R: SharedRandomness> Seat<R> {
                     let product = sum_products([(left[lane].value(), right[lane].value())]);
                     let sum = fold(product.wrapping_add(random.value()));
                     let mask = subtract_random(next[lane], previous[lane]);
-                    message[lane] =
-                        Fp::new(sum_products([(sum, weight)]).wrapping_add(mask)).to_word();
+                    message[lane] = Fp::new(sum_products([(sum, weight)]).wrapping_add(mask));
                     shares[lane] =
                         Fp::reduce_once(u64::from_le_bytes(seeded[lane]) & seed_bits) - random;
                 }
@@ -247,7 +245,7 @@ impl<R: SharedRandomness> Seat<R> {
     pub fn open_product(
         &self,
         [left, right]: [&[Fp]; 2],
-        contributions: [&[Word]; RING_LENGTH],
+        contributions: [&[Fp]; RING_LENGTH],
         values: &mut [Fp],
     ) {
         let weight = self.product_weight;
@@ -260,10 +258,11 @@ impl<R: SharedRandomness> Seat<R> {
                 let (a, b, c, d) = (&a[..count], &b[..count], &c[..count], &d[..count]);
                 for lane in 0..count {
                     let product = fold(sum_products([(left[lane].value(), right[lane].value())]));
-                    let sum = u64::from_le_bytes(a[lane])
-                        .wrapping_add(u64::from_le_bytes(b[lane]))
-                        .wrapping_add(u64::from_le_bytes(c[lane]))
-                        .wrapping_add(u64::from_le_bytes(d[lane]));
+                    let sum = a[lane]
+                        .value()
+                        .wrapping_add(b[lane].value())
+                        .wrapping_add(c[lane].value())
+                        .wrapping_add(d[lane].value());
                     values[lane] =
                         Fp::new(sum_products([(product, weight)]).wrapping_add(fold(sum)));
                 }
@@ -277,7 +276,7 @@ impl<R: SharedRandomness> Seat<R> {
         &mut self,
         label: Label,
         values: &mut [Fp],
-        [first_reply, second_reply]: [&mut [Word]; 2],
+        [first_reply, second_reply]: [&mut [Fp]; 2],
     ) {
         for position in 0..SEEDED_SEAT_COUNT {
             self.draw_pair_stream(get_ring_seat(self.index, position), label, position);
@@ -296,8 +295,8 @@ impl<R: SharedRandomness> Seat<R> {
                         read_random(s0[lane]),
                         read_random(s1[lane]),
                     ];
-                    first_reply[lane] = interpolate(known, first).to_word();
-                    second_reply[lane] = interpolate(known, second).to_word();
+                    first_reply[lane] = interpolate(known, first);
+                    second_reply[lane] = interpolate(known, second);
                     values[lane] = interpolate(known, own);
                 }
             },

@@ -9,10 +9,10 @@ use rand::CryptoRng;
 use super::gates::Seat;
 use super::keys::{EpochKeys, get_payload_length};
 use super::layout::LEVELS;
-use super::message::{Header, build_key_message, parse_message};
+use super::message::{Header, build_key_message, get_column_length, parse_message};
 use super::run::{BatchRun, Outbox, count_message_columns};
 use super::{BlockBatch, GeneratorError, MAX_BATCH_BLOCK_COUNT, MAX_BATCHES_IN_FLIGHT, SEAT_COUNT};
-use crate::field::{ELEMENT_LENGTH, Fp, check_words};
+use crate::field::Fp;
 
 /// The parameters of an epoch. All but `seat` must be the same at every seat.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -140,9 +140,8 @@ impl Generator {
         check_length(
             seat,
             &payload,
-            column_count * self.batch_block_count * ELEMENT_LENGTH,
+            column_count * get_column_length(self.batch_block_count),
         )?;
-        check_words(&payload)?;
         if self.last_started_index < Some(index) && !self.runs.contains_key(&index) {
             if self.runs.len() - self.started_indexes.len() >= MAX_BATCHES_IN_FLIGHT {
                 return Err(GeneratorError::TooManyBatches);

@@ -1,4 +1,4 @@
-//! The wire format of generation messages: a 16-byte header, then keys or field elements.
+//! The wire format of generation messages: a 16-byte header, then keys or packed columns.
 //!
 //! The header is the version, the kind (a level, or 255 for keys), six zero bytes and the batch
 //! index in little-endian order.
@@ -6,6 +6,7 @@
 use bytes::Bytes;
 
 use super::GeneratorError;
+use super::packing::{count_words, pack_elements, unpack_elements};
 use crate::field::{Fp, Word};
 
 const VERSION: u8 = 1;
@@ -64,26 +65,36 @@ pub(super) fn build_key_message(keys: &[u8]) -> Bytes {
     ))
 }
 
-/// A message of field elements that gates write in place, one column after another.
+/// Returns the length in bytes of a packed column of `block_count` elements.
+pub(super) fn get_column_length(block_count: usize) -> usize {
+    count_words(block_count) * size_of::<Word>()
+}
+
+/// Reads the column `index` of a `payload` whose length has been checked.
+pub(super) fn read_column(payload: &[u8], index: usize, column: &mut [Fp]) {
+    let word_count = count_words(column.len());
+    unpack_elements(
+        &payload.as_chunks().0[index * word_count..][..word_count],
+        column,
+    );
+}
+
+/// A message of packed columns.
 pub(super) struct MessageBuilder(Vec<Word>);
 
 impl MessageBuilder {
-    pub fn new(header: Header, element_count: usize) -> Self {
-        let mut words = Vec::with_capacity(HEADER_WORD_COUNT + element_count);
+    pub fn new(header: Header, column_count: usize, block_count: usize) -> Self {
+        let mut words =
+            Vec::with_capacity(HEADER_WORD_COUNT + column_count * count_words(block_count));
         words.extend(header.encode());
         Self(words)
     }
 
-    /// Appends `element_count` words, for the caller to overwrite.
-    pub fn append(&mut self, element_count: usize) -> &mut [Word] {
+    pub fn push_column(&mut self, column: &[Fp]) {
         let start = self.0.len();
-        self.0.resize(start + element_count, Word::default());
-        &mut self.0[start..]
-    }
-
-    pub fn extend(&mut self, elements: &[Fp]) {
         self.0
-            .extend(elements.iter().map(|element| element.to_word()));
+            .resize(start + count_words(column.len()), Word::default());
+        pack_elements(column, &mut self.0[start..]);
     }
 
     pub fn finish(self) -> Bytes {

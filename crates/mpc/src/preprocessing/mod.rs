@@ -9,6 +9,7 @@ mod generator;
 mod keys;
 pub(crate) mod layout;
 mod message;
+mod packing;
 #[cfg(test)]
 mod privacy_tests;
 mod run;
@@ -18,16 +19,15 @@ mod tests;
 pub use batch::{BlockBatch, BlockRange, BlockRangeError};
 pub use generator::{Generator, GeneratorConfig};
 
-use crate::field::DecodeError;
-
 /// The number of seats in a committee.
 pub const SEAT_COUNT: usize = 5;
 
 /// The number of triples in a block: each is one interactive multiplication of two sharings.
 pub const BLOCK_TRIPLE_COUNT: u64 = 165;
 
-/// The batch size that `journal/mpc-generation.md` found best.
-pub const DEFAULT_BATCH_BLOCK_COUNT: usize = 1024;
+/// The default batch size: 1,056 blocks. `journal/mpc-generation.md` compares others. Multiples of
+/// 176 pack into the fewest bytes.
+pub const DEFAULT_BATCH_BLOCK_COUNT: usize = 6 * packing::GROUP_LENGTH;
 
 /// The largest batch size. It keeps every message below 4 MiB.
 pub const MAX_BATCH_BLOCK_COUNT: usize = 4096;
@@ -67,9 +67,6 @@ pub enum GeneratorError {
         /// The part of the message that is wrong.
         field: &'static str,
     },
-    /// A message's payload is not a vector of field elements.
-    #[error("message payload is malformed: {0}")]
-    Decode(#[from] DecodeError),
     /// A random value that must be invertible was zero, with probability `2^-61` for each.
     #[error("batch {0} drew a zero where an invertible value is required")]
     ZeroValue(u64),

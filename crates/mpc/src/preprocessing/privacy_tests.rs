@@ -68,8 +68,8 @@ impl Case {
         let mut seats = self.create_seats(masks);
         let get_operands = |seat: usize| operands.each_ref().map(|shares| &shares[seat..=seat]);
         let (mut shares, mut received) = ([[Fp::ZERO]; 5], [const { Vec::new() }; 5]);
-        let contributions: [[Word; 1]; 4] = array::from_fn(|position| {
-            let (seat, mut message) = (get_ring_seat(self.king, position), [Word::default()]);
+        let contributions: [[Fp; 1]; 4] = array::from_fn(|position| {
+            let (seat, mut message) = (get_ring_seat(self.king, position), [Fp::ZERO]);
             if self.is_opening {
                 seats[seat].contribute_opening(self.king, LABEL, get_operands(seat), &mut message);
             } else {
@@ -81,7 +81,7 @@ impl Case {
                     &mut shares[seat],
                 );
             }
-            received[self.king].push(Fp::from_word(message[0]));
+            received[self.king].push(message[0]);
             message
         });
         seats[self.king].open_product(
@@ -90,14 +90,14 @@ impl Case {
             &mut shares[self.king],
         );
         if !self.is_opening {
-            let mut replies = [[Word::default()]; 2];
+            let mut replies = [[Fp::ZERO]; 2];
             seats[self.king].reshare(
                 LABEL,
                 &mut shares[self.king],
                 replies.each_mut().map(|words| &mut words[..]),
             );
             for (position, [reply]) in (SEEDED_SEAT_COUNT..).zip(replies) {
-                received[get_ring_seat(self.king, position)].push(Fp::from_word(reply));
+                received[get_ring_seat(self.king, position)].push(reply);
             }
         }
         self.pair

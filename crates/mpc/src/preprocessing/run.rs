@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::mem;
+use std::ops::{Add, Sub};
 
 use bytes::Bytes;
 
@@ -9,9 +10,9 @@ use super::batch::{BlockBatch, Column};
 use super::gates::{RING_LENGTH, SEEDED_SEAT_COUNT, Seat, get_ring_position, get_ring_seat};
 use super::keys::{EpochKeys, Label};
 use super::layout::{self, COLUMN_COUNT, Gate, LEVELS, Level, MASK, PARITY, STORED_COLUMN_COUNT};
-use super::message::{Header, MessageBuilder};
+use super::message::{Header, MessageBuilder, read_column};
 use super::{GeneratorError, SEAT_COUNT};
-use crate::field::{Fp, Word, raise_to_mersenne_power};
+use crate::field::{Fp, raise_to_mersenne_power};
 use crate::simd::update_each;
 
 /// Messages to send, each with its recipient's seat.
@@ -120,7 +121,7 @@ impl BatchRun {
             batch_index: self.batch_index,
             level: self.level,
         };
-        MessageBuilder::new(header, column_count * self.block_count)
+        MessageBuilder::new(header, column_count, self.block_count)
     }
 
     /// Returns whether the level is done.
@@ -134,25 +135,25 @@ impl BatchRun {
         if !mem::replace(&mut self.has_contributed, true) {
             outbox.push_back((king, self.contribute(level, seat)));
         }
-        if count_message_columns(self.batch_index, level, king, seat.index) == 0 {
+        let column_count = count_message_columns(self.batch_index, level, king, seat.index);
+        if column_count == 0 {
             return true;
         }
         let Some(reply) = self.inbox.remove(&(self.level, king)) else {
             return false;
         };
-        let mut reply_columns = reply.as_chunks().0.chunks_exact(self.block_count);
-        for (gate, scales) in level.openings.iter().zip(&mut reply_columns) {
+        let mut received = Column::new(self.block_count);
+        for (index, gate) in level.openings.iter().enumerate() {
+            read_column(&reply, index, &mut received);
             update_each(
                 &mut self.columns[gate.target],
-                scales,
-                #[inline(always)]
-                |share, scale| share.multiply_limbs(Fp::from_word(scale)),
+                &received,
+                Fp::multiply_limbs,
             );
         }
-        for (gate, dealt) in level.products.iter().zip(reply_columns) {
-            update_each(&mut self.columns[gate.target], dealt, |share, dealt| {
-                share + Fp::from_word(dealt)
-            });
+        for (index, gate) in (level.openings.len()..column_count).zip(&level.products) {
+            read_column(&reply, index, &mut received);
+            update_each(&mut self.columns[gate.target], &received, Fp::add);
         }
         true
     }
@@ -160,27 +161,17 @@ impl BatchRun {
     fn contribute(&mut self, level: &Level, seat: &mut Seat<EpochKeys>) -> Bytes {
         let king = get_king(self.batch_index);
         let mut message = self.start_message(level.get_gate_count());
+        let mut contribution = Column::new(self.block_count);
         for gate in &level.openings {
-            let words = message.append(self.block_count);
-            seat.contribute_opening(
-                king,
-                self.get_gate_label(gate),
-                self.get_operands(gate),
-                words,
-            );
+            let (label, operands) = (self.get_gate_label(gate), self.get_operands(gate));
+            seat.contribute_opening(king, label, operands, &mut contribution);
+            message.push_column(&contribution);
         }
         for gate in &level.products {
-            let (words, mut shares) = (
-                message.append(self.block_count),
-                Column::new(self.block_count),
-            );
-            seat.contribute_product(
-                king,
-                self.get_gate_label(gate),
-                self.get_operands(gate),
-                words,
-                &mut shares,
-            );
+            let (label, operands) = (self.get_gate_label(gate), self.get_operands(gate));
+            let mut shares = Column::new(self.block_count);
+            seat.contribute_product(king, label, operands, &mut contribution, &mut shares);
+            message.push_column(&contribution);
             self.columns[gate.target] = shares;
         }
         message.finish()
@@ -193,57 +184,35 @@ impl BatchRun {
         seat: &mut Seat<EpochKeys>,
         outbox: &mut Outbox,
     ) -> Result<bool, GeneratorError> {
-        if self
-            .inbox
-            .range((self.level, 0)..(self.level + 1, 0))
-            .count()
-            < RING_LENGTH
-        {
+        let keys = (self.level, 0)..(self.level + 1, 0);
+        if self.inbox.range(keys.clone()).count() < RING_LENGTH {
             return Ok(false);
         }
-        let payloads: [Bytes; RING_LENGTH] = std::array::from_fn(|_| {
-            self.inbox
-                .pop_first()
-                .map(|(_, payload)| payload)
-                .unwrap_or_default()
-        });
-        let block_count = self.block_count;
-        let get_contributions = |index: usize| -> [&[Word]; RING_LENGTH] {
-            payloads
-                .each_ref()
-                .map(|payload| &payload.as_chunks().0[index * block_count..])
-        };
+        let payloads: Vec<_> = self.inbox.extract_if(keys, |_, _| true).collect();
+        let mut buffers = [(); RING_LENGTH].map(|()| Column::new(self.block_count));
         let mut short_reply = self.start_message(level.openings.len());
         let mut long_replies = [(); 2].map(|()| self.start_message(level.get_gate_count()));
 
-        let mut scales = Column::new(block_count);
-        for (index, gate) in level.openings.iter().enumerate() {
-            seat.open_product(
-                self.get_operands(gate),
-                get_contributions(index),
-                &mut scales,
-            );
-            if scales.contains(&Fp::ZERO) {
-                return Err(GeneratorError::ZeroValue(self.batch_index));
+        for (index, gate) in level.openings.iter().chain(&level.products).enumerate() {
+            for ((_, payload), buffer) in payloads.iter().zip(&mut buffers) {
+                read_column(payload, index, buffer);
             }
-            raise_to_mersenne_power(&mut scales, level.exponent_bit_count);
-            update_each(&mut self.columns[gate.target], &scales, Fp::multiply_limbs);
-            for reply in long_replies.iter_mut().chain([&mut short_reply]) {
-                reply.extend(&scales);
+            let mut values = Column::new(self.block_count);
+            let contributions = buffers.each_ref().map(|buffer| &buffer[..]);
+            seat.open_product(self.get_operands(gate), contributions, &mut values);
+            if index < level.openings.len() {
+                self.scale_target(gate, level.exponent_bit_count, &mut values)?;
+                for reply in long_replies.iter_mut().chain([&mut short_reply]) {
+                    reply.push_column(&values);
+                }
+            } else {
+                let [first, second, ..] = &mut buffers;
+                seat.reshare(self.get_gate_label(gate), &mut values, [first, second]);
+                for (reply, dealt) in long_replies.iter_mut().zip(&buffers) {
+                    reply.push_column(dealt);
+                }
+                self.columns[gate.target] = values;
             }
-        }
-        for (index, gate) in level.products.iter().enumerate() {
-            let mut values = Column::new(block_count);
-            seat.open_product(
-                self.get_operands(gate),
-                get_contributions(level.openings.len() + index),
-                &mut values,
-            );
-            let words = long_replies
-                .each_mut()
-                .map(|reply| reply.append(block_count));
-            seat.reshare(self.get_gate_label(gate), &mut values, words);
-            self.columns[gate.target] = values;
         }
 
         if !level.openings.is_empty() {
@@ -259,18 +228,29 @@ impl BatchRun {
         Ok(true)
     }
 
+    /// As king, turns the opened `values` into scales, and applies them to its own shares.
+    fn scale_target(
+        &mut self,
+        gate: &Gate,
+        exponent_bit_count: u32,
+        values: &mut [Fp],
+    ) -> Result<(), GeneratorError> {
+        if values.contains(&Fp::ZERO) {
+            return Err(GeneratorError::ZeroValue(self.batch_index));
+        }
+        raise_to_mersenne_power(values, exponent_bit_count);
+        update_each(&mut self.columns[gate.target], values, Fp::multiply_limbs);
+        Ok(())
+    }
+
     fn finish_level(&mut self, level: &Level) {
         if self.level == 0 {
             self.convert_signs_to_bits();
         }
         for &[target, bit, conjunction] in &level.disjunctions {
             let mut shares = mem::take(&mut self.columns[target]);
-            update_each(&mut shares, &self.columns[bit], |share, bit| share + bit);
-            update_each(
-                &mut shares,
-                &self.columns[conjunction],
-                |share, conjunction| share - conjunction,
-            );
+            update_each(&mut shares, &self.columns[bit], Fp::add);
+            update_each(&mut shares, &self.columns[conjunction], Fp::sub);
             self.columns[target] = shares;
         }
         self.level += 1;

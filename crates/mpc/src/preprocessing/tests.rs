@@ -164,11 +164,11 @@ fn every_instruction_set_gives_the_same_transcript() {
     );
     let get_transcript = |level| {
         LEVEL.set(level);
-        let mut committee = LocalCommittee::new(1, 77);
+        let mut committee = LocalCommittee::new(1, 191);
         let mut evaluators = start_evaluators(
             &circuit,
             &input_shares,
-            &[(); 5].map(|()| committee.generate_batch()),
+            &[(); 2].map(|()| committee.generate_batch()),
             13,
         );
         assert_eq!(
