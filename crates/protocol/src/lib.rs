@@ -3,11 +3,18 @@
 
 pub mod agent_api;
 pub mod config;
+pub mod document;
 pub mod ids;
 pub mod job;
+pub mod keys;
 pub mod ledger_api;
+pub mod policy;
+pub mod receipt;
+pub mod sealing;
+pub mod testing;
 pub mod time;
 pub mod topology;
+pub mod verdict;
 pub mod wire;
 
 /// Members of a worker group, and seats of a preprocessing committee.

@@ -1,0 +1,176 @@
+//! Named, versioned policies, and the set that an operator has approved.
+
+use std::{
+    collections::BTreeMap,
+    fs, io,
+    path::{Path, PathBuf},
+    sync::Arc,
+};
+
+use bulwark_mpc::loan::{self, LoanPolicy};
+use serde::{Deserialize, Serialize};
+
+use crate::{ids::Digest, keys::compute_sha256};
+
+/// Version of the policy file format.
+pub const POLICY_FORMAT_VERSION: u32 = 1;
+/// The policy of a request that names none.
+pub const DEFAULT_POLICY_NAME: &str = "default";
+
+const MAX_NAME_LENGTH: usize = 64;
+
+/// The content of a policy file. The digest is the SHA-256 of its compact JSON, in this field order.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct PolicyFile {
+    /// Always [`POLICY_FORMAT_VERSION`].
+    pub format_version: u32,
+    /// The name that requests use: lowercase letters, digits, `-` and `_`.
+    pub name: String,
+    /// A request gets the highest version that the submitter has approved.
+    pub version: u32,
+    /// The limits and scenarios.
+    pub rules: LoanPolicy,
+}
+
+impl Default for PolicyFile {
+    fn default() -> Self {
+        Self {
+            format_version: POLICY_FORMAT_VERSION,
+            name: DEFAULT_POLICY_NAME.to_owned(),
+            version: 1,
+            rules: loan::build_default_policy(),
+        }
+    }
+}
+
+/// A policy or a policy directory is unusable.
+#[derive(Debug, thiserror::Error)]
+pub enum PolicyError {
+    /// The format version is not supported.
+    #[error("format_version is {0}, expected {POLICY_FORMAT_VERSION}")]
+    UnsupportedFormat(u32),
+    /// The name is malformed.
+    #[error("name must be 1 to {MAX_NAME_LENGTH} lowercase letters, digits, '-' or '_'")]
+    InvalidName,
+    /// A limit is out of bounds.
+    #[error(transparent)]
+    InvalidRules(#[from] loan::PolicyError),
+    /// Two different policies have one name and version.
+    #[error("two different policies are {0:?} version {1}")]
+    Duplicate(String, u32),
+    /// The file is not the JSON of a [`PolicyFile`].
+    #[error(transparent)]
+    Json(#[from] serde_json::Error),
+    /// A file or directory cannot be read.
+    #[error(transparent)]
+    Io(#[from] io::Error),
+    /// Names the path of another error.
+    #[error("{0}: {1}")]
+    InPath(PathBuf, Box<PolicyError>),
+}
+
+/// A validated policy.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Policy {
+    /// The name that requests use.
+    pub name: String,
+    /// The version.
+    pub version: u32,
+    /// The limits and scenarios.
+    pub rules: LoanPolicy,
+    /// Identifies the policy in jobs and receipts.
+    pub digest: Digest,
+}
+
+impl Policy {
+    /// Validates `file` and computes its digest.
+    pub fn new(file: PolicyFile) -> Result<Self, PolicyError> {
+        if file.format_version != POLICY_FORMAT_VERSION {
+            return Err(PolicyError::UnsupportedFormat(file.format_version));
+        }
+        let is_name_byte = |byte| matches!(byte, b'a'..=b'z' | b'0'..=b'9' | b'-' | b'_');
+        if !(1..=MAX_NAME_LENGTH).contains(&file.name.len()) || !file.name.bytes().all(is_name_byte)
+        {
+            return Err(PolicyError::InvalidName);
+        }
+        file.rules.validate()?;
+        let digest = compute_sha256(&serde_json::to_vec(&file)?);
+        Ok(Self {
+            name: file.name,
+            version: file.version,
+            rules: file.rules,
+            digest,
+        })
+    }
+
+    /// Returns the `block_count` of a job with `contributor_count` contributors.
+    pub fn count_blocks(&self, contributor_count: usize) -> u64 {
+        loan::count_blocks(&self.rules, contributor_count)
+    }
+}
+
+/// The policies that an operator has approved.
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
+pub struct PolicySet {
+    policies: BTreeMap<Digest, Arc<Policy>>,
+}
+
+impl PolicySet {
+    /// Reads every `*.json` file in `directory`.
+    pub fn load(directory: &Path) -> Result<Self, PolicyError> {
+        let name_path =
+            |path: &Path, error: PolicyError| PolicyError::InPath(path.to_owned(), error.into());
+        let mut set = Self::default();
+        for entry in fs::read_dir(directory).map_err(|error| name_path(directory, error.into()))? {
+            let path = entry
+                .map_err(|error| name_path(directory, error.into()))?
+                .path();
+            if path
+                .extension()
+                .is_some_and(|extension| extension == "json")
+            {
+                set.insert_file(&path)
+                    .map_err(|error| name_path(&path, error))?;
+            }
+        }
+        Ok(set)
+    }
+
+    fn insert_file(&mut self, path: &Path) -> Result<(), PolicyError> {
+        let text = fs::read_to_string(path)?;
+        self.insert(Policy::new(serde_json::from_str(
+            text.trim_start_matches('\u{feff}'),
+        )?)?)
+    }
+
+    /// Approves `policy`.
+    pub fn insert(&mut self, policy: Policy) -> Result<(), PolicyError> {
+        let is_conflict = |other: &Arc<Policy>| {
+            (&other.name, other.version) == (&policy.name, policy.version)
+                && other.digest != policy.digest
+        };
+        if self.iter().any(is_conflict) {
+            return Err(PolicyError::Duplicate(policy.name, policy.version));
+        }
+        self.policies.insert(policy.digest, Arc::new(policy));
+        Ok(())
+    }
+
+    /// Returns the policy with `digest`.
+    pub fn get_by_digest(&self, digest: &Digest) -> Option<&Arc<Policy>> {
+        self.policies.get(digest)
+    }
+
+    /// Returns the highest version of the policy `name`.
+    pub fn get_by_name(&self, name: &str) -> Option<&Arc<Policy>> {
+        self.iter()
+            .filter(|policy| policy.name == name)
+            .max_by_key(|policy| policy.version)
+    }
+
+    /// Iterates over all versions of all policies.
+    pub fn iter(&self) -> impl Iterator<Item = &Arc<Policy>> {
+        self.policies.values()
+    }
+}

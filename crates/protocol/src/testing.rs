@@ -1,0 +1,152 @@
+//! A cluster description with all of its secrets, for tests and simulators.
+
+use std::collections::BTreeMap;
+
+use rand::CryptoRng;
+
+use crate::{
+    GROUP_SIZE,
+    ids::{BankId, Digest, GroupId, JobId, NodeId, ShardId, WorkerId},
+    job::{Job, JobHeader},
+    keys::RootSecret,
+    policy::Policy,
+    sealing::{SealError, Sealer, VALUE_COUNT},
+    time::Timestamp,
+    topology::{
+        BankEntry, ClusterSettings, Endpoint, GroupEntry, TOPOLOGY_FORMAT_VERSION, Topology,
+        WorkerEntry,
+    },
+};
+
+/// A topology of one shard, whose endpoints are placeholders.
+pub struct TestCluster {
+    /// The public description.
+    pub topology: Topology,
+    /// The root secret of every agent and worker.
+    pub secrets: BTreeMap<NodeId, RootSecret>,
+    /// The sealer of every bank.
+    pub sealers: BTreeMap<BankId, Sealer>,
+}
+
+fn build_endpoint() -> Endpoint {
+    Endpoint {
+        address: "127.0.0.1:1".to_owned(),
+        tls_key_digest: Digest::default(),
+    }
+}
+
+impl TestCluster {
+    /// Creates `bank_count` banks (at least 5), which operate the workers of `group_count` groups in turn.
+    pub fn new(bank_count: u16, group_count: u16, rng: &mut impl CryptoRng) -> Self {
+        let mut secrets = BTreeMap::new();
+        let mut sealers = BTreeMap::new();
+        let mut banks = BTreeMap::new();
+        for bank in (0..bank_count).map(BankId) {
+            let secret = RootSecret::generate(rng);
+            banks.insert(
+                bank,
+                BankEntry {
+                    endpoint: build_endpoint(),
+                    verifying_key: secret.derive_verifying_key(),
+                },
+            );
+            sealers.insert(bank, Sealer::new(bank, &secret, rng));
+            secrets.insert(NodeId::Bank(bank), secret);
+        }
+        let mut groups = BTreeMap::new();
+        for group in (0..group_count).map(GroupId) {
+            let members = std::array::from_fn(|member| {
+                let secret = RootSecret::generate(rng);
+                let sealing_key = secret.derive_sealing_key();
+                secrets.insert(
+                    NodeId::Worker(WorkerId {
+                        group,
+                        member: member as u8,
+                    }),
+                    secret,
+                );
+                let operator = BankId((group.0 * GROUP_SIZE as u16 + member as u16) % bank_count);
+                WorkerEntry {
+                    endpoint: build_endpoint(),
+                    operator,
+                    sealing_key,
+                }
+            });
+            groups.insert(
+                group,
+                GroupEntry {
+                    shard: ShardId(0),
+                    is_draining: false,
+                    members,
+                },
+            );
+        }
+        let topology = Topology {
+            format_version: TOPOLOGY_FORMAT_VERSION,
+            revision: 1,
+            settings: ClusterSettings::default(),
+            banks,
+            shards: BTreeMap::from([(ShardId(0), std::array::from_fn(|_| build_endpoint()))]),
+            groups,
+            shard_table: vec![ShardId(0)],
+        };
+        Self {
+            topology,
+            secrets,
+            sealers,
+        }
+    }
+
+    /// Returns a header for bank 0 with the first `contributor_count` banks and the first two groups.
+    pub fn build_header(
+        &self,
+        job_id: JobId,
+        policy: &Policy,
+        deadline: Timestamp,
+        contributor_count: u16,
+    ) -> JobHeader {
+        JobHeader {
+            job_id,
+            submitter: BankId(0),
+            request_digest: Digest::default(),
+            policy_digest: policy.digest,
+            deadline,
+            contributors: (0..contributor_count).map(BankId).collect(),
+            candidates: self.topology.groups.keys().copied().take(2).collect(),
+        }
+    }
+
+    /// Seals `application` and one of `positions` for each of the header's contributors.
+    ///
+    /// # Panics
+    /// If the header names a bank that the cluster does not have.
+    pub fn seal_job(
+        &mut self,
+        header: JobHeader,
+        policy: &Policy,
+        application: [u64; VALUE_COUNT],
+        positions: &[[u64; VALUE_COUNT]],
+        rng: &mut impl CryptoRng,
+    ) -> Result<Job, SealError> {
+        const UNKNOWN_BANK: &str = "the header names banks of the cluster";
+        let verdict_key =
+            self.secrets[&NodeId::Bank(header.submitter)].derive_verdict_key(header.job_id);
+        let sealer = self.sealers.get_mut(&header.submitter).expect(UNKNOWN_BANK);
+        let application =
+            sealer.seal_application(&self.topology, &header, application, &verdict_key, rng)?;
+        let contributions = (header.contributors.iter().zip(positions))
+            .map(|(bank, &position)| {
+                self.sealers
+                    .get_mut(bank)
+                    .expect(UNKNOWN_BANK)
+                    .seal_position(&self.topology, &header, position, rng)
+            })
+            .collect::<Result<_, _>>()?;
+        Ok(Job {
+            block_count: policy.count_blocks(header.contributors.len()),
+            header,
+            application,
+            contributions,
+        })
+    }
+}
