@@ -1,0 +1,139 @@
+//! The `[agent]` table of an agent's configuration file.
+
+use std::{fmt, net::SocketAddr, path::PathBuf};
+
+use base64::{Engine, engine::general_purpose::STANDARD as BASE64};
+use rand::CryptoRng;
+use serde::{Deserialize, Serialize};
+use zeroize::ZeroizeOnDrop;
+
+pub(crate) const WEBHOOK_SECRET_PREFIX: &str = "whsec_";
+
+/// The settings of one bank's agent. Relative paths are relative to the configuration file.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct AgentConfig {
+    /// Where the HTTP API listens. Without `tls` it must be a loopback address.
+    pub http_address: SocketAddr,
+    /// The bearer token of the HTTP API.
+    pub api_token: SecretString,
+    /// The Standard Webhooks signing secret: `whsec_` and 24 to 64 bytes in base64.
+    pub webhook_secret: SecretString,
+    /// Receives each terminal job document: an `https` URL, or an `http` URL on loopback.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub callback_url: Option<String>,
+    /// The CA certificates (PEM) that verify `callback_url`, instead of the system's.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub callback_ca_file: Option<PathBuf>,
+    /// Serves the HTTP API over TLS.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub tls: Option<TlsConfig>,
+    /// Where the bank's positions come from. It has no default, since a default would be zero debt.
+    pub positions: PositionSourceConfig,
+    /// Limits how often one bank can ask about one borrower.
+    #[serde(default)]
+    pub query_budget: QueryBudgetConfig,
+}
+
+impl AgentConfig {
+    /// Returns a configuration with new random secrets, no callback URL and the default query budget.
+    pub fn generate(
+        http_address: SocketAddr,
+        positions: PositionSourceConfig,
+        rng: &mut impl CryptoRng,
+    ) -> Self {
+        let mut generate_bytes = || {
+            let mut bytes = [0; 32];
+            rng.fill_bytes(&mut bytes);
+            bytes
+        };
+        Self {
+            http_address,
+            api_token: hex::encode(generate_bytes()).into(),
+            webhook_secret: format!("{WEBHOOK_SECRET_PREFIX}{}", BASE64.encode(generate_bytes()))
+                .into(),
+            callback_url: None,
+            callback_ca_file: None,
+            tls: None,
+            positions,
+            query_budget: QueryBudgetConfig::default(),
+        }
+    }
+}
+
+/// The certificate of the HTTP API.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct TlsConfig {
+    /// The certificate chain (PEM), leaf first.
+    pub certificate_file: PathBuf,
+    /// The private key (PEM).
+    pub key_file: PathBuf,
+}
+
+/// The source of a bank's positions.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+#[serde(tag = "source", rename_all = "snake_case", deny_unknown_fields)]
+pub enum PositionSourceConfig {
+    /// The bank has no positions, and contributes zeros.
+    None,
+    /// A CSV file, which the agent reloads when it is replaced.
+    Csv {
+        /// The file. It is an error if it is missing or malformed.
+        path: PathBuf,
+    },
+    /// A query against the bank's PostgreSQL server.
+    Postgresql {
+        /// A libpq connection string or URL.
+        connection: SecretString,
+        /// Takes the borrower ID as `$1`, and returns any number of rows with the columns
+        /// `balance_cents`, `variable_rate_balance_cents` and `monthly_payment_cents`.
+        query: String,
+        /// The CA certificates (PEM) that verify the server, instead of the system's.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        ca_file: Option<PathBuf>,
+    },
+}
+
+/// How many contributions one submitter gets for one borrower.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct QueryBudgetConfig {
+    /// The most checks in any window. About 34 checks binary-search one position.
+    pub max_query_count: u32,
+    /// The length of the sliding window.
+    pub window_seconds: u32,
+}
+
+impl Default for QueryBudgetConfig {
+    fn default() -> Self {
+        Self {
+            max_query_count: 20,
+            window_seconds: 30 * 24 * 3600,
+        }
+    }
+}
+
+/// A string that `Debug` does not reveal, and that is zeroized on drop.
+#[derive(Clone, Serialize, Deserialize, ZeroizeOnDrop)]
+#[serde(transparent)]
+pub struct SecretString(String);
+
+impl SecretString {
+    /// Returns the secret.
+    pub fn expose(&self) -> &str {
+        &self.0
+    }
+}
+
+impl From<String> for SecretString {
+    fn from(secret: String) -> Self {
+        Self(secret)
+    }
+}
+
+impl fmt::Debug for SecretString {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str("SecretString(..)")
+    }
+}
