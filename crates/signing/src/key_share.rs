@@ -1,0 +1,94 @@
+//! One member's share of a group key, and the format of the key file.
+
+use std::fmt;
+
+use bulwark_protocol::{ids::PublicKey, ledger_api::GroupKey, wire};
+use frost_ed25519::keys::{KeyPackage, PublicKeyPackage, VerifyingShare};
+use zeroize::Zeroizing;
+
+use crate::{SigningError, get_identifier};
+
+/// The key file is this byte, the encoded shares, and the BLAKE3 hash of both.
+const KEY_FILE_VERSION: u8 = 1;
+
+/// One member's share of a group key.
+#[derive(Clone)]
+pub struct KeyShare {
+    pub(crate) secret: KeyPackage,
+    pub(crate) public: PublicKeyPackage,
+    group_key: GroupKey,
+}
+
+impl fmt::Debug for KeyShare {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "KeyShare({})", self.group_key.public_key)
+    }
+}
+
+impl KeyShare {
+    /// Checks that `secret` is the share of `member` that `public` lists.
+    pub(crate) fn new(
+        member: u8,
+        secret: KeyPackage,
+        public: PublicKeyPackage,
+    ) -> Result<Self, SigningError> {
+        let verifying_share = VerifyingShare::from(*secret.signing_share());
+        if public.verifying_shares().get(&get_identifier(member)?) != Some(&verifying_share) {
+            return Err(SigningError::WrongShare);
+        }
+        let public_key = public
+            .verifying_key()
+            .serialize()?
+            .try_into()
+            .map_err(|_| SigningError::WrongShare)?;
+        let group_key = GroupKey {
+            public_key: PublicKey(public_key),
+            public_key_package: public.serialize()?.into(),
+        };
+        Ok(Self {
+            secret,
+            public,
+            group_key,
+        })
+    }
+
+    /// Returns the group's public key.
+    pub fn get_group_key(&self) -> &GroupKey {
+        &self.group_key
+    }
+}
+
+pub(crate) fn encode_key_file(shares: &[KeyShare]) -> Result<Zeroizing<Vec<u8>>, SigningError> {
+    let mut entries = Zeroizing::new(Vec::new());
+    for share in shares {
+        entries.push((
+            share.secret.serialize()?,
+            share.group_key.public_key_package.to_vec(),
+        ));
+    }
+    let body = Zeroizing::new(Vec::from(wire::encode(&(KEY_FILE_VERSION, &*entries))));
+    Ok(Zeroizing::new(
+        [&body[..], blake3::hash(&body).as_bytes()].concat(),
+    ))
+}
+
+pub(crate) fn decode_key_file(member: u8, file: &[u8]) -> Result<Vec<KeyShare>, SigningError> {
+    let entries = match file.split_last_chunk::<{ blake3::OUT_LEN }>() {
+        Some((body @ [KEY_FILE_VERSION, entries @ ..], checksum))
+            if blake3::hash(body) == *checksum =>
+        {
+            entries
+        }
+        _ => return Err(SigningError::CorruptKeyFile),
+    };
+    Zeroizing::new(wire::decode::<Vec<(Vec<u8>, Vec<u8>)>>(entries)?)
+        .iter()
+        .map(|(secret, public)| {
+            KeyShare::new(
+                member,
+                KeyPackage::deserialize(secret)?,
+                PublicKeyPackage::deserialize(public)?,
+            )
+        })
+        .collect()
+}
