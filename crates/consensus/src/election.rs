@@ -7,7 +7,7 @@ use std::time::Duration;
 use openraft::async_runtime::WatchReceiver;
 use openraft::errors::Fatal;
 use openraft::{Instant as _, SnapshotPolicy};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::shared::Shared;
 use crate::types::{Ballot, Raft, Types};
@@ -64,7 +64,8 @@ pub(crate) async fn run_elections(shared: Arc<Shared>, raft: Raft) -> Result<(),
         shared.update_leadership(|leadership| leadership.is_contact_lost = is_contact_lost);
 
         let is_recovered = shared.leadership.lock().is_recovered;
-        if silence > limit && !is_leader && is_recovered {
+        if silence > limit && !is_leader && is_recovered && !shared.rivals.lock().has_rival(config)
+        {
             raft.trigger().elect(true).await?;
         }
         // The random part makes one candidate start first, and spaces repeated pre-votes.
@@ -73,6 +74,42 @@ pub(crate) async fn run_elections(shared: Arc<Shared>, raft: Raft) -> Result<(),
             .mul_f64(shared.draw_random());
         let retry_interval = config.get_heartbeat_interval() / 4;
         sleep(limit.checked_sub(silence).unwrap_or(retry_interval) + jitter).await;
+    }
+}
+
+/// The candidates that this replica has granted a pre-vote. It lets them finish, because a second
+/// candidate that loses by a moment deposes the winner, which costs another election timeout.
+#[derive(Default)]
+pub(crate) struct Rivals {
+    first_granted_at: Option<Instant>,
+    /// One of them has a longer log, or the same log and a higher index.
+    is_outranked: bool,
+}
+
+impl Rivals {
+    /// A rival that can send but not receive asks forever, so it starts a new wait only rarely.
+    pub fn record_grant(&mut self, config: &Config, is_outranking: bool) {
+        if self
+            .first_granted_at
+            .is_none_or(|instant| instant.elapsed() > config.election_timeout)
+        {
+            *self = Self {
+                first_granted_at: Some(Instant::now()),
+                is_outranked: false,
+            };
+        }
+        self.is_outranked |= is_outranking;
+    }
+
+    /// Whether this replica must not start a pre-vote.
+    fn has_rival(&self, config: &Config) -> bool {
+        self.first_granted_at
+            .is_some_and(|instant| instant.elapsed() < config.election_timeout / 2)
+    }
+
+    /// Whether this replica must abandon the pre-vote that it has started.
+    pub fn has_outranking_rival(&self, config: &Config) -> bool {
+        self.is_outranked && self.has_rival(config)
     }
 }
 

@@ -244,6 +244,7 @@ fn start_storage(
         is_intact: Mutex::new(loaded.is_intact),
         epochs: Mutex::new(Epochs::new(random.random())),
         random: Mutex::new(random),
+        rivals: Default::default(),
         probe_request: Default::default(),
         log: Mutex::new(Log::new(loaded.ballot, covered, loaded.entries)),
         write_queue,

@@ -10,6 +10,7 @@ use rand::distr::{Distribution, StandardUniform};
 use rand_chacha::ChaCha12Rng;
 use tokio::sync::{Notify, watch};
 
+use crate::election::Rivals;
 use crate::leadership::Leadership;
 use crate::ledger_clock::LedgerClock;
 use crate::peer::{Epochs, IncomingSnapshot};
@@ -32,6 +33,7 @@ pub(crate) struct Shared {
     /// Whether [`crate::INTACT_MARKER`] existed at boot, or has been created since.
     pub is_intact: Mutex<bool>,
     pub epochs: Mutex<Epochs>,
+    pub rivals: Mutex<Rivals>,
     /// Makes a recovered replica probe its peers now.
     pub probe_request: Notify,
 

@@ -176,7 +176,16 @@ impl RaftNetworkV2<Types> for Client {
         request: VoteRequest<Types>,
         _: RPCOption,
     ) -> RpcResult<VoteResponse<Types>> {
-        Ok(self.request_vote(request, true).await?.response)
+        let reply = self.request_vote(request, true).await?;
+        if self
+            .shared
+            .rivals
+            .lock()
+            .has_outranking_rival(&self.shared.config)
+        {
+            return Err(NetworkError("another candidate goes first".into()).into());
+        }
+        Ok(reply.response)
     }
 
     async fn full_snapshot(

@@ -128,12 +128,22 @@ impl Server {
         if request.last_log_id < *self.shared.log_floor.lock() {
             return Err(Refusal::Recovering);
         }
+        let rank = (request.last_log_id, request.vote.leader_id.node_id);
         let result = if is_pre_vote {
             raft.pre_vote(request).await
         } else {
             raft.vote(request).await
         };
         let response = result.map_err(|_| Refusal::Stopped)?;
+        tracing::debug!(candidate = rank.1, is_pre_vote, %response, "answered a vote request");
+        if is_pre_vote && response.vote_granted {
+            let config = &self.shared.config;
+            let is_outranking = rank > (response.last_log_id, config.replica_index);
+            self.shared
+                .rivals
+                .lock()
+                .record_grant(config, is_outranking);
+        }
         Ok(VoteReply {
             response,
             epoch: self.shared.epochs.lock().own,
