@@ -10,7 +10,7 @@ use openraft::{Instant as _, SnapshotPolicy};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::shared::Shared;
-use crate::types::{Ballot, Raft, Types};
+use crate::types::{Ballot, Raft, Types, Vote};
 use crate::{Config, Role, StartError};
 
 /// Each election without a winner doubles the timeout, at most this often, in case of slow disks.
@@ -73,7 +73,13 @@ pub(crate) async fn run_elections(shared: Arc<Shared>, raft: Raft) -> Result<(),
             .get_heartbeat_interval()
             .mul_f64(shared.draw_random());
         let retry_interval = config.get_heartbeat_interval() / 4;
-        sleep(limit.checked_sub(silence).unwrap_or(retry_interval) + jitter).await;
+        let delay = limit.checked_sub(silence).unwrap_or(retry_interval) + jitter;
+        if timeout(delay, shared.lost_duel.notified()).await.is_ok() {
+            // The late candidate may still win. If so, the pre-vote fails.
+            sleep(config.election_timeout / 5).await;
+            *shared.rivals.lock() = Rivals::default();
+            raft.trigger().elect(true).await?;
+        }
     }
 }
 
@@ -111,6 +117,15 @@ impl Rivals {
     pub fn has_outranking_rival(&self, config: &Config) -> bool {
         self.is_outranked && self.has_rival(config)
     }
+}
+
+/// Whether this replica won an election, and was then deposed by a late candidate of the same
+/// term. Its followers refuse everyone else for an election timeout, so it campaigns again early.
+pub(crate) fn is_lost_duel(config: &Config, previous: Vote, current: Vote) -> bool {
+    previous.committed
+        && previous.leader_id.node_id == config.replica_index
+        && !current.committed
+        && current.leader_id.term == previous.leader_id.term
 }
 
 #[derive(Default)]

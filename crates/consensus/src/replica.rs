@@ -246,6 +246,7 @@ fn start_storage(
         random: Mutex::new(random),
         rivals: Default::default(),
         probe_request: Default::default(),
+        lost_duel: Default::default(),
         log: Mutex::new(Log::new(loaded.ballot, covered, loaded.entries)),
         write_queue,
         snapshot: Mutex::new(loaded.snapshot),

@@ -134,7 +134,10 @@ impl Server {
         } else {
             raft.vote(request).await
         };
-        let response = result.map_err(|_| Refusal::Stopped)?;
+        let mut response = result.map_err(|_| Refusal::Stopped)?;
+        // A leader that campaigns has stepped down. Raft knows that for votes, not for pre-votes.
+        let is_own_leader = response.vote.committed && response.vote.leader_id.node_id == rank.1;
+        response.vote_granted |= is_pre_vote && is_own_leader;
         tracing::debug!(candidate = rank.1, is_pre_vote, %response, "answered a vote request");
         if is_pre_vote && response.vote_granted {
             let config = &self.shared.config;

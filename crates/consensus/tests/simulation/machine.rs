@@ -1,0 +1,80 @@
+//! The simulated application. It reports to the checker, and can be slow or fail to restore.
+
+use std::sync::Arc;
+
+use bulwark_consensus::{
+    AppliedEntry, ReplicaIndex, RestoreSource, SnapshotFuture, StateMachine, StateMachineError,
+};
+
+use crate::checker::State;
+use crate::world::{World, sleep_ms};
+
+#[derive(Clone, Copy, Default)]
+pub struct MachineConditions {
+    pub apply_ms: u64,
+    pub max_snapshot_ms: u64,
+    pub restore_ms: u64,
+    pub restore_failure_probability: f64,
+    /// Makes a snapshot span several chunks.
+    pub snapshot_padding_bytes: usize,
+}
+
+pub struct Machine(pub Arc<World>, pub ReplicaIndex);
+
+impl Machine {
+    fn get_conditions(&self) -> MachineConditions {
+        self.0.lock_node(self.1).machine
+    }
+}
+
+impl StateMachine for Machine {
+    type Response = u64;
+
+    async fn apply(&mut self, entry: AppliedEntry) -> Result<Vec<u64>, StateMachineError> {
+        let previous = self.0.lock_node(self.1).state;
+        let state = self
+            .0
+            .checker
+            .lock()
+            .check_application(previous, &entry, self.0.get_time_ms());
+        sleep_ms(self.get_conditions().apply_ms).await;
+        self.0.lock_node(self.1).state = state;
+        Ok((previous.command_count + 1..=state.command_count).collect())
+    }
+
+    fn build_snapshot(&mut self) -> SnapshotFuture {
+        let conditions = self.get_conditions();
+        let mut snapshot =
+            postcard::to_stdvec(&self.0.lock_node(self.1).state).expect("a serializable state");
+        snapshot.resize(snapshot.len() + conditions.snapshot_padding_bytes, 0);
+        let delay_ms = self.0.random.draw_in(0..=conditions.max_snapshot_ms);
+        Box::pin(async move {
+            sleep_ms(delay_ms).await;
+            Ok(snapshot.into())
+        })
+    }
+
+    async fn restore(&mut self, source: RestoreSource) -> Result<(), StateMachineError> {
+        let conditions = self.get_conditions();
+        if matches!(source, RestoreSource::Peer { .. }) {
+            sleep_ms(conditions.restore_ms).await;
+            if self
+                .0
+                .random
+                .draw_bool(conditions.restore_failure_probability)
+            {
+                return Err(StateMachineError::PeerUnavailable("simulated".into()));
+            }
+            self.0.checker.lock().peer_restore_count += 1;
+        }
+        let state = match source {
+            RestoreSource::Empty => State::default(),
+            RestoreSource::Local { snapshot } | RestoreSource::Peer { snapshot, .. } => {
+                postcard::from_bytes(&snapshot).expect("an intact snapshot")
+            }
+        };
+        self.0.checker.lock().check_state(state);
+        self.0.lock_node(self.1).state = state;
+        Ok(())
+    }
+}

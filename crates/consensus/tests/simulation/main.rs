@@ -1,0 +1,15 @@
+//! A seeded deterministic simulation of one shard, over the production code.
+//!
+//! `SIMULATION_SEEDS=FIRST..END` selects the seeds of `random_faults`, and `RUST_LOG` shows a
+//! replayed seed's events.
+
+mod checker;
+mod clients;
+mod disk;
+mod machine;
+mod network;
+mod random_faults;
+mod recovery_traces;
+mod scenarios;
+mod scheduler;
+mod world;

@@ -1,0 +1,154 @@
+//! A network with delay, reordering, loss, duplication and a filter for each message.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bulwark_consensus::{Network, NetworkError, ReplicaIndex};
+use bytes::Bytes;
+use futures::future::BoxFuture;
+use tokio::sync::oneshot;
+
+use crate::world::{World, sleep_ms};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Kind {
+    Probe,
+    Replication,
+    PreVote,
+    Vote,
+    Response,
+}
+
+impl Kind {
+    /// Reads the variant after the two header bytes, and a vote's final `is_pre_vote` flag.
+    fn classify_request(request: &[u8]) -> Self {
+        match request {
+            [_, _, 0, ..] => Self::Probe,
+            [_, _, 2, .., 1] => Self::PreVote,
+            [_, _, 2, ..] => Self::Vote,
+            _ => Self::Replication,
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Action {
+    Deliver,
+    Drop,
+    /// Keeps the message until the filter returns another action.
+    Hold,
+}
+
+pub type Filter = Box<dyn Fn(ReplicaIndex, ReplicaIndex, Kind) -> Action + Send>;
+
+#[derive(Default)]
+pub struct Conditions {
+    pub min_delay_ms: u64,
+    pub max_delay_ms: u64,
+    /// The chance, each, that a message is lost, duplicated or delayed by up to a second.
+    pub fault_probability: f64,
+    /// Lets a vote request stay in flight for any time.
+    pub is_vote_timeout_disabled: bool,
+    pub filter: Option<Filter>,
+    pub message_count: u64,
+}
+
+pub struct SimulatedNetwork(pub Arc<World>, pub ReplicaIndex);
+
+/// Returns whether the message arrived.
+async fn transmit_message(world: &World, from: ReplicaIndex, to: ReplicaIndex, kind: Kind) -> bool {
+    let (delay_ms, fault_probability) = {
+        let mut conditions = world.conditions.lock();
+        conditions.message_count += 1;
+        (
+            conditions.min_delay_ms..=conditions.max_delay_ms,
+            conditions.fault_probability,
+        )
+    };
+    let is_late = world.random.draw_bool(fault_probability);
+    sleep_ms(
+        world
+            .random
+            .draw_in(if is_late { 0..=1000 } else { delay_ms }),
+    )
+    .await;
+    loop {
+        let action = world
+            .conditions
+            .lock()
+            .filter
+            .as_ref()
+            .map(|filter| filter(from, to, kind));
+        match action.unwrap_or(Action::Deliver) {
+            Action::Deliver => return !world.random.draw_bool(fault_probability),
+            Action::Drop => return false,
+            Action::Hold => sleep_ms(5).await,
+        }
+    }
+}
+
+/// The request reaches whichever boot of the target runs when it arrives.
+async fn exchange_messages(
+    world: &World,
+    from: ReplicaIndex,
+    to: ReplicaIndex,
+    request: Bytes,
+) -> Option<Bytes> {
+    transmit_message(world, from, to, Kind::classify_request(&request))
+        .await
+        .then_some(())?;
+    let replica = world.get_replica(to)?;
+    let response = world
+        .run_on(to, async move {
+            replica.handle_peer_request(from, request).await
+        })
+        .await?;
+    transmit_message(world, to, from, Kind::Response)
+        .await
+        .then_some(response)
+}
+
+impl SimulatedNetwork {
+    fn send_request(&self, to: ReplicaIndex, request: Bytes) -> oneshot::Receiver<Bytes> {
+        let (world, from, (sender, receiver)) = (self.0.clone(), self.1, oneshot::channel());
+        self.0.scheduler.spawn_task(None, async move {
+            if let Some(response) = exchange_messages(&world, from, to, request).await {
+                sender.send(response).ok();
+            }
+        });
+        receiver
+    }
+}
+
+impl Network for SimulatedNetwork {
+    fn call(
+        &self,
+        to: ReplicaIndex,
+        request: Bytes,
+        mut timeout: Duration,
+    ) -> BoxFuture<'static, Result<Bytes, NetworkError>> {
+        let conditions = self.0.conditions.lock();
+        if conditions.is_vote_timeout_disabled && Kind::classify_request(&request) == Kind::Vote {
+            timeout = Duration::from_secs(3600);
+        }
+        if self.0.random.draw_bool(conditions.fault_probability) {
+            self.send_request(to, request.clone());
+        }
+        // A lost message is either a closed connection or silence.
+        let is_loss_reported = self.0.random.draw_bool(0.5);
+        let receiver = self.send_request(to, request);
+        Box::pin(async move {
+            let response = async {
+                match receiver.await {
+                    Err(_) if !is_loss_reported => std::future::pending().await,
+                    result => result.ok(),
+                }
+            };
+            let response = tokio::time::timeout(timeout, response).await;
+            response
+                .ok()
+                .flatten()
+                .ok_or_else(|| NetworkError("no response".into()))
+        })
+    }
+}

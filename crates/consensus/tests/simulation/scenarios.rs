@@ -1,0 +1,222 @@
+//! Availability and resource bounds, in simulated time.
+
+use std::sync::Arc;
+
+use bulwark_consensus::{ReplicaIndex, Role};
+
+use crate::disk::Files;
+use crate::world::{ALL, World, simulate, sleep_ms};
+
+/// Returns the longest time without an acknowledgement since `start_ms`.
+fn measure_outage_ms(world: &World, start_ms: u64) -> u64 {
+    let mut times_ms = world.checker.lock().acknowledgement_times_ms.clone();
+    times_ms.retain(|time_ms| *time_ms >= start_ms);
+    times_ms.extend([start_ms, world.get_time_ms()]);
+    times_ms.sort();
+    times_ms
+        .windows(2)
+        .map(|pair| pair[1] - pair[0])
+        .max()
+        .unwrap_or(0)
+}
+
+fn set_round_trip(world: &World, round_trip_ms: u64) {
+    let mut conditions = world.conditions.lock();
+    (conditions.min_delay_ms, conditions.max_delay_ms) = (round_trip_ms / 2, round_trip_ms / 2 + 1);
+}
+
+async fn start_loaded_shard(world: &Arc<World>) -> (ReplicaIndex, [ReplicaIndex; 4]) {
+    let roles = world.converge_shard().await;
+    world.start_load(6);
+    sleep_ms(200).await;
+    roles
+}
+
+type LeaderFault = fn(&World, ReplicaIndex);
+
+#[test]
+fn a_leader_failure_interrupts_writes_for_at_most_500_ms() {
+    let faults: [(&str, LeaderFault); 3] = [
+        ("kill", |world, leader| world.crash_replica(leader)),
+        ("pause", |world, leader| {
+            world.scheduler.set_paused(leader, true)
+        }),
+        ("isolate", |world, leader| {
+            world.cut_links(move |from, to| from == leader || to == leader)
+        }),
+    ];
+    for round_trip_ms in [0, 20] {
+        for (name, fault) in faults {
+            let measure = |seed| {
+                simulate(seed, |world| async move {
+                    set_round_trip(&world, round_trip_ms);
+                    let (leader, _) = start_loaded_shard(&world).await;
+                    let start_ms = world.get_time_ms();
+                    fault(&world, leader);
+                    sleep_ms(1000).await;
+                    assert!(name == "pause" || !world.has_role(leader, Role::Leader));
+                    measure_outage_ms(&world, start_ms)
+                })
+            };
+            let mut outages_ms: Vec<_> = (0..40).map(measure).collect();
+            outages_ms.sort();
+            println!(
+                "{name}, {round_trip_ms} ms round trip: median {} ms, worst {} ms",
+                outages_ms[20], outages_ms[39]
+            );
+            assert!(outages_ms[39] <= 500);
+        }
+    }
+}
+
+#[test]
+fn a_leader_that_cannot_receive_is_replaced() {
+    simulate(0, |world| async move {
+        let (leader, _) = start_loaded_shard(&world).await;
+        let start_ms = world.get_time_ms();
+        world.cut_links(move |_, to| to == leader);
+        sleep_ms(3000).await;
+        assert!(measure_outage_ms(&world, start_ms) <= 700);
+    });
+}
+
+#[test]
+fn slow_disks_and_unstable_followers_cause_no_election() {
+    simulate(0, |world| async move {
+        set_round_trip(&world, 20);
+        let (leader, [isolated, restarted, ..]) = start_loaded_shard(&world).await;
+        let term = world.get_term(leader);
+        ALL.into_iter()
+            .for_each(|index| world.get_disk(index).state.lock().max_latency_ms = 400);
+        for _ in 0..5 {
+            world.cut_links(move |from, to| from == isolated || to == isolated);
+            world.restart_replica(restarted);
+            sleep_ms(2000).await;
+            world.heal_links();
+            sleep_ms(2000).await;
+        }
+        assert_eq!(
+            (world.find_leader(), world.get_term(leader)),
+            (Some(leader), term)
+        );
+        assert_eq!(world.checker.lock().unknown_count, 0);
+    });
+}
+
+#[test]
+fn an_election_completes_on_disks_slower_than_the_timeout() {
+    simulate(0, |world| async move {
+        ALL.into_iter()
+            .for_each(|index| world.get_disk(index).state.lock().max_latency_ms = 1000);
+        world.converge_shard().await;
+    });
+}
+
+#[test]
+fn a_rolling_restart_leaves_no_outcome_unknown() {
+    for seed in 0..10 {
+        simulate(seed, |world| async move {
+            start_loaded_shard(&world).await;
+            let start_ms = world.get_time_ms();
+            for index in ALL {
+                let replica = world.get_replica(index).unwrap();
+                world
+                    .run_on(index, async move { replica.shutdown().await })
+                    .await;
+                sleep_ms(1).await;
+                world.restart_replica(index);
+                world
+                    .wait_until("the replica recovers", || world.is_recovered(index))
+                    .await;
+            }
+            assert_eq!(world.checker.lock().unknown_count, 0);
+            let outage_ms = measure_outage_ms(&world, start_ms);
+            assert!(
+                outage_ms <= 100,
+                "seed {seed}: writes stopped for {outage_ms} ms"
+            );
+        });
+    }
+}
+
+#[test]
+fn full_disks_stop_replicas_and_acknowledge_nothing() {
+    simulate(0, |world| async move {
+        let (leader, [a, b, c, _]) = world.converge_shard().await;
+        [a, b, c]
+            .into_iter()
+            .for_each(|index| world.get_disk(index).state.lock().is_full = true);
+        assert!(!world.write_to(leader).await);
+        for index in [a, b, c] {
+            let status = world.get_status(index).unwrap();
+            assert_eq!(status.role, Role::Stopped);
+            assert!(status.failure.unwrap().contains("no storage space"));
+            world.crash_replica(index);
+        }
+        world.converge_shard().await;
+    });
+}
+
+#[test]
+fn a_jumping_clock_on_the_leader_does_not_move_ledger_time() {
+    simulate(0, |world| async move {
+        let (leader, _) = start_loaded_shard(&world).await;
+        let start_ms = world.get_time_ms();
+        for offset_ms in [5000, -5000, 3_600_000] {
+            world.lock_node(leader).clock_offset_ms = offset_ms;
+            sleep_ms(2000).await;
+        }
+        assert!(measure_outage_ms(&world, start_ms) <= 100);
+    });
+}
+
+#[test]
+fn slow_and_dead_followers_do_not_fill_the_log() {
+    simulate(0, |world| async move {
+        const MAX_LOG_BYTES: u64 = 200_000;
+        world.config.lock().snapshot_threshold_bytes = 20_000;
+        world.config.lock().max_log_bytes = MAX_LOG_BYTES;
+        let (_, [slow, dead, ..]) = start_loaded_shard(&world).await;
+        let start_ms = world.get_time_ms();
+        world.lock_node(slow).machine.apply_ms = 20;
+        world.crash_replica(dead);
+        for _ in 0..300 {
+            sleep_ms(100).await;
+            for index in ALL.into_iter().filter(|index| *index != dead) {
+                let disk_bytes: usize = world.copy_files(index).values().map(Vec::len).sum();
+                assert!(disk_bytes as u64 <= 2 * MAX_LOG_BYTES);
+                assert!(
+                    world.get_replica(index).unwrap().get_statistics().log_bytes
+                        <= 2 * MAX_LOG_BYTES
+                );
+            }
+        }
+        assert!(measure_outage_ms(&world, start_ms) <= 100);
+    });
+}
+
+#[test]
+fn a_restore_of_two_minutes_does_not_disturb_the_shard() {
+    simulate(0, |world| async move {
+        world.config.lock().snapshot_interval = std::time::Duration::from_secs(5);
+        ALL.into_iter()
+            .for_each(|index| world.lock_node(index).machine.snapshot_padding_bytes = 2_500_000);
+        let (leader, [replaced, ..]) = world.converge_shard().await;
+        world.start_load(100);
+        sleep_ms(11_000).await;
+        let term = world.get_term(leader);
+        world.lock_node(replaced).machine.restore_ms = 120_000;
+        world.restart_with_files(replaced, Files::new());
+        sleep_ms(100_000).await;
+        assert!(world.has_role(replaced, Role::Recovering));
+        world.lock_node(replaced).machine.restore_ms = 100;
+        world.converge_shard().await;
+        assert_eq!(
+            (
+                world.get_term(leader),
+                world.checker.lock().peer_restore_count
+            ),
+            (term, 2)
+        );
+    });
+}

@@ -1,0 +1,328 @@
+//! Five simulated machines, and the faults that a scenario can inflict on them.
+
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bulwark_consensus::{
+    Clock, Config, Environment, INTACT_MARKER, Replica, ReplicaIndex, Role, Status,
+};
+use parking_lot::{Mutex, MutexGuard};
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use tokio::sync::oneshot;
+use tokio::time::Instant;
+use tracing::subscriber::DefaultGuard;
+use tracing_subscriber::EnvFilter;
+use tracing_subscriber::fmt::format::Writer;
+use tracing_subscriber::fmt::time::FormatTime;
+
+use crate::checker::{Checker, State};
+use crate::disk::{Files, SimulatedDisk};
+use crate::machine::{Machine, MachineConditions};
+use crate::network::{Action, Conditions, Kind, SimulatedNetwork};
+use crate::scheduler::{ProcessExecutor, Scheduler};
+
+pub const REPLICA_COUNT: u8 = 5;
+pub const ALL: [ReplicaIndex; REPLICA_COUNT as usize] = [0, 1, 2, 3, 4];
+const START_TIME_MS: u64 = 1_800_000_000_000;
+/// How long a scenario waits for anything that must happen.
+const LIVENESS_TIMEOUT_MS: u64 = 30_000;
+
+#[derive(Clone)]
+pub struct Random(Arc<Mutex<ChaCha8Rng>>);
+
+impl Random {
+    pub fn draw_in(&self, range: RangeInclusive<u64>) -> u64 {
+        self.0.lock().random_range(range)
+    }
+
+    pub fn draw_bool(&self, probability: f64) -> bool {
+        self.0.lock().random_bool(probability)
+    }
+
+    pub fn pick_from<T: Copy>(&self, values: &[T]) -> T {
+        values[self.0.lock().random_range(0..values.len())]
+    }
+
+    pub fn draw_index(&self) -> ReplicaIndex {
+        self.0.lock().random_range(0..REPLICA_COUNT)
+    }
+}
+
+pub async fn sleep_ms(duration_ms: u64) {
+    if duration_ms > 0 {
+        tokio::time::sleep(Duration::from_millis(duration_ms)).await;
+    }
+}
+
+#[derive(Default)]
+pub struct Node {
+    replica: Option<Replica<u64>>,
+    pub is_running: bool,
+    pub state: State,
+    pub machine: MachineConditions,
+    pub clock_offset_ms: i64,
+}
+
+pub struct World {
+    pub scheduler: Arc<Scheduler>,
+    pub random: Random,
+    pub config: Mutex<Config>,
+    pub conditions: Mutex<Conditions>,
+    pub checker: Mutex<Checker>,
+    pub disks: Vec<SimulatedDisk>,
+    nodes: Vec<Mutex<Node>>,
+    started_at: Instant,
+}
+
+struct NodeClock(Arc<World>, ReplicaIndex);
+
+impl Clock for NodeClock {
+    fn get_wall_time(&self) -> Duration {
+        let offset_ms = self.0.lock_node(self.1).clock_offset_ms;
+        Duration::from_millis(self.0.get_time_ms().saturating_add_signed(offset_ms))
+    }
+}
+
+struct SimulatedTime(Instant);
+
+impl FormatTime for SimulatedTime {
+    fn format_time(&self, writer: &mut Writer<'_>) -> std::fmt::Result {
+        write!(writer, "{:>6} ms", self.0.elapsed().as_millis())
+    }
+}
+
+/// Prints this thread's events with their simulated times, if `RUST_LOG` is set.
+fn start_logging() -> Option<DefaultGuard> {
+    let builder =
+        tracing_subscriber::fmt().with_env_filter(EnvFilter::try_from_default_env().ok()?);
+    Some(tracing::subscriber::set_default(
+        builder
+            .with_timer(SimulatedTime(Instant::now()))
+            .with_ansi(false)
+            .finish(),
+    ))
+}
+
+/// Runs `scenario` on initialized disks, with no replica started.
+pub fn simulate<T: Send + 'static, F: Future<Output = T> + Send + 'static>(
+    seed: u64,
+    scenario: impl FnOnce(Arc<World>) -> F,
+) -> T {
+    let runtime = tokio::runtime::Builder::new_current_thread()
+        .enable_time()
+        .start_paused(true)
+        .build();
+    runtime.expect("a runtime").block_on(async {
+        let world = Arc::new(World::new(seed));
+        let _log_guard = start_logging();
+        let output = world
+            .scheduler
+            .run_until(seed, scenario(world.clone()))
+            .await;
+        ALL.into_iter().for_each(|index| world.crash_replica(index));
+        output
+    })
+}
+
+impl World {
+    fn new(seed: u64) -> Self {
+        let random = Random(Arc::new(Mutex::new(ChaCha8Rng::seed_from_u64(!seed))));
+        let create_disk = |_| {
+            let disk = SimulatedDisk {
+                state: Arc::default(),
+                random: random.clone(),
+            };
+            disk.state
+                .lock()
+                .files
+                .insert(INTACT_MARKER.into(), Vec::new());
+            disk.state.lock().max_latency_ms = 2;
+            disk
+        };
+        Self {
+            scheduler: Arc::default(),
+            config: Mutex::new(Config::new(0, REPLICA_COUNT)),
+            conditions: Mutex::new(Conditions {
+                max_delay_ms: 1,
+                ..Conditions::default()
+            }),
+            checker: Mutex::default(),
+            disks: ALL.into_iter().map(create_disk).collect(),
+            nodes: ALL.into_iter().map(|_| Mutex::default()).collect(),
+            started_at: Instant::now(),
+            random,
+        }
+    }
+
+    /// Returns true time.
+    pub fn get_time_ms(&self) -> u64 {
+        START_TIME_MS + self.started_at.elapsed().as_millis() as u64
+    }
+
+    pub fn lock_node(&self, index: ReplicaIndex) -> MutexGuard<'_, Node> {
+        self.nodes[usize::from(index)].lock()
+    }
+
+    pub fn get_disk(&self, index: ReplicaIndex) -> &SimulatedDisk {
+        &self.disks[usize::from(index)]
+    }
+
+    pub fn copy_files(&self, index: ReplicaIndex) -> Files {
+        self.get_disk(index).state.lock().files.clone()
+    }
+
+    pub fn get_replica(&self, index: ReplicaIndex) -> Option<Replica<u64>> {
+        self.lock_node(index).replica.clone()
+    }
+
+    pub fn get_status(&self, index: ReplicaIndex) -> Option<Status> {
+        Some(self.get_replica(index)?.watch_status().borrow().clone())
+    }
+
+    pub fn has_role(&self, index: ReplicaIndex, role: Role) -> bool {
+        self.get_status(index)
+            .is_some_and(|status| status.role == role)
+    }
+
+    pub fn is_recovered(&self, index: ReplicaIndex) -> bool {
+        self.has_role(index, Role::Follower) || self.has_role(index, Role::Leader)
+    }
+
+    pub fn get_term(&self, index: ReplicaIndex) -> u64 {
+        self.get_status(index).map_or(0, |status| status.term)
+    }
+
+    pub fn find_leader(&self) -> Option<ReplicaIndex> {
+        ALL.into_iter()
+            .filter(|index| self.has_role(*index, Role::Leader))
+            .max_by_key(|index| self.get_term(*index))
+    }
+
+    /// Runs `task` in the process of replica `index`. Returns `None` if that process crashes.
+    pub async fn run_on<T: Send + 'static>(
+        &self,
+        index: ReplicaIndex,
+        task: impl Future<Output = T> + Send + 'static,
+    ) -> Option<T> {
+        let (sender, receiver) = oneshot::channel();
+        self.scheduler
+            .spawn_task(Some(index), async move { drop(sender.send(task.await)) });
+        receiver.await.ok()
+    }
+
+    /// Boots replica `index`, unless it is running.
+    pub fn start_replica(self: &Arc<Self>, index: ReplicaIndex) {
+        if std::mem::replace(&mut self.lock_node(index).is_running, true) {
+            return;
+        }
+        let config = Config {
+            replica_index: index,
+            ..self.config.lock().clone()
+        };
+        let environment = Environment {
+            disk: Arc::new(self.get_disk(index).clone()),
+            clock: Arc::new(NodeClock(self.clone(), index)),
+            executor: Arc::new(ProcessExecutor(self.scheduler.clone(), index)),
+            random_seed: self.random.0.lock().random(),
+        };
+        let world = self.clone();
+        self.scheduler.spawn_task(Some(index), async move {
+            let network = Arc::new(SimulatedNetwork(world.clone(), index));
+            let replica =
+                Replica::start(config, environment, network, Machine(world.clone(), index)).await;
+            world.lock_node(index).replica = Some(replica.expect("the replica starts"));
+        });
+    }
+
+    /// Cuts the power of replica `index`.
+    pub fn crash_replica(&self, index: ReplicaIndex) {
+        let failure = self.get_status(index).and_then(|status| status.failure);
+        let was_full = std::mem::take(&mut self.get_disk(index).state.lock().is_full);
+        assert!(
+            was_full || failure.is_none(),
+            "replica {index} failed: {failure:?}"
+        );
+        self.scheduler.drop_tasks(Some(index));
+        self.scheduler.set_paused(index, false);
+        self.get_disk(index).cut_power();
+        let mut node = self.lock_node(index);
+        (node.is_running, node.replica) = (false, None);
+    }
+
+    /// Crashes replica `index`, and boots it on `files`.
+    pub fn restart_with_files(self: &Arc<Self>, index: ReplicaIndex, files: Files) {
+        self.crash_replica(index);
+        self.get_disk(index).state.lock().files = files;
+        self.start_replica(index);
+    }
+
+    pub fn restart_replica(self: &Arc<Self>, index: ReplicaIndex) {
+        self.crash_replica(index);
+        self.start_replica(index);
+    }
+
+    pub fn set_filter(
+        &self,
+        filter: impl Fn(ReplicaIndex, ReplicaIndex, Kind) -> Action + Send + 'static,
+    ) {
+        self.conditions.lock().filter = Some(Box::new(filter));
+    }
+
+    /// Drops the messages from one replica to another for which `is_cut` holds.
+    pub fn cut_links(&self, is_cut: impl Fn(ReplicaIndex, ReplicaIndex) -> bool + Send + 'static) {
+        self.set_filter(move |from, to, _| {
+            if is_cut(from, to) {
+                Action::Drop
+            } else {
+                Action::Deliver
+            }
+        });
+    }
+
+    pub fn heal_links(&self) {
+        self.conditions.lock().filter = None;
+    }
+
+    pub async fn wait_until(&self, description: &str, condition: impl Fn() -> bool) {
+        let deadline_ms = self.get_time_ms() + LIVENESS_TIMEOUT_MS;
+        while !condition() {
+            let list_statuses = || {
+                ALL.into_iter()
+                    .map(|index| self.get_status(index))
+                    .collect::<Vec<_>>()
+            };
+            assert!(
+                self.get_time_ms() < deadline_ms,
+                "timeout until {description}: {:?}",
+                list_statuses()
+            );
+            sleep_ms(2).await;
+        }
+    }
+
+    /// Starts all replicas, and checks that they recover, accept a write and reach the same state,
+    /// which includes every acknowledged write. Returns the leader and the followers.
+    pub async fn converge_shard(self: &Arc<Self>) -> (ReplicaIndex, [ReplicaIndex; 4]) {
+        ALL.into_iter().for_each(|index| self.start_replica(index));
+        self.wait_until("all recover", || {
+            ALL.into_iter().all(|index| self.is_recovered(index))
+        })
+        .await;
+        self.write_until_acknowledged().await;
+        let expected = self.checker.lock().get_last_state();
+        self.wait_until("all apply", || {
+            ALL.into_iter()
+                .all(|index| self.lock_node(index).state.index >= expected.index)
+        })
+        .await;
+        self.wait_until("a leader exists", || self.find_leader().is_some())
+            .await;
+        let leader = self.find_leader().expect("a leader");
+        (
+            leader,
+            std::array::from_fn(|position| (leader + 1 + position as u8) % REPLICA_COUNT),
+        )
+    }
+}
