@@ -1,15 +1,18 @@
 //! Rank tests of the production gates: what a pair of seats sees is independent of the operands.
 
 use std::array;
+use std::collections::HashSet;
 
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 
 use super::gates::{SEEDED_SEAT_COUNT, Seat, get_ring_seat};
-use super::keys::{ALL_SEATS, Label, SeatSet, SharedRandomness};
+use super::keys::{ALL_SEATS, EpochKeys, Label, SeatSet, SharedRandomness};
+use super::message::{Header, parse_message};
+use super::run::{BatchRun, Outbox};
 use crate::field::{Fp, Word};
 use crate::rank::{Span, list_pairs, share_hidden_one, subtract_vectors};
-use crate::shamir::Polynomial;
+use crate::shamir::{Polynomial, get_member_point};
 
 const LABEL: Label = Label {
     batch_index: 0,
@@ -197,4 +200,65 @@ fn a_random_sharing_depends_on_a_key_that_the_pair_lacks() {
         let hidden_one = share_hidden_one(case.points, case.pair.map(|seat| case.points[seat]));
         assert!(Span::from_iter([shares.to_vec()]).contains(&hidden_one));
     }
+}
+
+/// Real keys, and every part of their streams that was read.
+struct RecordingRandomness(EpochKeys, HashSet<Word>);
+
+impl SharedRandomness for RecordingRandomness {
+    fn fill(&mut self, holders: SeatSet, label: Label, words: &mut [Word]) {
+        self.0.fill(holders, label, words);
+        assert!(
+            words.iter().all(|word| self.1.insert(*word)),
+            "set {holders:05b} reuses {label:?}"
+        );
+    }
+}
+
+#[test]
+fn no_seat_reads_a_pseudorandom_word_twice() {
+    let (mut rng, mut dealt_keys) = (ChaCha8Rng::seed_from_u64(1), Vec::new());
+    let mut seats: [_; 5] = array::from_fn(|seat| {
+        let mut keys = EpochKeys::deal(seat, &mut rng, |recipient, keys| {
+            dealt_keys.push((seat, recipient, keys.to_vec()))
+        });
+        for (dealer, _, payload) in dealt_keys
+            .iter()
+            .filter(|(_, recipient, _)| *recipient == seat)
+        {
+            keys.insert(*dealer, payload);
+        }
+        Seat::new(
+            seat,
+            array::from_fn(get_member_point),
+            5,
+            RecordingRandomness(keys, HashSet::new()),
+        )
+        .unwrap()
+    });
+    for batch_index in (0..6).chain([1 << 32, 1 << 63]) {
+        let mut runs = [(); 5].map(|()| Some(BatchRun::new(batch_index, 5)));
+        while runs.iter().any(Option::is_some) {
+            for (sender, seat) in seats.iter_mut().enumerate() {
+                let mut outbox = Outbox::new();
+                runs[sender].take_if(|run| run.advance(seat, &mut outbox).unwrap().is_some());
+                for (recipient, message) in outbox {
+                    let (Header::Level { level, .. }, payload) =
+                        parse_message(sender, &message).unwrap()
+                    else {
+                        panic!("a batch sends no keys");
+                    };
+                    runs[recipient]
+                        .as_mut()
+                        .unwrap()
+                        .receive(level, sender, payload);
+                }
+            }
+        }
+    }
+    assert!(
+        seats
+            .iter()
+            .all(|seat| seat.randomness.1.len() > 8 * 5 * 1000)
+    );
 }

@@ -8,7 +8,7 @@ use bytes::Bytes;
 
 use super::batch::{BlockBatch, Column};
 use super::gates::{RING_LENGTH, SEEDED_SEAT_COUNT, Seat, get_ring_position, get_ring_seat};
-use super::keys::{EpochKeys, Label};
+use super::keys::{Label, SharedRandomness};
 use super::layout::{self, COLUMN_COUNT, Gate, LEVELS, Level, MASK, PARITY, STORED_COLUMN_COUNT};
 use super::message::{Header, MessageBuilder, read_column};
 use super::{GeneratorError, SEAT_COUNT};
@@ -73,7 +73,7 @@ impl BatchRun {
     /// Runs every level whose messages have arrived, and returns the batch after the last.
     pub fn advance(
         &mut self,
-        seat: &mut Seat<EpochKeys>,
+        seat: &mut Seat<impl SharedRandomness>,
         outbox: &mut Outbox,
     ) -> Result<Option<BlockBatch>, GeneratorError> {
         if self.columns.is_empty() {
@@ -128,7 +128,7 @@ impl BatchRun {
     fn run_in_ring(
         &mut self,
         level: &Level,
-        seat: &mut Seat<EpochKeys>,
+        seat: &mut Seat<impl SharedRandomness>,
         outbox: &mut Outbox,
     ) -> bool {
         let king = get_king(self.batch_index);
@@ -158,7 +158,7 @@ impl BatchRun {
         true
     }
 
-    fn contribute(&mut self, level: &Level, seat: &mut Seat<EpochKeys>) -> Bytes {
+    fn contribute(&mut self, level: &Level, seat: &mut Seat<impl SharedRandomness>) -> Bytes {
         let king = get_king(self.batch_index);
         let mut message = self.start_message(level.get_gate_count());
         let mut contribution = Column::new(self.block_count);
@@ -181,7 +181,7 @@ impl BatchRun {
     fn run_as_king(
         &mut self,
         level: &Level,
-        seat: &mut Seat<EpochKeys>,
+        seat: &mut Seat<impl SharedRandomness>,
         outbox: &mut Outbox,
     ) -> Result<bool, GeneratorError> {
         let keys = (self.level, 0)..(self.level + 1, 0);

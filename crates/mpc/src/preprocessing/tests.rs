@@ -96,19 +96,6 @@ fn the_last_opening_is_blinded_by_a_square_and_a_sign_that_nothing_else_uses() {
 }
 
 #[test]
-fn gates_of_a_level_have_distinct_targets_and_so_distinct_labels() {
-    for level in LEVELS.iter() {
-        let targets: HashSet<usize> = level
-            .openings
-            .iter()
-            .chain(&level.products)
-            .map(|gate| gate.target)
-            .collect();
-        assert_eq!(targets.len(), level.get_gate_count());
-    }
-}
-
-#[test]
 fn a_zero_square_fails_the_batch() {
     // The first run reads a square from the king's reply. The second subtracts it from a message.
     let run_first_level = |correction: Fp| {
