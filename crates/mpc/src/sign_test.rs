@@ -65,16 +65,7 @@ impl SignTests<'_> {
         let mut comparisons = [(); 2].map(|()| vec![ChunkComparison::default(); test_count]);
         for (factor, scores) in shares.chunks_exact_mut(test_count).enumerate().rev() {
             let [low, high] = &mut comparisons;
-            if factor == FACTOR_COUNT - 1 {
-                // The top bit has no factor of its own. It outweighs the top pair in both directions.
-                self.compare_chunk(CHUNK_COUNT, masked_inputs, high);
-                update_each(scores, high, |_, top| {
-                    top.get_order() + top.get_order() - Fp::new(2)
-                });
-                update_each(&mut penalties, high, |_, top| top.get_penalty());
-            } else {
-                scores.copy_from_slice(&penalties);
-            }
+            scores.copy_from_slice(&penalties);
             self.compare_chunk(2 * factor, masked_inputs, low);
             self.compare_chunk(2 * factor + 1, masked_inputs, high);
             update_each(scores, high, |score, high| score + high.get_order());

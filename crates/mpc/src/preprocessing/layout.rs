@@ -9,13 +9,13 @@
 use std::sync::LazyLock;
 
 /// The number of bits in a chunk of the mask.
-pub(crate) const CHUNK_BIT_COUNT: usize = 3;
+pub(crate) const CHUNK_BIT_COUNT: usize = 4;
 /// The number of chunks below the top bit of the mask.
-pub(crate) const CHUNK_COUNT: usize = 20;
+pub(crate) const CHUNK_COUNT: usize = 15;
 /// The number of comparisons stored for one chunk.
 pub(crate) const STEP_COUNT: usize = (1 << CHUNK_BIT_COUNT) - 1;
 /// The number of Beaver triples in a block: one for each pair of chunks.
-pub(crate) const FACTOR_COUNT: usize = CHUNK_COUNT / 2;
+pub(crate) const FACTOR_COUNT: usize = CHUNK_COUNT.div_ceil(2);
 
 /// The column of `[chunk > threshold]`. Chunk 0 is the least significant.
 pub(crate) const fn get_step_column(chunk: usize, threshold: usize) -> usize {
@@ -47,7 +47,7 @@ const TREE: usize = BLINDING + 1;
 pub(super) const COLUMN_COUNT: usize = TREE + 12;
 
 /// The columns that hold a chunk's bits at first, from the least significant.
-const BIT_THRESHOLDS: [usize; CHUNK_BIT_COUNT] = [0, 1, 3];
+const BIT_THRESHOLDS: [usize; CHUNK_BIT_COUNT] = [0, 1, 3, 7];
 
 /// Returns the columns of the mask's 61 bits, from the least significant.
 pub(super) fn get_bit_columns() -> impl DoubleEndedIterator<Item = usize> {
@@ -135,11 +135,14 @@ fn build_levels() -> [Level; 4] {
     let mut next_column = TREE;
     for (index, level) in levels[..3].iter_mut().enumerate() {
         let first_column = next_column;
-        for pair in factors.chunks(2) {
+        let (pairs, unpaired) = factors.as_chunks::<2>();
+        for pair in pairs {
             level.products.push(gate(pair[0], pair[1], next_column));
             next_column += 1;
         }
-        factors = (first_column..next_column).collect();
+        factors = (first_column..next_column)
+            .chain(unpaired.iter().copied())
+            .collect();
         if index == 0 {
             factors.extend([SIGN, PARITY]);
         }
