@@ -12,7 +12,7 @@ use crate::preprocessing::layout::{BIT_COUNT, MASK, TRIPLE_A, TRIPLE_B, TRIPLE_P
 use crate::simd::update_each;
 
 /// The limit on merges in one round: 30 gives a tree, and 1 a ripple comparison.
-const MAX_MERGE_COUNT: usize = 30;
+const MAX_MERGE_COUNT: usize = 1;
 
 /// The number of values that one test opens in each of its rounds.
 pub(crate) static OPENING_COUNTS: LazyLock<Vec<usize>> = LazyLock::new(|| {

@@ -21,7 +21,7 @@ pub use generator::{Generator, GeneratorConfig};
 pub const SEAT_COUNT: usize = 5;
 
 /// The number of triples in a block: each is one interactive multiplication of two sharings.
-pub const BLOCK_TRIPLE_COUNT: u64 = 176;
+pub const BLOCK_TRIPLE_COUNT: u64 = 122;
 
 /// The default batch size: 1,056 blocks. `journal/mpc-generation.md` compares others. Multiples of
 /// 176 pack into the fewest bytes.
