@@ -13,6 +13,8 @@ mod packing;
 #[cfg(test)]
 mod privacy_tests;
 mod run;
+#[cfg(test)]
+mod tests;
 
 pub use batch::{BlockBatch, BlockRange, BlockRangeError};
 pub use generator::{Generator, GeneratorConfig};
@@ -21,7 +23,7 @@ pub use generator::{Generator, GeneratorConfig};
 pub const SEAT_COUNT: usize = 5;
 
 /// The number of triples in a block: each is one interactive multiplication of two sharings.
-pub const BLOCK_TRIPLE_COUNT: u64 = 122;
+pub const BLOCK_TRIPLE_COUNT: u64 = 165;
 
 /// The default batch size: 1,056 blocks. `journal/mpc-generation.md` compares others. Multiples of
 /// 176 pack into the fewest bytes.

@@ -1,0 +1,176 @@
+//! The contents of generated blocks.
+
+use std::collections::{BTreeMap, HashSet};
+use std::sync::Arc;
+
+use fearless_simd::Level;
+
+use super::layout::*;
+use super::{BlockBatch, GeneratorError};
+use crate::field::{Fp, check_words};
+use crate::shamir::Polynomial;
+use crate::simd::LEVEL;
+use crate::testing::{LocalCommittee, finish_evaluation, share_inputs, start_evaluators};
+use crate::{Outcome, loan};
+
+/// Reconstructs every column of `block`, and asserts that all five shares lie on one polynomial.
+fn open_block(batches: &[Arc<BlockBatch>; 5], block: usize) -> Vec<Fp> {
+    let open_column = |column: usize| {
+        let shares = batches.each_ref().map(|batch| batch.columns[column][block]);
+        let polynomial =
+            Polynomial::interpolate([0, 1, 2].map(|member| (member, shares[member]))).unwrap();
+        assert_eq!(
+            [3, 4].map(|member| polynomial.get_share(member)),
+            shares[3..]
+        );
+        assert_ne!(polynomial.0[2], Fp::ZERO, "the sharing has full degree");
+        polynomial.get_secret()
+    };
+    (0..STORED_COLUMN_COUNT).map(open_column).collect()
+}
+
+#[test]
+fn blocks_are_well_formed_unbiased_and_never_repeat() {
+    let mut committee = LocalCommittee::new(1, 203);
+    let (mut random_values, mut one_counts) = (HashSet::new(), [0; 61]);
+    for batches in [(); 5].map(|()| committee.generate_batch()) {
+        for values in (0..203).map(|block| open_block(&batches, block)) {
+            let mask = values[MASK].value();
+            assert_eq!(values[TOP_BIT].value(), mask >> 60);
+            for (index, step) in values[..TOP_BIT].iter().enumerate() {
+                let digit = (mask >> (index / STEP_COUNT * CHUNK_BIT_COUNT)) as usize & STEP_COUNT;
+                assert_eq!(step.value(), u64::from(digit > index % STEP_COUNT));
+            }
+            let mut product = if mask % 2 == 0 { Fp::ONE } else { -Fp::ONE };
+            for index in 0..FACTOR_COUNT {
+                assert_eq!(
+                    values[TRIPLE_A + index] * values[TRIPLE_B + index],
+                    values[TRIPLE_PRODUCT + index]
+                );
+                product *= values[TRIPLE_B + index];
+            }
+            assert_eq!(values[SIGN], product.pow(Fp::MODULUS / 2));
+            assert!(
+                values[TRIPLE_A..]
+                    .iter()
+                    .chain([&values[MASK]])
+                    .all(|value| random_values.insert(*value))
+            );
+            one_counts
+                .iter_mut()
+                .enumerate()
+                .for_each(|(bit, count)| *count += mask >> bit & 1);
+        }
+    }
+    assert!(
+        one_counts.iter().all(|count| (430..585).contains(count)),
+        "{one_counts:?}"
+    );
+}
+
+#[test]
+fn the_last_opening_is_blinded_by_a_square_and_a_sign_that_nothing_else_uses() {
+    let mut factors: BTreeMap<usize, Vec<usize>> = BTreeMap::new();
+    for gate in LEVELS
+        .iter()
+        .flat_map(|level| &level.products)
+        .chain(&LEVELS[3].openings)
+    {
+        let operands = [gate.left, gate.right]
+            .map(|column| factors.get(&column).cloned().unwrap_or(vec![column]));
+        factors.insert(gate.target, operands.concat());
+    }
+    let mut opened = factors.remove(&SIGN).unwrap();
+    opened.sort_unstable();
+    let expected: Vec<usize> = [SIGN]
+        .into_iter()
+        .chain(TRIPLE_B..TRIPLE_PRODUCT)
+        .chain([PARITY, BLINDING, BLINDING])
+        .collect();
+    assert_eq!(opened, expected);
+    assert!(
+        factors
+            .range(..STORED_COLUMN_COUNT)
+            .all(|(_, factors)| !factors.contains(&SIGN) && !factors.contains(&BLINDING))
+    );
+}
+
+#[test]
+fn a_zero_square_fails_the_batch() {
+    // The first run reads a square from the king's reply. The second subtracts it from a message.
+    let run_first_level = |correction: Fp| {
+        let mut generators = LocalCommittee::new(1, 1).generators;
+        generators
+            .iter_mut()
+            .for_each(|generator| generator.start_batch(0).unwrap());
+        for sender in 0..5 {
+            while let Some((recipient, message)) = generators[sender].poll_message() {
+                let mut message = message.to_vec();
+                if (sender, recipient) == (4, 0) {
+                    let word = &mut message.as_chunks_mut().0[2];
+                    *word = (Fp::from_word(*word) + correction).to_word();
+                }
+                generators[recipient].handle_message(sender, message.into())?;
+            }
+        }
+        Ok(Fp::from_word(
+            check_words(&generators[0].poll_message().unwrap().1[16..]).unwrap()[0],
+        ))
+    };
+    let scale = run_first_level(Fp::ZERO).unwrap();
+    assert_eq!(
+        run_first_level(-(scale * scale).invert().unwrap()),
+        Err(GeneratorError::ZeroValue(0))
+    );
+}
+
+/// Returns the best level of this processor and every level below it.
+fn list_levels() -> Vec<Level> {
+    let best = Level::new();
+    #[cfg(target_arch = "x86_64")]
+    let lower = [
+        best.as_sse4_2().map(Level::Sse4_2),
+        best.as_avx2().map(Level::Avx2),
+    ];
+    #[cfg(not(target_arch = "x86_64"))]
+    let lower = [None];
+    lower
+        .into_iter()
+        .flatten()
+        .chain([Level::baseline(), best])
+        .collect()
+}
+
+#[test]
+fn every_instruction_set_gives_the_same_transcript() {
+    let circuit = Arc::new(loan::build_circuit(&loan::build_default_policy(), 1));
+    let inputs = [650_000, 2_500_000, 48_000, 1000, 18_000_000, 0, 120_000].map(Fp::new);
+    let input_shares = share_inputs(
+        &inputs,
+        &mut <rand_chacha::ChaCha8Rng as rand::SeedableRng>::seed_from_u64(1),
+    );
+    let get_transcript = |level| {
+        LEVEL.set(level);
+        let mut committee = LocalCommittee::new(1, 191);
+        let mut evaluators = start_evaluators(
+            &circuit,
+            &input_shares,
+            &[(); 2].map(|()| committee.generate_batch()),
+            13,
+        );
+        assert_eq!(
+            finish_evaluation(&mut evaluators, [1, 2, 4]),
+            Outcome::Valid(vec![Fp::new(1007)]),
+            "{level:?}"
+        );
+        evaluators[1].get_openings().to_vec()
+    };
+    assert_eq!(
+        list_levels()
+            .into_iter()
+            .map(get_transcript)
+            .collect::<HashSet<_>>()
+            .len(),
+        1
+    );
+}

@@ -1,0 +1,255 @@
+//! A rank test of the production evaluator, and a test of the one nonlinear mask.
+//!
+//! With the transcript fixed, each share that a member sends is affine in its input and block shares.
+//! The test changes hidden values by sharings that are zero at a pair's points. For each round it
+//! checks that masks which no earlier round used span the effect of changing all of them at once.
+//! The pair is assumed to see all five members' shares of every round.
+
+use std::array;
+use std::sync::Arc;
+
+use rand::SeedableRng;
+use rand_chacha::ChaCha8Rng;
+
+use crate::Outcome;
+use crate::circuit::{Circuit, CircuitBuilder, Part};
+use crate::field::{Fp, raise_to_mersenne_power};
+use crate::loan::{self, LoanPolicy};
+use crate::preprocessing::BlockBatch;
+use crate::preprocessing::layout::{
+    FACTOR_COUNT, MASK, STORED_COLUMN_COUNT, TRIPLE_A, TRIPLE_B, TRIPLE_PRODUCT,
+};
+use crate::rank::{Span, list_pairs, share_hidden_one, subtract_vectors};
+use crate::shamir::{Polynomial, get_member_point};
+use crate::testing::{finish_evaluation, generate_batches, share_inputs, start_evaluators};
+
+const VERDICT_MASK_INPUT: usize = 3;
+
+/// A shared value that no pair knows.
+#[derive(Clone, Copy)]
+enum Hidden {
+    Input(usize),
+    Block { block: usize, column: usize },
+}
+
+#[derive(Debug, Clone, Copy, PartialEq)]
+enum MaskKind {
+    SignMask,
+    TripleA,
+    TripleB,
+    Verdict,
+}
+
+/// Amounts to add to hidden values.
+type Change = Vec<(Hidden, Fp)>;
+
+struct Run {
+    circuit: Arc<Circuit>,
+    input_shares: [Vec<Fp>; 5],
+    batches: [Arc<BlockBatch>; 5],
+    openings: Vec<Vec<Fp>>,
+    is_valid: bool,
+}
+
+impl Run {
+    fn new(circuit: Circuit, inputs: &[Fp]) -> Self {
+        let circuit = Arc::new(circuit);
+        let input_shares = share_inputs(inputs, &mut ChaCha8Rng::seed_from_u64(1));
+        let batches = generate_batches(1, circuit.get_block_count() as usize);
+        let mut evaluators =
+            start_evaluators(&circuit, &input_shares, std::slice::from_ref(&batches), 0);
+        let is_valid = finish_evaluation(&mut evaluators, [0, 1, 2]) != Outcome::Invalid;
+        Self {
+            circuit,
+            input_shares,
+            batches,
+            openings: evaluators[0].get_openings().to_vec(),
+            is_valid,
+        }
+    }
+
+    fn from_loan_check(balance: Fp) -> Self {
+        let mut policy = LoanPolicy {
+            min_passed_scenarios: 1,
+            ..loan::build_default_policy()
+        };
+        policy.scenarios.truncate(2);
+        let mut inputs = [650_000, 2_500_000, 48_000, 99, 0, 5000, 120_000].map(Fp::new);
+        inputs[4] = balance;
+        Self::new(loan::build_circuit(&policy, 1), &inputs)
+    }
+
+    /// Returns all members' shares of each round and of the consistency check, after `change`.
+    /// The check is listed last because it depends on the verdict mask, while no round depends on
+    /// the check's own mask.
+    fn get_view(&self, change: &Change, hidden_one: [Fp; 5]) -> Vec<Vec<Fp>> {
+        let mut input_shares = self.input_shares.clone();
+        let batches = array::from_fn(|member| {
+            let mut columns = self.batches[member].columns.clone();
+            for &(hidden, amount) in change {
+                *match hidden {
+                    Hidden::Input(index) => &mut input_shares[member][index],
+                    Hidden::Block { block, column } => &mut columns[column][block],
+                } += amount * hidden_one[member];
+            }
+            Arc::new(BlockBatch { columns })
+        });
+        let mut view = vec![Vec::new(); 1 + self.openings.len()];
+        for mut evaluator in start_evaluators(&self.circuit, &input_shares, &[batches], 0) {
+            view[self.openings.len()].push(evaluator.get_consistency_share(&[1; 32]));
+            for (round, values) in self.openings.iter().enumerate() {
+                let mut shares = evaluator.get_shares(round).unwrap();
+                if self.is_valid {
+                    // This opens as zero for all valid inputs, which is the intended output.
+                    shares.drain(self.circuit.locate_part(round, Part::Validity));
+                }
+                view[round].extend(shares);
+                evaluator.apply_opening(values.clone()).unwrap();
+            }
+        }
+        view
+    }
+
+    /// Lists the independent uniform values. Changing one side of a triple changes its product.
+    fn list_masks(&self) -> Vec<(MaskKind, Change)> {
+        let mut masks = vec![(
+            MaskKind::Verdict,
+            vec![(Hidden::Input(VERDICT_MASK_INPUT), Fp::ONE)],
+        )];
+        for block in 0..self.circuit.get_block_count() as usize {
+            let locate = |column| Hidden::Block { block, column };
+            let get_secret = |column: usize| {
+                let shares =
+                    [0, 1, 2].map(|member| (member, self.batches[member].columns[column][block]));
+                Polynomial::interpolate(shares).unwrap().get_secret()
+            };
+            masks.push((MaskKind::SignMask, vec![(locate(MASK), Fp::ONE)]));
+            for index in 0..FACTOR_COUNT {
+                for (kind, side, other) in [
+                    (MaskKind::TripleA, TRIPLE_A, TRIPLE_B),
+                    (MaskKind::TripleB, TRIPLE_B, TRIPLE_A),
+                ] {
+                    masks.push((
+                        kind,
+                        vec![
+                            (locate(side + index), Fp::ONE),
+                            (locate(TRIPLE_PRODUCT + index), get_secret(other + index)),
+                        ],
+                    ));
+                }
+            }
+        }
+        masks
+    }
+
+    /// Returns the steps at which the view of the operators at the points of `pair` depends on a
+    /// secret, if masks of the kind `removed` are constant. The last step is the consistency check.
+    fn find_leaks(&self, pair: [usize; 2], removed: Option<MaskKind>) -> Vec<usize> {
+        let hidden_one =
+            share_hidden_one(array::from_fn(get_member_point), pair.map(get_member_point));
+        let view = self.get_view(&Vec::new(), hidden_one);
+        let get_effect = |change: &Change| -> Vec<Vec<Fp>> {
+            self.get_view(change, hidden_one)
+                .iter()
+                .zip(&view)
+                .map(|(changed, original)| subtract_vectors(changed, original))
+                .collect()
+        };
+        let mut fresh_columns = vec![Vec::new(); view.len()];
+        for (_, change) in self
+            .list_masks()
+            .iter()
+            .filter(|(kind, _)| Some(*kind) != removed)
+        {
+            let mut steps = get_effect(change).into_iter().enumerate();
+            if let Some((step, column)) =
+                steps.find(|(_, column)| column.iter().any(|entry| *entry != Fp::ZERO))
+            {
+                fresh_columns[step].push(column);
+            }
+        }
+
+        // A random direction lies in a span only if, except with probability 2^-61, all do.
+        let mut rng = ChaCha8Rng::seed_from_u64(2);
+        let blocks = 0..self.circuit.get_block_count() as usize;
+        let secrets = blocks
+            .flat_map(|block| {
+                (0..STORED_COLUMN_COUNT).map(move |column| Hidden::Block { block, column })
+            })
+            .chain((0..self.circuit.get_input_count()).map(Hidden::Input));
+        let effect = get_effect(
+            &secrets
+                .map(|hidden| (hidden, Fp::random(&mut rng)))
+                .collect(),
+        );
+        let spans = fresh_columns.into_iter().map(Span::from_iter);
+        spans
+            .enumerate()
+            .filter(|(step, span)| !span.contains(&effect[*step]))
+            .map(|(step, _)| step)
+            .collect()
+    }
+}
+
+#[test]
+fn no_pair_of_members_or_guests_learns_an_input_or_the_verdict() {
+    for balance in [Fp::new(18_000_000), -Fp::ONE] {
+        let run = Run::from_loan_check(balance);
+        // Indexes 5 and 6 stand for guests.
+        for pair in list_pairs(5).chain([[0, 5], [4, 6], [5, 6]]) {
+            assert_eq!(run.find_leaks(pair, None), [], "pair {pair:?}");
+        }
+    }
+}
+
+#[test]
+fn removing_a_mask_leaks_in_the_rounds_that_it_protects() {
+    let run = Run::from_loan_check(Fp::new(18_000_000));
+    assert_eq!(run.find_leaks([0, 3], Some(MaskKind::SignMask)), [0, 3]);
+    assert_eq!(run.find_leaks([0, 3], Some(MaskKind::TripleA)), [1, 4, 7]);
+    assert_eq!(run.find_leaks([0, 3], Some(MaskKind::TripleB)), [2, 5]);
+    assert_eq!(run.find_leaks([0, 3], Some(MaskKind::Verdict)), [6]);
+}
+
+#[test]
+fn multiplications_reveal_nothing() {
+    let mut builder = CircuitBuilder::new();
+    let inputs = [(); 4].map(|()| builder.add_input());
+    let product = (0..12).fold(inputs[0], |product, index| {
+        builder.multiply(product, inputs[index % 3])
+    });
+    let output = builder.sum(&[product, inputs[VERDICT_MASK_INPUT]]);
+    let run = Run::new(builder.build(&[output]), &[3, 5, 7, 11].map(Fp::new));
+    for pair in list_pairs(5) {
+        assert_eq!(run.find_leaks(pair, None), [], "pair {pair:?}");
+    }
+}
+
+#[test]
+fn the_public_legendre_symbol_does_not_depend_on_the_result() {
+    const TEST_COUNT: usize = 4000;
+    for input in [Fp::ONE, -Fp::ONE] {
+        let mut builder = CircuitBuilder::new();
+        let wire = builder.add_input();
+        (0..TEST_COUNT).for_each(|_| _ = builder.test_nonnegative(&[(1, wire)], 0));
+        let run = Run::new(builder.build(&[]), &[input]);
+        let factors = &run.openings[2][run.circuit.locate_part(2, Part::BlindedFactors)];
+        let mut symbols: Vec<Fp> = (0..TEST_COUNT)
+            .map(|test| {
+                factors[test..]
+                    .iter()
+                    .step_by(TEST_COUNT)
+                    .fold(Fp::ONE, |product, factor| product * *factor)
+            })
+            .collect();
+        raise_to_mersenne_power(&mut symbols, 60);
+        let mut counts = [0; 4];
+        for (symbol, masked_input) in symbols.iter().zip(&run.openings[0]) {
+            counts[usize::from(*symbol == Fp::ONE) * 2 + masked_input.value() as usize % 2] += 1;
+        }
+        assert!(
+            counts.iter().all(|count| (880..1120).contains(count)),
+            "{counts:?}"
+        );
+    }
+}
