@@ -2,7 +2,7 @@
 //!
 //! Usage: `replication_benchmark JOBS_PER_SECOND [SECONDS] [MIN_ENTRY_INTERVAL_MS]`. A job is one
 //! command of 3,500 bytes and 2.5 commands of 300 bytes, offered in open loop. `TMPDIR` selects
-//! the disk.
+//! the disk, and `TOKIO_WORKER_THREADS` the number of threads.
 
 #[allow(dead_code, reason = "shared with the tests")]
 #[path = "../tests/support/mod.rs"]
@@ -56,7 +56,7 @@ async fn offer_load(
         }));
         sent_count = due_count;
         let next_due =
-            start + Duration::from_secs_f64((sent_count + 1) as f64 / command_rate.max(1.0));
+            start + Duration::from_secs_f64(((sent_count + 1) as f64 / command_rate).min(duration.as_secs_f64()));
         tokio::time::sleep_until(next_due.into()).await;
     }
     join_all(tasks)
@@ -67,7 +67,7 @@ async fn offer_load(
         .collect()
 }
 
-#[tokio::main(worker_threads = 4)]
+#[tokio::main]
 async fn main() -> Result<(), Box<dyn Error>> {
     let parse_argument = |position, default: f64| {
         std::env::args()
@@ -83,7 +83,7 @@ async fn main() -> Result<(), Box<dyn Error>> {
     let leader = shard.wait_for_leader().await;
 
     let (cpu_before, calls_before) = (read_cpu_ms()?, shard.call_count.load(Ordering::Relaxed));
-    let results = offer_load(leader.clone(), job_rate, Duration::from_secs_f64(seconds)).await;
+    let results = tokio::spawn(offer_load(leader.clone(), job_rate, Duration::from_secs_f64(seconds))).await?;
     let cpu_ms = read_cpu_ms()? - cpu_before;
     let message_count = 2 * (shard.call_count.load(Ordering::Relaxed) - calls_before);
 
