@@ -55,8 +55,10 @@ async fn offer_load(
             latencies
         }));
         sent_count = due_count;
-        let next_due =
-            start + Duration::from_secs_f64(((sent_count + 1) as f64 / command_rate).min(duration.as_secs_f64()));
+        let next_due = start
+            + Duration::from_secs_f64(
+                ((sent_count + 1) as f64 / command_rate).min(duration.as_secs_f64()),
+            );
         tokio::time::sleep_until(next_due.into()).await;
     }
     join_all(tasks)
@@ -83,7 +85,12 @@ async fn main() -> Result<(), Box<dyn Error>> {
     let leader = shard.wait_for_leader().await;
 
     let (cpu_before, calls_before) = (read_cpu_ms()?, shard.call_count.load(Ordering::Relaxed));
-    let results = tokio::spawn(offer_load(leader.clone(), job_rate, Duration::from_secs_f64(seconds))).await?;
+    let results = tokio::spawn(offer_load(
+        leader.clone(),
+        job_rate,
+        Duration::from_secs_f64(seconds),
+    ))
+    .await?;
     let cpu_ms = read_cpu_ms()? - cpu_before;
     let message_count = 2 * (shard.call_count.load(Ordering::Relaxed) - calls_before);
 

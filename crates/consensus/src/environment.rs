@@ -52,8 +52,14 @@ pub trait Disk: Send + Sync + 'static {
     fn list_files(&self) -> BoxFuture<'static, io::Result<Vec<String>>>;
     /// Returns the contents of file `name`.
     fn read_file(&self, name: &str) -> BoxFuture<'static, io::Result<Bytes>>;
-    /// Appends `data` to file `name`, which is created if it does not exist.
-    fn append_file(&self, name: &str, data: Bytes) -> BoxFuture<'static, io::Result<()>>;
+    /// Writes `data` at `offset` of file `name`, which is created if it does not exist. The offset
+    /// is at most the file's length.
+    fn write_file(
+        &self,
+        name: &str,
+        offset: u64,
+        data: Bytes,
+    ) -> BoxFuture<'static, io::Result<()>>;
     /// Shortens file `name` to `length` bytes, and makes those bytes durable.
     fn truncate_file(&self, name: &str, length: u64) -> BoxFuture<'static, io::Result<()>>;
     /// Atomically renames file `name`, replacing any file `new_name`.

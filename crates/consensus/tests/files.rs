@@ -94,7 +94,7 @@ async fn a_torn_tail_is_dropped_and_corruption_is_set_aside() {
         let segment = list_files(&shard, index, "log-").remove(0);
         let mut data = fs::read(&segment).unwrap();
         if is_torn {
-            data.pop();
+            data.truncate(data.iter().rposition(|byte| *byte != 0).unwrap());
         } else {
             data[17] ^= 1;
         }

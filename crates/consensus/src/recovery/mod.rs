@@ -149,7 +149,7 @@ impl Recovery {
         *shared.log_floor.lock() = None;
         if !*shared.is_intact.lock() {
             shared.write_queue.flush_records().await?;
-            self.disk.append_file(INTACT_MARKER, Bytes::new()).await?;
+            self.disk.write_file(INTACT_MARKER, 0, Bytes::new()).await?;
             *shared.is_intact.lock() = true;
         }
         Ok(())

@@ -1,7 +1,8 @@
 //! [`Disk`] on the file system, and the operator's functions on a data directory.
 
 use std::fs::{self, File, OpenOptions};
-use std::io::{self, Write};
+use std::io;
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -20,14 +21,14 @@ pub fn initialize(data_directory: &Path) -> Result<(), StartError> {
     if !directory.list_files()?.is_empty() {
         return Err(StartError::AlreadyInitialized);
     }
-    Ok(directory.append_file(&directory.path.join(INTACT_MARKER), &[])?)
+    Ok(directory.write_file(&directory.path.join(INTACT_MARKER), 0, &[])?)
 }
 
 /// Permits this replica's current or next recovery to complete with any majority of the shard.
 /// Acknowledged writes are lost if no replica of that majority still holds them.
 pub fn force_recovery(data_directory: &Path) -> Result<(), StartError> {
     let directory = Directory::open(data_directory.join(SUBDIRECTORY))?;
-    Ok(directory.append_file(&directory.path.join(FORCE_MARKER), &[])?)
+    Ok(directory.write_file(&directory.path.join(FORCE_MARKER), 0, &[])?)
 }
 
 struct Directory {
@@ -60,12 +61,15 @@ impl Directory {
             .collect()
     }
 
-    fn append_file(&self, path: &Path, data: &[u8]) -> io::Result<()> {
-        let mut file = OpenOptions::new().append(true).create(true).open(path)?;
-        let is_new = file.metadata()?.len() == 0;
-        file.write_all(data)?;
+    fn write_file(&self, path: &Path, offset: u64, data: &[u8]) -> io::Result<()> {
+        let file = OpenOptions::new()
+            .write(true)
+            .create(true)
+            .truncate(false)
+            .open(path)?;
+        file.write_all_at(data, offset)?;
         file.sync_data()?;
-        if is_new {
+        if offset == 0 {
             self.handle.sync_all()
         } else {
             Ok(())
@@ -109,9 +113,14 @@ impl Disk for FileDisk {
         self.run_blocking(name, |_, path| Ok(fs::read(path)?.into()))
     }
 
-    fn append_file(&self, name: &str, data: Bytes) -> BoxFuture<'static, io::Result<()>> {
+    fn write_file(
+        &self,
+        name: &str,
+        offset: u64,
+        data: Bytes,
+    ) -> BoxFuture<'static, io::Result<()>> {
         self.run_blocking(name, move |directory, path| {
-            directory.append_file(path, &data)
+            directory.write_file(path, offset, &data)
         })
     }
 

@@ -3,7 +3,7 @@
 //! Layout, little-endian: payload length (`u64`), payload CRC-32, header CRC-32, payload. The
 //! header's CRC starts from a salt, so that a command cannot contain a valid frame.
 
-use bytes::{Buf, Bytes};
+use bytes::Buf;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -18,14 +18,14 @@ fn compute_header_checksum(salt: u32, header: &[u8]) -> u32 {
     hasher.finalize()
 }
 
-pub(super) fn encode_frame(salt: u32, value: &impl Serialize) -> Bytes {
+pub(super) fn encode_frame(salt: u32, value: &impl Serialize) -> Vec<u8> {
     let mut frame = encode_after(&[0; HEADER_BYTES], value);
     let (header, payload) = frame.split_at_mut(HEADER_BYTES);
     header[..8].copy_from_slice(&(payload.len() as u64).to_le_bytes());
     header[8..CHECKED_HEADER_BYTES].copy_from_slice(&crc32fast::hash(payload).to_le_bytes());
     let checksum = compute_header_checksum(salt, header);
     header[CHECKED_HEADER_BYTES..].copy_from_slice(&checksum.to_le_bytes());
-    frame.into()
+    frame
 }
 
 /// Returns the value and the size of the frame at the start of `data`, if it is intact.

@@ -118,7 +118,9 @@ impl Loaded {
                 .for_each(|record| self.replay_record(record, &mut segment));
             offset += frame_bytes;
         }
-        if (offset..data.len()).any(|later| !is_last || decode_at(later).is_some()) {
+        let is_padding = data[offset..].iter().all(|byte| *byte == 0);
+        if !is_padding && (!is_last || (offset..data.len()).any(|later| decode_at(later).is_some()))
+        {
             return Err(LoadError::Corrupt(format!(
                 "{name} fails its checksum at byte {offset}"
             )));
@@ -127,6 +129,7 @@ impl Loaded {
             // Also syncs frames that the previous process wrote and did not sync.
             disk.truncate_file(&name, offset as u64).await?;
         }
+        (segment.used_bytes, segment.file_bytes) = (offset as u64, offset as u64);
         self.segments.push_back(segment);
         Ok(())
     }

@@ -22,9 +22,23 @@ pub(crate) struct Segment {
     pub(super) salt: u32,
     /// One more than the highest index written to the file.
     pub(super) end_index: u64,
+    /// The size of the frames.
+    pub(super) used_bytes: u64,
+    /// The size of the file: the frames, and then zeros.
+    pub(super) file_bytes: u64,
 }
 
 impl Segment {
+    pub(super) fn new(sequence: u64, salt: u32) -> Self {
+        Self {
+            sequence,
+            salt,
+            end_index: 0,
+            used_bytes: 0,
+            file_bytes: 0,
+        }
+    }
+
     pub(super) fn format_name(&self) -> String {
         format!("log-{:012}-{:08x}{FORMAT_SUFFIX}", self.sequence, self.salt)
     }
@@ -32,10 +46,9 @@ impl Segment {
     pub(super) fn parse_name(name: &str) -> Option<Self> {
         let fields = name.strip_prefix("log-")?.strip_suffix(FORMAT_SUFFIX)?;
         let (sequence, salt) = fields.split_once('-')?;
-        Some(Self {
-            sequence: sequence.parse().ok()?,
-            salt: u32::from_str_radix(salt, 16).ok()?,
-            end_index: 0,
-        })
+        Some(Self::new(
+            sequence.parse().ok()?,
+            u32::from_str_radix(salt, 16).ok()?,
+        ))
     }
 }

@@ -38,8 +38,12 @@ impl SnapshotStore {
             return Ok(());
         }
         disk.remove_file(TEMPORARY_FILE).await?;
-        disk.append_file(TEMPORARY_FILE, encode_frame(SNAPSHOT_SALT, snapshot))
-            .await?;
+        disk.write_file(
+            TEMPORARY_FILE,
+            0,
+            encode_frame(SNAPSHOT_SALT, snapshot).into(),
+        )
+        .await?;
         disk.rename_file(TEMPORARY_FILE, SNAPSHOT_FILE).await?;
         *self.shared.snapshot.lock() = Some(snapshot.clone());
         self.shared

@@ -13,6 +13,11 @@ use crate::Disk;
 use crate::types::{Ballot, Types};
 
 const MAX_REQUESTS_PER_WRITE: usize = 256;
+/// A small frame that extends the file is followed by zeros for this many more, up to half the
+/// file's size. Overwriting them changes no metadata, which makes a small fsync three times cheaper
+/// (`journal/consensus-log.md`).
+const PADDING_FRAME_COUNT: usize = 32;
+const MAX_PADDED_FRAME_BYTES: usize = 64 << 10;
 
 enum Request {
     Write(Vec<Record>, IOFlushed<Types>),
@@ -113,11 +118,7 @@ impl LogWriter {
     async fn append_records(&mut self, mut records: Vec<Record>) -> io::Result<()> {
         if std::mem::take(&mut self.is_segment_closed) || self.segments.is_empty() {
             let sequence = self.segments.back().map_or(0, |last| last.sequence + 1);
-            self.segments.push_back(Segment {
-                sequence,
-                salt: self.salt,
-                end_index: 0,
-            });
+            self.segments.push_back(Segment::new(sequence, self.salt));
             records.splice(..0, self.ballot.map(Record::Ballot));
         }
         let Some(segment) = self.segments.back_mut().filter(|_| !records.is_empty()) else {
@@ -132,8 +133,16 @@ impl LogWriter {
                 Record::TruncateFrom(_) => {}
             }
         }
+        let mut data = encode_frame(segment.salt, &records);
+        let (offset, frame_bytes) = (segment.used_bytes, data.len());
+        segment.used_bytes += frame_bytes as u64;
+        if segment.used_bytes > segment.file_bytes && frame_bytes <= MAX_PADDED_FRAME_BYTES {
+            let padding_bytes = (frame_bytes * PADDING_FRAME_COUNT).min(offset as usize / 2);
+            data.resize(frame_bytes + padding_bytes, 0);
+        }
+        segment.file_bytes = segment.file_bytes.max(offset + data.len() as u64);
         self.disk
-            .append_file(&segment.format_name(), encode_frame(segment.salt, &records))
+            .write_file(&segment.format_name(), offset, data.into())
             .await
     }
 

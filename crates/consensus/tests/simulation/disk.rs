@@ -17,8 +17,8 @@ pub type Files = BTreeMap<String, Vec<u8>>;
 pub struct DiskState {
     /// The durable contents.
     pub files: Files,
-    /// The append in progress on each file.
-    unsynced: BTreeMap<String, Bytes>,
+    /// The offset and data of the write in progress on each file.
+    unsynced: BTreeMap<String, (usize, Bytes)>,
     pub max_latency_ms: u64,
     pub is_full: bool,
 }
@@ -29,20 +29,26 @@ pub struct SimulatedDisk {
     pub random: Random,
 }
 
+impl DiskState {
+    fn store_data(&mut self, name: String, offset: usize, data: &[u8]) {
+        let file = self.files.entry(name).or_default();
+        file.resize(file.len().max(offset + data.len()), 0);
+        file[offset..offset + data.len()].copy_from_slice(data);
+    }
+}
+
 impl SimulatedDisk {
-    /// Of each unsynced append, keeps nothing, everything, a prefix, or all but a zeroed prefix.
+    /// Of each unsynced write, keeps nothing, everything, a prefix or a suffix.
     pub fn cut_power(&self) {
         let mut state = self.state.lock();
-        for (name, data) in std::mem::take(&mut state.unsynced) {
-            let mut data = data.to_vec();
+        for (name, (offset, data)) in std::mem::take(&mut state.unsynced) {
             let split = self.random.draw_in(0..=data.len() as u64) as usize;
             match self.random.draw_in(0..=3) {
-                0 => continue,
-                1 => data.truncate(split),
-                2 => data[..split].fill(0),
-                _ => {}
+                0 => {}
+                1 => state.store_data(name, offset, &data[..split]),
+                2 => state.store_data(name, offset + split, &data[split..]),
+                _ => state.store_data(name, offset, &data),
             }
-            state.files.entry(name).or_default().extend(data);
         }
     }
 
@@ -71,22 +77,27 @@ impl Disk for SimulatedDisk {
         })
     }
 
-    fn append_file(&self, name: &str, data: Bytes) -> BoxFuture<'static, io::Result<()>> {
-        let previous = self.state.lock().unsynced.insert(name.to_owned(), data);
+    fn write_file(
+        &self,
+        name: &str,
+        offset: u64,
+        data: Bytes,
+    ) -> BoxFuture<'static, io::Result<()>> {
+        let previous = self
+            .state
+            .lock()
+            .unsynced
+            .insert(name.to_owned(), (offset as usize, data));
         assert!(
             previous.is_none(),
-            "{name} was appended to after a failed or unfinished append"
+            "{name} was written after a failed or unfinished write"
         );
         if self.state.lock().is_full {
             return Box::pin(async { Err(io::ErrorKind::StorageFull.into()) });
         }
         self.run_delayed(name, |state, name| {
-            let data = state.unsynced.remove(&name)?;
-            state
-                .files
-                .entry(name)
-                .or_default()
-                .extend_from_slice(&data);
+            let (offset, data) = state.unsynced.remove(&name)?;
+            state.store_data(name, offset, &data);
             Some(())
         })
     }

@@ -183,13 +183,15 @@ impl Injector {
                 files = backups[random.draw_in(0..=backups.len() as u64 - 1) as usize].clone()
             }
             _ => {
-                let offset = random.draw_in(0..=files.values().map(|file| file.len() as u64).sum());
-                files
+                let mut bytes: Vec<_> = files
                     .values_mut()
                     .flatten()
-                    .skip(offset as usize)
-                    .take(1)
-                    .for_each(|byte| *byte ^= 4);
+                    .filter(|byte| **byte != 0)
+                    .collect();
+                let position = random.draw_in(0..=bytes.len() as u64) as usize;
+                if let Some(byte) = bytes.get_mut(position) {
+                    **byte ^= 4;
+                }
             }
         }
         self.world.restart_with_files(index, files);
