@@ -147,8 +147,8 @@ impl Recovery {
         }
         // From here on, the replica's own log bounds its votes.
         *shared.log_floor.lock() = None;
+        shared.write_queue.flush_records().await?;
         if !*shared.is_intact.lock() {
-            shared.write_queue.flush_records().await?;
             self.disk.write_file(INTACT_MARKER, 0, Bytes::new()).await?;
             *shared.is_intact.lock() = true;
         }

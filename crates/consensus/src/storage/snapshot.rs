@@ -37,6 +37,8 @@ impl SnapshotStore {
         if last_log_id <= self.shared.get_snapshot_log_id() {
             return Ok(());
         }
+        // A snapshot frees room in the log, so this bounds the backlog of a slow log writer.
+        self.shared.write_queue.flush_records().await?;
         disk.remove_file(TEMPORARY_FILE).await?;
         disk.write_file(
             TEMPORARY_FILE,

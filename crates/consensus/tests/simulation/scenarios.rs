@@ -104,6 +104,17 @@ fn slow_disks_and_unstable_followers_cause_no_election() {
 }
 
 #[test]
+fn a_leader_with_a_stuck_disk_commits_through_its_followers() {
+    simulate(0, |world| async move {
+        let (leader, _) = start_loaded_shard(&world).await;
+        let start_ms = world.get_time_ms();
+        world.get_disk(leader).state.lock().max_latency_ms = 3_600_000;
+        sleep_ms(3000).await;
+        assert!(measure_outage_ms(&world, start_ms) <= 100);
+    });
+}
+
+#[test]
 fn an_election_completes_on_disks_slower_than_the_timeout() {
     simulate(0, |world| async move {
         ALL.into_iter()
