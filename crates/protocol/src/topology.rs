@@ -1,12 +1,15 @@
 //! The public description of a cluster. Every process holds its own copy, as a JSON file.
 
+mod validation;
+
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
+pub use self::validation::{TopologyError, split_address};
 use crate::{
     GROUP_SIZE, REPLICA_COUNT,
-    ids::{BankId, Digest, GroupId, JobId, NodeId, PublicKey, ShardId, WorkerId},
+    ids::{BankId, Digest, GroupId, JobId, NodeId, PublicKey, ReplicaId, ShardId, WorkerId},
 };
 
 /// Version of the topology file format.
@@ -107,6 +110,40 @@ impl Topology {
             NodeId::Ledger(id) => self.shards.get(&id.shard)?.get(usize::from(id.replica)),
             NodeId::Worker(id) => self.get_worker(id).map(|entry| &entry.endpoint),
         }
+    }
+
+    /// Like [`Self::get_endpoint`], for changing the endpoint.
+    pub fn get_endpoint_mut(&mut self, node: NodeId) -> Option<&mut Endpoint> {
+        match node {
+            NodeId::Bank(bank) => self.banks.get_mut(&bank).map(|entry| &mut entry.endpoint),
+            NodeId::Ledger(id) => self
+                .shards
+                .get_mut(&id.shard)?
+                .get_mut(usize::from(id.replica)),
+            NodeId::Worker(id) => {
+                let members = &mut self.groups.get_mut(&id.group)?.members;
+                members
+                    .get_mut(usize::from(id.member))
+                    .map(|entry| &mut entry.endpoint)
+            }
+        }
+    }
+
+    /// Iterates over all processes: replicas, then workers, then agents.
+    pub fn list_endpoints(&self) -> impl Iterator<Item = (NodeId, &Endpoint)> {
+        let replicas = self.shards.iter().flat_map(|(&shard, endpoints)| {
+            (0..).zip(endpoints).map(move |(replica, endpoint)| {
+                (NodeId::Ledger(ReplicaId { shard, replica }), endpoint)
+            })
+        });
+        let workers = self.groups.iter().flat_map(|(&group, entry)| {
+            (0..).zip(&entry.members).map(move |(member, worker)| {
+                (NodeId::Worker(WorkerId { group, member }), &worker.endpoint)
+            })
+        });
+        let agents =
+            (self.banks.iter()).map(|(&bank, entry)| (NodeId::Bank(bank), &entry.endpoint));
+        replicas.chain(workers).chain(agents)
     }
 
     /// Returns the entry of `worker`, or `None` if the cluster has no such worker.

@@ -1,0 +1,77 @@
+//! Reads and atomically writes files, with errors that name the path.
+
+use std::{
+    fs::{self, Permissions},
+    io::Write,
+    os::unix::fs::{MetadataExt, PermissionsExt},
+    path::Path,
+};
+
+use serde::{Serialize, de::DeserializeOwned};
+
+use crate::error::{DeployError, WithPath};
+
+/// Who may read a new file.
+#[derive(Debug, Clone, Copy)]
+pub enum Access {
+    /// Every user.
+    Public = 0o644,
+    /// The owner only.
+    Private = 0o600,
+}
+
+/// Reads a UTF-8 file, without its byte order mark.
+pub fn read_text(path: &Path) -> Result<String, DeployError> {
+    let mut text = fs::read_to_string(path).with_path(path)?;
+    if text.starts_with('\u{feff}') {
+        text.remove(0);
+    }
+    Ok(text)
+}
+
+/// Reads a JSON file.
+pub fn read_json<T: DeserializeOwned>(path: &Path) -> Result<T, DeployError> {
+    serde_json::from_str(&read_text(path)?).with_path(path)
+}
+
+/// Replaces `path` atomically, and creates its directory if necessary.
+pub fn write_file(path: &Path, content: &str, access: Access) -> Result<(), DeployError> {
+    let directory = path.parent().unwrap_or(path);
+    fs::create_dir_all(directory).with_path(directory)?;
+    let mut file = tempfile::Builder::new()
+        .permissions(Permissions::from_mode(access as u32))
+        .tempfile_in(directory)
+        .with_path(directory)?;
+    file.write_all(content.as_bytes()).with_path(path)?;
+    file.persist(path).with_path(path)?;
+    Ok(())
+}
+
+/// Replaces `path` atomically with `value` as JSON.
+pub fn write_json(path: &Path, value: &impl Serialize, access: Access) -> Result<(), DeployError> {
+    let text = serde_json::to_string_pretty(value).with_path(path)?;
+    write_file(path, &(text + "\n"), access)
+}
+
+/// Replaces `destination` atomically with a hard link to `source`.
+pub(crate) fn link_file(source: &Path, destination: &Path) -> Result<(), DeployError> {
+    // Renaming one link of a file over another would leave both names.
+    let get_inode = |path: &Path| path.metadata().map(|metadata| metadata.ino());
+    if get_inode(destination).ok() == Some(get_inode(source).with_path(source)?) {
+        return Ok(());
+    }
+    let directory = destination.parent().unwrap_or(destination);
+    let link = tempfile::Builder::new().make_in(directory, |path| fs::hard_link(source, path));
+    link.with_path(source)?
+        .persist(destination)
+        .with_path(destination)
+}
+
+/// Creates `directory`, or checks that it is empty, so that no key is ever overwritten.
+pub(crate) fn create_empty_directory(directory: &Path) -> Result<(), DeployError> {
+    fs::create_dir_all(directory).with_path(directory)?;
+    match fs::read_dir(directory).with_path(directory)?.next() {
+        Some(_) => Err("the directory is not empty").with_path(directory),
+        None => Ok(()),
+    }
+}

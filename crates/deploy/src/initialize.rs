@@ -1,0 +1,88 @@
+//! Creates all files of a cluster in one place.
+
+use std::path::{self, Path};
+
+use bulwark_protocol::{
+    ids::NodeId,
+    topology::{Topology, split_address},
+};
+
+use crate::{
+    Authority, BankManifest, ClusterManifest, DeployError, Plan, ProcessDirectory, ProcessManifest,
+    error::WithPath, files,
+};
+
+/// The authority's directory in a cluster directory.
+pub(crate) const AUTHORITY_DIRECTORY: &str = "authority";
+
+/// Writes the authority, one directory per process and `cluster.json` into the empty `directory`.
+///
+/// The replicas' data directories are not created, since each belongs on the replica's machine.
+pub fn initialize_cluster(plan: &Plan, directory: &Path) -> Result<ClusterManifest, DeployError> {
+    let directory = path::absolute(directory).with_path(directory)?;
+    files::create_empty_directory(&directory)?;
+    // An invalid plan leaves `directory` empty.
+    let staging = tempfile::tempdir_in(&directory).with_path(&directory)?;
+    let authority = Authority::create(&staging.path().join(AUTHORITY_DIRECTORY))?;
+    let requests = (plan.processes.iter())
+        .map(|process| ProcessDirectory::new(staging.path(), process.name).create(process))
+        .collect::<Result<Vec<_>, _>>()?;
+    let topology = authority.assemble_topology(&requests, plan.settings.clone())?;
+    for request in &requests {
+        authority.bundle.link_into(
+            request.name,
+            &ProcessDirectory::new(staging.path(), request.name),
+        )?;
+    }
+    for entry in std::fs::read_dir(staging.path()).with_path(staging.path())? {
+        let entry = entry.with_path(staging.path())?;
+        std::fs::rename(entry.path(), directory.join(entry.file_name())).with_path(&directory)?;
+    }
+    let manifest = build_manifest(&directory, &topology, Path::new("bulwark"))?;
+    manifest.save(&directory)?;
+    Ok(manifest)
+}
+
+/// Describes the processes of `topology` from their configuration files in `directory`.
+pub(crate) fn build_manifest(
+    directory: &Path,
+    topology: &Topology,
+    binary: &Path,
+) -> Result<ClusterManifest, DeployError> {
+    let mut manifest = ClusterManifest::default();
+    for (name, endpoint) in topology.list_endpoints() {
+        let process_directory = ProcessDirectory::new(directory, name);
+        let config = process_directory.read_config()?;
+        let config_file = process_directory.get_config_file();
+        manifest.processes.push(ProcessManifest {
+            name,
+            pid: None,
+            command: vec![
+                binary.display().to_string(),
+                "node".to_owned(),
+                "--config".to_owned(),
+                config_file.display().to_string(),
+            ],
+            config_file,
+            data_directory: process_directory.path.join(&config.node.data_directory),
+            log_file: process_directory.path.join("node.log"),
+            address: endpoint.address.clone(),
+            admin_address: config.node.admin_address,
+        });
+        if let (NodeId::Bank(id), Some(agent)) = (name, config.agent) {
+            let url = match (&agent.tls, split_address(&endpoint.address)) {
+                (Some(_), Some((host, _))) => {
+                    format!("https://{host}:{}", agent.http_address.port())
+                }
+                _ => format!("http://{}", agent.http_address),
+            };
+            manifest.banks.push(BankManifest {
+                id,
+                url,
+                api_token: agent.api_token,
+                webhook_secret: agent.webhook_secret,
+            });
+        }
+    }
+    Ok(manifest)
+}

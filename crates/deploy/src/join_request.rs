@@ -1,0 +1,203 @@
+//! The public half of a process's identity, and how a set of them becomes a topology.
+
+use std::{collections::BTreeMap, path::Path};
+
+use bulwark_protocol::{
+    ids::{BankId, GroupId, NodeId, PublicKey, ReplicaId, ShardId, WorkerId},
+    topology::{BankEntry, Endpoint, GroupEntry, Topology, WorkerEntry},
+};
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    DeployError,
+    error::WithPath,
+    files::{self, Access},
+    process_directory::format_file_stem,
+};
+
+pub(crate) const JOIN_REQUEST_FORMAT_VERSION: u32 = 1;
+
+/// What an operator sends to the authority for one process. It holds no secret.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct JoinRequest {
+    /// Always 1.
+    pub format_version: u32,
+    /// The process's name.
+    pub name: NodeId,
+    /// Where other processes reach it, as `host:port`.
+    pub address: String,
+    /// The public keys of the process's role.
+    pub role: JoinRole,
+    /// A PKCS #10 request (PEM) for the process's TLS key.
+    pub certificate_request: String,
+}
+
+/// The part of a [`JoinRequest`] that depends on the role.
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case", deny_unknown_fields)]
+pub enum JoinRole {
+    /// A bank's agent.
+    Bank {
+        /// Verifies the bank's contributions.
+        verifying_key: PublicKey,
+    },
+    /// A ledger replica.
+    Ledger,
+    /// A worker.
+    Worker {
+        /// The bank that hosts the worker.
+        operator: BankId,
+        /// The shard of the worker's group.
+        shard: ShardId,
+        /// Input shares are sealed to this key.
+        sealing_key: PublicKey,
+    },
+}
+
+impl JoinRequest {
+    /// Reads the request file at `path`.
+    pub fn load(path: &Path) -> Result<Self, DeployError> {
+        let request: Self = files::read_json(path)?;
+        match request.format_version {
+            JOIN_REQUEST_FORMAT_VERSION => Ok(request),
+            version => Err(format!("format_version is {version}, expected 1")).with_path(path),
+        }
+    }
+
+    /// Writes the request into `directory`, under the process's name.
+    pub fn save(&self, directory: &Path) -> Result<(), DeployError> {
+        let path = directory.join(format_file_stem(self.name) + ".json");
+        files::write_json(&path, self, Access::Public)
+    }
+}
+
+/// A topology under construction, whose groups and shards may be incomplete.
+#[derive(Default)]
+pub(crate) struct Membership {
+    banks: BTreeMap<BankId, BankEntry>,
+    replicas: BTreeMap<ShardId, BTreeMap<u8, Endpoint>>,
+    groups: BTreeMap<GroupId, (ShardId, BTreeMap<u8, WorkerEntry>)>,
+}
+
+impl Membership {
+    pub(crate) fn new(topology: &Topology) -> Self {
+        let replicas = (topology.shards.iter())
+            .map(|(&shard, replicas)| (shard, (0..).zip(replicas.clone()).collect()));
+        let groups = (topology.groups.iter()).map(|(&group, entry)| {
+            (
+                group,
+                (entry.shard, (0..).zip(entry.members.clone()).collect()),
+            )
+        });
+        Self {
+            banks: topology.banks.clone(),
+            replicas: replicas.collect(),
+            groups: groups.collect(),
+        }
+    }
+
+    /// Adds the process of `request`, or replaces the process of that name.
+    pub(crate) fn insert(
+        &mut self,
+        request: &JoinRequest,
+        endpoint: Endpoint,
+    ) -> Result<(), DeployError> {
+        let name = request.name;
+        match (name, request.role) {
+            (NodeId::Bank(bank), JoinRole::Bank { verifying_key }) => {
+                self.banks.insert(
+                    bank,
+                    BankEntry {
+                        endpoint,
+                        verifying_key,
+                    },
+                );
+            }
+            (NodeId::Ledger(id), JoinRole::Ledger) => {
+                self.replicas
+                    .entry(id.shard)
+                    .or_default()
+                    .insert(id.replica, endpoint);
+            }
+            (
+                NodeId::Worker(id),
+                JoinRole::Worker {
+                    operator,
+                    shard,
+                    sealing_key,
+                },
+            ) => {
+                let (group_shard, members) = self
+                    .groups
+                    .entry(id.group)
+                    .or_insert((shard, BTreeMap::new()));
+                if *group_shard != shard {
+                    return Err(DeployError::Invalid(format!(
+                        "{name} has shard {shard}, but its group has shard {group_shard}"
+                    )));
+                }
+                members.insert(
+                    id.member,
+                    WorkerEntry {
+                        endpoint,
+                        operator,
+                        sealing_key,
+                    },
+                );
+            }
+            _ => {
+                return Err(DeployError::Invalid(format!(
+                    "the request of {name} has another role"
+                )));
+            }
+        }
+        Ok(())
+    }
+
+    /// Writes the processes into `topology`, and fails if a group or a shard lacks one.
+    pub(crate) fn write_into(self, topology: &mut Topology) -> Result<(), DeployError> {
+        topology.banks = self.banks;
+        for (shard, replicas) in self.replicas {
+            let replicas = build_array(replicas, |replica| {
+                NodeId::Ledger(ReplicaId { shard, replica })
+            })?;
+            topology.shards.insert(shard, replicas);
+        }
+        for (group, (shard, members)) in self.groups {
+            let members =
+                build_array(members, |member| NodeId::Worker(WorkerId { group, member }))?;
+            let is_draining = topology
+                .groups
+                .get(&group)
+                .is_some_and(|entry| entry.is_draining);
+            topology.groups.insert(
+                group,
+                GroupEntry {
+                    shard,
+                    is_draining,
+                    members,
+                },
+            );
+        }
+        Ok(())
+    }
+}
+
+fn build_array<T, const LENGTH: usize>(
+    entries: BTreeMap<u8, T>,
+    get_name: impl Fn(u8) -> NodeId,
+) -> Result<[T; LENGTH], DeployError> {
+    let first_missing_index = (0..)
+        .zip(entries.keys())
+        .take_while(|(index, key)| index == *key)
+        .count();
+    Vec::from_iter(entries.into_values())
+        .try_into()
+        .map_err(|_| {
+            let name = get_name(first_missing_index as u8);
+            DeployError::Invalid(format!(
+                "{name} is missing: a group or shard has {LENGTH} processes"
+            ))
+        })
+}

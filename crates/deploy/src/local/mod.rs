@@ -1,0 +1,182 @@
+//! A cluster of real processes on this machine.
+
+mod launcher;
+mod options;
+mod ports;
+mod processes;
+mod readiness;
+
+use std::{
+    collections::BTreeMap,
+    fs::File,
+    path::{self, Path, PathBuf},
+    process::Child,
+    sync::Arc,
+};
+
+use bulwark_protocol::{
+    ids::NodeId,
+    topology::{Topology, split_address},
+};
+use parking_lot::Mutex;
+pub use rustix::process::Signal;
+
+use self::ports::PortReservation;
+pub use self::{
+    launcher::{Launcher, PARENT_PID_VARIABLE},
+    options::ClusterOptions,
+    readiness::build_http_client,
+};
+use crate::{
+    Authority, ClusterManifest, DeployError, ProcessDirectory, ProcessManifest,
+    error::WithPath,
+    initialize::{AUTHORITY_DIRECTORY, build_manifest},
+    initialize_cluster,
+};
+
+/// A cluster directory and the processes started from it. Dropping it kills them.
+pub struct LocalCluster {
+    directory: PathBuf,
+    authority: Authority,
+    state: Mutex<State>,
+    _directory_lock: File,
+}
+
+struct State {
+    topology: Arc<Topology>,
+    manifest: ClusterManifest,
+    ports: PortReservation,
+    launcher: Launcher,
+    children: BTreeMap<NodeId, Child>,
+}
+
+impl LocalCluster {
+    /// Creates a cluster in the empty or missing `directory`, and starts nothing.
+    pub fn create(directory: &Path, options: &ClusterOptions) -> Result<Self, DeployError> {
+        options.validate()?;
+        let mut ports = PortReservation::default();
+        let manifest = initialize_cluster(&options.build_plan(&mut ports)?, directory)?;
+        for process in &manifest.processes {
+            if matches!(process.name, NodeId::Ledger(_)) {
+                bulwark_consensus::initialize(&process.data_directory)
+                    .with_path(&process.data_directory)?;
+            }
+        }
+        let cluster = Self::load(directory, ports)?;
+        cluster.configure_agents(options)?;
+        Ok(cluster)
+    }
+
+    /// Opens the stopped cluster in `directory`, and starts nothing.
+    ///
+    /// The cluster keeps its ports, unless another cluster has taken them.
+    pub fn open(directory: &Path) -> Result<Self, DeployError> {
+        let cluster = Self::load(directory, PortReservation::default())?;
+        let topology = cluster.get_topology();
+        let ports = (topology.list_endpoints())
+            .filter_map(|(_, endpoint)| Some(split_address(&endpoint.address)?.1));
+        match PortReservation::reclaim(ports) {
+            Some(ports) => cluster.state.lock().ports = ports,
+            None => cluster.reassign_ports()?,
+        }
+        Ok(cluster)
+    }
+
+    fn load(directory: &Path, ports: PortReservation) -> Result<Self, DeployError> {
+        let directory = path::absolute(directory).with_path(directory)?;
+        let directory_lock = File::open(&directory).with_path(&directory)?;
+        (directory_lock
+            .try_lock()
+            .map_err(|_| "the cluster is already running"))
+        .with_path(&directory)?;
+        let authority = Authority::open(&directory.join(AUTHORITY_DIRECTORY))?;
+        let topology = Arc::new(authority.bundle.read_topology()?);
+        let launcher = Launcher::new("bulwark");
+        let manifest = build_manifest(&directory, &topology, &launcher.binary)?;
+        let state = State {
+            topology,
+            manifest,
+            ports,
+            launcher,
+            children: BTreeMap::new(),
+        };
+        Ok(Self {
+            directory,
+            authority,
+            state: Mutex::new(state),
+            _directory_lock: directory_lock,
+        })
+    }
+
+    /// Applies the positions directory, callback URLs and query budget that `options` sets. An
+    /// agent reads them at its next start.
+    pub fn configure_agents(&self, options: &ClusterOptions) -> Result<(), DeployError> {
+        options.validate()?;
+        for &bank in self.get_topology().banks.keys() {
+            let process_directory = self.get_process_directory(NodeId::Bank(bank));
+            let mut config = process_directory.read_config()?;
+            if let Some(agent) = &mut config.agent {
+                options.apply_to_agent(bank, agent)?;
+            }
+            process_directory.write_config(&config)?;
+        }
+        Ok(())
+    }
+
+    /// Returns the absolute path of the cluster directory.
+    pub fn get_directory(&self) -> &Path {
+        &self.directory
+    }
+
+    /// Returns the current topology.
+    pub fn get_topology(&self) -> Arc<Topology> {
+        self.state.lock().topology.clone()
+    }
+
+    /// Returns a copy of `cluster.json`.
+    pub fn get_manifest(&self) -> ClusterManifest {
+        self.state.lock().manifest.clone()
+    }
+
+    /// Returns the manifest entry of `node`.
+    pub fn get_process(&self, node: NodeId) -> Result<ProcessManifest, DeployError> {
+        self.state.lock().manifest.get_process(node).cloned()
+    }
+
+    /// Returns the directory with the configuration and identity of `node`.
+    pub fn get_process_directory(&self, node: NodeId) -> ProcessDirectory {
+        ProcessDirectory::new(&self.directory, node)
+    }
+
+    fn reassign_ports(&self) -> Result<(), DeployError> {
+        let mut addresses = BTreeMap::new();
+        for (node, _) in self.get_topology().list_endpoints() {
+            let plan = self.state.lock().ports.plan_process(node)?;
+            let process_directory = self.get_process_directory(node);
+            let mut config = process_directory.read_config()?;
+            config.node.listen_address = plan.get_listen_address()?;
+            config.node.admin_address = plan.get_admin_address()?;
+            if let Some(agent) = &mut config.agent {
+                agent.http_address = plan.get_http_address()?;
+            }
+            process_directory.write_config(&config)?;
+            addresses.insert(node, plan.address);
+        }
+        self.authority.move_processes(&addresses)?;
+        self.distribute_topology()
+    }
+
+    /// Gives the authority's topology to every process, and rewrites `cluster.json`.
+    pub fn distribute_topology(&self) -> Result<(), DeployError> {
+        let topology = self.authority.bundle.read_topology()?;
+        for (node, _) in topology.list_endpoints() {
+            self.authority
+                .bundle
+                .link_into(node, &self.get_process_directory(node))?;
+        }
+        let mut state = self.state.lock();
+        state.manifest = build_manifest(&self.directory, &topology, &state.launcher.binary)?;
+        state.topology = Arc::new(topology);
+        state.save_manifest(&self.directory)
+    }
+}

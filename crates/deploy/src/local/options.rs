@@ -1,0 +1,160 @@
+//! The shape of a cluster on one machine.
+
+use std::{
+    collections::BTreeMap,
+    path::{self, PathBuf},
+};
+
+use bulwark_agent::{AgentConfig, PositionSourceConfig};
+use bulwark_protocol::{
+    GROUP_SIZE, REPLICA_COUNT,
+    ids::{BankId, GroupId, NodeId, ReplicaId, ShardId, WorkerId},
+    topology::ClusterSettings,
+};
+
+use super::ports::PortReservation;
+use crate::{DeployError, Plan, ProcessPlan, error::WithPath};
+
+const GROUPS_PER_SHARD: u16 = 20;
+/// Adjacent groups then have no operator in common, so either can lend the other any guest.
+const MIN_OPERATOR_COUNT: usize = 2 * GROUP_SIZE;
+
+/// The settings of a new [`LocalCluster`](super::LocalCluster).
+#[derive(Debug, Clone)]
+pub struct ClusterOptions {
+    /// Groups of five workers.
+    pub group_count: u16,
+    /// Ledger shards. `None` is one for every 20 groups.
+    pub shard_count: Option<u16>,
+    /// Banks with an agent. Below 10, further banks operate workers but run no agent.
+    pub bank_count: u16,
+    /// Holds `bank-NN.csv` files. A bank without a file has no positions.
+    pub positions_directory: Option<PathBuf>,
+    /// The callback URL of each bank that has one.
+    pub callback_urls: BTreeMap<BankId, String>,
+    /// The query budget per submitter and borrower. `None` is the agent's default.
+    pub max_query_count: Option<u32>,
+    /// Settings on which all processes must agree.
+    pub settings: ClusterSettings,
+}
+
+impl Default for ClusterOptions {
+    fn default() -> Self {
+        Self {
+            group_count: 2,
+            shard_count: None,
+            bank_count: 10,
+            positions_directory: None,
+            callback_urls: BTreeMap::new(),
+            max_query_count: None,
+            settings: ClusterSettings::default(),
+        }
+    }
+}
+
+impl ClusterOptions {
+    /// Returns `shard_count` or its default.
+    pub fn get_shard_count(&self) -> u16 {
+        self.shard_count
+            .unwrap_or(self.group_count.div_ceil(GROUPS_PER_SHARD))
+    }
+
+    /// Registers `url` as the callback URL of every bank.
+    pub fn set_callback_url(&mut self, url: &str) {
+        self.callback_urls = (0..self.bank_count)
+            .map(|bank| (BankId(bank), url.to_owned()))
+            .collect();
+    }
+
+    pub(super) fn validate(&self) -> Result<(), DeployError> {
+        let (group_count, shard_count) = (self.group_count, self.get_shard_count());
+        if group_count == 0 || self.bank_count == 0 {
+            return Err(DeployError::Invalid(
+                "a cluster needs at least 1 group and 1 bank".into(),
+            ));
+        }
+        if !(1..=group_count).contains(&shard_count) {
+            return Err(DeployError::Invalid(format!(
+                "the shard count is {shard_count}, expected 1 to the group count ({group_count})"
+            )));
+        }
+        if let Some(directory) = &self.positions_directory {
+            std::fs::read_dir(directory).with_path(directory)?;
+        }
+        Ok(())
+    }
+
+    pub(super) fn build_plan(&self, ports: &mut PortReservation) -> Result<Plan, DeployError> {
+        let shard_count = self.get_shard_count();
+        let mut processes = Vec::new();
+        for shard in (0..shard_count).map(ShardId) {
+            for replica in 0..REPLICA_COUNT as u8 {
+                processes.push(ports.plan_process(NodeId::Ledger(ReplicaId { shard, replica }))?);
+            }
+        }
+        for group in 0..self.group_count {
+            let shard = u32::from(group) * u32::from(shard_count) / u32::from(self.group_count);
+            processes.extend(plan_group(
+                GroupId(group),
+                ShardId(shard as u16),
+                self.bank_count,
+                ports,
+            )?);
+        }
+        for bank in (0..self.bank_count).map(BankId) {
+            processes.push(ProcessPlan {
+                agent: Some(toml::toml! { positions = { source = "none" } }),
+                ..ports.plan_process(NodeId::Bank(bank))?
+            });
+        }
+        Ok(Plan {
+            settings: self.settings.clone(),
+            processes,
+        })
+    }
+
+    /// Overwrites those settings of `bank`'s agent that these options set.
+    pub(super) fn apply_to_agent(
+        &self,
+        bank: BankId,
+        agent: &mut AgentConfig,
+    ) -> Result<(), DeployError> {
+        if let Some(directory) = &self.positions_directory {
+            let path =
+                path::absolute(directory.join(format!("{bank}.csv"))).with_path(directory)?;
+            // A dangling link or an unreadable entry is a broken file, not an empty book.
+            agent.positions = match path.symlink_metadata() {
+                Err(error) if error.kind() == std::io::ErrorKind::NotFound => {
+                    PositionSourceConfig::None
+                }
+                _ => PositionSourceConfig::Csv { path },
+            };
+        }
+        if let Some(url) = self.callback_urls.get(&bank) {
+            agent.callback_url = Some(url.clone());
+        }
+        if let Some(max_query_count) = self.max_query_count {
+            agent.query_budget.max_query_count = max_query_count;
+        }
+        Ok(())
+    }
+}
+
+/// Plans the members of `group`. The banks operate workers in turn.
+pub(super) fn plan_group(
+    group: GroupId,
+    shard: ShardId,
+    bank_count: u16,
+    ports: &mut PortReservation,
+) -> Result<Vec<ProcessPlan>, DeployError> {
+    let operator_count = usize::from(bank_count).max(MIN_OPERATOR_COUNT);
+    let plan_member = |member: u8| {
+        let worker_index = usize::from(group.0) * GROUP_SIZE + usize::from(member);
+        Ok(ProcessPlan {
+            operator: Some(BankId((worker_index % operator_count) as u16)),
+            shard,
+            ..ports.plan_process(NodeId::Worker(WorkerId { group, member }))?
+        })
+    };
+    (0..GROUP_SIZE as u8).map(plan_member).collect()
+}

@@ -1,0 +1,129 @@
+//! Waits until a cluster admits jobs.
+
+use std::time::Duration;
+
+use bulwark_protocol::{document::ClusterStatus, ids::NodeId};
+use tokio::time::{Instant, sleep};
+
+use super::LocalCluster;
+use crate::DeployError;
+
+const POLL_INTERVAL: Duration = Duration::from_millis(50);
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// Returns an HTTP client that ignores proxy variables and redirects, since it carries tokens.
+pub fn build_http_client() -> reqwest::ClientBuilder {
+    reqwest::Client::builder()
+        .no_proxy()
+        .redirect(reqwest::redirect::Policy::none())
+}
+
+impl LocalCluster {
+    /// Waits until every running process is ready and every group has triples in stock.
+    ///
+    /// Fails at once if a process ends by itself.
+    pub async fn wait_until_ready(&self, timeout: Duration) -> Result<(), DeployError> {
+        self.wait_with_progress(timeout, |_, _| {}).await
+    }
+
+    /// Like [`Self::wait_until_ready`], and calls `report_progress` with the numbers of ready and
+    /// of running processes.
+    pub async fn wait_with_progress(
+        &self,
+        timeout: Duration,
+        mut report_progress: impl FnMut(usize, usize),
+    ) -> Result<(), DeployError> {
+        let deadline = Instant::now() + timeout;
+        let client = build_probe_client()?;
+        let nodes = self.list_running_processes();
+        for (index, &node) in nodes.iter().enumerate() {
+            while let Err(reason) = self.probe_process(&client, node).await {
+                self.wait_before_retry(deadline, timeout, reason).await?;
+            }
+            report_progress(index + 1, nodes.len());
+        }
+        while let Err(reason) = self.probe_groups(&client).await {
+            self.wait_before_retry(deadline, timeout, reason).await?;
+        }
+        Ok(())
+    }
+
+    /// Waits until `node` answers `/readyz` with 200.
+    pub async fn wait_until_process_ready(
+        &self,
+        node: NodeId,
+        timeout: Duration,
+    ) -> Result<(), DeployError> {
+        let deadline = Instant::now() + timeout;
+        let client = build_probe_client()?;
+        while let Err(reason) = self.probe_process(&client, node).await {
+            self.wait_before_retry(deadline, timeout, reason).await?;
+        }
+        Ok(())
+    }
+
+    async fn wait_before_retry(
+        &self,
+        deadline: Instant,
+        timeout: Duration,
+        reason: String,
+    ) -> Result<(), DeployError> {
+        if let Some(error) = self.reap_exited_processes().into_iter().next() {
+            return Err(error);
+        }
+        if Instant::now() >= deadline {
+            return Err(DeployError::NotReady {
+                timeout_seconds: timeout.as_secs(),
+                reason,
+            });
+        }
+        sleep(POLL_INTERVAL).await;
+        Ok(())
+    }
+
+    async fn probe_process(&self, client: &reqwest::Client, node: NodeId) -> Result<(), String> {
+        let address = self
+            .get_process(node)
+            .map_err(|error| error.to_string())?
+            .admin_address;
+        match client.get(format!("http://{address}/readyz")).send().await {
+            Ok(response) if response.status().is_success() => Ok(()),
+            Ok(response) => {
+                let body = response.text().await.unwrap_or_default();
+                Err(format!("{node} answers /readyz with {:?}", body.trim()))
+            }
+            Err(error) => Err(format!("{node}: {error}")),
+        }
+    }
+
+    async fn probe_groups(&self, client: &reqwest::Client) -> Result<(), String> {
+        let bank = self.state.lock().manifest.banks[0].clone();
+        let fetch_status = async {
+            let request = client.get(format!("{}/v1/cluster", bank.url));
+            let response = request.bearer_auth(bank.api_token.expose()).send().await?;
+            response.error_for_status()?.json::<ClusterStatus>().await
+        };
+        let status = fetch_status
+            .await
+            .map_err(|error| format!("{}: {error}", bank.id))?;
+        for (&group, entry) in &self.get_topology().groups {
+            let directory = status.shards.get(&entry.shard).and_then(Option::as_ref);
+            let directory =
+                directory.ok_or_else(|| format!("shard {} has no leader", entry.shard))?;
+            let has_stock = directory.groups.iter().any(|status| {
+                status.group == group && status.is_available && status.stock_block_count > 0
+            });
+            if !has_stock && !entry.is_draining {
+                return Err(format!("group {group} offers no triples"));
+            }
+        }
+        Ok(())
+    }
+}
+
+fn build_probe_client() -> reqwest::Result<reqwest::Client> {
+    build_http_client()
+        .timeout(REQUEST_TIMEOUT)
+        .pool_max_idle_per_host(0)
+        .build()
+}

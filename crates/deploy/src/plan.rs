@@ -1,0 +1,124 @@
+//! The plan file: which process runs where, and who operates it.
+
+use std::{
+    net::{Ipv4Addr, SocketAddr},
+    path::Path,
+};
+
+use bulwark_agent::{AgentConfig, PositionSourceConfig};
+use bulwark_protocol::{
+    ids::{BankId, NodeId, ShardId},
+    topology::{ClusterSettings, TopologyError, split_address},
+};
+use serde::{Deserialize, Serialize};
+
+use crate::{DeployError, error::WithPath, files};
+
+/// The content of a plan file (TOML).
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Plan {
+    /// Settings on which all processes must agree.
+    #[serde(default)]
+    pub settings: ClusterSettings,
+    /// The `[[process]]` tables.
+    #[serde(rename = "process")]
+    pub processes: Vec<ProcessPlan>,
+}
+
+/// One process of a plan.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ProcessPlan {
+    /// The process's name.
+    pub name: NodeId,
+    /// Where other processes reach it, as `host:port`.
+    pub address: String,
+    /// Default: `address` if its host is an IP address, otherwise its port on all interfaces.
+    pub listen_address: Option<SocketAddr>,
+    /// Default: the next port after that of `address`, on loopback.
+    pub admin_address: Option<SocketAddr>,
+    /// The bank that hosts the process. Required for a worker.
+    pub operator: Option<BankId>,
+    /// The shard of a worker's group.
+    #[serde(default)]
+    pub shard: ShardId,
+    /// An agent's `[agent]` table. Secrets that it lacks are generated, and `http_address`
+    /// defaults to the second port after that of `address`, on loopback.
+    pub agent: Option<toml::Table>,
+}
+
+impl Plan {
+    /// Reads the plan file at `path`.
+    pub fn load(path: &Path) -> Result<Self, DeployError> {
+        toml::from_str(&files::read_text(path)?).with_path(path)
+    }
+}
+
+impl ProcessPlan {
+    /// Returns the plan of a process with default settings.
+    pub fn new(name: NodeId, address: String) -> Self {
+        Self {
+            name,
+            address,
+            listen_address: None,
+            admin_address: None,
+            operator: None,
+            shard: ShardId(0),
+            agent: None,
+        }
+    }
+
+    /// Returns the bank that hosts the process, if the plan says.
+    pub fn get_operator(&self) -> Option<BankId> {
+        match self.name {
+            NodeId::Bank(bank) => Some(bank),
+            _ => self.operator,
+        }
+    }
+
+    pub(crate) fn get_listen_address(&self) -> Result<SocketAddr, DeployError> {
+        let any_interface = SocketAddr::from((Ipv4Addr::UNSPECIFIED, self.get_port(0)?));
+        Ok((self.listen_address.or(self.address.parse().ok())).unwrap_or(any_interface))
+    }
+
+    pub(crate) fn get_admin_address(&self) -> Result<SocketAddr, DeployError> {
+        match self.admin_address {
+            Some(address) => Ok(address),
+            None => Ok((Ipv4Addr::LOCALHOST, self.get_port(1)?).into()),
+        }
+    }
+
+    pub(crate) fn get_http_address(&self) -> Result<SocketAddr, DeployError> {
+        Ok((Ipv4Addr::LOCALHOST, self.get_port(2)?).into())
+    }
+
+    /// Returns the `[agent]` table of an agent, with new secrets.
+    pub(crate) fn build_agent_config(&self) -> Result<Option<AgentConfig>, DeployError> {
+        let settings = match (self.name, &self.agent) {
+            (NodeId::Bank(_), Some(settings)) if settings.contains_key("positions") => settings,
+            (NodeId::Bank(_), _) => return Err(self.build_error("agent.positions is missing")),
+            (_, Some(_)) => return Err(self.build_error("only a bank has an agent table")),
+            (_, None) => return Ok(None),
+        };
+        let http_address = self.get_http_address()?;
+        let defaults =
+            AgentConfig::generate(http_address, PositionSourceConfig::None, &mut rand::rng());
+        let mut table = toml::Table::try_from(defaults).map_err(|error| self.build_error(error))?;
+        table.extend(settings.clone());
+        let config = table.try_into();
+        config
+            .map(Some)
+            .map_err(|error| self.build_error(format_args!("agent: {error}")))
+    }
+
+    pub(crate) fn build_error(&self, reason: impl std::fmt::Display) -> DeployError {
+        DeployError::Invalid(format!("{}: {reason}", self.name))
+    }
+
+    fn get_port(&self, offset: u16) -> Result<u16, TopologyError> {
+        split_address(&self.address)
+            .and_then(|(_, port)| port.checked_add(offset))
+            .ok_or_else(|| TopologyError::InvalidAddress(self.name, self.address.clone()))
+    }
+}

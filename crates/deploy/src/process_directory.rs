@@ -1,0 +1,156 @@
+//! The self-contained, relocatable directory of one process.
+
+use std::path::{Path, PathBuf};
+
+use bulwark_agent::AgentConfig;
+use bulwark_protocol::{
+    config::{CONFIG_FORMAT_VERSION, NodeConfig, ROOT_SECRET_FILE, TLS_KEY_FILE},
+    ids::NodeId,
+    keys::RootSecret,
+    policy::PolicyFile,
+};
+use serde::Serialize;
+
+use crate::{
+    DeployError, JoinRequest, JoinRole, ProcessPlan,
+    error::WithPath,
+    files::{self, Access},
+    join_request::JOIN_REQUEST_FORMAT_VERSION,
+};
+
+pub(crate) const TOPOLOGY_FILE: &str = "topology.json";
+pub(crate) const IDENTITY_DIRECTORY: &str = "identity";
+const CONFIG_FILE: &str = "node.toml";
+const POLICY_DIRECTORY: &str = "policies";
+const DATA_DIRECTORY: &str = "data";
+
+/// Holds `node.toml`, `topology.json`, `identity/`, `policies/` and `data/`.
+#[derive(Debug, Clone)]
+pub struct ProcessDirectory {
+    /// The directory.
+    pub path: PathBuf,
+}
+
+/// The content of `node.toml`.
+#[derive(Debug, Clone, Serialize)]
+pub struct ConfigFile {
+    /// The settings that every process has.
+    #[serde(flatten)]
+    pub node: NodeConfig,
+    /// An agent's `[agent]` table.
+    pub agent: Option<AgentConfig>,
+}
+
+impl ConfigFile {
+    /// Reads the configuration file at `path`. Its relative paths stay relative.
+    pub fn load(path: &Path) -> Result<Self, DeployError> {
+        let mut table = files::read_text(path)?
+            .parse::<toml::Table>()
+            .with_path(path)?;
+        let agent = table.remove("agent").map(toml::Value::try_into);
+        Ok(Self {
+            agent: agent.transpose().with_path(path)?,
+            node: table.try_into().with_path(path)?,
+        })
+    }
+}
+
+/// Returns the name of `node` in file names: `worker-0-3`, `ledger-0-1` or `bank-07`.
+pub(crate) fn format_file_stem(node: NodeId) -> String {
+    match node {
+        NodeId::Bank(bank) => bank.to_string(),
+        _ => node.to_string().replace(':', "-"),
+    }
+}
+
+impl ProcessDirectory {
+    /// Names the directory of `node` in `parent_directory`: `worker-0-3`, `ledger-0-1` or `bank-07`.
+    pub fn new(parent_directory: &Path, node: NodeId) -> Self {
+        Self {
+            path: parent_directory.join(format_file_stem(node)),
+        }
+    }
+
+    /// Generates the keys and configuration of `plan`, and returns what the authority needs.
+    ///
+    /// The directory must be empty or missing.
+    pub fn create(&self, plan: &ProcessPlan) -> Result<JoinRequest, DeployError> {
+        let config = build_config(plan)?;
+        let secret = RootSecret::generate(&mut rand::rng());
+        let role = build_role(plan, &secret)?;
+        let (tls_key, certificate_request) = crate::certificate::generate_request(plan.name)?;
+
+        files::create_empty_directory(&self.path)?;
+        let identity_directory = self.path.join(IDENTITY_DIRECTORY);
+        files::write_file(
+            &identity_directory.join(ROOT_SECRET_FILE),
+            &secret.to_hex(),
+            Access::Private,
+        )?;
+        files::write_file(
+            &identity_directory.join(TLS_KEY_FILE),
+            &tls_key,
+            Access::Private,
+        )?;
+        let policy_file = self.path.join(POLICY_DIRECTORY).join("default.json");
+        files::write_json(&policy_file, &PolicyFile::default(), Access::Public)?;
+        self.write_config(&config)?;
+        Ok(JoinRequest {
+            format_version: JOIN_REQUEST_FORMAT_VERSION,
+            name: plan.name,
+            address: plan.address.clone(),
+            role,
+            certificate_request,
+        })
+    }
+
+    /// Returns the path of `node.toml`.
+    pub fn get_config_file(&self) -> PathBuf {
+        self.path.join(CONFIG_FILE)
+    }
+
+    /// Reads `node.toml`.
+    pub fn read_config(&self) -> Result<ConfigFile, DeployError> {
+        ConfigFile::load(&self.get_config_file())
+    }
+
+    /// Replaces `node.toml`. A running process reads it at its next start.
+    pub fn write_config(&self, config: &ConfigFile) -> Result<(), DeployError> {
+        let path = self.get_config_file();
+        let text = zeroize::Zeroizing::new(toml::to_string(config).with_path(&path)?);
+        files::write_file(&path, &text, Access::Private)
+    }
+}
+
+fn build_config(plan: &ProcessPlan) -> Result<ConfigFile, DeployError> {
+    let node = NodeConfig {
+        format_version: CONFIG_FORMAT_VERSION,
+        node: plan.name,
+        listen_address: plan.get_listen_address()?,
+        admin_address: plan.get_admin_address()?,
+        topology_file: TOPOLOGY_FILE.into(),
+        identity_directory: IDENTITY_DIRECTORY.into(),
+        policy_directory: POLICY_DIRECTORY.into(),
+        data_directory: DATA_DIRECTORY.into(),
+    };
+    Ok(ConfigFile {
+        node,
+        agent: plan.build_agent_config()?,
+    })
+}
+
+fn build_role(plan: &ProcessPlan, secret: &RootSecret) -> Result<JoinRole, DeployError> {
+    Ok(match plan.name {
+        NodeId::Bank(_) => JoinRole::Bank {
+            verifying_key: secret.derive_verifying_key(),
+        },
+        NodeId::Ledger(_) => JoinRole::Ledger,
+        NodeId::Worker(_) => JoinRole::Worker {
+            operator: plan
+                .operator
+                .ok_or_else(|| plan.build_error("operator is missing"))?,
+            shard: plan.shard,
+            sealing_key: secret.derive_sealing_key(),
+        },
+    })
+}

@@ -1,0 +1,147 @@
+//! The rules that a topology, and a change of topology, must follow.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use super::{TOPOLOGY_FORMAT_VERSION, Topology};
+use crate::{
+    TIMEOUT_RANGE_MS,
+    ids::{BankId, GroupId, NodeId, ShardId},
+};
+
+/// A topology is unusable.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+pub enum TopologyError {
+    /// The format version is not supported.
+    #[error("format_version is {0}, expected {TOPOLOGY_FORMAT_VERSION}")]
+    UnsupportedFormat(u32),
+    /// The named member has no elements.
+    #[error("{0} is empty")]
+    Empty(&'static str),
+    /// A group or the shard table names a shard without replicas.
+    #[error("{0} names shard {1}, which has no replicas")]
+    UnknownShard(String, ShardId),
+    /// A shard receives jobs that no group would take.
+    #[error("shard {0} has no group that accepts jobs")]
+    ShardWithoutGroup(ShardId),
+    /// One operator would hold two shares of each input.
+    #[error("{1} operates two members of group {0}, but a group's operators must be distinct")]
+    RepeatedOperator(GroupId, BankId),
+    /// An address is malformed.
+    #[error("the address of {0} is {1:?}, expected host:port")]
+    InvalidAddress(NodeId, String),
+    /// Two processes have one address or one TLS key.
+    #[error("{0} and {1} have the same {2}")]
+    Duplicate(NodeId, NodeId, &'static str),
+    /// Every job would expire.
+    #[error("clock_skew_bound_ms is {0}, expected less than the longest timeout_ms")]
+    ClockSkewBoundTooLarge(u64),
+    /// A new revision changes something that stored state depends on.
+    #[error("a new revision must not change {0}")]
+    ForbiddenChange(String),
+}
+
+/// Splits `host:port`, or returns `None` if `address` has another form.
+pub fn split_address(address: &str) -> Option<(&str, u16)> {
+    let (host, port) = address.rsplit_once(':')?;
+    let port = port.parse().ok().filter(|&port| port != 0)?;
+    let is_host_byte = |byte: u8| byte.is_ascii_alphanumeric() || b".-_:[]".contains(&byte);
+    (!host.is_empty() && host.bytes().all(is_host_byte)).then_some((host, port))
+}
+
+impl Topology {
+    /// Checks that a cluster can run on this topology.
+    pub fn validate(&self) -> Result<(), TopologyError> {
+        if self.format_version != TOPOLOGY_FORMAT_VERSION {
+            return Err(TopologyError::UnsupportedFormat(self.format_version));
+        }
+        if self.banks.is_empty() {
+            return Err(TopologyError::Empty("banks"));
+        }
+        let skew_bound_ms = self.settings.clock_skew_bound_ms;
+        if skew_bound_ms >= u64::from(*TIMEOUT_RANGE_MS.end()) {
+            return Err(TopologyError::ClockSkewBoundTooLarge(skew_bound_ms));
+        }
+        self.validate_groups()?;
+        self.validate_shard_table()?;
+        self.validate_endpoints()
+    }
+
+    /// Checks that a running cluster can change from this topology to `next`.
+    pub fn validate_successor(&self, next: &Self) -> Result<(), TopologyError> {
+        next.validate()?;
+        let forbid = |subject: String| Err(TopologyError::ForbiddenChange(subject));
+        if next.shard_table != self.shard_table {
+            return forbid("shard_table".to_owned());
+        }
+        for (group, entry) in &self.groups {
+            let Some(next_entry) = next.groups.get(group) else {
+                continue;
+            };
+            if next_entry.shard != entry.shard {
+                return forbid(format!("the shard of group {group}"));
+            }
+            // The former operator would keep a valid share of the group's signing key.
+            let mut pairs = entry.members.iter().zip(&next_entry.members);
+            if let Some(member) = pairs.position(|(old, new)| old.operator != new.operator) {
+                return forbid(format!("the operator of worker:{group}:{member}"));
+            }
+        }
+        Ok(())
+    }
+
+    fn validate_groups(&self) -> Result<(), TopologyError> {
+        for (&group, entry) in &self.groups {
+            if !self.shards.contains_key(&entry.shard) {
+                return Err(TopologyError::UnknownShard(
+                    format!("group {group}"),
+                    entry.shard,
+                ));
+            }
+            let mut operators = BTreeSet::new();
+            for member in &entry.members {
+                if !operators.insert(member.operator) {
+                    return Err(TopologyError::RepeatedOperator(group, member.operator));
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn validate_shard_table(&self) -> Result<(), TopologyError> {
+        if self.shard_table.is_empty() {
+            return Err(TopologyError::Empty("shard_table"));
+        }
+        for &shard in BTreeSet::from_iter(&self.shard_table) {
+            if !self.shards.contains_key(&shard) {
+                return Err(TopologyError::UnknownShard("shard_table".to_owned(), shard));
+            }
+            if self
+                .list_shard_groups(shard)
+                .all(|(_, entry)| entry.is_draining)
+            {
+                return Err(TopologyError::ShardWithoutGroup(shard));
+            }
+        }
+        Ok(())
+    }
+
+    fn validate_endpoints(&self) -> Result<(), TopologyError> {
+        let mut address_owners = BTreeMap::new();
+        let mut key_owners = BTreeMap::new();
+        for (node, endpoint) in self.list_endpoints() {
+            if split_address(&endpoint.address).is_none() {
+                return Err(TopologyError::InvalidAddress(
+                    node,
+                    endpoint.address.clone(),
+                ));
+            }
+            if let Some(other) = address_owners.insert(&endpoint.address, node) {
+                return Err(TopologyError::Duplicate(other, node, "address"));
+            }
+            if let Some(other) = key_owners.insert(endpoint.tls_key_digest, node) {
+                return Err(TopologyError::Duplicate(other, node, "TLS key"));
+            }
+        }
+        Ok(())
+    }
+}
