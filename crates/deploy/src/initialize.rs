@@ -1,6 +1,9 @@
 //! Creates all files of a cluster in one place.
 
-use std::path::{self, Path};
+use std::{
+    net::SocketAddr,
+    path::{self, Path},
+};
 
 use bulwark_protocol::{
     ids::NodeId,
@@ -68,14 +71,11 @@ pub(crate) fn build_manifest(
             log_file: process_directory.path.join("node.log"),
             address: endpoint.address.clone(),
             admin_address: config.node.admin_address,
+            admin_url: format_url("http", config.node.admin_address, &endpoint.address),
         });
         if let (NodeId::Bank(id), Some(agent)) = (name, config.agent) {
-            let url = match (&agent.tls, split_address(&endpoint.address)) {
-                (Some(_), Some((host, _))) => {
-                    format!("https://{host}:{}", agent.http_address.port())
-                }
-                _ => format!("http://{}", agent.http_address),
-            };
+            let scheme = if agent.tls.is_some() { "https" } else { "http" };
+            let url = format_url(scheme, agent.http_address, &endpoint.address);
             manifest.banks.push(BankManifest {
                 id,
                 url,
@@ -85,4 +85,14 @@ pub(crate) fn build_manifest(
         }
     }
     Ok(manifest)
+}
+
+/// Returns the URL of a server on `listen_address` in the process whose peers use `peer_address`.
+fn format_url(scheme: &str, listen_address: SocketAddr, peer_address: &str) -> String {
+    match split_address(peer_address) {
+        Some((host, _)) if listen_address.ip().is_unspecified() => {
+            format!("{scheme}://{host}:{}", listen_address.port())
+        }
+        _ => format!("{scheme}://{listen_address}"),
+    }
 }

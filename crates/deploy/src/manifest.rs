@@ -58,6 +58,8 @@ pub struct ProcessManifest {
     pub address: String,
     /// Where it serves `/metrics`, `/healthz` and `/readyz`.
     pub admin_address: SocketAddr,
+    /// The base URL of `admin_address`, with the host of `address` if it listens on all interfaces.
+    pub admin_url: String,
 }
 
 impl ClusterManifest {

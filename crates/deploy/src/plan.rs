@@ -48,6 +48,11 @@ pub struct ProcessPlan {
     pub agent: Option<toml::Table>,
 }
 
+/// Replaces `{bank}` in `url`.
+pub(crate) fn expand_callback_url(url: &str, bank: BankId) -> String {
+    url.replace("{bank}", &bank.to_string())
+}
+
 impl Plan {
     /// Reads the plan file at `path`.
     pub fn load(path: &Path) -> Result<Self, DeployError> {
@@ -95,8 +100,10 @@ impl ProcessPlan {
 
     /// Returns the `[agent]` table of an agent, with new secrets.
     pub(crate) fn build_agent_config(&self) -> Result<Option<AgentConfig>, DeployError> {
-        let settings = match (self.name, &self.agent) {
-            (NodeId::Bank(_), Some(settings)) if settings.contains_key("positions") => settings,
+        let (bank, settings) = match (self.name, &self.agent) {
+            (NodeId::Bank(bank), Some(settings)) if settings.contains_key("positions") => {
+                (bank, settings)
+            }
             (NodeId::Bank(_), _) => return Err(self.build_error("agent.positions is missing")),
             (_, Some(_)) => return Err(self.build_error("only a bank has an agent table")),
             (_, None) => return Ok(None),
@@ -106,6 +113,9 @@ impl ProcessPlan {
             AgentConfig::generate(http_address, PositionSourceConfig::None, &mut rand::rng());
         let mut table = toml::Table::try_from(defaults).map_err(|error| self.build_error(error))?;
         table.extend(settings.clone());
+        if let Some(toml::Value::String(url)) = table.get_mut("callback_url") {
+            *url = expand_callback_url(url, bank);
+        }
         let config = table.try_into();
         config
             .map(Some)

@@ -13,7 +13,7 @@ use bulwark_protocol::{
 };
 
 use super::ports::PortReservation;
-use crate::{DeployError, Plan, ProcessPlan, error::WithPath};
+use crate::{DeployError, Plan, ProcessPlan, error::WithPath, plan::expand_callback_url};
 
 const GROUPS_PER_SHARD: u16 = 20;
 /// Adjacent groups then have no operator in common, so either can lend the other any guest.
@@ -59,7 +59,7 @@ impl ClusterOptions {
             .unwrap_or(self.group_count.div_ceil(GROUPS_PER_SHARD))
     }
 
-    /// Registers `url` as the callback URL of every bank.
+    /// Registers `url` as the callback URL of every bank, with `{bank}` replaced by the bank's ID.
     pub fn set_callback_url(&mut self, url: &str) {
         self.callback_urls = (0..self.bank_count)
             .map(|bank| (BankId(bank), url.to_owned()))
@@ -131,7 +131,7 @@ impl ClusterOptions {
             };
         }
         if let Some(url) = self.callback_urls.get(&bank) {
-            agent.callback_url = Some(url.clone());
+            agent.callback_url = Some(expand_callback_url(url, bank));
         }
         if let Some(max_query_count) = self.max_query_count {
             agent.query_budget.max_query_count = max_query_count;
