@@ -1,1 +1,27 @@
-//! Bulwark's worker crate.
+//! One member of a worker group. [`Worker`] is the protocol, without sockets, disk or clock.
+//!
+//! Every member generates blocks and evaluates leases on request. One member also coordinates: it
+//! talks to the ledger, plans the stock and opens the rounds of each lease. Safety never depends on
+//! there being only one coordinator. `docs/workers.md` describes the protocol.
+
+mod block_store;
+mod clock;
+mod config;
+mod context;
+mod coordinator;
+mod election;
+mod io;
+mod liveness;
+mod member_set;
+pub mod message;
+mod participant;
+mod seats;
+mod worker;
+
+pub use crate::{
+    config::WorkerConfig,
+    io::{Counters, LedgerCall, Now, Output, WorkerSetup, WorkerStatus},
+    member_set::MemberSet,
+    message::Message,
+    worker::Worker,
+};

@@ -1,0 +1,66 @@
+//! The tunable parameters of a worker.
+
+use std::time::Duration;
+
+use bulwark_mpc::preprocessing::DEFAULT_BATCH_BLOCK_COUNT;
+
+/// The tunable parameters of a worker. The members of a group need not agree on them.
+#[derive(Debug, Clone)]
+pub struct WorkerConfig {
+    /// The interval of heartbeats to and from the coordinator, and while a group has none.
+    pub heartbeat_interval: Duration,
+    /// The interval of heartbeats between two members of which neither coordinates.
+    pub slow_heartbeat_interval: Duration,
+    /// The silence after which a peer is suspected. False suspicions raise it for a while.
+    pub suspicion_timeout: Duration,
+    /// The delay between the claims of successive candidates for coordinator.
+    pub claim_stagger: Duration,
+    /// The silence of the ledger after which a coordinator asks to be replaced.
+    pub ledger_timeout: Duration,
+    /// The interval of lease renewals.
+    pub renewal_interval: Duration,
+    /// The least time for which a round waits before the standbys are asked too.
+    pub min_round_timeout: Duration,
+    /// The upper bound of that time, which adapts to the observed rounds.
+    pub max_round_timeout: Duration,
+    /// How long after its start a lease waits for the consistency shares of all live members.
+    pub consistency_timeout: Duration,
+    /// The most leases that the group evaluates at once.
+    pub max_lease_count: u32,
+    /// The blocks in one generated batch.
+    pub batch_block_count: u32,
+    /// The stock that the coordinator maintains. A member holds at most about twice as much.
+    pub pool_block_count: u64,
+    /// The most batches in generation at once.
+    pub max_running_batch_count: u64,
+    /// The time without a finished batch after which a new epoch starts.
+    pub batch_timeout: Duration,
+    /// How long a returning member must stay live before it replaces its guest.
+    pub readmission_delay: Duration,
+    /// The most groups that one worker serves as a guest.
+    pub max_guest_duty_count: usize,
+}
+
+impl Default for WorkerConfig {
+    fn default() -> Self {
+        Self {
+            heartbeat_interval: Duration::from_millis(50),
+            slow_heartbeat_interval: Duration::from_millis(250),
+            suspicion_timeout: Duration::from_millis(200),
+            claim_stagger: Duration::from_millis(60),
+            ledger_timeout: Duration::from_millis(500),
+            renewal_interval: Duration::from_millis(150),
+            min_round_timeout: Duration::from_millis(20),
+            max_round_timeout: Duration::from_millis(150),
+            consistency_timeout: Duration::from_millis(100),
+            max_lease_count: 32,
+            batch_block_count: DEFAULT_BATCH_BLOCK_COUNT as u32,
+            // 64 jobs of the default policy, or 28 MB per member.
+            pool_block_count: 20_000,
+            max_running_batch_count: 4,
+            batch_timeout: Duration::from_millis(750),
+            readmission_delay: Duration::from_secs(1),
+            max_guest_duty_count: 2,
+        }
+    }
+}

@@ -1,0 +1,48 @@
+//! The state that all parts of a worker share.
+
+use std::{collections::VecDeque, sync::Arc, time::Duration};
+
+use bulwark_protocol::{ids::WorkerId, ledger_api::GroupRequest, time::Timestamp, topology::Topology};
+use rand_chacha::ChaCha20Rng;
+
+use crate::{Counters, LedgerCall, Message, Output, WorkerConfig, clock::RunningClock};
+
+pub(crate) struct Context {
+    pub(crate) id: WorkerId,
+    pub(crate) incarnation: u64,
+    pub(crate) config: WorkerConfig,
+    pub(crate) topology: Arc<Topology>,
+    pub(crate) clock: RunningClock,
+    pub(crate) wall_time: Timestamp,
+    pub(crate) rng: ChaCha20Rng,
+    pub(crate) counters: Counters,
+    pub(crate) outputs: VecDeque<Output>,
+    /// Messages to this worker itself. They wait until the messages to others have left.
+    pub(crate) loopback: VecDeque<Message>,
+    pub(crate) call_count: u64,
+}
+
+impl Context {
+    pub(crate) fn get_now(&self) -> Duration {
+        self.clock.get_now()
+    }
+
+    pub(crate) fn send(&mut self, recipient: WorkerId, message: Message) {
+        if recipient == self.id {
+            self.loopback.push_back(message);
+        } else {
+            self.outputs.push_back(Output::Send(recipient, message));
+        }
+    }
+
+    pub(crate) fn send_to_member(&mut self, member: u8, message: Message) {
+        self.send(WorkerId { member, ..self.id }, message);
+    }
+
+    pub(crate) fn call_ledger(&mut self, request: GroupRequest) -> LedgerCall {
+        self.call_count += 1;
+        let call = LedgerCall(self.call_count);
+        self.outputs.push_back(Output::CallLedger(call, request));
+        call
+    }
+}

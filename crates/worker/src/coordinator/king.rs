@@ -1,0 +1,324 @@
+//! The king's side of one lease: it opens each round and aggregates the signature.
+//!
+//! The king holds no secret of the lease. It asks three members, usually itself among them, and
+//! after a timeout all that are left. The first three to answer a round are asked for the next.
+
+use std::{sync::Arc, time::Duration};
+
+use bulwark_mpc::{
+    field::{self, Fp},
+    shamir::{self, Polynomial},
+};
+use bulwark_protocol::{
+    GROUP_QUORUM, GROUP_SIZE,
+    job::{Lease, Outcome, SignedResult},
+    ledger_api::ReleaseReason,
+    receipt::build_signing_input,
+};
+use bulwark_signing::{Commitment, KeyShare, SignatureShare, SigningSession};
+
+use super::round_timer::RoundTimer;
+use crate::{
+    MemberSet, Message,
+    context::Context,
+    message::{Abstention, Answer, Opening, RoundShares, Signers, Step, Transcript},
+};
+
+/// How the group ends a lease.
+pub(super) enum Conclusion {
+    Completed(SignedResult),
+    Released(ReleaseReason),
+}
+
+/// What the king knows of one member.
+#[derive(Clone, Copy, Default)]
+struct Member {
+    /// The answer to `Start`, or a later abstention.
+    status: Option<Result<Fp, Abstention>>,
+    /// The number of openings that the member has acknowledged.
+    round_count: u8,
+    cannot_sign: bool,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Phase {
+    /// Fewer than three consistency shares have arrived.
+    Starting,
+    /// The rounds are opened under this polynomial, and then the outcome is signed.
+    Evaluating(Polynomial),
+    /// The failure `input_invalid` is signed.
+    Rejecting,
+}
+
+/// The answers to the current step, in the order of their arrival.
+#[derive(Default)]
+struct Answers {
+    members: MemberSet,
+    shares: Vec<(u8, RoundShares)>,
+    commitments: Vec<(u8, Commitment)>,
+}
+
+pub(super) struct King {
+    lease: Arc<Lease>,
+    start_time: Duration,
+    members: [Member; GROUP_SIZE],
+    phase: Phase,
+    openings: Vec<Opening>,
+    is_validity_open: bool,
+    answers: Answers,
+    signers: Option<Signers>,
+    signature_shares: Vec<(u8, Outcome, SignatureShare)>,
+    step_time: Duration,
+    retry_time: Duration,
+    timeout_count: u32,
+}
+
+/// What a king needs from the rest of the worker.
+pub(super) struct KingContext<'a> {
+    pub(super) context: &'a mut Context,
+    pub(super) timer: &'a mut RoundTimer,
+    pub(super) key: &'a KeyShare,
+    pub(super) live_members: MemberSet,
+}
+
+impl King {
+    /// Creates the king. The first [`Self::advance`] sends the lease.
+    pub(super) fn new(lease: Arc<Lease>, now: Duration) -> Self {
+        Self {
+            lease,
+            start_time: now,
+            members: Default::default(),
+            phase: Phase::Starting,
+            openings: Vec::new(),
+            is_validity_open: false,
+            answers: Answers::default(),
+            signers: None,
+            signature_shares: Vec::new(),
+            step_time: now,
+            retry_time: Duration::ZERO,
+            timeout_count: 0,
+        }
+    }
+
+    pub(super) fn handle_answer(&mut self, member: u8, answer: Answer) {
+        let state = &mut self.members[usize::from(member)];
+        let round_count = self.openings.len() as u8;
+        let is_new = !self.answers.members.contains(member);
+        match answer {
+            Answer::Consistency(share) => {
+                state.status.get_or_insert(Ok(share));
+            }
+            Answer::Shares(shares) if self.phase == Phase::Evaluating(shares.polynomial) && shares.round <= round_count => {
+                state.round_count = state.round_count.max(shares.round);
+                if shares.round == round_count && is_new {
+                    self.answers.members.insert(member);
+                    self.answers.shares.push((member, shares));
+                }
+            }
+            Answer::Commitment { round_count: count, commitment } if is_new && self.is_current_step(count) => {
+                self.answers.members.insert(member);
+                self.answers.commitments.push((member, commitment));
+            }
+            Answer::Signature { attempt, outcome, share } => {
+                let is_current = self.signers.is_some_and(|signers| signers.attempt == attempt);
+                if is_current && self.signature_shares.iter().all(|entry| entry.0 != member) {
+                    self.signature_shares.push((member, outcome, share));
+                }
+            }
+            Answer::Abstention(reason) => self.handle_abstention(member, reason),
+            Answer::Shares(_) | Answer::Commitment { .. } => {}
+        }
+    }
+
+    fn is_current_step(&self, round_count: Option<u8>) -> bool {
+        match self.phase {
+            Phase::Starting => false,
+            Phase::Evaluating(_) => round_count == Some(self.openings.len() as u8),
+            Phase::Rejecting => round_count.is_none(),
+        }
+    }
+
+    fn handle_abstention(&mut self, member: u8, reason: Abstention) {
+        let state = &mut self.members[usize::from(member)];
+        let was_asked_to_step = state.status.is_some();
+        match reason {
+            Abstention::UnknownLease => *state = Member::default(),
+            Abstention::CannotSign => state.cannot_sign = true,
+            _ if matches!(state.status, Some(Err(_))) => return,
+            _ => state.status = Some(Err(reason)),
+        }
+        if was_asked_to_step {
+            self.retry_time = Duration::ZERO;
+        }
+    }
+
+    /// Takes every step that the answers and the time allow.
+    pub(super) fn advance(&mut self, environment: &mut KingContext) -> Option<Conclusion> {
+        if let Some(result) = self.aggregate_signature(environment) {
+            return Some(Conclusion::Completed(result));
+        }
+        self.check_inputs(environment);
+        if self.answers.commitments.len() >= GROUP_QUORUM {
+            let commitments = std::array::from_fn(|index| self.answers.commitments[index]);
+            self.start_signing(environment, commitments);
+        } else if self.answers.shares.len() >= GROUP_QUORUM && !self.wait_for_consistency(environment) {
+            self.open_round(environment);
+        }
+        if let Some(reason) = self.find_release_reason(environment.live_members) {
+            return Some(Conclusion::Released(reason));
+        }
+        if environment.context.clock.check_timer(self.retry_time) {
+            self.ask_all_members(environment);
+        }
+        None
+    }
+
+    fn select_members(&self, predicate: impl Fn(&Member) -> bool) -> MemberSet {
+        MemberSet::ALL.filter(|member| predicate(&self.members[usize::from(member)]))
+    }
+
+    fn select_abstainers(&self, reason: Abstention) -> MemberSet {
+        self.select_members(|member| member.status == Some(Err(reason)))
+    }
+
+    /// Returns the members that have not answered `Start`.
+    fn select_pending(&self) -> MemberSet {
+        self.select_members(|member| member.status.is_none())
+    }
+
+    /// Returns the members that can take the next step.
+    fn select_capable(&self) -> MemberSet {
+        self.select_members(|member| !member.cannot_sign && member.status.is_some_and(|status| status.is_ok() || self.phase == Phase::Rejecting))
+    }
+
+    /// Opens the consistency round, and rejects the inputs on any evidence against them.
+    fn check_inputs(&mut self, environment: &mut KingContext) {
+        if self.phase == Phase::Rejecting {
+            return;
+        }
+        let mut shares = self.members.iter().enumerate().filter_map(|(index, member)| Some((index, member.status?.ok()?)));
+        let polynomial = match self.phase {
+            Phase::Evaluating(polynomial) => Some(polynomial),
+            _ => (|| Polynomial::interpolate([shares.next()?, shares.next()?, shares.next()?]).ok())(),
+        };
+        let mismatches: MemberSet = shares.filter(|&(index, share)| polynomial.is_some_and(|polynomial| polynomial.get_share(index) != share)).map(|(index, _)| index as u8).collect();
+        for member in mismatches.iter() {
+            self.members[usize::from(member)].status = Some(Err(Abstention::InvalidInput));
+        }
+        let is_invalid = !self.select_abstainers(Abstention::InvalidInput).is_empty() || self.select_abstainers(Abstention::Unreadable).len() > GROUP_SIZE - GROUP_QUORUM;
+        if is_invalid && !self.is_validity_open {
+            self.phase = Phase::Rejecting;
+        } else if let (Phase::Starting, Some(polynomial)) = (self.phase, polynomial) {
+            self.phase = Phase::Evaluating(polynomial);
+        } else {
+            return;
+        }
+        let members = self.select_capable().iter().take(GROUP_QUORUM).collect();
+        self.start_step(environment, members, None);
+    }
+
+    /// Returns whether the validity round must wait for the consistency share of a live member.
+    fn wait_for_consistency(&self, environment: &mut KingContext) -> bool {
+        let KingContext { context, live_members, .. } = environment;
+        self.answers.shares[0].1.is_output
+            && !self.is_validity_open
+            && !(self.select_pending() & *live_members).is_empty()
+            && !context.clock.check_timer(self.start_time + context.config.consistency_timeout)
+    }
+
+    fn open_round(&mut self, environment: &mut KingContext) {
+        let answers = std::mem::take(&mut self.answers).shares;
+        let answers: [_; GROUP_QUORUM] = std::array::from_fn(|index| &answers[index]);
+        let Some(opening) = build_opening(answers) else {
+            tracing::error!(token = %self.lease.token, "the members' shares are malformed");
+            return;
+        };
+        environment.timer.record_round(&environment.context.config, environment.context.get_now() - self.step_time);
+        self.is_validity_open |= answers[0].1.is_output;
+        self.openings.push(opening);
+        match answers.map(|(member, shares)| Some((*member, shares.commitment?))) {
+            [Some(first), Some(second), Some(third)] => self.start_signing(environment, [first, second, third]),
+            _ => self.start_step(environment, answers.iter().map(|answer| answer.0).collect(), None),
+        }
+    }
+
+    fn start_signing(&mut self, environment: &mut KingContext, commitments: [(u8, Commitment); GROUP_QUORUM]) {
+        let attempt = self.signers.map_or(0, |signers| signers.attempt + 1);
+        self.signers = Some(Signers { attempt, commitments });
+        self.signature_shares.clear();
+        self.start_step(environment, commitments.iter().map(|entry| entry.0).collect(), self.signers);
+    }
+
+    fn aggregate_signature(&mut self, environment: &KingContext) -> Option<SignedResult> {
+        let signers = self.signers.filter(|_| self.signature_shares.len() >= GROUP_QUORUM)?;
+        let outcome = self.signature_shares[0].1;
+        let shares: Vec<_> = self.signature_shares.drain(..).map(|(member, _, share)| (member, share)).collect();
+        let Lease { group, attempt, ref job, token, .. } = *self.lease;
+        let message = build_signing_input(&job.header, group, attempt, &outcome);
+        let signature = SigningSession::new(message.as_bytes(), &signers.commitments, None)
+            .and_then(|session| session.aggregate(environment.key, &shares))
+            .inspect_err(|error| tracing::warn!(%token, %error, "signing failed and will be repeated"))
+            .ok()?;
+        Some(SignedResult { group, attempt, outcome, signature })
+    }
+
+    fn start_step(&mut self, environment: &mut KingContext, members: MemberSet, signers: Option<Signers>) {
+        self.answers = Answers::default();
+        self.step_time = environment.context.get_now();
+        self.timeout_count = 0;
+        self.send_step(environment, members, signers);
+    }
+
+    fn send_step(&mut self, environment: &mut KingContext, members: MemberSet, signers: Option<Signers>) {
+        let context = &mut *environment.context;
+        for member in members.iter() {
+            let first_round = self.members[usize::from(member)].round_count;
+            let transcript = match self.phase {
+                Phase::Starting => break,
+                Phase::Evaluating(polynomial) => Some(Transcript { polynomial, first_round, openings: self.openings[usize::from(first_round)..].to_vec() }),
+                Phase::Rejecting => None,
+            };
+            context.send_to_member(member, Message::Step(self.lease.token, Step { transcript, signers }));
+        }
+        self.retry_time = context.get_now() + environment.timer.get_timeout(&context.config, self.timeout_count);
+        context.clock.check_timer(self.retry_time);
+    }
+
+    /// Sends the lease to the members that lack it, and the current step to those that have not
+    /// answered it. During signing this collects commitments for a new set of signers.
+    fn ask_all_members(&mut self, environment: &mut KingContext) {
+        if self.retry_time != Duration::ZERO {
+            self.timeout_count += 1;
+            environment.context.counters.round_timeout_count += 1;
+        }
+        for member in (self.select_pending() & environment.live_members).iter() {
+            environment.context.send_to_member(member, Message::Start(self.lease.clone()));
+        }
+        if self.answers.shares.len() < GROUP_QUORUM {
+            self.send_step(environment, (self.select_capable() & environment.live_members) - self.answers.members, None);
+        } else {
+            self.send_step(environment, MemberSet::default(), None);
+        }
+    }
+
+    /// Returns a reason if all live members have answered and fewer than three can continue.
+    fn find_release_reason(&self, live_members: MemberSet) -> Option<ReleaseReason> {
+        if !live_members.is_quorum() || (self.select_capable() & live_members).is_quorum() || !(self.select_pending() & live_members).is_empty() {
+            return None;
+        }
+        let unsupporting = self.select_abstainers(Abstention::Unsupported) | self.select_members(|member| member.cannot_sign);
+        Some(if (live_members - unsupporting).is_quorum() { ReleaseReason::TriplesLost } else { ReleaseReason::Unsupported })
+    }
+}
+
+fn build_opening(answers: [&(u8, RoundShares); GROUP_QUORUM]) -> Option<Opening> {
+    let [first, second, third] = answers.map(|(member, shares)| Some((usize::from(*member), field::decode_elements(&shares.shares).ok()?)));
+    let columns = [first?, second?, third?];
+    let columns = columns.each_ref().map(|(member, shares)| (*member, shares.as_slice()));
+    let values = shamir::reconstruct(columns).ok()?;
+    if !answers[0].1.is_output {
+        return Some(Opening::Values(field::encode_elements(&values)));
+    }
+    let interpolate = |index: usize| Polynomial::interpolate(columns.map(|(member, shares)| (member, shares[index]))).ok();
+    (0..values.len()).map(interpolate).collect::<Option<_>>().map(Opening::Polynomials)
+}

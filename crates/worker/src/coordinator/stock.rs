@@ -1,0 +1,170 @@
+//! The coordinator's account of the group's blocks: what to offer, to generate and to drop.
+
+use std::{cmp::Reverse, collections::BTreeMap, time::Duration};
+
+use bulwark_protocol::{
+    GROUP_QUORUM, GROUP_SIZE,
+    ids::EpochId,
+    job::BlockRange,
+    ledger_api::{GroupRecord, MAX_OFFER_RANGE_COUNT},
+};
+
+use crate::{MemberSet, context::Context, liveness::Liveness};
+
+/// Stock with this many live holders survives one more dropout. More holders rank no higher, so
+/// that the older stock is used up instead of discarded.
+const SAFE_HOLDER_COUNT: usize = GROUP_QUORUM + 1;
+/// How long withdrawn stock is kept, since the ledger may lease it until it has the new offer.
+const WITHDRAWAL_DELAY: Duration = Duration::from_millis(500);
+
+#[derive(Default)]
+struct Epoch {
+    /// The highest index that three members have ever confirmed as their end.
+    confirmed_end: u64,
+    withdrawal_time: Option<Duration>,
+}
+
+/// The unleased blocks of one epoch.
+struct Remainder {
+    range: BlockRange,
+    holders: MemberSet,
+}
+
+impl Remainder {
+    fn count_blocks(&self) -> u64 {
+        self.range.end.saturating_sub(self.range.start)
+    }
+}
+
+/// The result of one assessment.
+#[derive(Default)]
+pub(super) struct Assessment {
+    /// The ranges to offer, the preferred one first.
+    pub(super) ranges: Vec<BlockRange>,
+    /// The blocks that the pool lacks.
+    pub(super) missing_block_count: u64,
+}
+
+#[derive(Default)]
+pub(super) struct Stock {
+    /// The epochs that any member has reported.
+    epochs: BTreeMap<EpochId, Epoch>,
+    leased_ends: BTreeMap<EpochId, u64>,
+    oldest_epoch: EpochId,
+    /// The size of the smallest lease so far. A shorter remainder of an ended epoch is useless.
+    min_lease_block_count: Option<u64>,
+    pub(super) discarded_block_count: u64,
+}
+
+/// Returns the index after the last block of `epoch` that `member` holds.
+pub(super) fn get_held_end(liveness: &Liveness, member: u8, epoch: EpochId) -> u64 {
+    liveness.get_heartbeat(member).stock.iter().find(|entry| entry.0 == epoch).map_or(0, |entry| entry.1)
+}
+
+impl Stock {
+    pub(super) fn record_group(&mut self, record: &GroupRecord) {
+        for &(epoch, end) in &record.leased_ends {
+            self.raise_leased_end(epoch, end);
+        }
+        self.oldest_epoch = self.oldest_epoch.max(record.oldest_epoch);
+        self.leased_ends.retain(|epoch, _| *epoch >= self.oldest_epoch || self.epochs.contains_key(epoch));
+    }
+
+    pub(super) fn record_lease(&mut self, range: BlockRange) {
+        self.raise_leased_end(range.epoch, range.end);
+        let block_count = range.end.saturating_sub(range.start);
+        self.min_lease_block_count = Some(self.min_lease_block_count.map_or(block_count, |count| count.min(block_count)));
+    }
+
+    fn raise_leased_end(&mut self, epoch: EpochId, end: u64) {
+        let leased_end = self.leased_ends.entry(epoch).or_default();
+        *leased_end = end.max(*leased_end);
+    }
+
+    pub(super) fn get_leased_end(&self, epoch: EpochId) -> u64 {
+        self.leased_ends.get(&epoch).copied().unwrap_or(0)
+    }
+
+    /// Returns for each epoch the first block that `live_ranges` or a future lease can need.
+    pub(super) fn list_floors(&self, now: Duration, live_ranges: impl Iterator<Item = BlockRange> + Clone) -> Vec<(EpochId, u64)> {
+        let get_floor = |(&id, epoch): (&EpochId, &Epoch)| {
+            let is_dropped = epoch.withdrawal_time.is_some_and(|time| now >= time + WITHDRAWAL_DELAY);
+            let limit = if is_dropped { u64::MAX } else { self.get_leased_end(id) };
+            (id, live_ranges.clone().filter(|range| range.epoch == id).map(|range| range.start).fold(limit, u64::min))
+        };
+        self.epochs.iter().map(get_floor).collect()
+    }
+
+    /// Ranks the stock, and withdraws what better stock has replaced.
+    ///
+    /// `current` is the running epoch with the members in its committee.
+    pub(super) fn assess(&mut self, context: &mut Context, liveness: &Liveness, current: Option<(EpochId, MemberSet)>) -> Assessment {
+        let members = liveness.get_staying_members();
+        let mut remainders = self.list_remainders(liveness, members);
+        let safe_count = SAFE_HOLDER_COUNT.min(members.len());
+        remainders.sort_by_key(|remainder| Reverse(remainder.holders.len().min(safe_count)));
+
+        let pool_size = context.config.pool_block_count;
+        let is_current = |remainder: &Remainder| current.is_some_and(|(epoch, _)| epoch == remainder.range.epoch);
+        let sum_blocks = |predicate: &dyn Fn(&Remainder) -> bool| -> u64 { remainders.iter().filter(|remainder| predicate(remainder)).map(Remainder::count_blocks).sum() };
+        let committee = current.map_or(members, |(_, committee)| committee);
+        let safe_total = sum_blocks(&|remainder| remainder.holders.len() >= safe_count || is_current(remainder));
+        let complete_total = sum_blocks(&|remainder| (committee - remainder.holders).is_empty() || is_current(remainder));
+        // Half a pool must be held by every seated member, so that one that restarted is useful again.
+        let missing_block_count = pool_size.saturating_sub(safe_total).max((pool_size / 2).saturating_sub(complete_total));
+
+        let mut assessment = Assessment { ranges: Vec::new(), missing_block_count };
+        let (mut kept_total, mut kept_count) = (0, 0);
+        for remainder in &remainders {
+            let is_replaced = remainder.holders.len() < safe_count && safe_total >= pool_size;
+            let is_excess = kept_total >= 2 * pool_size || kept_count >= MAX_OFFER_RANGE_COUNT - 1;
+            let is_useless = remainder.count_blocks() < self.min_lease_block_count.unwrap_or(1) && remainder.holders.len() >= safe_count;
+            let is_obsolete = remainder.range.epoch < self.oldest_epoch;
+            if !is_current(remainder) {
+                if members.is_quorum() && (is_replaced || is_excess || is_useless || is_obsolete) {
+                    self.withdraw_epoch(context, remainder.range);
+                    continue;
+                }
+                kept_total += remainder.count_blocks();
+                kept_count += usize::from(remainder.count_blocks() > 0);
+            }
+            if remainder.count_blocks() > 0 && assessment.ranges.len() < MAX_OFFER_RANGE_COUNT {
+                assessment.ranges.push(remainder.range);
+            }
+        }
+        assessment
+    }
+
+    /// Returns the remainders that are not withdrawn, from the oldest epoch to the newest.
+    fn list_remainders(&mut self, liveness: &Liveness, members: MemberSet) -> Vec<Remainder> {
+        let list_reported = || MemberSet::ALL.iter().flat_map(|member| &liveness.get_heartbeat(member).stock).map(|entry| entry.0);
+        self.epochs.retain(|id, _| list_reported().any(|epoch| epoch == *id));
+        for epoch in list_reported() {
+            self.epochs.entry(epoch).or_default();
+        }
+        let open_epochs = self.epochs.iter_mut().filter(|(_, epoch)| epoch.withdrawal_time.is_none());
+        open_epochs
+            .map(|(&id, epoch)| {
+                let start = self.leased_ends.get(&id).copied().unwrap_or(0);
+                let mut ends = [0; GROUP_SIZE];
+                for member in members.iter() {
+                    ends[usize::from(member)] = get_held_end(liveness, member, id);
+                }
+                let holders = members.filter(|member| ends[usize::from(member)] > start);
+                ends.sort_unstable();
+                let end = ends[GROUP_SIZE - GROUP_QUORUM];
+                epoch.confirmed_end = epoch.confirmed_end.max(end);
+                Remainder { range: BlockRange { epoch: id, start, end }, holders }
+            })
+            .collect()
+    }
+
+    fn withdraw_epoch(&mut self, context: &mut Context, range: BlockRange) {
+        if let Some(epoch) = self.epochs.get_mut(&range.epoch) {
+            epoch.withdrawal_time = Some(context.get_now());
+            let block_count = epoch.confirmed_end.saturating_sub(range.start);
+            self.discarded_block_count += block_count;
+            context.counters.discarded_block_count += block_count;
+        }
+    }
+}

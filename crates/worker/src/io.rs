@@ -1,0 +1,103 @@
+//! What a [`Worker`](crate::Worker) takes from its environment and gives to it.
+
+use std::{sync::Arc, time::Duration};
+
+use bulwark_protocol::{
+    ids::WorkerId, keys::RootSecret, ledger_api::GroupRequest, policy::PolicySet, time::Timestamp,
+    topology::Topology,
+};
+use zeroize::Zeroizing;
+
+use crate::{MemberSet, Message, WorkerConfig};
+
+/// One reading of both clocks.
+#[derive(Debug, Clone, Copy)]
+pub struct Now {
+    /// Monotonic time since any fixed origin.
+    pub monotonic: Duration,
+    /// Wall-clock time, used only to refuse signing a success after its deadline.
+    pub wall: Timestamp,
+}
+
+/// Everything that a worker needs at boot.
+pub struct WorkerSetup {
+    /// The worker's identity.
+    pub id: WorkerId,
+    /// The tunable parameters.
+    pub config: WorkerConfig,
+    /// The cluster.
+    pub topology: Arc<Topology>,
+    /// The policies that the worker evaluates.
+    pub policies: Arc<PolicySet>,
+    /// The secret from which the sealing key derives.
+    pub secret: RootSecret,
+    /// The content of the last [`Output::StoreKey`], if the disk has it.
+    pub key_file: Option<Zeroizing<Vec<u8>>>,
+    /// Seeds all randomness. It must be secret, and different for each boot.
+    pub seed: [u8; 32],
+}
+
+/// Identifies a ledger request. The environment returns it with the response.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub struct LedgerCall(pub(crate) u64);
+
+/// What the environment must do for a worker, in order.
+pub enum Output {
+    /// Send the message to this worker, which is never the sender itself. It may be lost.
+    Send(WorkerId, Message),
+    /// Send the request to the shard's leader. It may be lost or fail: the worker repeats what it needs.
+    CallLedger(LedgerCall, GroupRequest),
+    /// Replace the key file atomically and durably, before any later output.
+    StoreKey(Zeroizing<Vec<u8>>),
+}
+
+/// Counts of events since boot.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub struct Counters {
+    /// Peers that became suspected.
+    pub suspicion_count: u64,
+    /// Terms that this worker coordinated.
+    pub term_count: u64,
+    /// Epochs that it started as coordinator.
+    pub epoch_count: u64,
+    /// Epochs that it ended because a batch stalled.
+    pub stalled_epoch_count: u64,
+    /// Blocks that it generated as a member.
+    pub generated_block_count: u64,
+    /// Blocks that it helped to generate as a guest.
+    pub guest_block_count: u64,
+    /// Unused blocks that it dropped as coordinator.
+    pub discarded_block_count: u64,
+    /// Leases for which it aggregated a signature.
+    pub completed_lease_count: u64,
+    /// Leases that it gave back.
+    pub released_lease_count: u64,
+    /// Rounds that timed out while it was king.
+    pub round_timeout_count: u64,
+}
+
+/// A snapshot of a worker's state.
+#[derive(Debug, Clone, Copy)]
+pub struct WorkerStatus {
+    /// Whether the worker has its key share.
+    pub has_key: bool,
+    /// The blocks that it holds and that no ended lease has used.
+    pub stock_block_count: u64,
+    /// Whether it coordinates.
+    pub is_coordinator: bool,
+    /// The members with which it exchanges heartbeats, and itself.
+    pub live_members: MemberSet,
+    /// The groups that it serves as a guest.
+    pub guest_duty_count: usize,
+    /// The leases whose inputs it holds.
+    pub session_count: usize,
+    /// Counts of events since boot.
+    pub counters: Counters,
+}
+
+impl WorkerStatus {
+    /// Returns whether the worker can take part in a job.
+    pub fn is_ready(&self) -> bool {
+        self.has_key && self.stock_block_count > 0
+    }
+}

@@ -1,0 +1,174 @@
+//! Heartbeats, and the suspicion of silent members.
+
+use std::time::Duration;
+
+use bulwark_protocol::{GROUP_SIZE, ids::EpochId};
+
+use crate::{
+    MemberSet, Message,
+    context::Context,
+    message::{Heartbeat, MemberState, Retention},
+};
+
+/// A peer is suspected no sooner than this many of its announced intervals.
+const MISSED_HEARTBEAT_COUNT: u32 = 3;
+/// The most that false suspicions add to the timeout. A takeover must still fit into a lease.
+const MAX_EXTRA_TIMEOUT: Duration = Duration::from_millis(300);
+/// What one false suspicion adds, and how long the addition lasts.
+const EXTRA_TIMEOUT_STEP: Duration = Duration::from_millis(100);
+const EXTRA_TIMEOUT_LIFETIME: Duration = Duration::from_secs(10);
+
+#[derive(Default)]
+struct Peer {
+    /// The newest heartbeat. It stays while the peer is suspected.
+    heartbeat: Heartbeat,
+    heard_time: Duration,
+    /// Since when this incarnation has been heard without a suspicion.
+    heard_since: Option<Duration>,
+    next_send_time: Duration,
+}
+
+/// This member's view of the other members.
+#[derive(Default)]
+pub(crate) struct Liveness {
+    peers: [Peer; GROUP_SIZE],
+    heard_members: MemberSet,
+    live_members: MemberSet,
+    extra_timeout: Duration,
+    extra_timeout_end: Duration,
+    sent_state: MemberState,
+    sequence: u64,
+}
+
+impl Liveness {
+    /// Returns the members that this one hears, and itself.
+    pub(crate) fn get_heard_members(&self) -> MemberSet {
+        self.heard_members
+    }
+
+    /// Returns the members that this one hears and that hear it, and itself.
+    pub(crate) fn get_live_members(&self) -> MemberSet {
+        self.live_members
+    }
+
+    /// Returns the live members that are not shutting down.
+    pub(crate) fn get_staying_members(&self) -> MemberSet {
+        self.live_members.filter(|member| !self.get_heartbeat(member).state.is_leaving)
+    }
+
+    /// Returns the newest heartbeat of `member`, which may be this member.
+    pub(crate) fn get_heartbeat(&self, member: u8) -> &Heartbeat {
+        &self.peers[usize::from(member)].heartbeat
+    }
+
+    /// Returns since when `member` has been heard without interruption.
+    pub(crate) fn get_heard_since(&self, member: u8) -> Option<Duration> {
+        self.peers[usize::from(member)].heard_since
+    }
+
+    /// Returns the largest set of staying members, with `own_member`, in which all hear each other.
+    pub(crate) fn find_clique(&self, own_member: u8) -> MemberSet {
+        let is_clique = |set: &MemberSet| {
+            set.contains(own_member) && set.iter().all(|member| (*set - self.get_heartbeat(member).state.heard_members).is_empty())
+        };
+        let members = self.get_staying_members();
+        if is_clique(&members) {
+            return members;
+        }
+        members.list_subsets().filter(is_clique).max_by_key(|set| set.len()).unwrap_or_default()
+    }
+
+    /// Returns the current suspicion timeout.
+    pub(crate) fn get_timeout(&self, context: &Context) -> Duration {
+        context.config.suspicion_timeout + self.extra_timeout
+    }
+
+    /// Returns false if `heartbeat` is older than one that was recorded before.
+    pub(crate) fn record_heartbeat(&mut self, context: &Context, member: u8, heartbeat: Heartbeat) -> bool {
+        let now = context.get_now();
+        let peer = &mut self.peers[usize::from(member)];
+        if heartbeat.incarnation != peer.heartbeat.incarnation {
+            (peer.heard_since, peer.next_send_time) = (None, now);
+        } else if heartbeat.sequence <= peer.heartbeat.sequence {
+            return false;
+        } else if peer.heard_since.is_none() && now < peer.heard_time + context.config.suspicion_timeout + MAX_EXTRA_TIMEOUT {
+            self.extra_timeout = (self.extra_timeout + EXTRA_TIMEOUT_STEP).min(MAX_EXTRA_TIMEOUT);
+            self.extra_timeout_end = now + EXTRA_TIMEOUT_LIFETIME;
+        }
+        peer.heard_since.get_or_insert(now);
+        (peer.heartbeat, peer.heard_time) = (heartbeat, now);
+        true
+    }
+
+    /// Counts any other message as a sign of life.
+    pub(crate) fn record_activity(&mut self, context: &Context, member: u8) {
+        let peer = &mut self.peers[usize::from(member)];
+        if peer.heard_since.is_some() {
+            peer.heard_time = context.get_now();
+        }
+    }
+
+    /// Suspects the silent peers.
+    pub(crate) fn update_suspicions(&mut self, context: &mut Context) {
+        if context.get_now() >= self.extra_timeout_end {
+            self.extra_timeout = Duration::ZERO;
+        }
+        let own_member = context.id.member;
+        let min_timeout = self.get_timeout(context);
+        self.heard_members = MemberSet::from_member(own_member);
+        self.live_members = self.heard_members;
+        for (member, peer) in (0..).zip(&mut self.peers).filter(|(_, peer)| peer.heard_since.is_some()) {
+            let interval = Duration::from_millis(peer.heartbeat.interval_ms.into());
+            if context.clock.check_timer(peer.heard_time + min_timeout.max(interval * MISSED_HEARTBEAT_COUNT)) {
+                tracing::info!(member, "member is suspected");
+                peer.heard_since = None;
+                context.counters.suspicion_count += 1;
+                continue;
+            }
+            self.heard_members.insert(member);
+            if peer.heartbeat.state.heard_members.contains(own_member) {
+                self.live_members.insert(member);
+            }
+        }
+    }
+
+    /// Records this member's own state, so that planning treats it like any other member's.
+    pub(crate) fn set_own_state(&mut self, context: &Context, state: MemberState) {
+        let heartbeat = &mut self.peers[usize::from(context.id.member)].heartbeat;
+        (heartbeat.incarnation, heartbeat.state) = (context.incarnation, state);
+    }
+
+    /// Records this member's own stock. The coordinator learns of it at once if `is_urgent`.
+    pub(crate) fn set_own_stock(&mut self, context: &Context, stock: Vec<(EpochId, u64)>, is_urgent: bool) {
+        self.peers[usize::from(context.id.member)].heartbeat.stock = stock;
+        if let Some(coordinator) = self.peers.get_mut(usize::from(self.sent_state.leadership.member)).filter(|_| is_urgent) {
+            coordinator.next_send_time = Duration::ZERO;
+        }
+    }
+
+    /// Sends the heartbeats that are due.
+    pub(crate) fn send_heartbeats(&mut self, context: &mut Context, build_retention: impl Fn() -> Option<Retention>) {
+        let own_member = context.id.member;
+        let state = self.get_heartbeat(own_member).state;
+        let has_changed = std::mem::replace(&mut self.sent_state, state) != state;
+        for member in (MemberSet::ALL - MemberSet::from_member(own_member)).iter() {
+            let is_fast = state.needs_coordinator || [member, own_member].contains(&state.leadership.member);
+            let interval = if is_fast { context.config.heartbeat_interval } else { context.config.slow_heartbeat_interval };
+            let next_send_time = &mut self.peers[usize::from(member)].next_send_time;
+            // A slow heartbeat leaves early with a fast one, which saves a wake-up.
+            if has_changed || (!is_fast && *next_send_time < context.get_now() + context.config.heartbeat_interval) {
+                *next_send_time = Duration::ZERO;
+            }
+            if context.clock.check_interval(next_send_time, interval) {
+                self.sequence += 1;
+                let heartbeat = Heartbeat {
+                    sequence: self.sequence,
+                    interval_ms: u16::try_from(interval.as_millis()).unwrap_or(u16::MAX),
+                    retention: build_retention(),
+                    ..self.get_heartbeat(own_member).clone()
+                };
+                context.send_to_member(member, Message::Heartbeat(heartbeat));
+            }
+        }
+    }
+}

@@ -1,0 +1,326 @@
+//! The state machine of one worker, which routes inputs to its parts.
+
+use std::{collections::VecDeque, sync::Arc, time::Duration};
+
+use bulwark_protocol::{
+    GROUP_SIZE,
+    ids::WorkerId,
+    ledger_api::{GroupRecord, GroupRequest, GroupResponse},
+    policy::PolicySet,
+    sealing::Unsealer,
+    topology::Topology,
+};
+use bulwark_signing::{KeyAction, KeyManager};
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha20Rng;
+
+use crate::{
+    Counters, LedgerCall, Message, Now, Output, WorkerSetup, WorkerStatus,
+    block_store::BlockStore,
+    clock::RunningClock,
+    context::Context,
+    coordinator::Coordinator,
+    election::Election,
+    liveness::Liveness,
+    message::{Heartbeat, Leadership, MemberState, Retention},
+    participant::Participant,
+    seats::Seats,
+};
+
+/// How long a leaving member keeps answering, so that its running leases finish.
+const MIN_SHUTDOWN_DURATION: Duration = Duration::from_millis(150);
+/// How long a leaving coordinator waits for a successor.
+const MAX_SHUTDOWN_DURATION: Duration = Duration::from_secs(1);
+
+/// One worker, without sockets, disk or clock.
+///
+/// After one or more `handle_*` calls, call [`Self::poll_output`] until it returns `None`, and then
+/// arrange a call of [`Self::handle_timeout`] at [`Self::get_next_timeout`].
+pub struct Worker {
+    context: Context,
+    keys: KeyManager,
+    liveness: Liveness,
+    election: Election,
+    store: BlockStore,
+    seats: Seats,
+    participant: Participant,
+    coordinator: Option<Coordinator>,
+    /// The newest term that this boot has coordinated. No term is coordinated twice.
+    coordinated_term: u64,
+    next_retention_time: Duration,
+    shutdown_time: Option<Duration>,
+    has_new_input: bool,
+}
+
+impl Worker {
+    /// Boots a worker. A corrupt key file is treated as a lost one, and repaired.
+    pub fn new(setup: WorkerSetup, now: Now) -> Self {
+        let WorkerSetup { id, config, topology, policies, secret, key_file, seed } = setup;
+        let mut keys = KeyManager::new(id.member);
+        if let Some(Err(error)) = key_file.map(|file| keys.load_key_file(&file)) {
+            tracing::warn!(%error, "the key share will be repaired");
+        }
+        let mut rng = ChaCha20Rng::from_seed(seed);
+        let context = Context {
+            id,
+            incarnation: rng.random(),
+            config,
+            topology,
+            clock: RunningClock::new(now.monotonic),
+            wall_time: now.wall,
+            rng,
+            counters: Counters::default(),
+            outputs: VecDeque::new(),
+            loopback: VecDeque::new(),
+            call_count: 0,
+        };
+        Self {
+            context,
+            keys,
+            liveness: Liveness::default(),
+            election: Election::default(),
+            store: BlockStore::default(),
+            seats: Seats::default(),
+            participant: Participant::new(Unsealer::new(id, &secret), policies),
+            coordinator: None,
+            coordinated_term: 0,
+            next_retention_time: Duration::ZERO,
+            shutdown_time: None,
+            has_new_input: true,
+        }
+    }
+
+    /// Handles a message whose `sender` the transport has authenticated.
+    pub fn handle_message(&mut self, now: Now, sender: WorkerId, message: Message) {
+        self.set_time(now);
+        if sender != self.context.id && usize::from(sender.member) < GROUP_SIZE {
+            self.route_message(sender, message);
+        }
+    }
+
+    /// Handles the ledger's response to `call`. A failed call needs no notice.
+    pub fn handle_ledger_response(&mut self, now: Now, call: LedgerCall, response: GroupResponse) {
+        self.set_time(now);
+        match (response, &mut self.coordinator) {
+            (GroupResponse::Group(record), _) => self.handle_record(record),
+            (GroupResponse::Leases(leases), Some(coordinator)) => coordinator.handle_leases(&self.context, call, leases),
+            (GroupResponse::Reported { lost_tokens }, Some(coordinator)) => coordinator.handle_reported(&self.context, call, &lost_tokens),
+            (_, None) => {}
+        }
+    }
+
+    /// Handles the passing of time, and the messages that the worker has sent to itself.
+    pub fn handle_timeout(&mut self, now: Now) {
+        self.set_time(now);
+        while let Some(message) = self.context.loopback.pop_front() {
+            self.route_message(self.context.id, message);
+        }
+    }
+
+    /// Returns the next thing to do.
+    pub fn poll_output(&mut self) -> Option<Output> {
+        if std::mem::take(&mut self.has_new_input) {
+            self.advance();
+        }
+        self.context.outputs.pop_front()
+    }
+
+    /// Returns the monotonic time of the next [`Self::handle_timeout`], which may be the present.
+    pub fn get_next_timeout(&self) -> Duration {
+        match self.context.loopback.is_empty() {
+            true => self.context.clock.get_monotonic_wake_time(),
+            false => self.context.clock.get_monotonic_now(),
+        }
+    }
+
+    /// Replaces the topology.
+    pub fn set_topology(&mut self, topology: Arc<Topology>) {
+        self.context.topology = topology;
+        if let Some(coordinator) = &mut self.coordinator {
+            coordinator.check_topology(&self.context);
+        }
+    }
+
+    /// Replaces the approved policies.
+    pub fn set_policies(&mut self, policies: Arc<PolicySet>) {
+        self.participant.set_policies(policies);
+    }
+
+    /// Announces that the worker leaves, so that the others take over its roles.
+    pub fn begin_shutdown(&mut self, now: Now) {
+        self.set_time(now);
+        self.shutdown_time.get_or_insert(self.context.get_now());
+    }
+
+    /// Returns whether the hand-over that [`Self::begin_shutdown`] started has ended.
+    pub fn can_exit(&self) -> bool {
+        let duration = if self.coordinator.is_some() && self.liveness.get_staying_members().is_quorum() { MAX_SHUTDOWN_DURATION } else { MIN_SHUTDOWN_DURATION };
+        self.shutdown_time.is_some_and(|time| self.context.get_now() >= time + duration)
+    }
+
+    /// Returns a snapshot of the state.
+    pub fn get_status(&self) -> WorkerStatus {
+        WorkerStatus {
+            has_key: self.keys.get_key_share().is_some(),
+            stock_block_count: self.store.count_blocks(),
+            is_coordinator: self.coordinator.is_some(),
+            live_members: self.liveness.get_live_members(),
+            guest_duty_count: self.seats.count_duties(&self.context),
+            session_count: self.participant.count_sessions(),
+            counters: self.context.counters,
+        }
+    }
+
+    fn set_time(&mut self, now: Now) {
+        self.context.clock.advance(now.monotonic);
+        self.context.wall_time = now.wall;
+        self.has_new_input = true;
+    }
+
+    /// Authorizes a message by its sender: a worker of another group takes part in preprocessing only.
+    fn route_message(&mut self, sender: WorkerId, message: Message) {
+        let context = &mut self.context;
+        let is_member = sender.group == context.id.group;
+        let get_shard = |worker: WorkerId| context.topology.groups.get(&worker.group).map(|group| group.shard);
+        if is_member {
+            self.liveness.record_activity(context, sender.member);
+        } else if get_shard(sender) != get_shard(context.id) {
+            return;
+        }
+        match message {
+            Message::Generation(message) => {
+                if self.seats.handle_generation(context, &mut self.store, sender, message) {
+                    self.liveness.set_own_stock(context, self.store.list_ends(), true);
+                }
+            }
+            message if is_member => self.route_member_message(sender.member, message),
+            Message::Invitation { is_seated } => {
+                self.seats.handle_invitation(context, sender, is_seated, self.coordinator.is_some(), self.shutdown_time.is_some());
+            }
+            Message::GuestStatus(status) => {
+                if let Some(coordinator) = &mut self.coordinator {
+                    coordinator.handle_guest_status(context, sender, status);
+                }
+            }
+            _ => tracing::warn!(?sender, "ignored a message that only a member may send"),
+        }
+    }
+
+    fn route_member_message(&mut self, member: u8, message: Message) {
+        let context = &mut self.context;
+        match message {
+            Message::Heartbeat(heartbeat) => self.handle_heartbeat(member, heartbeat),
+            Message::Key(message) => {
+                if let Err(error) = self.keys.handle_message(member, message, &mut context.rng) {
+                    tracing::warn!(member, %error, "a key message failed");
+                }
+            }
+            Message::Start(lease) if lease.group == context.id.group => {
+                let token = lease.token;
+                let answer = self.participant.handle_start(context, &mut self.store, lease);
+                context.send_to_member(member, Message::Answer(token, answer));
+            }
+            Message::Step(token, step) => {
+                if let Some(answer) = self.participant.handle_step(context, self.keys.get_key_share(), token, step) {
+                    context.send_to_member(member, Message::Answer(token, answer));
+                }
+            }
+            Message::Answer(token, answer) => {
+                if let Some(coordinator) = &mut self.coordinator {
+                    coordinator.handle_answer(member, token, answer);
+                }
+            }
+            _ => tracing::warn!(member, "ignored a message that a member may not send"),
+        }
+    }
+
+    fn handle_heartbeat(&mut self, member: u8, mut heartbeat: Heartbeat) {
+        let (leadership, retention) = (heartbeat.state.leadership, heartbeat.retention.take());
+        if !self.liveness.record_heartbeat(&self.context, member, heartbeat) {
+            return;
+        }
+        self.observe_leadership(leadership);
+        if let Some(retention) = retention.filter(|_| leadership == self.election.get_leadership()) {
+            self.apply_retention(&retention);
+        }
+    }
+
+    fn apply_retention(&mut self, retention: &Retention) {
+        for &(epoch, floor) in &retention.floors {
+            self.store.raise_floor(epoch, floor);
+        }
+        self.participant.drop_sessions(&self.context, retention);
+        self.liveness.set_own_stock(&self.context, self.store.list_ends(), false);
+    }
+
+    fn observe_leadership(&mut self, leadership: Leadership) {
+        if self.election.observe_leadership(leadership) {
+            self.coordinator = None;
+        }
+    }
+
+    fn handle_record(&mut self, record: GroupRecord) {
+        self.keys.handle_registered_key(record.key.as_ref());
+        let leadership = Leadership { term: record.term, member: record.coordinator, incarnation: record.incarnation };
+        self.observe_leadership(leadership);
+        let is_own = (leadership.member, leadership.incarnation) == (self.context.id.member, self.context.incarnation);
+        if is_own && leadership == self.election.get_leadership() && record.term > self.coordinated_term {
+            self.coordinated_term = record.term;
+            self.context.counters.term_count += 1;
+            self.coordinator = Some(Coordinator::new(&self.context, record.term));
+        }
+        if let Some(coordinator) = &mut self.coordinator {
+            coordinator.handle_record(record);
+        }
+    }
+
+    /// Does all that the inputs and the time call for, and sets the next wake-up.
+    fn advance(&mut self) {
+        let now = self.context.get_now();
+        self.context.clock.reset_wake_time(now + self.context.config.heartbeat_interval);
+        self.advance_keys();
+        self.liveness.update_suspicions(&mut self.context);
+        self.update_own_state();
+        self.election.advance(&mut self.context, &self.liveness);
+        if let (Some(coordinator), Some(key)) = (&mut self.coordinator, self.keys.get_key_share()) {
+            coordinator.advance(&mut self.context, &self.liveness, key);
+            if now >= self.next_retention_time {
+                self.next_retention_time = now + self.context.config.heartbeat_interval;
+                let retention = coordinator.build_retention(now);
+                self.apply_retention(&retention);
+            }
+        }
+        self.liveness.send_heartbeats(&mut self.context, || self.coordinator.as_ref().map(|coordinator| coordinator.build_retention(now)));
+    }
+
+    fn update_own_state(&mut self) {
+        let is_leaving = self.shutdown_time.is_some();
+        let has_coordinator = match &self.coordinator {
+            Some(coordinator) => !is_leaving && coordinator.is_healthy(&mut self.context, &self.liveness),
+            None => self.election.has_remote_coordinator(&self.context, &self.liveness),
+        };
+        let state = MemberState {
+            heard_members: self.liveness.get_heard_members(),
+            leadership: self.election.get_leadership(),
+            needs_coordinator: !has_coordinator,
+            has_key: self.keys.get_key_share().is_some(),
+            is_leaving,
+        };
+        self.liveness.set_own_state(&self.context, state);
+    }
+
+    fn advance_keys(&mut self) {
+        let context = &mut self.context;
+        if let Err(error) = self.keys.handle_tick(context.get_now().as_millis() as u64, &mut context.rng) {
+            tracing::warn!(%error, "key generation failed and will be repeated");
+        }
+        while let Some(action) = self.keys.poll_action() {
+            match action {
+                KeyAction::Send(member, message) => context.send_to_member(member, Message::Key(message)),
+                KeyAction::Store(file) => context.outputs.push_back(Output::StoreKey(file)),
+                KeyAction::FetchKey => _ = context.call_ledger(GroupRequest::GetGroup),
+                KeyAction::Register(key) => _ = context.call_ledger(GroupRequest::RegisterKey(key)),
+            }
+        }
+    }
+}
