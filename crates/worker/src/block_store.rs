@@ -34,7 +34,13 @@ pub(crate) struct BlockStore {
 impl BlockStore {
     /// Adds an empty epoch. The caller never adds one epoch twice.
     pub(crate) fn add_epoch(&mut self, epoch: EpochId, batch_block_count: u32) {
-        self.epochs.insert(epoch, EpochBlocks { batch_block_count: batch_block_count.into(), ..EpochBlocks::default() });
+        self.epochs.insert(
+            epoch,
+            EpochBlocks {
+                batch_block_count: batch_block_count.into(),
+                ..EpochBlocks::default()
+            },
+        );
         if self.epochs.len() > MAX_EPOCH_COUNT {
             self.epochs.pop_first();
         }
@@ -54,21 +60,36 @@ impl BlockStore {
     /// This is the local guard against using a triple twice. It does not rely on the ledger.
     pub(crate) fn bind_range(&mut self, range: BlockRange) -> Option<preprocessing::BlockRange> {
         let blocks = self.epochs.get_mut(&range.epoch)?;
-        let previous_end = blocks.bound_ranges.range(..range.end).next_back().map_or(0, |(_, &end)| end);
+        let previous_end = blocks
+            .bound_ranges
+            .range(..range.end)
+            .next_back()
+            .map_or(0, |(_, &end)| end);
         if range.start < blocks.floor.max(previous_end) || range.end <= range.start {
             return None;
         }
         let size = blocks.batch_block_count;
-        let batches = (range.start / size..range.end.div_ceil(size)).map(|index| blocks.batches.get(&index).cloned()).collect::<Option<_>>()?;
+        let batches = (range.start / size..range.end.div_ceil(size))
+            .map(|index| blocks.batches.get(&index).cloned())
+            .collect::<Option<_>>()?;
         blocks.bound_ranges.insert(range.start, range.end);
-        preprocessing::BlockRange::new(batches, (range.start % size) as usize, (range.end - range.start) as usize).ok()
+        preprocessing::BlockRange::new(
+            batches,
+            (range.start % size) as usize,
+            (range.end - range.start) as usize,
+        )
+        .ok()
     }
 
     /// Drops the blocks of `epoch` below `floor`, and the epoch itself if `floor` is `u64::MAX`.
     pub(crate) fn raise_floor(&mut self, epoch: EpochId, floor: u64) {
         if floor == u64::MAX {
             self.epochs.remove(&epoch);
-        } else if let Some(blocks) = self.epochs.get_mut(&epoch).filter(|blocks| floor > blocks.floor) {
+        } else if let Some(blocks) = self
+            .epochs
+            .get_mut(&epoch)
+            .filter(|blocks| floor > blocks.floor)
+        {
             blocks.floor = floor;
             let first_index = (floor / blocks.batch_block_count).min(blocks.batch_count);
             blocks.batches.retain(|&index, _| index >= first_index);
@@ -78,10 +99,16 @@ impl BlockStore {
 
     /// Returns each epoch with the index after its last consecutive block.
     pub(crate) fn list_ends(&self) -> Vec<(EpochId, u64)> {
-        self.epochs.iter().map(|(&epoch, blocks)| (epoch, blocks.get_end())).collect()
+        self.epochs
+            .iter()
+            .map(|(&epoch, blocks)| (epoch, blocks.get_end()))
+            .collect()
     }
 
     pub(crate) fn count_blocks(&self) -> u64 {
-        self.epochs.values().map(|blocks| blocks.get_end().saturating_sub(blocks.floor)).sum()
+        self.epochs
+            .values()
+            .map(|blocks| blocks.get_end().saturating_sub(blocks.floor))
+            .sum()
     }
 }

@@ -19,7 +19,11 @@ pub(crate) struct RunningClock {
 
 impl RunningClock {
     pub(crate) fn new(monotonic: Duration) -> Self {
-        Self { offset: monotonic, now: Duration::ZERO, wake_time: Duration::ZERO }
+        Self {
+            offset: monotonic,
+            now: Duration::ZERO,
+            wake_time: Duration::ZERO,
+        }
     }
 
     pub(crate) fn get_now(&self) -> Duration {

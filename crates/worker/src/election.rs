@@ -21,9 +21,14 @@ impl Election {
 
     /// Adopts `leadership` if it is newer than the known one, and returns whether it was.
     pub(crate) fn observe_leadership(&mut self, leadership: Leadership) -> bool {
-        let is_newer = leadership.term > self.leadership.term && usize::from(leadership.member) < GROUP_SIZE;
+        let is_newer =
+            leadership.term > self.leadership.term && usize::from(leadership.member) < GROUP_SIZE;
         if is_newer {
-            tracing::info!(term = leadership.term, member = leadership.member, "new coordinator");
+            tracing::info!(
+                term = leadership.term,
+                member = leadership.member,
+                "new coordinator"
+            );
             (self.leadership, self.next_claim_time) = (leadership, None);
         }
         is_newer
@@ -31,7 +36,11 @@ impl Election {
 
     /// Returns whether another member coordinates the known term and does not ask to be replaced.
     pub(crate) fn has_remote_coordinator(&self, context: &Context, liveness: &Liveness) -> bool {
-        let Leadership { term, member, incarnation } = self.leadership;
+        let Leadership {
+            term,
+            member,
+            incarnation,
+        } = self.leadership;
         let heartbeat = liveness.get_heartbeat(member);
         term > 0
             && member != context.id.member
@@ -45,8 +54,12 @@ impl Election {
     /// Requiring three keeps a member that alone cannot hear the coordinator from deposing it.
     pub(crate) fn advance(&mut self, context: &mut Context, liveness: &Liveness) {
         let get_state = |member| liveness.get_heartbeat(member).state;
-        let voters = liveness.get_live_members().filter(|member| get_state(member).needs_coordinator && get_state(member).leadership.term == self.leadership.term);
-        let candidates = voters.filter(|member| get_state(member).has_key && !get_state(member).is_leaving);
+        let voters = liveness.get_live_members().filter(|member| {
+            get_state(member).needs_coordinator
+                && get_state(member).leadership.term == self.leadership.term
+        });
+        let candidates =
+            voters.filter(|member| get_state(member).has_key && !get_state(member).is_leaving);
         let own_member = context.id.member;
         if !voters.is_quorum() || !candidates.contains(own_member) {
             self.next_claim_time = None;
@@ -57,11 +70,22 @@ impl Election {
             0 => usize::from(context.id.group.0) % GROUP_SIZE,
             _ => usize::from(self.leadership.member),
         };
-        let get_position = |member: u8| (usize::from(member) + GROUP_SIZE - 1 - previous) % GROUP_SIZE;
-        let rank = candidates.filter(|member| get_position(member) < get_position(own_member)).len() as u32;
-        let next_claim_time = self.next_claim_time.get_or_insert(context.get_now() + context.config.claim_stagger * rank);
-        if context.clock.check_interval(next_claim_time, CLAIM_RETRY_INTERVAL) {
-            context.call_ledger(GroupRequest::ClaimCoordinator { previous_term: self.leadership.term, incarnation: context.incarnation });
+        let get_position =
+            |member: u8| (usize::from(member) + GROUP_SIZE - 1 - previous) % GROUP_SIZE;
+        let rank = candidates
+            .filter(|member| get_position(member) < get_position(own_member))
+            .len() as u32;
+        let next_claim_time = self
+            .next_claim_time
+            .get_or_insert(context.get_now() + context.config.claim_stagger * rank);
+        if context
+            .clock
+            .check_interval(next_claim_time, CLAIM_RETRY_INTERVAL)
+        {
+            context.call_ledger(GroupRequest::ClaimCoordinator {
+                previous_term: self.leadership.term,
+                incarnation: context.incarnation,
+            });
         }
     }
 }

@@ -53,7 +53,8 @@ impl Liveness {
 
     /// Returns the live members that are not shutting down.
     pub(crate) fn get_staying_members(&self) -> MemberSet {
-        self.live_members.filter(|member| !self.get_heartbeat(member).state.is_leaving)
+        self.live_members
+            .filter(|member| !self.get_heartbeat(member).state.is_leaving)
     }
 
     /// Returns the newest heartbeat of `member`, which may be this member.
@@ -69,13 +70,20 @@ impl Liveness {
     /// Returns the largest set of staying members, with `own_member`, in which all hear each other.
     pub(crate) fn find_clique(&self, own_member: u8) -> MemberSet {
         let is_clique = |set: &MemberSet| {
-            set.contains(own_member) && set.iter().all(|member| (*set - self.get_heartbeat(member).state.heard_members).is_empty())
+            set.contains(own_member)
+                && set.iter().all(|member| {
+                    (*set - self.get_heartbeat(member).state.heard_members).is_empty()
+                })
         };
         let members = self.get_staying_members();
         if is_clique(&members) {
             return members;
         }
-        members.list_subsets().filter(is_clique).max_by_key(|set| set.len()).unwrap_or_default()
+        members
+            .list_subsets()
+            .filter(is_clique)
+            .max_by_key(|set| set.len())
+            .unwrap_or_default()
     }
 
     /// Returns the current suspicion timeout.
@@ -84,14 +92,21 @@ impl Liveness {
     }
 
     /// Returns false if `heartbeat` is older than one that was recorded before.
-    pub(crate) fn record_heartbeat(&mut self, context: &Context, member: u8, heartbeat: Heartbeat) -> bool {
+    pub(crate) fn record_heartbeat(
+        &mut self,
+        context: &Context,
+        member: u8,
+        heartbeat: Heartbeat,
+    ) -> bool {
         let now = context.get_now();
         let peer = &mut self.peers[usize::from(member)];
         if heartbeat.incarnation != peer.heartbeat.incarnation {
             (peer.heard_since, peer.next_send_time) = (None, now);
         } else if heartbeat.sequence <= peer.heartbeat.sequence {
             return false;
-        } else if peer.heard_since.is_none() && now < peer.heard_time + context.config.suspicion_timeout + MAX_EXTRA_TIMEOUT {
+        } else if peer.heard_since.is_none()
+            && now < peer.heard_time + context.config.suspicion_timeout + MAX_EXTRA_TIMEOUT
+        {
             self.extra_timeout = (self.extra_timeout + EXTRA_TIMEOUT_STEP).min(MAX_EXTRA_TIMEOUT);
             self.extra_timeout_end = now + EXTRA_TIMEOUT_LIFETIME;
         }
@@ -117,9 +132,15 @@ impl Liveness {
         let min_timeout = self.get_timeout(context);
         self.heard_members = MemberSet::from_member(own_member);
         self.live_members = self.heard_members;
-        for (member, peer) in (0..).zip(&mut self.peers).filter(|(_, peer)| peer.heard_since.is_some()) {
+        for (member, peer) in (0..)
+            .zip(&mut self.peers)
+            .filter(|(_, peer)| peer.heard_since.is_some())
+        {
             let interval = Duration::from_millis(peer.heartbeat.interval_ms.into());
-            if context.clock.check_timer(peer.heard_time + min_timeout.max(interval * MISSED_HEARTBEAT_COUNT)) {
+            if context
+                .clock
+                .check_timer(peer.heard_time + min_timeout.max(interval * MISSED_HEARTBEAT_COUNT))
+            {
                 tracing::info!(member, "member is suspected");
                 peer.heard_since = None;
                 context.counters.suspicion_count += 1;
@@ -139,24 +160,45 @@ impl Liveness {
     }
 
     /// Records this member's own stock. The coordinator learns of it at once if `is_urgent`.
-    pub(crate) fn set_own_stock(&mut self, context: &Context, stock: Vec<(EpochId, u64)>, is_urgent: bool) {
+    pub(crate) fn set_own_stock(
+        &mut self,
+        context: &Context,
+        stock: Vec<(EpochId, u64)>,
+        is_urgent: bool,
+    ) {
         self.peers[usize::from(context.id.member)].heartbeat.stock = stock;
-        if let Some(coordinator) = self.peers.get_mut(usize::from(self.sent_state.leadership.member)).filter(|_| is_urgent) {
+        if let Some(coordinator) = self
+            .peers
+            .get_mut(usize::from(self.sent_state.leadership.member))
+            .filter(|_| is_urgent)
+        {
             coordinator.next_send_time = Duration::ZERO;
         }
     }
 
     /// Sends the heartbeats that are due.
-    pub(crate) fn send_heartbeats(&mut self, context: &mut Context, build_retention: impl Fn() -> Option<Retention>) {
+    pub(crate) fn send_heartbeats(
+        &mut self,
+        context: &mut Context,
+        build_retention: impl Fn() -> Option<Retention>,
+    ) {
         let own_member = context.id.member;
         let state = self.get_heartbeat(own_member).state;
         let has_changed = std::mem::replace(&mut self.sent_state, state) != state;
         for member in (MemberSet::ALL - MemberSet::from_member(own_member)).iter() {
-            let is_fast = state.needs_coordinator || [member, own_member].contains(&state.leadership.member);
-            let interval = if is_fast { context.config.heartbeat_interval } else { context.config.slow_heartbeat_interval };
+            let is_fast =
+                state.needs_coordinator || [member, own_member].contains(&state.leadership.member);
+            let interval = if is_fast {
+                context.config.heartbeat_interval
+            } else {
+                context.config.slow_heartbeat_interval
+            };
             let next_send_time = &mut self.peers[usize::from(member)].next_send_time;
             // A slow heartbeat leaves early with a fast one, which saves a wake-up.
-            if has_changed || (!is_fast && *next_send_time < context.get_now() + context.config.heartbeat_interval) {
+            if has_changed
+                || (!is_fast
+                    && *next_send_time < context.get_now() + context.config.heartbeat_interval)
+            {
                 *next_send_time = Duration::ZERO;
             }
             if context.clock.check_interval(next_send_time, interval) {

@@ -59,13 +59,18 @@ impl MemberSet {
 
     /// Iterates over all subsets.
     pub(crate) fn list_subsets(self) -> impl Iterator<Item = Self> {
-        (0..=Self::ALL.0).map(Self).filter(move |&subset| (subset - self).is_empty())
+        (0..=Self::ALL.0)
+            .map(Self)
+            .filter(move |&subset| (subset - self).is_empty())
     }
 }
 
 impl FromIterator<u8> for MemberSet {
     fn from_iter<I: IntoIterator<Item = u8>>(members: I) -> Self {
-        members.into_iter().map(Self::from_member).fold(Self::default(), BitOr::bitor)
+        members
+            .into_iter()
+            .map(Self::from_member)
+            .fold(Self::default(), BitOr::bitor)
     }
 }
 

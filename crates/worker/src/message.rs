@@ -248,6 +248,12 @@ pub struct Generation {
 
 impl fmt::Debug for Generation {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(formatter, "Generation({:?}, {} batches, {} bytes)", self.plan.epoch, self.batch_count, self.payload.len())
+        write!(
+            formatter,
+            "Generation({:?}, {} batches, {} bytes)",
+            self.plan.epoch,
+            self.batch_count,
+            self.payload.len()
+        )
     }
 }

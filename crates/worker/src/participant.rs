@@ -58,7 +58,12 @@ pub(crate) struct Participant {
 
 impl Participant {
     pub(crate) fn new(unsealer: Unsealer, policies: Arc<PolicySet>) -> Self {
-        Self { unsealer, policies, circuits: BTreeMap::new(), sessions: BTreeMap::new() }
+        Self {
+            unsealer,
+            policies,
+            circuits: BTreeMap::new(),
+            sessions: BTreeMap::new(),
+        }
     }
 
     pub(crate) fn set_policies(&mut self, policies: Arc<PolicySet>) {
@@ -72,17 +77,33 @@ impl Participant {
 
     /// Drops the inputs and blocks of the leases that have ended.
     pub(crate) fn drop_sessions(&mut self, context: &Context, retention: &Retention) {
-        self.sessions.retain(|token, session| (*token > retention.last_token || retention.live_tokens.contains(token)) && session.end_time > context.get_now());
+        self.sessions.retain(|token, session| {
+            (*token > retention.last_token || retention.live_tokens.contains(token))
+                && session.end_time > context.get_now()
+        });
     }
 
-    pub(crate) fn handle_start(&mut self, context: &Context, store: &mut BlockStore, lease: Arc<Lease>) -> Answer {
+    pub(crate) fn handle_start(
+        &mut self,
+        context: &Context,
+        store: &mut BlockStore,
+        lease: Arc<Lease>,
+    ) -> Answer {
         let token = lease.token;
         if !self.sessions.contains_key(&token) {
             if self.sessions.len() >= MAX_SESSION_COUNT {
                 self.sessions.pop_first();
             }
             let evaluation = self.start_evaluation(context, store, &lease);
-            self.sessions.insert(token, Session { lease, end_time: context.get_now() + SESSION_LIFETIME, evaluation, nonces: None });
+            self.sessions.insert(
+                token,
+                Session {
+                    lease,
+                    end_time: context.get_now() + SESSION_LIFETIME,
+                    evaluation,
+                    nonces: None,
+                },
+            );
         }
         match &self.sessions[&token].evaluation {
             Ok(evaluation) => Answer::Consistency(evaluation.consistency_share),
@@ -90,23 +111,43 @@ impl Participant {
         }
     }
 
-    pub(crate) fn handle_step(&mut self, context: &mut Context, key: Option<&KeyShare>, token: FencingToken, step: Step) -> Option<Answer> {
-        let session = self.sessions.get_mut(&token).ok_or(Abstention::UnknownLease);
-        session.and_then(|session| session.take_step(context, key, step)).unwrap_or_else(|reason| Some(Answer::Abstention(reason)))
+    pub(crate) fn handle_step(
+        &mut self,
+        context: &mut Context,
+        key: Option<&KeyShare>,
+        token: FencingToken,
+        step: Step,
+    ) -> Option<Answer> {
+        let session = self
+            .sessions
+            .get_mut(&token)
+            .ok_or(Abstention::UnknownLease);
+        session
+            .and_then(|session| session.take_step(context, key, step))
+            .unwrap_or_else(|reason| Some(Answer::Abstention(reason)))
     }
 
-    fn start_evaluation(&mut self, context: &Context, store: &mut BlockStore, lease: &Lease) -> Result<Evaluation, Abstention> {
+    fn start_evaluation(
+        &mut self,
+        context: &Context,
+        store: &mut BlockStore,
+        lease: &Lease,
+    ) -> Result<Evaluation, Abstention> {
         let circuit = self.get_circuit(lease).ok_or(Abstention::Unsupported)?;
-        let mut inputs = self.unsealer.unseal_job(&context.topology, &lease.job, lease.attempt).map_err(|error| {
-            tracing::info!(job = %lease.job.header.job_id, %error, "abstaining");
-            match error {
-                UnsealError::Invalid(_) => Abstention::InvalidInput,
-                UnsealError::Unreadable(_) => Abstention::Unreadable,
-            }
-        })?;
+        let mut inputs = self
+            .unsealer
+            .unseal_job(&context.topology, &lease.job, lease.attempt)
+            .map_err(|error| {
+                tracing::info!(job = %lease.job.header.job_id, %error, "abstaining");
+                match error {
+                    UnsealError::Invalid(_) => Abstention::InvalidInput,
+                    UnsealError::Unreadable(_) => Abstention::Unreadable,
+                }
+            })?;
         let blocks = store.bind_range(lease.blocks).ok_or(Abstention::NoBlocks)?;
         let round_count = circuit.get_round_count();
-        let evaluator = Evaluator::new(circuit, std::mem::take(&mut *inputs.shares), blocks).map_err(|_| Abstention::Unsupported)?;
+        let evaluator = Evaluator::new(circuit, std::mem::take(&mut *inputs.shares), blocks)
+            .map_err(|_| Abstention::Unsupported)?;
         Ok(Evaluation {
             consistency_share: evaluator.get_consistency_share(&lease.challenge.0),
             evaluator,
@@ -119,63 +160,128 @@ impl Participant {
     fn get_circuit(&mut self, lease: &Lease) -> Option<Arc<Circuit>> {
         let header = &lease.job.header;
         let policy = self.policies.get_by_digest(&header.policy_digest)?;
-        let contributor_count = Some(header.contributors.len()).filter(|count| (1..=MAX_CONTRIBUTOR_COUNT).contains(count))?;
-        let circuit = self.circuits.entry((policy.digest, contributor_count)).or_insert_with(|| Arc::new(loan::build_circuit(&policy.rules, contributor_count)));
-        (lease.blocks.end.checked_sub(lease.blocks.start) == Some(circuit.get_block_count())).then(|| circuit.clone())
+        let contributor_count = Some(header.contributors.len())
+            .filter(|count| (1..=MAX_CONTRIBUTOR_COUNT).contains(count))?;
+        let circuit = self
+            .circuits
+            .entry((policy.digest, contributor_count))
+            .or_insert_with(|| Arc::new(loan::build_circuit(&policy.rules, contributor_count)));
+        (lease.blocks.end.checked_sub(lease.blocks.start) == Some(circuit.get_block_count()))
+            .then(|| circuit.clone())
     }
 }
 
 impl Session {
-    fn take_step(&mut self, context: &mut Context, key: Option<&KeyShare>, step: Step) -> Result<Option<Answer>, Abstention> {
+    fn take_step(
+        &mut self,
+        context: &mut Context,
+        key: Option<&KeyShare>,
+        step: Step,
+    ) -> Result<Option<Answer>, Abstention> {
         let Some(transcript) = step.transcript else {
-            return self.sign_outcome(context, key, Outcome::Failed(FailureReason::InputInvalid), None, step.signers);
+            return self.sign_outcome(
+                context,
+                key,
+                Outcome::Failed(FailureReason::InputInvalid),
+                None,
+                step.signers,
+            );
         };
         let evaluation = self.evaluation.as_mut().map_err(|reason| *reason)?;
         let polynomial = transcript.polynomial;
         let round = evaluation.apply_transcript(context.id.member, transcript)?;
-        if let Some(outcome) = evaluation.get_outcome().filter(|_| round == evaluation.evaluator.get_round()) {
+        if let Some(outcome) = evaluation
+            .get_outcome()
+            .filter(|_| round == evaluation.evaluator.get_round())
+        {
             return self.sign_outcome(context, key, outcome, Some(round as u8), step.signers);
         }
-        let shares = evaluation.evaluator.get_shares(round).map_err(|_| Abstention::NoBlocks)?;
+        let shares = evaluation
+            .evaluator
+            .get_shares(round)
+            .map_err(|_| Abstention::NoBlocks)?;
         let is_output = evaluation.evaluator.is_output_round(round);
         let is_last = round + 1 == evaluation.round_count;
-        let commitment = key.filter(|_| is_last).map(|key| self.get_commitment(context, key));
-        Ok(Some(Answer::Shares(RoundShares { polynomial, round: round as u8, is_output, shares: field::encode_elements(&shares), commitment })))
+        let commitment = key
+            .filter(|_| is_last)
+            .map(|key| self.get_commitment(context, key));
+        Ok(Some(Answer::Shares(RoundShares {
+            polynomial,
+            round: round as u8,
+            is_output,
+            shares: field::encode_elements(&shares),
+            commitment,
+        })))
     }
 
     /// Returns the commitment of the unused nonces, which it draws if there are none.
     fn get_commitment(&mut self, context: &mut Context, key: &KeyShare) -> Commitment {
-        self.nonces.get_or_insert_with(|| key.generate_nonces(&mut context.rng)).get_commitment()
+        self.nonces
+            .get_or_insert_with(|| key.generate_nonces(&mut context.rng))
+            .get_commitment()
     }
 
     /// Answers with a commitment, or with a signature share if there are `signers`.
-    fn sign_outcome(&mut self, context: &mut Context, key: Option<&KeyShare>, outcome: Outcome, round_count: Option<u8>, signers: Option<Signers>) -> Result<Option<Answer>, Abstention> {
+    fn sign_outcome(
+        &mut self,
+        context: &mut Context,
+        key: Option<&KeyShare>,
+        outcome: Outcome,
+        round_count: Option<u8>,
+        signers: Option<Signers>,
+    ) -> Result<Option<Answer>, Abstention> {
         let header = &self.lease.job.header;
-        let is_late = matches!(outcome, Outcome::Succeeded { .. }) && context.wall_time > header.deadline;
+        let is_late =
+            matches!(outcome, Outcome::Succeeded { .. }) && context.wall_time > header.deadline;
         let key = key.filter(|_| !is_late).ok_or(Abstention::CannotSign)?;
-        let Some(Signers { attempt, commitments }) = signers else {
-            return Ok(Some(Answer::Commitment { round_count, commitment: self.get_commitment(context, key) }));
+        let Some(Signers {
+            attempt,
+            commitments,
+        }) = signers
+        else {
+            return Ok(Some(Answer::Commitment {
+                round_count,
+                commitment: self.get_commitment(context, key),
+            }));
         };
-        let Some(nonces) = self.nonces.take_if(|nonces| commitments.contains(&(context.id.member, nonces.get_commitment()))) else {
+        let Some(nonces) = self
+            .nonces
+            .take_if(|nonces| commitments.contains(&(context.id.member, nonces.get_commitment())))
+        else {
             return Ok(None);
         };
         let message = build_signing_input(header, context.id.group, self.lease.attempt, &outcome);
-        let share = SigningSession::new(message.as_bytes(), &commitments, Some(&nonces)).and_then(|session| session.sign(key, nonces)).map_err(|_| Abstention::CannotSign)?;
-        Ok(Some(Answer::Signature { attempt, outcome, share }))
+        let share = SigningSession::new(message.as_bytes(), &commitments, Some(&nonces))
+            .and_then(|session| session.sign(key, nonces))
+            .map_err(|_| Abstention::CannotSign)?;
+        Ok(Some(Answer::Signature {
+            attempt,
+            outcome,
+            share,
+        }))
     }
 }
 
 impl Evaluation {
     /// Applies the new openings, compares the repeated ones, and returns the round after them.
-    fn apply_transcript(&mut self, member: u8, transcript: Transcript) -> Result<usize, Abstention> {
+    fn apply_transcript(
+        &mut self,
+        member: u8,
+        transcript: Transcript,
+    ) -> Result<usize, Abstention> {
         let polynomial = *self.polynomial.get_or_insert(transcript.polynomial);
-        if polynomial != transcript.polynomial || polynomial.get_share(member.into()) != self.consistency_share {
+        if polynomial != transcript.polynomial
+            || polynomial.get_share(member.into()) != self.consistency_share
+        {
             return Err(Abstention::InvalidInput);
         }
         let mut round = usize::from(transcript.first_round);
         for opening in transcript.openings {
             self.apply_opening(member, round, opening).ok_or_else(|| {
-                tracing::error!(round, "refused an opening that contradicts this member's transcript or shares");
+                tracing::error!(
+                    round,
+                    "refused an opening that contradicts this member's transcript or shares"
+                );
                 Abstention::NoBlocks
             })?;
             round += 1;
@@ -190,8 +296,12 @@ impl Evaluation {
         let values = match (opening, self.evaluator.is_output_round(round)) {
             (Opening::Values(bytes), false) => field::decode_elements(&bytes).ok()?,
             (Opening::Polynomials(polynomials), true) => {
-                let shares = polynomials.iter().map(|polynomial| polynomial.get_share(member.into()));
-                shares.eq(self.evaluator.get_shares(round).ok()?).then(|| polynomials.iter().map(Polynomial::get_secret).collect())?
+                let shares = polynomials
+                    .iter()
+                    .map(|polynomial| polynomial.get_share(member.into()));
+                shares
+                    .eq(self.evaluator.get_shares(round).ok()?)
+                    .then(|| polynomials.iter().map(Polynomial::get_secret).collect())?
             }
             _ => return None,
         };
@@ -204,7 +314,10 @@ impl Evaluation {
     fn get_outcome(&self) -> Option<Outcome> {
         Some(match self.evaluator.get_outcome()? {
             bulwark_mpc::Outcome::Invalid => Outcome::Failed(FailureReason::InputOutOfRange),
-            bulwark_mpc::Outcome::Valid(outputs) => Outcome::Succeeded { masked_verdict: outputs.first()?.value(), mask_commitment: self.mask_commitment },
+            bulwark_mpc::Outcome::Valid(outputs) => Outcome::Succeeded {
+                masked_verdict: outputs.first()?.value(),
+                mask_commitment: self.mask_commitment,
+            },
         })
     }
 }

@@ -47,7 +47,10 @@ impl EpochPlan {
     }
 
     pub(crate) fn list_guests(&self) -> impl Iterator<Item = WorkerId> {
-        self.seats.iter().map(|seat| seat.worker).filter(|worker| worker.group != self.group)
+        self.seats
+            .iter()
+            .map(|seat| seat.worker)
+            .filter(|worker| worker.group != self.group)
     }
 
     fn find_seat(&self, worker: WorkerId) -> Option<usize> {
@@ -73,30 +76,64 @@ pub(crate) struct Seats {
 
 impl Seats {
     pub(crate) fn count_duties(&self, context: &Context) -> usize {
-        self.duty_end_times.values().filter(|&&end_time| end_time > context.get_now()).count()
+        self.duty_end_times
+            .values()
+            .filter(|&&end_time| end_time > context.get_now())
+            .count()
     }
 
-    pub(crate) fn handle_invitation(&mut self, context: &mut Context, sender: WorkerId, is_seated: bool, is_coordinator: bool, is_leaving: bool) {
+    pub(crate) fn handle_invitation(
+        &mut self,
+        context: &mut Context,
+        sender: WorkerId,
+        is_seated: bool,
+        is_coordinator: bool,
+        is_leaving: bool,
+    ) {
         let now = context.get_now();
         self.duty_end_times.retain(|_, end_time| *end_time > now);
-        let other_count = self.duty_end_times.keys().filter(|&&group| group != sender.group).count();
+        let other_count = self
+            .duty_end_times
+            .keys()
+            .filter(|&&group| group != sender.group)
+            .count();
         let is_accepted = other_count < context.config.max_guest_duty_count && !is_leaving;
         if is_accepted && is_seated {
             self.duty_end_times.insert(sender.group, now + DUTY_TIMEOUT);
         }
         let load = is_accepted.then_some(other_count as u8 + u8::from(is_coordinator));
-        context.send(sender, Message::GuestStatus(GuestStatus { incarnation: context.incarnation, load }));
+        context.send(
+            sender,
+            Message::GuestStatus(GuestStatus {
+                incarnation: context.incarnation,
+                load,
+            }),
+        );
     }
 
     /// Returns whether the group's own stock has changed.
-    pub(crate) fn handle_generation(&mut self, context: &mut Context, store: &mut BlockStore, sender: WorkerId, message: Generation) -> bool {
+    pub(crate) fn handle_generation(
+        &mut self,
+        context: &mut Context,
+        store: &mut BlockStore,
+        sender: WorkerId,
+        message: Generation,
+    ) -> bool {
         let plan = &message.plan;
-        let (Some(sender_seat), Some(own_seat)) = (plan.find_seat(sender), plan.find_seat(context.id)) else {
+        let (Some(sender_seat), Some(own_seat)) =
+            (plan.find_seat(sender), plan.find_seat(context.id))
+        else {
             return false;
         };
         let is_member = plan.group == context.id.group;
-        let is_newer = self.states.get(&plan.group).is_none_or(|state| state.plan.epoch < plan.epoch);
-        if is_newer && plan.seats[own_seat].incarnation == context.incarnation && plan.is_valid(&context.topology) {
+        let is_newer = self
+            .states
+            .get(&plan.group)
+            .is_none_or(|state| state.plan.epoch < plan.epoch);
+        if is_newer
+            && plan.seats[own_seat].incarnation == context.incarnation
+            && plan.is_valid(&context.topology)
+        {
             let config = GeneratorConfig {
                 seat: own_seat,
                 points: plan.seats.map(|seat| Fp::new(seat.point)),
@@ -106,9 +143,20 @@ impl Seats {
             if is_member && generator.is_some() {
                 store.add_epoch(plan.epoch, plan.batch_block_count);
             }
-            self.states.insert(plan.group, SeatState { plan: plan.clone(), generator, batch_count: 0 });
+            self.states.insert(
+                plan.group,
+                SeatState {
+                    plan: plan.clone(),
+                    generator,
+                    batch_count: 0,
+                },
+            );
         }
-        let Some(state) = self.states.get_mut(&plan.group).filter(|state| state.plan == *plan) else {
+        let Some(state) = self
+            .states
+            .get_mut(&plan.group)
+            .filter(|state| state.plan == *plan)
+        else {
             return false;
         };
         match state.run_generator(context, store, sender_seat, message) {
@@ -124,7 +172,13 @@ impl Seats {
 
 impl SeatState {
     /// Returns whether a batch has finished.
-    fn run_generator(&mut self, context: &mut Context, store: &mut BlockStore, sender_seat: usize, message: Generation) -> Result<bool, GeneratorError> {
+    fn run_generator(
+        &mut self,
+        context: &mut Context,
+        store: &mut BlockStore,
+        sender_seat: usize,
+        message: Generation,
+    ) -> Result<bool, GeneratorError> {
         let Some(generator) = &mut self.generator else {
             return Ok(false);
         };
@@ -136,7 +190,11 @@ impl SeatState {
             generator.handle_message(sender_seat, message.payload)?;
         }
         while let Some((seat, payload)) = generator.poll_message() {
-            let message = Generation { plan: self.plan.clone(), batch_count: self.batch_count, payload };
+            let message = Generation {
+                plan: self.plan.clone(),
+                batch_count: self.batch_count,
+                payload,
+            };
             context.send(self.plan.seats[seat].worker, Message::Generation(message));
         }
         let mut has_finished_batch = false;

@@ -55,7 +55,15 @@ pub struct Worker {
 impl Worker {
     /// Boots a worker. A corrupt key file is treated as a lost one, and repaired.
     pub fn new(setup: WorkerSetup, now: Now) -> Self {
-        let WorkerSetup { id, config, topology, policies, secret, key_file, seed } = setup;
+        let WorkerSetup {
+            id,
+            config,
+            topology,
+            policies,
+            secret,
+            key_file,
+            seed,
+        } = setup;
         let mut keys = KeyManager::new(id.member);
         if let Some(Err(error)) = key_file.map(|file| keys.load_key_file(&file)) {
             tracing::warn!(%error, "the key share will be repaired");
@@ -103,8 +111,12 @@ impl Worker {
         self.set_time(now);
         match (response, &mut self.coordinator) {
             (GroupResponse::Group(record), _) => self.handle_record(record),
-            (GroupResponse::Leases(leases), Some(coordinator)) => coordinator.handle_leases(&self.context, call, leases),
-            (GroupResponse::Reported { lost_tokens }, Some(coordinator)) => coordinator.handle_reported(&self.context, call, &lost_tokens),
+            (GroupResponse::Leases(leases), Some(coordinator)) => {
+                coordinator.handle_leases(&self.context, call, leases)
+            }
+            (GroupResponse::Reported { lost_tokens }, Some(coordinator)) => {
+                coordinator.handle_reported(&self.context, call, &lost_tokens)
+            }
             (_, None) => {}
         }
     }
@@ -154,8 +166,14 @@ impl Worker {
 
     /// Returns whether the hand-over that [`Self::begin_shutdown`] started has ended.
     pub fn can_exit(&self) -> bool {
-        let duration = if self.coordinator.is_some() && self.liveness.get_staying_members().is_quorum() { MAX_SHUTDOWN_DURATION } else { MIN_SHUTDOWN_DURATION };
-        self.shutdown_time.is_some_and(|time| self.context.get_now() >= time + duration)
+        let duration =
+            if self.coordinator.is_some() && self.liveness.get_staying_members().is_quorum() {
+                MAX_SHUTDOWN_DURATION
+            } else {
+                MIN_SHUTDOWN_DURATION
+            };
+        self.shutdown_time
+            .is_some_and(|time| self.context.get_now() >= time + duration)
     }
 
     /// Returns a snapshot of the state.
@@ -181,7 +199,13 @@ impl Worker {
     fn route_message(&mut self, sender: WorkerId, message: Message) {
         let context = &mut self.context;
         let is_member = sender.group == context.id.group;
-        let get_shard = |worker: WorkerId| context.topology.groups.get(&worker.group).map(|group| group.shard);
+        let get_shard = |worker: WorkerId| {
+            context
+                .topology
+                .groups
+                .get(&worker.group)
+                .map(|group| group.shard)
+        };
         if is_member {
             self.liveness.record_activity(context, sender.member);
         } else if get_shard(sender) != get_shard(context.id) {
@@ -189,13 +213,23 @@ impl Worker {
         }
         match message {
             Message::Generation(message) => {
-                if self.seats.handle_generation(context, &mut self.store, sender, message) {
-                    self.liveness.set_own_stock(context, self.store.list_ends(), true);
+                if self
+                    .seats
+                    .handle_generation(context, &mut self.store, sender, message)
+                {
+                    self.liveness
+                        .set_own_stock(context, self.store.list_ends(), true);
                 }
             }
             message if is_member => self.route_member_message(sender.member, message),
             Message::Invitation { is_seated } => {
-                self.seats.handle_invitation(context, sender, is_seated, self.coordinator.is_some(), self.shutdown_time.is_some());
+                self.seats.handle_invitation(
+                    context,
+                    sender,
+                    is_seated,
+                    self.coordinator.is_some(),
+                    self.shutdown_time.is_some(),
+                );
             }
             Message::GuestStatus(status) => {
                 if let Some(coordinator) = &mut self.coordinator {
@@ -217,11 +251,16 @@ impl Worker {
             }
             Message::Start(lease) if lease.group == context.id.group => {
                 let token = lease.token;
-                let answer = self.participant.handle_start(context, &mut self.store, lease);
+                let answer = self
+                    .participant
+                    .handle_start(context, &mut self.store, lease);
                 context.send_to_member(member, Message::Answer(token, answer));
             }
             Message::Step(token, step) => {
-                if let Some(answer) = self.participant.handle_step(context, self.keys.get_key_share(), token, step) {
+                if let Some(answer) =
+                    self.participant
+                        .handle_step(context, self.keys.get_key_share(), token, step)
+                {
                     context.send_to_member(member, Message::Answer(token, answer));
                 }
             }
@@ -236,11 +275,15 @@ impl Worker {
 
     fn handle_heartbeat(&mut self, member: u8, mut heartbeat: Heartbeat) {
         let (leadership, retention) = (heartbeat.state.leadership, heartbeat.retention.take());
-        if !self.liveness.record_heartbeat(&self.context, member, heartbeat) {
+        if !self
+            .liveness
+            .record_heartbeat(&self.context, member, heartbeat)
+        {
             return;
         }
         self.observe_leadership(leadership);
-        if let Some(retention) = retention.filter(|_| leadership == self.election.get_leadership()) {
+        if let Some(retention) = retention.filter(|_| leadership == self.election.get_leadership())
+        {
             self.apply_retention(&retention);
         }
     }
@@ -250,7 +293,8 @@ impl Worker {
             self.store.raise_floor(epoch, floor);
         }
         self.participant.drop_sessions(&self.context, retention);
-        self.liveness.set_own_stock(&self.context, self.store.list_ends(), false);
+        self.liveness
+            .set_own_stock(&self.context, self.store.list_ends(), false);
     }
 
     fn observe_leadership(&mut self, leadership: Leadership) {
@@ -261,10 +305,18 @@ impl Worker {
 
     fn handle_record(&mut self, record: GroupRecord) {
         self.keys.handle_registered_key(record.key.as_ref());
-        let leadership = Leadership { term: record.term, member: record.coordinator, incarnation: record.incarnation };
+        let leadership = Leadership {
+            term: record.term,
+            member: record.coordinator,
+            incarnation: record.incarnation,
+        };
         self.observe_leadership(leadership);
-        let is_own = (leadership.member, leadership.incarnation) == (self.context.id.member, self.context.incarnation);
-        if is_own && leadership == self.election.get_leadership() && record.term > self.coordinated_term {
+        let is_own = (leadership.member, leadership.incarnation)
+            == (self.context.id.member, self.context.incarnation);
+        if is_own
+            && leadership == self.election.get_leadership()
+            && record.term > self.coordinated_term
+        {
             self.coordinated_term = record.term;
             self.context.counters.term_count += 1;
             self.coordinator = Some(Coordinator::new(&self.context, record.term));
@@ -277,7 +329,9 @@ impl Worker {
     /// Does all that the inputs and the time call for, and sets the next wake-up.
     fn advance(&mut self) {
         let now = self.context.get_now();
-        self.context.clock.reset_wake_time(now + self.context.config.heartbeat_interval);
+        self.context
+            .clock
+            .reset_wake_time(now + self.context.config.heartbeat_interval);
         self.advance_keys();
         self.liveness.update_suspicions(&mut self.context);
         self.update_own_state();
@@ -290,14 +344,22 @@ impl Worker {
                 self.apply_retention(&retention);
             }
         }
-        self.liveness.send_heartbeats(&mut self.context, || self.coordinator.as_ref().map(|coordinator| coordinator.build_retention(now)));
+        self.liveness.send_heartbeats(&mut self.context, || {
+            self.coordinator
+                .as_ref()
+                .map(|coordinator| coordinator.build_retention(now))
+        });
     }
 
     fn update_own_state(&mut self) {
         let is_leaving = self.shutdown_time.is_some();
         let has_coordinator = match &self.coordinator {
-            Some(coordinator) => !is_leaving && coordinator.is_healthy(&mut self.context, &self.liveness),
-            None => self.election.has_remote_coordinator(&self.context, &self.liveness),
+            Some(coordinator) => {
+                !is_leaving && coordinator.is_healthy(&mut self.context, &self.liveness)
+            }
+            None => self
+                .election
+                .has_remote_coordinator(&self.context, &self.liveness),
         };
         let state = MemberState {
             heard_members: self.liveness.get_heard_members(),
@@ -311,12 +373,17 @@ impl Worker {
 
     fn advance_keys(&mut self) {
         let context = &mut self.context;
-        if let Err(error) = self.keys.handle_tick(context.get_now().as_millis() as u64, &mut context.rng) {
+        if let Err(error) = self
+            .keys
+            .handle_tick(context.get_now().as_millis() as u64, &mut context.rng)
+        {
             tracing::warn!(%error, "key generation failed and will be repeated");
         }
         while let Some(action) = self.keys.poll_action() {
             match action {
-                KeyAction::Send(member, message) => context.send_to_member(member, Message::Key(message)),
+                KeyAction::Send(member, message) => {
+                    context.send_to_member(member, Message::Key(message))
+                }
                 KeyAction::Store(file) => context.outputs.push_back(Output::StoreKey(file)),
                 KeyAction::FetchKey => _ = context.call_ledger(GroupRequest::GetGroup),
                 KeyAction::Register(key) => _ = context.call_ledger(GroupRequest::RegisterKey(key)),

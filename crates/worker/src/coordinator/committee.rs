@@ -42,26 +42,43 @@ pub(super) struct Committee {
 
 impl Committee {
     pub(super) fn new(term: u64) -> Self {
-        Self { next_epoch: EpochId { term, sequence: 0 }, running: None, guests: Guests::default(), stall_count: 0, batch_duration: INITIAL_BATCH_DURATION }
+        Self {
+            next_epoch: EpochId { term, sequence: 0 },
+            running: None,
+            guests: Guests::default(),
+            stall_count: 0,
+            batch_duration: INITIAL_BATCH_DURATION,
+        }
     }
 
     /// Returns the running epoch and the members that have a seat in it.
     pub(super) fn get_epoch(&self) -> Option<(EpochId, MemberSet)> {
-        self.running.as_ref().map(|epoch| (epoch.plan.epoch, epoch.members))
+        self.running
+            .as_ref()
+            .map(|epoch| (epoch.plan.epoch, epoch.members))
     }
 
     pub(super) fn list_guests(&self) -> Vec<WorkerId> {
-        self.running.iter().flat_map(|epoch| epoch.plan.list_guests()).collect()
+        self.running
+            .iter()
+            .flat_map(|epoch| epoch.plan.list_guests())
+            .collect()
     }
 
     pub(super) fn get_blocks_per_second(&self) -> u64 {
-        let seconds = self.batch_duration.max(Duration::from_micros(100)).as_secs_f64();
-        self.running.as_ref().map_or(0, |epoch| (f64::from(epoch.plan.batch_block_count) / seconds) as u64)
+        let seconds = self
+            .batch_duration
+            .max(Duration::from_micros(100))
+            .as_secs_f64();
+        self.running.as_ref().map_or(0, |epoch| {
+            (f64::from(epoch.plan.batch_block_count) / seconds) as u64
+        })
     }
 
     /// Ends the epoch if the topology no longer allows its committee.
     pub(super) fn check_topology(&mut self, context: &Context) {
-        self.running.take_if(|epoch| !epoch.plan.is_valid(&context.topology));
+        self.running
+            .take_if(|epoch| !epoch.plan.is_valid(&context.topology));
     }
 
     /// Ends an epoch that cannot continue, and starts one if there is none.
@@ -79,32 +96,60 @@ impl Committee {
     }
 
     fn record_progress(&mut self, context: &Context, liveness: &Liveness) {
-        let Some(epoch) = &mut self.running else { return };
-        let end = epoch.members.iter().map(|member| get_held_end(liveness, member, epoch.plan.epoch)).min().unwrap_or(0);
-        let finished_count = (end / u64::from(epoch.plan.batch_block_count)).min(epoch.started_count);
+        let Some(epoch) = &mut self.running else {
+            return;
+        };
+        let end = epoch
+            .members
+            .iter()
+            .map(|member| get_held_end(liveness, member, epoch.plan.epoch))
+            .min()
+            .unwrap_or(0);
+        let finished_count =
+            (end / u64::from(epoch.plan.batch_block_count)).min(epoch.started_count);
         if finished_count > epoch.finished_count {
-            let duration = (context.get_now() - epoch.progress_time) / (finished_count - epoch.finished_count) as u32;
+            let duration = (context.get_now() - epoch.progress_time)
+                / (finished_count - epoch.finished_count) as u32;
             self.batch_duration = (self.batch_duration * 15 + duration) / 16;
-            (epoch.finished_count, epoch.progress_time, self.stall_count) = (finished_count, context.get_now(), 0);
+            (epoch.finished_count, epoch.progress_time, self.stall_count) =
+                (finished_count, context.get_now(), 0);
         }
     }
 
-    fn find_end_reason(&mut self, context: &mut Context, liveness: &Liveness, clique: MemberSet) -> Option<&'static str> {
+    fn find_end_reason(
+        &mut self,
+        context: &mut Context,
+        liveness: &Liveness,
+        clique: MemberSet,
+    ) -> Option<&'static str> {
         let epoch = self.running.as_ref()?;
         let now = context.get_now();
         for (member, seat) in (0..).zip(&epoch.plan.seats) {
             if epoch.members.contains(member) {
-                if !clique.contains(member) || liveness.get_heartbeat(member).incarnation != seat.incarnation {
+                if !clique.contains(member)
+                    || liveness.get_heartbeat(member).incarnation != seat.incarnation
+                {
                     return Some("a member is absent");
                 }
-            } else if self.guests.get_acceptance(context, seat.worker, get_guest_timeout(context, liveness)).is_none_or(|(incarnation, _)| incarnation != seat.incarnation) {
+            } else if self
+                .guests
+                .get_acceptance(context, seat.worker, get_guest_timeout(context, liveness))
+                .is_none_or(|(incarnation, _)| incarnation != seat.incarnation)
+            {
                 return Some("a guest is absent");
-            } else if clique.contains(member) && liveness.get_heard_since(member).is_some_and(|time| now >= time + context.config.readmission_delay) {
+            } else if clique.contains(member)
+                && liveness
+                    .get_heard_since(member)
+                    .is_some_and(|time| now >= time + context.config.readmission_delay)
+            {
                 return Some("a member has returned");
             }
         }
-        let timeout = context.config.batch_timeout * (1 << self.stall_count.min(MAX_STALL_DOUBLING_COUNT));
-        if epoch.finished_count < epoch.started_count && context.clock.check_timer(epoch.progress_time + timeout) {
+        let timeout =
+            context.config.batch_timeout * (1 << self.stall_count.min(MAX_STALL_DOUBLING_COUNT));
+        if epoch.finished_count < epoch.started_count
+            && context.clock.check_timer(epoch.progress_time + timeout)
+        {
             self.stall_count += 1;
             context.counters.stalled_epoch_count += 1;
             self.guests.penalize_seated(context);
@@ -113,17 +158,40 @@ impl Committee {
         None
     }
 
-    fn start_epoch(&mut self, context: &mut Context, liveness: &Liveness, members: MemberSet) -> Option<()> {
+    fn start_epoch(
+        &mut self,
+        context: &mut Context,
+        liveness: &Liveness,
+        members: MemberSet,
+    ) -> Option<()> {
         let topology = context.topology.clone();
         let group = topology.groups.get(&context.id.group)?;
-        let operators = members.iter().map(|member| group.members[usize::from(member)].operator).collect();
-        let mut guests = self.guests.find_guests(context, GROUP_SIZE - members.len(), operators, get_guest_timeout(context, liveness))?;
+        let operators = members
+            .iter()
+            .map(|member| group.members[usize::from(member)].operator)
+            .collect();
+        let mut guests = self.guests.find_guests(
+            context,
+            GROUP_SIZE - members.len(),
+            operators,
+            get_guest_timeout(context, liveness),
+        )?;
         let seats = MemberSet::ALL.iter().map(|member| {
             let (worker, incarnation) = match members.contains(member) {
-                true => (WorkerId { member, ..context.id }, liveness.get_heartbeat(member).incarnation),
+                true => (
+                    WorkerId {
+                        member,
+                        ..context.id
+                    },
+                    liveness.get_heartbeat(member).incarnation,
+                ),
                 false => guests.pop()?,
             };
-            Some(Seat { worker, incarnation, point: group.get_evaluation_point(topology.get_worker(worker)?.operator) })
+            Some(Seat {
+                worker,
+                incarnation,
+                point: group.get_evaluation_point(topology.get_worker(worker)?.operator),
+            })
         });
         let plan = EpochPlan {
             group: context.id.group,
@@ -136,14 +204,24 @@ impl Committee {
         self.guests.set_seated(guests);
         self.next_epoch.sequence += 1;
         context.counters.epoch_count += 1;
-        self.running = Some(RunningEpoch { plan: Arc::new(plan), members, started_count: 0, finished_count: 0, progress_time: context.get_now() });
+        self.running = Some(RunningEpoch {
+            plan: Arc::new(plan),
+            members,
+            started_count: 0,
+            finished_count: 0,
+            progress_time: context.get_now(),
+        });
         Some(())
     }
 
     /// Starts batches until `missing_block_count` blocks are on their way or the window is full.
     pub(super) fn start_batches(&mut self, context: &mut Context, missing_block_count: u64) {
-        let Some(epoch) = &mut self.running else { return };
-        let running_count = missing_block_count.div_ceil(epoch.plan.batch_block_count.into()).min(context.config.max_running_batch_count);
+        let Some(epoch) = &mut self.running else {
+            return;
+        };
+        let running_count = missing_block_count
+            .div_ceil(epoch.plan.batch_block_count.into())
+            .min(context.config.max_running_batch_count);
         let batch_count = epoch.finished_count + running_count;
         if batch_count <= epoch.started_count {
             return;
@@ -153,7 +231,14 @@ impl Committee {
         }
         epoch.started_count = batch_count;
         for seat in epoch.plan.seats {
-            context.send(seat.worker, Message::Generation(Generation { plan: epoch.plan.clone(), batch_count, payload: Bytes::new() }));
+            context.send(
+                seat.worker,
+                Message::Generation(Generation {
+                    plan: epoch.plan.clone(),
+                    batch_count,
+                    payload: Bytes::new(),
+                }),
+            );
         }
     }
 }

@@ -108,19 +108,31 @@ impl King {
             Answer::Consistency(share) => {
                 state.status.get_or_insert(Ok(share));
             }
-            Answer::Shares(shares) if self.phase == Phase::Evaluating(shares.polynomial) && shares.round <= round_count => {
+            Answer::Shares(shares)
+                if self.phase == Phase::Evaluating(shares.polynomial)
+                    && shares.round <= round_count =>
+            {
                 state.round_count = state.round_count.max(shares.round);
                 if shares.round == round_count && is_new {
                     self.answers.members.insert(member);
                     self.answers.shares.push((member, shares));
                 }
             }
-            Answer::Commitment { round_count: count, commitment } if is_new && self.is_current_step(count) => {
+            Answer::Commitment {
+                round_count: count,
+                commitment,
+            } if is_new && self.is_current_step(count) => {
                 self.answers.members.insert(member);
                 self.answers.commitments.push((member, commitment));
             }
-            Answer::Signature { attempt, outcome, share } => {
-                let is_current = self.signers.is_some_and(|signers| signers.attempt == attempt);
+            Answer::Signature {
+                attempt,
+                outcome,
+                share,
+            } => {
+                let is_current = self
+                    .signers
+                    .is_some_and(|signers| signers.attempt == attempt);
                 if is_current && self.signature_shares.iter().all(|entry| entry.0 != member) {
                     self.signature_shares.push((member, outcome, share));
                 }
@@ -161,7 +173,9 @@ impl King {
         if self.answers.commitments.len() >= GROUP_QUORUM {
             let commitments = std::array::from_fn(|index| self.answers.commitments[index]);
             self.start_signing(environment, commitments);
-        } else if self.answers.shares.len() >= GROUP_QUORUM && !self.wait_for_consistency(environment) {
+        } else if self.answers.shares.len() >= GROUP_QUORUM
+            && !self.wait_for_consistency(environment)
+        {
             self.open_round(environment);
         }
         if let Some(reason) = self.find_release_reason(environment.live_members) {
@@ -188,7 +202,12 @@ impl King {
 
     /// Returns the members that can take the next step.
     fn select_capable(&self) -> MemberSet {
-        self.select_members(|member| !member.cannot_sign && member.status.is_some_and(|status| status.is_ok() || self.phase == Phase::Rejecting))
+        self.select_members(|member| {
+            !member.cannot_sign
+                && member
+                    .status
+                    .is_some_and(|status| status.is_ok() || self.phase == Phase::Rejecting)
+        })
     }
 
     /// Opens the consistency round, and rejects the inputs on any evidence against them.
@@ -196,16 +215,29 @@ impl King {
         if self.phase == Phase::Rejecting {
             return;
         }
-        let mut shares = self.members.iter().enumerate().filter_map(|(index, member)| Some((index, member.status?.ok()?)));
+        let mut shares = self
+            .members
+            .iter()
+            .enumerate()
+            .filter_map(|(index, member)| Some((index, member.status?.ok()?)));
         let polynomial = match self.phase {
             Phase::Evaluating(polynomial) => Some(polynomial),
-            _ => (|| Polynomial::interpolate([shares.next()?, shares.next()?, shares.next()?]).ok())(),
+            _ => {
+                (|| Polynomial::interpolate([shares.next()?, shares.next()?, shares.next()?]).ok())(
+                )
+            }
         };
-        let mismatches: MemberSet = shares.filter(|&(index, share)| polynomial.is_some_and(|polynomial| polynomial.get_share(index) != share)).map(|(index, _)| index as u8).collect();
+        let mismatches: MemberSet = shares
+            .filter(|&(index, share)| {
+                polynomial.is_some_and(|polynomial| polynomial.get_share(index) != share)
+            })
+            .map(|(index, _)| index as u8)
+            .collect();
         for member in mismatches.iter() {
             self.members[usize::from(member)].status = Some(Err(Abstention::InvalidInput));
         }
-        let is_invalid = !self.select_abstainers(Abstention::InvalidInput).is_empty() || self.select_abstainers(Abstention::Unreadable).len() > GROUP_SIZE - GROUP_QUORUM;
+        let is_invalid = !self.select_abstainers(Abstention::InvalidInput).is_empty()
+            || self.select_abstainers(Abstention::Unreadable).len() > GROUP_SIZE - GROUP_QUORUM;
         if is_invalid && !self.is_validity_open {
             self.phase = Phase::Rejecting;
         } else if let (Phase::Starting, Some(polynomial)) = (self.phase, polynomial) {
@@ -219,11 +251,17 @@ impl King {
 
     /// Returns whether the validity round must wait for the consistency share of a live member.
     fn wait_for_consistency(&self, environment: &mut KingContext) -> bool {
-        let KingContext { context, live_members, .. } = environment;
+        let KingContext {
+            context,
+            live_members,
+            ..
+        } = environment;
         self.answers.shares[0].1.is_output
             && !self.is_validity_open
             && !(self.select_pending() & *live_members).is_empty()
-            && !context.clock.check_timer(self.start_time + context.config.consistency_timeout)
+            && !context
+                .clock
+                .check_timer(self.start_time + context.config.consistency_timeout)
     }
 
     fn open_round(&mut self, environment: &mut KingContext) {
@@ -233,54 +271,119 @@ impl King {
             tracing::error!(token = %self.lease.token, "the members' shares are malformed");
             return;
         };
-        environment.timer.record_round(&environment.context.config, environment.context.get_now() - self.step_time);
+        environment.timer.record_round(
+            &environment.context.config,
+            environment.context.get_now() - self.step_time,
+        );
         self.is_validity_open |= answers[0].1.is_output;
         self.openings.push(opening);
         match answers.map(|(member, shares)| Some((*member, shares.commitment?))) {
-            [Some(first), Some(second), Some(third)] => self.start_signing(environment, [first, second, third]),
-            _ => self.start_step(environment, answers.iter().map(|answer| answer.0).collect(), None),
+            [Some(first), Some(second), Some(third)] => {
+                self.start_signing(environment, [first, second, third])
+            }
+            _ => self.start_step(
+                environment,
+                answers.iter().map(|answer| answer.0).collect(),
+                None,
+            ),
         }
     }
 
-    fn start_signing(&mut self, environment: &mut KingContext, commitments: [(u8, Commitment); GROUP_QUORUM]) {
+    fn start_signing(
+        &mut self,
+        environment: &mut KingContext,
+        commitments: [(u8, Commitment); GROUP_QUORUM],
+    ) {
         let attempt = self.signers.map_or(0, |signers| signers.attempt + 1);
-        self.signers = Some(Signers { attempt, commitments });
+        self.signers = Some(Signers {
+            attempt,
+            commitments,
+        });
         self.signature_shares.clear();
-        self.start_step(environment, commitments.iter().map(|entry| entry.0).collect(), self.signers);
+        self.start_step(
+            environment,
+            commitments.iter().map(|entry| entry.0).collect(),
+            self.signers,
+        );
     }
 
     fn aggregate_signature(&mut self, environment: &KingContext) -> Option<SignedResult> {
-        let signers = self.signers.filter(|_| self.signature_shares.len() >= GROUP_QUORUM)?;
+        let signers = self
+            .signers
+            .filter(|_| self.signature_shares.len() >= GROUP_QUORUM)?;
         let outcome = self.signature_shares[0].1;
-        let shares: Vec<_> = self.signature_shares.drain(..).map(|(member, _, share)| (member, share)).collect();
-        let Lease { group, attempt, ref job, token, .. } = *self.lease;
+        let shares: Vec<_> = self
+            .signature_shares
+            .drain(..)
+            .map(|(member, _, share)| (member, share))
+            .collect();
+        let Lease {
+            group,
+            attempt,
+            ref job,
+            token,
+            ..
+        } = *self.lease;
         let message = build_signing_input(&job.header, group, attempt, &outcome);
         let signature = SigningSession::new(message.as_bytes(), &signers.commitments, None)
             .and_then(|session| session.aggregate(environment.key, &shares))
-            .inspect_err(|error| tracing::warn!(%token, %error, "signing failed and will be repeated"))
+            .inspect_err(
+                |error| tracing::warn!(%token, %error, "signing failed and will be repeated"),
+            )
             .ok()?;
-        Some(SignedResult { group, attempt, outcome, signature })
+        Some(SignedResult {
+            group,
+            attempt,
+            outcome,
+            signature,
+        })
     }
 
-    fn start_step(&mut self, environment: &mut KingContext, members: MemberSet, signers: Option<Signers>) {
+    fn start_step(
+        &mut self,
+        environment: &mut KingContext,
+        members: MemberSet,
+        signers: Option<Signers>,
+    ) {
         self.answers = Answers::default();
         self.step_time = environment.context.get_now();
         self.timeout_count = 0;
         self.send_step(environment, members, signers);
     }
 
-    fn send_step(&mut self, environment: &mut KingContext, members: MemberSet, signers: Option<Signers>) {
+    fn send_step(
+        &mut self,
+        environment: &mut KingContext,
+        members: MemberSet,
+        signers: Option<Signers>,
+    ) {
         let context = &mut *environment.context;
         for member in members.iter() {
             let first_round = self.members[usize::from(member)].round_count;
             let transcript = match self.phase {
                 Phase::Starting => break,
-                Phase::Evaluating(polynomial) => Some(Transcript { polynomial, first_round, openings: self.openings[usize::from(first_round)..].to_vec() }),
+                Phase::Evaluating(polynomial) => Some(Transcript {
+                    polynomial,
+                    first_round,
+                    openings: self.openings[usize::from(first_round)..].to_vec(),
+                }),
                 Phase::Rejecting => None,
             };
-            context.send_to_member(member, Message::Step(self.lease.token, Step { transcript, signers }));
+            context.send_to_member(
+                member,
+                Message::Step(
+                    self.lease.token,
+                    Step {
+                        transcript,
+                        signers,
+                    },
+                ),
+            );
         }
-        self.retry_time = context.get_now() + environment.timer.get_timeout(&context.config, self.timeout_count);
+        self.retry_time = context.get_now()
+            + environment
+                .timer
+                .get_timeout(&context.config, self.timeout_count);
         context.clock.check_timer(self.retry_time);
     }
 
@@ -292,10 +395,16 @@ impl King {
             environment.context.counters.round_timeout_count += 1;
         }
         for member in (self.select_pending() & environment.live_members).iter() {
-            environment.context.send_to_member(member, Message::Start(self.lease.clone()));
+            environment
+                .context
+                .send_to_member(member, Message::Start(self.lease.clone()));
         }
         if self.answers.shares.len() < GROUP_QUORUM {
-            self.send_step(environment, (self.select_capable() & environment.live_members) - self.answers.members, None);
+            self.send_step(
+                environment,
+                (self.select_capable() & environment.live_members) - self.answers.members,
+                None,
+            );
         } else {
             self.send_step(environment, MemberSet::default(), None);
         }
@@ -303,22 +412,42 @@ impl King {
 
     /// Returns a reason if all live members have answered and fewer than three can continue.
     fn find_release_reason(&self, live_members: MemberSet) -> Option<ReleaseReason> {
-        if !live_members.is_quorum() || (self.select_capable() & live_members).is_quorum() || !(self.select_pending() & live_members).is_empty() {
+        if !live_members.is_quorum()
+            || (self.select_capable() & live_members).is_quorum()
+            || !(self.select_pending() & live_members).is_empty()
+        {
             return None;
         }
-        let unsupporting = self.select_abstainers(Abstention::Unsupported) | self.select_members(|member| member.cannot_sign);
-        Some(if (live_members - unsupporting).is_quorum() { ReleaseReason::TriplesLost } else { ReleaseReason::Unsupported })
+        let unsupporting = self.select_abstainers(Abstention::Unsupported)
+            | self.select_members(|member| member.cannot_sign);
+        Some(if (live_members - unsupporting).is_quorum() {
+            ReleaseReason::TriplesLost
+        } else {
+            ReleaseReason::Unsupported
+        })
     }
 }
 
 fn build_opening(answers: [&(u8, RoundShares); GROUP_QUORUM]) -> Option<Opening> {
-    let [first, second, third] = answers.map(|(member, shares)| Some((usize::from(*member), field::decode_elements(&shares.shares).ok()?)));
+    let [first, second, third] = answers.map(|(member, shares)| {
+        Some((
+            usize::from(*member),
+            field::decode_elements(&shares.shares).ok()?,
+        ))
+    });
     let columns = [first?, second?, third?];
-    let columns = columns.each_ref().map(|(member, shares)| (*member, shares.as_slice()));
+    let columns = columns
+        .each_ref()
+        .map(|(member, shares)| (*member, shares.as_slice()));
     let values = shamir::reconstruct(columns).ok()?;
     if !answers[0].1.is_output {
         return Some(Opening::Values(field::encode_elements(&values)));
     }
-    let interpolate = |index: usize| Polynomial::interpolate(columns.map(|(member, shares)| (member, shares[index]))).ok();
-    (0..values.len()).map(interpolate).collect::<Option<_>>().map(Opening::Polynomials)
+    let interpolate = |index: usize| {
+        Polynomial::interpolate(columns.map(|(member, shares)| (member, shares[index]))).ok()
+    };
+    (0..values.len())
+        .map(interpolate)
+        .collect::<Option<_>>()
+        .map(Opening::Polynomials)
 }

@@ -86,14 +86,22 @@ impl Coordinator {
 
     /// Returns whether the coordinator reaches the ledger and two other members.
     pub(crate) fn is_healthy(&self, context: &mut Context, liveness: &Liveness) -> bool {
-        liveness.get_live_members().is_quorum() && !context.clock.check_timer(self.ledger_response_time + context.config.ledger_timeout)
+        liveness.get_live_members().is_quorum()
+            && !context
+                .clock
+                .check_timer(self.ledger_response_time + context.config.ledger_timeout)
     }
 
     pub(crate) fn check_topology(&mut self, context: &Context) {
         self.committee.check_topology(context);
     }
 
-    pub(crate) fn handle_guest_status(&mut self, context: &Context, worker: WorkerId, status: GuestStatus) {
+    pub(crate) fn handle_guest_status(
+        &mut self,
+        context: &Context,
+        worker: WorkerId,
+        status: GuestStatus,
+    ) {
         self.committee.guests.record_status(context, worker, status);
     }
 
@@ -106,12 +114,19 @@ impl Coordinator {
     pub(crate) fn handle_record(&mut self, record: GroupRecord) {
         self.stock.record_group(&record);
         self.unpolled_leases = record.live_leases;
-        self.unpolled_leases.retain(|(token, _)| *token > self.last_token);
+        self.unpolled_leases
+            .retain(|(token, _)| *token > self.last_token);
     }
 
-    pub(crate) fn handle_leases(&mut self, context: &Context, call: LedgerCall, leases: Vec<Lease>) {
+    pub(crate) fn handle_leases(
+        &mut self,
+        context: &Context,
+        call: LedgerCall,
+        leases: Vec<Lease>,
+    ) {
         // The poll of an earlier term had its own `after_token`, so its response may skip live leases.
-        let Some((_, newest_poll)) = self.polls.filter(|(first_poll, _)| call >= *first_poll) else {
+        let Some((_, newest_poll)) = self.polls.filter(|(first_poll, _)| call >= *first_poll)
+        else {
             return;
         };
         self.ledger_response_time = context.get_now();
@@ -122,50 +137,101 @@ impl Coordinator {
             if lease.token > self.last_token {
                 self.last_token = lease.token;
                 self.stock.record_lease(lease.blocks);
-                self.leases.insert(lease.token, (lease.blocks, LeaseState::Running(Box::new(King::new(Arc::new(lease), context.get_now())))));
+                self.leases.insert(
+                    lease.token,
+                    (
+                        lease.blocks,
+                        LeaseState::Running(Box::new(King::new(
+                            Arc::new(lease),
+                            context.get_now(),
+                        ))),
+                    ),
+                );
             }
         }
-        self.unpolled_leases.retain(|(token, _)| *token > self.last_token);
+        self.unpolled_leases
+            .retain(|(token, _)| *token > self.last_token);
     }
 
-    pub(crate) fn handle_reported(&mut self, context: &Context, call: LedgerCall, lost_tokens: &[FencingToken]) {
+    pub(crate) fn handle_reported(
+        &mut self,
+        context: &Context,
+        call: LedgerCall,
+        lost_tokens: &[FencingToken],
+    ) {
         self.ledger_response_time = context.get_now();
-        self.leases.retain(|token, (_, state)| !lost_tokens.contains(token) && !matches!(state, LeaseState::Concluded(_, calls) if calls.contains(&call)));
+        self.leases.retain(|token, (_, state)| {
+            !lost_tokens.contains(token)
+                && !matches!(state, LeaseState::Concluded(_, calls) if calls.contains(&call))
+        });
     }
 
     pub(crate) fn build_retention(&self, now: Duration) -> Retention {
-        let live_ranges = self.leases.values().map(|entry| entry.0).chain(self.unpolled_leases.iter().map(|entry| entry.1));
-        Retention { floors: self.stock.list_floors(now, live_ranges), last_token: self.last_token, live_tokens: self.leases.keys().copied().collect() }
+        let live_ranges = self
+            .leases
+            .values()
+            .map(|entry| entry.0)
+            .chain(self.unpolled_leases.iter().map(|entry| entry.1));
+        Retention {
+            floors: self.stock.list_floors(now, live_ranges),
+            last_token: self.last_token,
+            live_tokens: self.leases.keys().copied().collect(),
+        }
     }
 
     pub(crate) fn advance(&mut self, context: &mut Context, liveness: &Liveness, key: &KeyShare) {
         self.advance_kings(context, liveness, key);
-        if context.clock.check_interval(&mut self.next_poll_time, POLL_TIMEOUT) {
-            let call = context.call_ledger(GroupRequest::PollLeases { term: self.term, after_token: self.last_token, wait_ms: POLL_WAIT_MS });
+        if context
+            .clock
+            .check_interval(&mut self.next_poll_time, POLL_TIMEOUT)
+        {
+            let call = context.call_ledger(GroupRequest::PollLeases {
+                term: self.term,
+                after_token: self.last_token,
+                wait_ms: POLL_WAIT_MS,
+            });
             self.polls.get_or_insert((call, call)).1 = call;
         }
-        if context.clock.check_interval(&mut self.next_record_time, RECORD_INTERVAL) {
+        if context
+            .clock
+            .check_interval(&mut self.next_record_time, RECORD_INTERVAL)
+        {
             context.call_ledger(GroupRequest::GetGroup);
         }
         self.committee.update_epoch(context, liveness);
-        let assessment = self.stock.assess(context, liveness, self.committee.get_epoch());
-        self.committee.start_batches(context, assessment.missing_block_count);
-        let signers = liveness.get_staying_members().filter(|member| liveness.get_heartbeat(member).state.has_key);
+        let assessment = self
+            .stock
+            .assess(context, liveness, self.committee.get_epoch());
+        self.committee
+            .start_batches(context, assessment.missing_block_count);
+        let signers = liveness
+            .get_staying_members()
+            .filter(|member| liveness.get_heartbeat(member).state.has_key);
         let offer = match signers.is_quorum() {
-            true => Offer { ranges: assessment.ranges, max_lease_count: context.config.max_lease_count },
+            true => Offer {
+                ranges: assessment.ranges,
+                max_lease_count: context.config.max_lease_count,
+            },
             false => Offer::default(),
         };
         self.send_report(context, liveness, offer);
     }
 
     fn advance_kings(&mut self, context: &mut Context, liveness: &Liveness, key: &KeyShare) {
-        let mut environment = KingContext { context, timer: &mut self.round_timer, key, live_members: liveness.get_live_members() };
+        let mut environment = KingContext {
+            context,
+            timer: &mut self.round_timer,
+            key,
+            live_members: liveness.get_live_members(),
+        };
         for (token, (_, state)) in &mut self.leases {
             if let LeaseState::Running(king) = state
                 && let Some(conclusion) = king.advance(&mut environment)
             {
                 match &conclusion {
-                    Conclusion::Completed(_) => environment.context.counters.completed_lease_count += 1,
+                    Conclusion::Completed(_) => {
+                        environment.context.counters.completed_lease_count += 1
+                    }
                     Conclusion::Released(reason) => {
                         tracing::warn!(%token, ?reason, "released a lease");
                         environment.context.counters.released_lease_count += 1;
@@ -179,15 +245,34 @@ impl Coordinator {
     /// Returns whether the ledger should learn of `offer` before the next periodic report.
     fn is_offer_urgent(&self, context: &Context, offer: &Offer) -> bool {
         let (old_ranges, new_ranges) = (&self.reported_offer.ranges, &offer.ranges);
-        let count_unleased = |ranges: &[BlockRange]| -> u64 { ranges.iter().map(|range| range.end.saturating_sub(self.stock.get_leased_end(range.epoch))).sum() };
+        let count_unleased = |ranges: &[BlockRange]| -> u64 {
+            ranges
+                .iter()
+                .map(|range| {
+                    range
+                        .end
+                        .saturating_sub(self.stock.get_leased_end(range.epoch))
+                })
+                .sum()
+        };
         let old_count = count_unleased(old_ranges);
-        !old_ranges.iter().map(|range| range.epoch).eq(new_ranges.iter().map(|range| range.epoch)) || (old_count < context.config.pool_block_count / 2 && count_unleased(new_ranges) > old_count)
+        !old_ranges
+            .iter()
+            .map(|range| range.epoch)
+            .eq(new_ranges.iter().map(|range| range.epoch))
+            || (old_count < context.config.pool_block_count / 2
+                && count_unleased(new_ranges) > old_count)
     }
 
     /// Reports new conclusions at once. The periodic report also renews leases and repeats conclusions.
     fn send_report(&mut self, context: &mut Context, liveness: &Liveness, offer: Offer) {
-        let is_periodic = context.clock.check_interval(&mut self.next_renewal_time, context.config.renewal_interval);
-        let has_conclusion = self.leases.values().any(|(_, state)| matches!(state, LeaseState::Concluded(_, calls) if calls.is_empty()));
+        let is_periodic = context
+            .clock
+            .check_interval(&mut self.next_renewal_time, context.config.renewal_interval);
+        let has_conclusion = self
+            .leases
+            .values()
+            .any(|(_, state)| matches!(state, LeaseState::Concluded(_, calls) if calls.is_empty()));
         if !is_periodic && !has_conclusion && !self.is_offer_urgent(context, &offer) {
             return;
         }
@@ -200,15 +285,27 @@ impl Coordinator {
             production_blocks_per_second: self.committee.get_blocks_per_second(),
             discarded_block_count: self.stock.discarded_block_count,
         };
-        let mut report = GroupReport { term: self.term, sequence: self.report_sequence, completions: Vec::new(), releases: Vec::new(), renewals: Vec::new(), offer, health };
+        let mut report = GroupReport {
+            term: self.term,
+            sequence: self.report_sequence,
+            completions: Vec::new(),
+            releases: Vec::new(),
+            renewals: Vec::new(),
+            offer,
+            health,
+        };
         let mut carried_calls = Vec::new();
         for (&token, (_, state)) in &mut self.leases {
             match state {
                 // Without a quorum the leases must expire, so that the other candidate gets the jobs.
-                LeaseState::Running(_) if is_periodic && live_members.is_quorum() => report.renewals.push(token),
+                LeaseState::Running(_) if is_periodic && live_members.is_quorum() => {
+                    report.renewals.push(token)
+                }
                 LeaseState::Concluded(conclusion, calls) if is_periodic || calls.is_empty() => {
                     match conclusion {
-                        Conclusion::Completed(result) => report.completions.push((token, result.clone())),
+                        Conclusion::Completed(result) => {
+                            report.completions.push((token, result.clone()))
+                        }
                         Conclusion::Released(reason) => report.releases.push((token, *reason)),
                     }
                     carried_calls.push(calls);

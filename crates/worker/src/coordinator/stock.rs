@@ -58,7 +58,12 @@ pub(super) struct Stock {
 
 /// Returns the index after the last block of `epoch` that `member` holds.
 pub(super) fn get_held_end(liveness: &Liveness, member: u8, epoch: EpochId) -> u64 {
-    liveness.get_heartbeat(member).stock.iter().find(|entry| entry.0 == epoch).map_or(0, |entry| entry.1)
+    liveness
+        .get_heartbeat(member)
+        .stock
+        .iter()
+        .find(|entry| entry.0 == epoch)
+        .map_or(0, |entry| entry.1)
 }
 
 impl Stock {
@@ -67,13 +72,17 @@ impl Stock {
             self.raise_leased_end(epoch, end);
         }
         self.oldest_epoch = self.oldest_epoch.max(record.oldest_epoch);
-        self.leased_ends.retain(|epoch, _| *epoch >= self.oldest_epoch || self.epochs.contains_key(epoch));
+        self.leased_ends
+            .retain(|epoch, _| *epoch >= self.oldest_epoch || self.epochs.contains_key(epoch));
     }
 
     pub(super) fn record_lease(&mut self, range: BlockRange) {
         self.raise_leased_end(range.epoch, range.end);
         let block_count = range.end.saturating_sub(range.start);
-        self.min_lease_block_count = Some(self.min_lease_block_count.map_or(block_count, |count| count.min(block_count)));
+        self.min_lease_block_count = Some(
+            self.min_lease_block_count
+                .map_or(block_count, |count| count.min(block_count)),
+        );
     }
 
     fn raise_leased_end(&mut self, epoch: EpochId, end: u64) {
@@ -86,11 +95,28 @@ impl Stock {
     }
 
     /// Returns for each epoch the first block that `live_ranges` or a future lease can need.
-    pub(super) fn list_floors(&self, now: Duration, live_ranges: impl Iterator<Item = BlockRange> + Clone) -> Vec<(EpochId, u64)> {
+    pub(super) fn list_floors(
+        &self,
+        now: Duration,
+        live_ranges: impl Iterator<Item = BlockRange> + Clone,
+    ) -> Vec<(EpochId, u64)> {
         let get_floor = |(&id, epoch): (&EpochId, &Epoch)| {
-            let is_dropped = epoch.withdrawal_time.is_some_and(|time| now >= time + WITHDRAWAL_DELAY);
-            let limit = if is_dropped { u64::MAX } else { self.get_leased_end(id) };
-            (id, live_ranges.clone().filter(|range| range.epoch == id).map(|range| range.start).fold(limit, u64::min))
+            let is_dropped = epoch
+                .withdrawal_time
+                .is_some_and(|time| now >= time + WITHDRAWAL_DELAY);
+            let limit = if is_dropped {
+                u64::MAX
+            } else {
+                self.get_leased_end(id)
+            };
+            (
+                id,
+                live_ranges
+                    .clone()
+                    .filter(|range| range.epoch == id)
+                    .map(|range| range.start)
+                    .fold(limit, u64::min),
+            )
         };
         self.epochs.iter().map(get_floor).collect()
     }
@@ -98,27 +124,49 @@ impl Stock {
     /// Ranks the stock, and withdraws what better stock has replaced.
     ///
     /// `current` is the running epoch with the members in its committee.
-    pub(super) fn assess(&mut self, context: &mut Context, liveness: &Liveness, current: Option<(EpochId, MemberSet)>) -> Assessment {
+    pub(super) fn assess(
+        &mut self,
+        context: &mut Context,
+        liveness: &Liveness,
+        current: Option<(EpochId, MemberSet)>,
+    ) -> Assessment {
         let members = liveness.get_staying_members();
         let mut remainders = self.list_remainders(liveness, members);
         let safe_count = SAFE_HOLDER_COUNT.min(members.len());
         remainders.sort_by_key(|remainder| Reverse(remainder.holders.len().min(safe_count)));
 
         let pool_size = context.config.pool_block_count;
-        let is_current = |remainder: &Remainder| current.is_some_and(|(epoch, _)| epoch == remainder.range.epoch);
-        let sum_blocks = |predicate: &dyn Fn(&Remainder) -> bool| -> u64 { remainders.iter().filter(|remainder| predicate(remainder)).map(Remainder::count_blocks).sum() };
+        let is_current = |remainder: &Remainder| {
+            current.is_some_and(|(epoch, _)| epoch == remainder.range.epoch)
+        };
+        let sum_blocks = |predicate: &dyn Fn(&Remainder) -> bool| -> u64 {
+            remainders
+                .iter()
+                .filter(|remainder| predicate(remainder))
+                .map(Remainder::count_blocks)
+                .sum()
+        };
         let committee = current.map_or(members, |(_, committee)| committee);
-        let safe_total = sum_blocks(&|remainder| remainder.holders.len() >= safe_count || is_current(remainder));
-        let complete_total = sum_blocks(&|remainder| (committee - remainder.holders).is_empty() || is_current(remainder));
+        let safe_total =
+            sum_blocks(&|remainder| remainder.holders.len() >= safe_count || is_current(remainder));
+        let complete_total = sum_blocks(&|remainder| {
+            (committee - remainder.holders).is_empty() || is_current(remainder)
+        });
         // Half a pool must be held by every seated member, so that one that restarted is useful again.
-        let missing_block_count = pool_size.saturating_sub(safe_total).max((pool_size / 2).saturating_sub(complete_total));
+        let missing_block_count = pool_size
+            .saturating_sub(safe_total)
+            .max((pool_size / 2).saturating_sub(complete_total));
 
-        let mut assessment = Assessment { ranges: Vec::new(), missing_block_count };
+        let mut assessment = Assessment {
+            ranges: Vec::new(),
+            missing_block_count,
+        };
         let (mut kept_total, mut kept_count) = (0, 0);
         for remainder in &remainders {
             let is_replaced = remainder.holders.len() < safe_count && safe_total >= pool_size;
             let is_excess = kept_total >= 2 * pool_size || kept_count >= MAX_OFFER_RANGE_COUNT - 1;
-            let is_useless = remainder.count_blocks() < self.min_lease_block_count.unwrap_or(1) && remainder.holders.len() >= safe_count;
+            let is_useless = remainder.count_blocks() < self.min_lease_block_count.unwrap_or(1)
+                && remainder.holders.len() >= safe_count;
             let is_obsolete = remainder.range.epoch < self.oldest_epoch;
             if !is_current(remainder) {
                 if members.is_quorum() && (is_replaced || is_excess || is_useless || is_obsolete) {
@@ -137,12 +185,21 @@ impl Stock {
 
     /// Returns the remainders that are not withdrawn, from the oldest epoch to the newest.
     fn list_remainders(&mut self, liveness: &Liveness, members: MemberSet) -> Vec<Remainder> {
-        let list_reported = || MemberSet::ALL.iter().flat_map(|member| &liveness.get_heartbeat(member).stock).map(|entry| entry.0);
-        self.epochs.retain(|id, _| list_reported().any(|epoch| epoch == *id));
+        let list_reported = || {
+            MemberSet::ALL
+                .iter()
+                .flat_map(|member| &liveness.get_heartbeat(member).stock)
+                .map(|entry| entry.0)
+        };
+        self.epochs
+            .retain(|id, _| list_reported().any(|epoch| epoch == *id));
         for epoch in list_reported() {
             self.epochs.entry(epoch).or_default();
         }
-        let open_epochs = self.epochs.iter_mut().filter(|(_, epoch)| epoch.withdrawal_time.is_none());
+        let open_epochs = self
+            .epochs
+            .iter_mut()
+            .filter(|(_, epoch)| epoch.withdrawal_time.is_none());
         open_epochs
             .map(|(&id, epoch)| {
                 let start = self.leased_ends.get(&id).copied().unwrap_or(0);
@@ -154,7 +211,14 @@ impl Stock {
                 ends.sort_unstable();
                 let end = ends[GROUP_SIZE - GROUP_QUORUM];
                 epoch.confirmed_end = epoch.confirmed_end.max(end);
-                Remainder { range: BlockRange { epoch: id, start, end }, holders }
+                Remainder {
+                    range: BlockRange {
+                        epoch: id,
+                        start,
+                        end,
+                    },
+                    holders,
+                }
             })
             .collect()
     }
