@@ -1,1 +1,17 @@
-//! Bulwark's ledger crate.
+//! One ledger shard: the deterministic job state machine, the store of terminal jobs, admission
+//! control and the server around them. `docs/ledger.md` describes the rules.
+//!
+//! [`state::LedgerState`] is pure. [`Ledger`] adds replication and request handling, and takes its
+//! network, disk, clock and [`store::TerminalStore`] as arguments, so that a simulator can run it.
+
+mod admission;
+pub mod command;
+mod format;
+mod machine;
+mod peer;
+mod service;
+pub mod state;
+pub mod store;
+
+pub use format::FormatError;
+pub use service::{ClusterView, Ledger, LedgerOptions};

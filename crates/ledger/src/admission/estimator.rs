@@ -1,0 +1,116 @@
+//! Predicts how long a job waits for one group, and how long the group then takes.
+
+use bulwark_protocol::{ledger_api::REPORT_INTERVAL_MS, time::Timestamp};
+
+use crate::state::{GroupLoad, OFFER_LIFETIME_MS};
+
+/// How long a group that is silent, or that reports no production, is expected to resume.
+const GRACE_PERIOD_MS: u64 = 1500;
+/// The production assumed of a group that has not measured its own yet: about 50 default jobs.
+const INITIAL_BLOCKS_PER_SECOND: u64 = 15_000;
+const INITIAL_SERVICE_MS: f64 = 20.0;
+/// The weight of one sample in the mean service time.
+const SERVICE_GAIN: f64 = 1.0 / 16.0;
+/// The time constant of the measured drain rate.
+const DRAIN_WINDOW_MS: f64 = 1000.0;
+/// The backlogged time that the measured drain rate needs.
+const MIN_BACKLOGGED_MS: f64 = 300.0;
+
+pub(super) struct Forecast {
+    /// The time until the lease.
+    pub wait_ms: f64,
+    /// The time from the lease to the result.
+    pub service_ms: f64,
+    pub is_idle: bool,
+}
+
+#[derive(Default)]
+pub(super) struct GroupEstimator {
+    /// Admitted submissions that are still in the log.
+    pub reserved_count: u64,
+    pub reserved_block_count: u64,
+    service_ms: Option<f64>,
+    /// The newest positive production rate, and the time of its report.
+    production: Option<(u64, Timestamp)>,
+    previous_load: GroupLoad,
+    /// Blocks leased since `previous_load`.
+    leased_block_count: u64,
+    /// Decayed sums over the intervals that began and ended with a queue.
+    backlogged_ms: f64,
+    drained_block_count: f64,
+}
+
+impl GroupEstimator {
+    pub fn observe_lease(&mut self, block_count: u64) {
+        self.leased_block_count += block_count;
+    }
+
+    /// A sample counts as at most twice the mean, so the jobs of one pause move the mean little.
+    pub fn observe_result(&mut self, duration_ms: u64) {
+        let mean_ms = self.service_ms.get_or_insert(INITIAL_SERVICE_MS);
+        let sample_ms = (duration_ms as f64).min(2.0 * *mean_ms + INITIAL_SERVICE_MS);
+        *mean_ms += SERVICE_GAIN * (sample_ms - *mean_ms);
+    }
+
+    pub fn observe_offer(&mut self, load: &GroupLoad) {
+        match load.production_blocks_per_second {
+            0 => _ = (self.production).get_or_insert((INITIAL_BLOCKS_PER_SECOND, load.reported_at)),
+            rate => self.production = Some((rate, load.reported_at)),
+        }
+        let interval_ms = (load.reported_at).get_ms_since(self.previous_load.reported_at);
+        let decay = (-(interval_ms as f64) / DRAIN_WINDOW_MS).exp();
+        self.backlogged_ms *= decay;
+        self.drained_block_count *= decay;
+        // A longer interval is a pause of the coordinator or of the ledger, not the group's rate.
+        let is_regular = interval_ms <= REPORT_INTERVAL_MS * 5 / 4;
+        if is_regular && load.queued_count > 0.0 && self.previous_load.queued_count > 0.0 {
+            self.backlogged_ms += interval_ms as f64;
+            self.drained_block_count += self.leased_block_count as f64;
+        }
+        (self.previous_load, self.leased_block_count) = (*load, 0);
+    }
+
+    /// Returns `None` if the group is not expected to lease a job of `block_count` blocks.
+    pub fn forecast_job(
+        &self,
+        load: &GroupLoad,
+        silence_ms: u64,
+        block_count: u64,
+    ) -> Option<Forecast> {
+        if silence_ms > GRACE_PERIOD_MS || !load.has_quorum || load.max_lease_count == 0 {
+            return None;
+        }
+        let service_ms = self.service_ms.unwrap_or(INITIAL_SERVICE_MS);
+        let waiting_count = load.queued_count + self.reserved_count as f64;
+        let waiting_blocks = load.queued_block_count + self.reserved_block_count as f64;
+
+        let slot_count = f64::from(load.max_lease_count);
+        let missing_slots = waiting_count + f64::from(load.leased_count) + 1.0 - slot_count;
+        let slot_wait_ms = missing_slots * service_ms / slot_count;
+
+        let missing_blocks = waiting_blocks + block_count as f64 - load.stock_block_count as f64;
+        let stock_wait_ms = if missing_blocks > 0.0 {
+            1000.0 * missing_blocks / self.get_production_rate(load)? as f64
+        } else {
+            0.0
+        };
+
+        // The reported rates are upper bounds when generation and evaluation compete for the CPU.
+        let measured_wait_ms = if self.backlogged_ms >= MIN_BACKLOGGED_MS {
+            load.queued_block_count * self.backlogged_ms / self.drained_block_count.max(1.0)
+        } else {
+            0.0
+        };
+        let overdue_ms = silence_ms.saturating_sub(OFFER_LIFETIME_MS) as f64;
+        Some(Forecast {
+            wait_ms: slot_wait_ms.max(stock_wait_ms).max(measured_wait_ms) + overdue_ms,
+            service_ms,
+            is_idle: load.leased_count == 0 && waiting_count == 0.0,
+        })
+    }
+
+    fn get_production_rate(&self, load: &GroupLoad) -> Option<u64> {
+        let (rate, reported_at) = self.production?;
+        (load.reported_at.get_ms_since(reported_at) <= GRACE_PERIOD_MS).then_some(rate)
+    }
+}

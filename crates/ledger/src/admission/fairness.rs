@@ -1,0 +1,71 @@
+//! Max-min fair shares of the admitted rate.
+
+use std::collections::BTreeMap;
+
+use bulwark_protocol::{ids::BankId, time::Timestamp};
+
+/// The time constant of the rates.
+const WINDOW_MS: f64 = 2000.0;
+const UPDATE_INTERVAL_MS: u64 = 20;
+
+/// Exponentially decayed block counts.
+#[derive(Default, Clone, Copy)]
+struct Demand {
+    offered: f64,
+    admitted: f64,
+}
+
+#[derive(Default)]
+pub(super) struct FairShares {
+    demands: BTreeMap<BankId, Demand>,
+    updated_at: Timestamp,
+    /// Capping every bank's offered count at this value gives the admitted total.
+    share: f64,
+}
+
+impl FairShares {
+    pub fn record_request(
+        &mut self,
+        bank: BankId,
+        block_count: u64,
+        is_admitted: bool,
+        now: Timestamp,
+    ) {
+        self.update_share(now);
+        let demand = self.demands.entry(bank).or_default();
+        demand.offered += block_count as f64;
+        if is_admitted {
+            demand.admitted += block_count as f64;
+        }
+    }
+
+    /// Returns the ratio of what `bank` gets to the fair share, or `None` if it asks for less than
+    /// that share. While nothing is refused, the share is the heaviest bank's demand.
+    pub fn compare_with_share(&mut self, bank: BankId, now: Timestamp) -> Option<f64> {
+        self.update_share(now);
+        let demand = self.demands.get(&bank)?;
+        (demand.offered >= 0.999 * self.share).then(|| demand.admitted / self.share.max(1.0))
+    }
+
+    fn update_share(&mut self, now: Timestamp) {
+        let elapsed_ms = now.get_ms_since(self.updated_at);
+        if elapsed_ms < UPDATE_INTERVAL_MS {
+            return;
+        }
+        self.updated_at = now;
+        let decay = (-(elapsed_ms as f64) / WINDOW_MS).exp();
+        let mut remaining = 0.0;
+        let mut offered_counts = Vec::with_capacity(self.demands.len());
+        for demand in self.demands.values_mut() {
+            demand.offered *= decay;
+            demand.admitted *= decay;
+            remaining += demand.admitted;
+            offered_counts.push(demand.offered);
+        }
+        offered_counts.sort_unstable_by(f64::total_cmp);
+        for (index, &offered) in offered_counts.iter().enumerate() {
+            self.share = offered.min(remaining / (offered_counts.len() - index) as f64);
+            remaining -= self.share;
+        }
+    }
+}

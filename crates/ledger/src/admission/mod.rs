@@ -1,0 +1,213 @@
+//! Admission control: refuses what cannot finish in time, and the heaviest banks' excess first.
+//!
+//! Its estimates are local to a replica and never affect the replicated state. Every replica keeps
+//! the group estimates current, so a new leader starts with them. See `journal/ledger-admission.md`.
+
+mod congestion;
+mod estimator;
+mod fairness;
+#[cfg(test)]
+mod tests;
+
+use std::collections::BTreeMap;
+
+use bulwark_protocol::{ids::GroupId, job::JobHeader, time::Timestamp};
+
+use self::{
+    congestion::{CongestionDetector, TARGET_WAIT_MS},
+    estimator::{Forecast, GroupEstimator},
+    fairness::FairShares,
+};
+use crate::state::{Event, LedgerState};
+
+/// The part of a job's slack that its predicted wait may use. The rest absorbs errors and faults.
+const MAX_SLACK_FRACTION: f64 = 0.6;
+/// The same for a bank above its fair share, so that the others still have room at a burst's start.
+const HEAVY_SLACK_FRACTION: f64 = 0.3;
+/// A longer timeout does not entitle a job to a longer queue.
+const MAX_SLACK_MS: f64 = 3000.0;
+/// An evaluation that takes longer than this is taken to queue inside its group.
+const MAX_UNLOADED_SERVICE_MS: f64 = 500.0;
+const MAX_LIVE_BYTES: u64 = 256 << 20;
+const MAX_BANK_LIVE_BYTES: u64 = 64 << 20;
+const RETRY_AFTER_RANGE_MS: (f64, f64) = (100.0, 2000.0);
+
+/// A job that asks for admission.
+#[derive(Clone, Copy)]
+pub(crate) struct Applicant<'a> {
+    pub header: &'a JobHeader,
+    pub block_count: u64,
+    pub cutoff: Timestamp,
+}
+
+/// A refusal.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) struct Refusal {
+    /// The label of the refusal in metrics.
+    pub reason: &'static str,
+    pub retry_after_ms: u32,
+}
+
+impl Refusal {
+    pub fn new(reason: &'static str, wait_ms: f64) -> Self {
+        let (min_ms, max_ms) = RETRY_AFTER_RANGE_MS;
+        Self {
+            reason,
+            retry_after_ms: wait_ms.clamp(min_ms, max_ms) as u32,
+        }
+    }
+}
+
+/// What admitted submissions will add to the state once the log has applied them.
+#[derive(Debug, Clone, Copy)]
+pub(crate) struct Reservation {
+    group: GroupId,
+    block_count: u64,
+    byte_count: u64,
+}
+
+#[derive(Default)]
+pub(crate) struct Admission {
+    groups: BTreeMap<GroupId, GroupEstimator>,
+    shares: FairShares,
+    congestion: CongestionDetector,
+    reserved_bytes: u64,
+    pub refused_count: u64,
+}
+
+impl Admission {
+    /// Updates the estimates from the `events` of the entry that `state` applied last.
+    pub fn observe_events(&mut self, state: &LedgerState, events: &[Event]) {
+        for event in events {
+            match *event {
+                Event::Leased {
+                    group, block_count, ..
+                } => (self.groups.entry(group).or_default()).observe_lease(block_count),
+                Event::Evaluated { group, duration_ms } => {
+                    (self.groups.entry(group).or_default()).observe_result(duration_ms);
+                }
+                Event::Offered(group) => (self.groups.entry(group).or_default())
+                    .observe_offer(&state.measure_group_load(group)),
+                _ => {}
+            }
+        }
+    }
+
+    /// Returns the candidate that is expected to take `applicant`, or the reason to refuse it.
+    pub fn check_applicant(
+        &mut self,
+        state: &LedgerState,
+        applicant: Applicant<'_>,
+        now: Timestamp,
+    ) -> Result<GroupId, Refusal> {
+        let decision = self.decide_admission(state, applicant, now);
+        if decision.is_err() {
+            self.refused_count += 1;
+            (self.shares).record_request(
+                applicant.header.submitter,
+                applicant.block_count,
+                false,
+                now,
+            );
+        }
+        decision
+    }
+
+    /// Admits `applicant` to `group`. The caller releases the reservation when its proposal ends.
+    pub fn reserve_capacity(
+        &mut self,
+        applicant: Applicant<'_>,
+        group: GroupId,
+        byte_count: u64,
+        now: Timestamp,
+    ) -> Reservation {
+        let block_count = applicant.block_count;
+        (self.shares).record_request(applicant.header.submitter, block_count, true, now);
+        let estimator = self.groups.entry(group).or_default();
+        estimator.reserved_count += 1;
+        estimator.reserved_block_count += block_count;
+        self.reserved_bytes += byte_count;
+        Reservation {
+            group,
+            block_count,
+            byte_count,
+        }
+    }
+
+    pub fn release_reservation(&mut self, reservation: Reservation) {
+        let estimator = self.groups.entry(reservation.group).or_default();
+        estimator.reserved_count -= 1;
+        estimator.reserved_block_count -= reservation.block_count;
+        self.reserved_bytes -= reservation.byte_count;
+    }
+
+    fn decide_admission(
+        &mut self,
+        state: &LedgerState,
+        applicant: Applicant<'_>,
+        now: Timestamp,
+    ) -> Result<GroupId, Refusal> {
+        let bank = applicant.header.submitter;
+        if now >= applicant.cutoff {
+            return Err(Refusal::new("past_cutoff", 0.0));
+        }
+        let (live_bytes, bank_bytes) = state.measure_live_bytes(bank);
+        if live_bytes + self.reserved_bytes >= MAX_LIVE_BYTES || bank_bytes >= MAX_BANK_LIVE_BYTES {
+            return Err(Refusal::new("memory", 1000.0));
+        }
+        let Some((group, forecast)) = self.select_candidate(state, applicant, now) else {
+            return Err(Refusal::new("no_candidate", 500.0));
+        };
+        let Forecast {
+            wait_ms,
+            service_ms,
+            is_idle,
+        } = forecast;
+        let is_congested = self.congestion.observe_wait(wait_ms, now);
+        // An idle group is never refused work, so an outdated service time gets a new sample.
+        if is_idle && wait_ms == 0.0 {
+            return Ok(group);
+        }
+        let remaining_ms = applicant.cutoff.get_ms_since(now) as f64;
+        let slack_ms = (remaining_ms - service_ms).min(MAX_SLACK_MS);
+        if wait_ms > MAX_SLACK_FRACTION * slack_ms {
+            return Err(Refusal::new("deadline", wait_ms));
+        }
+        let delay_ms = wait_ms + (service_ms - MAX_UNLOADED_SERVICE_MS).max(0.0);
+        if delay_ms > 0.0
+            && let Some(share_ratio) = self.shares.compare_with_share(bank, now)
+        {
+            let mut limit_ms = HEAVY_SLACK_FRACTION * slack_ms;
+            if is_congested {
+                // Of several heavy banks, the one that gets less tolerates a longer queue.
+                limit_ms = limit_ms.min(TARGET_WAIT_MS / share_ratio.powi(4).min(2.0));
+            }
+            if delay_ms > limit_ms {
+                self.congestion.observe_refusal(now);
+                return Err(Refusal::new("fair_share", delay_ms));
+            }
+        }
+        Ok(group)
+    }
+
+    fn select_candidate(
+        &mut self,
+        state: &LedgerState,
+        applicant: Applicant<'_>,
+        now: Timestamp,
+    ) -> Option<(GroupId, Forecast)> {
+        (applicant.header.candidates.iter())
+            .filter_map(|&group| {
+                let load = state.measure_group_load(group);
+                let silence_ms = state.measure_silence_ms(&load, now);
+                let estimator = self.groups.entry(group).or_default();
+                Some((
+                    group,
+                    estimator.forecast_job(&load, silence_ms, applicant.block_count)?,
+                ))
+            })
+            .min_by(|(_, left), (_, right)| {
+                (left.wait_ms + left.service_ms).total_cmp(&(right.wait_ms + right.service_ms))
+            })
+    }
+}

@@ -1,0 +1,1 @@
+//! Admission control against a model of the groups.

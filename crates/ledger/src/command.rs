@@ -1,0 +1,109 @@
+//! The commands in a shard's log.
+//!
+//! A command carries every setting and stored fact that its application needs, so all replicas
+//! agree whatever topology each has loaded. The leader validates a command before it proposes it.
+
+use std::sync::Arc;
+
+use bulwark_protocol::{
+    ids::{BankId, FencingToken, GroupId, WorkerId},
+    job::Job,
+    ledger_api::{GroupKey, GroupRecord, GroupReport, JobRecord},
+    time::Timestamp,
+};
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::format::{FormatError, decode_versioned, encode_versioned};
+
+/// One change of a [`crate::state::LedgerState`].
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub enum Command {
+    /// Admits a job and holds its fee.
+    Submit(Submission),
+    /// Removes callbacks from a bank's outbox.
+    AcknowledgeCallbacks {
+        /// The outbox's owner.
+        bank: BankId,
+        /// The callbacks' bank sequence numbers.
+        sequences: Vec<u64>,
+    },
+    /// Enqueues the callback of a terminal job again.
+    Redeliver(JobRecord),
+    /// Records a group's key unless it has one.
+    RegisterKey {
+        /// The key's owner.
+        group: GroupId,
+        /// The key.
+        key: GroupKey,
+    },
+    /// Starts a coordinator term, if the group's term is `previous_term`.
+    ClaimCoordinator {
+        /// The new coordinator.
+        worker: WorkerId,
+        /// The term to replace.
+        previous_term: u64,
+        /// The worker's boot ID.
+        incarnation: u64,
+    },
+    /// Applies a coordinator's report, whose signatures the leader has verified.
+    Report {
+        /// The reporting worker.
+        worker: WorkerId,
+        /// The report.
+        report: GroupReport,
+    },
+    /// Ends the retention of the oldest terminal entries.
+    Prune {
+        /// The first entry to keep.
+        first_sequence: u64,
+        /// The first entry to keep of each bank, by bank sequence number.
+        first_bank_sequences: Vec<(BankId, u64)>,
+    },
+}
+
+/// A job, with the settings at its admission.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Submission {
+    /// The job.
+    pub job: Arc<Job>,
+    /// The fee to hold.
+    pub fee_cents: u64,
+    /// The deadline less the clock-skew bound.
+    pub cutoff: Timestamp,
+    /// The proposer found no retained entry of this job below this sequence number.
+    pub checked_sequence: u64,
+}
+
+/// The result of one [`Command`].
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub enum CommandResult {
+    /// The submitted job is saved.
+    Admitted,
+    /// The submission had no effect, because the job exists or `checked_sequence` is too old. The
+    /// proposer looks the job up again.
+    PossibleDuplicate,
+    /// The submission had no effect, because its cut-off has passed.
+    PastCutoff,
+    /// The group's state after the command. For a report, its term is not current.
+    Group(Box<GroupRecord>),
+    /// The report is applied.
+    Reported {
+        /// The renewed tokens that are not live.
+        lost_tokens: Vec<FencingToken>,
+    },
+    /// The command is applied.
+    Done,
+}
+
+impl Command {
+    /// Returns the bytes to propose.
+    pub fn encode(&self) -> Bytes {
+        encode_versioned(self)
+    }
+
+    /// Decodes the output of [`Command::encode`].
+    pub fn decode(bytes: &[u8]) -> Result<Self, FormatError> {
+        decode_versioned(bytes)
+    }
+}

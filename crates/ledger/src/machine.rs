@@ -1,0 +1,202 @@
+//! Connects the pure state to replication, the terminal store and waiting requests.
+
+use std::{collections::BTreeMap, ops::Range, sync::Arc};
+
+use bulwark_consensus::{
+    AppliedEntry, Network, ReplicaIndex, RestoreSource, SnapshotFuture, StateMachine,
+    StateMachineError,
+};
+use bulwark_protocol::ids::{BankId, GroupId};
+use parking_lot::Mutex;
+use tokio::sync::{Notify, watch};
+
+use crate::{
+    admission::Admission,
+    command::CommandResult,
+    format::FormatError,
+    peer::fetch_entries,
+    state::{Event, JobKey, LedgerState},
+    store::{StoreError, TerminalStore},
+};
+
+/// How many fetched entries are buffered before they are written.
+const MAX_FETCHED_UNPERSISTED_COUNT: u64 = 100_000;
+
+/// What a long poll waits for.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Topic {
+    TerminalState(JobKey),
+    Callback(BankId),
+    Lease(GroupId),
+}
+
+/// The state, and what must change atomically with it.
+#[derive(Default)]
+pub(crate) struct Core {
+    pub state: LedgerState,
+    pub admission: Admission,
+    /// Dropping a sender wakes its subscribers.
+    topics: BTreeMap<Topic, watch::Sender<()>>,
+}
+
+impl Core {
+    /// Returns a receiver whose `changed` returns at the next event of `topic`.
+    pub fn subscribe_topic(&mut self, topic: Topic) -> watch::Receiver<()> {
+        self.topics.entry(topic).or_default().subscribe()
+    }
+}
+
+/// What the state machine shares with the request handlers.
+pub(crate) struct Shared {
+    pub core: Mutex<Core>,
+    pub store: Arc<dyn TerminalStore>,
+    pub entry_applied: Notify,
+}
+
+pub(crate) struct Machine {
+    pub shared: Arc<Shared>,
+    pub network: Arc<dyn Network>,
+    /// The store has every retained entry below this number, from fetches that may have failed later.
+    pub fetched_sequence: u64,
+}
+
+impl From<StoreError> for StateMachineError {
+    fn from(error: StoreError) -> Self {
+        match error {
+            StoreError::Corrupt(reason) => Self::Corrupt(reason),
+            StoreError::Failed(_) => Self::Fatal(error.to_string()),
+        }
+    }
+}
+
+impl From<FormatError> for StateMachineError {
+    fn from(error: FormatError) -> Self {
+        Self::Fatal(error.to_string())
+    }
+}
+
+impl Shared {
+    async fn persist_entries(&self, first_sequence: u64) -> Result<(), StoreError> {
+        let result = self.store.clone().persist_entries(first_sequence).await;
+        if let Err(StoreError::Corrupt(_)) = result {
+            self.store.mark_corrupt();
+        }
+        result
+    }
+}
+
+impl Machine {
+    fn check_store(&self, retained: Range<u64>) -> Result<(), StoreError> {
+        let stored_end = self.shared.store.get_persisted_end()?;
+        if !retained.is_empty() && stored_end < retained.end {
+            return Err(StoreError::Corrupt(format!(
+                "it ends at entry {stored_end}, and the snapshot at {}",
+                retained.end
+            )));
+        }
+        Ok(())
+    }
+
+    async fn fetch_missing_entries(
+        &mut self,
+        retained: Range<u64>,
+        replica_index: ReplicaIndex,
+    ) -> Result<(), StateMachineError> {
+        let applied_sequence = self.shared.core.lock().state.get_retained_sequences().end;
+        let mut next_sequence = (retained.start).max(applied_sequence.max(self.fetched_sequence));
+        let mut persisted_sequence = next_sequence;
+        while next_sequence < retained.end {
+            let entries = fetch_entries(&*self.network, replica_index, next_sequence..retained.end)
+                .await
+                .map_err(StateMachineError::PeerUnavailable)?;
+            for entry in entries {
+                next_sequence = entry.sequence + 1;
+                self.shared.store.append_entry(entry);
+            }
+            self.fetched_sequence = next_sequence;
+            if next_sequence - persisted_sequence >= MAX_FETCHED_UNPERSISTED_COUNT {
+                self.shared.persist_entries(0).await?;
+                persisted_sequence = next_sequence;
+                tracing::info!(
+                    next_sequence,
+                    end_sequence = retained.end,
+                    "fetching terminal jobs"
+                );
+            }
+        }
+        Ok(self.shared.persist_entries(0).await?)
+    }
+}
+
+impl StateMachine for Machine {
+    type Response = CommandResult;
+
+    async fn apply(
+        &mut self,
+        entry: AppliedEntry,
+    ) -> Result<Vec<CommandResult>, StateMachineError> {
+        let mut events = Vec::new();
+        let mut senders = Vec::new();
+        let mut guard = self.shared.core.lock();
+        let core = &mut *guard;
+        let results = core.state.apply_entry(&entry, &mut events)?;
+        core.admission.observe_events(&core.state, &events);
+        for event in events {
+            let mut take_topic = |topic| senders.extend(core.topics.remove(&topic));
+            match event {
+                Event::Terminal(entry) => {
+                    let key = JobKey::from(&entry.record.header);
+                    take_topic(Topic::TerminalState(key));
+                    take_topic(Topic::Callback(key.bank));
+                    self.shared.store.append_entry(entry);
+                }
+                Event::Leased { group, .. } | Event::CoordinatorChanged(group) => {
+                    take_topic(Topic::Lease(group));
+                }
+                Event::LeaseExpired(group) => {
+                    metrics::counter!("bulwark_ledger_expired_leases_total").increment(1);
+                    tracing::debug!(%group, "a lease expired");
+                }
+                Event::Evaluated { .. } | Event::Offered(_) => {}
+            }
+        }
+        drop(guard);
+        self.shared.entry_applied.notify_one();
+        Ok(results)
+    }
+
+    fn build_snapshot(&mut self) -> SnapshotFuture {
+        let state = self.shared.core.lock().state.clone();
+        let shared = self.shared.clone();
+        Box::pin(async move {
+            (shared.persist_entries(state.get_retained_sequences().start)).await?;
+            Ok(state.encode_snapshot())
+        })
+    }
+
+    async fn restore(&mut self, source: RestoreSource) -> Result<(), StateMachineError> {
+        let state = match source {
+            RestoreSource::Empty => {
+                self.shared.store.clone().clear_entries().await?;
+                LedgerState::default()
+            }
+            RestoreSource::Local { snapshot } => {
+                let state = LedgerState::decode_snapshot(&snapshot)?;
+                self.check_store(state.get_retained_sequences())?;
+                state
+            }
+            RestoreSource::Peer {
+                snapshot,
+                replica_index,
+            } => {
+                let state = LedgerState::decode_snapshot(&snapshot)?;
+                (self.fetch_missing_entries(state.get_retained_sequences(), replica_index)).await?;
+                state
+            }
+        };
+        let mut core = self.shared.core.lock();
+        core.state = state;
+        core.topics.clear();
+        Ok(())
+    }
+}

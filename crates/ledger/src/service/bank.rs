@@ -1,0 +1,134 @@
+//! The requests of agents. Each acts on the caller's own jobs, outbox and account.
+
+use std::sync::atomic::Ordering;
+
+use bulwark_protocol::{
+    ids::BankId,
+    ledger_api::{
+        BankRequest, BankResponse, Directory, JobRecord, JobState, LeaderHint, MAX_BATCH_COUNT,
+        ShardTotals,
+    },
+};
+use tokio::time::Instant;
+
+use super::{
+    Ledger, RequestError, compute_wait_deadline,
+    history::{limit_count, list_records},
+    validation::{check_count, require},
+};
+use crate::{command::Command, machine::Topic, state::JobKey, store::EntryKey};
+
+impl Ledger {
+    pub(super) async fn handle_bank_request(
+        &self,
+        bank: BankId,
+        request: BankRequest,
+    ) -> Result<BankResponse, RequestError> {
+        let is_member = (self.get_view)().topology.banks.contains_key(&bank);
+        require!(is_member, "{bank} is not a member bank");
+        self.get_leader_time()?;
+        let wrap_job = |record: Option<_>| record.map_or(BankResponse::NotFound, BankResponse::Job);
+        Ok(match request {
+            BankRequest::Submit(job) => self.submit_job(bank, job).await?,
+            BankRequest::CheckAdmission {
+                header,
+                block_count,
+            } => self.check_admission(bank, &header, block_count).await?,
+            BankRequest::GetJob { job_id, wait_ms } => {
+                wrap_job(self.read_job(JobKey { bank, job_id }, wait_ms).await?)
+            }
+            BankRequest::GetDirectory => BankResponse::Directory(self.build_directory()?),
+            BankRequest::GetGroupKeys => {
+                BankResponse::GroupKeys(self.shared.core.lock().state.list_group_keys().collect())
+            }
+            BankRequest::PollCallbacks {
+                after_sequence,
+                max_count,
+                wait_ms,
+            } => BankResponse::Callbacks(
+                self.poll_callbacks(bank, after_sequence, max_count, wait_ms)
+                    .await?,
+            ),
+            BankRequest::AcknowledgeCallbacks(sequences) => {
+                check_count("AcknowledgeCallbacks", sequences.len(), MAX_BATCH_COUNT)?;
+                self.propose_command(Command::AcknowledgeCallbacks { bank, sequences })
+                    .await?;
+                BankResponse::Done
+            }
+            BankRequest::Redeliver(job_id) => {
+                wrap_job(self.redeliver_callback(JobKey { bank, job_id }).await?)
+            }
+            BankRequest::GetAccount => {
+                self.replica.wait_for_linearizable_read().await?;
+                BankResponse::Account(self.shared.core.lock().state.get_account(bank))
+            }
+            BankRequest::ListJobs {
+                after_sequence,
+                decided_from,
+                max_count,
+            } => BankResponse::Jobs(
+                self.list_jobs(bank, after_sequence, decided_from, max_count)
+                    .await?,
+            ),
+        })
+    }
+
+    fn build_directory(&self) -> Result<Directory, RequestError> {
+        let ledger_time = self.get_leader_time()?;
+        let leader = LeaderHint {
+            term: self.status.borrow().term,
+            replica: self.config.replica_index,
+        };
+        let topology = (self.get_view)().topology;
+        let core = self.shared.core.lock();
+        Ok(Directory {
+            ledger_time,
+            leader,
+            voter_mask: self.voter_mask.load(Ordering::Relaxed) | 1 << leader.replica,
+            totals: ShardTotals {
+                refused_count: core.admission.refused_count,
+                ..core.state.get_totals().clone()
+            },
+            groups: (core.state.list_group_statuses(ledger_time))
+                .filter(|status| topology.groups.contains_key(&status.group))
+                .collect(),
+        })
+    }
+
+    async fn poll_callbacks(
+        &self,
+        bank: BankId,
+        after_sequence: u64,
+        max_count: u32,
+        wait_ms: u32,
+    ) -> Result<Vec<(u64, JobRecord)>, RequestError> {
+        let deadline = compute_wait_deadline(wait_ms);
+        let keys = loop {
+            let subscription = {
+                let mut core = self.shared.core.lock();
+                let keys: Vec<_> = (core.state.list_callbacks(bank, after_sequence))
+                    .take(limit_count(max_count))
+                    .map(|sequence| EntryKey::Bank(bank, sequence))
+                    .collect();
+                if !keys.is_empty() || Instant::now() >= deadline {
+                    break keys;
+                }
+                core.subscribe_topic(Topic::Callback(bank))
+            };
+            self.wait_for_event(subscription, deadline).await?;
+        };
+        Ok(list_records(self.read_entries(keys).await?))
+    }
+
+    /// A live job is returned unchanged, since its callback is still to come.
+    async fn redeliver_callback(&self, key: JobKey) -> Result<Option<JobRecord>, RequestError> {
+        let record = self.read_job(key, 0).await?;
+        if let Some(record) = &record
+            && !matches!(record.state, JobState::Queued | JobState::Leased)
+        {
+            self.propose_command(Command::Redeliver(record.clone()))
+                .await?;
+        }
+        Ok(record)
+    }
+}

@@ -1,0 +1,199 @@
+//! Reads of jobs, live or terminal.
+
+use std::{ops::Range, sync::Arc, time::Duration};
+
+use bulwark_protocol::{
+    ids::BankId,
+    ledger_api::{JobRecord, MAX_BATCH_COUNT},
+    time::Timestamp,
+};
+use tokio::time::Instant;
+
+use super::{Ledger, RequestError, compute_wait_deadline};
+use crate::{
+    machine::Topic,
+    peer::{MAX_FETCH_COUNT, PeerResponse},
+    state::JobKey,
+    store::{EntryKey, StoreError, TerminalEntry},
+};
+
+/// How often a read after the cut-off checks again, if no entry wakes it.
+const CUTOFF_RECHECK_INTERVAL: Duration = Duration::from_millis(100);
+
+/// What this replica has applied of a job.
+pub(super) enum Lookup {
+    Live {
+        record: JobRecord,
+        cutoff: Timestamp,
+    },
+    Terminal(JobRecord),
+    /// The job is not live, and has no retained entry below `checked_sequence`.
+    Absent {
+        checked_sequence: u64,
+    },
+}
+
+pub(super) fn list_records(
+    entries: impl IntoIterator<Item = Arc<TerminalEntry>>,
+) -> Vec<(u64, JobRecord)> {
+    (entries.into_iter())
+        .map(|entry| (entry.bank_sequence, Arc::unwrap_or_clone(entry).record))
+        .collect()
+}
+
+pub(super) fn limit_count(max_count: u32) -> usize {
+    (max_count as usize).clamp(1, MAX_BATCH_COUNT)
+}
+
+impl Ledger {
+    pub(super) fn look_up_job(&self, key: JobKey) -> Result<Lookup, StoreError> {
+        loop {
+            let retained = {
+                let core = self.shared.core.lock();
+                if let Some((record, cutoff)) = core.state.get_live_job(key) {
+                    return Ok(Lookup::Live { record, cutoff });
+                }
+                core.state.get_retained_sequences()
+            };
+            let entry = (self.shared.store.get_entry(EntryKey::Job(key))?)
+                .filter(|entry| JobKey::from(&entry.record.header) == key);
+            match entry {
+                Some(entry) if retained.contains(&entry.sequence) => {
+                    return Ok(Lookup::Terminal(Arc::unwrap_or_clone(entry).record));
+                }
+                // The job ended after the state was read.
+                Some(entry) if self.get_retained_sequences().contains(&entry.sequence) => {}
+                _ => {
+                    return Ok(Lookup::Absent {
+                        checked_sequence: retained.end,
+                    });
+                }
+            }
+        }
+    }
+
+    pub(super) fn get_retained_sequences(&self) -> Range<u64> {
+        self.shared.core.lock().state.get_retained_sequences()
+    }
+
+    /// Reads job `key` linearizably. It waits up to `wait_ms` for the terminal state, and without
+    /// limit once the job's cut-off has passed.
+    pub(super) async fn read_job(
+        &self,
+        key: JobKey,
+        wait_ms: u32,
+    ) -> Result<Option<JobRecord>, RequestError> {
+        let deadline = compute_wait_deadline(wait_ms);
+        let mut is_confirmed = false;
+        loop {
+            let wake_time = match self.look_up_job(key)? {
+                // A terminal state is final, so reading it needs no proof of leadership.
+                Lookup::Terminal(record) => return Ok(Some(record)),
+                Lookup::Live { .. } if Instant::now() < deadline => deadline,
+                _ if !is_confirmed => {
+                    self.replica.wait_for_linearizable_read().await?;
+                    is_confirmed = true;
+                    continue;
+                }
+                Lookup::Absent { .. } => return Ok(None),
+                Lookup::Live { record, cutoff } => {
+                    if self.get_leader_time()? < cutoff {
+                        return Ok(Some(record));
+                    }
+                    self.replica.request_tick();
+                    Instant::now() + CUTOFF_RECHECK_INTERVAL
+                }
+            };
+            let subscription = {
+                let mut core = self.shared.core.lock();
+                let is_live = core.state.is_live(key);
+                is_live.then(|| core.subscribe_topic(Topic::TerminalState(key)))
+            };
+            if let Some(subscription) = subscription {
+                self.wait_for_event(subscription, wake_time).await?;
+            }
+        }
+    }
+
+    /// Returns the entries of `keys`, which the state has applied, less those pruned meanwhile.
+    pub(super) async fn read_entries(
+        &self,
+        keys: Vec<EntryKey>,
+    ) -> Result<Vec<Arc<TerminalEntry>>, StoreError> {
+        let entries = self.shared.store.clone().read_entries(keys.clone()).await?;
+        for (key, _) in (keys.iter().zip(&entries)).filter(|(_, entry)| entry.is_none()) {
+            let state = &self.shared.core.lock().state;
+            let is_retained = match *key {
+                EntryKey::Sequence(sequence) => state.get_retained_sequences().contains(&sequence),
+                EntryKey::Bank(bank, sequence) => {
+                    state.get_bank_sequences(bank).contains(&sequence)
+                }
+                EntryKey::Job(_) => false,
+            };
+            if is_retained {
+                return Err(StoreError::Corrupt(format!("entry {key:?} is missing")));
+            }
+        }
+        Ok(entries.into_iter().flatten().collect())
+    }
+
+    /// Returns the first of `sequences` whose entry was appended at or after `time`, or their end.
+    pub(super) async fn find_first_since(
+        &self,
+        mut sequences: Range<u64>,
+        build_key: impl Fn(u64) -> EntryKey,
+        time: Timestamp,
+    ) -> Result<u64, StoreError> {
+        // The first probe is the start, which settles every page of a listing but the first.
+        let mut probe = sequences.start;
+        while !sequences.is_empty() {
+            match self.read_entries(vec![build_key(probe)]).await?.pop() {
+                Some(entry) if entry.appended_at >= time => sequences.end = probe,
+                _ => sequences.start = probe + 1,
+            }
+            probe = sequences.start.midpoint(sequences.end);
+        }
+        Ok(sequences.end)
+    }
+
+    pub(super) async fn list_jobs(
+        &self,
+        bank: BankId,
+        after_sequence: u64,
+        decided_from: Timestamp,
+        max_count: u32,
+    ) -> Result<Vec<(u64, JobRecord)>, RequestError> {
+        self.replica.wait_for_linearizable_read().await?;
+        let build_key = |sequence| EntryKey::Bank(bank, sequence);
+        let retained = self.shared.core.lock().state.get_bank_sequences(bank);
+        let sequences = retained.start.max(after_sequence.saturating_add(1))..retained.end;
+        let start = (self.find_first_since(sequences, build_key, decided_from)).await?;
+        let mut remaining = start..retained.end;
+        let mut records = Vec::new();
+        while records.len() < limit_count(max_count) && !remaining.is_empty() {
+            let keys = (remaining
+                .by_ref()
+                .take(limit_count(max_count) - records.len()))
+            .map(build_key);
+            let entries = self.read_entries(keys.collect()).await?;
+            records.extend(list_records(
+                entries.into_iter().filter(|entry| !entry.is_redelivery),
+            ));
+        }
+        Ok(records)
+    }
+
+    /// Answers a replica that installs a snapshot of this one.
+    pub(super) async fn serve_fetch(&self, sequences: Range<u64>) -> PeerResponse {
+        let retained = self.get_retained_sequences();
+        let available = sequences.start.max(retained.start)..sequences.end.min(retained.end);
+        let keys = available.take(MAX_FETCH_COUNT).map(EntryKey::Sequence);
+        match self.read_entries(keys.collect()).await {
+            Ok(entries) => PeerResponse::Entries(entries),
+            Err(error) => {
+                self.report_store_failure(error.clone());
+                PeerResponse::Failed(error.to_string())
+            }
+        }
+    }
+}

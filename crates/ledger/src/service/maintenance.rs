@@ -1,0 +1,163 @@
+//! A replica's periodic work: ticks, retention, the voter mask and metrics.
+
+use std::{convert::Infallible, sync::atomic::Ordering, time::Duration};
+
+use bulwark_consensus::Role;
+use futures::future::join_all;
+use metrics::{counter, gauge};
+use tokio::time::{sleep, timeout};
+
+use super::{Ledger, RequestError};
+use crate::{
+    command::Command,
+    peer::{PeerRequest, PeerResponse, call_peer},
+    state::LEASE_TICK_INTERVAL_MS,
+    store::EntryKey,
+};
+
+const STATUS_INTERVAL: Duration = Duration::from_millis(500);
+const PRUNE_INTERVAL: Duration = Duration::from_secs(5);
+
+impl Ledger {
+    /// Runs until the replica stops, and returns the failure that stopped it, if any.
+    pub async fn run_maintenance(&self) -> Result<(), String> {
+        let mut status = self.status.clone();
+        let mut store_failure = self.store_failure.subscribe();
+        tokio::select! {
+            biased;
+            _ = status.wait_for(|status| status.role == Role::Stopped) => {}
+            _ = store_failure.wait_for(Option::is_some) => {}
+            never = self.request_ticks() => match never {},
+            never = self.enforce_retention() => match never {},
+            never = self.publish_status() => match never {},
+        }
+        let store_failure = self
+            .store_failure
+            .borrow()
+            .as_ref()
+            .map(ToString::to_string);
+        (store_failure.or_else(|| self.status.borrow().failure.clone())).map_or(Ok(()), Err)
+    }
+
+    async fn wait_for_leadership(&self) {
+        let mut status = self.status.clone();
+        if (status.wait_for(|status| status.role == Role::Leader).await).is_err() {
+            std::future::pending().await
+        }
+    }
+
+    /// Requests an entry when the state needs one and no command has provided it.
+    async fn request_ticks(&self) -> Infallible {
+        loop {
+            self.wait_for_leadership().await;
+            let tick_time = self.shared.core.lock().state.get_tick_time();
+            let applied = self.shared.entry_applied.notified();
+            let (Some(tick_time), Ok(now)) = (tick_time, self.get_leader_time()) else {
+                applied.await;
+                continue;
+            };
+            let mut delay_ms = tick_time.get_ms_since(now);
+            if delay_ms == 0 {
+                self.replica.request_tick();
+                delay_ms = LEASE_TICK_INTERVAL_MS;
+            }
+            timeout(Duration::from_millis(delay_ms), applied).await.ok();
+        }
+    }
+
+    async fn enforce_retention(&self) -> Infallible {
+        loop {
+            sleep(PRUNE_INTERVAL).await;
+            if let Err(RequestError::Store(error)) = self.prune_entries().await {
+                self.report_store_failure(error);
+            }
+        }
+    }
+
+    async fn prune_entries(&self) -> Result<(), RequestError> {
+        let Some(retention_seconds) = (self.get_view)().topology.settings.retention_seconds else {
+            return Ok(());
+        };
+        self.get_leader_time()?;
+        // Entries after this capture are no older than `time`, so every search has the same answer.
+        let (time, retained, banks) = {
+            let state = &self.shared.core.lock().state;
+            let banks = state
+                .list_banks()
+                .map(|bank| (bank, state.get_bank_sequences(bank)));
+            (
+                state.get_time(),
+                state.get_retained_sequences(),
+                banks.collect::<Vec<_>>(),
+            )
+        };
+        let limit = time.subtract_ms(retention_seconds.saturating_mul(1000));
+        let first_sequence = self
+            .find_first_since(retained.clone(), EntryKey::Sequence, limit)
+            .await?;
+        if first_sequence == retained.start {
+            return Ok(());
+        }
+        let mut first_bank_sequences = Vec::new();
+        for (bank, sequences) in banks {
+            let build_key = |sequence| EntryKey::Bank(bank, sequence);
+            first_bank_sequences.push((
+                bank,
+                self.find_first_since(sequences, build_key, limit).await?,
+            ));
+        }
+        self.propose_command(Command::Prune {
+            first_sequence,
+            first_bank_sequences,
+        })
+        .await?;
+        Ok(())
+    }
+
+    async fn publish_status(&self) -> Infallible {
+        loop {
+            self.export_metrics();
+            if self.get_leader_time().is_ok() {
+                self.voter_mask
+                    .store(self.probe_voters().await, Ordering::Relaxed);
+            }
+            sleep(STATUS_INTERVAL).await;
+        }
+    }
+
+    async fn probe_voters(&self) -> u8 {
+        let peers =
+            (0..self.config.replica_count).filter(|&index| index != self.config.replica_index);
+        let probes = peers.map(|index| async move {
+            let request = PeerRequest::GetVoterStatus;
+            let response = call_peer(&*self.network, index, request, STATUS_INTERVAL).await;
+            u8::from(matches!(response, PeerResponse::VoterStatus(true))) << index
+        });
+        join_all(probes).await.into_iter().sum()
+    }
+
+    fn export_metrics(&self) {
+        let (status, statistics) = (self.status.borrow().clone(), self.replica.get_statistics());
+        gauge!("bulwark_ledger_is_leader").set(u8::from(status.role == Role::Leader));
+        gauge!("bulwark_ledger_is_voter").set(u8::from(self.is_voter()));
+        gauge!("bulwark_ledger_term").set(status.term as f64);
+        gauge!("bulwark_ledger_applied_index").set(statistics.applied_index as f64);
+        gauge!("bulwark_ledger_snapshot_index").set(statistics.snapshot_index as f64);
+        gauge!("bulwark_ledger_log_bytes").set(statistics.log_bytes as f64);
+        let state = &self.shared.core.lock().state;
+        let (totals, retained) = (state.get_totals(), state.get_retained_sequences());
+        gauge!("bulwark_ledger_live_jobs").set(state.count_live_jobs() as f64);
+        gauge!("bulwark_ledger_retained_jobs").set((retained.end - retained.start) as f64);
+        gauge!("bulwark_ledger_pending_callbacks").set(state.count_callbacks() as f64);
+        counter!("bulwark_ledger_admitted_jobs_total").absolute(totals.admitted_count);
+        counter!("bulwark_ledger_leases_total").absolute(totals.lease_count);
+        counter!("bulwark_ledger_leased_blocks_total").absolute(totals.leased_block_count);
+        for (name, count) in [
+            ("succeeded", totals.succeeded_count),
+            ("failed", totals.failed_count),
+            ("expired", totals.expired_count),
+        ] {
+            counter!("bulwark_ledger_terminal_jobs_total", "state" => name).absolute(count);
+        }
+    }
+}

@@ -1,0 +1,282 @@
+//! One replica's request handling, over any network, disk and clock.
+
+mod bank;
+mod group;
+mod history;
+mod maintenance;
+mod submit;
+mod validation;
+
+use std::{
+    sync::{Arc, atomic::AtomicU8},
+    time::Duration,
+};
+
+use bulwark_consensus::{
+    Config, Environment, Network, NotLeader, ProposeError, Replica, ReplicaIndex, Role, StartError,
+    Status,
+};
+use bulwark_protocol::{
+    ids::{NodeId, ShardId},
+    ledger_api::{LeaderHint, LedgerRequest, LedgerResponse},
+    policy::PolicySet,
+    time::Timestamp,
+    topology::Topology,
+};
+use bytes::Bytes;
+use futures::{FutureExt, future::BoxFuture};
+use tokio::{
+    sync::watch,
+    time::{Instant, timeout_at},
+};
+
+use crate::{
+    command::{Command, CommandResult},
+    format::{decode_versioned, encode_versioned},
+    machine::{Core, Machine, Shared},
+    peer::{PeerRequest, PeerResponse, REPLICATION_TAG, ReplicationNetwork},
+    store::{StoreError, TerminalStore},
+};
+
+/// A longer `wait_ms` is shortened to this.
+const MAX_WAIT_MS: u32 = 65_000;
+
+/// The configuration that a replica's operator can replace while it runs.
+#[derive(Debug, Clone)]
+pub struct ClusterView {
+    /// The cluster's processes and settings.
+    pub topology: Arc<Topology>,
+    /// The policies against which a job's `block_count` is checked.
+    pub policies: Arc<PolicySet>,
+}
+
+/// Everything that a [`Ledger`] runs on.
+pub struct LedgerOptions {
+    /// The replica's shard.
+    pub shard: ShardId,
+    /// The replica's index and replication settings.
+    pub config: Config,
+    /// The log's disk, the clock and the scheduler.
+    pub environment: Environment,
+    /// Delivers a request to a peer's [`Ledger::handle_peer_request`].
+    pub network: Arc<dyn Network>,
+    /// Holds the terminal jobs.
+    pub store: Arc<dyn TerminalStore>,
+    /// Returns the current configuration.
+    pub get_view: Box<dyn Fn() -> ClusterView + Send + Sync>,
+}
+
+/// One replica of a ledger shard. Its owner polls [`Ledger::run_maintenance`] while it serves.
+pub struct Ledger {
+    shard: ShardId,
+    config: Config,
+    replica: Replica<CommandResult>,
+    status: watch::Receiver<Status>,
+    shared: Arc<Shared>,
+    network: Arc<dyn Network>,
+    get_view: Box<dyn Fn() -> ClusterView + Send + Sync>,
+    voter_mask: AtomicU8,
+    store_failure: watch::Sender<Option<StoreError>>,
+}
+
+/// Why a request has no regular response.
+#[derive(Debug)]
+enum RequestError {
+    NotLeader,
+    OutcomeUnknown,
+    Rejected(String),
+    Store(StoreError),
+}
+
+impl From<NotLeader> for RequestError {
+    fn from(_: NotLeader) -> Self {
+        Self::NotLeader
+    }
+}
+
+impl From<StoreError> for RequestError {
+    fn from(error: StoreError) -> Self {
+        Self::Store(error)
+    }
+}
+
+impl From<ProposeError> for RequestError {
+    fn from(error: ProposeError) -> Self {
+        match error {
+            ProposeError::NotLeader(_) => Self::NotLeader,
+            ProposeError::Overloaded | ProposeError::OutcomeUnknown => Self::OutcomeUnknown,
+            ProposeError::TooLarge(_) => Self::Rejected(error.to_string()),
+        }
+    }
+}
+
+fn compute_wait_deadline(wait_ms: u32) -> Instant {
+    Instant::now() + Duration::from_millis(wait_ms.min(MAX_WAIT_MS).into())
+}
+
+fn build_leader_hint(status: &Status) -> Option<LeaderHint> {
+    let term = status.term;
+    status.leader.map(|replica| LeaderHint { term, replica })
+}
+
+impl Ledger {
+    /// Restores the replica from its disk and starts replication. It does not wait for peers.
+    pub async fn start(options: LedgerOptions) -> Result<Arc<Self>, StartError> {
+        let shared = Arc::new(Shared {
+            core: Core::default().into(),
+            store: options.store,
+            entry_applied: Default::default(),
+        });
+        let machine = Machine {
+            shared: shared.clone(),
+            network: options.network.clone(),
+            fetched_sequence: 0,
+        };
+        let network = Arc::new(ReplicationNetwork(options.network.clone()));
+        let replica = Replica::start(
+            options.config.clone(),
+            options.environment,
+            network,
+            machine,
+        )
+        .await?;
+        Ok(Arc::new(Self {
+            shard: options.shard,
+            config: options.config,
+            status: replica.watch_status(),
+            replica,
+            shared,
+            network: options.network,
+            get_view: options.get_view,
+            voter_mask: AtomicU8::new(0),
+            store_failure: watch::Sender::default(),
+        }))
+    }
+
+    /// Returns a receiver of this replica's role, leader and term.
+    pub fn watch_status(&self) -> watch::Receiver<Status> {
+        self.status.clone()
+    }
+
+    /// Stops the replica. A leader first hands leadership to a follower.
+    pub async fn shutdown(&self) {
+        self.replica.shutdown().await;
+    }
+
+    /// Answers a request of the authenticated process `caller`.
+    pub async fn handle_request(&self, caller: NodeId, request: LedgerRequest) -> LedgerResponse {
+        let result = match (caller, request) {
+            (
+                _,
+                LedgerRequest::WatchLeader {
+                    known_term,
+                    wait_ms,
+                },
+            ) => {
+                return LedgerResponse::Leader(self.wait_for_leader(known_term, wait_ms).await);
+            }
+            (NodeId::Bank(bank), LedgerRequest::Bank(request)) => {
+                (self.handle_bank_request(bank, request).await).map(LedgerResponse::Bank)
+            }
+            (NodeId::Worker(worker), LedgerRequest::Group(request)) => {
+                (self.handle_group_request(worker, request).await).map(LedgerResponse::Group)
+            }
+            _ => Err(RequestError::Rejected(format!(
+                "the role of {caller} is not authorized for this request"
+            ))),
+        };
+        match result {
+            Ok(response) => response,
+            Err(RequestError::NotLeader) => {
+                let hint = build_leader_hint(&self.status.borrow());
+                LedgerResponse::NotLeader(
+                    hint.filter(|hint| hint.replica != self.config.replica_index),
+                )
+            }
+            Err(RequestError::OutcomeUnknown) => LedgerResponse::OutcomeUnknown,
+            Err(RequestError::Rejected(reason)) => {
+                metrics::counter!("bulwark_ledger_rejected_requests_total").increment(1);
+                LedgerResponse::Rejected(reason)
+            }
+            Err(RequestError::Store(error)) => {
+                self.report_store_failure(error);
+                LedgerResponse::OutcomeUnknown
+            }
+        }
+    }
+
+    /// Handles a request that the authenticated replica `from_index` of this shard passed to
+    /// [`Network::call`]. Call it in arrival order, and await the returned futures concurrently.
+    pub fn handle_peer_request(
+        self: &Arc<Self>,
+        from_index: ReplicaIndex,
+        request: Bytes,
+    ) -> BoxFuture<'static, Bytes> {
+        if request.first() == Some(&REPLICATION_TAG) {
+            return (self.replica).handle_peer_request(from_index, request.slice(1..));
+        }
+        let ledger = self.clone();
+        let respond = async move {
+            let response = match decode_versioned(&request) {
+                Ok(PeerRequest::GetVoterStatus) => PeerResponse::VoterStatus(ledger.is_voter()),
+                Ok(PeerRequest::FetchEntries(sequences)) => ledger.serve_fetch(sequences).await,
+                Err(error) => PeerResponse::Failed(error.to_string()),
+            };
+            encode_versioned(&response)
+        };
+        respond.boxed()
+    }
+
+    /// Returns whether this replica has recovered, and so counts toward the shard's majority.
+    pub fn is_voter(&self) -> bool {
+        matches!(self.status.borrow().role, Role::Follower | Role::Leader)
+    }
+
+    /// A replica that cannot read its store stops, so that another one leads.
+    fn report_store_failure(&self, error: StoreError) {
+        if let StoreError::Corrupt(_) = error {
+            self.shared.store.mark_corrupt();
+        }
+        self.store_failure.send_replace(Some(error));
+    }
+
+    async fn wait_for_leader(&self, known_term: u64, wait_ms: u32) -> Option<LeaderHint> {
+        let own_index = Some(self.config.replica_index);
+        // This replica names itself only once it serves.
+        let is_known = |status: &Status| {
+            status.leader.is_some() && (status.leader != own_index || status.role == Role::Leader)
+        };
+        let mut receiver = self.status.clone();
+        let change = receiver.wait_for(|status| status.term > known_term && is_known(status));
+        drop(timeout_at(compute_wait_deadline(wait_ms), change).await);
+        let status = self.status.borrow();
+        build_leader_hint(&status).filter(|_| is_known(&status))
+    }
+
+    /// Returns the current ledger time if this replica leads.
+    fn get_leader_time(&self) -> Result<Timestamp, RequestError> {
+        let is_leader = self.status.borrow().role == Role::Leader;
+        let time = is_leader.then(|| self.replica.get_ledger_time()).flatten();
+        time.map(Timestamp).ok_or(RequestError::NotLeader)
+    }
+
+    async fn propose_command(&self, command: Command) -> Result<CommandResult, RequestError> {
+        let proposal = self.replica.propose(command.encode());
+        drop(command);
+        Ok(proposal.await?)
+    }
+
+    /// Waits for the event of `subscription` or for `deadline`, and fails when leadership ends.
+    async fn wait_for_event(
+        &self,
+        mut subscription: watch::Receiver<()>,
+        deadline: Instant,
+    ) -> Result<(), RequestError> {
+        let mut status = self.status.clone();
+        tokio::select! {
+            biased;
+            _ = timeout_at(deadline, subscription.changed()) => Ok(()),
+            _ = status.wait_for(|status| status.role != Role::Leader) => Err(RequestError::NotLeader),
+        }
+    }
+}

@@ -1,0 +1,164 @@
+//! Checks of what agents and workers send, before any of it reaches the log.
+
+use bulwark_protocol::{
+    GROUP_SIZE, MAX_CANDIDATE_COUNT, MAX_CONTRIBUTOR_COUNT, TIMEOUT_RANGE_MS,
+    ids::{BankId, ShardId},
+    job::{Job, JobHeader, MAX_SEALED_INPUT_BYTES},
+    ledger_api::{GroupKey, GroupReport, MAX_BATCH_COUNT, MAX_BLOCK_COUNT, MAX_OFFER_RANGE_COUNT},
+    time::Timestamp,
+};
+
+use super::{ClusterView, RequestError};
+
+const MAX_KEY_PACKAGE_BYTES: usize = 4096;
+
+/// Rejects the request with the formatted message unless the condition holds.
+macro_rules! require {
+    ($condition:expr, $($message:tt)+) => {
+        if !$condition {
+            return Err(RequestError::Rejected(format!($($message)+)));
+        }
+    };
+}
+pub(super) use require;
+
+pub(super) fn check_count(name: &str, count: usize, max_count: usize) -> Result<(), RequestError> {
+    require!(
+        count <= max_count,
+        "the length of {name} is {count}, and the limit is {max_count}"
+    );
+    Ok(())
+}
+
+/// Checks what identifies a job, which a retry of a saved job must pass too.
+pub(super) fn check_ownership(
+    view: &ClusterView,
+    shard: ShardId,
+    caller: BankId,
+    header: &JobHeader,
+) -> Result<(), RequestError> {
+    let JobHeader {
+        submitter, job_id, ..
+    } = *header;
+    require!(submitter == caller, "{caller} cannot submit as {submitter}");
+    let owner = view.topology.get_job_shard(job_id);
+    require!(
+        owner == shard,
+        "job {job_id} belongs to shard {owner}, not to shard {shard}"
+    );
+    Ok(())
+}
+
+/// Checks the header of a new job at ledger time `now`.
+pub(super) fn check_header(
+    view: &ClusterView,
+    shard: ShardId,
+    header: &JobHeader,
+    block_count: u64,
+    now: Timestamp,
+) -> Result<(), RequestError> {
+    let JobHeader {
+        contributors,
+        candidates,
+        deadline,
+        ..
+    } = header;
+    let topology = &view.topology;
+    require!(
+        (1..=MAX_CONTRIBUTOR_COUNT).contains(&contributors.len()),
+        "contributors has {} banks, expected 1 to {MAX_CONTRIBUTOR_COUNT}",
+        contributors.len()
+    );
+    require!(
+        contributors.is_sorted_by(|left, right| left < right),
+        "contributors is not in ascending order without repeats"
+    );
+    for bank in contributors {
+        require!(
+            topology.banks.contains_key(bank),
+            "contributor {bank} is not a member bank"
+        );
+    }
+    require!(
+        (1..=MAX_CANDIDATE_COUNT).contains(&candidates.len()),
+        "candidates has {} groups, expected 1 to {MAX_CANDIDATE_COUNT}",
+        candidates.len()
+    );
+    for (index, group) in candidates.iter().enumerate() {
+        require!(
+            !candidates[..index].contains(group),
+            "candidates repeats group {group}"
+        );
+        require!(
+            topology
+                .groups
+                .get(group)
+                .is_some_and(|entry| entry.shard == shard),
+            "candidate {group} is not a group of shard {shard}"
+        );
+    }
+    require!(
+        (1..=MAX_BLOCK_COUNT).contains(&block_count),
+        "block_count is {block_count}, expected 1 to {MAX_BLOCK_COUNT}"
+    );
+    if let Some(policy) = view.policies.get_by_digest(&header.policy_digest) {
+        let expected_count = policy.count_blocks(contributors.len());
+        require!(
+            block_count == expected_count,
+            "block_count is {block_count}, and policy {:?} needs {expected_count}",
+            policy.name
+        );
+    }
+    // An agent's estimate of ledger time can be ahead by the skew bound.
+    let max_timeout_ms = u64::from(*TIMEOUT_RANGE_MS.end());
+    require!(
+        *deadline
+            <= now
+                .add_ms(max_timeout_ms)
+                .add_ms(topology.settings.clock_skew_bound_ms),
+        "deadline {deadline} is more than {max_timeout_ms} ms after ledger time {now}"
+    );
+    Ok(())
+}
+
+pub(super) fn check_inputs(job: &Job) -> Result<(), RequestError> {
+    let (input_count, contributor_count) = (job.contributions.len(), job.header.contributors.len());
+    require!(
+        input_count == contributor_count,
+        "the job has {input_count} contributions for {contributor_count} contributors"
+    );
+    (job.contributions.iter().chain([&job.application]))
+        .try_for_each(|input| check_count("a sealed input", input.0.len(), MAX_SEALED_INPUT_BYTES))
+}
+
+pub(super) fn check_key(key: &GroupKey) -> Result<(), RequestError> {
+    check_count(
+        "public_key_package",
+        key.public_key_package.len(),
+        MAX_KEY_PACKAGE_BYTES,
+    )
+}
+
+pub(super) fn check_report(report: &GroupReport) -> Result<(), RequestError> {
+    check_count("completions", report.completions.len(), MAX_BATCH_COUNT)?;
+    check_count("releases", report.releases.len(), MAX_BATCH_COUNT)?;
+    check_count("renewals", report.renewals.len(), MAX_BATCH_COUNT)?;
+    check_count(
+        "offer.ranges",
+        report.offer.ranges.len(),
+        MAX_OFFER_RANGE_COUNT,
+    )?;
+    check_count("health.guests", report.health.guests.len(), GROUP_SIZE)?;
+    let max_lease_count = report.offer.max_lease_count;
+    require!(
+        max_lease_count as usize <= MAX_BATCH_COUNT,
+        "offer.max_lease_count is {max_lease_count}, and the limit is {MAX_BATCH_COUNT}"
+    );
+    for range in &report.offer.ranges {
+        require!(
+            range.start <= range.end,
+            "offered range {range:?} ends before its start"
+        );
+    }
+    Ok(())
+}

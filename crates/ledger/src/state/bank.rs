@@ -1,0 +1,56 @@
+//! One bank's fee totals and outbox.
+
+use bulwark_protocol::ledger_api::Account;
+use serde::{Deserialize, Serialize};
+
+use super::range_set::RangeSet;
+
+/// A bank's terminal entries are numbered from 1. The outbox holds only their numbers.
+#[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
+pub(super) struct Bank {
+    pub account: Account,
+    pub live_bytes: u64,
+    pub pruned_count: u64,
+    pub entry_count: u64,
+    pub outbox: RangeSet,
+}
+
+impl Bank {
+    pub fn hold_fee(&mut self, fee_cents: u64) {
+        self.account.held_count += 1;
+        self.account.held_cents += fee_cents;
+    }
+
+    pub fn settle_fee(&mut self, fee_cents: u64, is_charged: bool) {
+        let account = &mut self.account;
+        account.held_count -= 1;
+        account.held_cents -= fee_cents;
+        if is_charged {
+            account.charged_count += 1;
+            account.charged_cents += fee_cents;
+        } else {
+            account.refunded_count += 1;
+            account.refunded_cents += fee_cents;
+        }
+    }
+
+    /// Returns the bank sequence number of the new callback.
+    pub fn enqueue_callback(&mut self) -> u64 {
+        self.entry_count += 1;
+        self.outbox.push_value(self.entry_count);
+        self.entry_count
+    }
+
+    pub fn acknowledge_callbacks(&mut self, mut sequences: Vec<u64>) {
+        sequences.sort_unstable();
+        for sequence in sequences {
+            self.outbox.remove_value(sequence);
+        }
+    }
+
+    pub fn prune_entries(&mut self, first_sequence: u64) {
+        self.pruned_count =
+            (first_sequence.saturating_sub(1)).clamp(self.pruned_count, self.entry_count);
+        self.outbox.remove_below(self.pruned_count + 1);
+    }
+}

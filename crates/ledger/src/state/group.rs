@@ -1,0 +1,191 @@
+//! One group's key, coordinator, offer, leased ranges and queue.
+
+use std::collections::BTreeMap;
+
+use bulwark_protocol::{
+    GROUP_QUORUM, MAX_CANDIDATE_COUNT,
+    ids::{Digest, EpochId, FencingToken},
+    job::BlockRange,
+    ledger_api::{GroupHealth, GroupKey, LEASE_DURATION_MS, Offer},
+    time::Timestamp,
+};
+use serde::{Deserialize, Serialize};
+
+use super::{JobKey, OFFER_LIFETIME_MS};
+
+/// The most epochs whose leased end is recorded. Older epochs are never leased again.
+const MAX_EPOCH_COUNT: usize = 64;
+
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub(super) struct LiveLease {
+    pub key: JobKey,
+    pub attempt: u8,
+    pub blocks: BlockRange,
+    pub challenge: Digest,
+    pub expires_at: Timestamp,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub(super) struct QueuedJob {
+    pub block_count: u64,
+    /// The group's expected part of the job, in units of 1 / [`MAX_CANDIDATE_COUNT`].
+    pub share: u64,
+}
+
+#[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
+pub(super) struct Group {
+    pub key: Option<GroupKey>,
+    pub term: u64,
+    pub coordinator: u8,
+    pub incarnation: u64,
+    pub leased_ends: BTreeMap<EpochId, u64>,
+    pub oldest_epoch: EpochId,
+    pub leases: BTreeMap<FencingToken, LiveLease>,
+    /// The queued jobs that this group can lease, by cut-off.
+    pub queue: BTreeMap<(Timestamp, JobKey), QueuedJob>,
+    /// The sums of `share` and of `share * block_count` over `queue`.
+    queued_shares: u64,
+    queued_block_shares: u64,
+    /// The newest offer, which is withdrawn while `report_sequence` is `None`.
+    offer: Offer,
+    report_sequence: Option<u64>,
+    reported_at: Timestamp,
+    /// The largest range that the group has offered.
+    pub peak_block_count: u64,
+    health: GroupHealth,
+    /// The blocks that earlier coordinators discarded.
+    earlier_discarded_block_count: u64,
+}
+
+/// What admission control needs to know of a group.
+#[derive(Debug, Clone, Copy, Default, PartialEq)]
+pub struct GroupLoad {
+    /// The time of the newest offer.
+    pub reported_at: Timestamp,
+    /// Whether that offer's report had a quorum of live members.
+    pub has_quorum: bool,
+    /// Offered blocks that no lease has taken.
+    pub stock_block_count: u64,
+    /// The reported rate of generation.
+    pub production_blocks_per_second: u64,
+    /// The most live leases that the group accepts.
+    pub max_lease_count: u32,
+    /// Live leases.
+    pub leased_count: u32,
+    /// The group's part of the queued jobs. A job that waits for two reporting groups counts half.
+    pub queued_count: f64,
+    /// The blocks of that part.
+    pub queued_block_count: f64,
+}
+
+impl Group {
+    pub fn start_term(&mut self, coordinator: u8, incarnation: u64, now: Timestamp) {
+        self.term += 1;
+        self.coordinator = coordinator;
+        self.incarnation = incarnation;
+        self.report_sequence = None;
+        self.earlier_discarded_block_count = self.build_health().discarded_block_count;
+        self.health.discarded_block_count = 0;
+        self.extend_leases(now);
+    }
+
+    pub fn enqueue_job(&mut self, position: (Timestamp, JobKey), job: QueuedJob) {
+        self.queue.insert(position, job);
+        self.queued_shares += job.share;
+        self.queued_block_shares += job.share * job.block_count;
+    }
+
+    pub fn dequeue_job(&mut self, position: (Timestamp, JobKey)) {
+        if let Some(job) = self.queue.remove(&position) {
+            self.queued_shares -= job.share;
+            self.queued_block_shares -= job.share * job.block_count;
+        }
+    }
+
+    pub fn extend_leases(&mut self, now: Timestamp) {
+        for lease in self.leases.values_mut() {
+            lease.expires_at = now.add_ms(LEASE_DURATION_MS);
+        }
+    }
+
+    /// Returns whether `sequence` is new, and so the offer was replaced.
+    pub fn replace_offer(
+        &mut self,
+        sequence: u64,
+        offer: Offer,
+        health: GroupHealth,
+        now: Timestamp,
+    ) -> bool {
+        if Some(sequence) <= self.report_sequence {
+            return false;
+        }
+        (self.report_sequence, self.reported_at) = (Some(sequence), now);
+        (self.offer, self.health) = (offer, health);
+        let sizes = self.list_unleased().map(|range| range.end - range.start);
+        self.peak_block_count = sizes.fold(self.peak_block_count, u64::max);
+        true
+    }
+
+    pub fn is_offer_fresh(&self, now: Timestamp) -> bool {
+        self.report_sequence.is_some() && now.get_ms_since(self.reported_at) < OFFER_LIFETIME_MS
+    }
+
+    pub fn has_free_slot(&self, now: Timestamp) -> bool {
+        self.is_offer_fresh(now) && self.leases.len() < self.offer.max_lease_count as usize
+    }
+
+    /// Iterates over the nonempty parts of the offer that no lease has overlapped.
+    fn list_unleased(&self) -> impl Iterator<Item = BlockRange> {
+        (self.offer.ranges.iter())
+            .filter(|range| range.epoch >= self.oldest_epoch && range.epoch.term <= self.term)
+            .map(|range| BlockRange {
+                start: (range.start).max(*self.leased_ends.get(&range.epoch).unwrap_or(&0)),
+                ..*range
+            })
+            .filter(|range| range.start < range.end)
+    }
+
+    /// Returns the range that a lease of `block_count` blocks would take now.
+    pub fn find_blocks(&self, block_count: u64, now: Timestamp) -> Option<BlockRange> {
+        self.list_unleased()
+            .find(|range| range.end - range.start >= block_count)
+            .filter(|_| self.has_free_slot(now))
+            .map(|range| BlockRange {
+                end: range.start + block_count,
+                ..range
+            })
+    }
+
+    pub fn insert_lease(&mut self, token: FencingToken, lease: LiveLease) {
+        self.leased_ends
+            .insert(lease.blocks.epoch, lease.blocks.end);
+        if self.leased_ends.len() > MAX_EPOCH_COUNT {
+            self.leased_ends.pop_first();
+            self.oldest_epoch = *self.leased_ends.keys().next().expect("epochs remain");
+        }
+        self.leases.insert(token, lease);
+    }
+
+    pub fn build_health(&self) -> GroupHealth {
+        GroupHealth {
+            discarded_block_count: (self.health.discarded_block_count)
+                .saturating_add(self.earlier_discarded_block_count),
+            ..self.health.clone()
+        }
+    }
+
+    pub fn measure_load(&self) -> GroupLoad {
+        let live_count = self.health.live_members.iter().filter(|&&is_live| is_live);
+        GroupLoad {
+            reported_at: self.reported_at,
+            has_quorum: live_count.count() >= GROUP_QUORUM,
+            stock_block_count: (self.list_unleased())
+                .fold(0, |sum, range| sum.saturating_add(range.end - range.start)),
+            production_blocks_per_second: self.health.production_blocks_per_second,
+            max_lease_count: self.offer.max_lease_count,
+            leased_count: self.leases.len() as u32,
+            queued_count: self.queued_shares as f64 / MAX_CANDIDATE_COUNT as f64,
+            queued_block_count: self.queued_block_shares as f64 / MAX_CANDIDATE_COUNT as f64,
+        }
+    }
+}

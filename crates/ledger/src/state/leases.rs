@@ -1,0 +1,206 @@
+//! Queues, grants, renewals, releases, completions and the expiry of leases.
+
+use bulwark_protocol::{
+    MAX_ATTEMPT_COUNT, MAX_CANDIDATE_COUNT,
+    ids::{Digest, FencingToken, GroupId, WorkerId},
+    job::{BlockRange, SignedResult},
+    ledger_api::{GroupReport, LEASE_DURATION_MS, ReleaseReason},
+};
+
+use super::{
+    Event, JobKey, LedgerState,
+    group::{LiveLease, QueuedJob},
+    job::Grant,
+};
+use crate::command::CommandResult;
+
+/// The preferred candidate gets a job unless it has more than this many leases above the other.
+const PREFERENCE_MARGIN: usize = 1;
+/// The most jobs at the head of a queue that are passed over for being larger than any offer.
+const MAX_SKIPPED_COUNT: usize = 64;
+
+impl LedgerState {
+    /// Queues job `key` at its candidates and grants what they can take, `avoided_group` last.
+    pub(super) fn schedule_job(
+        &mut self,
+        key: JobKey,
+        avoided_group: Option<GroupId>,
+        events: &mut Vec<Event>,
+    ) {
+        let job = &self.jobs[&key];
+        let reporting_count = (job.list_open_candidates())
+            .filter(|id| (self.groups.get(id)).is_some_and(|group| group.is_offer_fresh(self.time)))
+            .count();
+        let mut ranked = Vec::new();
+        for (position, group_id) in job.list_open_candidates().enumerate() {
+            let group = self.groups.entry(group_id).or_default();
+            let queued_job = QueuedJob {
+                block_count: job.job.block_count,
+                share: (MAX_CANDIDATE_COUNT / reporting_count.max(1)) as u64,
+            };
+            group.enqueue_job((job.cutoff, key), queued_job);
+            let load = group.leases.len() + position * PREFERENCE_MARGIN;
+            ranked.push((Some(group_id) == avoided_group, load, position, group_id));
+        }
+        ranked.sort_unstable();
+        for (.., group_id) in ranked {
+            self.dispatch_queue(group_id, events);
+        }
+    }
+
+    /// Removes job `key` from the queues, ends its lease and invalidates its token.
+    pub(super) fn unschedule_job(&mut self, key: JobKey) {
+        let job = &self.jobs[&key];
+        for group_id in &job.job.header.candidates {
+            let Some(group) = self.groups.get_mut(group_id) else {
+                continue;
+            };
+            group.dequeue_job((job.cutoff, key));
+            if let Some(grant) = job.grant.filter(|grant| grant.group == *group_id) {
+                group.leases.remove(&grant.token);
+                self.newest_tokens.remove(&grant.token);
+            }
+        }
+    }
+
+    /// Grants leases in cut-off order. A job that waits for stock is not overtaken, unless the group
+    /// has never offered a range of its size.
+    fn dispatch_queue(&mut self, group_id: GroupId, events: &mut Vec<Event>) {
+        loop {
+            let group = &self.groups[&group_id];
+            let next_grant = (group.queue.iter().take(MAX_SKIPPED_COUNT))
+                .map(|(&(_, key), job)| (key, job.block_count))
+                .find(|&(_, block_count)| block_count <= group.peak_block_count)
+                .and_then(|(key, count)| Some((key, group.find_blocks(count, self.time)?)));
+            let Some((key, blocks)) = next_grant else {
+                return;
+            };
+            self.grant_lease(key, group_id, blocks, events);
+        }
+    }
+
+    fn grant_lease(
+        &mut self,
+        key: JobKey,
+        group: GroupId,
+        blocks: BlockRange,
+        events: &mut Vec<Event>,
+    ) {
+        self.unschedule_job(key);
+        let block_count = blocks.end - blocks.start;
+        self.totals.lease_count += 1;
+        self.totals.leased_block_count += block_count;
+        let token = FencingToken(self.totals.lease_count);
+        let job = self.jobs.get_mut(&key).expect("queued jobs are live");
+        let attempt = job.use_attempts(group, 1);
+        job.grant = Some(Grant {
+            token,
+            group,
+            attempt,
+            granted_at: self.time,
+        });
+        self.newest_tokens.insert(token, key);
+        let lease = LiveLease {
+            key,
+            attempt,
+            blocks,
+            challenge: Digest(blake3::keyed_hash(&self.seed, &token.0.to_le_bytes()).into()),
+            expires_at: self.time.add_ms(LEASE_DURATION_MS),
+        };
+        (self.groups.entry(group).or_default()).insert_lease(token, lease);
+        events.push(Event::Leased {
+            group,
+            token,
+            block_count,
+        });
+    }
+
+    /// An expired lease's token still completes the job until another lease replaces it.
+    pub(super) fn expire_leases(&mut self, events: &mut Vec<Event>) {
+        let mut expired = Vec::new();
+        for (&group_id, group) in &mut self.groups {
+            let leases = (group.leases).extract_if(.., |_, lease| lease.expires_at <= self.time);
+            expired.extend(
+                leases.map(|(_, lease)| (self.jobs[&lease.key].cutoff, lease.key, group_id)),
+            );
+        }
+        expired.sort_unstable();
+        for (_, key, group_id) in expired {
+            events.push(Event::LeaseExpired(group_id));
+            self.schedule_job(key, Some(group_id), events);
+        }
+    }
+
+    pub(super) fn apply_report(
+        &mut self,
+        worker: WorkerId,
+        report: GroupReport,
+        events: &mut Vec<Event>,
+    ) -> CommandResult {
+        let (group_id, now) = (worker.group, self.time);
+        for (token, result) in report.completions {
+            self.complete_job(group_id, token, result, events);
+        }
+        let group = self.groups.entry(group_id).or_default();
+        if report.term == 0 || (report.term, worker.member) != (group.term, group.coordinator) {
+            self.dispatch_queue(group_id, events);
+            return CommandResult::Group(self.build_group_record(group_id).into());
+        }
+        let released: Vec<_> = (report.releases.into_iter())
+            .filter_map(|(token, reason)| Some((group.leases.remove(&token)?.key, reason)))
+            .collect();
+        let mut lost_tokens = Vec::new();
+        for token in report.renewals {
+            match group.leases.get_mut(&token) {
+                Some(lease) => lease.expires_at = now.add_ms(LEASE_DURATION_MS),
+                None => lost_tokens.push(token),
+            }
+        }
+        if group.replace_offer(report.sequence, report.offer, report.health, now) {
+            events.push(Event::Offered(group_id));
+        }
+        // After the offer is replaced, so that a released job does not get lost triples again.
+        for (key, reason) in released {
+            if let (ReleaseReason::Unsupported, Some(job)) = (reason, self.jobs.get_mut(&key)) {
+                job.use_attempts(group_id, MAX_ATTEMPT_COUNT as u8);
+            }
+            self.schedule_job(key, None, events);
+        }
+        self.dispatch_queue(group_id, events);
+        CommandResult::Reported { lost_tokens }
+    }
+
+    /// Records a provisional result, if `token` is the newest of its job.
+    fn complete_job(
+        &mut self,
+        group: GroupId,
+        token: FencingToken,
+        result: SignedResult,
+        events: &mut Vec<Event>,
+    ) {
+        let Some((key, grant)) = self.find_grant(group, token, &result) else {
+            return;
+        };
+        self.unschedule_job(key);
+        let job = self.jobs.get_mut(&key).expect("tokens name live jobs");
+        job.result = Some(result);
+        self.provisional.push_back((self.index, key));
+        events.push(Event::Evaluated {
+            group,
+            duration_ms: self.time.get_ms_since(grant.granted_at),
+        });
+    }
+
+    /// Returns the job that `result` completes when `group` reports it under `token`.
+    pub(super) fn find_grant(
+        &self,
+        group: GroupId,
+        token: FencingToken,
+        result: &SignedResult,
+    ) -> Option<(JobKey, Grant)> {
+        let key = *self.newest_tokens.get(&token)?;
+        let grant = self.jobs[&key].grant?;
+        ((grant.group, grant.group, grant.attempt) == (group, result.group, result.attempt))
+            .then_some((key, grant))
+    }
+}

@@ -1,0 +1,135 @@
+//! Admission, certification, expiry and the terminal transition.
+
+use std::sync::Arc;
+
+use bulwark_protocol::{
+    job::Outcome,
+    ledger_api::{JobRecord, JobState},
+};
+
+use super::{Event, JobKey, LedgerState, RECENT_KEY_COUNT, job::LiveJob, measure_job_bytes};
+use crate::{
+    command::{CommandResult, Submission},
+    store::TerminalEntry,
+};
+
+impl LedgerState {
+    pub(super) fn submit_job(
+        &mut self,
+        submission: Submission,
+        events: &mut Vec<Event>,
+    ) -> CommandResult {
+        let key = JobKey::from(&submission.job.header);
+        let unchecked_count = (self.next_sequence).saturating_sub(submission.checked_sequence);
+        let mut unchecked_keys = self.recent_keys.iter().rev().take(unchecked_count as usize);
+        if self.jobs.contains_key(&key)
+            || unchecked_count > self.recent_keys.len() as u64
+            || unchecked_keys.any(|&recent| recent == key)
+        {
+            return CommandResult::PossibleDuplicate;
+        }
+        if self.time >= submission.cutoff {
+            return CommandResult::PastCutoff;
+        }
+        let byte_count = measure_job_bytes(&submission.job);
+        let bank = self.banks.entry(key.bank).or_default();
+        bank.hold_fee(submission.fee_cents);
+        bank.live_bytes += byte_count;
+        self.live_bytes += byte_count;
+        self.totals.admitted_count += 1;
+        self.cutoffs.insert((submission.cutoff, key));
+        let job = LiveJob {
+            job: submission.job,
+            fee_cents: submission.fee_cents,
+            admitted_at: self.time,
+            cutoff: submission.cutoff,
+            attempt_counts: Default::default(),
+            grant: None,
+            result: None,
+        };
+        self.jobs.insert(key, job);
+        self.schedule_job(key, None, events);
+        CommandResult::Admitted
+    }
+
+    /// Issues the results that a majority held before their cut-offs. The others expire.
+    pub(super) fn certify_results(&mut self, commit_index: u64, events: &mut Vec<Event>) {
+        while let Some((_, key)) = (self.provisional).pop_front_if(|entry| entry.0 <= commit_index)
+        {
+            let decided_at = self.time;
+            let job = self.jobs.get_mut(&key).expect("provisional jobs are live");
+            let state = match job.result.take() {
+                Some(result) if decided_at < job.cutoff => {
+                    JobState::Completed { decided_at, result }
+                }
+                _ => JobState::Expired { decided_at },
+            };
+            self.finish_job(key, state, events);
+        }
+    }
+
+    /// Ledger time never decreases, so a result that is uncertified at its cut-off can never be issued.
+    pub(super) fn expire_jobs(&mut self, events: &mut Vec<Event>) {
+        let decided_at = self.time;
+        while let Some(&(_, key)) = self.cutoffs.first().filter(|entry| entry.0 <= decided_at) {
+            if self.jobs[&key].result.is_some() {
+                self.provisional.retain(|entry| entry.1 != key);
+            }
+            self.finish_job(key, JobState::Expired { decided_at }, events);
+        }
+    }
+
+    /// The only exit from `jobs`: settles the fee and enqueues the callback.
+    fn finish_job(&mut self, key: JobKey, state: JobState, events: &mut Vec<Event>) {
+        self.unschedule_job(key);
+        let job = self.jobs.remove(&key).expect("only a live job finishes");
+        self.cutoffs.remove(&(job.cutoff, key));
+        let is_charged = self.count_terminal_state(&job, &state);
+        let byte_count = measure_job_bytes(&job.job);
+        let bank = self.banks.entry(key.bank).or_default();
+        bank.settle_fee(job.fee_cents, is_charged);
+        bank.live_bytes -= byte_count;
+        self.live_bytes -= byte_count;
+        self.append_terminal_entry(job.build_record(state), false, events);
+    }
+
+    /// Updates the totals, and returns whether `state` is a success.
+    fn count_terminal_state(&mut self, job: &LiveJob, state: &JobState) -> bool {
+        let totals = &mut self.totals;
+        let JobState::Completed { result, .. } = state else {
+            totals.expired_count += 1;
+            return false;
+        };
+        totals.completed_block_count += job.job.block_count;
+        if let Outcome::Failed(_) = result.outcome {
+            totals.failed_count += 1;
+            return false;
+        }
+        totals.succeeded_count += 1;
+        let latency_ms = self.time.get_ms_since(job.admitted_at);
+        let bucket = (u64::BITS - latency_ms.leading_zeros()) as usize;
+        totals.latency_histogram[bucket.min(totals.latency_histogram.len() - 1)] += 1;
+        true
+    }
+
+    pub(super) fn append_terminal_entry(
+        &mut self,
+        record: JobRecord,
+        is_redelivery: bool,
+        events: &mut Vec<Event>,
+    ) {
+        let key = JobKey::from(&record.header);
+        events.push(Event::Terminal(Arc::new(TerminalEntry {
+            sequence: self.next_sequence,
+            bank_sequence: self.banks.entry(key.bank).or_default().enqueue_callback(),
+            appended_at: self.time,
+            is_redelivery,
+            record,
+        })));
+        self.next_sequence += 1;
+        if self.recent_keys.len() == RECENT_KEY_COUNT {
+            self.recent_keys.pop_front();
+        }
+        self.recent_keys.push_back(key);
+    }
+}

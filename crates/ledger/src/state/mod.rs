@@ -1,0 +1,196 @@
+//! The pure state machine of one shard. Its only inputs are log entries.
+//!
+//! The state holds live jobs only. It emits each terminal job as a numbered [`TerminalEntry`] and
+//! never reads one back, so applying an entry needs no I/O.
+
+mod bank;
+mod group;
+mod job;
+mod leases;
+mod life_cycle;
+mod queries;
+mod range_set;
+
+use std::{
+    collections::{BTreeMap, BTreeSet, VecDeque},
+    sync::Arc,
+};
+
+use bulwark_consensus::AppliedEntry;
+use bulwark_protocol::{
+    ids::{BankId, FencingToken, GroupId},
+    ledger_api::ShardTotals,
+    time::Timestamp,
+};
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use self::{bank::Bank, group::Group, job::LiveJob};
+pub use self::{group::GroupLoad, job::JobKey, job::measure_job_bytes};
+use crate::{
+    command::{Command, CommandResult},
+    format::{FormatError, decode_versioned, encode_versioned},
+    store::TerminalEntry,
+};
+
+/// How long after its report an offer is used.
+pub const OFFER_LIFETIME_MS: u64 = 500;
+/// The longest interval between entries while a lease is live. The leader appends ticks to keep it.
+pub const LEASE_TICK_INTERVAL_MS: u64 = 100;
+/// An entry stamped this long after the newest entry that it certifies follows an outage of the
+/// ledger, during which no group could renew.
+const OUTAGE_THRESHOLD_MS: u64 = 400;
+/// The number of terminal jobs whose keys stay in memory, to cover a submission's time in the log.
+const RECENT_KEY_COUNT: usize = 1 << 14;
+
+/// The replicated state of one shard.
+#[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
+pub struct LedgerState {
+    /// The index, time and seed of the newest entry.
+    index: u64,
+    time: Timestamp,
+    seed: [u8; 32],
+    /// The index and time of the newest certified entry, and of all later entries.
+    entry_times: VecDeque<(u64, Timestamp)>,
+    /// The start and the end of the newest outage or change of leader.
+    suspended_at: Timestamp,
+    resumed_at: Timestamp,
+    jobs: BTreeMap<JobKey, LiveJob>,
+    cutoffs: BTreeSet<(Timestamp, JobKey)>,
+    /// The newest token of each job that has been leased and has no result.
+    newest_tokens: BTreeMap<FencingToken, JobKey>,
+    /// Jobs with an uncertified result, and the index of the entry that holds it.
+    provisional: VecDeque<(u64, JobKey)>,
+    groups: BTreeMap<GroupId, Group>,
+    banks: BTreeMap<BankId, Bank>,
+    live_bytes: u64,
+    /// The retained terminal entries are `first_sequence..next_sequence`.
+    first_sequence: u64,
+    next_sequence: u64,
+    /// The keys of the newest terminal entries.
+    recent_keys: VecDeque<JobKey>,
+    totals: ShardTotals,
+}
+
+/// A change that the state's owner acts on.
+#[derive(Debug, Clone, PartialEq)]
+pub enum Event {
+    /// An entry for the terminal store. It is also the next callback of its bank.
+    Terminal(Arc<TerminalEntry>),
+    /// A lease was granted.
+    Leased {
+        /// The leasing group.
+        group: GroupId,
+        /// The lease's token.
+        token: FencingToken,
+        /// The size of the lease's range.
+        block_count: u64,
+    },
+    /// A group returned a result.
+    Evaluated {
+        /// The group.
+        group: GroupId,
+        /// The time from the lease to the result.
+        duration_ms: u64,
+    },
+    /// A lease ended without a result or a release.
+    LeaseExpired(GroupId),
+    /// A group replaced its offer.
+    Offered(GroupId),
+    /// A group has a new coordinator term.
+    CoordinatorChanged(GroupId),
+}
+
+impl LedgerState {
+    /// Applies `entry`, appends its effects to `events`, and returns the result of each command.
+    pub fn apply_entry(
+        &mut self,
+        entry: &AppliedEntry,
+        events: &mut Vec<Event>,
+    ) -> Result<Vec<CommandResult>, FormatError> {
+        let commands = (entry.commands.iter())
+            .map(|bytes| Command::decode(bytes))
+            .collect::<Result<Vec<_>, _>>()?;
+        self.index = entry.index;
+        self.time = Timestamp(entry.time_ms);
+        self.seed = entry.seed;
+        let commit_index = entry.certification.commit_index;
+        let certified_time = self.record_entry_time(commit_index);
+        if entry.is_first_of_term || self.time.get_ms_since(certified_time) > OUTAGE_THRESHOLD_MS {
+            (self.suspended_at, self.resumed_at) = (certified_time, self.time);
+            for group in self.groups.values_mut() {
+                group.extend_leases(self.time);
+            }
+        }
+        self.certify_results(commit_index, events);
+        self.expire_jobs(events);
+        self.expire_leases(events);
+        Ok(commands
+            .into_iter()
+            .map(|command| self.apply_command(command, events))
+            .collect())
+    }
+
+    /// Records the current entry, and returns the time of the newest entry up to `commit_index`.
+    fn record_entry_time(&mut self, commit_index: u64) -> Timestamp {
+        while (self.entry_times.get(1)).is_some_and(|&(index, _)| index <= commit_index) {
+            self.entry_times.pop_front();
+        }
+        let certified_time = self.entry_times.front().map_or(self.time, |entry| entry.1);
+        self.entry_times.push_back((self.index, self.time));
+        certified_time
+    }
+
+    fn apply_command(&mut self, command: Command, events: &mut Vec<Event>) -> CommandResult {
+        match command {
+            Command::Submit(submission) => self.submit_job(submission, events),
+            Command::AcknowledgeCallbacks { bank, sequences } => {
+                if let Some(bank) = self.banks.get_mut(&bank) {
+                    bank.acknowledge_callbacks(sequences);
+                }
+                CommandResult::Done
+            }
+            Command::Redeliver(record) => {
+                self.append_terminal_entry(record, true, events);
+                CommandResult::Done
+            }
+            Command::RegisterKey { group, key } => {
+                self.groups.entry(group).or_default().key.get_or_insert(key);
+                CommandResult::Group(self.build_group_record(group).into())
+            }
+            Command::ClaimCoordinator {
+                worker,
+                previous_term,
+                incarnation,
+            } => {
+                let group = self.groups.entry(worker.group).or_default();
+                if group.term == previous_term {
+                    group.start_term(worker.member, incarnation, self.time);
+                    events.push(Event::CoordinatorChanged(worker.group));
+                }
+                CommandResult::Group(self.build_group_record(worker.group).into())
+            }
+            Command::Report { worker, report } => self.apply_report(worker, report, events),
+            Command::Prune {
+                first_sequence,
+                first_bank_sequences,
+            } => {
+                self.first_sequence = first_sequence.clamp(self.first_sequence, self.next_sequence);
+                for (bank, sequence) in first_bank_sequences {
+                    self.banks.entry(bank).or_default().prune_entries(sequence);
+                }
+                CommandResult::Done
+            }
+        }
+    }
+
+    /// Returns the snapshot of this state.
+    pub fn encode_snapshot(&self) -> Bytes {
+        encode_versioned(self)
+    }
+
+    /// Decodes the output of [`LedgerState::encode_snapshot`].
+    pub fn decode_snapshot(bytes: &[u8]) -> Result<Self, FormatError> {
+        decode_versioned(bytes)
+    }
+}

@@ -1,0 +1,186 @@
+//! Reads of the state.
+
+use std::{
+    ops::{Bound, Range},
+    sync::Arc,
+};
+
+use bulwark_protocol::{
+    ids::{BankId, FencingToken, GroupId, PublicKey},
+    job::{Job, Lease, SignedResult},
+    ledger_api::{Account, GroupRecord, GroupStatus, JobRecord, ShardTotals},
+    time::Timestamp,
+};
+
+use super::{GroupLoad, JobKey, LEASE_TICK_INTERVAL_MS, LedgerState, OFFER_LIFETIME_MS};
+
+impl LedgerState {
+    /// Returns the ledger time of the newest entry.
+    pub fn get_time(&self) -> Timestamp {
+        self.time
+    }
+
+    /// Returns the ledger time from which the state needs an entry, or `None` if it has no live job.
+    pub fn get_tick_time(&self) -> Option<Timestamp> {
+        let &(cutoff, _) = self.cutoffs.first()?;
+        Some(if self.has_provisional_results() {
+            self.time
+        } else if self.groups.values().any(|group| !group.leases.is_empty()) {
+            cutoff.min(self.time.add_ms(LEASE_TICK_INTERVAL_MS))
+        } else {
+            cutoff
+        })
+    }
+
+    /// Returns whether a result waits for an entry that certifies it.
+    pub fn has_provisional_results(&self) -> bool {
+        !self.provisional.is_empty()
+    }
+
+    /// Returns the shard's totals, in which `refused_count` is 0.
+    pub fn get_totals(&self) -> &ShardTotals {
+        &self.totals
+    }
+
+    /// Returns the number of live jobs.
+    pub fn count_live_jobs(&self) -> usize {
+        self.jobs.len()
+    }
+
+    /// Returns the memory that all live jobs occupy, and the part of it that is `bank`'s.
+    pub fn measure_live_bytes(&self, bank: BankId) -> (u64, u64) {
+        let bank_bytes = self.banks.get(&bank).map_or(0, |bank| bank.live_bytes);
+        (self.live_bytes, bank_bytes)
+    }
+
+    /// Returns whether job `key` is admitted and not terminal.
+    pub fn is_live(&self, key: JobKey) -> bool {
+        self.jobs.contains_key(&key)
+    }
+
+    /// Returns the record and the cut-off of job `key`, if it is live.
+    pub fn get_live_job(&self, key: JobKey) -> Option<(JobRecord, Timestamp)> {
+        let job = self.jobs.get(&key)?;
+        Some((job.build_record(job.get_visible_state()), job.cutoff))
+    }
+
+    /// Returns the sequence numbers of the retained terminal entries.
+    pub fn get_retained_sequences(&self) -> Range<u64> {
+        self.first_sequence..self.next_sequence
+    }
+
+    /// Returns the bank sequence numbers of the retained terminal entries of `bank`.
+    pub fn get_bank_sequences(&self, bank: BankId) -> Range<u64> {
+        (self.banks.get(&bank)).map_or(1..1, |bank| bank.pruned_count + 1..bank.entry_count + 1)
+    }
+
+    /// Iterates over the banks that have submitted a job.
+    pub fn list_banks(&self) -> impl Iterator<Item = BankId> {
+        self.banks.keys().copied()
+    }
+
+    /// Returns the fee totals of `bank`.
+    pub fn get_account(&self, bank: BankId) -> Account {
+        (self.banks.get(&bank)).map_or_else(Account::default, |bank| bank.account)
+    }
+
+    /// Iterates over the bank sequence numbers above `after_sequence` in the outbox of `bank`.
+    pub fn list_callbacks(&self, bank: BankId, after_sequence: u64) -> impl Iterator<Item = u64> {
+        (self.banks.get(&bank).into_iter())
+            .flat_map(move |bank| bank.outbox.list_above(after_sequence))
+    }
+
+    /// Returns the number of callbacks in all outboxes.
+    pub fn count_callbacks(&self) -> u64 {
+        (self.banks.values().map(|bank| bank.outbox.count_values())).sum()
+    }
+
+    /// Iterates over the registered group keys.
+    pub fn list_group_keys(&self) -> impl Iterator<Item = (GroupId, PublicKey)> {
+        (self.groups.iter()).filter_map(|(&id, group)| Some((id, group.key.as_ref()?.public_key)))
+    }
+
+    /// Returns the coordinator term of `group`.
+    pub fn get_group_term(&self, group: GroupId) -> u64 {
+        self.groups.get(&group).map_or(0, |group| group.term)
+    }
+
+    /// Returns the replicated state of `group`.
+    pub fn build_group_record(&self, group: GroupId) -> GroupRecord {
+        (self.groups.get(&group)).map_or_else(GroupRecord::default, |group| GroupRecord {
+            key: group.key.clone(),
+            term: group.term,
+            coordinator: group.coordinator,
+            incarnation: group.incarnation,
+            leased_ends: group.leased_ends.clone().into_iter().collect(),
+            oldest_epoch: group.oldest_epoch,
+            live_leases: (group.leases.iter())
+                .map(|(&token, lease)| (token, lease.blocks))
+                .collect(),
+        })
+    }
+
+    /// Iterates over the live leases of `group` above `after_token`, in token order.
+    pub fn list_leases(
+        &self,
+        group: GroupId,
+        after_token: FencingToken,
+    ) -> impl Iterator<Item = Lease> {
+        let tokens = (Bound::Excluded(after_token), Bound::Unbounded);
+        (self.groups.get(&group).into_iter())
+            .flat_map(move |entry| entry.leases.range(tokens))
+            .map(move |(&token, lease)| Lease {
+                token,
+                group,
+                attempt: lease.attempt,
+                blocks: lease.blocks,
+                challenge: lease.challenge,
+                job: self.jobs[&lease.key].job.clone(),
+            })
+    }
+
+    /// Returns the job that `result` would complete under `token`, and the key that must verify it.
+    pub fn find_completed_job(
+        &self,
+        group: GroupId,
+        token: FencingToken,
+        result: &SignedResult,
+    ) -> Option<(Arc<Job>, PublicKey)> {
+        let (key, _) = self.find_grant(group, token, result)?;
+        let group_key = self.groups.get(&group)?.key.as_ref()?.public_key;
+        Some((self.jobs[&key].job.clone(), group_key))
+    }
+
+    /// Returns the offer and the queue of `group`.
+    pub fn measure_group_load(&self, group: GroupId) -> GroupLoad {
+        (self.groups.get(&group)).map_or_else(GroupLoad::default, |group| group.measure_load())
+    }
+
+    /// Iterates over the groups that have registered a key, as of ledger time `now`.
+    pub fn list_group_statuses(&self, now: Timestamp) -> impl Iterator<Item = GroupStatus> {
+        let registered = self.groups.iter().filter(|(_, group)| group.key.is_some());
+        registered.map(move |(&id, group)| {
+            let load = group.measure_load();
+            GroupStatus {
+                group: id,
+                is_available: load.has_quorum
+                    && self.measure_silence_ms(&load, now) < OFFER_LIFETIME_MS,
+                coordinator: group.coordinator,
+                stock_block_count: load.stock_block_count,
+                leased_count: load.leased_count,
+                queued_count: group.queue.len() as u32,
+                health: group.build_health(),
+            }
+        })
+    }
+
+    /// Returns the time since a group's newest offer, or since the ledger resumed if the group was
+    /// reporting before the outage.
+    pub fn measure_silence_ms(&self, load: &GroupLoad, now: Timestamp) -> u64 {
+        if self.suspended_at.get_ms_since(load.reported_at) < OFFER_LIFETIME_MS {
+            now.get_ms_since(load.reported_at.max(self.resumed_at))
+        } else {
+            now.get_ms_since(load.reported_at)
+        }
+    }
+}

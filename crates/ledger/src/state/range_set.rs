@@ -1,0 +1,88 @@
+//! A set of sequence numbers whose size in memory depends on its gaps, not on its length.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+/// The most ranges that one set holds.
+const MAX_RANGE_COUNT: usize = 4096;
+
+/// Disjoint ranges `start..end`, keyed by `start`.
+#[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
+pub(super) struct RangeSet(BTreeMap<u64, u64>);
+
+impl RangeSet {
+    /// Adds `value`, which is above every member.
+    pub fn push_value(&mut self, value: u64) {
+        // At the limit, the last gap is closed. That repeats callbacks, and loses none.
+        let is_full = self.0.len() >= MAX_RANGE_COUNT;
+        match self.0.values_mut().next_back() {
+            Some(end) if *end == value || is_full => *end = value + 1,
+            _ => _ = self.0.insert(value, value + 1),
+        }
+    }
+
+    /// Removes `value`, unless that needs more than [`MAX_RANGE_COUNT`] ranges.
+    pub fn remove_value(&mut self, value: u64) {
+        let Some((&start, &end)) = self.0.range(..=value).next_back() else {
+            return;
+        };
+        let is_split = start < value && value < end - 1;
+        if value >= end || (is_split && self.0.len() >= MAX_RANGE_COUNT) {
+            return;
+        }
+        self.0.remove(&start);
+        let parts = [(start, value), (value + 1, end)];
+        self.0
+            .extend(parts.into_iter().filter(|(start, end)| start < end));
+    }
+
+    /// Removes every member below `limit`.
+    pub fn remove_below(&mut self, limit: u64) {
+        while let Some(first) = self.0.first_entry().filter(|first| *first.key() < limit) {
+            let end = first.remove();
+            if end > limit {
+                self.0.insert(limit, end);
+            }
+        }
+    }
+
+    /// Iterates over the members above `limit`, in ascending order.
+    pub fn list_above(&self, limit: u64) -> impl Iterator<Item = u64> {
+        let first = limit.saturating_add(1);
+        let containing = self.0.range(..first).next_back();
+        (containing.into_iter().chain(self.0.range(first..)))
+            .flat_map(move |(&start, &end)| start.max(first)..end)
+    }
+
+    pub fn count_values(&self) -> u64 {
+        self.0.iter().map(|(start, end)| end - start).sum()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn range_count_is_bounded_and_no_unremoved_value_is_lost() {
+        let mut set = RangeSet::default();
+        for value in 1..=20_000 {
+            set.push_value(value);
+            if value % 2 == 0 {
+                set.remove_value(value);
+            }
+        }
+        assert_eq!(set.0.len(), MAX_RANGE_COUNT);
+        assert_eq!(
+            set.list_above(0).filter(|value| value % 2 == 1).count(),
+            10_000
+        );
+        assert_eq!(set.list_above(4).take(2).collect::<Vec<_>>(), [5, 7]);
+        set.remove_below(19_999);
+        assert_eq!(set.list_above(0).collect::<Vec<_>>(), [19_999]);
+        set.remove_value(u64::MAX);
+        assert_eq!(set.list_above(u64::MAX).count(), 0);
+        assert_eq!(set.count_values(), 1);
+    }
+}

@@ -1,0 +1,100 @@
+//! Terminal jobs: a numbered sequence of entries, indexed by job and by bank.
+
+mod disk;
+mod memory;
+
+use std::{fmt::Display, sync::Arc};
+
+use bulwark_protocol::{ids::BankId, ledger_api::JobRecord, time::Timestamp};
+use futures::future::BoxFuture;
+use serde::{Deserialize, Serialize};
+
+pub use self::{disk::DiskStore, memory::MemoryStore};
+use crate::state::JobKey;
+
+/// A terminal job, or a repeat of one for redelivery. All replicas number entries alike.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TerminalEntry {
+    /// The index among the shard's entries, from 0.
+    pub sequence: u64,
+    /// The index among the submitter's entries, from 1.
+    pub bank_sequence: u64,
+    /// The ledger time of the entry, which does not decrease with `sequence`.
+    pub appended_at: Timestamp,
+    /// Whether an earlier entry has the same record.
+    pub is_redelivery: bool,
+    /// The job.
+    pub record: JobRecord,
+}
+
+/// Names one entry.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum EntryKey {
+    /// The entry with this sequence number.
+    Sequence(u64),
+    /// A bank's entry with this bank sequence number.
+    Bank(BankId, u64),
+    /// A job's newest entry that is no redelivery.
+    Job(JobKey),
+}
+
+impl TerminalEntry {
+    /// Iterates over the keys under which a store indexes this entry.
+    pub fn list_keys(&self) -> impl Iterator<Item = EntryKey> + use<> {
+        let job = JobKey::from(&self.record.header);
+        let keys = [
+            EntryKey::Sequence(self.sequence),
+            EntryKey::Bank(job.bank, self.bank_sequence),
+        ];
+        (keys.into_iter()).chain((!self.is_redelivery).then_some(EntryKey::Job(job)))
+    }
+}
+
+/// A failure of a [`TerminalStore`].
+#[derive(Debug, Clone, thiserror::Error)]
+pub enum StoreError {
+    /// Stored data is damaged or missing.
+    #[error("the terminal store is corrupt: {0}")]
+    Corrupt(String),
+    /// Any other failure, such as a full disk.
+    #[error("the terminal store failed: {0}")]
+    Failed(String),
+}
+
+impl StoreError {
+    fn wrap_failure(error: impl Display) -> Self {
+        Self::Failed(error.to_string())
+    }
+}
+
+/// The result of a store operation that may wait for the disk.
+pub type StoreFuture<T> = BoxFuture<'static, Result<T, StoreError>>;
+
+/// Holds one replica's terminal entries. The log restores whatever a crash loses after
+/// [`TerminalStore::persist_entries`], by appending the same entries again.
+pub trait TerminalStore: Send + Sync + 'static {
+    /// Makes `entry` readable, replacing any entry with its keys. It does no I/O.
+    fn append_entry(&self, entry: Arc<TerminalEntry>);
+
+    /// Returns the entry of `key`. It may read from the disk.
+    fn get_entry(&self, key: EntryKey) -> Result<Option<Arc<TerminalEntry>>, StoreError>;
+
+    /// Returns the entry of each of `keys`, without blocking the caller's thread.
+    fn read_entries(
+        self: Arc<Self>,
+        keys: Vec<EntryKey>,
+    ) -> StoreFuture<Vec<Option<Arc<TerminalEntry>>>>;
+
+    /// Makes all appended entries durable. It may delete entries below `first_sequence`, but never
+    /// the newest.
+    fn persist_entries(self: Arc<Self>, first_sequence: u64) -> StoreFuture<()>;
+
+    /// Returns the sequence number after the newest durable entry.
+    fn get_persisted_end(&self) -> Result<u64, StoreError>;
+
+    /// Removes all entries, and repairs a corrupt store.
+    fn clear_entries(self: Arc<Self>) -> StoreFuture<()>;
+
+    /// Records durably that the store lacks an entry, so that the next boot rebuilds it.
+    fn mark_corrupt(&self);
+}
