@@ -19,6 +19,8 @@ pub struct DiskState {
     pub files: Files,
     /// The offset and data of the write in progress on each file.
     unsynced: BTreeMap<String, (usize, Bytes)>,
+    /// Every write to a log segment that became durable, whatever happened to it later.
+    log_writes: Vec<Vec<u8>>,
     pub max_latency_ms: u64,
     pub is_full: bool,
 }
@@ -31,10 +33,30 @@ pub struct SimulatedDisk {
 
 impl DiskState {
     fn store_data(&mut self, name: String, offset: usize, data: &[u8]) {
+        if name.starts_with("log-") {
+            self.log_writes.push(data.to_vec());
+        }
         let file = self.files.entry(name).or_default();
         file.resize(file.len().max(offset + data.len()), 0);
         file[offset..offset + data.len()].copy_from_slice(data);
     }
+}
+
+/// Whether a majority of `disks` has made `seed` durable. Searches the newest writes first.
+pub fn is_on_majority(disks: &[SimulatedDisk], seed: &[u8; 32]) -> bool {
+    let states: Vec<_> = disks.iter().map(|disk| disk.state.lock()).collect();
+    let mut unsearched: Vec<_> = states
+        .iter()
+        .map(|state| state.log_writes.iter().rev())
+        .collect();
+    while unsearched.len() > disks.len() / 2 && unsearched.iter().any(|writes| writes.len() > 0) {
+        unsearched.retain_mut(|writes| {
+            writes
+                .next()
+                .is_none_or(|data| memchr::memmem::find(data, seed).is_none())
+        });
+    }
+    unsearched.len() <= disks.len() / 2
 }
 
 impl SimulatedDisk {

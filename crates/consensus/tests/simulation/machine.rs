@@ -7,6 +7,7 @@ use bulwark_consensus::{
 };
 
 use crate::checker::State;
+use crate::disk::is_on_majority;
 use crate::world::{World, sleep_ms};
 
 #[derive(Clone, Copy, Default)]
@@ -32,6 +33,12 @@ impl StateMachine for Machine {
 
     async fn apply(&mut self, entry: AppliedEntry) -> Result<Vec<u64>, StateMachineError> {
         let previous = self.0.lock_node(self.1).state;
+        let is_new = entry.index > self.0.checker.lock().get_last_state().index;
+        assert!(
+            !is_new || is_on_majority(&self.0.disks, &entry.seed),
+            "VIOLATION: index {} was applied before a majority had it on disk",
+            entry.index
+        );
         let state = self
             .0
             .checker

@@ -70,6 +70,27 @@ fn a_leader_failure_interrupts_writes_for_at_most_500_ms() {
 }
 
 #[test]
+fn a_deposed_leader_serves_no_stale_read() {
+    for seed in 0..20 {
+        simulate(seed, |world| async move {
+            let (leader, _) = world.converge_shard().await;
+            world.scheduler.set_paused(leader, true);
+            world.cut_links(move |from, to| from == leader || to == leader);
+            world
+                .wait_until("another replica leads", || {
+                    world.find_leader() != Some(leader)
+                })
+                .await;
+            world.write_until_acknowledged().await;
+            futures::join!(world.read_from(leader), async {
+                world.scheduler.set_paused(leader, false)
+            });
+            assert_eq!(world.checker.lock().read_count, 0);
+        });
+    }
+}
+
+#[test]
 fn a_leader_that_cannot_receive_is_replaced() {
     simulate(0, |world| async move {
         let (leader, _) = start_loaded_shard(&world).await;
