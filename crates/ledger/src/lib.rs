@@ -12,6 +12,7 @@ mod peer;
 mod service;
 pub mod state;
 pub mod store;
+pub mod testing;
 
 pub use format::FormatError;
 pub use service::{ClusterView, Ledger, LedgerOptions};

@@ -1,0 +1,173 @@
+//! Synthetic jobs and reports, and a log without replication, for tests and benchmarks.
+
+use std::sync::Arc;
+
+use bulwark_consensus::{AppliedEntry, Certification};
+use bulwark_protocol::{
+    GROUP_SIZE,
+    ids::{BankId, Digest, EpochId, GroupId, JobId, WorkerId},
+    job::{BlockRange, Job, JobHeader, Lease, Outcome, SealedInput, SignedResult},
+    ledger_api::{GroupHealth, GroupReport, Offer},
+    time::Timestamp,
+};
+use bytes::Bytes;
+
+use crate::{
+    command::{Command, CommandResult, Submission},
+    state::{Event, LedgerState},
+};
+
+/// The `block_count` of [`build_job`].
+pub const JOB_BLOCK_COUNT: u64 = 305;
+/// The fee of [`TestLog::build_submission`].
+pub const FEE_CENTS: u64 = 25;
+
+/// Returns the `number`th job ID. Successive IDs are unordered, as real ones are.
+pub fn build_job_id(number: u64) -> JobId {
+    let mut job_id = JobId::default();
+    let mut hasher = blake3::Hasher::new();
+    hasher.update(&number.to_le_bytes());
+    hasher.finalize_xof().fill(&mut job_id.0);
+    job_id
+}
+
+/// Returns a job with five contributors, whose six inputs have `input_bytes` bytes each.
+pub fn build_job(
+    number: u64,
+    submitter: BankId,
+    candidates: &[GroupId],
+    deadline: Timestamp,
+    input_bytes: usize,
+) -> Job {
+    let input = SealedInput(vec![number as u8; input_bytes].into());
+    Job {
+        header: JobHeader {
+            job_id: build_job_id(number),
+            submitter,
+            request_digest: Digest(blake3::hash(&number.to_be_bytes()).into()),
+            policy_digest: Digest([1; 32]),
+            deadline,
+            contributors: (0..5).map(BankId).collect(),
+            candidates: candidates.to_vec(),
+        },
+        block_count: JOB_BLOCK_COUNT,
+        contributions: vec![input.clone(); 5],
+        application: input,
+    }
+}
+
+/// Returns a success of `lease` whose signature is not valid.
+pub fn build_result(lease: &Lease) -> SignedResult {
+    SignedResult {
+        group: lease.group,
+        attempt: lease.attempt,
+        outcome: Outcome::Succeeded {
+            masked_verdict: lease.token.0,
+            mask_commitment: lease.challenge,
+        },
+        signature: Bytes::from(lease.challenge.0.repeat(2)),
+    }
+}
+
+/// Returns the report of a healthy group that offers blocks `0..end` of its term's first epoch.
+pub fn build_report(term: u64, sequence: u64, end: u64, max_lease_count: u32) -> GroupReport {
+    let epoch = EpochId { term, sequence: 0 };
+    GroupReport {
+        term,
+        sequence,
+        completions: Vec::new(),
+        releases: Vec::new(),
+        renewals: Vec::new(),
+        offer: Offer {
+            ranges: vec![BlockRange {
+                epoch,
+                start: 0,
+                end,
+            }],
+            max_lease_count,
+        },
+        health: GroupHealth {
+            live_members: [true; GROUP_SIZE],
+            production_blocks_per_second: 1000 * JOB_BLOCK_COUNT,
+            ..GroupHealth::default()
+        },
+    }
+}
+
+/// Applies entries to a [`LedgerState`] as one leader would append them.
+#[derive(Clone)]
+pub struct TestLog {
+    /// The state after the newest entry.
+    pub state: LedgerState,
+    /// The events of the newest entry.
+    pub events: Vec<Event>,
+    /// The newest entry's index.
+    pub index: u64,
+    /// The next entry's time.
+    pub now: Timestamp,
+    /// The next entry certifies all but this many of its predecessors.
+    pub commit_lag: u64,
+    /// Whether the next entry starts a term.
+    pub is_new_term: bool,
+}
+
+impl Default for TestLog {
+    fn default() -> Self {
+        Self {
+            state: LedgerState::default(),
+            events: Vec::new(),
+            index: 0,
+            now: Timestamp(1_800_000_000_000),
+            commit_lag: 0,
+            is_new_term: true,
+        }
+    }
+}
+
+impl TestLog {
+    /// Applies one entry of `commands`, `delay_ms` after the previous one.
+    pub fn append_entry(&mut self, delay_ms: u64, commands: &[Command]) -> Vec<CommandResult> {
+        self.now = self.now.add_ms(delay_ms);
+        let certification = Certification {
+            commit_index: self.index.saturating_sub(self.commit_lag),
+            time_ms: self.now.0,
+        };
+        self.index += 1;
+        let entry = AppliedEntry {
+            index: self.index,
+            term: 1,
+            is_first_of_term: std::mem::take(&mut self.is_new_term),
+            time_ms: self.now.0,
+            seed: blake3::hash(&self.index.to_le_bytes()).into(),
+            certification,
+            commands: commands.iter().map(Command::encode).collect(),
+        };
+        self.events.clear();
+        (self.state.apply_entry(&entry, &mut self.events)).expect("encoded commands decode")
+    }
+
+    /// Returns the submission of a `job` that has no terminal entry, with a skew bound of 100 ms.
+    pub fn build_submission(&self, job: Job) -> Submission {
+        Submission {
+            fee_cents: FEE_CENTS,
+            cutoff: job.header.deadline.subtract_ms(100),
+            checked_sequence: self.state.get_retained_sequences().end,
+            job: Arc::new(job),
+        }
+    }
+
+    /// Returns the command by which member 0 takes the next coordinator term of `group`.
+    pub fn build_claim(&self, group: GroupId) -> Command {
+        Command::ClaimCoordinator {
+            worker: WorkerId { group, member: 0 },
+            previous_term: self.state.get_group_term(group),
+            incarnation: self.index,
+        }
+    }
+}
+
+/// Returns the command of a report by member 0 of `group`.
+pub fn wrap_report(group: GroupId, report: GroupReport) -> Command {
+    let worker = WorkerId { group, member: 0 };
+    Command::Report { worker, report }
+}

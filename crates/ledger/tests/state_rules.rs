@@ -1,0 +1,284 @@
+//! One scenario for each rule of the state machine.
+
+use bulwark_ledger::{
+    command::{Command, CommandResult},
+    state::{Event, JobKey},
+    testing::{
+        JOB_BLOCK_COUNT, TestLog, build_job, build_job_id, build_report, build_result, wrap_report,
+    },
+};
+use bulwark_protocol::{
+    MAX_ATTEMPT_COUNT,
+    ids::{BankId, FencingToken, GroupId},
+    job::Lease,
+    ledger_api::{GroupReport, JobState, ReleaseReason},
+};
+
+const BANK: BankId = BankId(0);
+const GROUPS: [GroupId; 2] = [GroupId(0), GroupId(1)];
+const AMPLE_STOCK: u64 = 1 << 30;
+
+/// Two groups with a coordinator and no offer.
+struct Scenario(TestLog);
+
+impl Scenario {
+    fn new() -> Self {
+        let mut log = TestLog::default();
+        log.append_entry(0, &GROUPS.map(|group| log.build_claim(group)));
+        Self(log)
+    }
+
+    fn report(&mut self, group: GroupId, edit: impl FnOnce(&mut GroupReport)) -> CommandResult {
+        let term = self.0.state.get_group_term(group);
+        let mut report = build_report(term, self.0.index, AMPLE_STOCK, 8);
+        edit(&mut report);
+        self.0
+            .append_entry(1, &[wrap_report(group, report)])
+            .remove(0)
+    }
+
+    fn offer_stock(&mut self, group: GroupId) {
+        self.report(group, |_| {});
+    }
+
+    fn complete_lease(&mut self, lease: &Lease) {
+        self.report(lease.group, |report| {
+            report.completions = vec![(lease.token, build_result(lease))]
+        });
+    }
+
+    fn build_submit(&self, number: u64, timeout_ms: u64) -> Command {
+        let job = build_job(number, BANK, &GROUPS, self.0.now.add_ms(timeout_ms), 8);
+        Command::Submit(self.0.build_submission(job))
+    }
+
+    fn submit_job(&mut self, number: u64, timeout_ms: u64) -> CommandResult {
+        self.0
+            .append_entry(0, &[self.build_submit(number, timeout_ms)])
+            .remove(0)
+    }
+
+    fn list_leases(&self, group: GroupId) -> Vec<Lease> {
+        self.0.state.list_leases(group, FencingToken(0)).collect()
+    }
+
+    /// Appends entries at the leader's tick interval, with reports of `reporting_groups`.
+    fn advance_time(&mut self, duration_ms: u64, reporting_groups: &[GroupId]) {
+        for _ in 0..duration_ms / 100 {
+            self.0.append_entry(100, &[]);
+            reporting_groups
+                .iter()
+                .for_each(|&group| self.offer_stock(group));
+        }
+    }
+
+    /// Appends an empty entry, and returns the terminal states that it decides.
+    fn append_tick(&mut self, delay_ms: u64) -> Vec<JobState> {
+        self.0.append_entry(delay_ms, &[]);
+        let get_state = |event: &Event| match event {
+            Event::Terminal(entry) => Some(entry.record.state.clone()),
+            _ => None,
+        };
+        self.0.events.iter().filter_map(get_state).collect()
+    }
+
+    /// Returns a scenario with one job, leased to group 0.
+    fn start_lease(timeout_ms: u64) -> (Self, Lease) {
+        let mut scenario = Self::new();
+        scenario.offer_stock(GROUPS[0]);
+        assert_eq!(scenario.submit_job(0, timeout_ms), CommandResult::Admitted);
+        let lease = scenario.list_leases(GROUPS[0]).remove(0);
+        (scenario, lease)
+    }
+}
+
+#[test]
+fn result_is_issued_only_by_a_certifying_entry() {
+    let (mut scenario, lease) = Scenario::start_lease(3000);
+    scenario.complete_lease(&lease);
+    scenario.0.commit_lag = 1;
+    assert_eq!(scenario.append_tick(1), []);
+    let expected = JobState::Completed {
+        decided_at: scenario.0.now.add_ms(1),
+        result: build_result(&lease),
+    };
+    assert_eq!(scenario.append_tick(1), [expected]);
+    assert_eq!(scenario.0.state.get_account(BANK).charged_count, 1);
+    assert_eq!(scenario.0.state.get_tick_time(), None);
+}
+
+#[test]
+fn result_certified_at_the_cutoff_expires() {
+    for (delay_ms, expected_refund_count) in [(98, 0), (99, 1)] {
+        let (mut scenario, lease) = Scenario::start_lease(200);
+        scenario.complete_lease(&lease);
+        assert_eq!(scenario.append_tick(delay_ms).len(), 1);
+        assert_eq!(
+            scenario.0.state.get_account(BANK).refunded_count,
+            expected_refund_count
+        );
+    }
+}
+
+#[test]
+fn queued_jobs_are_leased_in_deadline_order() {
+    let mut scenario = Scenario::new();
+    for (number, timeout_ms) in [(0, 3000), (1, 1000), (2, 2000)] {
+        scenario.submit_job(number, timeout_ms);
+    }
+    scenario.report(GROUPS[1], |report| {
+        report.offer.ranges[0].end = 3 * JOB_BLOCK_COUNT - 1
+    });
+    let leases = scenario.list_leases(GROUPS[1]);
+    let job_ids: Vec<_> = leases.iter().map(|lease| lease.job.header.job_id).collect();
+    assert_eq!(job_ids, [1, 2].map(build_job_id));
+}
+
+#[test]
+fn oversized_job_does_not_block_the_queue() {
+    let mut scenario = Scenario::new();
+    let mut job = build_job(0, BANK, &GROUPS, scenario.0.now.add_ms(1000), 8);
+    job.block_count = 2 * AMPLE_STOCK;
+    scenario
+        .0
+        .append_entry(0, &[Command::Submit(scenario.0.build_submission(job))]);
+    scenario.submit_job(1, 3000);
+    scenario.offer_stock(GROUPS[0]);
+    assert_eq!(scenario.list_leases(GROUPS[0]).len(), 1);
+}
+
+#[test]
+fn stale_and_withdrawn_offers_are_not_used() {
+    let mut scenario = Scenario::new();
+    scenario.offer_stock(GROUPS[0]);
+    scenario.advance_time(500, &[GROUPS[1]]);
+    scenario
+        .0
+        .append_entry(0, &[scenario.0.build_claim(GROUPS[1])]);
+    scenario.submit_job(0, 3000);
+    assert_eq!(scenario.0.state.get_totals().lease_count, 0);
+}
+
+#[test]
+fn expired_lease_moves_to_the_other_candidate_and_is_fenced() {
+    let (mut scenario, first) = Scenario::start_lease(3000);
+    scenario.advance_time(800, &GROUPS);
+    let second = scenario.list_leases(GROUPS[1]).remove(0);
+    assert!(second.token > first.token);
+    let renewal = scenario.report(GROUPS[0], |report| report.renewals = vec![first.token]);
+    assert_eq!(
+        renewal,
+        CommandResult::Reported {
+            lost_tokens: vec![first.token]
+        }
+    );
+    scenario.complete_lease(&first);
+    assert_eq!(scenario.append_tick(1), []);
+    scenario.complete_lease(&second);
+    assert_eq!(scenario.append_tick(1).len(), 1);
+}
+
+#[test]
+fn expired_lease_completes_until_it_is_replaced() {
+    let (mut scenario, lease) = Scenario::start_lease(3000);
+    scenario.advance_time(1000, &[]);
+    assert_eq!(scenario.list_leases(GROUPS[0]), []);
+    scenario.complete_lease(&lease);
+    assert!(matches!(
+        scenario.append_tick(1)[..],
+        [JobState::Completed { .. }]
+    ));
+    assert_eq!(scenario.0.state.get_totals().lease_count, 1);
+}
+
+#[test]
+fn election_extends_live_leases() {
+    let (mut scenario, lease) = Scenario::start_lease(3000);
+    scenario.advance_time(700, &[]);
+    scenario.0.is_new_term = true;
+    scenario.append_tick(300);
+    scenario.advance_time(700, &[]);
+    assert_eq!(scenario.list_leases(GROUPS[0]), [lease]);
+}
+
+#[test]
+fn commit_stall_without_an_election_extends_live_leases() {
+    let (mut scenario, lease) = Scenario::start_lease(3000);
+    for commit_lag in 0..15 {
+        scenario.0.commit_lag = commit_lag;
+        scenario.append_tick(100);
+    }
+    assert_eq!(scenario.list_leases(GROUPS[0]), [lease]);
+}
+
+#[test]
+fn attempts_are_limited() {
+    for (reason, expected_count) in [
+        (ReleaseReason::TriplesLost, MAX_ATTEMPT_COUNT),
+        (ReleaseReason::Unsupported, 1),
+    ] {
+        let (mut scenario, _) = Scenario::start_lease(3000);
+        let mut attempts = Vec::new();
+        while let Some(lease) = scenario.list_leases(GROUPS[0]).pop() {
+            attempts.push(usize::from(lease.attempt));
+            scenario.report(GROUPS[0], |report| {
+                report.releases = vec![(lease.token, reason)]
+            });
+        }
+        assert_eq!(attempts, Vec::from_iter(0..expected_count));
+    }
+}
+
+#[test]
+fn delayed_submission_of_a_terminal_job_has_no_effect() {
+    let mut scenario = Scenario::new();
+    let delayed = [scenario.build_submit(0, 60_000)];
+    scenario.submit_job(0, 200);
+    assert_eq!(
+        scenario.0.append_entry(0, &delayed),
+        [CommandResult::PossibleDuplicate]
+    );
+    assert_eq!(
+        scenario.0.append_entry(100, &delayed),
+        [CommandResult::PossibleDuplicate]
+    );
+    // More terminal jobs than the state has keys for.
+    let others: Vec<_> = (1..20_000)
+        .map(|number| scenario.build_submit(number, 200))
+        .collect();
+    scenario.0.append_entry(0, &others);
+    assert_eq!(
+        scenario.0.append_entry(100, &delayed),
+        [CommandResult::PossibleDuplicate]
+    );
+}
+
+#[test]
+fn banks_do_not_share_job_ids() {
+    let (mut scenario, lease) = Scenario::start_lease(3000);
+    let mut job = (*lease.job).clone();
+    job.header.submitter = BankId(1);
+    let key = JobKey::from(&job.header);
+    scenario
+        .0
+        .append_entry(0, &[Command::Submit(scenario.0.build_submission(job))]);
+    assert!(scenario.0.state.is_live(key));
+    assert_eq!(scenario.0.state.count_live_jobs(), 2);
+}
+
+#[test]
+fn undelivered_callbacks_do_not_grow_the_state() {
+    let mut scenario = Scenario::new();
+    let mut sizes = Vec::new();
+    for round in 0..2 {
+        let numbers = round * 20_000..(round + 1) * 20_000;
+        let commands: Vec<_> = numbers
+            .map(|number| scenario.build_submit(number, 200))
+            .collect();
+        scenario.0.append_entry(0, &commands);
+        scenario.append_tick(100);
+        sizes.push(scenario.0.state.encode_snapshot().len());
+    }
+    assert_eq!(scenario.0.state.count_callbacks(), 40_000);
+    assert!(sizes[1] < sizes[0] + 64, "snapshot sizes {sizes:?}");
+}
