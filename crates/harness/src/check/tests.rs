@@ -1,0 +1,1 @@
+//! Each rule fires on a history that breaks it.

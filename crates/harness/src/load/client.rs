@@ -1,0 +1,135 @@
+//! The HTTP client of the agents.
+
+use std::{
+    collections::BTreeMap,
+    sync::atomic::{AtomicUsize, Ordering},
+    time::Duration,
+};
+
+use anyhow::{Context, Result};
+use bulwark_deploy::{BankManifest, build_http_client};
+use bulwark_protocol::{
+    document::ClusterStatus,
+    ids::{BankId, JobId},
+};
+use bytes::Bytes;
+use reqwest::{
+    Method, RequestBuilder,
+    header::{CONTENT_TYPE, RETRY_AFTER},
+};
+use serde::de::DeserializeOwned;
+
+use crate::history::Response;
+
+/// The timeout of a request, beyond the time for which the API lets it wait.
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
+const STATUS_TIMEOUT: Duration = Duration::from_millis(700);
+/// Below the agents' own idle timeout, so that no request is sent on a closing connection.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(4);
+
+/// Sends requests to the agents of this load machine's banks.
+pub(crate) struct AgentClient {
+    http: reqwest::Client,
+    banks: BTreeMap<BankId, BankManifest>,
+    /// Selects the agent that is asked for the cluster's status. Advances when that agent fails.
+    status_agent_index: AtomicUsize,
+}
+
+impl AgentClient {
+    /// Creates a client of `banks`, which must not be empty.
+    pub fn new(banks: &[BankManifest]) -> Result<Self> {
+        Ok(Self {
+            http: build_http_client()
+                .pool_idle_timeout(IDLE_TIMEOUT)
+                .build()?,
+            banks: banks.iter().map(|bank| (bank.id, bank.clone())).collect(),
+            status_agent_index: AtomicUsize::new(0),
+        })
+    }
+
+    /// Iterates over the client's banks.
+    pub fn list_banks(&self) -> impl DoubleEndedIterator<Item = BankId> + Clone {
+        self.banks.keys().copied()
+    }
+
+    fn build_request(
+        &self,
+        method: Method,
+        bank: BankId,
+        path: &str,
+        wait_ms: u32,
+    ) -> RequestBuilder {
+        let bank = &self.banks[&bank];
+        (self.http.request(method, format!("{}{path}", bank.url)))
+            .bearer_auth(bank.api_token.expose())
+            .timeout(REQUEST_TIMEOUT + Duration::from_millis(wait_ms.into()))
+    }
+
+    /// Sends `POST /v1/checks`.
+    pub async fn submit_check(&self, bank: BankId, idempotency_key: &str, body: Bytes) -> Response {
+        let request = (self.build_request(Method::POST, bank, "/v1/checks", 0))
+            .header("idempotency-key", idempotency_key)
+            .header(CONTENT_TYPE, "application/json");
+        send_request(request.body(body)).await
+    }
+
+    /// Sends `GET /v1/checks/{job_id}`, as a long poll if `wait_ms` is positive.
+    pub async fn read_job(&self, bank: BankId, job_id: JobId, wait_ms: u32) -> Response {
+        let path = match wait_ms {
+            0 => format!("/v1/checks/{job_id}"),
+            _ => format!("/v1/checks/{job_id}?wait_ms={wait_ms}"),
+        };
+        send_request(self.build_request(Method::GET, bank, &path, wait_ms)).await
+    }
+
+    /// Reads the JSON document at `path` from the agent of `bank`.
+    pub async fn fetch_json<T: DeserializeOwned>(&self, bank: BankId, path: &str) -> Result<T> {
+        let fetch = async {
+            let response = self
+                .build_request(Method::GET, bank, path, 0)
+                .send()
+                .await?;
+            anyhow::Ok(serde_json::from_slice(
+                &response.error_for_status()?.bytes().await?,
+            )?)
+        };
+        fetch
+            .await
+            .with_context(|| format!("cannot read {path} from the agent of {bank}"))
+    }
+
+    /// Reads `GET /v1/cluster` from one agent, starting with the least busy, the last.
+    pub async fn fetch_cluster_status(&self) -> Option<ClusterStatus> {
+        let index = self.status_agent_index.load(Ordering::Relaxed);
+        let bank = self.list_banks().rev().nth(index % self.banks.len())?;
+        let result =
+            tokio::time::timeout(STATUS_TIMEOUT, self.fetch_json(bank, "/v1/cluster")).await;
+        let status: Option<ClusterStatus> = result.ok().and_then(Result::ok);
+        if !status
+            .as_ref()
+            .is_some_and(|status| status.shards.values().all(Option::is_some))
+        {
+            self.status_agent_index.store(index + 1, Ordering::Relaxed);
+        }
+        status
+    }
+}
+
+async fn send_request(request: RequestBuilder) -> Response {
+    let response = match request.send().await {
+        Ok(response) => response,
+        Err(error) if error.is_connect() => return Response::NotSent,
+        Err(_) => return Response::Lost,
+    };
+    let status = response.status().as_u16();
+    let has_retry_after = response.headers().contains_key(RETRY_AFTER);
+    response
+        .bytes()
+        .await
+        .map_or(Response::Lost, |body| Response::Http {
+            status,
+            has_retry_after,
+            // A slice of the connection's read buffer would keep the whole buffer allocated.
+            body: Bytes::copy_from_slice(&body),
+        })
+}

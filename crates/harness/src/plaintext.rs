@@ -1,0 +1,85 @@
+//! The loan check on plaintext, in 128-bit integers. It shares no code with the circuit.
+
+use bulwark_protocol::verdict::Verdict;
+use serde::{Deserialize, Serialize};
+
+use crate::trace::{Position, TraceEntry};
+
+/// The limits in the body of `GET /v1/policies/default`.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(crate) struct PolicyLimits {
+    pub max_dti_bps: u128,
+    pub max_exposure_months: u128,
+    pub min_passed_scenarios: usize,
+    pub scenarios: Vec<ScenarioLimits>,
+}
+
+/// One stress scenario.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(crate) struct ScenarioLimits {
+    pub rate_shock_bps: u128,
+    pub max_dti_bps: u128,
+}
+
+/// Returns the verdict that `policy` gives on `entry`.
+pub(crate) fn compute_verdict(policy: &PolicyLimits, entry: &TraceEntry) -> Verdict {
+    let sum_positions = |get_amount: fn(&Position) -> u64| -> u128 {
+        let amounts = entry.positions.values().map(get_amount);
+        amounts.map(u128::from).sum()
+    };
+    let application = &entry.application;
+    let income = u128::from(application.monthly_income_cents);
+    let payment = u128::from(application.monthly_payment_cents)
+        + sum_positions(|position| position.monthly_payment_cents);
+    let balance = u128::from(application.requested_amount_cents)
+        + sum_positions(|position| position.balance_cents);
+    let variable_balance = sum_positions(|position| position.variable_rate_balance_cents);
+
+    let dti_ok = 10_000 * payment <= policy.max_dti_bps * income;
+    let exposure_ok = balance <= policy.max_exposure_months * income;
+    let passed_scenarios = policy.scenarios.iter().filter(|scenario| {
+        120_000 * payment + scenario.rate_shock_bps * variable_balance
+            <= 12 * scenario.max_dti_bps * income
+    });
+    let stress_ok = passed_scenarios.count() >= policy.min_passed_scenarios;
+    Verdict {
+        approved: dti_ok && exposure_ok && stress_ok,
+        dti_ok,
+        exposure_ok,
+        stress_ok,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::testing::{build_entry, build_policy};
+
+    #[test]
+    fn each_limit_is_inclusive() {
+        let policy = build_policy();
+        let get_bits = |payment: u64, balance: u64, variable_balance| {
+            let mut entry = build_entry();
+            entry.application.monthly_income_cents = 10_000;
+            entry.application.monthly_payment_cents = 1;
+            entry.application.requested_amount_cents = 1;
+            *entry.positions.values_mut().next().unwrap() = Position {
+                balance_cents: balance - 1,
+                variable_rate_balance_cents: variable_balance,
+                monthly_payment_cents: payment - 1,
+            };
+            let verdict = compute_verdict(&policy, &entry);
+            [
+                verdict.dti_ok,
+                verdict.exposure_ok,
+                verdict.stress_ok,
+                verdict.approved,
+            ]
+        };
+        // The scenario allows 12 * 5000 * 10000 = 120000 * 4300 + 200 * 420000.
+        assert_eq!(get_bits(4300, 600_000, 420_000), [true; 4]);
+        assert_eq!(get_bits(4301, 600_000, 0), [false, true, true, false]);
+        assert_eq!(get_bits(4300, 600_001, 420_000), [true, false, true, false]);
+        assert_eq!(get_bits(4300, 600_000, 420_001), [true, true, false, false]);
+    }
+}

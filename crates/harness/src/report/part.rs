@@ -1,0 +1,117 @@
+//! The checked result of one load machine, in about 25 bytes for each job.
+
+use std::{collections::BTreeMap, fs, path::Path};
+
+use anyhow::{Context, Result, ensure};
+use bulwark_protocol::{
+    ids::{BankId, NodeId},
+    receipt::Jwks,
+    time::Timestamp,
+};
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    check::Violations,
+    faults::InjectedFault,
+    ledger_monitor::{LedgerTotals, StockSample},
+    usage::ProcessUsage,
+};
+
+/// Starts a part file, and holds the version of its format.
+const FILE_HEADER: &[u8] = b"bulwark bench part 1\n";
+
+/// What became of one offered job.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum JobOutcome {
+    /// A correct verdict reached the webhook within `timeout_ms` of the scheduled arrival.
+    OnTime,
+    /// Any other success.
+    Late,
+    Failed,
+    Expired,
+    /// Acknowledged, and never seen in a terminal state.
+    Unfinished,
+    /// Refused with 429.
+    Overloaded,
+    /// Refused with another 4xx, such as 424.
+    Rejected,
+    /// Neither acknowledged nor refused.
+    Unanswered,
+}
+
+/// What the report needs of one job. Delays count from the scheduled arrival.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(crate) struct JobSummary {
+    pub bank: BankId,
+    pub arrival_us: u64,
+    pub outcome: JobOutcome,
+    /// To the acknowledgement or, without one, to the refusal.
+    pub response_delay_us: Option<u64>,
+    /// To the first accepted callback.
+    pub callback_delay_us: Option<u64>,
+    /// The end of the job's ID, if the job was acknowledged.
+    pub job_id_suffix: Option<[u8; 8]>,
+    pub is_approved: bool,
+    /// The job succeeded at most 50 ms before its cut-off.
+    pub is_near_cutoff: bool,
+    /// A read saw the job queued after another had seen it leased.
+    pub is_requeued: bool,
+}
+
+/// What all parts of one run have in common.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub(crate) struct RunDescription {
+    pub seed: u64,
+    pub start_time: Timestamp,
+    /// The length of the trace.
+    pub duration_seconds: f64,
+    pub bank_count: usize,
+    pub group_count: usize,
+    pub shard_count: usize,
+}
+
+/// The cost and the accuracy of one load generator.
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct GeneratorStatistics {
+    pub cpu_seconds: f64,
+    /// From a job's scheduled arrival to its first request.
+    pub dispatch_lag_ms: super::Percentiles,
+    pub request_count: usize,
+    pub callback_count: usize,
+}
+
+/// The checked result of the banks of one load machine.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(crate) struct RunPart {
+    pub run: RunDescription,
+    pub banks: Vec<BankId>,
+    pub jwks: Jwks,
+    pub jobs: Vec<JobSummary>,
+    pub violations: Violations,
+    /// The increase over the run, or `None` if the ledger did not settle while this machine watched.
+    pub ledger_totals: Option<LedgerTotals>,
+    pub stock_samples: Vec<StockSample>,
+    pub usage: BTreeMap<NodeId, ProcessUsage>,
+    pub faults: Vec<InjectedFault>,
+    pub generator: GeneratorStatistics,
+}
+
+impl RunPart {
+    /// Returns the content of a part file.
+    pub fn encode(&self) -> Result<Vec<u8>> {
+        Ok(postcard::to_extend(self, FILE_HEADER.to_vec())?)
+    }
+
+    /// Reads the part file at `path`.
+    pub fn read(path: &Path) -> Result<Self> {
+        let decode = || {
+            let bytes = fs::read(path)?;
+            ensure!(
+                bytes.starts_with(FILE_HEADER),
+                "not a file that this version's --part wrote"
+            );
+            Ok(postcard::from_bytes(&bytes[FILE_HEADER.len()..])?)
+        };
+        decode().with_context(|| format!("cannot read {}", path.display()))
+    }
+}

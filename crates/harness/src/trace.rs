@@ -1,0 +1,237 @@
+//! Traces of loan checks, and the banks' books that they imply.
+
+use std::{collections::BTreeMap, fs, path::Path};
+
+use anyhow::{Context, Result, ensure};
+use bulwark_protocol::{
+    MAX_AMOUNT_CENTS, MAX_CONTRIBUTOR_COUNT, TIMEOUT_RANGE_MS,
+    document::{Application, CheckRequest, DEFAULT_TIMEOUT_MS},
+    ids::BankId,
+};
+use serde::{Deserialize, Serialize};
+
+use crate::json_lines::{TimedRecord, read_records};
+
+const MAX_REPEAT_COUNT: u32 = 1000;
+
+/// What one borrower owes one bank.
+#[derive(Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct Position {
+    pub balance_cents: u64,
+    pub variable_rate_balance_cents: u64,
+    pub monthly_payment_cents: u64,
+}
+
+/// One submission.
+#[derive(Clone, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct TraceEntry {
+    pub at_ms: f64,
+    pub submitter: BankId,
+    pub borrower_id: String,
+    #[serde(default = "get_default_timeout_ms")]
+    pub timeout_ms: u32,
+    pub application: Application,
+    /// The contributors and their books.
+    pub positions: BTreeMap<BankId, Position>,
+    /// How many more times the submission is sent, concurrently, under the same idempotency key.
+    #[serde(default)]
+    pub repeat: u32,
+}
+
+fn get_default_timeout_ms() -> u32 {
+    DEFAULT_TIMEOUT_MS
+}
+
+impl TimedRecord for TraceEntry {
+    fn get_time_ms(&self) -> f64 {
+        self.at_ms
+    }
+}
+
+impl TraceEntry {
+    /// Returns the body of `POST /v1/checks`.
+    pub fn build_request(&self) -> CheckRequest {
+        CheckRequest {
+            borrower_id: self.borrower_id.clone(),
+            contributors: self.positions.keys().copied().collect(),
+            timeout_ms: Some(self.timeout_ms),
+            policy: None,
+            application: self.application,
+        }
+    }
+
+    /// Returns the scheduled arrival, in microseconds from the start of the run.
+    pub fn get_arrival_us(&self) -> u64 {
+        (self.at_ms * 1e3) as u64
+    }
+
+    /// Returns the time by which the first callback must arrive for the job to be on time.
+    pub fn get_due_us(&self) -> u64 {
+        self.get_arrival_us() + u64::from(self.timeout_ms) * 1000
+    }
+
+    fn validate(&self, bank_count: u16) -> Result<()> {
+        ensure!(!self.borrower_id.is_empty(), "borrower_id is empty");
+        ensure!(
+            TIMEOUT_RANGE_MS.contains(&self.timeout_ms),
+            "timeout_ms is {}, but must be in {TIMEOUT_RANGE_MS:?}",
+            self.timeout_ms
+        );
+        ensure!(
+            self.repeat <= MAX_REPEAT_COUNT,
+            "repeat is {}, but must be at most {MAX_REPEAT_COUNT}",
+            self.repeat
+        );
+        ensure!(
+            (1..=MAX_CONTRIBUTOR_COUNT).contains(&self.positions.len()),
+            "positions names {} banks, but must name 1 to {MAX_CONTRIBUTOR_COUNT}",
+            self.positions.len()
+        );
+        for bank in self.positions.keys().chain([&self.submitter]) {
+            ensure!(
+                bank.0 < bank_count,
+                "{bank} is not one of the cluster's {bank_count} banks"
+            );
+        }
+        let application = &self.application;
+        check_amounts([
+            ("monthly_income_cents", application.monthly_income_cents),
+            ("requested_amount_cents", application.requested_amount_cents),
+            ("monthly_payment_cents", application.monthly_payment_cents),
+        ])
+        .context("application")?;
+        self.positions.iter().try_for_each(|(bank, position)| {
+            check_amounts(position.list_amounts()).with_context(|| format!("positions.{bank}"))
+        })
+    }
+}
+
+impl Position {
+    /// Returns the amounts with their column names, in the order of a positions file.
+    fn list_amounts(&self) -> [(&'static str, u64); 3] {
+        [
+            ("balance_cents", self.balance_cents),
+            (
+                "variable_rate_balance_cents",
+                self.variable_rate_balance_cents,
+            ),
+            ("monthly_payment_cents", self.monthly_payment_cents),
+        ]
+    }
+}
+
+fn check_amounts(amounts: [(&str, u64); 3]) -> Result<()> {
+    for (field, amount) in amounts {
+        ensure!(
+            amount <= MAX_AMOUNT_CENTS,
+            "{field} is {amount}, but must be at most {MAX_AMOUNT_CENTS}"
+        );
+    }
+    Ok(())
+}
+
+/// Every bank's positions, by borrower ID.
+#[derive(Default)]
+pub(crate) struct Books(BTreeMap<BankId, BTreeMap<String, Position>>);
+
+impl Books {
+    /// Records `position`, and returns whether it agrees with an earlier record, if there is one.
+    pub fn insert(&mut self, bank: BankId, borrower_id: &str, position: Position) -> bool {
+        let book = self.0.entry(bank).or_default();
+        *book.entry(borrower_id.to_owned()).or_insert(position) == position
+    }
+
+    /// Writes `bank-NN.csv` for each of `bank_count` banks. A position of zeros gets no row, so
+    /// that runs also cover banks without a record of the borrower.
+    pub fn write_files(&self, directory: &Path, bank_count: u16) -> Result<()> {
+        fs::create_dir_all(directory)
+            .with_context(|| format!("cannot create {}", directory.display()))?;
+        (0..bank_count).map(BankId).try_for_each(|bank| {
+            let path = directory.join(format!("{bank}.csv"));
+            self.write_file(bank, &path)
+                .with_context(|| format!("cannot write {}", path.display()))
+        })
+    }
+
+    fn write_file(&self, bank: BankId, path: &Path) -> Result<()> {
+        let mut writer = csv::Writer::from_path(path)?;
+        let columns = Position::default().list_amounts().map(|(column, _)| column);
+        writer.serialize(("borrower_id", columns))?;
+        for (borrower_id, position) in self.0.get(&bank).into_iter().flatten() {
+            if *position != Position::default() {
+                writer.serialize((borrower_id, position.list_amounts().map(|(_, cents)| cents)))?;
+            }
+        }
+        Ok(writer.flush()?)
+    }
+}
+
+/// Reads and validates the trace at `path`, for a cluster of `bank_count` banks.
+pub(crate) fn read_trace(path: &Path, bank_count: u16) -> Result<(Vec<TraceEntry>, Books)> {
+    let mut books = Books::default();
+    let entries = read_records(path, |entry: &TraceEntry| {
+        entry.validate(bank_count)?;
+        for (&bank, &position) in &entry.positions {
+            ensure!(
+                books.insert(bank, &entry.borrower_id, position),
+                "positions.{bank} of borrower {:?} differs from an earlier line; a borrower's positions must be constant",
+                entry.borrower_id
+            );
+        }
+        Ok(())
+    })?;
+    ensure!(!entries.is_empty(), "{} has no submissions", path.display());
+    Ok((entries, books))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const LINE: &str = r#"{"at_ms": 12.5, "submitter": "bank-07", "borrower_id": "b,\"1", "timeout_ms": 3000, "application": {"monthly_income_cents": 650000, "requested_amount_cents": 2500000, "monthly_payment_cents": 48000}, "positions": {"bank-03": {"balance_cents": 18000000, "variable_rate_balance_cents": 0, "monthly_payment_cents": 120000}}}"#;
+
+    fn read_text(text: &str) -> Result<(Vec<TraceEntry>, Books)> {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        fs::write(file.path(), text).unwrap();
+        read_trace(file.path(), 60)
+    }
+
+    #[test]
+    fn books_of_a_trace_are_written_as_quoted_csv() {
+        let (entries, books) = read_text(&format!("{LINE}\r\n\n{LINE}")).unwrap();
+        assert_eq!(entries.len(), 2);
+        let directory = tempfile::tempdir().unwrap();
+        books.write_files(directory.path(), 60).unwrap();
+        assert_eq!(
+            fs::read_to_string(directory.path().join("bank-03.csv")).unwrap(),
+            "borrower_id,balance_cents,variable_rate_balance_cents,monthly_payment_cents\n\"b,\"\"1\",18000000,0,120000\n"
+        );
+        assert!(directory.path().join("bank-59.csv").exists());
+    }
+
+    #[test]
+    fn errors_name_the_line_and_the_field() {
+        for (original, replacement, expected) in [
+            ("12.5", "3", "sorted by at_ms"),
+            ("12.5", "1e300", "must be 0 to"),
+            ("3000", "100", "timeout_ms is 100"),
+            ("bank-07", "bank-60", "bank-60 is not one of"),
+            (
+                "650000",
+                "17179869184",
+                "application: monthly_income_cents is",
+            ),
+            ("120000", "120001", "must be constant"),
+            ("timeout_ms", "timeout", "unknown field `timeout`"),
+        ] {
+            let text = format!("{LINE}\n{}", LINE.replace(original, replacement));
+            let message = format!("{:#}", read_text(&text).err().unwrap());
+            assert!(
+                message.contains("line 2") && message.contains(expected),
+                "{message}"
+            );
+        }
+    }
+}

@@ -1,0 +1,243 @@
+//! Generation of traces: Poisson arrivals, Zipf banks and borrowers, and mixed verdicts.
+
+use std::{collections::BTreeMap, ops::RangeInclusive};
+
+use bulwark_protocol::{document::Application, ids::BankId};
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use rand_distr::{Distribution, Exp1, Zipf};
+
+use crate::trace::{Books, Position, TraceEntry};
+
+const BORROWER_COUNT: usize = 50_000;
+const BANK_ZIPF_EXPONENT: f64 = 1.0;
+const BORROWER_ZIPF_EXPONENT: f64 = 0.8;
+const CONTRIBUTOR_COUNT_RANGE: RangeInclusive<usize> = 2..=8;
+const LENDER_COUNT_RANGE: RangeInclusive<usize> = 1..=6;
+/// The share of submissions that are sent more than once.
+const REPEAT_PROBABILITY: f64 = 0.01;
+
+/// One Poisson arrival process.
+#[derive(Debug, Clone)]
+pub(crate) struct ArrivalProcess {
+    /// The bank that submits every job, or `None` for Zipf banks.
+    pub submitter: Option<BankId>,
+    pub start_seconds: f64,
+    pub duration_seconds: f64,
+    pub rate_per_second: f64,
+}
+
+/// The parameters of a generated trace.
+pub(crate) struct Workload {
+    pub arrival_processes: Vec<ArrivalProcess>,
+    pub timeout_range_ms: RangeInclusive<u32>,
+}
+
+/// The borrowers and their positions, which depend only on the seed and the number of banks.
+pub(crate) struct Population {
+    seed: u64,
+    bank_count: u16,
+    bank_distribution: Zipf<f64>,
+    /// Each borrower's lenders.
+    borrowers: Vec<Vec<(BankId, Position)>>,
+}
+
+fn format_borrower_id(index: usize) -> String {
+    format!("borrower-{index:06}")
+}
+
+fn build_zipf(element_count: usize, exponent: f64) -> Zipf<f64> {
+    Zipf::new(element_count as f64, exponent).expect("element_count and exponent are positive")
+}
+
+/// Returns a random `factors` multiple of `amount`.
+fn scale_randomly(amount: u64, factors: RangeInclusive<f64>, rng: &mut impl Rng) -> u64 {
+    (amount as f64 * rng.random_range(factors)) as u64
+}
+
+fn draw_position(rng: &mut impl Rng) -> Position {
+    let balance_cents = 10_f64.powf(rng.random_range(5.0..7.7)) as u64;
+    Position {
+        balance_cents,
+        variable_rate_balance_cents: scale_randomly(balance_cents, -0.5..=1.0, rng),
+        monthly_payment_cents: scale_randomly(balance_cents, 0.003..=0.012, rng),
+    }
+}
+
+/// Draws an application near the default limits: one in ten is within a cent of a limit.
+fn draw_application(positions: &BTreeMap<BankId, Position>, rng: &mut impl Rng) -> Application {
+    let requested_amount_cents = rng.random_range(100_000..5_000_000);
+    let monthly_payment_cents = scale_randomly(requested_amount_cents, 0.005..=0.03, rng);
+    let (mut balance, mut payment) = (requested_amount_cents, monthly_payment_cents);
+    for position in positions.values() {
+        balance += position.balance_cents;
+        payment += position.monthly_payment_cents;
+    }
+    let monthly_income_cents = match rng.random_range(0..20) {
+        0 => payment * 10_000 / 4300 + rng.random_range(0..=1),
+        1 => balance / 60 + rng.random_range(0..=1),
+        _ => scale_randomly(payment, 1.8..=3.6, rng),
+    };
+    Application {
+        monthly_income_cents,
+        requested_amount_cents,
+        monthly_payment_cents,
+    }
+}
+
+impl Population {
+    /// Generates the borrowers of `bank_count` banks, which must be positive.
+    pub fn generate(seed: u64, bank_count: u16) -> Self {
+        let mut population = Self {
+            seed,
+            bank_count,
+            bank_distribution: build_zipf(bank_count.into(), BANK_ZIPF_EXPONENT),
+            borrowers: Vec::new(),
+        };
+        let rng = &mut ChaCha8Rng::seed_from_u64(seed);
+        for _ in 0..BORROWER_COUNT {
+            let mut lenders: Vec<(BankId, Position)> = Vec::new();
+            for _ in 0..rng.random_range(LENDER_COUNT_RANGE) {
+                let bank = population.draw_bank(rng);
+                if lenders.iter().all(|(lender, _)| *lender != bank) {
+                    lenders.push((bank, draw_position(rng)));
+                }
+            }
+            population.borrowers.push(lenders);
+        }
+        population
+    }
+
+    /// Returns every bank's book.
+    pub fn build_books(&self) -> Books {
+        let mut books = Books::default();
+        for (index, lenders) in self.borrowers.iter().enumerate() {
+            for &(bank, position) in lenders {
+                books.insert(bank, &format_borrower_id(index), position);
+            }
+        }
+        books
+    }
+
+    /// Generates the trace numbered `trace_index`, and keeps the entries whose submitter passes
+    /// `is_selected`. The kept entries do not depend on which others are kept.
+    pub fn generate_trace(
+        &self,
+        workload: &Workload,
+        trace_index: u64,
+        is_selected: impl Fn(BankId) -> bool,
+    ) -> Vec<TraceEntry> {
+        let rng = &mut ChaCha8Rng::seed_from_u64(self.seed);
+        rng.set_stream(trace_index.wrapping_add(1));
+        let mut entries = Vec::new();
+        for process in &workload.arrival_processes {
+            let mut time_seconds = process.start_seconds;
+            loop {
+                time_seconds += rng.sample::<f64, _>(Exp1) / process.rate_per_second;
+                if time_seconds >= process.start_seconds + process.duration_seconds {
+                    break;
+                }
+                let submitter = process.submitter.unwrap_or_else(|| self.draw_bank(rng));
+                let timeout_ms = rng.random_range(workload.timeout_range_ms.clone());
+                let entry = self.draw_entry(time_seconds, submitter, timeout_ms, rng);
+                entries.extend(is_selected(submitter).then_some(entry));
+            }
+        }
+        entries.sort_by(|left, right| left.at_ms.total_cmp(&right.at_ms));
+        entries
+    }
+
+    fn draw_bank(&self, rng: &mut impl Rng) -> BankId {
+        BankId(self.bank_distribution.sample(rng) as u16 - 1)
+    }
+
+    fn draw_entry(
+        &self,
+        time_seconds: f64,
+        submitter: BankId,
+        timeout_ms: u32,
+        rng: &mut impl Rng,
+    ) -> TraceEntry {
+        let borrower_index =
+            build_zipf(BORROWER_COUNT, BORROWER_ZIPF_EXPONENT).sample(rng) as usize - 1;
+        let contributor_count = rng
+            .random_range(CONTRIBUTOR_COUNT_RANGE)
+            .min(self.bank_count.into());
+        let lenders = self.borrowers[borrower_index].iter().copied();
+        let mut positions: BTreeMap<_, _> = lenders.take(contributor_count).collect();
+        // Banks are added only once every lender is named, so they have no record of the borrower.
+        while positions.len() < contributor_count {
+            positions.entry(self.draw_bank(rng)).or_default();
+        }
+        let is_repeated = rng.random_bool(REPEAT_PROBABILITY);
+        TraceEntry {
+            at_ms: (time_seconds * 1e6).round() / 1e3,
+            submitter,
+            borrower_id: format_borrower_id(borrower_index),
+            timeout_ms,
+            application: draw_application(&positions, rng),
+            positions,
+            repeat: if is_repeated {
+                rng.random_range(1..=2)
+            } else {
+                0
+            },
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use super::*;
+    use crate::{plaintext::compute_verdict, testing::build_policy};
+
+    fn build_workload() -> Workload {
+        Workload {
+            arrival_processes: vec![ArrivalProcess {
+                submitter: None,
+                start_seconds: 0.0,
+                duration_seconds: 10.0,
+                rate_per_second: 1000.0,
+            }],
+            timeout_range_ms: 3000..=3000,
+        }
+    }
+
+    #[test]
+    fn trace_has_the_rate_constant_positions_and_mixed_verdicts() {
+        let population = Population::generate(1, 60);
+        let entries = population.generate_trace(&build_workload(), 0, |_| true);
+        assert!((9600..10_400).contains(&entries.len()));
+        let mut books = population.build_books();
+        let mut verdicts = BTreeSet::new();
+        for entry in &entries {
+            assert!(CONTRIBUTOR_COUNT_RANGE.contains(&entry.positions.len()));
+            for (&bank, &position) in &entry.positions {
+                assert!(books.insert(bank, &entry.borrower_id, position));
+            }
+            let verdict = compute_verdict(&build_policy(), entry);
+            verdicts.insert((verdict.dti_ok, verdict.exposure_ok, verdict.stress_ok));
+        }
+        assert_eq!(verdicts.len(), 8);
+    }
+
+    #[test]
+    fn selected_banks_get_the_same_entries_as_in_the_whole_trace() {
+        let population = Population::generate(2, 60);
+        let is_even = |bank: BankId| bank.0.is_multiple_of(2);
+        let mut expected = population.generate_trace(&build_workload(), 5, |_| true);
+        expected.retain(|entry| is_even(entry.submitter));
+        let encode_trace = |trace_index| {
+            serde_json::to_string(&population.generate_trace(
+                &build_workload(),
+                trace_index,
+                is_even,
+            ))
+        };
+        let expected = serde_json::to_string(&expected).unwrap();
+        assert!(encode_trace(5).unwrap() == expected);
+        assert!(encode_trace(6).unwrap() != expected);
+    }
+}
