@@ -1,1 +1,13 @@
-//! Bulwark's node crate.
+//! What every Bulwark process shares: configuration, identity, reloading, logs, the admin server
+//! and signals.
+
+mod admin;
+mod config_file;
+mod context;
+mod process;
+mod reload;
+
+pub use admin::Readiness;
+pub use config_file::ConfigFile;
+pub use context::NodeContext;
+pub use process::run_node;

@@ -1,1 +1,25 @@
-//! Bulwark's transport crate.
+//! Mutual TLS between Bulwark's processes: authorization by role, framing, batching, multiplexed
+//! calls and reconnection.
+//!
+//! A peer must chain to the CA, carry its process's TLS name and present the key that the current
+//! topology pins. Each [`Channel`] is a separate connection per peer, opened on first use.
+
+pub mod certificates;
+mod channel;
+mod connection;
+mod error;
+pub mod frame;
+mod inbound;
+mod ledger_client;
+mod link;
+mod network;
+mod outbound;
+pub mod testing;
+mod tls;
+
+pub use channel::Channel;
+pub use error::{CallError, IdentityError, SendError};
+pub use inbound::{Inbox, Incoming, Responder};
+pub use ledger_client::{LedgerClient, LedgerError, LedgerReply};
+pub use network::Network;
+pub use tls::Identity;

@@ -1,0 +1,66 @@
+//! Reads a process's configuration file.
+
+use std::{
+    fs,
+    path::{Path, PathBuf},
+};
+
+use anyhow::{Context, Result, ensure};
+use bulwark_protocol::{
+    config::{CONFIG_FORMAT_VERSION, NodeConfig},
+    ids::NodeId,
+};
+
+/// A parsed configuration file.
+#[derive(Debug, Clone)]
+pub struct ConfigFile {
+    /// The common settings, with absolute paths.
+    pub config: NodeConfig,
+    /// The `[agent]` table, unparsed.
+    pub agent_table: Option<toml::Table>,
+    /// The file's directory, to which paths in `agent_table` are relative.
+    pub directory: PathBuf,
+}
+
+impl ConfigFile {
+    /// Reads the file at `path`.
+    pub fn load(path: &Path) -> Result<Self> {
+        Self::parse_file(path)
+            .with_context(|| format!("invalid configuration file {}", path.display()))
+    }
+
+    fn parse_file(path: &Path) -> Result<Self> {
+        let mut table: toml::Table = fs::read_to_string(path)?.parse()?;
+        let agent_table = table
+            .remove("agent")
+            .map(toml::Value::try_into)
+            .transpose()
+            .context("agent must be a table")?;
+        let mut config: NodeConfig = table.try_into()?;
+        ensure!(
+            config.format_version == CONFIG_FORMAT_VERSION,
+            "format_version is {}, expected {CONFIG_FORMAT_VERSION}",
+            config.format_version
+        );
+        ensure!(
+            agent_table.is_none() || matches!(config.node, NodeId::Bank(_)),
+            "{} is not a bank, so it takes no [agent] table",
+            config.node
+        );
+        let mut directory = std::path::absolute(path)?;
+        directory.pop();
+        for path in [
+            &mut config.topology_file,
+            &mut config.identity_directory,
+            &mut config.policy_directory,
+            &mut config.data_directory,
+        ] {
+            *path = directory.join(&*path);
+        }
+        Ok(Self {
+            config,
+            agent_table,
+            directory,
+        })
+    }
+}

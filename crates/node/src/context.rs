@@ -1,0 +1,177 @@
+//! What a process's role starts from.
+
+use std::{
+    fs,
+    net::SocketAddr,
+    os::unix::fs::DirBuilderExt,
+    path::{Path, PathBuf},
+    sync::Arc,
+};
+
+use anyhow::{Context, Result, ensure};
+use bulwark_protocol::{
+    config::{NodeConfig, ROOT_SECRET_FILE},
+    ids::NodeId,
+    keys::RootSecret,
+    policy::PolicySet,
+    topology::Topology,
+};
+use bulwark_transport::{Identity, Inbox, Network, testing::TestNetwork};
+use tokio::{
+    net::{TcpListener, TcpSocket},
+    sync::watch,
+};
+use tokio_util::sync::CancellationToken;
+use zeroize::Zeroizing;
+
+use crate::{
+    ConfigFile, Readiness,
+    reload::{load_policies, load_topology, watch_path},
+};
+
+/// Holds a connection from every client of a shard at once.
+const LISTEN_BACKLOG: u32 = 4096;
+
+/// Everything that an agent, a replica or a worker needs from its process.
+pub struct NodeContext {
+    /// The common settings, with absolute paths. `data_directory` exists.
+    pub config: NodeConfig,
+    /// The `[agent]` table, unparsed.
+    pub agent_table: Option<toml::Table>,
+    /// The directory to which paths in `agent_table` are relative.
+    pub config_directory: PathBuf,
+    /// The process's root secret.
+    pub root_secret: RootSecret,
+    /// The current topology.
+    pub topology: watch::Receiver<Arc<Topology>>,
+    /// The approved policies.
+    pub policies: watch::Receiver<Arc<PolicySet>>,
+    /// Reaches the peers.
+    pub network: Network,
+    /// What the peers send.
+    pub inbox: Inbox,
+    /// Sets the answer of `/readyz`.
+    pub readiness: Readiness,
+    /// Cancelled on SIGINT or SIGTERM. The role then finishes its work and returns.
+    pub shutdown: CancellationToken,
+}
+
+impl NodeContext {
+    /// Loads the files that `file` names and listens for peers, on the current Tokio runtime.
+    pub fn open(file: ConfigFile) -> Result<Self> {
+        let config = file.config;
+        let identity = Identity::load(config.node, &config.identity_directory)?;
+        let root_secret = load_root_secret(&config.identity_directory.join(ROOT_SECRET_FILE))?;
+        let topology = watch_path(config.topology_file.clone(), load_topology)?;
+        check_keys(&topology.borrow(), &identity, &root_secret).with_context(|| {
+            format!(
+                "{} does not match {}",
+                config.identity_directory.display(),
+                config.topology_file.display()
+            )
+        })?;
+        let policies = watch_path(config.policy_directory.clone(), load_policies)?;
+        (fs::DirBuilder::new()
+            .recursive(true)
+            .mode(0o700)
+            .create(&config.data_directory))
+        .with_context(|| {
+            format!(
+                "cannot create data_directory {}",
+                config.data_directory.display()
+            )
+        })?;
+        let listener = bind_listener(config.listen_address).context("invalid listen_address")?;
+        let (network, inbox) = Network::start(identity, topology.clone(), listener);
+        Ok(Self {
+            config,
+            agent_table: file.agent_table,
+            config_directory: file.directory,
+            root_secret,
+            topology,
+            policies,
+            network,
+            inbox,
+            readiness: Readiness::default(),
+            shutdown: CancellationToken::new(),
+        })
+    }
+
+    /// Builds the context of `node` inside a test's process, with `directory` as every directory.
+    pub fn build_for_test(
+        test_network: &TestNetwork,
+        node: NodeId,
+        root_secret: RootSecret,
+        policies: PolicySet,
+        directory: &Path,
+    ) -> Self {
+        let (network, inbox) = test_network.start_node(node);
+        let address = SocketAddr::from(([127, 0, 0, 1], 0));
+        Self {
+            config: NodeConfig {
+                format_version: bulwark_protocol::config::CONFIG_FORMAT_VERSION,
+                node,
+                listen_address: address,
+                admin_address: address,
+                topology_file: directory.join("topology.json"),
+                identity_directory: directory.into(),
+                policy_directory: directory.into(),
+                data_directory: directory.into(),
+            },
+            agent_table: None,
+            config_directory: directory.into(),
+            root_secret,
+            topology: test_network.topology.subscribe(),
+            policies: watch::channel(Arc::new(policies)).1,
+            network,
+            inbox,
+            readiness: Readiness::default(),
+            shutdown: CancellationToken::new(),
+        }
+    }
+}
+
+fn load_root_secret(path: &Path) -> Result<RootSecret> {
+    let parse_file = || anyhow::Ok(Zeroizing::new(fs::read_to_string(path)?).parse()?);
+    parse_file().with_context(|| format!("invalid root secret file {}", path.display()))
+}
+
+/// Refuses to start with keys that every peer would refuse.
+fn check_keys(topology: &Topology, identity: &Identity, root_secret: &RootSecret) -> Result<()> {
+    let node = identity.get_node();
+    let endpoint = topology
+        .get_endpoint(node)
+        .with_context(|| format!("the topology lacks {node}"))?;
+    ensure!(
+        endpoint.tls_key_digest == identity.get_key_digest(),
+        "the topology pins another TLS key for {node}"
+    );
+    let is_secret_listed = match node {
+        NodeId::Bank(bank) => {
+            topology.banks[&bank].verifying_key == root_secret.derive_verifying_key()
+        }
+        NodeId::Worker(worker) => topology
+            .get_worker(worker)
+            .is_some_and(|entry| entry.sealing_key == root_secret.derive_sealing_key()),
+        NodeId::Ledger(_) => true,
+    };
+    ensure!(
+        is_secret_listed,
+        "the topology's public key for {node} does not derive from the root secret"
+    );
+    Ok(())
+}
+
+pub(crate) fn bind_listener(address: SocketAddr) -> Result<TcpListener> {
+    let bind = || {
+        let socket = if address.is_ipv4() {
+            TcpSocket::new_v4()
+        } else {
+            TcpSocket::new_v6()
+        }?;
+        socket.set_reuseaddr(true)?;
+        socket.bind(address)?;
+        socket.listen(LISTEN_BACKLOG)
+    };
+    bind().with_context(|| format!("cannot listen on {address}"))
+}

@@ -1,0 +1,98 @@
+//! The life of a process: logs, runtime, signals and shutdown.
+
+use std::time::Duration;
+
+use anyhow::{Context, Result, anyhow};
+use bulwark_protocol::ids::NodeId;
+use tokio::{
+    runtime::{Builder, Runtime},
+    signal::unix::{SignalKind, signal},
+};
+use tracing_subscriber::{EnvFilter, filter::LevelFilter};
+
+use crate::{ConfigFile, NodeContext, admin, context::bind_listener};
+
+/// The environment variable with the log filter, such as `debug` or `info,bulwark_transport=debug`.
+const LOG_FILTER_VARIABLE: &str = "BULWARK_LOG";
+/// How long a role may take to return after SIGINT or SIGTERM.
+const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// Runs the process that `file` describes, until `run_role` returns. Call it once, outside
+/// any Tokio runtime: it installs the process-wide logger and metrics recorder.
+pub fn run_node<F>(file: ConfigFile, run_role: impl FnOnce(NodeContext) -> F) -> Result<()>
+where
+    F: Future<Output = Result<()>> + Send + 'static,
+{
+    install_logger()?;
+    let runtime = build_runtime(file.config.node)?;
+    let result = runtime.block_on(supervise_role(file, run_role));
+    runtime.shutdown_timeout(Duration::from_secs(1));
+    result.inspect_err(|error| tracing::error!(error = format!("{error:#}"), "stopped"))
+}
+
+fn install_logger() -> Result<()> {
+    let filter = EnvFilter::builder()
+        .with_default_directive(LevelFilter::INFO.into())
+        .with_env_var(LOG_FILTER_VARIABLE)
+        .from_env()
+        .with_context(|| format!("invalid {LOG_FILTER_VARIABLE}"))?;
+    tracing_subscriber::fmt()
+        .json()
+        .flatten_event(true)
+        .with_span_list(false)
+        .with_env_filter(filter)
+        .with_writer(std::io::stderr)
+        // Reporting a failed write (a full disk) to the same stream would panic.
+        .log_internal_errors(false)
+        .try_init()
+        .map_err(|error| anyhow!(error))
+}
+
+fn build_runtime(node: NodeId) -> std::io::Result<Runtime> {
+    let max_thread_count = match node {
+        NodeId::Worker(_) => 1,
+        NodeId::Bank(_) => 2,
+        NodeId::Ledger(_) => 2,
+    };
+    match std::thread::available_parallelism()?
+        .get()
+        .min(max_thread_count)
+    {
+        1 => Builder::new_current_thread().enable_all().build(),
+        thread_count => Builder::new_multi_thread()
+            .worker_threads(thread_count)
+            .enable_all()
+            .build(),
+    }
+}
+
+async fn supervise_role<F>(file: ConfigFile, run_role: impl FnOnce(NodeContext) -> F) -> Result<()>
+where
+    F: Future<Output = Result<()>> + Send + 'static,
+{
+    let (mut interrupt, mut terminate) = (
+        signal(SignalKind::interrupt())?,
+        signal(SignalKind::terminate())?,
+    );
+    let metrics = admin::install_recorder()?;
+    let context = NodeContext::open(file)?;
+    let shutdown = context.shutdown.clone();
+    let listener = bind_listener(context.config.admin_address).context("invalid admin_address")?;
+    admin::spawn_server(
+        listener,
+        metrics,
+        context.readiness.clone(),
+        shutdown.clone(),
+    );
+    tracing::info!(node = %context.config.node, version = env!("CARGO_PKG_VERSION"), "started");
+    let mut role = tokio::spawn(run_role(context));
+    tokio::select! {
+        result = &mut role => return result?,
+        _ = interrupt.recv() => {}
+        _ = terminate.recv() => {}
+    }
+    tracing::info!("shutting down");
+    shutdown.cancel();
+    let result = tokio::time::timeout(SHUTDOWN_TIMEOUT, role).await;
+    result.with_context(|| format!("shutdown took longer than {SHUTDOWN_TIMEOUT:?}"))??
+}

@@ -1,0 +1,85 @@
+//! The channels, their size limits and the roles that may use them.
+
+use bulwark_protocol::{ids::NodeId, topology::Topology, wire::WIRE_VERSION};
+
+const MIB: usize = 1 << 20;
+
+/// A class of traffic. Each has its own connections, so that bulk data never delays small messages.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Channel {
+    /// Between the replicas of one shard.
+    Raft,
+    /// From any bank, or a worker of the shard, to a replica.
+    Ledger,
+    /// Latency-sensitive messages between the workers of one shard.
+    Worker,
+    /// Large messages between the workers of one shard.
+    WorkerBulk,
+    /// Between banks.
+    Agent,
+}
+
+impl Channel {
+    /// Every channel.
+    pub const ALL: [Self; 5] = [
+        Self::Raft,
+        Self::Ledger,
+        Self::Worker,
+        Self::WorkerBulk,
+        Self::Agent,
+    ];
+
+    /// Returns the channel's name in ALPN, logs and metrics.
+    pub fn get_name(self) -> &'static str {
+        match self {
+            Self::Raft => "raft",
+            Self::Ledger => "ledger",
+            Self::Worker => "worker",
+            Self::WorkerBulk => "worker_bulk",
+            Self::Agent => "agent",
+        }
+    }
+
+    /// Returns the largest payload of a message or request, in bytes.
+    pub fn get_max_request_length(self) -> usize {
+        match self {
+            Self::Raft | Self::WorkerBulk => 8 * MIB,
+            Self::Worker => 4 * MIB,
+            Self::Ledger | Self::Agent => MIB,
+        }
+    }
+
+    /// Returns the largest payload of a response, in bytes.
+    pub fn get_max_response_length(self) -> usize {
+        match self {
+            Self::Ledger => 8 * MIB,
+            _ => self.get_max_request_length(),
+        }
+    }
+
+    /// Returns whether `client` may open this channel to `server`.
+    pub fn is_allowed(self, topology: &Topology, client: NodeId, server: NodeId) -> bool {
+        use NodeId::{Bank, Ledger, Worker};
+        let get_shard = |node| match node {
+            Bank(_) => None,
+            Ledger(id) => Some(id.shard),
+            Worker(id) => topology.groups.get(&id.group).map(|group| group.shard),
+        };
+        let is_role_allowed = match (self, client, server) {
+            (Self::Ledger, Bank(_), Ledger(_)) | (Self::Agent, Bank(_), Bank(_)) => true,
+            (Self::Raft, Ledger(_), Ledger(_))
+            | (Self::Ledger, Worker(_), Ledger(_))
+            | (Self::Worker | Self::WorkerBulk, Worker(_), Worker(_)) => {
+                get_shard(client) == get_shard(server)
+            }
+            _ => false,
+        };
+        is_role_allowed
+            && topology.get_endpoint(client).is_some()
+            && topology.get_endpoint(server).is_some()
+    }
+
+    pub(crate) fn build_alpn_protocol(self) -> Vec<u8> {
+        format!("bulwark/{WIRE_VERSION}/{}", self.get_name()).into_bytes()
+    }
+}

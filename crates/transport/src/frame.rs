@@ -1,0 +1,96 @@
+//! The frames inside a TLS stream: payload length (u32), kind (u8) and call ID (u32), little
+//! endian, then the payload.
+
+use std::io;
+
+use bytes::{BufMut, Bytes};
+use tokio::io::{AsyncRead, AsyncReadExt};
+
+/// Length of a frame's header, in bytes.
+pub const HEADER_LENGTH: usize = 9;
+
+/// What a frame is for.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum FrameKind {
+    /// Expects no response.
+    Message = 0,
+    /// Expects a frame with the same call ID.
+    Request = 1,
+    /// Answers a request.
+    Response = 2,
+    /// Ends a call without a response.
+    Unanswered = 3,
+}
+
+/// One unit of transmission.
+#[derive(Clone, PartialEq, Eq)]
+pub struct Frame {
+    /// What the frame is for.
+    pub kind: FrameKind,
+    /// Pairs a request with its response; 0 in a message.
+    pub call_id: u32,
+    /// The content.
+    pub payload: Bytes,
+}
+
+impl Frame {
+    /// Returns the bytes that precede the payload.
+    pub fn encode_header(&self) -> [u8; HEADER_LENGTH] {
+        let mut header = [0; HEADER_LENGTH];
+        let mut cursor = &mut header[..];
+        cursor.put_u32_le(self.payload.len() as u32);
+        cursor.put_u8(self.kind as u8);
+        cursor.put_u32_le(self.call_id);
+        header
+    }
+
+    /// Reads one frame. A payload longer than `max_length` is an error before any allocation.
+    pub async fn read(
+        reader: &mut (impl AsyncRead + Unpin),
+        max_length: usize,
+    ) -> io::Result<Self> {
+        use bytes::Buf;
+        let mut header = [0; HEADER_LENGTH];
+        reader.read_exact(&mut header).await?;
+        let mut cursor = &header[..];
+        let length = cursor.get_u32_le() as usize;
+        let kind = match cursor.get_u8() {
+            0 => FrameKind::Message,
+            1 => FrameKind::Request,
+            2 => FrameKind::Response,
+            3 => FrameKind::Unanswered,
+            kind => return Err(reject_frame(format!("unknown frame kind {kind}"))),
+        };
+        let call_id = cursor.get_u32_le();
+        if length > max_length {
+            return Err(reject_frame(format!(
+                "frame length {length} exceeds the limit of {max_length} bytes"
+            )));
+        }
+        let mut payload = Vec::with_capacity(length);
+        while payload.len() < length {
+            let missing_length = length - payload.len();
+            if reader
+                .read_buf(&mut (&mut payload).limit(missing_length))
+                .await?
+                == 0
+            {
+                return Err(io::ErrorKind::UnexpectedEof.into());
+            }
+        }
+        Ok(Self {
+            kind,
+            call_id,
+            payload: payload.into(),
+        })
+    }
+
+    /// Returns the frame's charge against a queue's limit, which also bounds the count of empty frames.
+    pub(crate) fn get_memory_cost(&self) -> usize {
+        self.payload.len() + 128
+    }
+}
+
+pub(crate) fn reject_frame(reason: String) -> io::Error {
+    io::Error::new(io::ErrorKind::InvalidData, reason)
+}

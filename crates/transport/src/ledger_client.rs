@@ -1,0 +1,241 @@
+//! A client of one ledger shard that follows its leader.
+
+use std::{sync::Arc, time::Duration};
+
+use bulwark_protocol::{
+    REPLICA_COUNT,
+    ids::{NodeId, ReplicaId, ShardId},
+    ledger_api::{LeaderHint, LedgerRequest, LedgerResponse},
+    wire,
+};
+use bytes::Bytes;
+use parking_lot::Mutex;
+use tokio::{
+    sync::watch,
+    task::JoinSet,
+    time::{Instant, sleep, timeout_at},
+};
+
+use crate::{CallError, Channel, Network, SendError};
+
+const WATCH_WAIT_MS: u32 = 10_000;
+const WATCH_TIMEOUT: Duration = Duration::from_millis(WATCH_WAIT_MS as u64 + 2_000);
+const WATCH_RETRY_INTERVAL: Duration = Duration::from_millis(100);
+/// The wait before a request is repeated to the same leader. A new leader ends it early.
+const RETRY_INTERVAL: Duration = Duration::from_millis(20);
+
+/// The leader's response to a request.
+#[derive(Debug)]
+pub struct LedgerReply {
+    /// Never `NotLeader` or `OutcomeUnknown`.
+    pub response: LedgerResponse,
+    /// Whether an earlier attempt may have taken effect, or may still do so.
+    pub had_unknown_outcome: bool,
+}
+
+/// No leader answered a request.
+#[derive(Debug, Clone, thiserror::Error)]
+#[error("ledger shard {shard} did not answer: {reason}")]
+pub struct LedgerError {
+    /// The shard.
+    pub shard: ShardId,
+    /// Why the last attempt failed.
+    pub reason: String,
+    /// Whether any attempt may have taken effect, or may still do so.
+    pub had_unknown_outcome: bool,
+}
+
+/// Sends requests to the leader of one shard. Cheap to clone.
+///
+/// A `WatchLeader` long poll at every replica reports a new leader at once, so a request never
+/// waits out its timeout at a paused or isolated one.
+#[derive(Clone)]
+pub struct LedgerClient {
+    tracker: Arc<LeaderTracker>,
+    _watch_tasks: Arc<JoinSet<()>>,
+}
+
+struct LeaderTracker {
+    network: Network,
+    shard: ShardId,
+    /// The last leader that each replica named. Keeping them apart lets the term decrease after
+    /// an operator has restored the shard from older disks.
+    hints: Mutex<[Option<LeaderHint>; REPLICA_COUNT]>,
+    leader: watch::Sender<Option<LeaderHint>>,
+}
+
+impl LeaderTracker {
+    fn get_replica_node(&self, replica: u8) -> NodeId {
+        NodeId::Ledger(ReplicaId {
+            shard: self.shard,
+            replica,
+        })
+    }
+
+    fn record_hint(&self, replica: u8, hint: LeaderHint) {
+        if usize::from(hint.replica) >= REPLICA_COUNT {
+            return;
+        }
+        let mut hints = self.hints.lock();
+        hints[usize::from(replica)] = Some(hint);
+        let newest = hints.iter().flatten().copied().max_by_key(|hint| hint.term);
+        self.leader
+            .send_if_modified(|leader| std::mem::replace(leader, newest) != newest);
+    }
+
+    async fn watch_replica(self: Arc<Self>, replica: u8) {
+        let mut known_term = 0;
+        loop {
+            let request = wire::encode(&LedgerRequest::WatchLeader {
+                known_term,
+                wait_ms: WATCH_WAIT_MS,
+            });
+            let not_before = sleep(WATCH_RETRY_INTERVAL);
+            let result = self
+                .network
+                .call(
+                    self.get_replica_node(replica),
+                    Channel::Ledger,
+                    request,
+                    WATCH_TIMEOUT,
+                )
+                .await;
+            let previous_term = known_term;
+            known_term = match result.map(|bytes| wire::decode(&bytes)) {
+                Ok(Ok(LedgerResponse::Leader(Some(hint)))) => {
+                    self.record_hint(replica, hint);
+                    hint.term
+                }
+                _ => 0,
+            };
+            if known_term <= previous_term {
+                not_before.await;
+            }
+        }
+    }
+}
+
+/// Why one attempt did not end its request.
+#[derive(Debug, thiserror::Error)]
+enum AttemptError {
+    #[error("no leader is known")]
+    NoLeader,
+    #[error("the replica lost its leadership during the request")]
+    LeadershipLost,
+    #[error(transparent)]
+    Call(#[from] CallError),
+    #[error(transparent)]
+    Decode(#[from] wire::DecodeError),
+}
+
+impl LedgerClient {
+    /// Starts to follow the leader of `shard`, on the current Tokio runtime.
+    pub fn new(network: Network, shard: ShardId) -> Self {
+        let tracker = Arc::new(LeaderTracker {
+            network,
+            shard,
+            hints: Mutex::default(),
+            leader: watch::Sender::new(None),
+        });
+        let tasks = (0..REPLICA_COUNT as u8)
+            .map(|replica| tracker.clone().watch_replica(replica))
+            .collect();
+        Self {
+            tracker,
+            _watch_tasks: Arc::new(tasks),
+        }
+    }
+
+    /// Returns the newest leader that any replica has named.
+    pub fn watch_leader(&self) -> watch::Receiver<Option<LeaderHint>> {
+        self.tracker.leader.subscribe()
+    }
+
+    /// Repeats `request` until a leader answers it or `timeout` elapses. For a long poll, `timeout`
+    /// must exceed its `wait_ms`.
+    pub async fn request(
+        &self,
+        request: LedgerRequest,
+        timeout: Duration,
+    ) -> Result<LedgerReply, LedgerError> {
+        let deadline = Instant::now() + timeout;
+        let payload = wire::encode(&request);
+        drop(request);
+        let mut leader = self.watch_leader();
+        let mut had_unknown_outcome = false;
+        loop {
+            let error = match self
+                .attempt_request(payload.clone(), &mut leader, deadline)
+                .await
+            {
+                Ok(response) => {
+                    return Ok(LedgerReply {
+                        response,
+                        had_unknown_outcome,
+                    });
+                }
+                Err(error) => error,
+            };
+            had_unknown_outcome |= !matches!(
+                error,
+                AttemptError::NoLeader | AttemptError::Call(CallError::NotSent(_))
+            );
+            let is_permanent = matches!(
+                error,
+                AttemptError::Call(CallError::NotSent(
+                    SendError::NotAllowed | SendError::TooLarge { .. }
+                ))
+            );
+            if !is_permanent {
+                let _ = timeout_at(
+                    deadline.min(Instant::now() + RETRY_INTERVAL),
+                    leader.changed(),
+                )
+                .await;
+            }
+            if is_permanent || Instant::now() >= deadline {
+                return Err(LedgerError {
+                    shard: self.tracker.shard,
+                    reason: error.to_string(),
+                    had_unknown_outcome,
+                });
+            }
+        }
+    }
+
+    async fn attempt_request(
+        &self,
+        payload: Bytes,
+        leader: &mut watch::Receiver<Option<LeaderHint>>,
+        deadline: Instant,
+    ) -> Result<LedgerResponse, AttemptError> {
+        let replica = leader
+            .borrow_and_update()
+            .ok_or(AttemptError::NoLeader)?
+            .replica;
+        let node = self.tracker.get_replica_node(replica);
+        let mut call = self
+            .tracker
+            .network
+            .start_call(node, Channel::Ledger, payload)
+            .map_err(CallError::from)?;
+        let bytes = tokio::select! {
+            biased;
+            result = call.wait_until(deadline) => result,
+            _ = leader.changed() => {
+                leader.mark_changed();
+                call.cancel()
+            }
+        }?;
+        match wire::decode(&bytes)? {
+            LedgerResponse::NotLeader(hint) => {
+                if let Some(hint) = hint {
+                    self.tracker.record_hint(replica, hint);
+                }
+                Err(AttemptError::NoLeader)
+            }
+            LedgerResponse::OutcomeUnknown => Err(AttemptError::LeadershipLost),
+            response => Ok(response),
+        }
+    }
+}

@@ -1,0 +1,225 @@
+//! The bounded send queue of one channel to one peer, and the calls that await its responses.
+
+use std::{
+    collections::{HashMap, VecDeque},
+    sync::Arc,
+    time::Duration,
+};
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use tokio::{
+    sync::{Notify, oneshot},
+    time::{Instant, timeout_at},
+};
+
+use crate::{
+    CallError, SendError,
+    frame::{Frame, FrameKind},
+};
+
+/// Most calls in flight on one link.
+pub(crate) const MAX_CALL_COUNT: usize = 16_384;
+/// A queue holds this many frames of the largest size.
+const QUEUE_CAPACITY_FACTOR: usize = 4;
+/// A batch ends at this many bytes, so that the frames behind it can still be cancelled.
+const BATCH_LENGTH: usize = 256 << 10;
+/// Messages that waited this long for a connection are dropped.
+const MAX_MESSAGE_AGE: Duration = Duration::from_secs(2);
+
+type CallResult = Result<Bytes, CallError>;
+
+struct PendingCall {
+    sender: oneshot::Sender<CallResult>,
+    is_sent: bool,
+}
+
+#[derive(Default)]
+struct State {
+    queue: VecDeque<(Frame, Instant)>,
+    queued_cost: usize,
+    calls: HashMap<u32, PendingCall>,
+    next_call_id: u32,
+    is_closed: bool,
+}
+
+pub(crate) struct Link {
+    max_length: usize,
+    state: Mutex<State>,
+    has_frames: Notify,
+}
+
+impl Link {
+    /// Creates a link for payloads of at most `max_length` bytes.
+    pub(crate) fn new(max_length: usize) -> Arc<Self> {
+        Arc::new(Self {
+            max_length,
+            state: Mutex::default(),
+            has_frames: Notify::new(),
+        })
+    }
+
+    pub(crate) fn push_frame(&self, frame: Frame) -> Result<(), SendError> {
+        self.push_locked(&mut self.state.lock(), frame)
+    }
+
+    fn push_locked(&self, state: &mut State, frame: Frame) -> Result<(), SendError> {
+        if frame.payload.len() > self.max_length {
+            return Err(SendError::TooLarge {
+                length: frame.payload.len(),
+                limit: self.max_length,
+            });
+        }
+        if state.is_closed {
+            return Err(SendError::Unreachable);
+        }
+        if state.queued_cost + frame.get_memory_cost() > QUEUE_CAPACITY_FACTOR * self.max_length {
+            return Err(SendError::QueueFull);
+        }
+        state.queued_cost += frame.get_memory_cost();
+        state.queue.push_back((frame, Instant::now()));
+        if state.queue.len() == 1 {
+            self.has_frames.notify_one();
+        }
+        Ok(())
+    }
+
+    pub(crate) fn start_call(self: Arc<Self>, payload: Bytes) -> Result<Call, SendError> {
+        let (sender, receiver) = oneshot::channel();
+        let mut state = self.state.lock();
+        if state.calls.len() >= MAX_CALL_COUNT {
+            return Err(SendError::QueueFull);
+        }
+        let call_id = state.next_call_id;
+        state.next_call_id = call_id.wrapping_add(1);
+        self.push_locked(
+            &mut state,
+            Frame {
+                kind: FrameKind::Request,
+                call_id,
+                payload,
+            },
+        )?;
+        state.calls.insert(
+            call_id,
+            PendingCall {
+                sender,
+                is_sent: false,
+            },
+        );
+        drop(state);
+        Ok(Call {
+            link: self,
+            call_id,
+            receiver,
+        })
+    }
+
+    pub(crate) async fn wait_for_frames(&self) {
+        while self.state.lock().queue.is_empty() {
+            self.has_frames.notified().await;
+        }
+    }
+
+    /// Moves the next frames to `batch`, without the requests of cancelled calls.
+    pub(crate) fn take_batch(&self, batch: &mut Vec<Frame>) {
+        let mut state = self.state.lock();
+        let mut batch_cost = 0;
+        while batch_cost < BATCH_LENGTH
+            && let Some((frame, _)) = state.queue.pop_front()
+        {
+            state.queued_cost -= frame.get_memory_cost();
+            if frame.kind == FrameKind::Request {
+                let Some(call) = state.calls.get_mut(&frame.call_id) else {
+                    continue;
+                };
+                call.is_sent = true;
+            }
+            batch_cost += frame.get_memory_cost();
+            batch.push(frame);
+        }
+    }
+
+    pub(crate) fn finish_call(&self, call_id: u32, result: CallResult) {
+        let call = self.state.lock().calls.remove(&call_id);
+        if let Some(call) = call {
+            let _ = call.sender.send(result);
+        }
+    }
+
+    pub(crate) fn has_calls(&self) -> bool {
+        !self.state.lock().calls.is_empty()
+    }
+
+    pub(crate) fn drop_stale_messages(&self) {
+        let mut state = self.state.lock();
+        state.queue.retain(|(frame, queued_at)| {
+            frame.kind != FrameKind::Message || queued_at.elapsed() < MAX_MESSAGE_AGE
+        });
+        state.queued_cost = state
+            .queue
+            .iter()
+            .map(|(frame, _)| frame.get_memory_cost())
+            .sum();
+    }
+
+    /// Ends the calls whose requests left on a connection that is now closed.
+    pub(crate) fn fail_sent_calls(&self) {
+        for (_, call) in self.state.lock().calls.extract_if(|_, call| call.is_sent) {
+            let _ = call.sender.send(Err(CallError::Disconnected));
+        }
+    }
+
+    /// Drops every queued frame and ends every call.
+    pub(crate) fn fail_all(&self) {
+        let mut state = self.state.lock();
+        state.queue.clear();
+        state.queued_cost = 0;
+        for (_, call) in state.calls.drain() {
+            let error = if call.is_sent {
+                CallError::Disconnected
+            } else {
+                SendError::Unreachable.into()
+            };
+            let _ = call.sender.send(Err(error));
+        }
+    }
+
+    /// Like [`Self::fail_all`], and refuses all later frames.
+    pub(crate) fn close(&self) {
+        self.state.lock().is_closed = true;
+        self.fail_all();
+    }
+}
+
+/// A queued or sent request. Dropping it cancels the request unless that has already left.
+pub(crate) struct Call {
+    link: Arc<Link>,
+    call_id: u32,
+    receiver: oneshot::Receiver<CallResult>,
+}
+
+impl Call {
+    /// Waits for the response until `deadline`. Cancel-safe.
+    pub(crate) async fn wait_until(&mut self, deadline: Instant) -> CallResult {
+        match timeout_at(deadline, &mut self.receiver).await {
+            Ok(result) => result.unwrap_or(Err(CallError::Disconnected)),
+            Err(_) => self.cancel(),
+        }
+    }
+
+    /// Ends the call now, with its result if that has just arrived.
+    pub(crate) fn cancel(&mut self) -> CallResult {
+        match self.link.state.lock().calls.remove(&self.call_id) {
+            Some(call) if call.is_sent => Err(CallError::TimedOut),
+            Some(_) => Err(SendError::Unreachable.into()),
+            None => self.receiver.try_recv().unwrap_or(Err(CallError::TimedOut)),
+        }
+    }
+}
+
+impl Drop for Call {
+    fn drop(&mut self) {
+        self.link.state.lock().calls.remove(&self.call_id);
+    }
+}

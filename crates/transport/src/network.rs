@@ -1,0 +1,125 @@
+//! The handle through which a process reaches its peers.
+
+use std::{collections::HashMap, sync::Arc, time::Duration};
+
+use bulwark_protocol::{ids::NodeId, topology::Topology};
+use bytes::Bytes;
+use parking_lot::RwLock;
+use tokio::{net::TcpListener, runtime::Handle, sync::watch, task::AbortHandle, time::Instant};
+
+use crate::{
+    CallError, Channel, Identity, Inbox, SendError,
+    frame::{Frame, FrameKind},
+    inbound::Server,
+    link::{Call, Link},
+    outbound::run_link,
+};
+
+/// One process's connections. Dropping the last clone closes them and the listener.
+#[derive(Clone)]
+pub struct Network(Arc<Shared>);
+
+/// A link and the task that serves it.
+type LinkEntry = (Arc<Link>, AbortHandle);
+
+struct Shared {
+    identity: Identity,
+    topology: watch::Receiver<Arc<Topology>>,
+    runtime: Handle,
+    links: RwLock<HashMap<(NodeId, Channel), LinkEntry>>,
+    server_task: AbortHandle,
+}
+
+impl Drop for Shared {
+    fn drop(&mut self) {
+        self.server_task.abort();
+        for (link, task) in self.links.get_mut().values() {
+            task.abort();
+            link.close();
+        }
+    }
+}
+
+impl Network {
+    /// Serves peers on `listener`, on the current Tokio runtime.
+    pub fn start(
+        identity: Identity,
+        topology: watch::Receiver<Arc<Topology>>,
+        listener: TcpListener,
+    ) -> (Self, Inbox) {
+        let (server, inbox) = Server::new(identity.clone(), topology.clone());
+        let shared = Shared {
+            identity,
+            topology,
+            runtime: Handle::current(),
+            links: RwLock::default(),
+            server_task: tokio::spawn(server.run(listener)).abort_handle(),
+        };
+        (Self(Arc::new(shared)), inbox)
+    }
+
+    /// Returns this process's name.
+    pub fn get_node(&self) -> NodeId {
+        self.0.identity.get_node()
+    }
+
+    /// Queues a message without blocking.
+    ///
+    /// Delivery is at most once, and in order for each peer and channel. Messages are lost only
+    /// when a connection fails or cannot be opened.
+    pub fn send(&self, to: NodeId, channel: Channel, payload: Bytes) -> Result<(), SendError> {
+        self.get_link(to, channel)?.push_frame(Frame {
+            kind: FrameKind::Message,
+            call_id: 0,
+            payload,
+        })
+    }
+
+    /// Queues a request now, in order with [`Self::send`], and returns the future of its response.
+    ///
+    /// Dropping the future cancels a request that has not left yet.
+    pub fn call(
+        &self,
+        to: NodeId,
+        channel: Channel,
+        payload: Bytes,
+        timeout: Duration,
+    ) -> impl Future<Output = Result<Bytes, CallError>> + Send + use<> {
+        let deadline = Instant::now() + timeout;
+        let call = self.start_call(to, channel, payload);
+        async move { call?.wait_until(deadline).await }
+    }
+
+    pub(crate) fn start_call(
+        &self,
+        to: NodeId,
+        channel: Channel,
+        payload: Bytes,
+    ) -> Result<Call, SendError> {
+        self.get_link(to, channel)?.start_call(payload)
+    }
+
+    fn get_link(&self, to: NodeId, channel: Channel) -> Result<Arc<Link>, SendError> {
+        let shared = &self.0;
+        if let Some((link, _)) = shared.links.read().get(&(to, channel)) {
+            return Ok(link.clone());
+        }
+        if !channel.is_allowed(&shared.topology.borrow(), self.get_node(), to) {
+            return Err(SendError::NotAllowed);
+        }
+        let mut links = shared.links.write();
+        let (link, _) = links.entry((to, channel)).or_insert_with(|| {
+            let link = Link::new(channel.get_max_request_length());
+            let (identity, topology, task_link) = (
+                shared.identity.clone(),
+                shared.topology.clone(),
+                link.clone(),
+            );
+            let task = shared
+                .runtime
+                .spawn(async move { run_link(identity, topology, to, channel, &task_link).await });
+            (link, task.abort_handle())
+        });
+        Ok(link.clone())
+    }
+}

@@ -1,0 +1,79 @@
+//! The client end of a link: connects on demand, reconnects, and reads responses.
+
+use std::{convert::Infallible, io, sync::Arc, time::Duration};
+
+use bulwark_protocol::{ids::NodeId, topology::Topology};
+use tokio::{
+    io::AsyncRead,
+    sync::watch,
+    time::{Instant, sleep_until},
+};
+
+use crate::{
+    CallError, Channel, Identity,
+    connection::Connection,
+    frame::{Frame, FrameKind, reject_frame},
+    link::Link,
+};
+
+const MIN_RECONNECT_INTERVAL: Duration = Duration::from_millis(5);
+const MAX_RECONNECT_INTERVAL: Duration = Duration::from_millis(80);
+
+/// Serves `link` until the future is dropped.
+pub(crate) async fn run_link(
+    identity: Identity,
+    topology: watch::Receiver<Arc<Topology>>,
+    node: NodeId,
+    channel: Channel,
+    link: &Link,
+) {
+    let mut reconnect_interval = MIN_RECONNECT_INTERVAL;
+    let mut is_failure_logged = false;
+    loop {
+        link.wait_for_frames().await;
+        let started_at = Instant::now();
+        let current_topology = topology.borrow().clone();
+        let result = Box::pin(identity.connect(&current_topology, node, channel)).await;
+        drop(current_topology);
+        match result {
+            Ok((stream, peer)) => {
+                link.drop_stale_messages();
+                let connection = Connection {
+                    stream,
+                    peer,
+                    link,
+                    topology: topology.clone(),
+                };
+                let error =
+                    Box::pin(connection.run(|reader| read_responses(reader, link, channel))).await;
+                tracing::debug!(peer = %node, channel = channel.get_name(), %error, "outbound connection closed");
+                link.fail_sent_calls();
+                reconnect_interval = MIN_RECONNECT_INTERVAL;
+                is_failure_logged = false;
+            }
+            Err(error) => {
+                if !std::mem::replace(&mut is_failure_logged, true) {
+                    tracing::info!(peer = %node, channel = channel.get_name(), %error, "cannot connect");
+                }
+                link.fail_all();
+                reconnect_interval = MAX_RECONNECT_INTERVAL.min(reconnect_interval * 2);
+            }
+        }
+        sleep_until(started_at + reconnect_interval).await;
+    }
+}
+
+async fn read_responses(
+    mut reader: impl AsyncRead + Unpin,
+    link: &Link,
+    channel: Channel,
+) -> io::Result<Infallible> {
+    loop {
+        let frame = Frame::read(&mut reader, channel.get_max_response_length()).await?;
+        match frame.kind {
+            FrameKind::Response => link.finish_call(frame.call_id, Ok(frame.payload)),
+            FrameKind::Unanswered => link.finish_call(frame.call_id, Err(CallError::Unanswered)),
+            kind => return Err(reject_frame(format!("a server sent a {kind:?} frame"))),
+        }
+    }
+}

@@ -1,0 +1,259 @@
+//! A process's TLS identity, and the handshake that authenticates and authorizes a peer.
+//!
+//! After the TLS handshake the client names itself, and the server sends one byte once it has
+//! authorized the client. No frame leaves before that byte, so a refused request is "not sent".
+
+use std::{fs, io, path::Path, sync::Arc, time::Duration};
+
+use bulwark_protocol::{
+    config::{CA_CERTIFICATE_FILE, CERTIFICATE_FILE, TLS_KEY_FILE, get_tls_name},
+    ids::{Digest, NodeId},
+    topology::Topology,
+    wire,
+};
+use rustls::{
+    ClientConfig, CommonState, RootCertStore, ServerConfig,
+    client::{Resumption, verify_server_name},
+    crypto::{CryptoProvider, aws_lc_rs},
+    pki_types::{PrivateKeyDer, ServerName, pem::PemObject},
+    server::{ParsedCertificate, WebPkiClientVerifier},
+    version::TLS13,
+};
+use socket2::{SockRef, TcpKeepalive};
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt, BufReader},
+    net::TcpStream,
+    sync::watch,
+    time::timeout,
+};
+use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
+use zeroize::Zeroizing;
+
+use crate::{
+    Channel, IdentityError,
+    certificates::{hash_public_key, parse_certificate},
+};
+
+/// Shorter than the kernel's first SYN retransmission, so that a healed partition is noticed sooner.
+const CONNECT_TIMEOUT: Duration = Duration::from_millis(500);
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
+/// Allows retransmissions after 0.2, 0.6 and 1.4 s. A new connection then replaces TCP's backoff.
+const ACKNOWLEDGEMENT_TIMEOUT: Duration = Duration::from_millis(1500);
+const ACCEPTED: u8 = 1;
+const READ_BUFFER_LENGTH: usize = 64 << 10;
+
+pub(crate) type Stream = TlsStream<BufReader<TcpStream>>;
+
+/// A process's name, certificate and private key, and the CA that it trusts.
+#[derive(Clone)]
+pub struct Identity {
+    node: NodeId,
+    key_digest: Digest,
+    client_config: Arc<ClientConfig>,
+    server_config: Arc<ServerConfig>,
+}
+
+/// The authenticated other end of a connection.
+#[derive(Debug, Clone, Copy)]
+pub(crate) struct Peer {
+    pub(crate) node: NodeId,
+    pub(crate) channel: Channel,
+    key_digest: Digest,
+}
+
+impl Peer {
+    /// Returns whether `topology` pins the key that the peer presented.
+    pub(crate) fn is_pinned(&self, topology: &Topology) -> bool {
+        topology
+            .get_endpoint(self.node)
+            .is_some_and(|endpoint| endpoint.tls_key_digest == self.key_digest)
+    }
+
+    fn authenticate(state: &CommonState, node: NodeId, topology: &Topology) -> io::Result<Self> {
+        let channel = (Channel::ALL.into_iter())
+            .find(|channel| state.alpn_protocol() == Some(&channel.build_alpn_protocol()))
+            .ok_or_else(|| refuse(format!("{node} negotiated no ALPN protocol")))?;
+        let certificate = (state.peer_certificates().and_then(<[_]>::first))
+            .ok_or_else(|| refuse(format!("{node} presented no certificate")))?;
+        let certificate = ParsedCertificate::try_from(certificate).map_err(refuse)?;
+        verify_server_name(&certificate, &build_server_name(node)?).map_err(refuse)?;
+        let peer = Self {
+            node,
+            channel,
+            key_digest: hash_public_key(&certificate),
+        };
+        if !peer.is_pinned(topology) {
+            return Err(refuse(format!(
+                "the topology does not pin key {} for {node}",
+                peer.key_digest
+            )));
+        }
+        Ok(peer)
+    }
+}
+
+impl Identity {
+    /// Reads the identity of `node` from `identity_directory`.
+    pub fn load(node: NodeId, identity_directory: &Path) -> Result<Self, IdentityError> {
+        let read_file = |name| {
+            let path = identity_directory.join(name);
+            fs::read_to_string(&path)
+                .map(Zeroizing::new)
+                .map_err(|error| IdentityError::Read(path, error))
+        };
+        Self::from_pem(
+            node,
+            &read_file(CA_CERTIFICATE_FILE)?,
+            &read_file(CERTIFICATE_FILE)?,
+            &read_file(TLS_KEY_FILE)?,
+        )
+    }
+
+    /// Builds the identity of `node` from PEM text.
+    pub fn from_pem(
+        node: NodeId,
+        ca_certificate_pem: &str,
+        certificate_pem: &str,
+        key_pem: &str,
+    ) -> Result<Self, IdentityError> {
+        let mut roots = RootCertStore::empty();
+        roots.add(parse_certificate("CA certificate", ca_certificate_pem)?)?;
+        let roots = Arc::new(roots);
+        let certificate = parse_certificate("certificate", certificate_pem)?;
+        let key = PrivateKeyDer::from_pem_slice(key_pem.as_bytes())
+            .map_err(|error| IdentityError::Pem("TLS key", error))?;
+        let key_digest = hash_public_key(&ParsedCertificate::try_from(&certificate)?);
+        let provider = Arc::new(CryptoProvider {
+            cipher_suites: vec![aws_lc_rs::cipher_suite::TLS13_AES_128_GCM_SHA256],
+            kx_groups: vec![aws_lc_rs::kx_group::X25519MLKEM768],
+            ..aws_lc_rs::default_provider()
+        });
+        let mut client_config = ClientConfig::builder_with_provider(provider.clone())
+            .with_protocol_versions(&[&TLS13])?
+            .with_root_certificates(roots.clone())
+            .with_client_auth_cert(vec![certificate.clone()], key.clone_key())?;
+        client_config.resumption = Resumption::disabled();
+        let verifier =
+            WebPkiClientVerifier::builder_with_provider(roots, provider.clone()).build()?;
+        let mut server_config = ServerConfig::builder_with_provider(provider)
+            .with_protocol_versions(&[&TLS13])?
+            .with_client_cert_verifier(verifier)
+            .with_single_cert(vec![certificate], key)?;
+        server_config.alpn_protocols = Channel::ALL.map(Channel::build_alpn_protocol).into();
+        server_config.send_tls13_tickets = 0;
+        Ok(Self {
+            node,
+            key_digest,
+            client_config: client_config.into(),
+            server_config: server_config.into(),
+        })
+    }
+
+    /// Returns the process's name.
+    pub fn get_node(&self) -> NodeId {
+        self.node
+    }
+
+    /// Returns the digest that the topology must pin for this process.
+    pub fn get_key_digest(&self) -> Digest {
+        self.key_digest
+    }
+
+    /// Opens `channel` to `node`.
+    pub(crate) async fn connect(
+        &self,
+        topology: &Topology,
+        node: NodeId,
+        channel: Channel,
+    ) -> io::Result<(Stream, Peer)> {
+        let endpoint = topology
+            .get_endpoint(node)
+            .ok_or_else(|| refuse(format!("the topology lacks {node}")))?;
+        let socket = timeout(CONNECT_TIMEOUT, TcpStream::connect(&endpoint.address)).await??;
+        configure_socket(&socket, channel == Channel::Ledger)?;
+        let handshake = async {
+            let mut stream = TlsConnector::from(self.client_config.clone())
+                .with_alpn(vec![channel.build_alpn_protocol()])
+                .connect(
+                    build_server_name(node)?,
+                    BufReader::with_capacity(READ_BUFFER_LENGTH, socket),
+                )
+                .await?;
+            let peer = Peer::authenticate(stream.get_ref().1, node, topology)?;
+            let name = wire::encode(&self.node);
+            stream
+                .write_all(&[&[name.len() as u8], &name[..]].concat())
+                .await?;
+            stream.flush().await?;
+            match stream.read_u8().await? {
+                ACCEPTED => Ok((stream.into(), peer)),
+                _ => Err(refuse(format!("{node} refused the connection"))),
+            }
+        };
+        timeout(HANDSHAKE_TIMEOUT, handshake).await?
+    }
+
+    /// Authenticates and authorizes the client of `socket`.
+    pub(crate) async fn accept(
+        &self,
+        topology: &watch::Receiver<Arc<Topology>>,
+        socket: TcpStream,
+    ) -> io::Result<(Stream, Peer)> {
+        configure_socket(&socket, false)?;
+        let handshake = async {
+            let socket = BufReader::with_capacity(READ_BUFFER_LENGTH, socket);
+            let mut stream = TlsAcceptor::from(self.server_config.clone())
+                .accept(socket)
+                .await?;
+            let mut name = vec![0; stream.read_u8().await?.into()];
+            stream.read_exact(&mut name).await?;
+            let topology = topology.borrow().clone();
+            let result = self.authorize_client(stream.get_ref().1, &name, &topology);
+            stream
+                .write_u8(if result.is_ok() { ACCEPTED } else { 0 })
+                .await?;
+            stream.flush().await?;
+            Ok((stream.into(), result?))
+        };
+        timeout(HANDSHAKE_TIMEOUT, handshake).await?
+    }
+
+    fn authorize_client(
+        &self,
+        state: &CommonState,
+        name: &[u8],
+        topology: &Topology,
+    ) -> io::Result<Peer> {
+        let peer = Peer::authenticate(state, wire::decode(name).map_err(refuse)?, topology)?;
+        if !peer.channel.is_allowed(topology, peer.node, self.node) {
+            return Err(refuse(format!(
+                "{} may not open channel {}",
+                peer.node,
+                peer.channel.get_name()
+            )));
+        }
+        Ok(peer)
+    }
+}
+
+/// A client that only waits for long polls sends nothing, so only keepalive probes tell it that the
+/// server dropped the connection during a partition.
+fn configure_socket(socket: &TcpStream, has_long_polls: bool) -> io::Result<()> {
+    let idle_time = Duration::from_secs(if has_long_polls { 1 } else { 15 });
+    let socket = SockRef::from(socket);
+    socket.set_tcp_nodelay(true)?;
+    socket.set_tcp_keepalive(
+        &TcpKeepalive::new()
+            .with_time(idle_time)
+            .with_interval(Duration::from_secs(1)),
+    )?;
+    socket.set_tcp_user_timeout(Some(ACKNOWLEDGEMENT_TIMEOUT))
+}
+
+fn build_server_name(node: NodeId) -> io::Result<ServerName<'static>> {
+    get_tls_name(node).try_into().map_err(refuse)
+}
+
+fn refuse(reason: impl ToString) -> io::Error {
+    io::Error::new(io::ErrorKind::PermissionDenied, reason.to_string())
+}
