@@ -9,10 +9,12 @@ pub mod command;
 mod format;
 mod machine;
 mod peer;
+mod server;
 mod service;
 pub mod state;
 pub mod store;
 pub mod testing;
 
 pub use format::FormatError;
+pub use server::{initialize, run};
 pub use service::{ClusterView, Ledger, LedgerOptions};

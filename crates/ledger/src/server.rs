@@ -1,0 +1,149 @@
+//! The replica process: connects a [`Ledger`] to the transport, the disk and the process's signals.
+
+use std::{collections::HashMap, convert::Infallible, path::Path, sync::Arc, time::Duration};
+
+use anyhow::{Context, Result, anyhow, bail};
+use bulwark_consensus::{Config, Environment, NetworkError, ReplicaIndex};
+use bulwark_node::{NodeContext, Readiness};
+use bulwark_protocol::{
+    REPLICA_COUNT,
+    ids::{NodeId, ReplicaId, ShardId},
+    ledger_api::LedgerResponse,
+    wire,
+};
+use bulwark_transport::{Channel, Inbox, Incoming, Network};
+use bytes::Bytes;
+use futures::{FutureExt, TryFutureExt, future::BoxFuture};
+use tokio::{sync::Semaphore, task::JoinSet};
+
+use crate::{ClusterView, Ledger, LedgerOptions, store::DiskStore};
+
+/// The most request bytes of one caller in progress. A further request is not answered.
+const MAX_CALLER_BYTES: usize = 32 << 20;
+/// Lets the last responses, which name the next leader, leave before the connections close.
+const FLUSH_DELAY: Duration = Duration::from_millis(20);
+
+struct ShardNetwork {
+    network: Network,
+    shard: ShardId,
+}
+
+impl bulwark_consensus::Network for ShardNetwork {
+    fn call(
+        &self,
+        replica: ReplicaIndex,
+        request: Bytes,
+        timeout: Duration,
+    ) -> BoxFuture<'static, Result<Bytes, NetworkError>> {
+        let shard = self.shard;
+        let peer = NodeId::Ledger(ReplicaId { shard, replica });
+        (self.network.call(peer, Channel::Raft, request, timeout))
+            .map_err(|error| NetworkError(error.to_string()))
+            .boxed()
+    }
+}
+
+/// Creates the storage of a new shard's replica. A replica that replaces a lost one starts from an
+/// empty directory instead, and recovers from its peers.
+pub fn initialize(data_directory: &Path) -> Result<()> {
+    bulwark_consensus::initialize(data_directory)
+        .with_context(|| format!("cannot initialize {}", data_directory.display()))
+}
+
+/// Runs a replica until `context.shutdown` is cancelled or its storage fails.
+pub async fn run(mut context: NodeContext) -> Result<()> {
+    let ledger = start_ledger(&context).await?;
+    let mut requests = JoinSet::new();
+    let stop = async {
+        let result = tokio::select! {
+            result = ledger.run_maintenance() => result,
+            () = context.shutdown.cancelled() => Ok(()),
+            never = publish_readiness(&ledger, &context.readiness) => match never {},
+        };
+        ledger.shutdown().await;
+        tokio::time::sleep(FLUSH_DELAY).await;
+        result.map_err(|failure| anyhow!(failure))
+    };
+    let result = tokio::select! {
+        result = stop => result,
+        () = serve_inbox(&ledger, &mut context.inbox, &mut requests) => Err(anyhow!("the inbox closed")),
+    };
+    requests.shutdown().await;
+    result
+}
+
+async fn start_ledger(context: &NodeContext) -> Result<Arc<Ledger>> {
+    let NodeId::Ledger(ReplicaId { shard, replica }) = context.config.node else {
+        bail!("{} is not a ledger replica", context.config.node);
+    };
+    let directory = context.config.data_directory.clone();
+    let open_storage = move || {
+        // The environment's lock on the directory covers the store too.
+        let environment = Environment::open(&directory)?;
+        anyhow::Ok((environment, DiskStore::open(&directory)?))
+    };
+    let (environment, store) = (tokio::task::spawn_blocking(open_storage).await?)
+        .with_context(|| format!("cannot open {}", context.config.data_directory.display()))?;
+    let (topology, policies) = (context.topology.clone(), context.policies.clone());
+    let skew_bound_ms = topology.borrow().settings.clock_skew_bound_ms;
+    let network = context.network.clone();
+    let options = LedgerOptions {
+        shard,
+        config: Config {
+            clock_skew_bound: Duration::from_millis(skew_bound_ms),
+            ..Config::new(replica, REPLICA_COUNT as u8)
+        },
+        environment,
+        network: Arc::new(ShardNetwork { network, shard }),
+        store: Arc::new(store),
+        get_view: Box::new(move || ClusterView {
+            topology: topology.borrow().clone(),
+            policies: policies.borrow().clone(),
+        }),
+    };
+    Ok(Ledger::start(options).await?)
+}
+
+async fn publish_readiness(ledger: &Ledger, readiness: &Readiness) -> Infallible {
+    let mut receiver = ledger.watch_status();
+    loop {
+        let status = receiver.borrow_and_update().clone();
+        tracing::info!(role = ?status.role, leader = status.leader, term = status.term, "replica status");
+        readiness.set_ready(ledger.is_voter() && status.leader.is_some());
+        if receiver.changed().await.is_err() {
+            std::future::pending().await
+        }
+    }
+}
+
+async fn serve_inbox(ledger: &Arc<Ledger>, inbox: &mut Inbox, requests: &mut JoinSet<()>) {
+    let mut budgets = HashMap::new();
+    while let Some(incoming) = inbox.recv().await {
+        while requests.try_join_next().is_some() {}
+        match (incoming.channel, incoming.from) {
+            (Channel::Raft, NodeId::Ledger(peer)) => {
+                let response = ledger.handle_peer_request(peer.replica, incoming.payload);
+                requests.spawn(async move { incoming.responder.respond(response.await) });
+            }
+            (Channel::Ledger, caller) => {
+                let budget = (budgets.entry(caller))
+                    .or_insert_with(|| Arc::new(Semaphore::new(MAX_CALLER_BYTES)));
+                let byte_count = incoming.payload.len() as u32;
+                if let Ok(permit) = budget.clone().try_acquire_many_owned(byte_count) {
+                    requests.spawn(serve_request(ledger.clone(), incoming).map(|()| drop(permit)));
+                }
+            }
+            _ => {}
+        }
+    }
+}
+
+async fn serve_request(ledger: Arc<Ledger>, incoming: Incoming) {
+    let request = wire::decode(&incoming.payload);
+    drop(incoming.payload);
+    let response = match request {
+        Ok(request) => ledger.handle_request(incoming.from, request).await,
+        Err(error) => LedgerResponse::Rejected(error.to_string()),
+    };
+    incoming.responder.respond(wire::encode(&response));
+}
