@@ -1,5 +1,28 @@
 //! A bank's agent: the HTTP API, position sources, contributions and webhooks.
+//!
+//! It is the only process that handles the bank's plaintext. It keeps no job state, so it can
+//! restart at any time; its data directory holds only the query budget and the audit log.
 
+mod agent;
+mod agent_metrics;
+mod callbacks;
+mod candidates;
 mod config;
+mod contributor;
+mod history;
+mod http;
+mod ledger;
+mod ledger_clock;
+mod log_limit;
+mod positions;
+mod runtime;
+mod shard;
+mod submission;
+mod tls;
+mod validation;
 
+pub use callbacks::parse_callback_url;
 pub use config::{AgentConfig, PositionSourceConfig, QueryBudgetConfig, SecretString, TlsConfig};
+pub use http::build_openapi;
+pub use positions::{Book, CsvError, Position};
+pub use runtime::run;

@@ -1,5 +1,8 @@
 //! The JSON documents of the agent's HTTP API.
 
+#[cfg(feature = "openapi")]
+mod schemas;
+
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
@@ -19,16 +22,24 @@ pub const DEFAULT_TIMEOUT_MS: u32 = 3000;
 /// The body of `POST /v1/checks`.
 #[derive(Clone, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 pub struct CheckRequest {
     /// The borrower, as the contributors' books name it.
+    #[cfg_attr(feature = "openapi", schema(min_length = 1, max_length = 128))]
     pub borrower_id: String,
     /// The banks whose positions count.
+    #[cfg_attr(feature = "openapi", schema(min_items = 1, max_items = 60))]
     pub contributors: Vec<BankId>,
     /// The time from the request to the deadline.
     #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[cfg_attr(
+        feature = "openapi",
+        schema(minimum = 200, maximum = 60000, default = 3000)
+    )]
     pub timeout_ms: Option<u32>,
     /// The policy's name.
     #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[cfg_attr(feature = "openapi", schema(default = "default"))]
     pub policy: Option<String>,
     /// The loan application.
     pub application: Application,
@@ -37,18 +48,23 @@ pub struct CheckRequest {
 /// The amounts of a loan application.
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 pub struct Application {
     /// The borrower's monthly income.
+    #[cfg_attr(feature = "openapi", schema(maximum = 17179869183_u64))]
     pub monthly_income_cents: u64,
     /// The amount of the new loan.
+    #[cfg_attr(feature = "openapi", schema(maximum = 17179869183_u64))]
     pub requested_amount_cents: u64,
     /// The monthly payment of the new loan.
+    #[cfg_attr(feature = "openapi", schema(maximum = 17179869183_u64))]
     pub monthly_payment_cents: u64,
 }
 
 /// The `state` of a job document.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 pub enum DocumentState {
     /// Waits for a group.
     Queued,
@@ -72,6 +88,7 @@ impl DocumentState {
 /// The `fee` of a job document.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 pub enum FeeState {
     /// The job is live.
     Held,
@@ -83,6 +100,7 @@ pub enum FeeState {
 
 /// A job as its submitter sees it, and the body of a callback.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 pub struct JobDocument {
     /// The job's ID.
     pub job_id: JobId,
@@ -238,9 +256,11 @@ impl JobDocument {
 
 /// The body of `GET /v1/cluster`.
 #[derive(Debug, Clone, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 pub struct ClusterStatus {
     /// Triples in one block, the unit of every block count.
     pub block_triple_count: u64,
     /// Each shard's directory, or `None` if its leader did not answer.
+    #[cfg_attr(feature = "openapi", schema(value_type = Object))]
     pub shards: BTreeMap<ShardId, Option<Directory>>,
 }

@@ -1,0 +1,110 @@
+//! The state that an agent's tasks share.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use bulwark_node::NodeContext;
+use bulwark_protocol::{
+    document::JobDocument,
+    ids::{BankId, Digest, JobId, ShardId},
+    job::{JobHeader, SealedInput},
+    keys::RootSecret,
+    ledger_api::JobRecord,
+    policy::PolicySet,
+    sealing::{SealError, Sealer, VALUE_COUNT},
+    topology::Topology,
+    verdict::UnmaskError,
+};
+use bulwark_transport::{LedgerClient, Network};
+use parking_lot::Mutex;
+use tokio::sync::{Semaphore, watch};
+use tokio_util::sync::CancellationToken;
+
+use crate::{
+    agent_metrics::AgentMetrics, contributor::Contributor, ledger::Ledger, shard::Shard,
+    submission::PendingSubmissions,
+};
+
+/// Concurrent exports and statements.
+const MAX_SCAN_COUNT: usize = 4;
+
+pub struct Agent {
+    pub bank: BankId,
+    pub secret: RootSecret,
+    pub network: Network,
+    /// Fixed, like the topology's `shard_table`.
+    pub shards: BTreeMap<ShardId, Shard>,
+    pub contributor: Contributor,
+    pub pending_submissions: PendingSubmissions,
+    pub scan_permits: Arc<Semaphore>,
+    pub metrics: AgentMetrics,
+    pub shutdown: CancellationToken,
+    topology: watch::Receiver<Arc<Topology>>,
+    policies: watch::Receiver<Arc<PolicySet>>,
+    sealer: Mutex<Sealer>,
+}
+
+impl Agent {
+    pub fn new(bank: BankId, context: &NodeContext, contributor: Contributor) -> Self {
+        let connect_shard = |&id| {
+            let client = LedgerClient::new(context.network.clone(), id);
+            (id, Shard::new(id, Ledger(client)))
+        };
+        let topology = context.topology.borrow().clone();
+        Self {
+            bank,
+            secret: context.root_secret.clone(),
+            network: context.network.clone(),
+            shards: topology.shards.keys().map(connect_shard).collect(),
+            contributor,
+            pending_submissions: PendingSubmissions::default(),
+            scan_permits: Semaphore::new(MAX_SCAN_COUNT).into(),
+            metrics: AgentMetrics::register(),
+            shutdown: context.shutdown.clone(),
+            topology: context.topology.clone(),
+            policies: context.policies.clone(),
+            sealer: Sealer::new(bank, &context.root_secret, &mut rand::rng()).into(),
+        }
+    }
+
+    pub fn get_topology(&self) -> Arc<Topology> {
+        self.topology.borrow().clone()
+    }
+
+    pub fn get_policies(&self) -> Arc<PolicySet> {
+        self.policies.borrow().clone()
+    }
+
+    pub fn get_job_shard(&self, job_id: JobId) -> &Shard {
+        &self.shards[&self.topology.borrow().get_job_shard(job_id)]
+    }
+
+    /// Returns the name under which the audit log and the query budget store a borrower.
+    pub fn derive_borrower_digest(&self, borrower_id: &str) -> Digest {
+        Digest(*(self.secret).derive_bytes("bulwark v1 borrower digest", borrower_id.as_bytes()))
+    }
+
+    pub fn build_document(&self, record: &JobRecord) -> Result<JobDocument, UnmaskError> {
+        JobDocument::build(record, self.secret.derive_verdict_key(record.header.job_id))
+    }
+
+    pub fn seal_application(
+        &self,
+        header: &JobHeader,
+        amounts: [u64; VALUE_COUNT],
+    ) -> Result<SealedInput, SealError> {
+        let (topology, key) = (
+            self.get_topology(),
+            self.secret.derive_verdict_key(header.job_id),
+        );
+        (self.sealer.lock()).seal_application(&topology, header, amounts, &key, &mut rand::rng())
+    }
+
+    pub fn seal_position(
+        &self,
+        header: &JobHeader,
+        amounts: [u64; VALUE_COUNT],
+    ) -> Result<SealedInput, SealError> {
+        let topology = self.get_topology();
+        (self.sealer.lock()).seal_position(&topology, header, amounts, &mut rand::rng())
+    }
+}

@@ -1,0 +1,49 @@
+//! The agent's Prometheus metrics, registered once.
+
+use std::time::Duration;
+
+use metrics::{Counter, Histogram, counter, histogram};
+
+use crate::submission::SubmitError;
+
+pub struct AgentMetrics {
+    accepted_submissions: Counter,
+    conflicting_submissions: Counter,
+    overloaded_submissions: Counter,
+    contributor_failures: Counter,
+    unknown_submissions: Counter,
+    submission_duration: Histogram,
+    pub delivered_callbacks: Counter,
+    pub failed_callbacks: Counter,
+}
+
+impl AgentMetrics {
+    pub fn register() -> Self {
+        let submissions =
+            |outcome| counter!("bulwark_agent_submissions_total", "outcome" => outcome);
+        let callbacks =
+            |outcome| counter!("bulwark_agent_callback_attempts_total", "outcome" => outcome);
+        Self {
+            accepted_submissions: submissions("accepted"),
+            conflicting_submissions: submissions("conflict"),
+            overloaded_submissions: submissions("overloaded"),
+            contributor_failures: submissions("contributor_failed"),
+            unknown_submissions: submissions("unknown"),
+            submission_duration: histogram!("bulwark_agent_submission_duration_seconds"),
+            delivered_callbacks: callbacks("delivered"),
+            failed_callbacks: callbacks("failed"),
+        }
+    }
+
+    pub fn record_submission<T>(&self, result: &Result<T, SubmitError>, duration: Duration) {
+        self.submission_duration.record(duration);
+        let counter = match result {
+            Ok(_) => &self.accepted_submissions,
+            Err(SubmitError::Conflict) => &self.conflicting_submissions,
+            Err(SubmitError::Overloaded { .. }) => &self.overloaded_submissions,
+            Err(SubmitError::Contributor { .. }) => &self.contributor_failures,
+            Err(SubmitError::Unknown(_)) => &self.unknown_submissions,
+        };
+        counter.increment(1);
+    }
+}

@@ -1,0 +1,197 @@
+//! Moves callbacks from a shard's outbox to the bank's webhook, at least once.
+
+mod schedule;
+mod webhook;
+
+use std::time::Duration;
+
+use bulwark_protocol::ledger_api::JobRecord;
+use futures::{
+    FutureExt, StreamExt,
+    future::{BoxFuture, OptionFuture},
+    stream::FuturesUnordered,
+};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
+
+use self::schedule::{Callback, PAGE_SIZE, Schedule};
+pub use self::webhook::{Webhook, parse_url as parse_callback_url};
+use crate::{agent::Agent, ledger::LedgerError, log_limit::LogLimit, shard::Shard};
+
+const POLL_WAIT_MS: u32 = 10_000;
+const LEDGER_RETRY_DELAY: Duration = Duration::from_millis(50);
+/// Each acknowledgement is a ledger write. After a crash, the callbacks of this interval repeat.
+const ACKNOWLEDGEMENT_DELAY: Duration = Duration::from_secs(1);
+const MAX_ACKNOWLEDGEMENT_COUNT: usize = 1024;
+const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(1);
+
+enum Event {
+    Read(Result<Vec<(u64, JobRecord)>, LedgerError>),
+    Attempted(Box<Callback<JobRecord>>, anyhow::Result<()>),
+    Acknowledged(Vec<u64>, Result<(), LedgerError>),
+}
+
+/// Delivers the callbacks of one shard.
+pub struct Dispatcher<'a> {
+    agent: &'a Agent,
+    shard: &'a Shard,
+    webhook: Option<&'a Webhook>,
+    schedule: Schedule<JobRecord>,
+    operations: FuturesUnordered<BoxFuture<'a, Event>>,
+    is_reading: bool,
+    is_acknowledging: bool,
+    /// Delivered, and not yet acknowledged.
+    delivered: Vec<u64>,
+    acknowledge_at: Instant,
+    waiting_gauge: metrics::Gauge,
+    failure_log: LogLimit,
+}
+
+impl<'a> Dispatcher<'a> {
+    /// Without a `webhook`, every callback counts as delivered.
+    pub fn new(agent: &'a Agent, shard: &'a Shard, webhook: Option<&'a Webhook>) -> Self {
+        let now = Instant::now();
+        Self {
+            agent,
+            shard,
+            webhook,
+            schedule: Schedule::new(now),
+            operations: FuturesUnordered::new(),
+            is_reading: false,
+            is_acknowledging: false,
+            delivered: Vec::new(),
+            acknowledge_at: now,
+            waiting_gauge: metrics::gauge!("bulwark_agent_waiting_callbacks", "shard" => shard.id.to_string()),
+            failure_log: LogLimit::default(),
+        }
+    }
+
+    /// Runs until the agent shuts down, and then acknowledges what it has delivered.
+    pub async fn run(mut self) {
+        let shutdown = &self.agent.shutdown;
+        shutdown.run_until_cancelled(self.dispatch_forever()).await;
+        for batch in self.delivered.chunks(MAX_ACKNOWLEDGEMENT_COUNT) {
+            let acknowledgement = self.shard.ledger.acknowledge_callbacks(batch);
+            if !matches!(timeout(SHUTDOWN_TIMEOUT, acknowledgement).await, Ok(Ok(()))) {
+                return tracing::warn!("delivered callbacks are unacknowledged, and will repeat");
+            }
+        }
+    }
+
+    async fn dispatch_forever(&mut self) {
+        loop {
+            self.start_operations(Instant::now());
+            let wake_times = [
+                self.schedule.get_next_retry_time(),
+                self.get_acknowledgement_time(),
+            ];
+            let timer = OptionFuture::from(wake_times.into_iter().flatten().min().map(sleep_until));
+            tokio::select! {
+                biased;
+                Some(event) = self.operations.next() => self.handle_event(event),
+                Some(()) = timer => {}
+            }
+        }
+    }
+
+    fn get_acknowledgement_time(&self) -> Option<Instant> {
+        (!self.is_acknowledging && !self.delivered.is_empty()).then_some(self.acknowledge_at)
+    }
+
+    fn start_operations(&mut self, now: Instant) {
+        let (agent, webhook, ledger) = (self.agent, self.webhook, &self.shard.ledger);
+        while let Some(callback) = self.schedule.poll_attempt(now) {
+            let attempt = async move {
+                let result = deliver_callback(agent, webhook, &callback.payload).await;
+                Event::Attempted(callback.into(), result)
+            };
+            self.operations.push(attempt.boxed());
+        }
+        if !self.is_reading
+            && let Some(after_sequence) = self.schedule.poll_read(now)
+        {
+            self.is_reading = true;
+            let read = ledger.poll_callbacks(after_sequence, PAGE_SIZE, POLL_WAIT_MS);
+            (self.operations).push(delay_failure(read).map(Event::Read).boxed());
+        }
+        let is_full = self.delivered.len() >= MAX_ACKNOWLEDGEMENT_COUNT;
+        if (self.get_acknowledgement_time()).is_some_and(|time| is_full || time <= now) {
+            self.is_acknowledging = true;
+            let batch =
+                self.delivered[..self.delivered.len().min(MAX_ACKNOWLEDGEMENT_COUNT)].to_vec();
+            let acknowledgement = async move {
+                let result = delay_failure(ledger.acknowledge_callbacks(&batch)).await;
+                Event::Acknowledged(batch, result)
+            };
+            self.operations.push(acknowledgement.boxed());
+        }
+    }
+
+    fn handle_event(&mut self, event: Event) {
+        let now = Instant::now();
+        match event {
+            Event::Read(result) => {
+                self.is_reading = false;
+                self.schedule.handle_page(result.unwrap_or_default());
+            }
+            Event::Attempted(callback, result) => self.handle_attempt(*callback, result, now),
+            Event::Acknowledged(batch, result) => {
+                self.is_acknowledging = false;
+                if result.is_ok() {
+                    self.schedule.handle_acknowledged(&batch);
+                    self.delivered.drain(..batch.len());
+                    self.acknowledge_at = now + ACKNOWLEDGEMENT_DELAY;
+                }
+            }
+        }
+    }
+
+    fn handle_attempt(
+        &mut self,
+        callback: Callback<JobRecord>,
+        result: anyhow::Result<()>,
+        now: Instant,
+    ) {
+        match result {
+            Ok(()) => {
+                self.agent.metrics.delivered_callbacks.increment(1);
+                self.schedule.handle_success(&callback);
+                if self.delivered.is_empty() {
+                    self.acknowledge_at = now + ACKNOWLEDGEMENT_DELAY;
+                }
+                self.delivered.push(callback.sequence);
+            }
+            Err(error) => {
+                self.agent.metrics.failed_callbacks.increment(1);
+                if self.failure_log.try_acquire() {
+                    let job_id = callback.payload.header.job_id;
+                    tracing::warn!(%job_id, error = format!("{error:#}"), "callback failed, and will be retried");
+                }
+                self.schedule.handle_failure(callback, now);
+            }
+        }
+        self.waiting_gauge.set(self.schedule.count_waiting() as f64);
+    }
+}
+
+async fn deliver_callback(
+    agent: &Agent,
+    webhook: Option<&Webhook>,
+    record: &JobRecord,
+) -> anyhow::Result<()> {
+    match webhook {
+        Some(webhook) => webhook.post_document(&agent.build_document(record)?).await,
+        None => Ok(()),
+    }
+}
+
+/// Delays a failure, so that a ledger that rejects every request is not asked in a busy loop.
+async fn delay_failure<T>(
+    request: impl Future<Output = Result<T, LedgerError>>,
+) -> Result<T, LedgerError> {
+    let result = request.await;
+    if let Err(error) = &result {
+        tracing::debug!(%error, "outbox request failed");
+        sleep(LEDGER_RETRY_DELAY).await;
+    }
+    result
+}

@@ -1,0 +1,197 @@
+//! Answers a submitter's request for this bank's sealed position.
+
+mod audit;
+mod budget;
+
+use std::{
+    path::Path,
+    sync::Arc,
+    time::{Duration, SystemTime},
+};
+
+use anyhow::Context;
+use bulwark_protocol::{
+    MAX_CONTRIBUTOR_COUNT,
+    ids::{BankId, Digest},
+    job::{JobHeader, SealedInput},
+    sealing::SealError,
+};
+
+pub use self::audit::format_date;
+use self::{
+    audit::{AUDIT_FORMAT_VERSION, AuditLog, AuditRecord},
+    budget::{Charge, QueryBudget},
+};
+use crate::{
+    agent::Agent, config::AgentConfig, log_limit::LogLimit, positions::PositionSource,
+    validation::validate_borrower_id,
+};
+
+const BUDGET_DIRECTORY: &str = "query-budget";
+const AUDIT_DIRECTORY: &str = "audit";
+const BUDGET_CLEANUP_INTERVAL: Duration = Duration::from_secs(6 * 3600);
+
+/// Why this bank does not contribute. The submitter receives the message.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+pub enum Refusal {
+    #[error("the request is invalid: {0}")]
+    InvalidRequest(&'static str),
+    #[error("it has not approved the policy with digest {0}")]
+    PolicyNotApproved(Digest),
+    #[error(transparent)]
+    InvalidCandidates(#[from] SealError),
+    #[error("the query budget for this borrower is exhausted")]
+    BudgetExhausted,
+    #[error("its position source is unavailable")]
+    SourceUnavailable,
+    #[error("it cannot record the request")]
+    StorageFailed,
+}
+
+impl Refusal {
+    fn get_label(&self) -> &'static str {
+        match self {
+            Self::InvalidRequest(_) => "invalid_request",
+            Self::PolicyNotApproved(_) => "policy_not_approved",
+            Self::InvalidCandidates(_) => "invalid_candidates",
+            Self::BudgetExhausted => "budget_exhausted",
+            Self::SourceUnavailable => "source_unavailable",
+            Self::StorageFailed => "storage_failed",
+        }
+    }
+}
+
+/// The bank's positions, and the records of who asked for them.
+pub struct Contributor {
+    positions: PositionSource,
+    budget: QueryBudget,
+    audit_log: AuditLog,
+    error_log: LogLimit,
+}
+
+impl Contributor {
+    pub async fn open(
+        config: &AgentConfig,
+        base_directory: &Path,
+        data_directory: &Path,
+    ) -> anyhow::Result<Self> {
+        anyhow::ensure!(
+            config.query_budget.window_seconds > 0,
+            "agent.query_budget.window_seconds must be at least 1"
+        );
+        let budget_directory = data_directory.join(BUDGET_DIRECTORY);
+        Ok(Self {
+            positions: PositionSource::open(&config.positions, base_directory).await?,
+            budget: QueryBudget::open(&budget_directory, config.query_budget)
+                .with_context(|| format!("cannot open {}", budget_directory.display()))?,
+            audit_log: AuditLog::new(data_directory.join(AUDIT_DIRECTORY)),
+            error_log: LogLimit::default(),
+        })
+    }
+
+    /// Logs `error`, which stays inside the bank, and returns `refusal`.
+    fn log_error(&self, error: impl std::fmt::Display, refusal: Refusal) -> Refusal {
+        if self.error_log.try_acquire() {
+            tracing::error!(%error, "cannot contribute");
+        }
+        refusal
+    }
+
+    pub fn sync_to_disk(&self) -> anyhow::Result<()> {
+        Ok(self.budget.sync_to_disk()?)
+    }
+}
+
+/// Seals this bank's position for the job of `header`, which the authenticated `sender` requests.
+pub async fn contribute_position(
+    agent: &Agent,
+    sender: BankId,
+    header: &JobHeader,
+    borrower_id: &str,
+) -> Result<SealedInput, Refusal> {
+    let borrower_digest = agent.derive_borrower_digest(borrower_id);
+    let result = async {
+        check_request(agent, sender, header, borrower_id)?;
+        seal_position(agent, header, borrower_id, borrower_digest).await
+    };
+    let result = result.await;
+    let outcome = (result.as_ref().err()).map_or("contributed", Refusal::get_label);
+    metrics::counter!("bulwark_agent_contributions_total", "outcome" => outcome).increment(1);
+    let contributor = &agent.contributor;
+    let record = AuditRecord {
+        version: AUDIT_FORMAT_VERSION,
+        time: SystemTime::now().into(),
+        submitter: sender,
+        job_id: header.job_id,
+        borrower_digest,
+        policy_digest: header.policy_digest,
+        outcome,
+    };
+    (contributor.audit_log.append_record(&record)).map_err(|error| {
+        contributor.log_error(format_args!("audit log: {error}"), Refusal::StorageFailed)
+    })?;
+    result
+}
+
+fn check_request(
+    agent: &Agent,
+    sender: BankId,
+    header: &JobHeader,
+    borrower_id: &str,
+) -> Result<(), Refusal> {
+    let contributors = &header.contributors;
+    let cause = if header.submitter != sender {
+        "the sender is not the job's submitter"
+    } else if contributors.len() > MAX_CONTRIBUTOR_COUNT || !contributors.is_sorted_by(|a, b| a < b)
+    {
+        "the contributors are too many, repeated or not in ascending order"
+    } else if !contributors.contains(&agent.bank) {
+        "the bank is not one of the job's contributors"
+    } else {
+        validate_borrower_id(borrower_id).map_err(Refusal::InvalidRequest)?;
+        return match agent.get_policies().get_by_digest(&header.policy_digest) {
+            Some(_) => Ok(()),
+            None => Err(Refusal::PolicyNotApproved(header.policy_digest)),
+        };
+    };
+    Err(Refusal::InvalidRequest(cause))
+}
+
+/// The budget is charged last, so that a request that gets no contribution costs nothing.
+async fn seal_position(
+    agent: &Agent,
+    header: &JobHeader,
+    borrower_id: &str,
+    borrower_digest: Digest,
+) -> Result<SealedInput, Refusal> {
+    let contributor = &agent.contributor;
+    let position = (contributor.positions.get_position(borrower_id).await)
+        .map_err(|error| contributor.log_error(error, Refusal::SourceUnavailable))?;
+    let contribution = agent.seal_position(header, position.get_amounts())?;
+    // A bank can read its own book without probing.
+    if header.submitter == agent.bank {
+        return Ok(contribution);
+    }
+    let retention_seconds = agent.get_topology().settings.retention_seconds;
+    let now = SystemTime::now().into();
+    match (contributor.budget).charge_job(header, borrower_digest, retention_seconds, now) {
+        Ok(Charge::Counted | Charge::Repeated) => Ok(contribution),
+        Ok(Charge::Exhausted) => Err(Refusal::BudgetExhausted),
+        Err(error) => Err(contributor.log_error(error, Refusal::StorageFailed)),
+    }
+}
+
+/// Periodically removes the budget's empty buckets.
+pub async fn clean_budget_forever(agent: Arc<Agent>) {
+    loop {
+        tokio::time::sleep(BUDGET_CLEANUP_INTERVAL).await;
+        let agent = agent.clone();
+        let cleanup = tokio::task::spawn_blocking(move || {
+            let is_cancelled = || agent.shutdown.is_cancelled();
+            (agent.contributor.budget).remove_empty_buckets(SystemTime::now().into(), is_cancelled)
+        });
+        if let Ok(Err(error)) = cleanup.await {
+            tracing::warn!(%error, "cannot remove empty query budgets");
+        }
+    }
+}

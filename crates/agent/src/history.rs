@@ -1,0 +1,97 @@
+//! Pages through a bank's terminal jobs, merging the shards by time of decision.
+
+use std::{collections::VecDeque, fmt, ops::Range, str::FromStr};
+
+use bulwark_protocol::{
+    ledger_api::{JobRecord, JobState},
+    time::Timestamp,
+};
+use futures::future::try_join_all;
+
+use crate::{agent::Agent, ledger::LedgerError};
+
+const CURSOR_PREFIX: &str = "v1";
+
+/// The last returned sequence number of each shard, in shard order. Missing elements are 0.
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
+pub struct Cursor(Vec<u64>);
+
+impl fmt::Display for Cursor {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str(CURSOR_PREFIX)?;
+        (self.0.iter()).try_for_each(|sequence| write!(formatter, "-{sequence}"))
+    }
+}
+
+impl FromStr for Cursor {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        let mut parts = text.split('-');
+        (parts.next().filter(|&prefix| prefix == CURSOR_PREFIX))
+            .and_then(|_| parts.map(|part| part.parse().ok()).collect())
+            .map(Self)
+            .ok_or("expected the next_cursor of an earlier page")
+    }
+}
+
+/// Consecutive terminal jobs.
+pub struct Page {
+    pub records: Vec<JobRecord>,
+    pub next_cursor: Cursor,
+    /// False if no shard had another job when it was read.
+    pub has_more: bool,
+}
+
+fn get_decided_at(record: &JobRecord) -> Option<Timestamp> {
+    match record.state {
+        JobState::Completed { decided_at, .. } | JobState::Expired { decided_at } => {
+            Some(decided_at)
+        }
+        JobState::Queued | JobState::Leased => None,
+    }
+}
+
+/// Reads up to `limit` jobs after `cursor` that were decided during `period`.
+pub async fn read_page(
+    agent: &Agent,
+    mut cursor: Cursor,
+    period: &Range<Timestamp>,
+    limit: usize,
+) -> Result<Page, LedgerError> {
+    cursor.0.resize(agent.shards.len(), 0);
+    let reads = (agent.shards.values().zip(&cursor.0))
+        .map(|(shard, &sequence)| shard.ledger.list_jobs(sequence, period.start, limit + 1));
+    let batches = try_join_all(reads).await?;
+    Ok(merge_batches(batches, cursor, period.end, limit))
+}
+
+/// Merges one batch of each shard. A batch has more than `limit` jobs unless its shard has no more.
+fn merge_batches(
+    batches: Vec<Vec<(u64, JobRecord)>>,
+    mut cursor: Cursor,
+    decided_before: Timestamp,
+    limit: usize,
+) -> Page {
+    let mut batches: Vec<VecDeque<_>> = batches.into_iter().map(Into::into).collect();
+    let mut records = Vec::new();
+    loop {
+        let earliest = (batches.iter().enumerate())
+            .filter_map(|(index, batch)| Some((get_decided_at(&batch.front()?.1)?, index)))
+            .filter(|&(decided_at, _)| decided_at < decided_before)
+            .min();
+        if let Some((_, index)) = earliest
+            && records.len() < limit
+            && let Some((sequence, record)) = batches[index].pop_front()
+        {
+            cursor.0[index] = sequence;
+            records.push(record);
+        } else {
+            return Page {
+                records,
+                next_cursor: cursor,
+                has_more: earliest.is_some(),
+            };
+        }
+    }
+}

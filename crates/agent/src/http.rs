@@ -1,0 +1,133 @@
+//! The HTTP API, and the OpenAPI document that is generated from its handlers.
+
+mod checks;
+mod consortium;
+mod extract;
+mod history;
+mod problem;
+mod server;
+
+use std::sync::Arc;
+
+use aws_lc_rs::constant_time::verify_slices_are_equal;
+use axum::{
+    Json, Router,
+    extract::{Request, State},
+    http::{HeaderMap, header},
+    middleware::{self, Next},
+    response::Response,
+    routing::get,
+};
+use bulwark_protocol::{ids::Digest, keys::compute_sha256};
+use utoipa::openapi::{
+    self, ContentBuilder, InfoBuilder, OpenApi, Ref, RefOr, ResponseBuilder,
+    security::{Http, HttpAuthScheme, SecurityRequirement, SecurityScheme},
+};
+use utoipa_axum::{router::OpenApiRouter, routes};
+
+use self::problem::{PROBLEM_CONTENT_TYPE, Problem, ProblemCode};
+pub use self::server::Server;
+use crate::{agent::Agent, config::SecretString};
+
+const MIN_TOKEN_LENGTH: usize = 16;
+const SECURITY_SCHEME: &str = "api_token";
+
+type ApiRouter = OpenApiRouter<Arc<Agent>>;
+
+#[derive(utoipa::OpenApi)]
+#[openapi(components(schemas(Problem)))]
+struct SharedSchemas;
+
+fn build_private_routes() -> ApiRouter {
+    OpenApiRouter::new()
+        .routes(routes!(checks::submit_check, history::list_checks))
+        .routes(routes!(checks::get_check))
+        .routes(routes!(checks::redeliver_callback))
+        .routes(routes!(history::export_checks))
+        .routes(routes!(history::get_statement))
+        .routes(routes!(consortium::get_account))
+        .routes(routes!(consortium::list_policies))
+        .routes(routes!(consortium::get_policy))
+        .routes(routes!(consortium::get_cluster))
+        .routes(routes!(consortium::get_borrower_digest))
+}
+
+fn build_public_routes() -> ApiRouter {
+    OpenApiRouter::new().routes(routes!(consortium::get_jwks))
+}
+
+/// Returns the OpenAPI document, which the agent serves at `/openapi.json`.
+pub fn build_openapi() -> OpenApi {
+    let mut document = <SharedSchemas as utoipa::OpenApi>::openapi();
+    document.merge(build_private_routes().into_openapi());
+    document.merge(build_public_routes().into_openapi());
+    document.info = InfoBuilder::new()
+        .title("Bulwark agent")
+        .description(Some("Submits loan checks for one bank."))
+        .version(env!("CARGO_PKG_VERSION"))
+        .build();
+    let scheme = SecurityScheme::Http(Http::new(HttpAuthScheme::Bearer));
+    (document.components.get_or_insert_default()).add_security_scheme(SECURITY_SCHEME, scheme);
+    document.security = Some(vec![SecurityRequirement::new(SECURITY_SCHEME, [""; 0])]);
+    let items = document.paths.paths.values_mut();
+    for operation in items.flat_map(|item| item.get.iter_mut().chain(&mut item.post)) {
+        add_problem_responses(operation);
+    }
+    document
+}
+
+/// Adds the errors that every operation has, and makes each error's body a problem document.
+fn add_problem_responses(operation: &mut openapi::path::Operation) {
+    let responses = &mut operation.responses.responses;
+    for (status, description) in [
+        ("401", "The bearer token is missing or wrong."),
+        ("503", "The ledger did not answer in time. Retry."),
+    ] {
+        let response = ResponseBuilder::new().description(description);
+        responses.entry(status.into()).or_insert(response.into());
+    }
+    for (_, response) in responses.range_mut("400".to_owned()..) {
+        if let RefOr::T(response) = response {
+            let content = ContentBuilder::new().schema(Some(Ref::from_schema_name("Problem")));
+            (response.content).insert(PROBLEM_CONTENT_TYPE.into(), content.build().into());
+        }
+    }
+}
+
+pub fn build_router(agent: Arc<Agent>, api_token: &SecretString) -> anyhow::Result<Router> {
+    anyhow::ensure!(
+        api_token.expose().len() >= MIN_TOKEN_LENGTH,
+        "agent.api_token must have at least {MIN_TOKEN_LENGTH} characters"
+    );
+    let token_digest = compute_sha256(api_token.expose().as_bytes());
+    let reject_method =
+        async || Problem::new(ProblemCode::MethodNotAllowed, "see the Allow header");
+    Ok(Router::from(build_private_routes())
+        .route_layer(middleware::from_fn_with_state(token_digest, authenticate))
+        .merge(Router::from(build_public_routes()))
+        .route("/openapi.json", get(async || Json(build_openapi())))
+        .method_not_allowed_fallback(reject_method)
+        .fallback(async || Problem::new(ProblemCode::NotFound, "/openapi.json lists the routes"))
+        .with_state(agent))
+}
+
+async fn authenticate(
+    State(token_digest): State<Digest>,
+    request: Request,
+    next: Next,
+) -> Result<Response, Problem> {
+    let is_expected = |token: &str| {
+        verify_slices_are_equal(&compute_sha256(token.as_bytes()).0, &token_digest.0).is_ok()
+    };
+    if !get_bearer_token(request.headers()).is_some_and(is_expected) {
+        let detail = "expected the header Authorization: Bearer <api_token> with this bank's token";
+        return Err(Problem::new(ProblemCode::Unauthorized, detail));
+    }
+    Ok(next.run(request).await)
+}
+
+fn get_bearer_token(headers: &HeaderMap) -> Option<&str> {
+    let value = headers.get(header::AUTHORIZATION)?.to_str().ok()?;
+    let (scheme, token) = value.split_once(' ')?;
+    scheme.eq_ignore_ascii_case("bearer").then(|| token.trim())
+}

@@ -1,0 +1,147 @@
+//! Submits and reads one check.
+
+use std::sync::Arc;
+
+use axum::{
+    Json,
+    body::Body,
+    extract::State,
+    http::{HeaderMap, StatusCode, header},
+    response::IntoResponse,
+};
+use bulwark_protocol::{
+    TIMEOUT_RANGE_MS,
+    document::{CheckRequest, JobDocument},
+    ids::JobId,
+    ledger_api::JobRecord,
+};
+use serde::Deserialize;
+use tokio::time::Instant;
+use utoipa::IntoParams;
+
+use super::{
+    extract::{Identifier, Parameters, get_idempotency_key, read_json},
+    problem::{Problem, ProblemCode},
+};
+use crate::{agent::Agent, submission, validation::Check};
+
+pub(super) fn build_document(agent: &Agent, record: &JobRecord) -> Result<JobDocument, Problem> {
+    agent.build_document(record).map_err(|error| {
+        let job_id = record.header.job_id;
+        let detail = format!("job {job_id}: {error}; the bank's root secret may have changed");
+        Problem::new(ProblemCode::Internal, detail)
+    })
+}
+
+fn build_found_document(agent: &Agent, record: Option<JobRecord>) -> Result<JobDocument, Problem> {
+    let not_found = || {
+        Problem::new(
+            ProblemCode::NotFound,
+            "this bank has no job with this job_id",
+        )
+    };
+    build_document(agent, &record.ok_or_else(not_found)?)
+}
+
+/// Submits a loan check.
+///
+/// After a 4xx status this request has saved and charged nothing.
+#[utoipa::path(
+    post,
+    path = "/v1/checks",
+    tag = "checks",
+    params((
+        "Idempotency-Key" = String,
+        Header,
+        min_length = 1,
+        max_length = 255,
+        description = "The same key and body always return the same job."
+    )),
+    request_body = CheckRequest,
+    responses(
+        (status = 202, body = JobDocument, description = "The job is saved."),
+        (status = 400, description = "The body is not JSON, or the key is missing."),
+        (status = 408, description = "The body did not arrive within 10 s."),
+        (status = 413, description = "The body exceeds 16 KiB."),
+        (status = 422, description = "`field` is invalid, or the key was used with another body."),
+        (status = 424, description = "The contributor `bank` did not answer, or refused."),
+        (status = 429, description = "The job could not finish in time. See `Retry-After`."),
+        (status = 503, description = "The outcome is unknown. Retry with the same key."),
+    )
+)]
+pub async fn submit_check(
+    State(agent): State<Arc<Agent>>,
+    headers: HeaderMap,
+    body: Body,
+) -> Result<impl IntoResponse, Problem> {
+    let arrived_at = Instant::now();
+    let request = read_json::<CheckRequest>(body).await?;
+    let job_id = agent.secret.derive_job_id(get_idempotency_key(&headers)?);
+    let check = Check::new(request, &agent.get_topology(), &agent.get_policies())?;
+    let record = submission::submit_check(&agent, job_id, check, arrived_at).await?;
+    let location = [(header::LOCATION, format!("/v1/checks/{job_id}"))];
+    let document = build_document(&agent, &record)?;
+    Ok((StatusCode::ACCEPTED, location, Json(document)))
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct WaitParameters {
+    /// How long to wait for the terminal state. A value above 60,000 counts as 60,000.
+    #[serde(default)]
+    #[param(maximum = 4294967295_u32)]
+    wait_ms: u32,
+}
+
+/// Returns a job of this bank. The read is linearizable.
+#[utoipa::path(
+    get,
+    path = "/v1/checks/{job_id}",
+    tag = "checks",
+    params(("job_id" = JobId, Path), WaitParameters),
+    responses(
+        (status = 200, body = JobDocument, description = "The job."),
+        (status = 400, description = "`wait_ms` is malformed."),
+        (status = 404, description = "This bank has no such job."),
+    )
+)]
+pub async fn get_check(
+    State(agent): State<Arc<Agent>>,
+    Identifier(job_id): Identifier<JobId>,
+    Parameters(parameters): Parameters<WaitParameters>,
+) -> Result<Json<JobDocument>, Problem> {
+    let shard = agent.get_job_shard(job_id);
+    let wait_ms = parameters.wait_ms.min(*TIMEOUT_RANGE_MS.end());
+    let long_poll = shard.ledger.get_job(job_id, wait_ms);
+    let record = match agent.shutdown.run_until_cancelled(long_poll).await {
+        Some(result) => result?,
+        None => shard.ledger.get_job(job_id, 0).await?,
+    };
+    build_found_document(&agent, record).map(Json)
+}
+
+/// Sends a terminal job's callback again.
+#[utoipa::path(
+    post,
+    path = "/v1/checks/{job_id}/redeliver",
+    tag = "checks",
+    params(("job_id" = JobId, Path)),
+    responses(
+        (status = 202, body = JobDocument, description = "The callback is in the outbox."),
+        (status = 404, description = "This bank has no such job."),
+        (status = 409, description = "The job is not terminal yet."),
+    )
+)]
+pub async fn redeliver_callback(
+    State(agent): State<Arc<Agent>>,
+    Identifier(job_id): Identifier<JobId>,
+) -> Result<impl IntoResponse, Problem> {
+    let ledger = &agent.get_job_shard(job_id).ledger;
+    let document = build_found_document(&agent, ledger.get_job(job_id, 0).await?)?;
+    if !document.state.is_terminal() {
+        let detail = "the job is not terminal; its first callback is still to come";
+        return Err(Problem::new(ProblemCode::JobNotTerminal, detail));
+    }
+    let document = build_found_document(&agent, ledger.redeliver_callback(job_id).await?)?;
+    Ok((StatusCode::ACCEPTED, Json(document)))
+}

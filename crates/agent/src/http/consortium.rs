@@ -1,0 +1,219 @@
+//! Keys, policies, fee totals, audit digests and the cluster's status.
+
+use std::sync::Arc;
+
+use axum::{Json, body::Body, extract::State};
+use bulwark_mpc::BLOCK_TRIPLE_COUNT;
+use bulwark_protocol::{document::ClusterStatus, ids::Digest, policy::Policy, receipt::Jwks};
+use futures::future::{join_all, try_join_all};
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use super::{
+    extract::{Identifier, read_json},
+    problem::{Problem, ProblemCode},
+};
+use crate::agent::Agent;
+
+/// Returns the public key of every group that the cluster has ever had.
+#[utoipa::path(
+    get,
+    path = "/.well-known/jwks.json",
+    tag = "consortium",
+    security(()),
+    responses((status = 200, body = Jwks, description = "The keys that verify receipts."))
+)]
+pub async fn get_jwks(State(agent): State<Arc<Agent>>) -> Result<Json<Jwks>, Problem> {
+    let topology = agent.get_topology();
+    let shards = agent.shards.values();
+    let keys = try_join_all(shards.map(|shard| shard.get_group_keys(&topology))).await?;
+    Ok(Json(Jwks::new(keys.concat())))
+}
+
+/// A policy that this bank has approved.
+#[derive(Serialize, ToSchema)]
+pub struct PolicyDocument {
+    /// The name that requests use.
+    name: String,
+    /// The version.
+    version: u32,
+    /// The `policy_digest` of receipts.
+    digest: Digest,
+    /// The limit on the debt-to-income ratio, in basis points.
+    max_dti_bps: u32,
+    /// The limit on total debt, in months of income.
+    max_exposure_months: u32,
+    /// The number of scenarios that must pass.
+    min_passed_scenarios: u32,
+    /// The stress scenarios.
+    scenarios: Vec<ScenarioDocument>,
+    /// The multiplication triples of a check with one contributor.
+    triple_count: u64,
+}
+
+/// One stress scenario.
+#[derive(Serialize, ToSchema)]
+struct ScenarioDocument {
+    /// The rise in the annual rate on variable-rate balances, in basis points.
+    rate_shock_bps: u32,
+    /// The limit on the debt-to-income ratio after the rise, in basis points.
+    max_dti_bps: u32,
+}
+
+impl From<&Arc<Policy>> for PolicyDocument {
+    fn from(policy: &Arc<Policy>) -> Self {
+        let rules = &policy.rules;
+        let scenarios = rules.scenarios.iter().map(|scenario| ScenarioDocument {
+            rate_shock_bps: scenario.rate_shock_bps,
+            max_dti_bps: scenario.max_dti_bps,
+        });
+        Self {
+            name: policy.name.clone(),
+            version: policy.version,
+            digest: policy.digest,
+            max_dti_bps: rules.max_dti_bps,
+            max_exposure_months: rules.max_exposure_months,
+            min_passed_scenarios: rules.min_passed_scenarios,
+            scenarios: scenarios.collect(),
+            triple_count: policy.count_blocks(1) * BLOCK_TRIPLE_COUNT as u64,
+        }
+    }
+}
+
+/// The approved policies.
+#[derive(Serialize, ToSchema)]
+pub struct PolicyList {
+    /// Ordered by name and version.
+    policies: Vec<PolicyDocument>,
+}
+
+/// Lists every version of every policy that this bank has approved.
+#[utoipa::path(
+    get,
+    path = "/v1/policies",
+    tag = "consortium",
+    responses((status = 200, body = PolicyList, description = "The policies."))
+)]
+pub async fn list_policies(State(agent): State<Arc<Agent>>) -> Json<PolicyList> {
+    let mut policies: Vec<PolicyDocument> = agent.get_policies().iter().map(Into::into).collect();
+    policies.sort_by_key(|policy| (policy.name.clone(), policy.version));
+    Json(PolicyList { policies })
+}
+
+/// Returns the highest approved version of a policy, which is the one that new checks use.
+#[utoipa::path(
+    get,
+    path = "/v1/policies/{name}",
+    tag = "consortium",
+    params(("name" = String, Path, example = "default")),
+    responses(
+        (status = 200, body = PolicyDocument, description = "The policy."),
+        (status = 404, description = "This bank has approved no such policy."),
+    )
+)]
+pub async fn get_policy(
+    State(agent): State<Arc<Agent>>,
+    Identifier(name): Identifier<String>,
+) -> Result<Json<PolicyDocument>, Problem> {
+    let detail = "this bank has approved no policy of that name";
+    (agent.get_policies().get_by_name(&name))
+        .map(|policy| Json(policy.into()))
+        .ok_or_else(|| Problem::new(ProblemCode::NotFound, detail))
+}
+
+/// The bank's fee totals since the cluster was created.
+#[derive(Default, Serialize, ToSchema)]
+pub struct AccountDocument {
+    /// Live jobs.
+    held_count: u64,
+    /// Succeeded jobs.
+    charged_count: u64,
+    /// Failed and expired jobs.
+    refunded_count: u64,
+    /// Fees of live jobs.
+    held_cents: u64,
+    /// Fees of succeeded jobs.
+    charged_cents: u64,
+    /// Fees of failed and expired jobs.
+    refunded_cents: u64,
+}
+
+/// Returns this bank's fee totals over all shards.
+#[utoipa::path(
+    get,
+    path = "/v1/account",
+    tag = "fees",
+    responses((status = 200, body = AccountDocument, description = "The totals."))
+)]
+pub async fn get_account(
+    State(agent): State<Arc<Agent>>,
+) -> Result<Json<AccountDocument>, Problem> {
+    let shards = agent.shards.values();
+    let mut total = AccountDocument::default();
+    for account in try_join_all(shards.map(|shard| shard.ledger.get_account())).await? {
+        total.held_count += account.held_count;
+        total.charged_count += account.charged_count;
+        total.refunded_count += account.refunded_count;
+        total.held_cents += account.held_cents;
+        total.charged_cents += account.charged_cents;
+        total.refunded_cents += account.refunded_cents;
+    }
+    Ok(Json(total))
+}
+
+/// Returns each shard's leader, totals and groups. The members of `shards` are not a stable interface.
+#[utoipa::path(
+    get,
+    path = "/v1/cluster",
+    tag = "consortium",
+    responses((status = 200, body = ClusterStatus, description = "The status."))
+)]
+pub async fn get_cluster(State(agent): State<Arc<Agent>>) -> Json<ClusterStatus> {
+    let read_directory = async |shard_id| {
+        let directory = agent.shards[&shard_id].ledger.get_directory().await;
+        (shard_id, directory.ok())
+    };
+    let shards = join_all(agent.shards.keys().copied().map(read_directory)).await;
+    Json(ClusterStatus {
+        block_triple_count: BLOCK_TRIPLE_COUNT as u64,
+        shards: shards.into_iter().collect(),
+    })
+}
+
+/// Names a borrower.
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct BorrowerQuery {
+    /// The borrower's ID.
+    borrower_id: String,
+}
+
+/// How this bank's audit log names a borrower.
+#[derive(Serialize, ToSchema)]
+pub struct BorrowerDigest {
+    /// A hash of the ID under a key of this bank.
+    borrower_digest: Digest,
+}
+
+/// Returns the digest under which this bank's audit log records a borrower.
+#[utoipa::path(
+    post,
+    path = "/v1/borrower-digest",
+    tag = "audit",
+    request_body = BorrowerQuery,
+    responses(
+        (status = 200, body = BorrowerDigest, description = "The digest."),
+        (status = 400, description = "The body is not JSON."),
+        (status = 408, description = "The body did not arrive within 10 s."),
+        (status = 413, description = "The body exceeds 16 KiB."),
+        (status = 422, description = "`field` is invalid."),
+    )
+)]
+pub async fn get_borrower_digest(
+    State(agent): State<Arc<Agent>>,
+    body: Body,
+) -> Result<Json<BorrowerDigest>, Problem> {
+    let query = read_json::<BorrowerQuery>(body).await?;
+    let borrower_digest = agent.derive_borrower_digest(&query.borrower_id);
+    Ok(Json(BorrowerDigest { borrower_digest }))
+}

@@ -1,0 +1,91 @@
+//! Extractors whose rejections are problem documents that name the field.
+
+use std::time::Duration;
+
+use axum::{
+    body::Body,
+    extract::{FromRequestParts, Path, Query},
+    http::{HeaderMap, request::Parts},
+};
+use http_body_util::{BodyExt, LengthLimitError, Limited};
+use serde::de::DeserializeOwned;
+
+use super::problem::{Problem, ProblemCode};
+use crate::validation::FieldError;
+
+const MAX_BODY_BYTES: usize = 16 * 1024;
+const BODY_TIMEOUT: Duration = Duration::from_secs(10);
+const MAX_IDEMPOTENCY_KEY_LENGTH: usize = 255;
+
+/// The query string.
+pub struct Parameters<T>(pub T);
+
+impl<S: Send + Sync, T: DeserializeOwned> FromRequestParts<S> for Parameters<T> {
+    type Rejection = Problem;
+
+    async fn from_request_parts(parts: &mut Parts, _: &S) -> Result<Self, Problem> {
+        Query::try_from_uri(&parts.uri)
+            .map(|Query(parameters)| Self(parameters))
+            .map_err(|error| Problem::new(ProblemCode::MalformedRequest, error.body_text()))
+    }
+}
+
+/// The path's only parameter. A malformed one names no resource.
+pub struct Identifier<T>(pub T);
+
+impl<S: Send + Sync, T: DeserializeOwned + Send> FromRequestParts<S> for Identifier<T> {
+    type Rejection = Problem;
+
+    async fn from_request_parts(parts: &mut Parts, state: &S) -> Result<Self, Problem> {
+        (Path::from_request_parts(parts, state).await)
+            .map(|Path(identifier)| Self(identifier))
+            .map_err(|error| Problem::new(ProblemCode::NotFound, error.body_text()))
+    }
+}
+
+pub fn get_idempotency_key(headers: &HeaderMap) -> Result<&[u8], Problem> {
+    let mut values = headers.get_all("idempotency-key").iter();
+    match (values.next(), values.next()) {
+        (Some(key), None) if (1..=MAX_IDEMPOTENCY_KEY_LENGTH).contains(&key.len()) => {
+            Ok(key.as_bytes())
+        }
+        _ => {
+            let cause = format!("expected one header of 1 to {MAX_IDEMPOTENCY_KEY_LENGTH} bytes");
+            let error = FieldError::new("Idempotency-Key", cause);
+            Err(Problem::from_field(ProblemCode::MalformedRequest, error))
+        }
+    }
+}
+
+pub async fn read_json<T: DeserializeOwned>(body: Body) -> Result<T, Problem> {
+    let reject = |code, cause: String| Problem::from_field(code, FieldError::new("body", cause));
+    let collection = Limited::new(body, MAX_BODY_BYTES).collect();
+    match tokio::time::timeout(BODY_TIMEOUT, collection).await {
+        Ok(Ok(collected)) => parse_json(&collected.to_bytes()),
+        Ok(Err(error)) if error.is::<LengthLimitError>() => {
+            let cause = format!("exceeds {MAX_BODY_BYTES} bytes");
+            Err(reject(ProblemCode::BodyTooLarge, cause))
+        }
+        Ok(Err(error)) => Err(reject(ProblemCode::MalformedRequest, error.to_string())),
+        Err(_) => {
+            let cause = format!("incomplete after {BODY_TIMEOUT:?}");
+            Err(reject(ProblemCode::RequestTimeout, cause))
+        }
+    }
+}
+
+fn parse_json<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Problem> {
+    let bytes = bytes.strip_prefix("\u{feff}".as_bytes()).unwrap_or(bytes);
+    serde_json::from_slice(bytes).map_err(|error| {
+        // Tracking the path allocates for every key, so only a rejected body is parsed with it.
+        let mut deserializer = serde_json::Deserializer::from_slice(bytes);
+        let field = (serde_path_to_error::deserialize::<_, T>(&mut deserializer).err())
+            .filter(|error| error.path().iter().len() > 0)
+            .map_or_else(|| "body".to_owned(), |error| error.path().to_string());
+        let code = match error.is_data() {
+            true => ProblemCode::InvalidField,
+            false => ProblemCode::MalformedRequest,
+        };
+        Problem::from_field(code, FieldError::new(field, error.to_string()))
+    })
+}

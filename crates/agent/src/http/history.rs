@@ -1,0 +1,229 @@
+//! Lists, exports and totals the bank's terminal jobs.
+
+use std::{collections::BTreeMap, io, ops::Range, sync::Arc};
+
+use axum::{Json, body::Body, extract::State, http::header, response::IntoResponse};
+use bulwark_protocol::{
+    document::{FeeState, JobDocument},
+    time::Timestamp,
+};
+use futures::{Stream, StreamExt, TryStreamExt, stream};
+use serde::{Deserialize, Serialize};
+use utoipa::{IntoParams, ToSchema};
+
+use super::{
+    checks::build_document,
+    extract::Parameters,
+    problem::{Problem, ProblemCode},
+};
+use crate::{
+    agent::Agent,
+    contributor::format_date,
+    history::{Cursor, Page, read_page},
+    validation::FieldError,
+};
+
+const DEFAULT_PAGE_SIZE: usize = 100;
+const MAX_PAGE_SIZE: usize = 500;
+const SCAN_RETRY_AFTER_MS: u32 = 1000;
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct PeriodParameters {
+    /// Only jobs decided at or after this time.
+    decided_from: Option<Timestamp>,
+    /// Only jobs decided before this time.
+    decided_before: Option<Timestamp>,
+}
+
+impl PeriodParameters {
+    fn get_range(&self) -> Range<Timestamp> {
+        self.decided_from.unwrap_or_default()..self.decided_before.unwrap_or(Timestamp(u64::MAX))
+    }
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct PageParameters {
+    /// The `next_cursor` of the previous page.
+    #[param(pattern = "^v1(-[0-9]{1,19})*$")]
+    cursor: Option<String>,
+    /// The most jobs in the page.
+    #[param(minimum = 1, maximum = 500, default = 100)]
+    limit: Option<usize>,
+}
+
+/// Consecutive terminal jobs.
+#[derive(Serialize, ToSchema)]
+pub struct JobPage {
+    /// The jobs, oldest decision first.
+    jobs: Vec<JobDocument>,
+    /// Continues after this page. It stays valid, and later returns the jobs decided since.
+    next_cursor: String,
+    /// Whether another page follows now.
+    has_more: bool,
+}
+
+fn build_documents(agent: &Agent, page: &Page) -> Result<Vec<JobDocument>, Problem> {
+    let records = page.records.iter();
+    records
+        .map(|record| build_document(agent, record))
+        .collect()
+}
+
+/// Lists this bank's terminal jobs, oldest decision first.
+#[utoipa::path(
+    get,
+    path = "/v1/checks",
+    tag = "checks",
+    params(PageParameters, PeriodParameters),
+    responses(
+        (status = 200, body = JobPage, description = "One page."),
+        (status = 400, description = "A parameter is malformed."),
+    )
+)]
+pub async fn list_checks(
+    State(agent): State<Arc<Agent>>,
+    Parameters(paging): Parameters<PageParameters>,
+    Parameters(period): Parameters<PeriodParameters>,
+) -> Result<Json<JobPage>, Problem> {
+    let reject = |field, cause: &str| {
+        Problem::from_field(ProblemCode::MalformedRequest, FieldError::new(field, cause))
+    };
+    let limit = paging.limit.unwrap_or(DEFAULT_PAGE_SIZE);
+    if !(1..=MAX_PAGE_SIZE).contains(&limit) {
+        return Err(reject(
+            "limit",
+            &format!("must be from 1 to {MAX_PAGE_SIZE}"),
+        ));
+    }
+    let cursor = (paging.cursor.map(|text| text.parse()).transpose())
+        .map_err(|cause| reject("cursor", cause))?;
+    let page = read_page(
+        &agent,
+        cursor.unwrap_or_default(),
+        &period.get_range(),
+        limit,
+    )
+    .await?;
+    Ok(Json(JobPage {
+        jobs: build_documents(&agent, &page)?,
+        next_cursor: page.next_cursor.to_string(),
+        has_more: page.has_more,
+    }))
+}
+
+/// Streams the jobs of `period` page by page, holding one of the agent's scan permits.
+fn scan_jobs(
+    agent: Arc<Agent>,
+    period: Range<Timestamp>,
+) -> Result<impl Stream<Item = Result<Vec<JobDocument>, Problem>>, Problem> {
+    let permit = (agent.scan_permits.clone().try_acquire_owned()).map_err(|_| {
+        let detail = "too many exports and statements are in progress";
+        Problem::from_overload(detail, SCAN_RETRY_AFTER_MS)
+    })?;
+    let first_state = Some((agent, period, Cursor::default(), permit));
+    Ok(stream::try_unfold(first_state, |state| async move {
+        let Some((agent, period, cursor, permit)) = state else {
+            return Ok(None);
+        };
+        let page = read_page(&agent, cursor, &period, MAX_PAGE_SIZE).await?;
+        let documents = build_documents(&agent, &page)?;
+        let next_state = (page.has_more).then_some((agent, period, page.next_cursor, permit));
+        Ok(Some((documents, next_state)))
+    }))
+}
+
+/// Exports this bank's terminal jobs with their receipts, one job document per line.
+///
+/// If the ledger fails during the export, the connection closes before the final chunk.
+#[utoipa::path(
+    get,
+    path = "/v1/export",
+    tag = "checks",
+    params(PeriodParameters),
+    responses(
+        (status = 200, content_type = "application/x-ndjson", description = "JSON Lines."),
+        (status = 400, description = "A parameter is malformed."),
+        (status = 429, description = "Too many exports and statements are in progress."),
+    )
+)]
+pub async fn export_checks(
+    State(agent): State<Arc<Agent>>,
+    Parameters(period): Parameters<PeriodParameters>,
+) -> Result<impl IntoResponse, Problem> {
+    let mut pages = Box::pin(scan_jobs(agent, period.get_range())?);
+    let first_page = pages.try_next().await?;
+    let chunks = stream::iter(first_page.map(Ok)).chain(pages).map(|page| {
+        let mut chunk = Vec::new();
+        for document in page.map_err(|problem| io::Error::other(format!("{problem:?}")))? {
+            serde_json::to_writer(&mut chunk, &document)?;
+            chunk.push(b'\n');
+        }
+        io::Result::Ok(chunk)
+    });
+    let content_type = [(header::CONTENT_TYPE, "application/x-ndjson")];
+    Ok((content_type, Body::from_stream(chunks)))
+}
+
+/// The fees of some terminal jobs.
+#[derive(Default, Serialize, ToSchema)]
+struct FeeTotals {
+    /// Succeeded jobs.
+    charged_count: u64,
+    /// Fees of succeeded jobs.
+    charged_cents: u64,
+    /// Failed and expired jobs.
+    refunded_count: u64,
+    /// Fees of failed and expired jobs.
+    refunded_cents: u64,
+}
+
+impl FeeTotals {
+    fn add_job(&mut self, job: &JobDocument) {
+        if job.fee == FeeState::Charged {
+            self.charged_count += 1;
+            self.charged_cents += job.fee_cents;
+        } else {
+            self.refunded_count += 1;
+            self.refunded_cents += job.fee_cents;
+        }
+    }
+}
+
+/// The fees of the retained jobs that were decided in a period.
+#[derive(Default, Serialize, ToSchema)]
+pub struct Statement {
+    /// The whole period.
+    total: FeeTotals,
+    /// Each UTC date that has a job, such as `2027-01-31`.
+    days: BTreeMap<String, FeeTotals>,
+}
+
+/// Returns this bank's fee statement for a period.
+#[utoipa::path(
+    get,
+    path = "/v1/statement",
+    tag = "fees",
+    params(PeriodParameters),
+    responses(
+        (status = 200, body = Statement, description = "The statement."),
+        (status = 400, description = "A parameter is malformed."),
+        (status = 429, description = "Too many exports and statements are in progress."),
+    )
+)]
+pub async fn get_statement(
+    State(agent): State<Arc<Agent>>,
+    Parameters(period): Parameters<PeriodParameters>,
+) -> Result<Json<Statement>, Problem> {
+    let mut pages = Box::pin(scan_jobs(agent, period.get_range())?);
+    let mut statement = Statement::default();
+    while let Some(page) = pages.try_next().await? {
+        for job in page {
+            let date = format_date(job.decided_at.unwrap_or_default());
+            statement.days.entry(date).or_default().add_job(&job);
+            statement.total.add_job(&job);
+        }
+    }
+    Ok(Json(statement))
+}

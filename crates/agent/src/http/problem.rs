@@ -1,0 +1,158 @@
+//! Errors as RFC 9457 problem documents.
+
+use axum::{
+    http::{HeaderValue, StatusCode, header},
+    response::{IntoResponse, Response},
+};
+use bulwark_protocol::ids::BankId;
+use serde::Serialize;
+use utoipa::ToSchema;
+
+use crate::{ledger::LedgerError, submission::SubmitError, validation::FieldError};
+
+pub const PROBLEM_CONTENT_TYPE: &str = "application/problem+json";
+const MAX_DETAIL_LENGTH: usize = 500;
+
+/// Identifies the kind of a problem.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum ProblemCode {
+    MalformedRequest,
+    Unauthorized,
+    NotFound,
+    MethodNotAllowed,
+    RequestTimeout,
+    JobNotTerminal,
+    BodyTooLarge,
+    InvalidField,
+    IdempotencyConflict,
+    ContributorFailed,
+    Overloaded,
+    Internal,
+    Unavailable,
+}
+
+impl ProblemCode {
+    fn get_status(self) -> StatusCode {
+        match self {
+            Self::MalformedRequest => StatusCode::BAD_REQUEST,
+            Self::Unauthorized => StatusCode::UNAUTHORIZED,
+            Self::NotFound => StatusCode::NOT_FOUND,
+            Self::MethodNotAllowed => StatusCode::METHOD_NOT_ALLOWED,
+            Self::RequestTimeout => StatusCode::REQUEST_TIMEOUT,
+            Self::JobNotTerminal => StatusCode::CONFLICT,
+            Self::BodyTooLarge => StatusCode::PAYLOAD_TOO_LARGE,
+            Self::InvalidField | Self::IdempotencyConflict => StatusCode::UNPROCESSABLE_ENTITY,
+            Self::ContributorFailed => StatusCode::FAILED_DEPENDENCY,
+            Self::Overloaded => StatusCode::TOO_MANY_REQUESTS,
+            Self::Internal => StatusCode::INTERNAL_SERVER_ERROR,
+            Self::Unavailable => StatusCode::SERVICE_UNAVAILABLE,
+        }
+    }
+}
+
+/// An RFC 9457 problem document.
+#[derive(Debug, Clone, Serialize, ToSchema)]
+pub struct Problem {
+    /// Always `about:blank`; `code` tells the kinds of problem apart.
+    r#type: &'static str,
+    /// The reason phrase of `status`.
+    title: &'static str,
+    /// The HTTP status.
+    status: u16,
+    /// The kind of problem.
+    code: ProblemCode,
+    /// The cause.
+    detail: String,
+    /// The offending field, header or parameter.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    field: Option<String>,
+    /// The contributor that did not answer, or refused.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    bank: Option<BankId>,
+    /// A finer `Retry-After`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    retry_after_ms: Option<u32>,
+}
+
+impl Problem {
+    pub fn new(code: ProblemCode, detail: impl ToString) -> Self {
+        let status = code.get_status();
+        Self {
+            r#type: "about:blank",
+            title: status.canonical_reason().unwrap_or_default(),
+            status: status.as_u16(),
+            code,
+            detail: detail.to_string().chars().take(MAX_DETAIL_LENGTH).collect(),
+            field: None,
+            bank: None,
+            retry_after_ms: None,
+        }
+    }
+
+    pub fn from_field(code: ProblemCode, error: FieldError) -> Self {
+        let problem = Self::new(code, &error);
+        Self {
+            field: Some(error.field),
+            ..problem
+        }
+    }
+
+    pub fn from_overload(detail: impl ToString, retry_after_ms: u32) -> Self {
+        Self {
+            retry_after_ms: Some(retry_after_ms),
+            ..Self::new(ProblemCode::Overloaded, detail)
+        }
+    }
+}
+
+impl From<FieldError> for Problem {
+    fn from(error: FieldError) -> Self {
+        Self::from_field(ProblemCode::InvalidField, error)
+    }
+}
+
+impl From<LedgerError> for Problem {
+    fn from(error: LedgerError) -> Self {
+        Self::new(ProblemCode::Unavailable, error)
+    }
+}
+
+impl From<SubmitError> for Problem {
+    fn from(error: SubmitError) -> Self {
+        match error {
+            SubmitError::Conflict => Self::from_field(
+                ProblemCode::IdempotencyConflict,
+                FieldError::new("Idempotency-Key", error.to_string()),
+            ),
+            SubmitError::Overloaded { retry_after_ms } => {
+                Self::from_overload(error, retry_after_ms)
+            }
+            SubmitError::Contributor { bank, .. } => Self {
+                bank: Some(bank),
+                ..Self::new(ProblemCode::ContributorFailed, error)
+            },
+            SubmitError::Unknown(_) => Self::new(ProblemCode::Unavailable, error),
+        }
+    }
+}
+
+impl IntoResponse for Problem {
+    fn into_response(self) -> Response {
+        let mut response = (self.code.get_status(), axum::Json(&self)).into_response();
+        let headers = response.headers_mut();
+        let content_type = HeaderValue::from_static(PROBLEM_CONTENT_TYPE);
+        headers.insert(header::CONTENT_TYPE, content_type);
+        match self.code {
+            ProblemCode::Unauthorized => {
+                headers.insert(header::WWW_AUTHENTICATE, HeaderValue::from_static("Bearer"));
+            }
+            ProblemCode::Overloaded | ProblemCode::Unavailable => {
+                let seconds = self.retry_after_ms.unwrap_or(0).div_ceil(1000).max(1);
+                headers.insert(header::RETRY_AFTER, seconds.into());
+            }
+            _ => {}
+        }
+        response
+    }
+}

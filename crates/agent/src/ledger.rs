@@ -1,0 +1,195 @@
+//! This bank's requests to one ledger shard, with typed responses.
+
+use std::time::Duration;
+
+use bulwark_protocol::{
+    ids::{GroupId, JobId, PublicKey},
+    job::{Job, JobHeader},
+    ledger_api::{
+        Account, BankRequest, BankResponse, Directory, JobRecord, LedgerRequest, LedgerResponse,
+    },
+    time::Timestamp,
+};
+use bulwark_transport::LedgerClient;
+
+/// Covers a change of leader several times over. A long poll gets its wait on top.
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(3);
+const DIRECTORY_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// A request has no usable response.
+#[derive(Debug, Clone, thiserror::Error)]
+pub enum LedgerError {
+    #[error(transparent)]
+    Unanswered(#[from] bulwark_transport::LedgerError),
+    #[error("the ledger rejected the request: {0}")]
+    Rejected(String),
+    #[error("the ledger refused the job, but an earlier attempt may still save it")]
+    RefusedAfterUnknownOutcome,
+    #[error("the ledger's response has the wrong type")]
+    UnexpectedResponse,
+}
+
+/// The ledger's final answer to a job.
+pub enum Admission {
+    Saved(Box<JobRecord>),
+    Conflict,
+    Overloaded { retry_after_ms: u32 },
+}
+
+impl TryFrom<BankResponse> for Admission {
+    type Error = LedgerError;
+
+    fn try_from(response: BankResponse) -> Result<Self, LedgerError> {
+        match response {
+            BankResponse::Job(record) => Ok(Self::Saved(record.into())),
+            BankResponse::Conflict => Ok(Self::Conflict),
+            BankResponse::Overloaded { retry_after_ms } => Ok(Self::Overloaded { retry_after_ms }),
+            _ => Err(LedgerError::UnexpectedResponse),
+        }
+    }
+}
+
+/// Returns the content of a response that must be `BankResponse::$variant`.
+macro_rules! expect_variant {
+    ($response:expr, $variant:ident) => {
+        match $response {
+            BankResponse::$variant(content) => Ok(content),
+            _ => Err(LedgerError::UnexpectedResponse),
+        }
+    };
+}
+
+fn expect_bank_response(response: LedgerResponse) -> Result<BankResponse, LedgerError> {
+    match response {
+        LedgerResponse::Bank(response) => Ok(response),
+        LedgerResponse::Rejected(reason) => Err(LedgerError::Rejected(reason)),
+        _ => Err(LedgerError::UnexpectedResponse),
+    }
+}
+
+fn expect_optional_job(response: BankResponse) -> Result<Option<JobRecord>, LedgerError> {
+    match response {
+        BankResponse::NotFound => Ok(None),
+        response => expect_variant!(response, Job).map(Some),
+    }
+}
+
+fn get_long_poll_timeout(wait_ms: u32) -> Duration {
+    REQUEST_TIMEOUT + Duration::from_millis(wait_ms.into())
+}
+
+pub struct Ledger(pub LedgerClient);
+
+impl Ledger {
+    async fn send_request(
+        &self,
+        request: BankRequest,
+        timeout: Duration,
+    ) -> Result<BankResponse, LedgerError> {
+        let reply = self
+            .0
+            .request(LedgerRequest::Bank(request), timeout)
+            .await?;
+        expect_bank_response(reply.response)
+    }
+
+    /// Returns `Overloaded` only if no attempt has saved the job or can still do so.
+    pub async fn submit_job(&self, job: Job) -> Result<Admission, LedgerError> {
+        let request = LedgerRequest::Bank(BankRequest::Submit(job.into()));
+        let reply = self.0.request(request, REQUEST_TIMEOUT).await?;
+        match expect_bank_response(reply.response)?.try_into()? {
+            Admission::Overloaded { .. } if reply.had_unknown_outcome => {
+                Err(LedgerError::RefusedAfterUnknownOutcome)
+            }
+            admission => Ok(admission),
+        }
+    }
+
+    /// Returns `None` if the job is new and would be admitted.
+    pub async fn check_admission(
+        &self,
+        header: &JobHeader,
+        block_count: u64,
+    ) -> Result<Option<Admission>, LedgerError> {
+        let request = BankRequest::CheckAdmission {
+            header: header.clone(),
+            block_count,
+        };
+        match self.send_request(request, REQUEST_TIMEOUT).await? {
+            BankResponse::NotFound => Ok(None),
+            response => response.try_into().map(Some),
+        }
+    }
+
+    pub async fn get_job(
+        &self,
+        job_id: JobId,
+        wait_ms: u32,
+    ) -> Result<Option<JobRecord>, LedgerError> {
+        let request = BankRequest::GetJob { job_id, wait_ms };
+        expect_optional_job(
+            self.send_request(request, get_long_poll_timeout(wait_ms))
+                .await?,
+        )
+    }
+
+    pub async fn redeliver_callback(
+        &self,
+        job_id: JobId,
+    ) -> Result<Option<JobRecord>, LedgerError> {
+        let request = BankRequest::Redeliver(job_id);
+        expect_optional_job(self.send_request(request, REQUEST_TIMEOUT).await?)
+    }
+
+    pub async fn get_directory(&self) -> Result<Directory, LedgerError> {
+        let response = self.send_request(BankRequest::GetDirectory, DIRECTORY_TIMEOUT);
+        expect_variant!(response.await?, Directory)
+    }
+
+    pub async fn get_group_keys(&self) -> Result<Vec<(GroupId, PublicKey)>, LedgerError> {
+        let response = self.send_request(BankRequest::GetGroupKeys, REQUEST_TIMEOUT);
+        expect_variant!(response.await?, GroupKeys)
+    }
+
+    pub async fn get_account(&self) -> Result<Account, LedgerError> {
+        let response = self.send_request(BankRequest::GetAccount, REQUEST_TIMEOUT);
+        expect_variant!(response.await?, Account)
+    }
+
+    pub async fn list_jobs(
+        &self,
+        after_sequence: u64,
+        decided_from: Timestamp,
+        max_count: usize,
+    ) -> Result<Vec<(u64, JobRecord)>, LedgerError> {
+        let request = BankRequest::ListJobs {
+            after_sequence,
+            decided_from,
+            max_count: max_count as u32,
+        };
+        expect_variant!(self.send_request(request, REQUEST_TIMEOUT).await?, Jobs)
+    }
+
+    pub async fn poll_callbacks(
+        &self,
+        after_sequence: u64,
+        max_count: usize,
+        wait_ms: u32,
+    ) -> Result<Vec<(u64, JobRecord)>, LedgerError> {
+        let request = BankRequest::PollCallbacks {
+            after_sequence,
+            max_count: max_count as u32,
+            wait_ms,
+        };
+        let response = self.send_request(request, get_long_poll_timeout(wait_ms));
+        expect_variant!(response.await?, Callbacks)
+    }
+
+    pub async fn acknowledge_callbacks(&self, sequences: &[u64]) -> Result<(), LedgerError> {
+        let request = BankRequest::AcknowledgeCallbacks(sequences.to_vec());
+        match self.send_request(request, REQUEST_TIMEOUT).await? {
+            BankResponse::Done => Ok(()),
+            _ => Err(LedgerError::UnexpectedResponse),
+        }
+    }
+}

@@ -1,0 +1,61 @@
+//! Estimates a shard's ledger time from the local monotonic clock. The wall clock plays no part.
+
+use bulwark_protocol::time::Timestamp;
+use tokio::time::Instant;
+
+/// A lower bound on ledger time, so that a deadline derived from it is never too late.
+#[derive(Debug, Clone, Copy)]
+pub struct LedgerClock {
+    ledger_time: Timestamp,
+    received_at: Instant,
+}
+
+impl LedgerClock {
+    /// Updates `previous` with a `ledger_time` that was read between `sent_at` and `received_at`.
+    ///
+    /// An estimate that the sample does not contradict is kept, so a slow response or a pause of
+    /// this process does not shorten the next deadlines.
+    pub fn update(
+        previous: Option<Self>,
+        ledger_time: Timestamp,
+        sent_at: Instant,
+        received_at: Instant,
+    ) -> Self {
+        let round_trip_ms = (received_at - sent_at).as_millis() as u64;
+        let possible_times = ledger_time..=ledger_time.add_ms(round_trip_ms);
+        previous
+            .filter(|clock| possible_times.contains(&clock.get_time_at(received_at)))
+            .unwrap_or(Self {
+                ledger_time,
+                received_at,
+            })
+    }
+
+    /// Returns the ledger time at `instant`, which can precede the sample.
+    pub fn get_time_at(&self, instant: Instant) -> Timestamp {
+        let later_ms = (instant - self.received_at).as_millis() as u64;
+        let earlier_ms = (self.received_at - instant).as_micros().div_ceil(1000) as u64;
+        self.ledger_time.add_ms(later_ms).subtract_ms(earlier_ms)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use super::*;
+
+    #[test]
+    fn estimate_ignores_a_delayed_sample_and_follows_a_contradicting_one() {
+        let start = Instant::now();
+        let at = |milliseconds| start + Duration::from_millis(milliseconds);
+        let clock = LedgerClock::update(None, Timestamp(50_000), at(98), at(100));
+        assert_eq!(clock.get_time_at(at(0)), Timestamp(49_900));
+        let clock = LedgerClock::update(Some(clock), Timestamp(50_101), at(200), at(4200));
+        assert_eq!(clock.get_time_at(at(4200)), Timestamp(54_100));
+        for ledger_time in [Timestamp(54_500), Timestamp(60_000)] {
+            let clock = LedgerClock::update(Some(clock), ledger_time, at(5000), at(5002));
+            assert_eq!(clock.get_time_at(at(5002)), ledger_time);
+        }
+    }
+}

@@ -1,0 +1,97 @@
+//! Starts and stops an agent's tasks.
+
+use std::sync::Arc;
+
+use anyhow::{Context, bail};
+use bulwark_node::NodeContext;
+use bulwark_protocol::{
+    agent_api::{ContributionRequest, ContributionResponse},
+    ids::NodeId,
+    wire,
+};
+use bulwark_transport::{Inbox, Incoming};
+use tokio::task::JoinSet;
+
+use crate::{
+    agent::Agent,
+    callbacks::{Dispatcher, Webhook},
+    config::AgentConfig,
+    contributor::{Contributor, clean_budget_forever, contribute_position},
+    http::{Server, build_router},
+    shard::Shard,
+};
+
+/// Well above a valid request, so that a request in progress holds little memory.
+const MAX_REQUEST_BYTES: usize = 2048;
+
+/// Runs the agent of `context` until its shutdown.
+pub async fn run(mut context: NodeContext) -> anyhow::Result<()> {
+    let NodeId::Bank(bank) = context.config.node else {
+        bail!("{} is not a bank", context.config.node);
+    };
+    let table = (context.agent_table.take()).context("the configuration has no [agent] table")?;
+    let config: AgentConfig = table.try_into().context("invalid [agent] table")?;
+    let base_directory = &context.config_directory;
+    let webhook = Arc::new(Webhook::new(&config, base_directory)?);
+    let contributor =
+        Contributor::open(&config, base_directory, &context.config.data_directory).await?;
+    let agent = Arc::new(Agent::new(bank, &context, contributor));
+    let router = build_router(agent.clone(), &config.api_token)?;
+    let server = Server::bind(&config, base_directory)?;
+
+    let mut background_tasks = JoinSet::new();
+    let mut dispatchers = JoinSet::new();
+    background_tasks.spawn(serve_contributions(agent.clone(), context.inbox));
+    background_tasks.spawn(clean_budget_forever(agent.clone()));
+    for &shard_id in agent.shards.keys() {
+        let (poller, readiness) = (agent.clone(), context.readiness.clone());
+        background_tasks.spawn(async move {
+            let update_readiness =
+                || readiness.set_ready(poller.shards.values().all(Shard::is_ready));
+            poller.shards[&shard_id]
+                .poll_directory(update_readiness)
+                .await;
+        });
+        let (agent, webhook) = (agent.clone(), webhook.clone());
+        dispatchers.spawn(async move {
+            Dispatcher::new(&agent, &agent.shards[&shard_id], Option::as_ref(&webhook))
+                .run()
+                .await;
+        });
+    }
+    tracing::info!(address = %config.http_address, "serving the HTTP API");
+    server.serve(router, &agent.shutdown).await;
+    dispatchers.join_all().await;
+    background_tasks.shutdown().await;
+    agent.contributor.sync_to_disk()
+}
+
+/// The transport bounds each peer's open calls, and with them the tasks spawned here.
+async fn serve_contributions(agent: Arc<Agent>, mut inbox: Inbox) {
+    while let Some(incoming) = inbox.recv().await {
+        let Incoming {
+            from: NodeId::Bank(sender),
+            payload,
+            responder,
+            ..
+        } = incoming
+        else {
+            continue;
+        };
+        let request = (payload.len() <= MAX_REQUEST_BYTES)
+            .then(|| wire::decode::<ContributionRequest>(&payload));
+        let Some(Ok(request)) = request else {
+            let refusal = ContributionResponse::Refused("the request is malformed".into());
+            responder.respond(wire::encode(&refusal));
+            continue;
+        };
+        let agent = agent.clone();
+        tokio::spawn(async move {
+            let result = contribute_position(&agent, sender, &request.header, &request.borrower_id);
+            responder.respond(wire::encode(&match result.await {
+                Ok(contribution) => ContributionResponse::Sealed(contribution),
+                Err(refusal) => ContributionResponse::Refused(refusal.to_string()),
+            }));
+        });
+    }
+}

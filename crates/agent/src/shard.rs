@@ -1,0 +1,149 @@
+//! What an agent remembers of one shard: its directory, its clock, its keys and recent overload.
+
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
+    time::Duration,
+};
+
+use bulwark_protocol::{
+    ids::{GroupId, PublicKey, ShardId},
+    ledger_api::GroupStatus,
+    topology::Topology,
+};
+use parking_lot::Mutex;
+use tokio::{
+    sync::{Notify, watch},
+    time::{Instant, sleep, timeout, timeout_at},
+};
+
+use crate::{
+    ledger::{Ledger, LedgerError},
+    ledger_clock::LedgerClock,
+};
+
+/// The interval between reads of the directory while jobs arrive, or while the shard is not ready.
+const ACTIVE_REFRESH_INTERVAL: Duration = Duration::from_millis(250);
+const IDLE_REFRESH_INTERVAL: Duration = Duration::from_secs(2);
+/// How long after a refusal the agent asks for admission before it collects contributions.
+const OVERLOAD_MEMORY: Duration = Duration::from_secs(2);
+/// Bounds the ledger reads that unauthenticated requests for the key set can cause.
+const KEY_REFRESH_INTERVAL: Duration = Duration::from_millis(200);
+
+/// The newest directory.
+pub struct ShardView {
+    pub groups: Vec<GroupStatus>,
+    pub clock: LedgerClock,
+}
+
+#[derive(Default)]
+struct KeyCache {
+    keys: Vec<(GroupId, PublicKey)>,
+    read_at: Option<Instant>,
+}
+
+pub struct Shard {
+    pub id: ShardId,
+    pub ledger: Ledger,
+    view: watch::Sender<Option<Arc<ShardView>>>,
+    view_used: Notify,
+    refused_at: Mutex<Option<Instant>>,
+    key_cache: Mutex<KeyCache>,
+    is_ready: AtomicBool,
+}
+
+impl Shard {
+    pub fn new(id: ShardId, ledger: Ledger) -> Self {
+        Self {
+            id,
+            ledger,
+            view: watch::Sender::default(),
+            view_used: Notify::new(),
+            refused_at: Mutex::default(),
+            key_cache: Mutex::default(),
+            is_ready: AtomicBool::new(false),
+        }
+    }
+
+    /// Refreshes the directory forever, and calls `on_refresh` after each attempt.
+    pub async fn poll_directory(&self, on_refresh: impl Fn()) {
+        loop {
+            let is_ready = self.refresh_directory().await.unwrap_or_else(|error| {
+                tracing::debug!(%error, "cannot read the directory");
+                false
+            });
+            self.is_ready.store(is_ready, Ordering::Relaxed);
+            on_refresh();
+            sleep(ACTIVE_REFRESH_INTERVAL).await;
+            if is_ready {
+                let idle_time = IDLE_REFRESH_INTERVAL - ACTIVE_REFRESH_INTERVAL;
+                drop(timeout(idle_time, self.view_used.notified()).await);
+            }
+        }
+    }
+
+    /// Returns whether the shard has an available group with stock.
+    async fn refresh_directory(&self) -> Result<bool, LedgerError> {
+        let sent_at = Instant::now();
+        let directory = self.ledger.get_directory().await?;
+        let previous_clock = self.view.borrow().as_ref().map(|view| view.clock);
+        let clock = LedgerClock::update(
+            previous_clock,
+            directory.ledger_time,
+            sent_at,
+            Instant::now(),
+        );
+        let groups = directory.groups;
+        let is_ready =
+            (groups.iter()).any(|group| group.is_available && group.stock_block_count > 0);
+        self.view
+            .send_replace(Some(ShardView { groups, clock }.into()));
+        Ok(is_ready)
+    }
+
+    pub fn is_ready(&self) -> bool {
+        self.is_ready.load(Ordering::Relaxed)
+    }
+
+    /// Returns the newest directory, waiting until `deadline` for the first one.
+    pub async fn get_view(&self, deadline: Instant) -> Option<Arc<ShardView>> {
+        self.view_used.notify_one();
+        let mut receiver = self.view.subscribe();
+        let view = timeout_at(deadline, receiver.wait_for(Option::is_some)).await;
+        view.ok()?.ok()?.clone()
+    }
+
+    pub fn record_refusal(&self) {
+        *self.refused_at.lock() = Some(Instant::now());
+    }
+
+    pub fn has_recent_refusal(&self) -> bool {
+        (self.refused_at.lock()).is_some_and(|instant| instant.elapsed() < OVERLOAD_MEMORY)
+    }
+
+    /// Returns the groups' keys. A key never changes, so the ledger is read only while one is missing.
+    pub async fn get_group_keys(
+        &self,
+        topology: &Topology,
+    ) -> Result<Vec<(GroupId, PublicKey)>, LedgerError> {
+        {
+            let cache = self.key_cache.lock();
+            let has_key = |(group, _)| cache.keys.iter().any(|&(other, _)| other == group);
+            let is_complete = topology.list_shard_groups(self.id).all(has_key);
+            let is_usable =
+                |read_at: Instant| is_complete || read_at.elapsed() < KEY_REFRESH_INTERVAL;
+            if cache.read_at.is_some_and(is_usable) {
+                return Ok(cache.keys.clone());
+            }
+        }
+        let read_at = Some(Instant::now());
+        let keys = self.ledger.get_group_keys().await?;
+        *self.key_cache.lock() = KeyCache {
+            keys: keys.clone(),
+            read_at,
+        };
+        Ok(keys)
+    }
+}

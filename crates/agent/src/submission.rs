@@ -1,0 +1,237 @@
+//! Turns a valid request into a saved job.
+//!
+//! Every error but [`SubmitError::Unknown`] means two things: this request saved nothing, and a
+//! linearizable read found no job that the request repeats.
+
+mod collection;
+
+use std::{collections::HashMap, future::pending, sync::Arc, time::Duration};
+
+use bulwark_protocol::{
+    ids::{BankId, Digest, JobId},
+    job::{Job, JobHeader},
+    ledger_api::JobRecord,
+};
+use futures::future::{BoxFuture, FutureExt, Shared};
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep};
+
+use self::collection::collect_contributions;
+use crate::{
+    agent::Agent,
+    candidates::{CandidateQuery, choose_candidates},
+    ledger::{Admission, LedgerError},
+    shard::Shard,
+    validation::Check,
+};
+
+/// Distinct submissions in progress.
+const MAX_PENDING_COUNT: usize = 4096;
+const BUSY_RETRY_AFTER_MS: u32 = 500;
+/// After this long without all contributions, the ledger is asked whether the job is already saved.
+const LOOKUP_DELAY: Duration = Duration::from_millis(250);
+/// The longest wait for contributions, which also get at most two thirds of the job's timeout.
+const MAX_COLLECTION_TIME: Duration = Duration::from_secs(10);
+/// The longest wait for the first directory after a start.
+const DIRECTORY_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// Why a request has no job.
+#[derive(Debug, Clone, thiserror::Error)]
+pub enum SubmitError {
+    #[error("the key was already used with another request body")]
+    Conflict,
+    #[error("the cluster cannot finish the check before its deadline")]
+    Overloaded { retry_after_ms: u32 },
+    #[error("contributor {bank} {cause}")]
+    Contributor { bank: BankId, cause: String },
+    #[error("the outcome is unknown, so retry with the same Idempotency-Key: {0}")]
+    Unknown(String),
+}
+
+impl From<LedgerError> for SubmitError {
+    fn from(error: LedgerError) -> Self {
+        Self::Unknown(error.to_string())
+    }
+}
+
+type SubmitResult = Result<JobRecord, SubmitError>;
+type PendingSubmission = Shared<BoxFuture<'static, SubmitResult>>;
+
+/// The submissions in progress, by request digest, which concurrent repeats join.
+#[derive(Default)]
+pub struct PendingSubmissions(Mutex<HashMap<Digest, PendingSubmission>>);
+
+enum Role {
+    First(PendingSubmission),
+    Repeat(PendingSubmission),
+    Excess,
+}
+
+/// One request on its way to the ledger.
+struct Submission {
+    agent: Arc<Agent>,
+    job_id: JobId,
+    request_digest: Digest,
+    check: Check,
+    arrived_at: Instant,
+}
+
+/// Saves the job of `check`, or returns the saved job that `check` repeats.
+pub async fn submit_check(
+    agent: &Arc<Agent>,
+    job_id: JobId,
+    check: Check,
+    arrived_at: Instant,
+) -> SubmitResult {
+    let request_digest = (agent.secret).derive_request_digest(job_id, &check.encode_canonically());
+    let submission = Submission {
+        agent: agent.clone(),
+        job_id,
+        request_digest,
+        check,
+        arrived_at,
+    };
+    let find_job = || find_saved_job(agent.get_job_shard(job_id), job_id, request_digest);
+    let result = match submission.start() {
+        Role::First(pending) => pending.await,
+        // The first request's record may predate this request, so the job is read again.
+        Role::Repeat(pending) => match pending.await {
+            Ok(_) => (find_job().await).unwrap_or_else(|| {
+                Err(SubmitError::Unknown("the job is no longer retained".into()))
+            }),
+            Err(error) => Err(error),
+        },
+        Role::Excess => find_job().await.unwrap_or(Err(SubmitError::Overloaded {
+            retry_after_ms: BUSY_RETRY_AFTER_MS,
+        })),
+    };
+    agent
+        .metrics
+        .record_submission(&result, arrived_at.elapsed());
+    result
+}
+
+/// Returns the answer to a request whose job ID is taken, or `None` if the ID is free.
+async fn find_saved_job(
+    shard: &Shard,
+    job_id: JobId,
+    request_digest: Digest,
+) -> Option<SubmitResult> {
+    match shard.ledger.get_job(job_id, 0).await.transpose()? {
+        Ok(record) if record.header.request_digest == request_digest => Some(Ok(record)),
+        Ok(_) => Some(Err(SubmitError::Conflict)),
+        Err(error) => Some(Err(error.into())),
+    }
+}
+
+impl Submission {
+    /// Spawns the submission unless an equal one is in progress. It outlives a client that disconnects.
+    fn start(self) -> Role {
+        let (agent, request_digest) = (self.agent.clone(), self.request_digest);
+        let mut submissions = agent.pending_submissions.0.lock();
+        if let Some(pending) = submissions.get(&request_digest) {
+            return Role::Repeat(pending.clone());
+        }
+        if submissions.len() >= MAX_PENDING_COUNT {
+            return Role::Excess;
+        }
+        let task = tokio::spawn(async move {
+            let result = self.save_job().await;
+            (self.agent.pending_submissions.0.lock()).remove(&request_digest);
+            result
+        });
+        let pending = task
+            .map(|result| {
+                result.unwrap_or_else(|error| Err(SubmitError::Unknown(error.to_string())))
+            })
+            .boxed()
+            .shared();
+        submissions.insert(request_digest, pending.clone());
+        Role::First(pending)
+    }
+
+    async fn save_job(&self) -> SubmitResult {
+        let shard = self.agent.get_job_shard(self.job_id);
+        let block_count = (self.check.policy).count_blocks(self.check.contributors.len());
+        let header = self.build_header(shard, block_count).await?;
+        if shard.has_recent_refusal()
+            && let Some(admission) = shard.ledger.check_admission(&header, block_count).await?
+        {
+            return resolve_admission(shard, admission);
+        }
+        let find_job = || find_saved_job(shard, self.job_id, self.request_digest);
+        let find_job_after_delay = async {
+            sleep(LOOKUP_DELAY).await;
+            match find_job().await {
+                None | Some(Err(SubmitError::Unknown(_))) => pending().await,
+                Some(result) => result,
+            }
+        };
+        let job = tokio::select! {
+            biased;
+            job = self.build_job(header, block_count) => job,
+            result = find_job_after_delay => return result,
+        };
+        match job {
+            Ok(job) => resolve_admission(shard, shard.ledger.submit_job(job).await?),
+            Err(error) => find_job().await.unwrap_or(Err(error)),
+        }
+    }
+
+    async fn build_header(
+        &self,
+        shard: &Shard,
+        block_count: u64,
+    ) -> Result<JobHeader, SubmitError> {
+        let view = (shard.get_view(self.arrived_at + DIRECTORY_TIMEOUT).await)
+            .ok_or_else(|| SubmitError::Unknown(format!("shard {} has not answered", shard.id)))?;
+        let query = CandidateQuery {
+            topology: &self.agent.get_topology(),
+            shard: shard.id,
+            statuses: &view.groups,
+            submitter: self.agent.bank,
+            block_count,
+        };
+        Ok(JobHeader {
+            job_id: self.job_id,
+            submitter: self.agent.bank,
+            request_digest: self.request_digest,
+            policy_digest: self.check.policy.digest,
+            deadline: (view.clock.get_time_at(self.arrived_at))
+                .add_ms(self.check.timeout_ms.into()),
+            contributors: self.check.contributors.clone(),
+            candidates: choose_candidates(&query, &mut rand::rng()),
+        })
+    }
+
+    async fn build_job(&self, header: JobHeader, block_count: u64) -> Result<Job, SubmitError> {
+        let timeout = Duration::from_millis(self.check.timeout_ms.into());
+        let deadline = self.arrived_at + (timeout * 2 / 3).min(MAX_COLLECTION_TIME);
+        let contributions =
+            collect_contributions(&self.agent, &header, &self.check.borrower_id, deadline);
+        let application = async {
+            (self
+                .agent
+                .seal_application(&header, *self.check.application))
+            .map_err(|error| SubmitError::Unknown(error.to_string()))
+        };
+        let (contributions, application) = tokio::try_join!(biased; contributions, application)?;
+        Ok(Job {
+            header,
+            block_count,
+            application,
+            contributions,
+        })
+    }
+}
+
+fn resolve_admission(shard: &Shard, admission: Admission) -> SubmitResult {
+    match admission {
+        Admission::Saved(record) => Ok(*record),
+        Admission::Conflict => Err(SubmitError::Conflict),
+        Admission::Overloaded { retry_after_ms } => {
+            shard.record_refusal();
+            Err(SubmitError::Overloaded { retry_after_ms })
+        }
+    }
+}
