@@ -65,8 +65,12 @@ pub(crate) fn spawn_server(
             (StatusCode::SERVICE_UNAVAILABLE, "not ready\n")
         }
     };
+    let render_metrics = async move || {
+        metrics_process::Collector::default().collect();
+        metrics.render()
+    };
     let router = Router::new()
-        .route("/metrics", get(async move || metrics.render()))
+        .route("/metrics", get(render_metrics))
         .route("/healthz", get(async || "ok\n"))
         .route("/readyz", get(get_readiness));
     tokio::spawn(axum::serve(listener, router).into_future());

@@ -14,6 +14,8 @@ mod ledger_client;
 mod link;
 mod network;
 mod outbound;
+#[cfg(test)]
+mod server_tests;
 pub mod testing;
 mod tls;
 

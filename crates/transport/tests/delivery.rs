@@ -1,0 +1,140 @@
+//! Ordering, multiplexing, limits and reconnection.
+
+mod support;
+
+use std::time::Duration;
+
+use bulwark_transport::{CallError, Channel, SendError};
+use bytes::Bytes;
+use support::{TIMEOUT, build_network, call_peer, parse_node, spawn_name_server};
+
+#[tokio::test]
+async fn messages_of_every_size_arrive_intact_and_in_order() {
+    let cluster = build_network();
+    let (client, server) = (parse_node("worker:0:0"), parse_node("worker:1:1"));
+    let ((network, _), (_server, mut inbox)) =
+        (cluster.start_node(client), cluster.start_node(server));
+    let payloads: Vec<Bytes> = [0, 1, 16_375, 16_376, 16_384, 70_000, 8 << 20, 5, 300_000]
+        .map(|length| (0..length).map(|index| (index % 251) as u8).collect())
+        .into();
+    // A request is never dropped as stale, so this also waits out a slow handshake.
+    let (first_result, _) = tokio::join!(call_peer(&network, server, Channel::WorkerBulk), async {
+        drop(inbox.recv().await)
+    });
+    assert_eq!(first_result, Err(CallError::Unanswered));
+    for payload in &payloads {
+        network
+            .send(server, Channel::WorkerBulk, payload.clone())
+            .unwrap();
+    }
+    for payload in payloads {
+        let incoming = inbox.recv().await.unwrap();
+        assert_eq!(
+            (incoming.from, incoming.channel),
+            (client, Channel::WorkerBulk)
+        );
+        assert!(incoming.payload == payload, "length {}", payload.len());
+    }
+}
+
+#[tokio::test]
+async fn responses_in_reverse_order_reach_their_calls() {
+    let cluster = build_network();
+    let server = parse_node("bank:bank-01");
+    let ((network, _), (_server, mut inbox)) = (
+        cluster.start_node(parse_node("bank:bank-00")),
+        cluster.start_node(server),
+    );
+    let calls: Vec<_> = (0..500)
+        .map(|index| network.call(server, Channel::Agent, index.to_string().into(), TIMEOUT))
+        .collect();
+    let mut requests = Vec::new();
+    while requests.len() < calls.len() {
+        requests.push(inbox.recv().await.unwrap());
+    }
+    for request in requests.into_iter().rev() {
+        request.responder.respond(request.payload);
+    }
+    for (index, call) in calls.into_iter().enumerate() {
+        assert_eq!(call.await.unwrap(), index.to_string());
+    }
+}
+
+#[tokio::test]
+async fn errors_tell_whether_the_request_left() {
+    let cluster = build_network();
+    let server = parse_node("bank:bank-01");
+    let (network, _) = cluster.start_node(parse_node("bank:bank-00"));
+    let short_timeout = Duration::from_millis(50);
+    let result = network
+        .call(server, Channel::Agent, "cancelled".into(), short_timeout)
+        .await;
+    assert_eq!(result, Err(CallError::NotSent(SendError::Unreachable)));
+
+    let (server_network, mut inbox) = cluster.start_node(server);
+    let call = network.call(server, Channel::Agent, "received".into(), TIMEOUT);
+    let incoming = inbox.recv().await.unwrap();
+    assert_eq!(incoming.payload, "received");
+    assert_eq!(
+        network
+            .call(server, Channel::Agent, Bytes::new(), short_timeout)
+            .await,
+        Err(CallError::TimedOut)
+    );
+    drop(server_network);
+    assert_eq!(call.await, Err(CallError::Disconnected));
+
+    let (_restarted, inbox) = cluster.start_node(server);
+    spawn_name_server(inbox);
+    assert_eq!(
+        call_peer(&network, server, Channel::Agent).await.unwrap(),
+        "bank:bank-00"
+    );
+}
+
+#[tokio::test]
+async fn an_oversized_payload_is_not_sent() {
+    let cluster = build_network();
+    let (network, _) = cluster.start_node(parse_node("bank:bank-00"));
+    let limit = Channel::Agent.get_max_request_length();
+    let result = network.send(
+        parse_node("bank:bank-01"),
+        Channel::Agent,
+        vec![0; limit + 1].into(),
+    );
+    assert_eq!(
+        result,
+        Err(SendError::TooLarge {
+            length: limit + 1,
+            limit
+        })
+    );
+}
+
+#[tokio::test]
+async fn a_peer_that_does_not_read_fills_only_its_own_queue() {
+    let cluster = build_network();
+    let (stalled, healthy) = (parse_node("bank:bank-01"), parse_node("bank:bank-02"));
+    let (network, _) = cluster.start_node(parse_node("bank:bank-00"));
+    let (_stalled, _unread_inbox) = cluster.start_node(stalled);
+    let (_healthy, inbox) = cluster.start_node(healthy);
+    spawn_name_server(inbox);
+    let payload = Bytes::from(vec![0; 1 << 20]);
+    let mut accepted_mib = 0;
+    while network
+        .send(stalled, Channel::Agent, payload.clone())
+        .is_ok()
+    {
+        accepted_mib += 1;
+        assert!(
+            accepted_mib < 64,
+            "the queue, the socket buffers or the inbox are unbounded"
+        );
+        call_peer(&network, healthy, Channel::Agent).await.unwrap();
+    }
+    assert_eq!(
+        network.send(stalled, Channel::Agent, payload),
+        Err(SendError::QueueFull)
+    );
+    call_peer(&network, healthy, Channel::Agent).await.unwrap();
+}

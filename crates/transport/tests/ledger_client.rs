@@ -1,0 +1,125 @@
+//! The ledger client against scripted replicas.
+#![allow(clippy::unwrap_used)]
+
+mod support;
+
+use std::time::Duration;
+
+use bulwark_protocol::{
+    ids::ShardId,
+    ledger_api::{BankRequest, BankResponse, LeaderHint, LedgerRequest, LedgerResponse},
+    wire,
+};
+use bulwark_transport::{LedgerClient, LedgerError, LedgerReply, Responder, testing::TestNetwork};
+use support::{TIMEOUT, build_network, parse_node};
+use tokio::{
+    sync::{mpsc, watch},
+    task::JoinHandle,
+};
+
+/// Answers `WatchLeader` from `leader`, and passes other requests to the test.
+struct Replica {
+    leader: watch::Sender<LeaderHint>,
+    requests: mpsc::UnboundedReceiver<Responder>,
+}
+
+impl Replica {
+    /// Starts replica `index`, which knows replica 0 as the leader of term 1.
+    fn start(cluster: &TestNetwork, index: u8) -> Self {
+        let (network, mut inbox) = cluster.start_node(parse_node(&format!("ledger:0:{index}")));
+        let (leader, leader_receiver) = watch::channel(LeaderHint {
+            term: 1,
+            replica: 0,
+        });
+        let (sender, requests) = mpsc::unbounded_channel();
+        tokio::spawn(async move {
+            let _network = network;
+            while let Some(incoming) = inbox.recv().await {
+                let LedgerRequest::WatchLeader { known_term, .. } =
+                    wire::decode(&incoming.payload).unwrap()
+                else {
+                    sender.send(incoming.responder).ok();
+                    continue;
+                };
+                let mut leader = leader_receiver.clone();
+                tokio::spawn(async move {
+                    if let Ok(hint) = leader.wait_for(|hint| hint.term > known_term).await {
+                        incoming
+                            .responder
+                            .respond(wire::encode(&LedgerResponse::Leader(Some(*hint))));
+                    }
+                });
+            }
+        });
+        Self { leader, requests }
+    }
+
+    async fn answer_request(&mut self, response: LedgerResponse) {
+        self.requests
+            .recv()
+            .await
+            .unwrap()
+            .respond(wire::encode(&response));
+    }
+}
+
+const DONE: LedgerResponse = LedgerResponse::Bank(BankResponse::Done);
+const NEW_LEADER: LeaderHint = LeaderHint {
+    term: 2,
+    replica: 1,
+};
+
+fn spawn_request(
+    cluster: &TestNetwork,
+    timeout: Duration,
+) -> JoinHandle<Result<LedgerReply, LedgerError>> {
+    let client = LedgerClient::new(cluster.start_node(parse_node("bank:bank-00")).0, ShardId(0));
+    tokio::spawn(async move {
+        client
+            .request(LedgerRequest::Bank(BankRequest::GetAccount), timeout)
+            .await
+    })
+}
+
+#[tokio::test]
+async fn a_request_at_a_silent_leader_moves_to_the_next_leader() {
+    let cluster = build_network();
+    let [mut old_leader, mut new_leader] = [0, 1].map(|index| Replica::start(&cluster, index));
+    let request = spawn_request(&cluster, TIMEOUT);
+    let _unanswered = old_leader.requests.recv().await.unwrap();
+    new_leader.leader.send_replace(NEW_LEADER);
+    new_leader.answer_request(DONE).await;
+    assert!(request.await.unwrap().unwrap().had_unknown_outcome);
+}
+
+#[tokio::test]
+async fn a_redirect_leaves_the_outcome_known() {
+    let cluster = build_network();
+    let [mut old_leader, mut new_leader] = [0, 1].map(|index| Replica::start(&cluster, index));
+    let request = spawn_request(&cluster, TIMEOUT);
+    old_leader
+        .answer_request(LedgerResponse::NotLeader(Some(NEW_LEADER)))
+        .await;
+    new_leader.answer_request(DONE).await;
+    assert!(!request.await.unwrap().unwrap().had_unknown_outcome);
+}
+
+#[tokio::test]
+async fn an_unknown_outcome_is_repeated_and_reported() {
+    let cluster = build_network();
+    let mut leader = Replica::start(&cluster, 0);
+    let request = spawn_request(&cluster, TIMEOUT);
+    leader.answer_request(LedgerResponse::OutcomeUnknown).await;
+    leader.answer_request(DONE).await;
+    assert!(request.await.unwrap().unwrap().had_unknown_outcome);
+}
+
+#[tokio::test]
+async fn a_request_without_any_replica_had_no_effect() {
+    let cluster = build_network();
+    let error = spawn_request(&cluster, Duration::from_millis(50))
+        .await
+        .unwrap()
+        .unwrap_err();
+    assert!(!error.had_unknown_outcome);
+}
