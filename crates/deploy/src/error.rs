@@ -22,7 +22,7 @@ pub enum DeployError {
     Topology(#[from] TopologyError),
     /// A key or certificate cannot be created.
     #[error(transparent)]
-    Certificate(#[from] rcgen::Error),
+    Certificate(#[from] bulwark_transport::IdentityError),
     /// The cluster has no such process.
     #[error("the cluster has no process {0}")]
     UnknownProcess(NodeId),

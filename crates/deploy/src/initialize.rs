@@ -26,16 +26,15 @@ pub fn initialize_cluster(plan: &Plan, directory: &Path) -> Result<ClusterManife
     files::create_empty_directory(&directory)?;
     // An invalid plan leaves `directory` empty.
     let staging = tempfile::tempdir_in(&directory).with_path(&directory)?;
-    let authority = Authority::create(&staging.path().join(AUTHORITY_DIRECTORY))?;
     let requests = (plan.processes.iter())
         .map(|process| ProcessDirectory::new(staging.path(), process.name).create(process))
         .collect::<Result<Vec<_>, _>>()?;
-    let topology = authority.assemble_topology(&requests, plan.settings.clone())?;
+    let authority = Authority::create(&staging.path().join(AUTHORITY_DIRECTORY), plan, &requests)?;
+    let topology = authority.bundle.read_topology()?;
     for request in &requests {
-        authority.bundle.link_into(
-            request.name,
-            &ProcessDirectory::new(staging.path(), request.name),
-        )?;
+        authority
+            .bundle
+            .link_into(&ProcessDirectory::new(staging.path(), request.name))?;
     }
     for entry in std::fs::read_dir(staging.path()).with_path(staging.path())? {
         let entry = entry.with_path(staging.path())?;

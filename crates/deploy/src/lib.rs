@@ -6,7 +6,7 @@
 //! the processes.
 
 mod authority;
-mod certificate;
+mod bundle;
 mod error;
 pub mod files;
 mod initialize;
@@ -16,7 +16,8 @@ mod manifest;
 mod plan;
 mod process_directory;
 
-pub use authority::{Authority, PublicBundle};
+pub use authority::Authority;
+pub use bundle::PublicBundle;
 pub use error::DeployError;
 pub use initialize::initialize_cluster;
 pub use join_request::{JoinRequest, JoinRole};
@@ -25,4 +26,4 @@ pub use local::{
 };
 pub use manifest::{BankManifest, ClusterManifest, MANIFEST_FILE, ProcessManifest};
 pub use plan::{Plan, ProcessPlan};
-pub use process_directory::{ConfigFile, ProcessDirectory};
+pub use process_directory::{ProcessConfig, ProcessDirectory};

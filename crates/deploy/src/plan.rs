@@ -1,6 +1,7 @@
 //! The plan file: which process runs where, and who operates it.
 
 use std::{
+    collections::{BTreeMap, BTreeSet},
     net::{Ipv4Addr, SocketAddr},
     path::Path,
 };
@@ -12,7 +13,7 @@ use bulwark_protocol::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::{DeployError, error::WithPath, files};
+use crate::{DeployError, JoinRequest, JoinRole, error::WithPath, files};
 
 /// The content of a plan file (TOML).
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
@@ -56,7 +57,43 @@ pub(crate) fn expand_callback_url(url: &str, bank: BankId) -> String {
 impl Plan {
     /// Reads the plan file at `path`.
     pub fn load(path: &Path) -> Result<Self, DeployError> {
-        toml::from_str(&files::read_text(path)?).with_path(path)
+        let plan: Self = toml::from_str(&files::read_text(path)?).with_path(path)?;
+        let mut names = BTreeSet::new();
+        match plan
+            .processes
+            .iter()
+            .find(|process| !names.insert(process.name))
+        {
+            Some(process) => Err(format!("{} appears twice", process.name)).with_path(path),
+            None => Ok(plan),
+        }
+    }
+
+    /// Checks that `requests` are those of this plan's processes.
+    pub(crate) fn check_requests(&self, requests: &[JoinRequest]) -> Result<(), DeployError> {
+        let mut requests =
+            BTreeMap::from_iter(requests.iter().map(|request| (request.name, request)));
+        for process in &self.processes {
+            let request = (requests.remove(&process.name))
+                .ok_or_else(|| process.build_error("its join request is missing"))?;
+            let has_planned_role = match request.role {
+                JoinRole::Worker {
+                    operator, shard, ..
+                } => (Some(operator), shard) == (process.operator, process.shard),
+                _ => true,
+            };
+            if request.address != process.address || !has_planned_role {
+                return Err(process.build_error(
+                    "its join request has another address, operator or shard than the plan",
+                ));
+            }
+        }
+        match requests.into_keys().next() {
+            Some(name) => Err(DeployError::Invalid(format!(
+                "the plan has no process {name}"
+            ))),
+            None => Ok(()),
+        }
     }
 }
 

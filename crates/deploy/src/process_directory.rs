@@ -9,6 +9,7 @@ use bulwark_protocol::{
     keys::RootSecret,
     policy::PolicyFile,
 };
+use bulwark_transport::certificates::generate_key_and_request;
 use serde::Serialize;
 
 use crate::{
@@ -33,7 +34,7 @@ pub struct ProcessDirectory {
 
 /// The content of `node.toml`.
 #[derive(Debug, Clone, Serialize)]
-pub struct ConfigFile {
+pub struct ProcessConfig {
     /// The settings that every process has.
     #[serde(flatten)]
     pub node: NodeConfig,
@@ -41,7 +42,7 @@ pub struct ConfigFile {
     pub agent: Option<AgentConfig>,
 }
 
-impl ConfigFile {
+impl ProcessConfig {
     /// Reads the configuration file at `path`. Its relative paths stay relative.
     pub fn load(path: &Path) -> Result<Self, DeployError> {
         let mut table = files::read_text(path)?
@@ -78,7 +79,7 @@ impl ProcessDirectory {
         let config = build_config(plan)?;
         let secret = RootSecret::generate(&mut rand::rng());
         let role = build_role(plan, &secret)?;
-        let (tls_key, certificate_request) = crate::certificate::generate_request(plan.name)?;
+        let tls_key = generate_key_and_request(plan.name)?;
 
         files::create_empty_directory(&self.path)?;
         let identity_directory = self.path.join(IDENTITY_DIRECTORY);
@@ -89,7 +90,7 @@ impl ProcessDirectory {
         )?;
         files::write_file(
             &identity_directory.join(TLS_KEY_FILE),
-            &tls_key,
+            &tls_key.key_pem,
             Access::Private,
         )?;
         let policy_file = self.path.join(POLICY_DIRECTORY).join("default.json");
@@ -100,7 +101,7 @@ impl ProcessDirectory {
             name: plan.name,
             address: plan.address.clone(),
             role,
-            certificate_request,
+            certificate_request: tls_key.request_pem,
         })
     }
 
@@ -110,19 +111,19 @@ impl ProcessDirectory {
     }
 
     /// Reads `node.toml`.
-    pub fn read_config(&self) -> Result<ConfigFile, DeployError> {
-        ConfigFile::load(&self.get_config_file())
+    pub fn read_config(&self) -> Result<ProcessConfig, DeployError> {
+        ProcessConfig::load(&self.get_config_file())
     }
 
     /// Replaces `node.toml`. A running process reads it at its next start.
-    pub fn write_config(&self, config: &ConfigFile) -> Result<(), DeployError> {
+    pub fn write_config(&self, config: &ProcessConfig) -> Result<(), DeployError> {
         let path = self.get_config_file();
         let text = zeroize::Zeroizing::new(toml::to_string(config).with_path(&path)?);
         files::write_file(&path, &text, Access::Private)
     }
 }
 
-fn build_config(plan: &ProcessPlan) -> Result<ConfigFile, DeployError> {
+fn build_config(plan: &ProcessPlan) -> Result<ProcessConfig, DeployError> {
     let node = NodeConfig {
         format_version: CONFIG_FORMAT_VERSION,
         node: plan.name,
@@ -133,7 +134,7 @@ fn build_config(plan: &ProcessPlan) -> Result<ConfigFile, DeployError> {
         policy_directory: POLICY_DIRECTORY.into(),
         data_directory: DATA_DIRECTORY.into(),
     };
-    Ok(ConfigFile {
+    Ok(ProcessConfig {
         node,
         agent: plan.build_agent_config()?,
     })

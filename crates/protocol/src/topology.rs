@@ -10,6 +10,7 @@ pub use self::validation::{TopologyError, split_address};
 use crate::{
     GROUP_SIZE, REPLICA_COUNT,
     ids::{BankId, Digest, GroupId, JobId, NodeId, PublicKey, ReplicaId, ShardId, WorkerId},
+    keys::RootSecret,
 };
 
 /// Version of the topology file format.
@@ -144,6 +145,25 @@ impl Topology {
         let agents =
             (self.banks.iter()).map(|(&bank, entry)| (NodeId::Bank(bank), &entry.endpoint));
         replicas.chain(workers).chain(agents)
+    }
+
+    /// Returns whether `node` is listed with this TLS key and the public key of `root_secret`.
+    pub fn lists_keys(
+        &self,
+        node: NodeId,
+        tls_key_digest: Digest,
+        root_secret: &RootSecret,
+    ) -> bool {
+        self.get_endpoint(node)
+            .is_some_and(|endpoint| endpoint.tls_key_digest == tls_key_digest)
+            && match node {
+                NodeId::Bank(bank) => {
+                    self.banks[&bank].verifying_key == root_secret.derive_verifying_key()
+                }
+                NodeId::Worker(id) => (self.get_worker(id))
+                    .is_some_and(|entry| entry.sealing_key == root_secret.derive_sealing_key()),
+                NodeId::Ledger(_) => true,
+            }
     }
 
     /// Returns the entry of `worker`, or `None` if the cluster has no such worker.

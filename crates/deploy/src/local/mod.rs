@@ -28,7 +28,7 @@ pub use self::{
     readiness::build_http_client,
 };
 use crate::{
-    Authority, ClusterManifest, DeployError, ProcessDirectory, ProcessManifest,
+    Authority, ClusterManifest, DeployError, ProcessDirectory, ProcessManifest, ProcessPlan,
     error::WithPath,
     initialize::{AUTHORITY_DIRECTORY, build_manifest},
     initialize_cluster,
@@ -148,10 +148,15 @@ impl LocalCluster {
         ProcessDirectory::new(&self.directory, node)
     }
 
+    /// Reserves ports for a process that is to be added or replaced.
+    pub fn plan_process(&self, name: NodeId) -> Result<ProcessPlan, DeployError> {
+        self.state.lock().ports.plan_process(name)
+    }
+
     fn reassign_ports(&self) -> Result<(), DeployError> {
         let mut addresses = BTreeMap::new();
         for (node, _) in self.get_topology().list_endpoints() {
-            let plan = self.state.lock().ports.plan_process(node)?;
+            let plan = self.plan_process(node)?;
             let process_directory = self.get_process_directory(node);
             let mut config = process_directory.read_config()?;
             config.node.listen_address = plan.get_listen_address()?;
@@ -172,7 +177,7 @@ impl LocalCluster {
         for (node, _) in topology.list_endpoints() {
             self.authority
                 .bundle
-                .link_into(node, &self.get_process_directory(node))?;
+                .link_into(&self.get_process_directory(node))?;
         }
         let mut state = self.state.lock();
         state.manifest = build_manifest(&self.directory, &topology, &state.launcher.binary)?;

@@ -15,8 +15,8 @@ use tokio::time::{Instant, sleep};
 use super::{Launcher, LocalCluster, Signal, State};
 use crate::{DeployError, error::WithPath};
 
-/// Time from SIGTERM to SIGKILL.
-const STOP_TIMEOUT: Duration = Duration::from_secs(5);
+/// Time from SIGTERM to SIGKILL. A process limits its own shutdown to 10 s.
+const STOP_TIMEOUT: Duration = Duration::from_secs(12);
 const STOP_POLL_INTERVAL: Duration = Duration::from_millis(10);
 const LOG_TAIL_BYTES: u64 = 4096;
 const LOG_TAIL_LINE_COUNT: usize = 5;
@@ -81,13 +81,13 @@ impl LocalCluster {
         self.spawn_process(node)
     }
 
-    /// Stops `node` with SIGTERM, or with SIGKILL after 5 s.
+    /// Stops `node` with SIGTERM, or with SIGKILL after 12 s.
     pub async fn stop_process(&self, node: NodeId) {
         let child = self.state.lock().children.remove(&node);
         terminate_children(Vec::from_iter(child)).await;
     }
 
-    /// Stops every process with SIGTERM, or with SIGKILL after 5 s. The replicas stop last, since
+    /// Stops every process with SIGTERM, or with SIGKILL after 12 s. The replicas stop last, since
     /// the other processes need them to finish their jobs.
     pub async fn stop(&self) {
         for is_replica in [false, true] {

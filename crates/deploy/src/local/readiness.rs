@@ -23,15 +23,15 @@ impl LocalCluster {
     ///
     /// Fails at once if a process ends by itself.
     pub async fn wait_until_ready(&self, timeout: Duration) -> Result<(), DeployError> {
-        self.wait_with_progress(timeout, |_, _| {}).await
+        self.wait_with_progress(timeout, |_| {}).await
     }
 
-    /// Like [`Self::wait_until_ready`], and calls `report_progress` with the numbers of ready and
-    /// of running processes.
+    /// Like [`Self::wait_until_ready`], and calls `report_progress` with the number of ready
+    /// processes.
     pub async fn wait_with_progress(
         &self,
         timeout: Duration,
-        mut report_progress: impl FnMut(usize, usize),
+        mut report_progress: impl FnMut(usize),
     ) -> Result<(), DeployError> {
         let deadline = Instant::now() + timeout;
         let client = build_probe_client()?;
@@ -40,7 +40,7 @@ impl LocalCluster {
             while let Err(reason) = self.probe_process(&client, node).await {
                 self.wait_before_retry(deadline, timeout, reason).await?;
             }
-            report_progress(index + 1, nodes.len());
+            report_progress(index + 1);
         }
         while let Err(reason) = self.probe_groups(&client).await {
             self.wait_before_retry(deadline, timeout, reason).await?;
@@ -123,6 +123,7 @@ impl LocalCluster {
 
 fn build_probe_client() -> reqwest::Result<reqwest::Client> {
     build_http_client()
+        .tls_certs_only([])
         .timeout(REQUEST_TIMEOUT)
         .pool_max_idle_per_host(0)
         .build()

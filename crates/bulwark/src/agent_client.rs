@@ -1,0 +1,154 @@
+//! A client of one agent's HTTP API.
+
+use std::{net::IpAddr, path::PathBuf, time::Duration};
+
+use anyhow::{Context, bail, ensure};
+use bulwark_agent::SecretString;
+use bulwark_deploy::{BankManifest, ClusterManifest, MANIFEST_FILE, build_http_client, files};
+use bulwark_protocol::{
+    document::JobDocument,
+    ids::{BankId, JobId},
+};
+use reqwest::{Certificate, RequestBuilder, Url};
+use serde::{Serialize, de::DeserializeOwned};
+
+const TOKEN_VARIABLE: &str = "BULWARK_API_TOKEN";
+const LONG_POLL_MS: u64 = 20_000;
+/// Longer than a long poll, and than a submission with the largest `timeout_ms`.
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(70);
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
+
+#[derive(clap::Args)]
+#[command(next_help_heading = "Agent")]
+pub struct AgentArguments {
+    /// Takes the agent's URL and token from the cluster in this directory.
+    #[arg(long, value_name = "DIR", required_unless_present = "url")]
+    directory: Option<PathBuf>,
+    /// The bank whose agent to use, with --directory.
+    #[arg(long, default_value = "bank-00")]
+    bank: BankId,
+    /// The agent's base URL. The token comes from BULWARK_API_TOKEN.
+    #[arg(long, env = "BULWARK_URL")]
+    url: Option<Url>,
+    /// The CA certificates (PEM) that verify the agent, instead of the system's.
+    #[arg(long, value_name = "FILE")]
+    ca_file: Option<PathBuf>,
+}
+
+pub struct AgentClient {
+    http: reqwest::Client,
+    base_url: String,
+    api_token: SecretString,
+}
+
+impl AgentArguments {
+    pub fn build_client(&self) -> anyhow::Result<AgentClient> {
+        let ca_text = self.ca_file.as_deref().map(files::read_text).transpose()?;
+        let roots = ca_text
+            .map(|text| Certificate::from_pem_bundle(text.as_bytes()))
+            .transpose()?;
+        match (&self.directory, &self.url) {
+            (Some(directory), _) => {
+                let manifest = ClusterManifest::load(&directory.join(MANIFEST_FILE))?;
+                let bank = manifest.get_bank(self.bank)?;
+                AgentClient::new(&bank.url.parse()?, bank.api_token.clone(), roots)
+            }
+            (None, Some(url)) => {
+                let token = std::env::var(TOKEN_VARIABLE).context(TOKEN_VARIABLE)?;
+                AgentClient::new(url, token.into(), roots)
+            }
+            (None, None) => bail!("pass --directory or --url"),
+        }
+    }
+}
+
+/// Returns whether `host`, as in a URL, is this machine.
+pub fn is_loopback_host(host: &str) -> bool {
+    let address = host.trim_matches(['[', ']']).parse::<IpAddr>();
+    host == "localhost" || address.is_ok_and(|address| address.is_loopback())
+}
+
+impl AgentClient {
+    pub fn for_bank(bank: &BankManifest) -> anyhow::Result<Self> {
+        Self::new(&bank.url.parse()?, bank.api_token.clone(), None)
+    }
+
+    fn new(
+        url: &Url,
+        api_token: SecretString,
+        roots: Option<Vec<Certificate>>,
+    ) -> anyhow::Result<Self> {
+        let is_tls = url.scheme() == "https";
+        ensure!(
+            is_tls || url.host_str().is_some_and(is_loopback_host),
+            "{url} would carry the token unencrypted: use https, or http on loopback"
+        );
+        let mut builder = build_http_client()
+            .timeout(REQUEST_TIMEOUT)
+            .connect_timeout(CONNECT_TIMEOUT);
+        // A plain HTTP client has no use for the system's certificates.
+        if let Some(roots) = roots.or((!is_tls).then(Vec::new)) {
+            builder = builder.tls_certs_only(roots);
+        }
+        let base_url = url.as_str().trim_end_matches('/').to_owned();
+        Ok(Self {
+            http: builder.build()?,
+            base_url,
+            api_token,
+        })
+    }
+
+    pub async fn fetch_json<T: DeserializeOwned>(&self, path: &str) -> anyhow::Result<T> {
+        self.send_request(self.http.get(format!("{}{path}", self.base_url)))
+            .await
+    }
+
+    pub async fn submit_check(
+        &self,
+        idempotency_key: &str,
+        body: &impl Serialize,
+    ) -> anyhow::Result<JobDocument> {
+        let request = self.http.post(format!("{}/v1/checks", self.base_url));
+        self.send_request(
+            request
+                .header("Idempotency-Key", idempotency_key)
+                .json(body),
+        )
+        .await
+    }
+
+    pub async fn fetch_job(&self, job_id: JobId) -> anyhow::Result<JobDocument> {
+        self.fetch_json(&format!("/v1/checks/{job_id}")).await
+    }
+
+    pub async fn wait_until_terminal(
+        &self,
+        mut document: JobDocument,
+    ) -> anyhow::Result<JobDocument> {
+        let path = format!("/v1/checks/{}?wait_ms={LONG_POLL_MS}", document.job_id);
+        while !document.state.is_terminal() {
+            document = self.fetch_json(&path).await?;
+        }
+        Ok(document)
+    }
+
+    async fn send_request<T: DeserializeOwned>(
+        &self,
+        request: RequestBuilder,
+    ) -> anyhow::Result<T> {
+        let response = request.bearer_auth(self.api_token.expose()).send().await?;
+        let status = response.status();
+        if !status.is_success() {
+            let problem = response
+                .json::<serde_json::Value>()
+                .await
+                .unwrap_or_default();
+            let detail = problem["detail"].as_str().unwrap_or("no detail");
+            bail!(
+                "the agent answers {status}: {}",
+                detail.replace(char::is_control, " ")
+            );
+        }
+        Ok(response.json().await?)
+    }
+}

@@ -1,0 +1,104 @@
+//! `bulwark authority`: certificates and revisions of the topology.
+
+use std::path::PathBuf;
+
+use bulwark_deploy::{Authority, DeployError, JoinRequest, Plan, PublicBundle};
+use bulwark_protocol::ids::GroupId;
+
+use crate::runtime::describe_topology;
+
+#[derive(clap::Subcommand)]
+pub enum AuthorityCommand {
+    /// Create the CA, and the first topology from every process's join request.
+    Create {
+        #[command(flatten)]
+        location: Location,
+        /// The agreed plan. The requests must match its names, addresses, operators and shards.
+        #[arg(long, value_name = "PLAN.toml")]
+        plan: PathBuf,
+        /// The join requests.
+        #[arg(required = true, value_name = "REQUEST.json")]
+        requests: Vec<PathBuf>,
+    },
+    /// Add whole groups, or banks.
+    Add {
+        #[command(flatten)]
+        location: Location,
+        /// The join requests of the new processes.
+        #[arg(required = true, value_name = "REQUEST.json")]
+        requests: Vec<PathBuf>,
+    },
+    /// Give one process a new identity and address. Its former identity is then refused.
+    Replace {
+        #[command(flatten)]
+        location: Location,
+        /// The join request of the replacement.
+        #[arg(value_name = "REQUEST.json")]
+        request: PathBuf,
+    },
+    /// Stop giving a group new jobs. Its receipts keep verifying.
+    Drain {
+        #[command(flatten)]
+        location: Location,
+        /// The group's number.
+        group: u16,
+    },
+    /// Give a drained group jobs again.
+    Resume {
+        #[command(flatten)]
+        location: Location,
+        /// The group's number.
+        group: u16,
+    },
+}
+
+#[derive(clap::Args)]
+pub struct Location {
+    /// The authority's directory. Operators install its public/ subdirectory.
+    #[arg(long, value_name = "DIR")]
+    directory: PathBuf,
+}
+
+pub fn run_authority_command(command: AuthorityCommand) -> anyhow::Result<()> {
+    use AuthorityCommand::{Add, Create, Drain, Replace, Resume};
+
+    let authority = match &command {
+        Create {
+            location,
+            plan,
+            requests,
+        } => Authority::create(
+            &location.directory,
+            &Plan::load(plan)?,
+            &load_requests(requests)?,
+        )?,
+        Add { location, .. }
+        | Replace { location, .. }
+        | Drain { location, .. }
+        | Resume { location, .. } => Authority::open(&location.directory)?,
+    };
+    match command {
+        Create { .. } => {}
+        Add { requests, .. } => authority.add_processes(&load_requests(&requests)?)?,
+        Replace { request, .. } => authority.replace_process(&JoinRequest::load(&request)?)?,
+        Drain { group, .. } => authority.set_group_draining(GroupId(group), true)?,
+        Resume { group, .. } => authority.set_group_draining(GroupId(group), false)?,
+    }
+    print_revision("published", &authority.bundle)
+}
+
+/// Prints the revision and its fingerprint, which operators compare with the authority's.
+pub fn print_revision(action: &str, bundle: &PublicBundle) -> anyhow::Result<()> {
+    let topology = bundle.read_topology()?;
+    println!(
+        "{action} revision {}: {}",
+        topology.revision,
+        describe_topology(&topology)
+    );
+    println!("fingerprint {}", bundle.compute_fingerprint()?);
+    Ok(())
+}
+
+fn load_requests(paths: &[PathBuf]) -> Result<Vec<JoinRequest>, DeployError> {
+    paths.iter().map(|path| JoinRequest::load(path)).collect()
+}

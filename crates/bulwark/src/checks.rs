@@ -1,0 +1,123 @@
+//! `bulwark submit`, `status` and `verify`: a loan desk in the shell.
+
+use std::{
+    path::{Path, PathBuf},
+    process::ExitCode,
+};
+
+use anyhow::Context;
+use bulwark_deploy::files;
+use bulwark_protocol::{
+    document::{DocumentState, JobDocument},
+    ids::JobId,
+    verdict::Verdict,
+};
+use serde::de::DeserializeOwned;
+
+use crate::agent_client::AgentArguments;
+
+/// The exit code for a job that failed or expired. 1 is an error, and 2 is a usage error.
+const NO_VERDICT_EXIT_CODE: u8 = 3;
+
+#[derive(clap::Args)]
+#[command(after_help = "Exits with 3 if the job failed or expired.")]
+pub struct SubmitArguments {
+    /// The body of POST /v1/checks, or - for standard input.
+    #[arg(value_name = "REQUEST.json")]
+    request_file: PathBuf,
+    /// Repeating a key returns the same job [default: a random key].
+    #[arg(long, value_name = "KEY")]
+    idempotency_key: Option<String>,
+    /// Waits for the terminal state.
+    #[arg(long)]
+    wait: bool,
+    #[command(flatten)]
+    agent: AgentArguments,
+}
+
+#[derive(clap::Args)]
+#[command(after_help = "Exits with 3 if the job failed or expired.")]
+pub struct StatusArguments {
+    /// The job_id of a job document.
+    job_id: JobId,
+    /// Waits for the terminal state.
+    #[arg(long)]
+    wait: bool,
+    #[command(flatten)]
+    agent: AgentArguments,
+}
+
+#[derive(clap::Args)]
+pub struct VerifyArguments {
+    /// The groups' public keys, from GET /.well-known/jwks.json.
+    #[arg(long, value_name = "FILE")]
+    jwks: PathBuf,
+    /// A terminal job document, or - for standard input.
+    #[arg(value_name = "RESULT.json")]
+    result_file: PathBuf,
+}
+
+pub async fn submit_check(arguments: SubmitArguments) -> anyhow::Result<ExitCode> {
+    let client = arguments.agent.build_client()?;
+    let request: serde_json::Value = read_input(&arguments.request_file)?;
+    let key =
+        (arguments.idempotency_key).unwrap_or_else(|| hex::encode(rand::random::<[u8; 16]>()));
+    let mut document = (client.submit_check(&key, &request).await)
+        .with_context(|| format!("the submission with --idempotency-key {key} failed"))?;
+    if arguments.wait {
+        let job_id = document.job_id;
+        document = (client.wait_until_terminal(document).await)
+            .with_context(|| format!("job {job_id} is saved, but waiting for it failed"))?;
+    }
+    print_document(&document)
+}
+
+pub async fn print_status(arguments: StatusArguments) -> anyhow::Result<ExitCode> {
+    let client = arguments.agent.build_client()?;
+    let mut document = client.fetch_job(arguments.job_id).await?;
+    if arguments.wait {
+        document = client.wait_until_terminal(document).await?;
+    }
+    print_document(&document)
+}
+
+pub fn verify_document(arguments: &VerifyArguments) -> anyhow::Result<()> {
+    let document: JobDocument = read_input(&arguments.result_file)?;
+    let payload = document.verify(&files::read_json(&arguments.jwks)?)?;
+    let outcome = match &document.verdict {
+        Some(verdict) => describe_verdict(verdict),
+        None => format!("failed with {}", serde_json::to_string(&document.error)?),
+    };
+    println!(
+        "valid: group {} signed job {} of {}: {outcome}",
+        payload.group, payload.job_id, payload.submitter
+    );
+    Ok(())
+}
+
+pub fn describe_verdict(verdict: &Verdict) -> String {
+    let Verdict {
+        approved,
+        dti_ok,
+        exposure_ok,
+        stress_ok,
+    } = verdict;
+    let decision = if *approved { "approved" } else { "declined" };
+    format!("{decision} (dti_ok={dti_ok}, exposure_ok={exposure_ok}, stress_ok={stress_ok})")
+}
+
+fn read_input<T: DeserializeOwned>(path: &Path) -> anyhow::Result<T> {
+    if path == Path::new("-") {
+        serde_json::from_reader(std::io::stdin().lock()).context("standard input")
+    } else {
+        Ok(files::read_json(path)?)
+    }
+}
+
+fn print_document(document: &JobDocument) -> anyhow::Result<ExitCode> {
+    println!("{}", serde_json::to_string_pretty(document)?);
+    Ok(match document.state {
+        DocumentState::Failed | DocumentState::Expired => NO_VERDICT_EXIT_CODE.into(),
+        _ => ExitCode::SUCCESS,
+    })
+}

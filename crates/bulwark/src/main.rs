@@ -1,0 +1,76 @@
+//! The `bulwark` command line.
+
+mod agent_client;
+mod authority;
+mod checks;
+mod dashboard;
+mod demo;
+mod node;
+mod provision;
+mod runtime;
+mod up;
+
+use std::process::ExitCode;
+
+use clap::Parser;
+
+/// glibc's allocator returns large messages to the kernel and faults them in again.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+/// Loan checks across banks by multi-party computation.
+#[derive(Parser)]
+#[command(name = "bulwark", version)]
+enum Command {
+    /// Start a small cluster, run sample checks, verify their verdicts and stop.
+    Demo,
+    /// Run a cluster on this machine until SIGINT or SIGTERM.
+    Up(up::UpArguments),
+    /// Submit a check and print its job document.
+    Submit(checks::SubmitArguments),
+    /// Print the job document of a check.
+    Status(checks::StatusArguments),
+    /// Check a job document's receipt and verdict offline.
+    Verify(checks::VerifyArguments),
+    /// Serve a live status page of a cluster on loopback.
+    Dashboard(dashboard::DashboardArguments),
+    /// Run one agent, worker or ledger replica.
+    Node(node::NodeArguments),
+    /// Create every process's directory from a plan, with all keys generated here.
+    Init(provision::InitArguments),
+    /// Create one operator's process directories and their join requests from a plan.
+    Keygen(provision::KeygenArguments),
+    /// Issue certificates and revisions of the topology.
+    #[command(subcommand)]
+    Authority(authority::AuthorityCommand),
+    /// Copy the authority's certificates and newest topology into process directories.
+    Install(provision::InstallArguments),
+    /// Create or recover a ledger replica's storage.
+    #[command(subcommand)]
+    Ledger(node::LedgerCommand),
+}
+
+fn main() -> ExitCode {
+    run_command(Command::parse()).unwrap_or_else(|error| {
+        eprintln!("error: {error:#}");
+        ExitCode::FAILURE
+    })
+}
+
+fn run_command(command: Command) -> anyhow::Result<ExitCode> {
+    match command {
+        Command::Demo => runtime::block_on(demo::run_demo())?,
+        Command::Up(arguments) => runtime::block_on(up::run_cluster(arguments))?,
+        Command::Submit(arguments) => return runtime::block_on(checks::submit_check(arguments)),
+        Command::Status(arguments) => return runtime::block_on(checks::print_status(arguments)),
+        Command::Verify(arguments) => checks::verify_document(&arguments)?,
+        Command::Dashboard(arguments) => runtime::block_on(dashboard::run_dashboard(arguments))?,
+        Command::Node(arguments) => node::run_node(&arguments)?,
+        Command::Init(arguments) => provision::initialize_directories(&arguments)?,
+        Command::Keygen(arguments) => provision::generate_keys(&arguments)?,
+        Command::Authority(command) => authority::run_authority_command(command)?,
+        Command::Install(arguments) => provision::install_bundle(&arguments)?,
+        Command::Ledger(command) => node::run_ledger_command(command)?,
+    }
+    Ok(ExitCode::SUCCESS)
+}

@@ -1,0 +1,116 @@
+//! `bulwark node` and `bulwark ledger`: one process of a cluster.
+
+use std::path::PathBuf;
+
+use anyhow::{Context, ensure};
+use bulwark_deploy::PARENT_PID_VARIABLE;
+use bulwark_node::ConfigFile;
+use bulwark_protocol::ids::NodeId;
+use rustix::process::{Pid, Signal, getppid, set_parent_process_death_signal};
+
+const RECOVERY_RISK: &str = "\
+Forced recovery lets this replica resume with any majority of its shard, without hearing from the \
+other replicas. If an acknowledged write exists only on a replica outside that majority, or on a \
+disk that was lost or rolled back, the write is lost: a job can vanish or be decided twice, and \
+a fee can be wrong. Start the missing replicas instead if you can. If you cannot, make sure that \
+they stay stopped, and empty their data directories before they return.";
+
+#[derive(clap::Args)]
+pub struct NodeArguments {
+    /// The process's configuration file.
+    #[arg(long, value_name = "node.toml")]
+    config: PathBuf,
+    /// Overrides the configuration's data_directory.
+    #[arg(long, value_name = "DIR")]
+    data_directory: Option<PathBuf>,
+}
+
+#[derive(clap::Subcommand)]
+pub enum LedgerCommand {
+    /// Create the storage of one replica of a new shard.
+    ///
+    /// Run it once for each of the five replicas, before the shard's first start. Never run it for
+    /// a replacement or after a disk failure: such a replica starts with an empty data directory
+    /// and copies the state from its peers.
+    Init(NodeArguments),
+    /// Let a restarted shard resume although replicas are missing. This can lose data.
+    #[command(after_help = RECOVERY_RISK)]
+    ForceRecovery {
+        #[command(flatten)]
+        node: NodeArguments,
+        /// Confirms that acknowledged writes may be lost.
+        #[arg(long)]
+        accept_data_loss: bool,
+    },
+}
+
+pub fn run_node(arguments: &NodeArguments) -> anyhow::Result<()> {
+    end_with_parent()?;
+    bulwark_node::run_node(arguments.load_config()?, |context| async move {
+        match context.config.node {
+            NodeId::Bank(_) => anyhow::bail!("this build has no agent"),
+            NodeId::Ledger(_) => anyhow::bail!("this build has no ledger"),
+            NodeId::Worker(_) => anyhow::bail!("this build has no worker"),
+        }
+    })
+}
+
+pub fn run_ledger_command(command: LedgerCommand) -> anyhow::Result<()> {
+    match command {
+        LedgerCommand::Init(node) => {
+            let directory = node.resolve_replica_directory()?;
+            bulwark_consensus::initialize(&directory).context(directory.display().to_string())?;
+            println!("initialized {}", directory.display());
+        }
+        LedgerCommand::ForceRecovery {
+            node,
+            accept_data_loss,
+        } => {
+            let directory = node.resolve_replica_directory()?;
+            ensure!(
+                accept_data_loss,
+                "{RECOVERY_RISK}\nTo proceed, add --accept-data-loss."
+            );
+            bulwark_consensus::force_recovery(&directory)
+                .context(directory.display().to_string())?;
+            println!(
+                "This replica now recovers with any majority. Repeat this on every surviving replica."
+            );
+        }
+    }
+    Ok(())
+}
+
+impl NodeArguments {
+    fn load_config(&self) -> anyhow::Result<ConfigFile> {
+        let mut file = ConfigFile::load(&self.config)?;
+        if let Some(directory) = &self.data_directory {
+            file.config.data_directory = std::path::absolute(directory)?;
+        }
+        Ok(file)
+    }
+
+    fn resolve_replica_directory(&self) -> anyhow::Result<PathBuf> {
+        let config = self.load_config()?.config;
+        ensure!(
+            matches!(config.node, NodeId::Ledger(_)),
+            "{} configures {}, expected a ledger replica",
+            self.config.display(),
+            config.node
+        );
+        Ok(config.data_directory)
+    }
+}
+
+/// Has the kernel kill this process when the `up`, `demo` or `bench` that started it ends.
+fn end_with_parent() -> anyhow::Result<()> {
+    if let Ok(parent_pid) = std::env::var(PARENT_PID_VARIABLE) {
+        set_parent_process_death_signal(Some(Signal::KILL))?;
+        let parent_pid = Pid::from_raw(parent_pid.parse().context(PARENT_PID_VARIABLE)?);
+        ensure!(
+            getppid() == parent_pid,
+            "the process named by {PARENT_PID_VARIABLE} has ended"
+        );
+    }
+    Ok(())
+}

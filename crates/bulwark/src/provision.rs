@@ -1,0 +1,100 @@
+//! `bulwark init`, `keygen` and `install`: the directories of processes.
+
+use std::path::PathBuf;
+
+use anyhow::ensure;
+use bulwark_deploy::{MANIFEST_FILE, Plan, ProcessDirectory, PublicBundle, initialize_cluster};
+use bulwark_protocol::ids::{BankId, NodeId};
+
+use crate::authority::print_revision;
+
+const REQUEST_DIRECTORY: &str = "requests";
+
+#[derive(clap::Args)]
+pub struct InitArguments {
+    /// Lists every process's name, address, operator and settings.
+    #[arg(long, value_name = "PLAN.toml")]
+    plan: PathBuf,
+    /// An empty or missing directory for the output.
+    #[arg(long, value_name = "DIR")]
+    directory: PathBuf,
+}
+
+#[derive(clap::Args)]
+pub struct KeygenArguments {
+    /// Lists every process's name, address, operator and settings.
+    #[arg(long, value_name = "PLAN.toml")]
+    plan: PathBuf,
+    /// Receives one directory for each process, and their join requests in requests/.
+    #[arg(long, value_name = "DIR")]
+    directory: PathBuf,
+    /// Selects the plan's processes that this bank operates.
+    #[arg(long, value_name = "BANK", required_unless_present = "process")]
+    operator: Option<BankId>,
+    /// Selects one process of the plan. Repeatable.
+    #[arg(long, value_name = "NAME", conflicts_with = "operator")]
+    process: Vec<NodeId>,
+}
+
+#[derive(clap::Args)]
+pub struct InstallArguments {
+    /// A copy of the authority's public/ directory.
+    #[arg(long, value_name = "DIR")]
+    bundle: PathBuf,
+    /// Directories with a node.toml. Running processes load the topology by themselves.
+    #[arg(required = true, value_name = "PROCESS_DIR")]
+    process_directories: Vec<PathBuf>,
+}
+
+pub fn initialize_directories(arguments: &InitArguments) -> anyhow::Result<()> {
+    let manifest = initialize_cluster(&Plan::load(&arguments.plan)?, &arguments.directory)?;
+    println!(
+        "wrote {} process directories, authority/ and {MANIFEST_FILE} to {}\n\
+         Copy each directory to its machine, and run there:\n  \
+         bulwark ledger init --config DIR/node.toml   # ledger replicas only, once\n  \
+         bulwark node --config DIR/node.toml",
+        manifest.processes.len(),
+        arguments.directory.display()
+    );
+    Ok(())
+}
+
+pub fn generate_keys(arguments: &KeygenArguments) -> anyhow::Result<()> {
+    let mut processes = Plan::load(&arguments.plan)?.processes;
+    let plan_path = arguments.plan.display();
+    for name in &arguments.process {
+        ensure!(
+            processes.iter().any(|process| process.name == *name),
+            "{plan_path} has no process {name}"
+        );
+    }
+    processes.retain(|process| match arguments.operator {
+        Some(operator) => process.get_operator() == Some(operator),
+        None => arguments.process.contains(&process.name),
+    });
+    ensure!(
+        !processes.is_empty(),
+        "{plan_path} has no process with this --operator"
+    );
+    let request_directory = arguments.directory.join(REQUEST_DIRECTORY);
+    for process in &processes {
+        let directory = ProcessDirectory::new(&arguments.directory, process.name);
+        directory.create(process)?.save(&request_directory)?;
+        println!("{}: {}", process.name, directory.path.display());
+    }
+    println!(
+        "Send {} to the authority. It holds no secret.",
+        request_directory.display()
+    );
+    Ok(())
+}
+
+pub fn install_bundle(arguments: &InstallArguments) -> anyhow::Result<()> {
+    let bundle = PublicBundle {
+        path: arguments.bundle.clone(),
+    };
+    for path in &arguments.process_directories {
+        bundle.install_into(&ProcessDirectory { path: path.clone() })?;
+    }
+    print_revision("installed", &bundle)
+}

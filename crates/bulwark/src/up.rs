@@ -1,0 +1,139 @@
+//! `bulwark up`: a cluster on this machine.
+
+use std::{
+    net::{Ipv4Addr, SocketAddr},
+    path::PathBuf,
+};
+
+use anyhow::ensure;
+use bulwark_deploy::{ClusterOptions, DeployError, LocalCluster, MANIFEST_FILE};
+use tokio::{
+    net::TcpListener,
+    signal::unix::{SignalKind, signal},
+};
+
+use crate::{agent_client::AgentClient, dashboard, runtime};
+
+#[derive(clap::Args)]
+pub struct UpArguments {
+    /// Creates the cluster here on first use, and restarts it with its data afterwards.
+    #[arg(long, value_name = "DIR")]
+    directory: PathBuf,
+    /// Groups of five workers [default: 2].
+    #[arg(long, value_name = "N")]
+    groups: Option<u16>,
+    /// Ledger shards of five replicas [default: one for every 20 groups].
+    #[arg(long, value_name = "N")]
+    shards: Option<u16>,
+    /// Banks, named bank-00, bank-01 and so on [default: 10].
+    #[arg(long, value_name = "N")]
+    banks: Option<u16>,
+    /// Holds one bank-NN.csv for each bank that has positions.
+    #[arg(long, value_name = "DIR")]
+    positions: Option<PathBuf>,
+    /// Receives every bank's callbacks. {bank} stands for the bank's ID.
+    #[arg(long, value_name = "URL")]
+    callback_url: Option<String>,
+    /// Checks that one bank may run on one borrower in 30 days [default: 20].
+    #[arg(long, value_name = "N")]
+    query_budget: Option<u32>,
+}
+
+pub async fn run_cluster(arguments: UpArguments) -> anyhow::Result<()> {
+    let termination = runtime::listen_for_termination()?;
+    let cluster = open_cluster(&arguments)?;
+    let result = tokio::select! {
+        result = supervise_cluster(&cluster) => result,
+        () = termination => Ok(()),
+    };
+    cluster.stop().await;
+    result
+}
+
+fn open_cluster(arguments: &UpArguments) -> anyhow::Result<LocalCluster> {
+    if !arguments.directory.join(MANIFEST_FILE).exists() {
+        let options = build_options(arguments, ClusterOptions::default());
+        return Ok(LocalCluster::create(&arguments.directory, &options)?);
+    }
+    let cluster = LocalCluster::open(&arguments.directory)?;
+    let topology = cluster.get_topology();
+    for (option, requested_count, count) in [
+        ("--groups", arguments.groups, topology.groups.len()),
+        ("--shards", arguments.shards, topology.shards.len()),
+        ("--banks", arguments.banks, topology.banks.len()),
+    ] {
+        ensure!(
+            requested_count.is_none_or(|requested_count| usize::from(requested_count) == count),
+            "the cluster in {} has {option} {count}; omit the option or use another directory",
+            arguments.directory.display()
+        );
+    }
+    let current_options = ClusterOptions {
+        group_count: topology.groups.len() as u16,
+        bank_count: topology.banks.len() as u16,
+        ..ClusterOptions::default()
+    };
+    cluster.configure_agents(&build_options(arguments, current_options))?;
+    Ok(cluster)
+}
+
+fn build_options(arguments: &UpArguments, defaults: ClusterOptions) -> ClusterOptions {
+    let mut options = ClusterOptions {
+        group_count: arguments.groups.unwrap_or(defaults.group_count),
+        shard_count: arguments.shards,
+        bank_count: arguments.banks.unwrap_or(defaults.bank_count),
+        positions_directory: arguments.positions.clone(),
+        max_query_count: arguments.query_budget,
+        ..defaults
+    };
+    if let Some(url) = &arguments.callback_url {
+        options.set_callback_url(url);
+    }
+    options
+}
+
+/// Starts the cluster, serves the dashboard and reports processes that end. Returns only an error.
+async fn supervise_cluster(cluster: &LocalCluster) -> anyhow::Result<()> {
+    let mut child_signal = signal(SignalKind::child())?;
+    println!(
+        "starting {}",
+        runtime::describe_topology(&cluster.get_topology())
+    );
+    runtime::start_cluster(cluster).await?;
+
+    let manifest = cluster.get_manifest();
+    let clients = manifest
+        .banks
+        .iter()
+        .map(AgentClient::for_bank)
+        .collect::<anyhow::Result<_>>()?;
+    let listener = TcpListener::bind(SocketAddr::from((Ipv4Addr::LOCALHOST, 0))).await?;
+    println!(
+        "URLs and tokens: {}",
+        cluster.get_directory().join(MANIFEST_FILE).display()
+    );
+    println!("dashboard: http://{}/", listener.local_addr()?);
+    tokio::spawn(dashboard::serve_dashboard(listener, clients));
+    println!(
+        "ready: {} takes checks at {}/v1/checks",
+        manifest.banks[0].id, manifest.banks[0].url
+    );
+
+    while child_signal.recv().await.is_some() {
+        for error in cluster.reap_exited_processes() {
+            if let DeployError::Exited {
+                node,
+                status,
+                log_file,
+                ..
+            } = error
+            {
+                eprintln!(
+                    "warning: {node} ended with {status}; its log is {}",
+                    log_file.display()
+                );
+            }
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,143 @@
+//! What the authority publishes, and what an operator checks before installing it.
+
+use std::{collections::BTreeMap, path::PathBuf};
+
+use bulwark_protocol::{
+    config::{CA_CERTIFICATE_FILE, CERTIFICATE_FILE, NodeConfig, ROOT_SECRET_FILE, TLS_KEY_FILE},
+    ids::{Digest, NodeId},
+    keys::{RootSecret, compute_sha256},
+    topology::Topology,
+};
+use rcgen::{KeyPair, PublicKeyData};
+use zeroize::Zeroizing;
+
+use crate::{
+    DeployError, ProcessDirectory,
+    error::WithPath,
+    files::{self, Access},
+    process_directory::{TOPOLOGY_FILE, format_file_stem},
+};
+
+const CERTIFICATE_DIRECTORY: &str = "certificates";
+
+/// A directory with the CA certificate, the topology and every process's certificate. It holds no secret.
+#[derive(Debug, Clone)]
+pub struct PublicBundle {
+    /// The directory.
+    pub path: PathBuf,
+}
+
+impl PublicBundle {
+    /// Reads the topology.
+    pub fn read_topology(&self) -> Result<Topology, DeployError> {
+        files::read_json(&self.path.join(TOPOLOGY_FILE))
+    }
+
+    /// Returns the SHA-256 digest of the topology file, which names every process's keys.
+    pub fn compute_fingerprint(&self) -> Result<Digest, DeployError> {
+        Ok(compute_sha256(
+            files::read_text(&self.path.join(TOPOLOGY_FILE))?.as_bytes(),
+        ))
+    }
+
+    /// Copies the topology and the process's certificates into `directory`.
+    ///
+    /// Refuses a topology that lists other keys for the process, and one that cannot follow the
+    /// installed one.
+    pub fn install_into(&self, directory: &ProcessDirectory) -> Result<(), DeployError> {
+        let config = directory.read_config()?.node;
+        let topology = self.read_topology()?;
+        topology.validate()?;
+        check_own_keys(&topology, &config, directory)?;
+        let installed_file = directory.path.join(&config.topology_file);
+        if installed_file.exists() {
+            let installed: Topology = files::read_json(&installed_file)?;
+            if topology.revision <= installed.revision && topology != installed {
+                let reason = format!(
+                    "the bundle has revision {}, which does not follow the installed revision {}",
+                    topology.revision, installed.revision
+                );
+                return Err(reason).with_path(&directory.path);
+            }
+            installed.validate_successor(&topology)?;
+        }
+        for (source, destination) in self.list_files(&config, directory) {
+            files::write_file(&destination, &files::read_text(&source)?, Access::Public)?;
+        }
+        Ok(())
+    }
+
+    /// Like [`Self::install_into`], without checks and with hard links, which save a cluster in
+    /// one directory tree a copy of the topology for each process.
+    pub(crate) fn link_into(&self, directory: &ProcessDirectory) -> Result<(), DeployError> {
+        for (source, destination) in self.list_files(&directory.read_config()?.node, directory) {
+            files::link_file(&source, &destination)?;
+        }
+        Ok(())
+    }
+
+    pub(crate) fn publish(
+        &self,
+        topology: &Topology,
+        certificates: BTreeMap<NodeId, String>,
+    ) -> Result<(), DeployError> {
+        for (node, certificate) in certificates {
+            files::write_file(
+                &self.get_certificate_file(node),
+                &certificate,
+                Access::Public,
+            )?;
+        }
+        files::write_json(&self.path.join(TOPOLOGY_FILE), topology, Access::Public)
+    }
+
+    fn list_files(
+        &self,
+        config: &NodeConfig,
+        directory: &ProcessDirectory,
+    ) -> [(PathBuf, PathBuf); 3] {
+        let identity_directory = directory.path.join(&config.identity_directory);
+        [
+            (
+                self.path.join(CA_CERTIFICATE_FILE),
+                identity_directory.join(CA_CERTIFICATE_FILE),
+            ),
+            (
+                self.get_certificate_file(config.node),
+                identity_directory.join(CERTIFICATE_FILE),
+            ),
+            (
+                self.path.join(TOPOLOGY_FILE),
+                directory.path.join(&config.topology_file),
+            ),
+        ]
+    }
+
+    fn get_certificate_file(&self, node: NodeId) -> PathBuf {
+        self.path
+            .join(CERTIFICATE_DIRECTORY)
+            .join(format_file_stem(node) + ".pem")
+    }
+}
+
+fn check_own_keys(
+    topology: &Topology,
+    config: &NodeConfig,
+    directory: &ProcessDirectory,
+) -> Result<(), DeployError> {
+    let identity_directory = directory.path.join(&config.identity_directory);
+    let read_secret = |name| files::read_text(&identity_directory.join(name)).map(Zeroizing::new);
+    let tls_key = KeyPair::from_pem(&read_secret(TLS_KEY_FILE)?).with_path(&identity_directory)?;
+    let tls_key_digest = compute_sha256(&tls_key.subject_public_key_info());
+    let secret = read_secret(ROOT_SECRET_FILE)?
+        .parse::<RootSecret>()
+        .with_path(&identity_directory)?;
+    let node = config.node;
+    if topology.lists_keys(node, tls_key_digest, &secret) {
+        return Ok(());
+    }
+    Err(format!(
+        "the bundle lists other keys for {node} than this directory holds"
+    ))
+    .with_path(&directory.path)
+}
