@@ -15,6 +15,7 @@ mod liveness;
 mod member_set;
 pub mod message;
 mod participant;
+mod runtime;
 mod seats;
 mod worker;
 
@@ -23,5 +24,6 @@ pub use crate::{
     io::{Counters, LedgerCall, Now, Output, WorkerSetup, WorkerStatus},
     member_set::MemberSet,
     message::Message,
+    runtime::run,
     worker::Worker,
 };

@@ -129,12 +129,18 @@ impl Worker {
         }
     }
 
-    /// Returns the next thing to do.
-    pub fn poll_output(&mut self) -> Option<Output> {
+    /// Returns whether [`Self::poll_output`] has something to return.
+    pub fn has_output(&mut self) -> bool {
         if std::mem::take(&mut self.has_new_input) {
             self.advance();
         }
-        self.context.outputs.pop_front()
+        !self.context.outputs.is_empty()
+    }
+
+    /// Returns the next thing to do.
+    pub fn poll_output(&mut self) -> Option<Output> {
+        self.has_output()
+            .then(|| self.context.outputs.pop_front())?
     }
 
     /// Returns the monotonic time of the next [`Self::handle_timeout`], which may be the present.

@@ -65,9 +65,13 @@ pub(super) struct King {
     phase: Phase,
     openings: Vec<Opening>,
     is_validity_open: bool,
+    /// The members that have been sent the current step.
+    asked_members: MemberSet,
     answers: Answers,
     signers: Option<Signers>,
     signature_shares: Vec<(u8, Outcome, SignatureShare)>,
+    /// The members that have let an attempt to sign time out.
+    stalled_signers: MemberSet,
     step_time: Duration,
     retry_time: Duration,
     timeout_count: u32,
@@ -82,22 +86,27 @@ pub(super) struct KingContext<'a> {
 }
 
 impl King {
-    /// Creates the king. The first [`Self::advance`] sends the lease.
-    pub(super) fn new(lease: Arc<Lease>, now: Duration) -> Self {
-        Self {
+    /// Sends `lease` to the live members.
+    pub(super) fn start(environment: &mut KingContext, lease: Arc<Lease>) -> Self {
+        let now = environment.context.get_now();
+        let mut king = Self {
             lease,
             start_time: now,
             members: Default::default(),
             phase: Phase::Starting,
             openings: Vec::new(),
             is_validity_open: false,
+            asked_members: MemberSet::default(),
             answers: Answers::default(),
             signers: None,
             signature_shares: Vec::new(),
+            stalled_signers: MemberSet::default(),
             step_time: now,
-            retry_time: Duration::ZERO,
+            retry_time: now,
             timeout_count: 0,
-        }
+        };
+        king.ask_all_members(environment);
+        king
     }
 
     pub(super) fn handle_answer(&mut self, member: u8, answer: Answer) {
@@ -152,15 +161,12 @@ impl King {
 
     fn handle_abstention(&mut self, member: u8, reason: Abstention) {
         let state = &mut self.members[usize::from(member)];
-        let was_asked_to_step = state.status.is_some();
+
         match reason {
             Abstention::UnknownLease => *state = Member::default(),
             Abstention::CannotSign => state.cannot_sign = true,
-            _ if matches!(state.status, Some(Err(_))) => return,
+            _ if matches!(state.status, Some(Err(_))) => {}
             _ => state.status = Some(Err(reason)),
-        }
-        if was_asked_to_step {
-            self.retry_time = Duration::ZERO;
         }
     }
 
@@ -170,8 +176,7 @@ impl King {
             return Some(Conclusion::Completed(result));
         }
         self.check_inputs(environment);
-        if self.answers.commitments.len() >= GROUP_QUORUM {
-            let commitments = std::array::from_fn(|index| self.answers.commitments[index]);
+        if let Some(commitments) = self.choose_signers(environment.live_members) {
             self.start_signing(environment, commitments);
         } else if self.answers.shares.len() >= GROUP_QUORUM
             && !self.wait_for_consistency(environment)
@@ -181,7 +186,16 @@ impl King {
         if let Some(reason) = self.find_release_reason(environment.live_members) {
             return Some(Conclusion::Released(reason));
         }
+        let capable_members = self.select_capable() & environment.live_members;
         if environment.context.clock.check_timer(self.retry_time) {
+            self.timeout_count += 1;
+            self.record_stalled_signers();
+            environment.context.counters.round_timeout_count += 1;
+            self.ask_all_members(environment);
+        } else if self.phase != Phase::Starting
+            && capable_members.is_quorum()
+            && !(capable_members & self.asked_members).is_quorum()
+        {
             self.ask_all_members(environment);
         }
         None
@@ -289,6 +303,38 @@ impl King {
         }
     }
 
+    fn record_stalled_signers(&mut self) {
+        let signers: MemberSet = self
+            .signers
+            .iter()
+            .flat_map(|signers| signers.commitments)
+            .map(|entry| entry.0)
+            .collect();
+        self.stalled_signers = self.stalled_signers
+            | (signers - self.signature_shares.iter().map(|entry| entry.0).collect());
+    }
+
+    /// Returns the first three commitments. A stalled signer counts only if the others do not suffice.
+    fn choose_signers(&self, live_members: MemberSet) -> Option<[(u8, Commitment); GROUP_QUORUM]> {
+        let capable_members = self.select_capable() & live_members;
+        let preferred_members = capable_members - self.stalled_signers;
+        let members = if preferred_members.is_quorum() && self.timeout_count < 2 {
+            preferred_members
+        } else {
+            capable_members
+        };
+        let mut commitments = self
+            .answers
+            .commitments
+            .iter()
+            .filter(|entry| members.contains(entry.0));
+        Some([
+            *commitments.next()?,
+            *commitments.next()?,
+            *commitments.next()?,
+        ])
+    }
+
     fn start_signing(
         &mut self,
         environment: &mut KingContext,
@@ -345,7 +391,7 @@ impl King {
         members: MemberSet,
         signers: Option<Signers>,
     ) {
-        self.answers = Answers::default();
+        (self.asked_members, self.answers) = Default::default();
         self.step_time = environment.context.get_now();
         self.timeout_count = 0;
         self.send_step(environment, members, signers);
@@ -358,6 +404,7 @@ impl King {
         signers: Option<Signers>,
     ) {
         let context = &mut *environment.context;
+        self.asked_members = self.asked_members | members;
         for member in members.iter() {
             let first_round = self.members[usize::from(member)].round_count;
             let transcript = match self.phase {
@@ -390,24 +437,14 @@ impl King {
     /// Sends the lease to the members that lack it, and the current step to those that have not
     /// answered it. During signing this collects commitments for a new set of signers.
     fn ask_all_members(&mut self, environment: &mut KingContext) {
-        if self.retry_time != Duration::ZERO {
-            self.timeout_count += 1;
-            environment.context.counters.round_timeout_count += 1;
-        }
         for member in (self.select_pending() & environment.live_members).iter() {
             environment
                 .context
                 .send_to_member(member, Message::Start(self.lease.clone()));
         }
-        if self.answers.shares.len() < GROUP_QUORUM {
-            self.send_step(
-                environment,
-                (self.select_capable() & environment.live_members) - self.answers.members,
-                None,
-            );
-        } else {
-            self.send_step(environment, MemberSet::default(), None);
-        }
+        let members = (self.select_capable() & environment.live_members) - self.answers.members;
+        self.send_step(environment, members, None);
+        self.asked_members = self.asked_members | self.answers.members;
     }
 
     /// Returns a reason if all live members have answered and fewer than three can continue.

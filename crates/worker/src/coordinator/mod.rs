@@ -35,6 +35,7 @@ const POLL_TIMEOUT: Duration = Duration::from_millis(400);
 const RECORD_INTERVAL: Duration = Duration::from_secs(2);
 
 enum LeaseState {
+    New(Arc<Lease>),
     Running(Box<King>),
     /// The conclusion, and the reports that have carried it.
     Concluded(Conclusion, Vec<LedgerCall>),
@@ -139,13 +140,7 @@ impl Coordinator {
                 self.stock.record_lease(lease.blocks);
                 self.leases.insert(
                     lease.token,
-                    (
-                        lease.blocks,
-                        LeaseState::Running(Box::new(King::new(
-                            Arc::new(lease),
-                            context.get_now(),
-                        ))),
-                    ),
+                    (lease.blocks, LeaseState::New(Arc::new(lease))),
                 );
             }
         }
@@ -225,6 +220,10 @@ impl Coordinator {
             live_members: liveness.get_live_members(),
         };
         for (token, (_, state)) in &mut self.leases {
+            if let LeaseState::New(lease) = state {
+                *state =
+                    LeaseState::Running(Box::new(King::start(&mut environment, lease.clone())));
+            }
             if let LeaseState::Running(king) = state
                 && let Some(conclusion) = king.advance(&mut environment)
             {

@@ -1,0 +1,36 @@
+//! The frames of worker messages. A generator's payload follows its header raw, so that the
+//! recipient need not copy it.
+
+use bulwark_protocol::wire::{self, DecodeError};
+use bulwark_transport::Channel;
+use bytes::Bytes;
+
+use crate::{Message, message::Generation};
+
+pub(super) fn encode_message(message: &Message) -> (Channel, Bytes) {
+    match message {
+        Message::Generation(Generation {
+            plan,
+            batch_count,
+            payload,
+        }) => (
+            Channel::WorkerBulk,
+            [&wire::encode(&(plan, batch_count))[..], payload]
+                .concat()
+                .into(),
+        ),
+        _ => (Channel::Worker, wire::encode(message)),
+    }
+}
+
+pub(super) fn decode_message(channel: Channel, frame: &Bytes) -> Result<Message, DecodeError> {
+    if channel != Channel::WorkerBulk {
+        return wire::decode(frame);
+    }
+    let ((plan, batch_count), payload) = postcard::take_from_bytes(frame)?;
+    Ok(Message::Generation(Generation {
+        plan,
+        batch_count,
+        payload: frame.slice_ref(payload),
+    }))
+}

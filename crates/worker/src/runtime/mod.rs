@@ -1,0 +1,231 @@
+//! Runs a [`Worker`] on real sockets, a real disk and real clocks, in one task.
+
+mod codec;
+mod key_file;
+mod metrics;
+
+use std::{
+    collections::VecDeque,
+    pin::pin,
+    time::{Duration, SystemTime},
+};
+
+use anyhow::{Context, Result, bail};
+use bulwark_node::NodeContext;
+use bulwark_protocol::{
+    ids::{NodeId, WorkerId},
+    ledger_api::{GroupRequest, GroupResponse, LedgerRequest, LedgerResponse},
+};
+use bulwark_transport::{Channel, Incoming, LedgerClient};
+use bytes::Bytes;
+use futures::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered};
+use tokio::time::{Instant, sleep_until};
+
+use crate::{LedgerCall, Now, Output, Worker, WorkerConfig, WorkerSetup};
+
+/// Longer than a ledger election. The worker repeats its requests much sooner.
+const LEDGER_TIMEOUT: Duration = Duration::from_secs(2);
+/// The interval of updating readiness and metrics, and of looking for new configuration.
+const STATUS_INTERVAL: Duration = Duration::from_millis(100);
+/// Preprocessing messages beyond this backlog are dropped, which ends their epoch.
+const MAX_BULK_BACKLOG_BYTES: usize = 64 << 20;
+
+/// Runs the worker of `context` until it is told to shut down.
+pub async fn run(context: NodeContext) -> Result<()> {
+    Runtime::new(context, WorkerConfig::default())?.run().await
+}
+
+struct Runtime {
+    node: NodeContext,
+    worker: Worker,
+    origin: Instant,
+    ledger: LedgerClient,
+    ledger_calls: FuturesUnordered<BoxFuture<'static, Option<(LedgerCall, GroupResponse)>>>,
+    /// Preprocessing messages, which wait until nothing else is left to do.
+    bulk_backlog: VecDeque<(WorkerId, Bytes)>,
+    bulk_backlog_bytes: usize,
+    next_status_time: Duration,
+}
+
+fn read_clocks(origin: Instant) -> Now {
+    Now {
+        monotonic: origin.elapsed(),
+        wall: SystemTime::now().into(),
+    }
+}
+
+impl Runtime {
+    fn new(mut node: NodeContext, config: WorkerConfig) -> Result<Self> {
+        let NodeId::Worker(id) = node.config.node else {
+            bail!("{} is not a worker", node.config.node);
+        };
+        let topology = node.topology.borrow_and_update().clone();
+        let shard = topology
+            .groups
+            .get(&id.group)
+            .with_context(|| format!("the topology lacks group {}", id.group))?
+            .shard;
+        let setup = WorkerSetup {
+            id,
+            config,
+            topology,
+            policies: node.policies.borrow_and_update().clone(),
+            secret: node.root_secret.clone(),
+            key_file: key_file::load(&node.config.data_directory)?,
+            seed: rand::random(),
+        };
+        let origin = Instant::now();
+        Ok(Self {
+            worker: Worker::new(setup, read_clocks(origin)),
+            ledger: LedgerClient::new(node.network.clone(), shard),
+            node,
+            origin,
+            ledger_calls: FuturesUnordered::new(),
+            bulk_backlog: VecDeque::new(),
+            bulk_backlog_bytes: 0,
+            next_status_time: Duration::ZERO,
+        })
+    }
+
+    async fn run(mut self) -> Result<()> {
+        let mut timer = pin!(sleep_until(self.origin));
+        while !self.worker.can_exit() {
+            self.flush_outputs()?;
+            let wake_time = self.origin + self.worker.get_next_timeout();
+            if wake_time <= Instant::now() || !self.bulk_backlog.is_empty() {
+                // Lets the connections write and read before the next computation.
+                tokio::task::yield_now().await;
+            } else {
+                // A timer that fires too early costs less than moving it for every message.
+                if timer.is_elapsed() || wake_time < timer.deadline() {
+                    timer.as_mut().reset(wake_time);
+                }
+                tokio::select! {
+                    biased;
+                    incoming = self.node.inbox.recv() => self.handle_incoming(incoming.context("the network has stopped")?),
+                    Some(result) = self.ledger_calls.next() => self.handle_ledger_result(result),
+                    () = &mut timer => {}
+                }
+            }
+            self.handle_ready_inputs();
+        }
+        Ok(())
+    }
+
+    /// Handles all online inputs that are waiting, or else one preprocessing message.
+    fn handle_ready_inputs(&mut self) {
+        while let Some(incoming) = self.node.inbox.try_recv() {
+            self.handle_incoming(incoming);
+        }
+        while let Some(Some(result)) = self.ledger_calls.next().now_or_never() {
+            self.handle_ledger_result(result);
+        }
+        let now = read_clocks(self.origin);
+        if now.monotonic >= self.worker.get_next_timeout() {
+            self.worker.handle_timeout(now);
+        }
+        if now.monotonic >= self.next_status_time {
+            self.next_status_time = now.monotonic + STATUS_INTERVAL;
+            self.exchange_status();
+        }
+        if self.node.shutdown.is_cancelled() {
+            self.worker.begin_shutdown(now);
+        }
+        if !self.worker.has_output()
+            && let Some((sender, payload)) = self.bulk_backlog.pop_front()
+        {
+            self.bulk_backlog_bytes -= payload.len();
+            self.deliver_message(sender, Channel::WorkerBulk, &payload);
+        }
+    }
+
+    fn handle_incoming(&mut self, incoming: Incoming) {
+        let Incoming {
+            from: NodeId::Worker(sender),
+            channel,
+            payload,
+            ..
+        } = incoming
+        else {
+            return;
+        };
+        if channel != Channel::WorkerBulk {
+            self.deliver_message(sender, channel, &payload);
+        } else if !payload.is_empty()
+            && self.bulk_backlog_bytes + payload.len() <= MAX_BULK_BACKLOG_BYTES
+        {
+            self.bulk_backlog_bytes += payload.len();
+            self.bulk_backlog.push_back((sender, payload));
+        }
+    }
+
+    fn deliver_message(&mut self, sender: WorkerId, channel: Channel, payload: &Bytes) {
+        match codec::decode_message(channel, payload) {
+            Ok(message) => self
+                .worker
+                .handle_message(read_clocks(self.origin), sender, message),
+            Err(error) => tracing::warn!(?sender, %error, "ignored a message"),
+        }
+    }
+
+    fn handle_ledger_result(&mut self, result: Option<(LedgerCall, GroupResponse)>) {
+        if let Some((call, response)) = result {
+            self.worker
+                .handle_ledger_response(read_clocks(self.origin), call, response);
+        }
+    }
+
+    fn flush_outputs(&mut self) -> Result<()> {
+        while let Some(output) = self.worker.poll_output() {
+            match output {
+                Output::Send(recipient, message) => {
+                    let (channel, payload) = codec::encode_message(&message);
+                    if let Err(error) =
+                        self.node
+                            .network
+                            .send(NodeId::Worker(recipient), channel, payload)
+                    {
+                        tracing::debug!(?recipient, %error, "dropped a message");
+                    }
+                }
+                Output::CallLedger(call, request) => {
+                    let response = call_ledger(self.ledger.clone(), request);
+                    self.ledger_calls
+                        .push(Box::pin(async move { Some((call, response.await?)) }));
+                }
+                Output::StoreKey(content) => {
+                    key_file::store(&self.node.config.data_directory, &content)?
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Passes new configuration to the worker, and its status to the admin endpoints.
+    fn exchange_status(&mut self) {
+        if self.node.topology.has_changed().unwrap_or(false) {
+            self.worker
+                .set_topology(self.node.topology.borrow_and_update().clone());
+        }
+        if self.node.policies.has_changed().unwrap_or(false) {
+            self.worker
+                .set_policies(self.node.policies.borrow_and_update().clone());
+        }
+        let status = self.worker.get_status();
+        self.node.readiness.set_ready(status.is_ready());
+        metrics::record_status(&status);
+    }
+}
+
+async fn call_ledger(ledger: LedgerClient, request: GroupRequest) -> Option<GroupResponse> {
+    match ledger
+        .request(LedgerRequest::Group(request), LEDGER_TIMEOUT)
+        .await
+        .map(|reply| reply.response)
+    {
+        Ok(LedgerResponse::Group(response)) => return Some(response),
+        Ok(response) => tracing::warn!(?response, "the ledger refused a request"),
+        Err(error) => tracing::debug!(%error, "a ledger request failed"),
+    }
+    None
+}

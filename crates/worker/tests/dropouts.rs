@@ -1,0 +1,232 @@
+//! Members and coordinators fail while jobs run.
+
+mod support;
+
+use bulwark_protocol::ids::{GroupId, WorkerId};
+use bulwark_worker::{Message, Worker, message::Answer};
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use support::{World, get_member, to_duration};
+
+#[test]
+fn healthy_group_wastes_nothing() {
+    let mut world = World::start(1, 1);
+    world.run_load(to_duration(3000));
+    world.assert_no_double_work(25);
+    let status = world.get_status(world.get_coordinator());
+    let counters = status.counters;
+    assert_eq!(
+        (
+            world.get_term(),
+            counters.epoch_count,
+            counters.discarded_block_count,
+            counters.round_timeout_count
+        ),
+        (1, 1, 0, 0)
+    );
+    let pool_size = world.config.pool_block_count;
+    for status in (0..5).map(|member| world.get_status(get_member(member))) {
+        assert!((pool_size..pool_size + 80).contains(&status.stock_block_count));
+        assert_eq!(status.session_count, 0);
+    }
+}
+
+#[test]
+fn standbys_replace_both_active_members_in_any_round() {
+    // Steps 0 to 6 are the rounds, and step 7 is the signature.
+    for failing_step in 0..=7 {
+        let mut world = World::start(failing_step.into(), 1);
+        let mut silent_members = Vec::new();
+        world.filter = Box::new(move |sender, _, message| {
+            let step = match message {
+                Message::Answer(_, Answer::Shares(shares)) => shares.round,
+                Message::Answer(_, Answer::Signature { .. }) => 7,
+                _ => return true,
+            };
+            if step == failing_step && silent_members.len() < 2 && !silent_members.contains(&sender)
+            {
+                silent_members.push(sender);
+            }
+            !silent_members.contains(&sender)
+        });
+        let job = world.build_job();
+        world.submit_job(job);
+
+        world.assert_no_double_work(50);
+        assert!(
+            world
+                .get_status(world.get_coordinator())
+                .counters
+                .round_timeout_count
+                > 0
+        );
+    }
+}
+
+#[test]
+fn new_coordinator_continues_the_lease_on_the_same_triples() {
+    for delay_ms in 1..=10 {
+        let mut world = World::start(delay_ms, 1);
+        let job = world.build_job();
+        world.submit_job(job);
+        world.run_for(to_duration(delay_ms));
+        world.kill_worker(world.get_coordinator());
+        world.run_load(to_duration(400));
+        world.assert_no_double_work(300);
+        assert_eq!(world.get_term(), 2);
+    }
+}
+
+#[test]
+fn paused_coordinator_suspects_nobody_and_steps_down() {
+    let mut world = World::start(2, 2);
+    let coordinator = world.get_coordinator();
+    world.pause_worker(coordinator, to_duration(2000));
+    world.run_load(to_duration(4000));
+    world.assert_no_double_work(300);
+    let status = world.get_status(coordinator);
+    assert_eq!(
+        (
+            world.get_term(),
+            status.is_coordinator,
+            status.counters.suspicion_count
+        ),
+        (2, false, 0)
+    );
+}
+
+#[test]
+fn coordinator_without_ledger_is_replaced() {
+    let mut world = World::start(3, 1);
+    world
+        .get_node(world.get_coordinator())
+        .is_cut_off_from_ledger = true;
+    world.run_load(to_duration(2000));
+    world.assert_no_double_work(700);
+    assert_eq!(world.get_term(), 2);
+}
+
+#[test]
+fn member_that_alone_cannot_hear_the_coordinator_does_not_depose_it() {
+    let mut world = World::start(4, 2);
+    let link = (world.get_coordinator(), world.get_follower(1));
+    world.filter = Box::new(move |sender, recipient, _| (sender, recipient) != link);
+    world.run_load(to_duration(5000));
+    world.assert_no_double_work(150);
+    assert_eq!(world.get_term(), 1);
+}
+
+#[test]
+fn broken_link_between_two_followers_does_not_stop_generation() {
+    let mut world = World::start(5, 2);
+    let link = (world.get_follower(1), world.get_follower(2));
+    world.filter = Box::new(move |sender, recipient, _| (sender, recipient) != link);
+    world.run_load(to_duration(6000));
+    world.assert_no_double_work(500);
+}
+
+#[test]
+fn guests_keep_a_group_in_stock_with_two_members_down() {
+    let mut world = World::start(6, 3);
+    world.kill_worker(world.get_follower(2));
+    world.run_load(to_duration(4000));
+    world.kill_worker(world.get_coordinator());
+    world.run_load(to_duration(6000));
+    world.assert_no_double_work(300);
+    assert!(
+        world.get_status(world.get_coordinator()).stock_block_count
+            >= world.config.pool_block_count
+    );
+    let others = world.nodes.keys().filter(|id| id.group != GroupId(0));
+    let guests: Vec<WorkerId> = others
+        .copied()
+        .filter(|&id| world.get_status(id).guest_duty_count > 0)
+        .collect();
+    assert_eq!(guests.len(), 2);
+
+    world.kill_worker(guests[0]);
+    world.run_load(to_duration(4000));
+    world.assert_no_double_work(300);
+}
+
+#[test]
+fn rolling_restart_with_wiped_disks_delays_no_job() {
+    let mut world = World::start(7, 2);
+    for id in (0..5).map(get_member) {
+        world.call_worker(id, Worker::begin_shutdown);
+        while !world.nodes[&id]
+            .worker
+            .as_ref()
+            .is_some_and(Worker::can_exit)
+        {
+            world.run_load(to_duration(40));
+        }
+        world.get_node(id).key_file = None;
+        world.boot_worker(id);
+        for _ in 0..50 {
+            if !world.get_status(id).is_ready() {
+                world.run_load(to_duration(40));
+            }
+        }
+        assert!(world.get_status(id).is_ready());
+    }
+    world.assert_no_double_work(100);
+}
+
+#[test]
+fn group_recovers_from_a_restart_of_all_members() {
+    let mut world = World::start(8, 1);
+    let job = world.build_job();
+    world.submit_job(job);
+    world.run_for(to_duration(3));
+    (0..5).for_each(|member| world.boot_worker(get_member(member)));
+    world.run_load(to_duration(1000));
+    assert!(world.check_verdicts() < to_duration(300));
+}
+
+#[test]
+fn signers_with_a_late_clock_are_replaced() {
+    let mut world = World::start(9, 1);
+    for offset in [0, 1] {
+        world.get_node(world.get_follower(offset)).wall_offset_ms = 10_000;
+    }
+    world.run_load(to_duration(1000));
+    // A request that overtakes the previous attempt gets a used commitment, which costs one timeout.
+    world.assert_no_double_work(60);
+
+    world.get_node(world.get_follower(2)).wall_offset_ms = 10_000;
+    let result_count = world.ledger.results.len();
+    world.run_load(to_duration(400));
+    assert_eq!(world.ledger.results.len(), result_count);
+}
+
+#[test]
+fn slow_network_causes_no_suspicion() {
+    let mut world = World::start(10, 1);
+    world.delay = to_duration(10)..to_duration(14);
+    world.run_load(to_duration(5000));
+    world.assert_no_double_work(350);
+    let counters = world.get_status(world.get_coordinator()).counters;
+    assert_eq!(
+        (
+            world.get_term(),
+            counters.suspicion_count,
+            counters.epoch_count
+        ),
+        (1, 0, 1)
+    );
+}
+
+#[test]
+fn jobs_finish_despite_loss_and_reordering() {
+    for seed in 0..4 {
+        let mut world = World::start(seed, 2);
+        let mut rng = ChaCha8Rng::seed_from_u64(seed);
+        world.delay = to_duration(0)..to_duration(5);
+        world.filter = Box::new(move |_, _, message| {
+            !rng.random_bool(if message.is_bulk() { 0.001 } else { 0.05 })
+        });
+        world.run_load(to_duration(5000));
+        assert!(world.check_verdicts() < to_duration(3000));
+    }
+}

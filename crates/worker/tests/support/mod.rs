@@ -1,0 +1,390 @@
+//! Workers, a model ledger and a network in virtual time.
+
+#![allow(dead_code, clippy::unwrap_used)]
+
+pub mod ledger;
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use bulwark_protocol::{
+    ids::{BankId, FencingToken, GroupId, JobId, NodeId, WorkerId},
+    job::{Job, JobHeader, Outcome},
+    ledger_api::{GroupRequest, GroupResponse},
+    policy::{Policy, PolicyFile, PolicySet},
+    testing::TestCluster,
+    time::Timestamp,
+    wire,
+};
+use bulwark_worker::{
+    LedgerCall, Message, Now, Output, Worker, WorkerConfig, WorkerSetup, WorkerStatus,
+    message::Answer,
+};
+use bytes::Bytes;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use zeroize::Zeroizing;
+
+use self::ledger::Ledger;
+
+const WALL_ORIGIN: Timestamp = Timestamp(1_800_000_000_000);
+const CONTRIBUTOR_COUNT: u16 = 2;
+
+pub const fn to_duration(milliseconds: u64) -> Duration {
+    Duration::from_millis(milliseconds)
+}
+
+/// Returns a member of group 0, which gets all jobs.
+pub const fn get_member(member: u8) -> WorkerId {
+    WorkerId {
+        group: GroupId(0),
+        member,
+    }
+}
+
+enum Event {
+    Message(WorkerId, WorkerId, Bytes),
+    Request(WorkerId, LedgerCall, GroupRequest),
+    /// Carries the caller's boot count, since a connection ends with its process.
+    Response(WorkerId, u32, LedgerCall, GroupResponse),
+}
+
+#[derive(Default)]
+pub struct Node {
+    pub worker: Option<Worker>,
+    pub key_file: Option<Zeroizing<Vec<u8>>>,
+    pub pause_end_time: Duration,
+    pub wall_offset_ms: u64,
+    pub is_cut_off_from_ledger: bool,
+    boot_count: u32,
+}
+
+/// Returns whether a message from the first worker to the second is delivered.
+pub type Filter = Box<dyn FnMut(WorkerId, WorkerId, &Message) -> bool>;
+
+pub struct World {
+    pub now: Duration,
+    pub rng: ChaCha8Rng,
+    pub cluster: TestCluster,
+    pub policy: Policy,
+    pub config: WorkerConfig,
+    pub nodes: BTreeMap<WorkerId, Node>,
+    pub ledger: Ledger,
+    pub filter: Filter,
+    pub delay: std::ops::Range<Duration>,
+    /// Each job with its submission time and its expected `exposure_ok`.
+    pub jobs: Vec<(JobHeader, Duration, bool)>,
+    events: BTreeMap<(Duration, u64), Event>,
+    event_count: u64,
+    sent_shares: BTreeMap<(WorkerId, FencingToken, u8), Bytes>,
+}
+
+impl World {
+    /// Starts `group_count` groups with a small policy, and runs until all workers are ready.
+    pub fn start(seed: u64, group_count: u16) -> Self {
+        let mut file = PolicyFile::default();
+        file.rules.scenarios.truncate(2);
+        file.rules.min_passed_scenarios = 1;
+        let policy = Policy::new(file).unwrap();
+        let job_block_count = policy.count_blocks(CONTRIBUTOR_COUNT.into());
+        let config = WorkerConfig {
+            batch_block_count: 80,
+            pool_block_count: 32 * job_block_count,
+            ..WorkerConfig::default()
+        };
+        let mut rng = ChaCha8Rng::seed_from_u64(seed);
+        let mut world = Self {
+            now: Duration::ZERO,
+            cluster: TestCluster::new(8, group_count, &mut rng),
+            rng,
+            policy,
+            config,
+            nodes: BTreeMap::new(),
+            ledger: Ledger::default(),
+            filter: Box::new(|_, _, _| true),
+            delay: Duration::from_micros(200)..Duration::from_micros(900),
+            jobs: Vec::new(),
+            events: BTreeMap::new(),
+            event_count: 0,
+            sent_shares: BTreeMap::new(),
+        };
+        for group in (0..group_count).map(GroupId) {
+            (0..5).for_each(|member| world.boot_worker(WorkerId { group, member }));
+        }
+        world.run_for(to_duration(1500));
+        assert!(
+            world
+                .nodes
+                .keys()
+                .all(|&id| world.get_status(id).is_ready())
+        );
+        world
+    }
+
+    fn get_now(&self, id: WorkerId) -> Now {
+        Now {
+            monotonic: self.now,
+            wall: WALL_ORIGIN.add_ms(self.now.as_millis() as u64 + self.nodes[&id].wall_offset_ms),
+        }
+    }
+
+    pub fn get_node(&mut self, id: WorkerId) -> &mut Node {
+        self.nodes.entry(id).or_default()
+    }
+
+    pub fn get_status(&self, id: WorkerId) -> WorkerStatus {
+        self.nodes[&id].worker.as_ref().unwrap().get_status()
+    }
+
+    pub fn get_coordinator(&self) -> WorkerId {
+        get_member(self.ledger.groups[&GroupId(0)].record.coordinator)
+    }
+
+    /// Returns the member of group 0 that is `offset` after the coordinator.
+    pub fn get_follower(&self, offset: u8) -> WorkerId {
+        get_member((self.get_coordinator().member + offset) % 5)
+    }
+
+    pub fn get_term(&self) -> u64 {
+        self.ledger.groups[&GroupId(0)].record.term
+    }
+
+    pub fn boot_worker(&mut self, id: WorkerId) {
+        let mut policies = PolicySet::default();
+        policies.insert(self.policy.clone()).unwrap();
+        let setup = WorkerSetup {
+            id,
+            config: self.config.clone(),
+            topology: Arc::new(self.cluster.topology.clone()),
+            policies: Arc::new(policies),
+            secret: self.cluster.secrets[&NodeId::Worker(id)].clone(),
+            key_file: self.get_node(id).key_file.clone(),
+            seed: self.rng.random(),
+        };
+        self.get_node(id).worker = Some(Worker::new(setup, self.get_now(id)));
+        self.get_node(id).boot_count += 1;
+    }
+
+    pub fn kill_worker(&mut self, id: WorkerId) {
+        self.get_node(id).worker = None;
+    }
+
+    pub fn pause_worker(&mut self, id: WorkerId, duration: Duration) {
+        self.get_node(id).pause_end_time = self.now + duration;
+    }
+
+    /// Seals a job whose balance is exactly at the exposure limit, or one cent above it.
+    pub fn build_job(&mut self) -> Job {
+        let deadline = WALL_ORIGIN.add_ms(self.now.as_millis() as u64 + 3000);
+        let header = self.cluster.build_header(
+            JobId(self.rng.random()),
+            &self.policy,
+            deadline,
+            CONTRIBUTOR_COUNT,
+        );
+        let exposure_ok: bool = self.rng.random();
+        self.jobs.push((header.clone(), self.now, exposure_ok));
+        let positions = [
+            [3_000_000, 0, 100],
+            [2_000_000 + u64::from(!exposure_ok), 0, 100],
+        ];
+        self.cluster
+            .seal_job(
+                header,
+                &self.policy,
+                [100_000, 1_000_000, 100],
+                &positions,
+                &mut self.rng,
+            )
+            .unwrap()
+    }
+
+    pub fn submit_job(&mut self, job: Job) {
+        self.ledger
+            .groups
+            .get_mut(&GroupId(0))
+            .unwrap()
+            .queue
+            .push_back((Arc::new(job), 0));
+    }
+
+    /// Submits 25 jobs per second.
+    pub fn run_load(&mut self, duration: Duration) {
+        for _ in 0..duration.as_millis() / 40 {
+            let job = self.build_job();
+            self.submit_job(job);
+            self.run_for(to_duration(40));
+        }
+    }
+
+    /// Returns the verified outcome of the job `header`.
+    pub fn get_outcome(&self, header: &JobHeader) -> Outcome {
+        let (result, _) = self
+            .ledger
+            .results
+            .get(&header.job_id)
+            .expect("the job has a result");
+        assert!(
+            result.is_valid(
+                header,
+                &self.ledger.groups[&GroupId(0)]
+                    .record
+                    .key
+                    .as_ref()
+                    .unwrap()
+                    .public_key
+            )
+        );
+        result.outcome
+    }
+
+    /// Lets the jobs finish, checks every verdict and returns the longest latency.
+    pub fn check_verdicts(&mut self) -> Duration {
+        self.run_for(to_duration(1500));
+        let check_job = |(header, time, exposure_ok): &(JobHeader, Duration, bool)| {
+            let Outcome::Succeeded {
+                masked_verdict,
+                mask_commitment,
+            } = self.get_outcome(header)
+            else {
+                panic!("job {} failed", header.job_id);
+            };
+            let (result, end_time) = &self.ledger.results[&header.job_id];
+            let key =
+                self.cluster.secrets[&NodeId::Bank(BankId(0))].derive_verdict_key(header.job_id);
+            let verdict = key
+                .unmask_verdict(
+                    result.group,
+                    result.attempt,
+                    masked_verdict,
+                    mask_commitment,
+                )
+                .unwrap();
+            assert_eq!((verdict.exposure_ok, verdict.dti_ok), (*exposure_ok, true));
+            *end_time - *time
+        };
+        self.jobs.iter().map(check_job).max().unwrap()
+    }
+
+    /// Asserts that every job is right, took less than `max_latency_ms` and needed one lease.
+    #[track_caller]
+    pub fn assert_no_double_work(&mut self, max_latency_ms: u64) {
+        let latency = self.check_verdicts();
+        assert!(latency < to_duration(max_latency_ms), "latency {latency:?}");
+        assert_eq!(self.ledger.lease_count, self.jobs.len() as u64);
+    }
+
+    pub fn run_for(&mut self, duration: Duration) {
+        let end_time = self.now + duration;
+        while self.now < end_time {
+            self.ledger.advance(self.now);
+            for (id, call, response) in std::mem::take(&mut self.ledger.responses) {
+                self.schedule_event(Event::Response(
+                    id,
+                    self.nodes[&id].boot_count,
+                    call,
+                    response,
+                ));
+            }
+            let timers = self.nodes.iter().filter_map(|(&id, node)| {
+                Some((
+                    node.worker
+                        .as_ref()?
+                        .get_next_timeout()
+                        .max(node.pause_end_time),
+                    id,
+                ))
+            });
+            let (timer_time, id) = timers.min().unwrap();
+            let event_time = self
+                .events
+                .first_key_value()
+                .map_or(Duration::MAX, |(key, _)| key.0);
+            self.now = self.now.max(timer_time.min(event_time).min(end_time));
+            if event_time <= self.now {
+                let (_, event) = self.events.pop_first().unwrap();
+                self.deliver_event(event);
+            } else if timer_time <= self.now {
+                self.call_worker(id, Worker::handle_timeout);
+            }
+        }
+    }
+
+    fn schedule_event(&mut self, event: Event) {
+        let time = self.now + self.rng.random_range(self.delay.clone());
+        self.insert_event(time, event);
+    }
+
+    fn insert_event(&mut self, time: Duration, event: Event) {
+        self.event_count += 1;
+        self.events.insert((time, self.event_count), event);
+    }
+
+    pub fn inject_message(&mut self, sender: WorkerId, recipient: WorkerId, message: &Message) {
+        self.schedule_event(Event::Message(sender, recipient, wire::encode(message)));
+    }
+
+    fn deliver_event(&mut self, event: Event) {
+        match event {
+            Event::Message(_, id, _) | Event::Response(id, ..)
+                if self.nodes[&id].pause_end_time > self.now =>
+            {
+                self.insert_event(self.nodes[&id].pause_end_time, event);
+            }
+            Event::Request(id, ..) | Event::Response(id, ..)
+                if self.nodes[&id].is_cut_off_from_ledger => {}
+            Event::Response(id, boot_count, ..) if self.nodes[&id].boot_count != boot_count => {}
+            Event::Message(sender, id, bytes) => self.call_worker(id, |worker, now| {
+                worker.handle_message(now, sender, wire::decode(&bytes).unwrap())
+            }),
+            Event::Request(id, call, request) => {
+                self.ledger.handle_request(self.now, id, call, request)
+            }
+            Event::Response(id, _, call, response) => self.call_worker(id, |worker, now| {
+                worker.handle_ledger_response(now, call, response)
+            }),
+        }
+    }
+
+    pub fn call_worker(&mut self, id: WorkerId, call: impl FnOnce(&mut Worker, Now)) {
+        let now = self.get_now(id);
+        let Some(worker) = &mut self.get_node(id).worker else {
+            return;
+        };
+        call(worker, now);
+        let outputs: Vec<_> = std::iter::from_fn(|| worker.poll_output()).collect();
+        for output in outputs {
+            match output {
+                Output::Send(recipient, message) => {
+                    self.check_message(id, recipient, &message);
+                    if (self.filter)(id, recipient, &message) {
+                        self.inject_message(id, recipient, &message);
+                    }
+                }
+                Output::CallLedger(call, request) => {
+                    self.schedule_event(Event::Request(id, call, request))
+                }
+                Output::StoreKey(file) => self.get_node(id).key_file = Some(file),
+            }
+        }
+    }
+
+    /// Asserts that guests get no inputs or openings, and that a member's shares of a round never change.
+    fn check_message(&mut self, sender: WorkerId, recipient: WorkerId, message: &Message) {
+        assert!(
+            sender.group == recipient.group
+                || matches!(
+                    message,
+                    Message::Generation(_) | Message::Invitation { .. } | Message::GuestStatus(_)
+                )
+        );
+        if let Message::Answer(token, Answer::Shares(answer)) = message {
+            assert!(
+                *self
+                    .sent_shares
+                    .entry((sender, *token, answer.round))
+                    .or_insert(answer.shares.clone())
+                    == answer.shares
+            );
+        }
+    }
+}
