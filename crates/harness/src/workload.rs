@@ -190,8 +190,10 @@ impl Population {
 mod tests {
     use std::collections::BTreeSet;
 
+    use bulwark_protocol::policy::PolicyFile;
+
     use super::*;
-    use crate::{plaintext::compute_verdict, testing::build_policy};
+    use crate::plaintext::compute_verdict;
 
     fn build_workload() -> Workload {
         Workload {
@@ -211,13 +213,15 @@ mod tests {
         let entries = population.generate_trace(&build_workload(), 0, |_| true);
         assert!((9600..10_400).contains(&entries.len()));
         let mut books = population.build_books();
+        let rules = serde_json::to_value(PolicyFile::default().rules).unwrap();
+        let policy = serde_json::from_value(rules).unwrap();
         let mut verdicts = BTreeSet::new();
         for entry in &entries {
             assert!(CONTRIBUTOR_COUNT_RANGE.contains(&entry.positions.len()));
             for (&bank, &position) in &entry.positions {
                 assert!(books.insert(bank, &entry.borrower_id, position));
             }
-            let verdict = compute_verdict(&build_policy(), entry);
+            let verdict = compute_verdict(&policy, entry);
             verdicts.insert((verdict.dti_ok, verdict.exposure_ok, verdict.stress_ok));
         }
         assert_eq!(verdicts.len(), 8);

@@ -76,6 +76,12 @@ pub(super) fn check_job(
 
     if let Some(first) = observations.first() {
         checker.check_agreement(first, terminal, &observations);
+        if is_requeued(&observations) {
+            checker.report(
+                Rule::LinearizableRead,
+                "was leased, but a later request returned queued",
+            );
+        }
         checker.check_visibility(first.received_us);
         checker.check_deadline(first, terminal, &observations);
         if delivery.is_none() {
@@ -90,7 +96,7 @@ pub(super) fn check_job(
     }
     let delivered_us = delivery.map(|callback| callback.received_us);
     let job = CheckedJob {
-        summary: checker.build_summary(acknowledged_us, delivered_us, terminal, &observations),
+        summary: checker.build_summary(acknowledged_us, delivered_us, terminal),
         job_id: checker.job_id,
         acknowledged_us,
         settlement: terminal.map(|terminal| {
@@ -361,7 +367,6 @@ impl JobChecker<'_> {
         acknowledged_us: Option<u64>,
         delivered_us: Option<u64>,
         terminal: Option<&Observation>,
-        observations: &[Observation],
     ) -> JobSummary {
         let entry = &self.job.entry;
         let refusal = (self.job.exchanges.iter())
@@ -408,7 +413,6 @@ impl JobChecker<'_> {
                 .and_then(|document| document.verdict)
                 .is_some_and(|verdict| verdict.approved),
             is_near_cutoff,
-            is_requeued: is_requeued(observations),
         }
     }
 }

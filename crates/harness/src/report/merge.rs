@@ -94,15 +94,101 @@ fn check_totals(jobs: &[&JobSummary], totals: Option<LedgerTotals>, violations: 
             format!("the ledger counts {totals:?}, but the clients saw {counts:?}"),
         );
     }
-    // A job returns to the queue only by losing a lease.
-    let requeued_count = jobs.iter().filter(|job| job.is_requeued).count() as u64;
-    let lost_lease_count = totals
-        .lease_count
-        .saturating_sub(totals.succeeded_count + totals.failed_count);
-    if requeued_count > lost_lease_count {
-        let description = format!(
-            "{requeued_count} jobs were read as queued after leased, but {lost_lease_count} leases were lost"
-        );
-        violations.add(Rule::LinearizableRead, description);
+}
+
+#[cfg(test)]
+mod tests {
+    use bulwark_protocol::{ids::BankId, time::Timestamp};
+
+    use super::*;
+    use crate::report::{GeneratorStatistics, JobOutcome, RunDescription};
+
+    /// Returns the part of one of two banks, each of which has one job.
+    fn build_part(bank_index: u8) -> RunPart {
+        let bank = BankId(bank_index.into());
+        RunPart {
+            run: RunDescription {
+                seed: 1,
+                start_time: Timestamp(0),
+                duration_seconds: 2.0,
+                bank_count: 2,
+                group_count: 1,
+                shard_count: 1,
+            },
+            banks: vec![bank],
+            jwks: Default::default(),
+            jobs: vec![JobSummary {
+                bank,
+                arrival_us: u64::from(bank_index) * 1_000_000,
+                outcome: JobOutcome::OnTime,
+                response_delay_us: Some(5000),
+                callback_delay_us: Some(20_000),
+                job_id_suffix: Some([bank_index; 8]),
+                is_approved: true,
+                is_near_cutoff: false,
+            }],
+            violations: Violations::default(),
+            ledger_totals: Some(LedgerTotals {
+                admitted_count: 2,
+                succeeded_count: 2,
+                ..LedgerTotals::default()
+            }),
+            stock_samples: Vec::new(),
+            usage: Default::default(),
+            faults: Vec::new(),
+            generator: GeneratorStatistics::default(),
+        }
+    }
+
+    fn list_broken_rules(parts: &[RunPart]) -> Vec<Rule> {
+        merge_parts(parts)
+            .unwrap()
+            .violations
+            .0
+            .into_keys()
+            .collect()
+    }
+
+    #[test]
+    fn part_files_merge_into_one_report() {
+        let parts = [0, 1].map(|bank_index| {
+            let file = tempfile::NamedTempFile::new().unwrap();
+            std::fs::write(&file, build_part(bank_index).encode().unwrap()).unwrap();
+            RunPart::read(file.path()).unwrap()
+        });
+        let report = serde_json::to_value(merge_parts(&parts).unwrap()).unwrap();
+        assert_eq!(report["violation_count"], 0);
+        assert_eq!(report["goodput_per_second"], 1.0);
+        assert_eq!(report["latency_ms"]["p99"], 20.0);
+        assert_eq!(report["longest_write_outage_ms"], 5.0);
+        assert_eq!(report["per_bank"]["bank-01"]["on_time_count"], 1);
+        assert_eq!(report["per_second"][1]["offered_count"], 1);
+    }
+
+    #[test]
+    fn missing_repeated_and_foreign_parts_are_refused() {
+        let mut foreign = build_part(1);
+        foreign.run.seed = 2;
+        for (parts, expected) in [
+            (vec![build_part(0)], "1 of the 2 banks"),
+            (vec![build_part(0), build_part(0)], "two parts have bank-00"),
+            (vec![build_part(0), foreign], "different runs"),
+        ] {
+            assert!(
+                merge_parts(&parts)
+                    .unwrap_err()
+                    .to_string()
+                    .contains(expected)
+            );
+        }
+    }
+
+    #[test]
+    fn shared_job_id_and_unseen_job_are_violations() {
+        let mut parts = [build_part(0), build_part(1)];
+        parts[1].jobs[0].job_id_suffix = parts[0].jobs[0].job_id_suffix;
+        assert_eq!(list_broken_rules(&parts), [Rule::IdempotentSubmission]);
+        parts[1].jobs.clear();
+        assert_eq!(list_broken_rules(&parts), [Rule::ConsistentTotals]);
     }
 }

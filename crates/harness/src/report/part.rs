@@ -54,8 +54,6 @@ pub(crate) struct JobSummary {
     pub is_approved: bool,
     /// The job succeeded at most 50 ms before its cut-off.
     pub is_near_cutoff: bool,
-    /// A read saw the job queued after another had seen it leased.
-    pub is_requeued: bool,
 }
 
 /// What all parts of one run have in common.
@@ -71,7 +69,7 @@ pub(crate) struct RunDescription {
 }
 
 /// The cost and the accuracy of one load generator.
-#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, Default, Serialize, Deserialize)]
 pub(crate) struct GeneratorStatistics {
     pub cpu_seconds: f64,
     /// From a job's scheduled arrival to its first request.
