@@ -48,8 +48,8 @@ pub fn run_node(arguments: &NodeArguments) -> anyhow::Result<()> {
     end_with_parent()?;
     bulwark_node::run_node(arguments.load_config()?, |context| async move {
         match context.config.node {
-            NodeId::Bank(_) => anyhow::bail!("this build has no agent"),
-            NodeId::Ledger(_) => anyhow::bail!("this build has no ledger"),
+            NodeId::Bank(_) => bulwark_agent::run(context).await,
+            NodeId::Ledger(_) => bulwark_ledger::run(context).await,
             NodeId::Worker(_) => anyhow::bail!("this build has no worker"),
         }
     })
