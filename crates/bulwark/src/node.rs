@@ -50,7 +50,7 @@ pub fn run_node(arguments: &NodeArguments) -> anyhow::Result<()> {
         match context.config.node {
             NodeId::Bank(_) => bulwark_agent::run(context).await,
             NodeId::Ledger(_) => bulwark_ledger::run(context).await,
-            NodeId::Worker(_) => anyhow::bail!("this build has no worker"),
+            NodeId::Worker(_) => bulwark_worker::run(context).await,
         }
     })
 }
@@ -59,7 +59,7 @@ pub fn run_ledger_command(command: LedgerCommand) -> anyhow::Result<()> {
     match command {
         LedgerCommand::Init(node) => {
             let directory = node.resolve_replica_directory()?;
-            bulwark_consensus::initialize(&directory).context(directory.display().to_string())?;
+            bulwark_ledger::initialize(&directory)?;
             println!("initialized {}", directory.display());
         }
         LedgerCommand::ForceRecovery {

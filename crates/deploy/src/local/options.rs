@@ -5,7 +5,7 @@ use std::{
     path::{self, PathBuf},
 };
 
-use bulwark_agent::{AgentConfig, PositionSourceConfig};
+use bulwark_agent::{AgentConfig, Book, PositionSourceConfig, parse_callback_url};
 use bulwark_protocol::{
     GROUP_SIZE, REPLICA_COUNT,
     ids::{BankId, GroupId, NodeId, ReplicaId, ShardId, WorkerId},
@@ -81,7 +81,30 @@ impl ClusterOptions {
         if let Some(directory) = &self.positions_directory {
             std::fs::read_dir(directory).with_path(directory)?;
         }
+        for bank in (0..self.bank_count).map(BankId) {
+            if let Some(PositionSourceConfig::Csv { path }) = self.find_positions(bank)? {
+                Book::read(&path).map_err(|error| DeployError::Invalid(error.to_string()))?;
+            }
+        }
+        for (&bank, url) in &self.callback_urls {
+            parse_callback_url(&expand_callback_url(url, bank))
+                .map_err(|error| DeployError::Invalid(format!("{error:#}")))?;
+        }
         Ok(())
+    }
+
+    fn find_positions(&self, bank: BankId) -> Result<Option<PositionSourceConfig>, DeployError> {
+        let Some(directory) = &self.positions_directory else {
+            return Ok(None);
+        };
+        let path = path::absolute(directory.join(format!("{bank}.csv"))).with_path(directory)?;
+        // A dangling link or an unreadable entry is a broken file, not an empty book.
+        Ok(Some(match path.symlink_metadata() {
+            Err(error) if error.kind() == std::io::ErrorKind::NotFound => {
+                PositionSourceConfig::None
+            }
+            _ => PositionSourceConfig::Csv { path },
+        }))
     }
 
     pub(super) fn build_plan(&self, ports: &mut PortReservation) -> Result<Plan, DeployError> {
@@ -119,16 +142,8 @@ impl ClusterOptions {
         bank: BankId,
         agent: &mut AgentConfig,
     ) -> Result<(), DeployError> {
-        if let Some(directory) = &self.positions_directory {
-            let path =
-                path::absolute(directory.join(format!("{bank}.csv"))).with_path(directory)?;
-            // A dangling link or an unreadable entry is a broken file, not an empty book.
-            agent.positions = match path.symlink_metadata() {
-                Err(error) if error.kind() == std::io::ErrorKind::NotFound => {
-                    PositionSourceConfig::None
-                }
-                _ => PositionSourceConfig::Csv { path },
-            };
+        if let Some(positions) = self.find_positions(bank)? {
+            agent.positions = positions;
         }
         if let Some(url) = self.callback_urls.get(&bank) {
             agent.callback_url = Some(expand_callback_url(url, bank));
