@@ -75,7 +75,7 @@ impl From<&Arc<Policy>> for PolicyDocument {
             max_exposure_months: rules.max_exposure_months,
             min_passed_scenarios: rules.min_passed_scenarios,
             scenarios: scenarios.collect(),
-            triple_count: policy.count_blocks(1) * BLOCK_TRIPLE_COUNT as u64,
+            triple_count: policy.count_blocks(1) * BLOCK_TRIPLE_COUNT,
         }
     }
 }
@@ -175,7 +175,7 @@ pub async fn get_cluster(State(agent): State<Arc<Agent>>) -> Json<ClusterStatus>
     };
     let shards = join_all(agent.shards.keys().copied().map(read_directory)).await;
     Json(ClusterStatus {
-        block_triple_count: BLOCK_TRIPLE_COUNT as u64,
+        block_triple_count: BLOCK_TRIPLE_COUNT,
         shards: shards.into_iter().collect(),
     })
 }

@@ -1,0 +1,186 @@
+//! The agent's answers when the ledger or another bank behaves in a scripted way.
+
+mod support;
+
+use bulwark_protocol::{
+    agent_api::{ContributionRequest, ContributionResponse},
+    ids::{BankId, Digest, GroupId, JobId},
+    job::{JobHeader, MAX_SEALED_INPUT_BYTES, SealedInput},
+    ledger_api::{BankRequest, BankResponse, JobRecord, JobState},
+    wire,
+};
+use futures::future::join_all;
+use support::{JOB_TIMEOUT_MS, LEDGER_START_TIME, TestWorld};
+
+const OVERLOADED: BankResponse = BankResponse::Overloaded {
+    retry_after_ms: 250,
+};
+
+fn build_job_response(header: &JobHeader, state: JobState) -> BankResponse {
+    BankResponse::Job(JobRecord {
+        header: header.clone(),
+        fee_cents: 25,
+        state,
+    })
+}
+
+#[tokio::test]
+async fn deadline_is_in_ledger_time_and_counts_from_the_arrival() {
+    let mut world = TestWorld::start().await;
+    let _response = world.post_check("key", "bank-01");
+    let (request, _) = world.receive_contribution_request().await;
+    let earliest = LEDGER_START_TIME.add_ms(JOB_TIMEOUT_MS);
+    let latest = earliest.add_ms(world.started_at.elapsed().as_millis() as u64);
+    let deadline = request.header.deadline;
+    assert!((earliest.subtract_ms(1000)..=latest).contains(&deadline));
+    // The responder was dropped, so the agent asks again, for the same job.
+    let (retry, _) = world.receive_contribution_request().await;
+    assert_eq!(retry.header, request.header);
+}
+
+#[tokio::test]
+async fn refusal_after_an_unknown_outcome_is_not_a_4xx() {
+    let mut world = TestWorld::start().await;
+    let response = world.post_check("key", "bank-00");
+    loop {
+        let call = world.receive_ledger_call().await;
+        if matches!(call.request, BankRequest::Submit(_)) {
+            break call.respond_with_unknown_outcome();
+        }
+    }
+    let (status, _) = (world.answer_until_finished(response, |_| OVERLOADED).await).unwrap();
+    assert_eq!(status, 503);
+}
+
+#[tokio::test]
+async fn after_a_refusal_no_contributor_is_asked_for_a_job_that_would_be_refused() {
+    let mut world = TestWorld::start().await;
+    for (key, contributor) in [("first", "bank-00"), ("second", "bank-01")] {
+        let response = world.post_check(key, contributor);
+        let (status, problem) =
+            (world.answer_until_finished(response, |_| OVERLOADED).await).unwrap();
+        assert_eq!((status, &problem["retry_after_ms"]), (429, &250.into()));
+    }
+    assert!(world.peer.1.try_recv().is_none());
+}
+
+#[tokio::test]
+async fn unusable_contribution_is_424_and_nothing_is_submitted() {
+    let oversized = SealedInput(vec![0; MAX_SEALED_INPUT_BYTES + 1].into());
+    let mut world = TestWorld::start().await;
+    for payload in [
+        wire::encode(&ContributionResponse::Refused("no".repeat(100_000))),
+        wire::encode(&ContributionResponse::Sealed(oversized)),
+        vec![0xff; 3].into(),
+    ] {
+        let response = world.post_check("key", "bank-01");
+        world
+            .receive_contribution_request()
+            .await
+            .1
+            .respond(payload);
+        let answer_lookup = |request: &BankRequest| {
+            assert!(matches!(request, BankRequest::GetJob { .. }));
+            BankResponse::NotFound
+        };
+        let (status, problem) =
+            (world.answer_until_finished(response, answer_lookup).await).unwrap();
+        assert_eq!((status, &problem["bank"]), (424, &"bank-01".into()));
+        assert!(problem.to_string().len() < 1000);
+    }
+}
+
+#[tokio::test]
+async fn saved_job_is_returned_although_its_contributor_refuses_or_is_silent() {
+    let mut world = TestWorld::start().await;
+    for is_silent in [false, true] {
+        let response = world.post_check("key", "bank-01");
+        let (request, responder) = world.receive_contribution_request().await;
+        if !is_silent {
+            responder.respond(wire::encode(&ContributionResponse::Refused("no".into())));
+        }
+        let get_job = |_: &BankRequest| build_job_response(&request.header, JobState::Leased);
+        let (status, document) = (world.answer_until_finished(response, get_job).await).unwrap();
+        assert_eq!((status, &document["state"]), (202, &"leased".into()));
+    }
+}
+
+#[tokio::test]
+async fn concurrent_repeats_all_get_the_job_from_a_ledger_response_of_their_own() {
+    let mut world = TestWorld::start().await;
+    let responses = join_all((0..20).map(|_| world.post_check("key", "bank-00")));
+    let (mut saved_header, mut response_count) = (None, 0);
+    let answer = |request: &BankRequest| {
+        if let BankRequest::Submit(job) = request {
+            saved_header.get_or_insert(job.header.clone());
+        }
+        saved_header
+            .as_ref()
+            .map_or(BankResponse::NotFound, |header| {
+                response_count += 1;
+                build_job_response(header, JobState::Queued)
+            })
+    };
+    let responses = world.answer_until_finished(responses, answer).await;
+    let job_id = saved_header.unwrap().job_id.to_string();
+    for (status, document) in responses.into_iter().map(Result::unwrap) {
+        assert_eq!((status, document["job_id"].as_str()), (202, Some(&*job_id)));
+    }
+    assert!(response_count >= 20);
+}
+
+#[tokio::test]
+async fn contributor_refuses_every_invalid_header() {
+    let world = TestWorld::start().await;
+    let valid_header = JobHeader {
+        submitter: BankId(1),
+        ..(world.cluster).build_header(JobId([7; 16]), &world.policy, LEDGER_START_TIME, 2)
+    };
+    let request_position = |header| {
+        let borrower_id = "b-1".to_owned();
+        world.call_agent(wire::encode(&ContributionRequest {
+            header,
+            borrower_id,
+        }))
+    };
+    let response = request_position(valid_header.clone()).await;
+    assert!(matches!(response, ContributionResponse::Sealed(_)));
+    type Edit = fn(&mut JobHeader);
+    let cases: [(Edit, &str); 7] = [
+        (
+            |header| header.submitter = BankId(2),
+            "not the job's submitter",
+        ),
+        (
+            |header| header.submitter = BankId(0),
+            "not the job's submitter",
+        ),
+        (
+            |header| header.contributors = vec![BankId(1)],
+            "not one of the job's contributors",
+        ),
+        (
+            |header| header.contributors = vec![BankId(0); 2],
+            "repeated",
+        ),
+        (
+            |header| header.policy_digest = Digest::default(),
+            "not approved",
+        ),
+        (
+            |header| header.candidates = vec![GroupId(9)],
+            "group 9 is not in the job's shard",
+        ),
+        (|header| header.candidates = vec![GroupId(0); 2], "distinct"),
+    ];
+    for (edit, expected) in cases {
+        let mut header = valid_header.clone();
+        edit(&mut header);
+        let response = request_position(header).await;
+        let is_refused =
+            matches!(&response, ContributionResponse::Refused(reason) if reason.contains(expected));
+        assert!(is_refused, "{expected}: {response:?}");
+    }
+    let response = world.call_agent(vec![0xff; 100_000].into()).await;
+    assert!(matches!(response, ContributionResponse::Refused(_)));
+}

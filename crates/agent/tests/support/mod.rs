@@ -1,0 +1,231 @@
+//! A real agent of bank 0 on loopback, with a scripted ledger and scripted other banks.
+
+#![allow(clippy::unwrap_used)]
+
+use std::{
+    net::{SocketAddr, TcpListener},
+    time::Duration,
+};
+
+use bulwark_agent::{AgentConfig, PositionSourceConfig};
+use bulwark_node::NodeContext;
+use bulwark_protocol::{
+    agent_api::{ContributionRequest, ContributionResponse},
+    ids::{BankId, NodeId, ReplicaId, ShardId},
+    ledger_api::{
+        BankRequest, BankResponse, Directory, GroupStatus, LeaderHint, LedgerRequest,
+        LedgerResponse,
+    },
+    policy::{Policy, PolicyFile, PolicySet},
+    testing::TestCluster,
+    time::Timestamp,
+    wire,
+};
+use bulwark_transport::{Channel, Inbox, Network, Responder, testing::TestNetwork};
+use bytes::Bytes;
+use http_body_util::{BodyExt, Full};
+use hyper::Request;
+use hyper_util::{client::legacy::Client, rt::TokioExecutor};
+use rand::SeedableRng;
+use rand_chacha::ChaCha8Rng;
+use serde_json::{Value, json};
+use tempfile::TempDir;
+use tokio::{
+    sync::mpsc,
+    task::JoinHandle,
+    time::{Instant, sleep, timeout},
+};
+
+/// Decades from the wall clock, which must play no part in a deadline.
+pub const LEDGER_START_TIME: Timestamp = Timestamp(1_000_000_000);
+pub const JOB_TIMEOUT_MS: u64 = 60_000;
+const LEADER: LeaderHint = LeaderHint {
+    term: 1,
+    replica: 0,
+};
+const WAIT_TIMEOUT: Duration = Duration::from_secs(30);
+
+/// A request that waits for the test's answer.
+pub struct LedgerCall {
+    pub request: BankRequest,
+    responder: Responder,
+}
+
+impl LedgerCall {
+    pub fn respond(self, response: BankResponse) {
+        (self.responder).respond(wire::encode(&LedgerResponse::Bank(response)));
+    }
+
+    pub fn respond_with_unknown_outcome(self) {
+        (self.responder).respond(wire::encode(&LedgerResponse::OutcomeUnknown));
+    }
+}
+
+pub struct TestWorld {
+    pub cluster: TestCluster,
+    pub policy: Policy,
+    pub started_at: Instant,
+    /// The network and the inbox of bank 1.
+    pub peer: (Network, Inbox),
+    ledger_calls: mpsc::UnboundedReceiver<LedgerCall>,
+    config: AgentConfig,
+    _resources: (TestNetwork, TempDir),
+}
+
+impl TestWorld {
+    pub async fn start() -> Self {
+        let mut rng = ChaCha8Rng::seed_from_u64(1);
+        let cluster = TestCluster::new(5, 2, &mut rng);
+        let network = TestNetwork::new(cluster.topology.clone());
+        let policy = Policy::new(PolicyFile::default()).unwrap();
+        let mut policies = PolicySet::default();
+        policies.insert(policy.clone()).unwrap();
+        let directory = tempfile::tempdir().unwrap();
+        let node = NodeId::Bank(BankId(0));
+        let secret = cluster.secrets[&node].clone();
+        let mut context =
+            NodeContext::build_for_test(&network, node, secret, policies, directory.path());
+        let config =
+            AgentConfig::generate(find_free_address(), PositionSourceConfig::None, &mut rng);
+        context.agent_table = Some(toml::Table::try_from(&config).unwrap());
+        let readiness = context.readiness.clone();
+        let started_at = Instant::now();
+        let (sender, ledger_calls) = mpsc::unbounded_channel();
+        let replica = network.start_node(NodeId::Ledger(ReplicaId {
+            shard: ShardId(0),
+            replica: 0,
+        }));
+        tokio::spawn(serve_ledger(replica, started_at, sender));
+        let agent = tokio::spawn(async { bulwark_agent::run(context).await.unwrap() });
+        while !readiness.is_ready() {
+            assert!(!agent.is_finished() && started_at.elapsed() < WAIT_TIMEOUT);
+            sleep(Duration::from_millis(5)).await;
+        }
+        Self {
+            cluster,
+            policy,
+            started_at,
+            peer: network.start_node(NodeId::Bank(BankId(1))),
+            ledger_calls,
+            config,
+            _resources: (network, directory),
+        }
+    }
+
+    /// Posts a check with one contributor, and returns the status and the body.
+    pub fn post_check(&self, key: &str, contributor: &str) -> JoinHandle<(u16, Value)> {
+        let body = json!({
+            "borrower_id": "b-1",
+            "contributors": [contributor],
+            "timeout_ms": JOB_TIMEOUT_MS,
+            "application": {"monthly_income_cents": 3, "requested_amount_cents": 2, "monthly_payment_cents": 1},
+        });
+        let request = Request::post(format!("http://{}/v1/checks", self.config.http_address))
+            .header(
+                "authorization",
+                format!("Bearer {}", self.config.api_token.expose()),
+            )
+            .header("idempotency-key", key)
+            .body(Full::<Bytes>::from(body.to_string()))
+            .unwrap();
+        tokio::spawn(async {
+            let client = Client::builder(TokioExecutor::new()).build_http();
+            let (parts, body) = client.request(request).await.unwrap().into_parts();
+            let body = body.collect().await.unwrap().to_bytes();
+            (
+                parts.status.as_u16(),
+                serde_json::from_slice(&body).unwrap(),
+            )
+        })
+    }
+
+    pub async fn receive_ledger_call(&mut self) -> LedgerCall {
+        (timeout(WAIT_TIMEOUT, self.ledger_calls.recv())
+            .await
+            .unwrap())
+        .unwrap()
+    }
+
+    /// Answers every ledger request with `get_response` until `task` ends.
+    pub async fn answer_until_finished<T>(
+        &mut self,
+        mut task: impl Future<Output = T> + Unpin,
+        mut get_response: impl FnMut(&BankRequest) -> BankResponse,
+    ) -> T {
+        loop {
+            tokio::select! {
+                output = &mut task => return output,
+                call = self.receive_ledger_call() => {
+                    let response = get_response(&call.request);
+                    call.respond(response);
+                }
+            }
+        }
+    }
+
+    /// Sends `payload` from bank 1 to the agent.
+    pub async fn call_agent(&self, payload: Bytes) -> ContributionResponse {
+        let call = (self.peer.0).call(
+            NodeId::Bank(BankId(0)),
+            Channel::Agent,
+            payload,
+            WAIT_TIMEOUT,
+        );
+        wire::decode(&call.await.unwrap()).unwrap()
+    }
+
+    /// Waits for the agent's next request to bank 1.
+    pub async fn receive_contribution_request(&mut self) -> (ContributionRequest, Responder) {
+        let incoming = (timeout(WAIT_TIMEOUT, self.peer.1.recv()).await.unwrap()).unwrap();
+        (wire::decode(&incoming.payload).unwrap(), incoming.responder)
+    }
+}
+
+fn find_free_address() -> SocketAddr {
+    (TcpListener::bind("127.0.0.1:0").unwrap().local_addr()).unwrap()
+}
+
+/// Answers the agent's background requests, and passes the others to the test.
+async fn serve_ledger(
+    (_network, mut inbox): (Network, Inbox),
+    started_at: Instant,
+    calls: mpsc::UnboundedSender<LedgerCall>,
+) {
+    let mut long_polls = Vec::new();
+    while let Some(incoming) = inbox.recv().await {
+        let responder = incoming.responder;
+        match wire::decode(&incoming.payload).unwrap() {
+            LedgerRequest::WatchLeader { known_term: 0, .. } => {
+                responder.respond(wire::encode(&LedgerResponse::Leader(Some(LEADER))));
+            }
+            LedgerRequest::Bank(request @ BankRequest::GetDirectory) => {
+                let time = LEDGER_START_TIME.add_ms(started_at.elapsed().as_millis() as u64);
+                LedgerCall { request, responder }.respond(build_directory(time));
+            }
+            LedgerRequest::Bank(request)
+                if !matches!(request, BankRequest::PollCallbacks { .. }) =>
+            {
+                drop(calls.send(LedgerCall { request, responder }));
+            }
+            _ => long_polls.push(responder),
+        }
+    }
+}
+
+fn build_directory(ledger_time: Timestamp) -> BankResponse {
+    BankResponse::Directory(Directory {
+        ledger_time,
+        leader: LEADER,
+        voter_mask: 1,
+        totals: Default::default(),
+        groups: vec![GroupStatus {
+            group: Default::default(),
+            is_available: true,
+            coordinator: 0,
+            stock_block_count: 10_000,
+            leased_count: 0,
+            queued_count: 0,
+            health: Default::default(),
+        }],
+    })
+}
