@@ -1,0 +1,127 @@
+//! Jobs whose inputs are wrong end in a signed failure, and no verdict is opened.
+
+mod support;
+
+use bulwark_mpc::{field::Fp, shamir};
+use bulwark_protocol::{
+    ids::{BankId, Digest, GroupId},
+    job::{FailureReason, Job, Outcome},
+    keys::RootSecret,
+    ledger_api::ReleaseReason,
+};
+use bulwark_worker::{Message, message::Answer};
+use support::{World, to_duration};
+
+/// The round that opens the masked verdict.
+const VERDICT_ROUND: u8 = 6;
+
+/// Returns a job whose first position is `value`, with an error in the shares of `wrong_member`.
+fn build_job_with_shares(world: &mut World, value: Fp, wrong_member: Option<u8>) -> Job {
+    let mut job = world.build_job();
+    let sealer = world
+        .cluster
+        .sealers
+        .get_mut(&BankId(0))
+        .expect("bank 0 exists");
+    let sealed = sealer.seal_shares(
+        &world.cluster.topology,
+        &job.header,
+        None,
+        &mut world.rng,
+        |rng| {
+            let mut shares = shamir::share(value, [Fp::random(rng), Fp::random(rng)]);
+            if let Some(member) = wrong_member {
+                shares[usize::from(member)] += Fp::ONE;
+            }
+            [shares; 3]
+        },
+    );
+    job.contributions[0] = sealed.expect("the header is valid");
+    job
+}
+
+#[track_caller]
+fn assert_failure(world: &mut World, job: Job, expected: FailureReason) {
+    let mut previous_filter = std::mem::replace(&mut world.filter, Box::new(|_, _, _| true));
+    world.filter = Box::new(move |sender, recipient, message| {
+        assert!(
+            !matches!(message, Message::Answer(_, Answer::Shares(shares)) if shares.round == VERDICT_ROUND)
+        );
+        previous_filter(sender, recipient, message)
+    });
+    let header = job.header.clone();
+    world.submit_job(job);
+    world.run_for(to_duration(200));
+    assert_eq!(world.get_outcome(&header), Outcome::Failed(expected));
+}
+
+/// Makes the agents seal to keys that the first `member_count` members do not have.
+fn build_job_with_unreadable_shares(world: &mut World, member_count: usize) -> Job {
+    let group = world
+        .cluster
+        .topology
+        .groups
+        .get_mut(&GroupId(0))
+        .expect("group 0 exists");
+    for member in &mut group.members[..member_count] {
+        member.sealing_key = RootSecret::generate(&mut world.rng).derive_sealing_key();
+    }
+    world.build_job()
+}
+
+#[test]
+fn wrong_share_of_any_member_is_detected() {
+    let mut world = World::start(1, 1);
+    for member in 0..5 {
+        let job = build_job_with_shares(&mut world, Fp::ONE, Some(member));
+        assert_failure(&mut world, job, FailureReason::InputInvalid);
+    }
+}
+
+#[test]
+fn wrong_share_of_a_slow_member_is_detected() {
+    let mut world = World::start(2, 1);
+    let slow_member = world.get_follower(3);
+    let job = build_job_with_shares(&mut world, Fp::ONE, Some(slow_member.member));
+    world.pause_worker(slow_member, to_duration(70));
+    assert_failure(&mut world, job, FailureReason::InputInvalid);
+}
+
+#[test]
+fn negative_amount_is_out_of_range() {
+    let mut world = World::start(3, 1);
+    let job = build_job_with_shares(&mut world, -Fp::ONE, None);
+    assert_failure(&mut world, job, FailureReason::InputOutOfRange);
+}
+
+#[test]
+fn contribution_to_another_job_is_invalid() {
+    let mut world = World::start(4, 1);
+    let mut job = world.build_job();
+    job.contributions[1] = world.build_job().contributions[1].clone();
+    assert_failure(&mut world, job, FailureReason::InputInvalid);
+}
+
+#[test]
+fn three_readable_shares_suffice_and_two_do_not() {
+    let mut world = World::start(5, 1);
+    let job = build_job_with_unreadable_shares(&mut world, 2);
+    world.submit_job(job);
+    world.assert_no_double_work(25);
+
+    let job = build_job_with_unreadable_shares(&mut world, 3);
+    assert_failure(&mut world, job, FailureReason::InputInvalid);
+}
+
+#[test]
+fn unknown_policy_and_wrong_block_count_are_released_as_unsupported() {
+    let mut world = World::start(6, 1);
+    let (mut first, mut second) = (world.build_job(), world.build_job());
+    first.header.policy_digest = Digest([1; 32]);
+    second.block_count += 1;
+    world.submit_job(first);
+    world.submit_job(second);
+    world.run_for(to_duration(100));
+    assert_eq!(world.ledger.releases, [ReleaseReason::Unsupported; 2]);
+    assert!(world.ledger.results.is_empty());
+}
