@@ -5,9 +5,9 @@ use std::sync::Arc;
 use bulwark_consensus::{AppliedEntry, Certification};
 use bulwark_protocol::{
     GROUP_SIZE,
-    ids::{BankId, Digest, EpochId, GroupId, JobId, WorkerId},
+    ids::{BankId, Digest, EpochId, FencingToken, GroupId, JobId, WorkerId},
     job::{BlockRange, Job, JobHeader, Lease, Outcome, SealedInput, SignedResult},
-    ledger_api::{GroupHealth, GroupReport, Offer},
+    ledger_api::{GroupHealth, GroupReport, JobRecord, JobState, Offer},
     time::Timestamp,
 };
 use bytes::Bytes;
@@ -15,6 +15,7 @@ use bytes::Bytes;
 use crate::{
     command::{Command, CommandResult, Submission},
     state::{Event, LedgerState},
+    store::TerminalEntry,
 };
 
 /// The `block_count` of [`build_job`].
@@ -66,6 +67,45 @@ pub fn build_result(lease: &Lease) -> SignedResult {
             mask_commitment: lease.challenge,
         },
         signature: Bytes::from(lease.challenge.0.repeat(2)),
+    }
+}
+
+/// Returns a success as entry `sequence` of a shard whose 60 banks submit in turn.
+pub fn build_terminal_entry(sequence: u64) -> TerminalEntry {
+    let decided_at = Timestamp(1_700_000_000_000 + sequence);
+    let bank = BankId((sequence % 60) as u16);
+    let job = build_job(
+        sequence,
+        bank,
+        &[GroupId(0), GroupId(1)],
+        decided_at.add_ms(2900),
+        0,
+    );
+    let lease = Lease {
+        token: FencingToken(sequence),
+        group: GroupId(0),
+        attempt: 0,
+        blocks: BlockRange {
+            epoch: EpochId::default(),
+            start: 0,
+            end: JOB_BLOCK_COUNT,
+        },
+        challenge: job.header.request_digest,
+        job: job.into(),
+    };
+    TerminalEntry {
+        sequence,
+        bank_sequence: sequence / 60 + 1,
+        appended_at: decided_at,
+        is_redelivery: false,
+        record: JobRecord {
+            header: lease.job.header.clone(),
+            fee_cents: FEE_CENTS,
+            state: JobState::Completed {
+                decided_at,
+                result: build_result(&lease),
+            },
+        },
     }
 }
 

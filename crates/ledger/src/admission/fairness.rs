@@ -19,11 +19,19 @@ struct Demand {
 pub(super) struct FairShares {
     demands: BTreeMap<BankId, Demand>,
     updated_at: Timestamp,
-    /// Capping every bank's offered count at this value gives the admitted total.
+    leased: f64,
+    /// Capping every bank's offered count at this value gives the shard's throughput.
     share: f64,
+    /// The highest admitted count of a bank that offers at least `share`.
+    max_heavy_admitted: f64,
 }
 
 impl FairShares {
+    pub fn record_lease(&mut self, block_count: u64, now: Timestamp) {
+        self.update_share(now);
+        self.leased += block_count as f64;
+    }
+
     pub fn record_request(
         &mut self,
         bank: BankId,
@@ -39,12 +47,17 @@ impl FairShares {
         }
     }
 
-    /// Returns the ratio of what `bank` gets to the fair share, or `None` if it asks for less than
-    /// that share. While nothing is refused, the share is the heaviest bank's demand.
+    /// Returns `None` if `bank` asks for less than the fair share, which is the largest demand while
+    /// nothing is refused. Otherwise returns its admitted rate over the highest among such heavy banks.
     pub fn compare_with_share(&mut self, bank: BankId, now: Timestamp) -> Option<f64> {
         self.update_share(now);
         let demand = self.demands.get(&bank)?;
-        (demand.offered >= 0.999 * self.share).then(|| demand.admitted / self.share.max(1.0))
+        self.is_heavy(demand)
+            .then(|| demand.admitted / self.max_heavy_admitted.max(1.0))
+    }
+
+    fn is_heavy(&self, demand: &Demand) -> bool {
+        demand.offered >= 0.999 * self.share
     }
 
     fn update_share(&mut self, now: Timestamp) {
@@ -54,18 +67,23 @@ impl FairShares {
         }
         self.updated_at = now;
         let decay = (-(elapsed_ms as f64) / WINDOW_MS).exp();
-        let mut remaining = 0.0;
+        self.leased *= decay;
+        let mut admitted_total = 0.0;
         let mut offered_counts = Vec::with_capacity(self.demands.len());
         for demand in self.demands.values_mut() {
             demand.offered *= decay;
             demand.admitted *= decay;
-            remaining += demand.admitted;
+            admitted_total += demand.admitted;
             offered_counts.push(demand.offered);
         }
+        // While a queue drains, the shard leases more than it admits.
+        let mut remaining = self.leased.max(admitted_total);
         offered_counts.sort_unstable_by(f64::total_cmp);
         for (index, &offered) in offered_counts.iter().enumerate() {
             self.share = offered.min(remaining / (offered_counts.len() - index) as f64);
             remaining -= self.share;
         }
+        let heavy_demands = self.demands.values().filter(|demand| self.is_heavy(demand));
+        self.max_heavy_admitted = heavy_demands.fold(0.0, |max, demand| demand.admitted.max(max));
     }
 }

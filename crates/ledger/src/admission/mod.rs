@@ -82,8 +82,13 @@ impl Admission {
             match *event {
                 Event::Leased {
                     group, block_count, ..
-                } => (self.groups.entry(group).or_default()).observe_lease(block_count),
-                Event::Evaluated { group, duration_ms } => {
+                } => {
+                    (self.groups.entry(group).or_default()).observe_lease(block_count);
+                    self.shares.record_lease(block_count, state.get_time());
+                }
+                Event::Evaluated { group, duration_ms }
+                    if !state.has_resumed_within(duration_ms) =>
+                {
                     (self.groups.entry(group).or_default()).observe_result(duration_ms);
                 }
                 Event::Offered(group) => (self.groups.entry(group).or_default())
@@ -180,10 +185,10 @@ impl Admission {
             let mut limit_ms = HEAVY_SLACK_FRACTION * slack_ms;
             if is_congested {
                 // Of several heavy banks, the one that gets less tolerates a longer queue.
-                limit_ms = limit_ms.min(TARGET_WAIT_MS / share_ratio.powi(4).min(2.0));
+                limit_ms = limit_ms.min(TARGET_WAIT_MS / share_ratio.powi(4));
             }
             if delay_ms > limit_ms {
-                self.congestion.observe_refusal(now);
+                self.congestion.observe_refusal();
                 return Err(Refusal::new("fair_share", delay_ms));
             }
         }

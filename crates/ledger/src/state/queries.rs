@@ -20,6 +20,11 @@ impl LedgerState {
         self.time
     }
 
+    /// Returns whether an outage of the ledger or a change of its leader ended in the last `duration_ms`.
+    pub fn has_resumed_within(&self, duration_ms: u64) -> bool {
+        self.time.get_ms_since(self.resumed_at) <= duration_ms
+    }
+
     /// Returns the ledger time from which the state needs an entry, or `None` if it has no live job.
     pub fn get_tick_time(&self) -> Option<Timestamp> {
         let &(cutoff, _) = self.cutoffs.first()?;

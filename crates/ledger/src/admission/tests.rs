@@ -1,1 +1,0 @@
-//! Admission control against a model of the groups.

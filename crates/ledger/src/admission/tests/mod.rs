@@ -1,0 +1,106 @@
+//! Admission control against a model of the groups. The shard's capacity is 400 jobs/s throughout.
+
+mod model;
+
+use self::model::{Scenario, run_scenario};
+
+const CAPACITY: f64 = 400.0;
+
+fn list_bottlenecks() -> [Scenario; 4] {
+    let production = Scenario::default();
+    let evaluation = Scenario {
+        production_rate: 4000.0,
+        ..production.clone()
+    };
+    [
+        Scenario {
+            evaluation_rate: CAPACITY,
+            ..evaluation.clone()
+        },
+        Scenario {
+            min_service_ms: 315.0,
+            ..evaluation
+        },
+        Scenario {
+            report_factor: 4.0,
+            ..production.clone()
+        },
+        production,
+    ]
+}
+
+#[test]
+fn burst_of_one_bank_costs_only_that_bank() {
+    for bottleneck in list_bottlenecks() {
+        for ordinary_rate in [100.0, 280.0] {
+            let burst_rates = vec![3.0 * CAPACITY];
+            let outcome = run_scenario(&Scenario {
+                ordinary_rate,
+                burst_rates,
+                ..bottleneck.clone()
+            });
+            assert_eq!(
+                (outcome.ordinary_refused_count, outcome.expired_count),
+                (0, 0)
+            );
+            assert!(outcome.goodput >= 0.95 * CAPACITY);
+            assert!(outcome.median_latency_ms < 600 && outcome.max_latency_ms < 2000);
+        }
+    }
+}
+
+#[test]
+fn heavy_banks_get_equal_rates_whatever_they_offer() {
+    let burst_rates = vec![3.0 * CAPACITY, 0.6 * CAPACITY];
+    let outcome = run_scenario(&Scenario {
+        burst_rates,
+        is_pool_full: false,
+        ..Scenario::default()
+    });
+    let counts: Vec<_> = outcome.burst_admitted_counts.into_values().collect();
+    assert!(counts[0].abs_diff(counts[1]) < counts[0] / 4);
+    assert_eq!(
+        (outcome.ordinary_refused_count, outcome.expired_count),
+        (0, 0)
+    );
+}
+
+#[test]
+fn overload_by_all_banks_keeps_goodput() {
+    for bottleneck in list_bottlenecks() {
+        let outcome = run_scenario(&Scenario {
+            ordinary_rate: 3.0 * CAPACITY,
+            ..bottleneck
+        });
+        assert_eq!(outcome.expired_count, 0);
+        assert!(outcome.goodput >= 0.95 * CAPACITY);
+        assert!(outcome.median_latency_ms < 700);
+    }
+}
+
+#[test]
+fn nothing_is_refused_below_capacity_at_a_cold_start_a_failover_or_a_pause() {
+    for bottleneck in list_bottlenecks() {
+        let outcome = run_scenario(&Scenario {
+            ordinary_rate: 0.85 * CAPACITY,
+            is_pool_full: false,
+            ledger_outage_ms: 5000..5500,
+            group_pause_ms: 12_000..12_700,
+            ..bottleneck
+        });
+        assert_eq!(
+            (outcome.ordinary_refused_count, outcome.expired_count),
+            (0, 0)
+        );
+    }
+}
+
+#[test]
+fn shard_without_production_admits_only_its_stock() {
+    let outcome = run_scenario(&Scenario {
+        production_rate: 0.0,
+        ..Scenario::default()
+    });
+    assert!(outcome.ordinary_count - outcome.ordinary_refused_count >= 250);
+    assert_eq!(outcome.expired_count, 0);
+}

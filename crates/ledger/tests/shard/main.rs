@@ -1,0 +1,5 @@
+//! A shard of five replicas, driven through its request API.
+
+mod recovery;
+mod requests;
+mod support;

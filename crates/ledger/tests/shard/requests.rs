@@ -1,0 +1,219 @@
+//! The life of a job, authorization and validation.
+
+use std::sync::Arc;
+
+use bulwark_ledger::testing::{build_job_id, build_report};
+use bulwark_protocol::{
+    ids::{BankId, Digest, GroupId, NodeId, ReplicaId, ShardId, WorkerId},
+    job::{Job, SealedInput},
+    ledger_api::{
+        BankRequest, BankResponse, GroupRequest, JobState, LedgerRequest, LedgerResponse,
+    },
+    policy::{Policy, PolicyFile},
+    time::Timestamp,
+};
+
+use crate::support::{
+    client::{BANK, Client, WORKER, expect_variant},
+    signer::Signer,
+    wait_until,
+};
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn job_is_charged_once_and_visible_to_its_bank_only() {
+    let client = Client::create().await;
+    client.submit_job(0, 60_000).await;
+    let (polled, ()) = tokio::join!(client.get_job(BANK, 0, 60_000), client.run_jobs(0..1));
+    let record = expect_variant!(polled, BankResponse::Job);
+    client.check_history(1).await;
+
+    // The retry's deadline has passed, so admission would refuse it.
+    let mut retry = client.build_job(0, 0).await;
+    let response = client
+        .call_as_bank(BANK, BankRequest::Submit(retry.clone().into()))
+        .await;
+    assert_eq!(expect_variant!(response, BankResponse::Job), record);
+    retry.header.request_digest = Digest::default();
+    let response = client
+        .call_as_bank(BANK, BankRequest::Submit(retry.into()))
+        .await;
+    assert!(matches!(response, BankResponse::Conflict));
+
+    assert!(matches!(
+        client.get_job(BankId(1), 0, 0).await,
+        BankResponse::NotFound
+    ));
+    assert_eq!(client.poll_callbacks(BankId(1)).await, []);
+    client
+        .call_as_bank(BankId(1), BankRequest::AcknowledgeCallbacks(vec![1]))
+        .await;
+    assert_eq!(client.poll_callbacks(BANK).await, [(1, record.clone())]);
+    client
+        .call_as_bank(BANK, BankRequest::AcknowledgeCallbacks(vec![1]))
+        .await;
+    assert_eq!(client.poll_callbacks(BANK).await, []);
+    client
+        .call_as_bank(BANK, BankRequest::Redeliver(build_job_id(0)))
+        .await;
+    assert_eq!(client.poll_callbacks(BANK).await[0], (2, record));
+    client.check_history(1).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn wrongly_signed_job_expires_without_further_requests() {
+    let client = Client::create().await;
+    let deadline = client.submit_job(0, 1500).await.header.deadline;
+    let leases = client.list_leases().await;
+    let completions = leases
+        .iter()
+        .map(|lease| Signer::new(2).complete_lease(lease));
+    client.send_report(completions.collect()).await;
+    let (_, record) = wait_until(async || client.poll_callbacks(BANK).await.pop()).await;
+    assert!(
+        matches!(record.state, JobState::Expired { decided_at } if decided_at >= deadline.subtract_ms(100))
+    );
+    let account = client.get_account().await;
+    assert_eq!(
+        (
+            account.held_count,
+            account.charged_count,
+            account.refunded_count
+        ),
+        (0, 0, 1)
+    );
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn no_read_after_the_cutoff_returns_a_live_job() {
+    let client = Client::create().await;
+    let cutoff = client
+        .submit_job(0, 600)
+        .await
+        .header
+        .deadline
+        .subtract_ms(100);
+    loop {
+        let read_time = client.get_directory().await.ledger_time;
+        match expect_variant!(client.get_job(BANK, 0, 0).await, BankResponse::Job).state {
+            JobState::Expired { .. } => return,
+            state => assert!(read_time < cutoff, "{state:?} at {read_time}"),
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn invalid_submissions_save_nothing() {
+    let client = Client::create().await;
+    type Edit = fn(&mut Job);
+    let edits: [(&str, Edit); 11] = [
+        ("cannot submit as", |job| job.header.submitter = BankId(1)),
+        ("contributors has 0", |job| job.header.contributors.clear()),
+        ("ascending", |job| job.header.contributors.reverse()),
+        ("not a member bank", |job| {
+            job.header.contributors[4] = BankId(99)
+        }),
+        ("repeats group", |job| {
+            job.header.candidates.push(GroupId(0))
+        }),
+        ("not a group of shard", |job| {
+            job.header.candidates.push(GroupId(9))
+        }),
+        ("deadline", |job| job.header.deadline = Timestamp(u64::MAX)),
+        ("block_count is 0", |job| job.block_count = 0),
+        ("and policy \"default\" needs", |job| {
+            job.header.policy_digest = Policy::new(PolicyFile::default())
+                .expect("a valid policy")
+                .digest;
+            job.block_count = 1;
+        }),
+        ("4 contributions", |job| drop(job.contributions.pop())),
+        ("sealed input", |job| {
+            job.application = SealedInput(vec![0; 4097].into())
+        }),
+    ];
+    for (expected_text, edit) in edits {
+        let mut job = client.build_job(0, 30_000).await;
+        edit(&mut job);
+        let request = LedgerRequest::Bank(BankRequest::Submit(job.into()));
+        let response = client.shard.send_request(NodeId::Bank(BANK), request).await;
+        let reason = expect_variant!(response, LedgerResponse::Rejected);
+        assert!(reason.contains(expected_text), "{reason}");
+    }
+    client.send_report(Vec::new()).await;
+    let late = BankRequest::Submit(client.build_job(0, 100).await.into());
+    assert!(matches!(
+        client.call_as_bank(BANK, late).await,
+        BankResponse::Overloaded { .. }
+    ));
+    assert_eq!(client.get_directory().await.totals.admitted_count, 0);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn requests_of_another_role_are_rejected() {
+    let client = Client::create().await;
+    let replica = NodeId::Ledger(ReplicaId {
+        shard: ShardId(0),
+        replica: 1,
+    });
+    let foreign_worker = NodeId::Worker(WorkerId {
+        group: GroupId(9),
+        member: 0,
+    });
+    let bank_request = LedgerRequest::Bank(BankRequest::GetAccount);
+    let group_request = LedgerRequest::Group(GroupRequest::Report(build_report(1, 0, 0, 1)));
+    for (caller, request) in [
+        (NodeId::Worker(WORKER), &bank_request),
+        (replica, &bank_request),
+        (NodeId::Bank(BankId(99)), &bank_request),
+        (NodeId::Bank(BANK), &group_request),
+        (replica, &group_request),
+        (foreign_worker, &group_request),
+    ] {
+        let response = client.shard.send_request(caller, request.clone()).await;
+        assert!(
+            matches!(response, LedgerResponse::Rejected(_)),
+            "{caller}: {response:?}"
+        );
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn listing_pages_by_sequence_and_time_until_retention_ends() {
+    let client = Client::create().await;
+    client.run_jobs(0..10).await;
+    let first_end = client.get_directory().await.ledger_time;
+    let second_start = wait_until(async || {
+        Some(client.get_directory().await.ledger_time).filter(|&now| now > first_end)
+    })
+    .await;
+    client.run_jobs(10..25).await;
+    let all_jobs = client.list_jobs(0, Timestamp(0)).await;
+    assert_eq!(client.list_jobs(0, second_start).await, all_jobs[10..]);
+    assert_eq!(client.list_jobs(20, second_start).await, all_jobs[20..]);
+    assert_eq!(client.list_jobs(u64::MAX, Timestamp(0)).await, []);
+
+    let set_retention = |seconds| {
+        Arc::make_mut(&mut client.shard.view.write().topology)
+            .settings
+            .retention_seconds = seconds;
+    };
+    set_retention(Some(1));
+    wait_until(async || {
+        client.send_report(Vec::new()).await;
+        client
+            .list_jobs(0, Timestamp(0))
+            .await
+            .is_empty()
+            .then_some(())
+    })
+    .await;
+    set_retention(None);
+    assert!(matches!(
+        client.get_job(BANK, 0, 0).await,
+        BankResponse::NotFound
+    ));
+    assert_eq!(client.poll_callbacks(BANK).await, []);
+    client.run_jobs(0..1).await;
+    assert_eq!(client.list_jobs(0, Timestamp(0)).await[0].0, 26);
+    assert_eq!(client.get_account().await.charged_count, 26);
+}

@@ -1,0 +1,192 @@
+//! The requests of one bank and one group, repeated until they succeed.
+
+use std::{
+    ops::Range,
+    sync::atomic::{AtomicU64, Ordering},
+};
+
+use bulwark_ledger::testing::{build_job, build_job_id, build_report};
+use bulwark_protocol::{
+    ids::{BankId, FencingToken, GroupId, NodeId, WorkerId},
+    job::{Job, Lease, SignedResult},
+    ledger_api::{
+        Account, BankRequest, BankResponse, Directory, GroupRequest, GroupResponse, JobRecord,
+        JobState, LedgerRequest, LedgerResponse,
+    },
+    time::Timestamp,
+};
+use futures::future::join_all;
+
+use super::{Shard, signer::Signer, wait_until};
+
+pub const BANK: BankId = BankId(0);
+pub const WORKER: WorkerId = WorkerId {
+    group: GroupId(0),
+    member: 0,
+};
+
+/// Returns the content of a response, and panics on another variant.
+macro_rules! expect_variant {
+    ($response:expr, $variant:path) => {
+        match $response {
+            $variant(content) => content,
+            other => panic!("expected {}, got {other:?}", stringify!($variant)),
+        }
+    };
+}
+pub(crate) use expect_variant;
+
+pub struct Client {
+    pub shard: Shard,
+    pub signer: Signer,
+    report_count: AtomicU64,
+}
+
+impl Client {
+    /// Starts a shard in which [`WORKER`] coordinates its group under term 1.
+    pub async fn create() -> Self {
+        let client = Self {
+            shard: Shard::create().await,
+            signer: Signer::new(1),
+            report_count: AtomicU64::new(0),
+        };
+        client
+            .call_as_worker(GroupRequest::RegisterKey(client.signer.get_group_key()))
+            .await;
+        client
+            .call_as_worker(GroupRequest::ClaimCoordinator {
+                previous_term: 0,
+                incarnation: 7,
+            })
+            .await;
+        client
+    }
+
+    pub async fn call_as_bank(&self, bank: BankId, request: BankRequest) -> BankResponse {
+        let response = self
+            .shard
+            .send_request(NodeId::Bank(bank), LedgerRequest::Bank(request));
+        expect_variant!(response.await, LedgerResponse::Bank)
+    }
+
+    pub async fn call_as_worker(&self, request: GroupRequest) -> GroupResponse {
+        let response = self
+            .shard
+            .send_request(NodeId::Worker(WORKER), LedgerRequest::Group(request));
+        expect_variant!(response.await, LedgerResponse::Group)
+    }
+
+    pub async fn get_directory(&self) -> Directory {
+        expect_variant!(
+            self.call_as_bank(BANK, BankRequest::GetDirectory).await,
+            BankResponse::Directory
+        )
+    }
+
+    pub async fn get_account(&self) -> Account {
+        expect_variant!(
+            self.call_as_bank(BANK, BankRequest::GetAccount).await,
+            BankResponse::Account
+        )
+    }
+
+    pub async fn get_job(&self, bank: BankId, number: u64, wait_ms: u32) -> BankResponse {
+        let job_id = build_job_id(number);
+        self.call_as_bank(bank, BankRequest::GetJob { job_id, wait_ms })
+            .await
+    }
+
+    pub async fn list_jobs(
+        &self,
+        after_sequence: u64,
+        decided_from: Timestamp,
+    ) -> Vec<(u64, JobRecord)> {
+        let request = BankRequest::ListJobs {
+            after_sequence,
+            decided_from,
+            max_count: u32::MAX,
+        };
+        expect_variant!(self.call_as_bank(BANK, request).await, BankResponse::Jobs)
+    }
+
+    pub async fn poll_callbacks(&self, bank: BankId) -> Vec<(u64, JobRecord)> {
+        let request = BankRequest::PollCallbacks {
+            after_sequence: 0,
+            max_count: u32::MAX,
+            wait_ms: 0,
+        };
+        expect_variant!(
+            self.call_as_bank(bank, request).await,
+            BankResponse::Callbacks
+        )
+    }
+
+    pub async fn build_job(&self, number: u64, timeout_ms: u64) -> Job {
+        let deadline = self.get_directory().await.ledger_time.add_ms(timeout_ms);
+        build_job(number, BANK, &[WORKER.group], deadline, 64)
+    }
+
+    pub async fn send_report(&self, completions: Vec<(FencingToken, SignedResult)>) {
+        let sequence = self.report_count.fetch_add(1, Ordering::Relaxed);
+        let mut report = build_report(1, sequence, 1 << 40, 1000);
+        report.completions = completions;
+        self.call_as_worker(GroupRequest::Report(report)).await;
+    }
+
+    pub async fn list_leases(&self) -> Vec<Lease> {
+        let request = GroupRequest::PollLeases {
+            term: 1,
+            after_token: FencingToken(0),
+            wait_ms: 20,
+        };
+        expect_variant!(self.call_as_worker(request).await, GroupResponse::Leases)
+    }
+
+    pub async fn submit_job(&self, number: u64, timeout_ms: u64) -> JobRecord {
+        wait_until(async || {
+            self.send_report(Vec::new()).await;
+            let job = self.build_job(number, timeout_ms).await;
+            match self
+                .call_as_bank(BANK, BankRequest::Submit(job.into()))
+                .await
+            {
+                BankResponse::Overloaded { .. } => None,
+                response => Some(expect_variant!(response, BankResponse::Job)),
+            }
+        })
+        .await
+    }
+
+    /// Submits the jobs `numbers`, and completes all live jobs.
+    pub async fn run_jobs(&self, numbers: Range<u64>) {
+        join_all(numbers.map(|number| self.submit_job(number, 60_000))).await;
+        wait_until(async || {
+            let leases = self.list_leases().await;
+            self.send_report(
+                leases
+                    .iter()
+                    .map(|lease| self.signer.complete_lease(lease))
+                    .collect(),
+            )
+            .await;
+            (self.get_account().await.held_count == 0).then_some(())
+        })
+        .await;
+    }
+
+    /// Checks that the jobs `0..job_count` have each succeeded once, with a valid signature.
+    pub async fn check_history(&self, job_count: u64) {
+        let key = self.signer.get_group_key().public_key;
+        for number in 0..job_count {
+            let record = expect_variant!(self.get_job(BANK, number, 0).await, BankResponse::Job);
+            assert!(
+                matches!(&record.state, JobState::Completed { result, .. } if result.is_valid(&record.header, &key))
+            );
+        }
+        assert_eq!(
+            self.list_jobs(0, Timestamp(0)).await.len() as u64,
+            job_count
+        );
+        assert_eq!(self.get_account().await.charged_count, job_count);
+    }
+}

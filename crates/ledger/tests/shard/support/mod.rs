@@ -1,0 +1,162 @@
+//! Five replicas in one process, on real files and real time.
+
+pub mod client;
+pub mod signer;
+
+use std::{
+    collections::BTreeMap,
+    path::PathBuf,
+    sync::{Arc, Weak},
+    time::Duration,
+};
+
+use bulwark_consensus::{Config, Environment, Network, NetworkError, ReplicaIndex};
+use bulwark_ledger::{ClusterView, Ledger, LedgerOptions, store::DiskStore};
+use bulwark_protocol::{
+    REPLICA_COUNT,
+    ids::{NodeId, ShardId},
+    ledger_api::{LedgerRequest, LedgerResponse},
+    policy::{Policy, PolicyFile, PolicySet},
+    testing::TestCluster,
+};
+use bytes::Bytes;
+use futures::future::BoxFuture;
+use parking_lot::RwLock;
+use rand::SeedableRng;
+use rand_chacha::ChaCha8Rng;
+use tempfile::TempDir;
+use tokio::task::JoinHandle;
+
+pub const REPLICA_INDEXES: std::ops::Range<u8> = 0..REPLICA_COUNT as u8;
+
+type Replicas = RwLock<BTreeMap<ReplicaIndex, Arc<Ledger>>>;
+
+struct InProcessNetwork(ReplicaIndex, Weak<Replicas>);
+
+impl Network for InProcessNetwork {
+    fn call(
+        &self,
+        to: ReplicaIndex,
+        request: Bytes,
+        timeout: Duration,
+    ) -> BoxFuture<'static, Result<Bytes, NetworkError>> {
+        let peer = (self.1.upgrade()).and_then(|replicas| replicas.read().get(&to).cloned());
+        let call = peer
+            .map(|peer| tokio::time::timeout(timeout, peer.handle_peer_request(self.0, request)));
+        Box::pin(async move {
+            match call {
+                Some(call) => call.await.map_err(|_| NetworkError("timeout".into())),
+                None => Err(NetworkError(format!("replica {to} is stopped"))),
+            }
+        })
+    }
+}
+
+pub struct Shard {
+    pub view: Arc<RwLock<ClusterView>>,
+    replicas: Arc<Replicas>,
+    maintenance_tasks: RwLock<BTreeMap<ReplicaIndex, JoinHandle<Result<(), String>>>>,
+    directory: TempDir,
+}
+
+impl Shard {
+    /// Starts a shard of 10 banks and 2 groups, which knows the default policy.
+    pub async fn create() -> Self {
+        let mut policies = PolicySet::default();
+        let policy = Policy::new(PolicyFile::default()).expect("a valid policy");
+        policies.insert(policy).expect("an empty set");
+        let view = ClusterView {
+            topology: TestCluster::new(10, 2, &mut ChaCha8Rng::seed_from_u64(0))
+                .topology
+                .into(),
+            policies: policies.into(),
+        };
+        let shard = Self {
+            view: Arc::new(view.into()),
+            replicas: Arc::default(),
+            maintenance_tasks: RwLock::default(),
+            directory: TempDir::new().expect("a temporary directory"),
+        };
+        for index in REPLICA_INDEXES {
+            bulwark_ledger::initialize(&shard.get_directory(index)).expect("a new directory");
+            shard.start_replica(index).await;
+        }
+        shard
+    }
+
+    pub fn get_directory(&self, index: ReplicaIndex) -> PathBuf {
+        self.directory.path().join(index.to_string())
+    }
+
+    pub async fn start_replica(&self, index: ReplicaIndex) {
+        let (directory, view) = (self.get_directory(index), self.view.clone());
+        let environment = Environment::open(&directory).expect("a usable directory");
+        let options = LedgerOptions {
+            shard: ShardId(0),
+            config: Config {
+                snapshot_interval: Duration::from_millis(200),
+                ..Config::new(index, REPLICA_INDEXES.end)
+            },
+            environment,
+            network: Arc::new(InProcessNetwork(index, Arc::downgrade(&self.replicas))),
+            // A cancelled snapshot can hold the previous store for a moment.
+            store: Arc::new(wait_until(async || DiskStore::open(&directory).ok()).await),
+            get_view: Box::new(move || view.read().clone()),
+        };
+        let ledger = Ledger::start(options).await.expect("valid storage");
+        self.replicas.write().insert(index, ledger.clone());
+        let task = tokio::spawn(async move { ledger.run_maintenance().await });
+        self.maintenance_tasks.write().insert(index, task);
+    }
+
+    /// Returns the failure that had stopped the replica, if any.
+    pub async fn stop_replica(&self, index: ReplicaIndex) -> Result<(), String> {
+        self.get_replica(index).shutdown().await;
+        self.replicas.write().remove(&index);
+        let task = self.maintenance_tasks.write().remove(&index);
+        task.expect("a running replica").await.expect("no panic")
+    }
+
+    pub fn get_replica(&self, index: ReplicaIndex) -> Arc<Ledger> {
+        self.replicas.read()[&index].clone()
+    }
+
+    pub async fn wait_for_voters(&self) {
+        let are_voters = || {
+            self.replicas
+                .read()
+                .values()
+                .all(|ledger| ledger.is_voter())
+        };
+        wait_until(async || are_voters().then_some(())).await;
+    }
+
+    /// Repeats `request` until a leader answers it.
+    pub async fn send_request(&self, caller: NodeId, request: LedgerRequest) -> LedgerResponse {
+        wait_until(async || {
+            let replicas: Vec<_> = self.replicas.read().values().cloned().collect();
+            for ledger in replicas {
+                match ledger.handle_request(caller, request.clone()).await {
+                    LedgerResponse::NotLeader(_) | LedgerResponse::OutcomeUnknown => {}
+                    response => return Some(response),
+                }
+            }
+            None
+        })
+        .await
+    }
+}
+
+/// Polls `condition` until it returns a value, and panics after two minutes.
+pub async fn wait_until<T>(mut condition: impl AsyncFnMut() -> Option<T>) -> T {
+    let poll = async {
+        loop {
+            match condition().await {
+                Some(value) => return value,
+                None => tokio::time::sleep(Duration::from_millis(10)).await,
+            }
+        }
+    };
+    let result = tokio::time::timeout(Duration::from_secs(120), poll).await;
+    result.expect("the condition holds within two minutes")
+}
