@@ -11,6 +11,9 @@ use bulwark_mpc::preprocessing::DEFAULT_BATCH_BLOCK_COUNT;
 use bulwark_mpc::testing::{LocalCommittee, finish_evaluation, share_inputs, start_evaluators};
 use bulwark_mpc::{Outcome, loan};
 
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 const JOB_COUNT: usize = 1000;
 
 fn main() -> Result<(), Box<dyn Error>> {
