@@ -11,7 +11,7 @@ use std::{
     time::Duration,
 };
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use bulwark_protocol::{policy::PolicySet, topology::Topology};
 use tokio::sync::watch;
 
@@ -73,7 +73,15 @@ pub(crate) fn load_topology(path: &Path, current: Option<&Topology>) -> Result<T
     let parse_file = || {
         let topology: Topology = serde_json::from_slice(&fs::read(path)?)?;
         match current {
-            Some(current) if *current != topology => current.validate_successor(&topology)?,
+            Some(current) if *current != topology => {
+                ensure!(
+                    topology.revision > current.revision,
+                    "revision {} is not above revision {}, which is in use",
+                    topology.revision,
+                    current.revision
+                );
+                current.validate_successor(&topology)?;
+            }
             _ => topology.validate()?,
         }
         anyhow::Ok(topology)
