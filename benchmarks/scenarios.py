@@ -1,0 +1,306 @@
+#!/usr/bin/env python3
+"""Runs fault and overload scenarios with `bulwark bench`, and compares each report with its targets.
+
+Exits with 1 if a run violates a promise or misses a target. docs/benchmarking.md lists the scenarios.
+"""
+
+import argparse
+import json
+import operator
+import random
+import shlex
+import shutil
+import subprocess
+import sys
+from collections.abc import Callable
+from dataclasses import dataclass, field
+from pathlib import Path
+from statistics import mean
+
+GROUP_SIZE = 5
+REPLICA_COUNT = 5
+RATE_PER_GROUP = 25
+LEADER = "ledger:0:leader"
+BURST_BANK = "bank-07"
+COMPARISONS = {">=": operator.ge, "<=": operator.le, "==": operator.eq}
+
+
+@dataclass
+class Target:
+    """A bound on one figure of a report."""
+
+    name: str
+    get_value: Callable[[dict], float]
+    comparison: str
+    bound: float
+
+
+@dataclass
+class Scenario:
+    """The arguments, the fault schedule and the targets of one run."""
+
+    duration_seconds: float
+    targets: list[Target]
+    faults: list[dict] = field(default_factory=list)
+    arguments: list = field(default_factory=list)
+    rate: float | None = None
+
+
+def bound_member(name, comparison, bound):
+    """Returns a target on the report's top-level member `name`."""
+    return Target(name, lambda report: report[name], comparison, bound)
+
+
+def build_fault(at_seconds, action, target, duration_seconds=None, **members):
+    """Returns one line of a fault schedule."""
+    if duration_seconds is not None:
+        members["duration_ms"] = round(duration_seconds * 1000)
+    return {"at_ms": round(at_seconds * 1000), "action": action, "target": target, **members}
+
+
+def build_series(steps, interval_seconds, fault_seconds, targets):
+    """Returns a scenario that injects the (action, target) `steps` one after another."""
+    faults = [
+        build_fault(2 + index * interval_seconds, action, target, fault_seconds)
+        for index, (action, target) in enumerate(steps)
+    ]
+    return Scenario(4 + len(steps) * interval_seconds, targets, faults)
+
+
+def compute_stock_ratio(report):
+    """Returns the mean triple stock in the run's last quarter over that in its second quarter."""
+    stocks = [second["triple_stock"] or 0 for second in report["per_second"]]
+    quarter = len(stocks) // 4
+    return mean(stocks[-quarter:]) / max(1, mean(stocks[quarter : 2 * quarter]))
+
+
+def compute_on_time_fraction(counts):
+    """Returns the on-time share of the jobs that the count objects `counts` were offered."""
+    counts = list(counts)
+    return sum(count["on_time_count"] for count in counts) / sum(count["offered_count"] for count in counts)
+
+
+def bound_other_banks(bank, bound):
+    """Returns a target on the on-time share of all banks but `bank`."""
+    return Target(
+        "on-time fraction of the other banks",
+        lambda report: compute_on_time_fraction(counts for name, counts in report["per_bank"].items() if name != bank),
+        ">=",
+        bound,
+    )
+
+
+def list_workers(options):
+    return [f"worker:{group}:{member}" for member in range(GROUP_SIZE) for group in range(options.groups)]
+
+
+def list_replicas():
+    return [f"ledger:0:{replica}" for replica in range(REPLICA_COUNT)]
+
+
+OFFERED_ON_TIME = bound_member("on_time_fraction", ">=", 0.999)
+ADMITTED_ON_TIME = bound_member("admitted_on_time_fraction", "==", 1)
+NO_EXPIRY = bound_member("expired_count", "==", 0)
+STABLE_STOCK = Target("stock, last over second quarter", compute_stock_ratio, ">=", 0.9)
+
+
+def build_steady(options):
+    return Scenario(15 if options.short else 60, [OFFERED_ON_TIME, bound_member("triples_per_job", ">=", 50_000)])
+
+
+def build_dead_members(options, list_members, targets):
+    faults = [
+        build_fault(2, "kill", f"worker:{group}:{member}") for group in range(options.groups) for member in list_members()
+    ]
+    return Scenario(30 if options.short else 302, targets, faults)
+
+
+def build_one_dead(options, list_members=lambda: [0]):
+    scenario = build_dead_members(options, list_members, [OFFERED_ON_TIME, STABLE_STOCK])
+    scenario.arguments = ["--pause-percent-per-minute", 2]
+    return scenario
+
+
+def build_one_dead_random(options):
+    return build_one_dead(options, lambda: random.sample(range(GROUP_SIZE), 1))
+
+
+def build_two_dead(options):
+    return build_dead_members(options, lambda: random.sample(range(GROUP_SIZE), 2), [NO_EXPIRY, STABLE_STOCK])
+
+
+def build_pauses(options):
+    waste = Target("triples consumed over needed", lambda report: report["triples_consumed"] / report["triples_needed"], "<=", 1.02)
+    arguments = ["--pause-percent-per-minute", 20, "--pause-ms", "50-30000"]
+    return Scenario(60 if options.short else 300, [waste, OFFERED_ON_TIME], arguments=arguments)
+
+
+def build_rolling_restart(options):
+    steps = [("terminate", name) for name in list_replicas() + list_workers(options)]
+    return build_series(steps, 1.5 if options.short else 3, 0, [ADMITTED_ON_TIME])
+
+
+def build_burst(options):
+    start, length = 5, 10 if options.short else 30
+    goodput = Target(
+        "goodput during the burst over capacity",
+        lambda report: mean(second["on_time_count"] for second in report["per_second"][start : start + length]) / options.capacity,
+        ">=",
+        0.9,
+    )
+    refusal_latency = Target("refusal latency p99 in ms", lambda report: report["refusal_latency_ms"]["p99"], "<=", 100)
+    memory = Target(
+        "largest resident set in MB",
+        lambda report: max(role["peak_resident_bytes"] for role in report["per_role"].values()) / 1e6,
+        "<=",
+        1000,
+    )
+    targets = [bound_member("admitted_on_time_fraction", ">=", 0.99), goodput, bound_other_banks(BURST_BANK, 0.99)]
+    arguments = ["--burst", f"{BURST_BANK}:{start}:{length}:{3 * options.capacity}"]
+    return Scenario(start + length + 5, [*targets, refusal_latency, memory], arguments=arguments)
+
+
+def build_deadline_race(options):
+    """Pauses three members of each group for 120 ms of every 200 ms, so that jobs end around their cut-off."""
+    duration = 16 if options.short else 60
+    faults = [
+        build_fault(1 + period * 0.2 + group * 0.2 / options.groups, "pause", f"worker:{group}:{member}", 0.12)
+        for period in range((duration - 1) * 5)
+        for group in range(options.groups)
+        for member in range(3)
+    ]
+    for index, start in enumerate(range(2, duration - 2, 3)):
+        offset_ms = 5000 if index % 2 else -5000
+        faults.append(build_fault(start, "clock_skew", LEADER, 1, offset_ms=offset_ms))
+        faults.append(build_fault(start + 1.5, "pause", LEADER, random.choice([0.06, 0.15, 0.6])))
+        for name in (random.choice(list_workers(options)), f"bank:bank-{index % 4:02}"):
+            faults.append(build_fault(start + 0.5, "clock_skew", name, 2, offset_ms=-offset_ms))
+    near_cutoff = Target("successes per second within 50 ms of the cut-off", lambda report: report["near_cutoff_count"] / duration, ">=", 200)
+    targets = [near_cutoff, bound_member("expired_count", ">=", 1)]
+    arguments = ["--timeout-ms", "200-240", "--read-percent", 10]
+    return Scenario(duration, targets, faults, arguments, rate=250 * options.groups)
+
+
+def build_leader_faults(action):
+    def build_scenario(options):
+        targets = [bound_member("longest_write_outage_ms", "<=", 500), NO_EXPIRY, bound_member("leases_per_job", "==", 1)]
+        return build_series([(action, LEADER)] * (3 if options.short else 10), 5, 2.5, targets)
+
+    return build_scenario
+
+
+def build_replica_disks(_options):
+    steps = [("wipe", LEADER), ("rollback", LEADER), ("wipe", "ledger:0:3"), ("rollback", "ledger:0:4")]
+    return build_series([*steps, ("disk_full", LEADER), ("disk_stall", LEADER)], 5, 2, [OFFERED_ON_TIME])
+
+
+def build_worker_disks(_options):
+    """Every member of group 0 loses its disk in turn, so the group ends up signing with repaired shares only."""
+    actions = ["wipe", "rollback", "wipe", "wipe", "wipe"]
+    steps = [(action, f"worker:0:{member}") for member, action in enumerate(actions)]
+    return build_series([*steps, ("disk_full", "worker:1:0"), ("isolate", "worker:1:0")], 3, 1, [OFFERED_ON_TIME])
+
+
+def build_shard_restart(_options):
+    faults = [build_fault(3, "kill", name, 1) for name in list_replicas()[:3]]
+    faults += [build_fault(10, "kill", name, 1) for name in list_replicas()]
+    recovery = Target("on-time fraction in the last 3 s", lambda report: compute_on_time_fraction(report["per_second"][-3:]), "==", 1)
+    return Scenario(18, [recovery], faults)
+
+
+def build_webhook_faults(_options):
+    faults = [build_fault(2, "callback_outage", "bank:bank-00", 6), build_fault(10, "callback_stall", "bank:bank-00", 6)]
+    return Scenario(20, [NO_EXPIRY, bound_other_banks("bank-00", 0.999)], faults)
+
+
+def build_silent_contributor(_options):
+    targets = [NO_EXPIRY, bound_member("refused_count", ">=", 1)]
+    return build_series([("pause", "bank:bank-02"), ("isolate", "bank:bank-02")], 7, 5, targets)
+
+
+def build_agent_restart(_options):
+    steps = [(action, "bank:bank-00") for action in ("kill", "terminate", "wipe", "disk_full")]
+    return build_series(steps, 3, 0.5, [NO_EXPIRY])
+
+
+SCENARIO_BUILDERS = {
+    "steady": build_steady,
+    "one_dead": build_one_dead,
+    "one_dead_random": build_one_dead_random,
+    "two_dead": build_two_dead,
+    "pauses": build_pauses,
+    "rolling_restart": build_rolling_restart,
+    "burst": build_burst,
+    "deadline_race": build_deadline_race,
+    "leader_kill": build_leader_faults("kill"),
+    "leader_pause": build_leader_faults("pause"),
+    "leader_isolate": build_leader_faults("isolate"),
+    "replica_disks": build_replica_disks,
+    "worker_disks": build_worker_disks,
+    "shard_restart": build_shard_restart,
+    "webhook_faults": build_webhook_faults,
+    "silent_contributor": build_silent_contributor,
+    "agent_restart": build_agent_restart,
+}
+
+
+def run_bench(scenario, directory, options):
+    """Runs `scenario` with its files in `directory`, and returns the report, or None if there is none."""
+    shutil.rmtree(directory, ignore_errors=True)
+    directory.mkdir(parents=True)
+    faults = sorted(scenario.faults, key=operator.itemgetter("at_ms"))
+    (directory / "faults.jsonl").write_text("".join(json.dumps(fault) + "\n" for fault in faults))
+    command = [options.binary, "bench", "--groups", options.groups, "--seed", options.seed]
+    command += ["--rate", scenario.rate or RATE_PER_GROUP * options.groups, "--duration", scenario.duration_seconds]
+    command += ["--faults", directory / "faults.jsonl", "--report", directory / "report.json"]
+    command += ["--history", directory / "history.jsonl", "--directory", directory / "run", *scenario.arguments]
+    command = [str(word) for word in command]
+    print(shlex.join(command), flush=True)
+    subprocess.run(command, check=False)
+    report_path = directory / "report.json"
+    return json.loads(report_path.read_text()) if report_path.exists() and report_path.stat().st_size else None
+
+
+def run_scenario(name, options):
+    """Runs the scenario `name`, prints each target, and returns whether all were met."""
+    random.seed(options.seed)
+    scenario = SCENARIO_BUILDERS[name](options)
+    directory = options.output_directory / name
+    report = run_bench(scenario, directory, options)
+    if report is None:
+        return False
+    is_success = True
+    for target in [bound_member("violation_count", "==", 0), *scenario.targets]:
+        value = target.get_value(report) or 0
+        is_met = COMPARISONS[target.comparison](value, target.bound)
+        print(f"{'met ' if is_met else 'MISS'} {name}: {target.name} = {value:.6g} ({target.comparison} {target.bound})", flush=True)
+        is_success &= is_met
+    if is_success:
+        shutil.rmtree(directory / "run")
+        (directory / "history.jsonl").unlink()
+    return is_success
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("names", nargs="*", metavar="NAME", help=f"default: all of {', '.join(SCENARIO_BUILDERS)}")
+    parser.add_argument("--binary", type=Path, default=Path("target/release/bulwark"))
+    parser.add_argument("--output-directory", type=Path, default=Path("target/scenarios"))
+    parser.add_argument("--groups", type=int, default=4)
+    parser.add_argument("--seed", type=int, default=random.getrandbits(32))
+    parser.add_argument("--short", action="store_true", help="shorten the long scenarios")
+    parser.add_argument("--capacity", type=float, help="the cluster's measured capacity in jobs/s, which burst needs")
+    options = parser.parse_args()
+    names = options.names or list(SCENARIO_BUILDERS)
+    if unknown_names := set(names) - set(SCENARIO_BUILDERS):
+        parser.error(f"unknown scenarios: {', '.join(sorted(unknown_names))}")
+    if "burst" in names and options.capacity is None:
+        parser.error("the scenario burst needs --capacity")
+    if not options.binary.is_file():
+        parser.error(f"--binary {options.binary} does not exist; run `cargo build --release`")
+    failed_names = [name for name in names if not run_scenario(name, options)]
+    sys.exit(f"missed: {', '.join(failed_names)}" if failed_names else 0)
+
+
+if __name__ == "__main__":
+    main()
