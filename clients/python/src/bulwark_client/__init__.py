@@ -1,0 +1,20 @@
+"""A client of a Bulwark agent's HTTP API."""
+
+from .client import Client
+from .errors import ApiError, BulwarkError, OutcomeUnknownError, VerificationError
+from .models import Account, Application, Job, Verdict
+from .verification import verify_job, verify_webhook
+
+__all__ = [
+    "Account",
+    "ApiError",
+    "Application",
+    "BulwarkError",
+    "Client",
+    "Job",
+    "OutcomeUnknownError",
+    "Verdict",
+    "VerificationError",
+    "verify_job",
+    "verify_webhook",
+]

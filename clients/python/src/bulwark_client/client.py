@@ -1,0 +1,146 @@
+"""The HTTP client."""
+
+import ssl
+import time
+from collections.abc import Iterator, Sequence
+from dataclasses import asdict
+from datetime import datetime
+from typing import Any, Self
+from urllib.parse import quote
+
+import httpx
+
+from .errors import ApiError, BulwarkError, OutcomeUnknownError
+from .models import Account, Application, Job, select_fields
+
+_WAIT_MS = 10_000
+_REQUEST_TIMEOUT_SECONDS = 30.0
+_FIRST_RETRY_DELAY_SECONDS = 0.1
+_PAGE_SIZE = 500
+
+
+class Client:
+    """A connection to one bank's agent. It can be shared between threads.
+
+    Every call is idempotent, so a request that gets a 5xx status or no answer is sent again, up to
+    `max_attempt_count` times in all. `ssl_context` replaces the default CA certificates.
+    """
+
+    def __init__(
+        self,
+        url: str,
+        api_token: str,
+        *,
+        max_attempt_count: int = 6,
+        ssl_context: ssl.SSLContext | None = None,
+    ) -> None:
+        self._max_attempt_count = max_attempt_count
+        self._http = httpx.Client(
+            base_url=url,
+            headers={"Authorization": f"Bearer {api_token}"},
+            timeout=_REQUEST_TIMEOUT_SECONDS,
+            verify=ssl_context or True,
+            # A proxy from the environment would see plain HTTP requests, with their amounts.
+            trust_env=httpx.URL(url).scheme == "https",
+        )
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()
+
+    def close(self) -> None:
+        """Closes the connections."""
+        self._http.close()
+
+    def submit_check(
+        self,
+        *,
+        idempotency_key: str,
+        borrower_id: str,
+        contributors: Sequence[str],
+        application: Application,
+        timeout_ms: int | None = None,
+        policy: str | None = None,
+    ) -> Job:
+        """Submits a loan check. The same `idempotency_key` and arguments return the same job."""
+        body = {
+            "borrower_id": borrower_id,
+            "contributors": list(contributors),
+            "application": asdict(application),
+            "timeout_ms": timeout_ms,
+            "policy": policy,
+        }
+        headers = {"Idempotency-Key": idempotency_key.encode()}
+        return Job.from_document(self._request("POST", "/v1/checks", json=body, headers=headers))
+
+    def get_job(self, job_id: str, *, wait_ms: int = 0) -> Job:
+        """Returns a job, after waiting up to `wait_ms` for its terminal state."""
+        document = self._request(
+            "GET",
+            _get_job_path(job_id),
+            params={"wait_ms": wait_ms},
+            timeout=_REQUEST_TIMEOUT_SECONDS + wait_ms / 1000,
+        )
+        return Job.from_document(document)
+
+    def wait_for_job(self, job_id: str) -> Job:
+        """Returns a job once it is terminal, which it is by its deadline."""
+        while True:
+            job = self.get_job(job_id, wait_ms=_WAIT_MS)
+            if job.is_terminal:
+                return job
+
+    def list_jobs(
+        self, *, decided_from: datetime | None = None, decided_before: datetime | None = None
+    ) -> Iterator[Job]:
+        """Iterates over the bank's terminal jobs, oldest decision first."""
+        period = {"decided_from": decided_from, "decided_before": decided_before}
+        parameters = {name: at.astimezone().isoformat() for name, at in period.items() if at}
+        while True:
+            page = self._request("GET", "/v1/checks", params={"limit": _PAGE_SIZE, **parameters})
+            yield from map(Job.from_document, page["jobs"])
+            if not page["has_more"]:
+                return
+            parameters["cursor"] = page["next_cursor"]
+
+    def redeliver_callback(self, job_id: str) -> Job:
+        """Asks for a terminal job's callback again."""
+        return Job.from_document(self._request("POST", f"{_get_job_path(job_id)}/redeliver"))
+
+    def get_account(self) -> Account:
+        """Returns the bank's fee totals."""
+        return Account(**select_fields(Account, self._request("GET", "/v1/account")))
+
+    def get_jwks(self) -> dict[str, Any]:
+        """Returns the key set for `verify_job`."""
+        return self._request("GET", "/.well-known/jwks.json")
+
+    def _request(self, method: str, path: str, **arguments: Any) -> dict[str, Any]:
+        cause: Exception | None = None
+        for attempt in range(self._max_attempt_count):
+            if attempt > 0:
+                time.sleep(_FIRST_RETRY_DELAY_SECONDS * 2 ** (attempt - 1))
+            try:
+                response = self._http.request(method, path, **arguments)
+            except httpx.TransportError as error:
+                cause = error
+                continue
+            if response.is_success:
+                document: dict[str, Any] = response.json()
+                return document
+            is_problem = response.headers.get("Content-Type") == "application/problem+json"
+            problem = response.json() if is_problem else {}
+            if response.is_server_error:
+                cause = BulwarkError(f"HTTP {response.status_code}: {problem.get('detail')}")
+                continue
+            # A refusal says nothing of an earlier attempt, which may still be saved.
+            if cause is not None and response.status_code in (424, 429):
+                continue
+            raise ApiError(response.status_code, problem)
+        raise OutcomeUnknownError(f"{method} {path} has an unknown outcome: {cause}") from cause
+
+
+def _get_job_path(job_id: str) -> str:
+    return f"/v1/checks/{quote(job_id, safe='')}"

@@ -1,0 +1,28 @@
+"""The exceptions of this package."""
+
+from collections.abc import Mapping
+from typing import Any
+
+
+class BulwarkError(Exception):
+    """The base class of this package's exceptions."""
+
+
+class ApiError(BulwarkError):
+    """The agent answered with a 4xx status. The request saved and charged nothing."""
+
+    def __init__(self, status: int, problem: Mapping[str, Any]) -> None:
+        super().__init__(f"HTTP {status}: {problem.get('detail', 'no problem document')}")
+        self.status = status
+        self.code: str | None = problem.get("code")
+        self.field: str | None = problem.get("field")
+        self.bank: str | None = problem.get("bank")
+        self.retry_after_ms: int | None = problem.get("retry_after_ms")
+
+
+class OutcomeUnknownError(BulwarkError):
+    """The request may have taken effect. Repeat it later with the same idempotency key."""
+
+
+class VerificationError(BulwarkError):
+    """A receipt, a verdict or a webhook does not verify."""

@@ -1,0 +1,35 @@
+import shutil
+from collections.abc import Iterator
+
+import pytest
+from support import CSV_HEADER, PROJECT_DIRECTORY, Bank, Cluster, WebhookReceiver, start_cluster
+
+
+@pytest.fixture(scope="session")
+def shared_receiver() -> Iterator[WebhookReceiver]:
+    with WebhookReceiver() as receiver:
+        yield receiver
+        receiver.shutdown()
+
+
+@pytest.fixture
+def receiver(shared_receiver: WebhookReceiver) -> Iterator[WebhookReceiver]:
+    yield shared_receiver
+    shared_receiver.get_status = lambda _: 204
+
+
+@pytest.fixture(scope="session")
+def cluster(
+    tmp_path_factory: pytest.TempPathFactory, shared_receiver: WebhookReceiver
+) -> Iterator[Cluster]:
+    """Banks 1 and 2 have the example's books, and tests rewrite the book of bank 3."""
+    directory = tmp_path_factory.mktemp("bulwark")
+    positions = shutil.copytree(PROJECT_DIRECTORY / "examples/positions", directory / "positions")
+    (positions / "bank-03.csv").write_text(CSV_HEADER)
+    with start_cluster(directory / "cluster", positions, shared_receiver.server_port) as cluster:
+        yield cluster
+
+
+@pytest.fixture
+def bank(cluster: Cluster) -> Bank:
+    return cluster.banks[0]
