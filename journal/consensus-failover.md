@@ -41,3 +41,7 @@ The deferral starts at most once per timeout, because a replica that can send bu
 
 In real time, 20 benchmark runs of 3 to 10 s at up to 20,000 jobs/s, at a load average near 60 on 32 cores, had no
 failed command.
+
+One run of `bulwark bench --groups 2 --rate 50` with real processes killed, paused, isolated, wiped, rolled back and
+skewed the leader in turn, at a load average above 120. The longest write outage that a client saw was 478 ms, with no
+violation and no late job.

@@ -20,7 +20,7 @@ One write and one fdatasync, 400 times, three alternating runs, ext4 on a virtua
 | Write over zeros | 157 to 194 µs | 57 to 91 µs | 2 | 408 to 485 µs | 215 to 281 µs |
 
 `raft-log` is usable, but it opens its own files on its own thread, so the simulator could not tear its writes, and its
-settings roll a file only by size or record count. It was measured and not integrated. The log is about 400 lines of
+settings roll a file only by size or record count. It was measured and not integrated. The log is about 600 lines of
 our own instead: segments of checksummed frames, one frame per fsync. All reads come from memory, so it needs no index.
 
 Keeping the file open gains too little to justify a handle cache. `fallocate` gains little, because the first write to an

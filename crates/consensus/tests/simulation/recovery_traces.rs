@@ -24,6 +24,14 @@ fn run_trace<F: Future<Output = ()> + Send + 'static>(
     }
 }
 
+/// Holds back the leader's entries for every follower but `receiver`.
+fn replicate_only_to(world: &World, receiver: ReplicaIndex) {
+    world.set_filter(move |_, to, kind| match kind {
+        Replication if to != receiver => Hold,
+        _ => Deliver,
+    });
+}
+
 /// X gets A's vote `term_gap` terms ahead, while its request to B is delayed. A rolls back and
 /// commits a write with L and C, under L or, if `term_gap` leaves room, under a newly elected C.
 /// Then B grants X's request.
@@ -105,13 +113,7 @@ fn unpolled_candidate() {
 fn forgotten_acknowledgement() {
     run_trace(|world, l, [a, b, c, d]| async move {
         let backup = world.copy_files(a);
-        world.set_filter(move |_, to, kind| {
-            if kind == Replication && to != a {
-                Hold
-            } else {
-                Deliver
-            }
-        });
+        replicate_only_to(&world, a);
         let delay_commit = async {
             sleep_ms(20).await;
             world.set_filter(move |from, to, kind| match kind {
@@ -141,13 +143,7 @@ fn forgotten_acknowledgement() {
 fn leader_forgets_during_the_poll() {
     run_trace(|world, l, [a, b, _, _]| async move {
         let backups = [world.copy_files(a), world.copy_files(l)];
-        world.set_filter(move |_, to, kind| {
-            if kind == Replication && to != a {
-                Hold
-            } else {
-                Deliver
-            }
-        });
+        replicate_only_to(&world, a);
         let delay_commit = async {
             sleep_ms(20).await;
             world.set_filter(move |from, to, kind| {
