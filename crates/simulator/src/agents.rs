@@ -1,0 +1,190 @@
+//! Model agents: they submit and read jobs, and receive callbacks.
+
+use std::{sync::Arc, time::Duration};
+
+use bulwark_protocol::{
+    REPLICA_COUNT,
+    ids::{BankId, GroupId, JobId, NodeId},
+    job::Job,
+    ledger_api::{BankRequest, BankResponse, LedgerRequest, LedgerResponse},
+};
+use bulwark_simulation_runtime::{is_on_majority, sleep_ms};
+
+use crate::{ledger_client::LedgerClient, world::World};
+
+const REQUEST_TIMEOUT_MS: u64 = 1000;
+
+#[derive(Clone)]
+pub struct Agent {
+    pub bank: BankId,
+    client: LedgerClient,
+}
+
+impl Agent {
+    pub fn new(world: &Arc<World>, index: u8) -> Self {
+        let bank = BankId(index.into());
+        Self {
+            bank,
+            client: LedgerClient {
+                world: world.clone(),
+                node: NodeId::Bank(bank),
+                process: world.count_servers() + index,
+            },
+        }
+    }
+
+    pub async fn request(&self, request: BankRequest) -> Option<BankResponse> {
+        match self
+            .client
+            .request(LedgerRequest::Bank(request), REQUEST_TIMEOUT_MS)
+            .await
+            .0?
+        {
+            LedgerResponse::Bank(response) => Some(response),
+            response => panic!("the ledger answered a correct agent with {response:?}"),
+        }
+    }
+
+    /// Submits a new job, and follows it until its deadline. Returns whether it was acknowledged.
+    pub async fn run_job(
+        self,
+        timeout_ms: u64,
+        candidates: Option<Vec<GroupId>>,
+        must_finish: bool,
+    ) -> bool {
+        let world = self.client.world.clone();
+        let test_job = world.draw_job(self.bank, timeout_ms, candidates);
+        let (job, job_id) = (test_job.job.clone(), test_job.job.header.job_id);
+        tracing::debug!(%job_id, timeout_ms, must_finish, candidates = ?job.header.candidates, defect = ?test_job.defect, "submitting");
+        world.jobs.lock().add_job(test_job, must_finish);
+        let audit = async {
+            sleep_ms(timeout_ms).await;
+            let mut signatures = world.leases.lock().list_signatures(job_id);
+            signatures.retain(|signature| is_on_majority(&world.disks, signature));
+            world
+                .jobs
+                .lock()
+                .record_timely_signatures(job_id, signatures);
+            self.read_job(job_id).await;
+        };
+        let reads = async {
+            for _ in 0..3 {
+                sleep_ms(world.random.draw_in(0..=timeout_ms.min(600) / 2)).await;
+                self.read_job(job_id).await;
+            }
+        };
+        let submissions = async {
+            let copy_count = world.random.pick_from(&[1, 1, 1, 3]);
+            let outcomes =
+                futures::future::join_all((0..copy_count).map(|_| self.submit_job(&job))).await;
+            if outcomes.iter().all(|&outcome| outcome == Some(false)) {
+                world.jobs.lock().record_refusal(job_id);
+            }
+            outcomes.contains(&Some(true))
+        };
+        futures::future::join3(submissions, audit, reads).await.0
+    }
+
+    /// Returns whether the job was saved, or `None` if that is unknown.
+    async fn submit_job(&self, job: &Arc<Job>) -> Option<bool> {
+        let (world, job_id) = (&self.client.world, job.header.job_id);
+        let start = world
+            .jobs
+            .lock()
+            .start_request(job_id, world.get_true_time());
+        let request = LedgerRequest::Bank(BankRequest::Submit(job.clone()));
+        match self.client.request(request, REQUEST_TIMEOUT_MS).await {
+            (Some(LedgerResponse::Bank(BankResponse::Job(record))), _) => {
+                assert!(
+                    is_on_majority(&world.disks, &job_id.0),
+                    "P1: job {job_id} was acknowledged before a majority had it on disk"
+                );
+                world.jobs.lock().observe_response(start, Some(&record));
+                Some(true)
+            }
+            (Some(LedgerResponse::Bank(BankResponse::Overloaded { .. })), had_unknown_outcome) => {
+                tracing::debug!(%job_id, "refused");
+                world.jobs.lock().observe_response(start, None);
+                (!had_unknown_outcome).then_some(false)
+            }
+            (None, had_unknown_outcome) => (!had_unknown_outcome).then_some(false),
+            (Some(response), _) => {
+                panic!("the ledger answered a correct submission with {response:?}")
+            }
+        }
+    }
+
+    /// Reads from the leader, or from a random replica, which may be a deposed leader.
+    async fn read_job(&self, job_id: JobId) {
+        let world = &self.client.world;
+        let start = world
+            .jobs
+            .lock()
+            .start_request(job_id, world.get_true_time());
+        let request = LedgerRequest::Bank(BankRequest::GetJob {
+            job_id,
+            wait_ms: world.random.pick_from(&[0, 0, 100]),
+        });
+        let response = if world.random.draw_bool(0.5) {
+            self.client.request(request, REQUEST_TIMEOUT_MS).await.0
+        } else {
+            let call = self.client.call_replica(
+                world.random.draw_in(0..=REPLICA_COUNT as u64 - 1) as u8,
+                &request,
+            );
+            tokio::time::timeout(Duration::from_millis(REQUEST_TIMEOUT_MS), call)
+                .await
+                .ok()
+                .flatten()
+        };
+        match response {
+            Some(LedgerResponse::Bank(BankResponse::Job(record))) => {
+                world.jobs.lock().observe_response(start, Some(&record))
+            }
+            Some(LedgerResponse::Bank(BankResponse::NotFound)) => {
+                world.jobs.lock().observe_response(start, None)
+            }
+            _ => {}
+        }
+    }
+
+    /// Receives callbacks forever. Some go unacknowledged, as after a webhook failure, and so repeat.
+    pub async fn receive_callbacks(self) {
+        let world = &self.client.world;
+        loop {
+            let poll = BankRequest::PollCallbacks {
+                after_sequence: 0,
+                max_count: 64,
+                wait_ms: 800,
+            };
+            if let Some(BankResponse::Callbacks(mut callbacks)) = self.request(poll).await
+                && !callbacks.is_empty()
+            {
+                callbacks.retain(|_| world.random.draw_bool(0.9));
+                for (_, record) in &callbacks {
+                    world.jobs.lock().observe_callback(self.bank, record);
+                }
+                callbacks.retain(|_| world.random.draw_bool(0.9));
+                let sequences = callbacks
+                    .into_iter()
+                    .map(|(sequence, _)| sequence)
+                    .collect();
+                self.request(BankRequest::AcknowledgeCallbacks(sequences))
+                    .await;
+            }
+            sleep_ms(100).await;
+        }
+    }
+
+    /// Records the groups' public keys, and returns their number.
+    pub async fn fetch_group_keys(&self) -> usize {
+        let Some(BankResponse::GroupKeys(keys)) = self.request(BankRequest::GetGroupKeys).await
+        else {
+            return 0;
+        };
+        for &(group, key) in &keys {
+            self.client.world.jobs.lock().observe_group_key(group, key);
+        }
+        keys.len()
+    }
+}

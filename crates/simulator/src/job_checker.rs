@@ -1,0 +1,268 @@
+//! Checks what the agents observe against P1 to P5, P7, P8 and P9.
+
+use std::collections::BTreeMap;
+
+use bulwark_protocol::{
+    ids::{BankId, GroupId, JobId, PublicKey},
+    job::{FailureReason, Outcome, SignedResult},
+    ledger_api::{Account, JobRecord, JobState},
+    time::Timestamp,
+    topology::ClusterSettings,
+};
+use bytes::Bytes;
+
+use crate::{
+    Summary,
+    lease_checker::{LeaseChecker, record_unique},
+    workload::{InputDefect, TestJob},
+};
+
+/// How far a job has come, as far as any response has shown.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Progress {
+    Absent,
+    Queued,
+    Leased,
+    Terminal,
+}
+
+/// What was true when a request started, which its response must reflect.
+#[derive(Clone, Copy)]
+pub struct RequestStart {
+    job_id: JobId,
+    time: Timestamp,
+    progress: Progress,
+}
+
+struct TrackedJob {
+    test_job: TestJob,
+    /// Whether only tolerated faults occur during the job's life.
+    must_finish: bool,
+    progress: Progress,
+    terminal_state: Option<JobState>,
+    is_refused: bool,
+    has_callback: bool,
+    /// The signatures that a majority had on disk at the deadline, by true time.
+    timely_signatures: Vec<Bytes>,
+}
+
+#[derive(Default)]
+pub struct JobChecker {
+    jobs: BTreeMap<JobId, TrackedJob>,
+    group_keys: BTreeMap<GroupId, PublicKey>,
+}
+
+impl JobChecker {
+    fn get_job(&mut self, job_id: JobId) -> &mut TrackedJob {
+        self.jobs
+            .get_mut(&job_id)
+            .unwrap_or_else(|| panic!("P2: job {job_id} was never submitted"))
+    }
+
+    pub fn add_job(&mut self, test_job: TestJob, must_finish: bool) {
+        let job = TrackedJob {
+            test_job,
+            must_finish,
+            progress: Progress::Absent,
+            terminal_state: None,
+            is_refused: false,
+            has_callback: false,
+            timely_signatures: Vec::new(),
+        };
+        self.jobs.insert(job.test_job.job.header.job_id, job);
+    }
+
+    pub fn start_request(&mut self, job_id: JobId, time: Timestamp) -> RequestStart {
+        RequestStart {
+            job_id,
+            time,
+            progress: self.get_job(job_id).progress,
+        }
+    }
+
+    /// Checks the response to a read or a submission. `record` is `None` if the job does not exist.
+    pub fn observe_response(&mut self, start: RequestStart, record: Option<&JobRecord>) {
+        let job = self.get_job(start.job_id);
+        let progress = record.map_or(Progress::Absent, |record| job.observe_record(record));
+        assert!(
+            progress >= start.progress,
+            "P7: job {} read as {progress:?} after {:?}",
+            start.job_id,
+            start.progress
+        );
+        assert!(
+            start.time < job.test_job.job.header.deadline
+                || matches!(progress, Progress::Absent | Progress::Terminal),
+            "P3: job {} read as {progress:?} after its deadline",
+            start.job_id
+        );
+    }
+
+    pub fn observe_callback(&mut self, bank: BankId, record: &JobRecord) {
+        let job = self.get_job(record.header.job_id);
+        assert_eq!(
+            record.header.submitter, bank,
+            "P6: a bank received another bank's callback"
+        );
+        assert_eq!(
+            job.observe_record(record),
+            Progress::Terminal,
+            "P4: a callback is not terminal"
+        );
+        job.has_callback = true;
+    }
+
+    /// Records that every attempt to submit the job had no effect.
+    pub fn record_refusal(&mut self, job_id: JobId) {
+        self.get_job(job_id).is_refused = true;
+    }
+
+    pub fn record_timely_signatures(&mut self, job_id: JobId, signatures: Vec<Bytes>) {
+        self.get_job(job_id).timely_signatures = signatures;
+    }
+
+    pub fn observe_group_key(&mut self, group: GroupId, key: PublicKey) {
+        record_unique(
+            &mut self.group_keys,
+            group,
+            key,
+            "P5: the public key changed for group",
+        );
+    }
+
+    pub fn has_all_callbacks(&self) -> bool {
+        self.jobs
+            .values()
+            .all(|job| job.has_callback || job.progress == Progress::Absent)
+    }
+
+    /// Checks the final account of `bank`.
+    pub fn check_account(&self, bank: BankId, account: Account, fee_cents: u64) {
+        let jobs = self
+            .jobs
+            .values()
+            .filter(|job| job.test_job.job.header.submitter == bank);
+        let (charged, refunded): (Vec<_>, Vec<_>) = jobs.filter_map(|job| job.terminal_state.as_ref()).partition(|state| {
+            matches!(state, JobState::Completed { result, .. } if matches!(result.outcome, Outcome::Succeeded { .. }))
+        });
+        let (charged_count, refunded_count) = (charged.len() as u64, refunded.len() as u64);
+        let expected = Account {
+            charged_count,
+            refunded_count,
+            charged_cents: charged_count * fee_cents,
+            refunded_cents: refunded_count * fee_cents,
+            ..Account::default()
+        };
+        assert_eq!(
+            account, expected,
+            "P9: the account of {bank} does not match its jobs"
+        );
+    }
+
+    /// Checks every job's final state, and counts the states.
+    pub fn check_results(&self, leases: &LeaseChecker, settings: &ClusterSettings) -> Summary {
+        let mut summary = Summary::default();
+        for (&job_id, job) in &self.jobs {
+            assert!(
+                !job.is_refused || job.progress == Progress::Absent,
+                "P9: job {job_id} was refused and saved"
+            );
+            match &job.terminal_state {
+                None => summary.refused_count += 1,
+                Some(JobState::Completed { decided_at, result }) => {
+                    let header = &job.test_job.job.header;
+                    assert!(
+                        result.is_valid(header, &self.group_keys[&result.group]),
+                        "P5: job {job_id} has an invalid signature"
+                    );
+                    leases.check_fencing(job_id, result);
+                    job.check_outcome(result);
+                    if let Outcome::Failed(_) = result.outcome {
+                        summary.failed_count += 1;
+                        continue;
+                    }
+                    assert!(
+                        decided_at.add_ms(settings.clock_skew_bound_ms) < header.deadline,
+                        "P3: job {job_id} was decided after its cut-off"
+                    );
+                    assert!(
+                        job.timely_signatures.contains(&result.signature),
+                        "P3: no majority held the success of job {job_id} at its deadline"
+                    );
+                    summary.succeeded_count += 1;
+                }
+                Some(_) => {
+                    assert!(
+                        !job.must_finish,
+                        "P8: job {job_id} (defect {:?}) expired under tolerated faults",
+                        job.test_job.defect
+                    );
+                    summary.expired_count += 1;
+                }
+            }
+        }
+        summary
+    }
+}
+
+impl TrackedJob {
+    fn observe_record(&mut self, record: &JobRecord) -> Progress {
+        let job_id = record.header.job_id;
+        assert_eq!(
+            record.header, self.test_job.job.header,
+            "P4: a job's header changed"
+        );
+        let progress = match &record.state {
+            JobState::Queued => Progress::Queued,
+            JobState::Leased => Progress::Leased,
+            state => {
+                assert_eq!(
+                    self.terminal_state.get_or_insert_with(|| state.clone()),
+                    state,
+                    "P2: job {job_id} has two terminal states"
+                );
+                Progress::Terminal
+            }
+        };
+        self.progress = self.progress.max(progress);
+        progress
+    }
+
+    fn check_outcome(&self, result: &SignedResult) {
+        let TestJob {
+            job,
+            verdict_key,
+            expected_verdict,
+            defect,
+        } = &self.test_job;
+        // Three shares always fit one polynomial, so a missed inconsistent share yields either the
+        // true input or a random one.
+        let is_expected = match (result.outcome, defect) {
+            (
+                Outcome::Succeeded {
+                    masked_verdict,
+                    mask_commitment,
+                },
+                None | Some(InputDefect::InconsistentShare),
+            ) => {
+                verdict_key.unmask_verdict(
+                    result.group,
+                    result.attempt,
+                    masked_verdict,
+                    mask_commitment,
+                ) == Ok(*expected_verdict)
+            }
+            (Outcome::Failed(_), Some(InputDefect::InconsistentShare))
+            | (Outcome::Failed(FailureReason::InputOutOfRange), Some(InputDefect::OutOfRange))
+            | (Outcome::Failed(FailureReason::InputInvalid), Some(InputDefect::ForgedSignature)) => {
+                true
+            }
+            _ => false,
+        };
+        assert!(
+            is_expected,
+            "verdict: job {} (defect {defect:?}, expected {expected_verdict:?}) ended in {:?}",
+            job.header.job_id, result.outcome
+        );
+    }
+}

@@ -1,0 +1,105 @@
+//! A model of the transport's ledger client.
+
+use std::{sync::Arc, time::Duration};
+
+use bulwark_consensus::ReplicaIndex;
+use bulwark_protocol::{
+    REPLICA_COUNT,
+    ids::NodeId,
+    ledger_api::{LedgerRequest, LedgerResponse},
+    wire,
+};
+use bulwark_simulation_runtime::{ProcessIndex, sleep_ms};
+use bytes::Bytes;
+use futures::FutureExt;
+
+use crate::{network::LinkFault, world::World};
+
+const RETRY_INTERVAL_MS: u64 = 20;
+
+#[derive(Clone)]
+pub struct LedgerClient {
+    pub world: Arc<World>,
+    pub node: NodeId,
+    pub process: ProcessIndex,
+}
+
+impl LedgerClient {
+    /// Returns the newest leader that a replica can name to this client.
+    fn find_leader(&self) -> Option<ReplicaIndex> {
+        let world = &self.world;
+        let is_reachable = |&replica: &u8| {
+            !world.scheduler.is_paused(replica)
+                && !matches!(
+                    world.get_link_fault(replica, self.process),
+                    Some((LinkFault::Drop | LinkFault::Hold, _))
+                )
+        };
+        let statuses = (0..REPLICA_COUNT as u8)
+            .filter(is_reachable)
+            .filter_map(|replica| world.get_replica_status(replica));
+        statuses
+            .filter_map(|status| Some((status.term, status.leader?)))
+            .max()
+            .map(|(_, leader)| leader)
+    }
+
+    /// Sends `request` to `replica` once.
+    pub async fn call_replica(
+        &self,
+        replica: ReplicaIndex,
+        request: &LedgerRequest,
+    ) -> Option<LedgerResponse> {
+        let node = self.node;
+        let handle = move |ledger: Arc<bulwark_ledger::Ledger>, request: Bytes| {
+            let request = wire::decode(&request).expect("a request decodes");
+            async move { wire::encode(&ledger.handle_request(node, request).await) }.boxed()
+        };
+        let response = self
+            .world
+            .call_replica(self.process, replica, wire::encode(request), handle)
+            .await?;
+        Some(wire::decode(&response).expect("a response decodes"))
+    }
+
+    /// Repeats `request` until a leader answers or `timeout_ms` elapses. Also returns whether any
+    /// attempt had an unknown outcome.
+    pub async fn request(
+        &self,
+        request: LedgerRequest,
+        timeout_ms: u64,
+    ) -> (Option<LedgerResponse>, bool) {
+        let mut unknown_count = 0;
+        let attempts = async {
+            loop {
+                if let Some(leader) = self.find_leader() {
+                    unknown_count += 1;
+                    let response = tokio::select! {
+                        biased;
+                        response = self.call_replica(leader, &request) => response,
+                        () = self.wait_for_other_leader(leader) => None,
+                    };
+                    match response {
+                        None | Some(LedgerResponse::OutcomeUnknown) => {}
+                        Some(LedgerResponse::NotLeader(_)) => unknown_count -= 1,
+                        Some(response) => {
+                            unknown_count -= 1;
+                            return response;
+                        }
+                    }
+                }
+                sleep_ms(RETRY_INTERVAL_MS).await;
+            }
+        };
+        let response = tokio::time::timeout(Duration::from_millis(timeout_ms), attempts)
+            .await
+            .ok();
+        (response, unknown_count > 0)
+    }
+
+    async fn wait_for_other_leader(&self, leader: ReplicaIndex) {
+        while self.find_leader().is_none_or(|current| current == leader) {
+            sleep_ms(2 * RETRY_INTERVAL_MS).await;
+        }
+    }
+}

@@ -1,0 +1,19 @@
+//! A seeded, deterministic simulation of one shard. `docs/testing.md` describes its use.
+//!
+//! The five ledger replicas (Raft, storage, admission, request handling) and the workers (triple
+//! generation, evaluation, FROST) are the production code. The network, disks, clocks and agents
+//! are models. A violated promise is a panic whose message starts with the promise's number.
+
+mod agents;
+mod faults;
+mod job_checker;
+mod lease_checker;
+mod ledger_client;
+mod network;
+mod replicas;
+mod scenario;
+mod workers;
+mod workload;
+mod world;
+
+pub use scenario::{Summary, run_seed};

@@ -1,0 +1,84 @@
+//! Runs a range of simulator seeds on several threads.
+
+use std::{
+    process::ExitCode,
+    sync::atomic::{AtomicU64, Ordering},
+    time::Instant,
+};
+
+use bulwark_simulator::{Summary, run_seed};
+use clap::Parser;
+use parking_lot::Mutex;
+
+/// Runs seeds of the deterministic simulator. Set RUST_LOG=debug to log a run.
+#[derive(Parser)]
+struct Arguments {
+    /// The first seed.
+    #[arg(long, default_value_t = 0)]
+    seed: u64,
+    /// The number of consecutive seeds.
+    #[arg(long, default_value_t = 1)]
+    count: u64,
+    /// The number of threads.
+    #[arg(long, default_value_t = 4, value_parser = clap::value_parser!(u16).range(1..))]
+    threads: u16,
+    /// Continue after a seed fails.
+    #[arg(long)]
+    keep_going: bool,
+}
+
+#[derive(Default)]
+struct Totals {
+    summary: Summary,
+    passed_count: u64,
+    failed_count: u64,
+}
+
+fn main() -> ExitCode {
+    let arguments = Arguments::parse();
+    let (next_index, totals, started_at) = (
+        AtomicU64::new(0),
+        Mutex::new(Totals::default()),
+        Instant::now(),
+    );
+    let run_seeds = || {
+        while let index = next_index.fetch_add(1, Ordering::Relaxed)
+            && index < arguments.count
+            && (arguments.keep_going || totals.lock().failed_count == 0)
+        {
+            let seed = arguments.seed.wrapping_add(index);
+            // The panic message names the thread, and so the seed.
+            let thread = std::thread::Builder::new()
+                .name(format!("seed {seed}"))
+                .spawn(move || run_seed(seed));
+            let result = thread.expect("a thread can be started").join();
+            let mut totals = totals.lock();
+            match result {
+                Ok(summary) => {
+                    totals.summary += summary;
+                    totals.passed_count += 1;
+                }
+                Err(_) => totals.failed_count += 1,
+            }
+            if (index + 1) % 500 == 0 {
+                eprintln!(
+                    "{} of {} seeds, {} failed",
+                    index + 1,
+                    arguments.count,
+                    totals.failed_count
+                );
+            }
+        }
+    };
+    std::thread::scope(|scope| (0..arguments.threads).for_each(|_| _ = scope.spawn(run_seeds)));
+    let Totals {
+        summary,
+        passed_count,
+        failed_count,
+    } = totals.into_inner();
+    println!(
+        "{passed_count} seeds passed and {failed_count} failed in {:.1?}: {summary:?}",
+        started_at.elapsed()
+    );
+    ExitCode::from(u8::from(failed_count > 0))
+}

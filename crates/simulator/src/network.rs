@@ -1,0 +1,97 @@
+//! Delay, reordering, loss, duplication and one-way partitions.
+
+use std::collections::BTreeMap;
+
+use bulwark_protocol::time::Timestamp;
+use bulwark_simulation_runtime::{ProcessIndex, Random, sleep_ms};
+
+use crate::world::World;
+
+/// The longest delay of a late message. It exceeds a lease's duration.
+const MAX_LATENESS_MS: u64 = 1500;
+
+/// What happens to the messages on one direction of a link, until a time.
+#[derive(Debug, Clone, Copy)]
+pub enum LinkFault {
+    Drop,
+    /// Delivered when the fault ends, as TCP does after a short partition.
+    Hold,
+    /// The probability, each, that a message is lost, duplicated or late.
+    Unreliable(f64),
+}
+
+#[derive(Default)]
+pub struct Conditions {
+    min_delay_ms: u64,
+    max_delay_ms: u64,
+    pub link_faults: BTreeMap<(ProcessIndex, ProcessIndex), (LinkFault, Timestamp)>,
+    /// Covers the time, ends and content of every message, to compare two runs of one seed.
+    pub trace: blake3::Hasher,
+    pub message_count: u64,
+}
+
+impl Conditions {
+    pub fn draw(random: &Random) -> Self {
+        let (min_delay_ms, max_delay_ms) = random.pick_from(&[(0, 1), (1, 1), (0, 5), (10, 12)]);
+        Self {
+            min_delay_ms,
+            max_delay_ms,
+            ..Self::default()
+        }
+    }
+}
+
+impl World {
+    pub fn get_link_fault(
+        &self,
+        from: ProcessIndex,
+        to: ProcessIndex,
+    ) -> Option<(LinkFault, Timestamp)> {
+        let fault = self.conditions.lock().link_faults.get(&(from, to)).copied();
+        fault.filter(|&(_, end)| self.get_true_time() < end)
+    }
+
+    /// Returns the delay of each copy of `message` that arrives: none, one or two.
+    pub fn draw_delays_ms(&self, from: ProcessIndex, to: ProcessIndex, message: &[u8]) -> Vec<u64> {
+        let (now, random) = (self.get_true_time(), &self.random);
+        let fault = self.get_link_fault(from, to);
+        let mut conditions = self.conditions.lock();
+        conditions.message_count += 1;
+        conditions
+            .trace
+            .update(&now.0.to_le_bytes())
+            .update(&[from, to])
+            .update(&message[..message.len().min(256)]);
+        let delay_ms = random.draw_in(conditions.min_delay_ms..=conditions.max_delay_ms);
+        match fault {
+            None => vec![delay_ms],
+            Some((LinkFault::Drop, _)) => vec![],
+            Some((LinkFault::Hold, end)) => vec![end.get_ms_since(now) + delay_ms],
+            Some((LinkFault::Unreliable(probability), _)) => {
+                let mut delays_ms = Vec::new();
+                if !random.draw_bool(probability) {
+                    delays_ms.push(if random.draw_bool(probability) {
+                        random.draw_in(0..=MAX_LATENESS_MS)
+                    } else {
+                        delay_ms
+                    });
+                }
+                if random.draw_bool(probability) {
+                    delays_ms.push(random.draw_in(0..=MAX_LATENESS_MS));
+                }
+                delays_ms
+            }
+        }
+    }
+
+    /// Waits for the first copy of `message`. Returns `None` if it is lost.
+    pub async fn transmit_message(
+        &self,
+        from: ProcessIndex,
+        to: ProcessIndex,
+        message: &[u8],
+    ) -> Option<()> {
+        sleep_ms(*self.draw_delays_ms(from, to, message).first()?).await;
+        Some(())
+    }
+}

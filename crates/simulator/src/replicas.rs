@@ -1,0 +1,190 @@
+//! The hosts of the ledger replicas.
+
+use std::{sync::Arc, time::Duration};
+
+use bulwark_consensus::{
+    Clock, Config, Environment, Network, NetworkError, ReplicaIndex, Role, Status,
+};
+use bulwark_ledger::{ClusterView, Ledger, LedgerOptions, store::MemoryStore};
+use bulwark_protocol::{REPLICA_COUNT, ids::ShardId};
+use bulwark_simulation_runtime::{Files, ProcessExecutor, ProcessIndex};
+use bytes::Bytes;
+use futures::future::BoxFuture;
+use rand::Rng;
+use tokio::sync::oneshot;
+
+use crate::world::World;
+
+#[derive(Default)]
+pub struct ReplicaHost {
+    ledger: Option<Arc<Ledger>>,
+    store: Arc<MemoryStore>,
+    is_running: bool,
+}
+
+/// The durable contents of a replica's data directory. The default is an empty one.
+#[derive(Default)]
+pub struct DiskImage(Files, MemoryStore);
+
+/// The network and the clock of one replica.
+struct ReplicaEnvironment(Arc<World>, ReplicaIndex);
+
+impl Clock for ReplicaEnvironment {
+    fn get_wall_time(&self) -> Duration {
+        Duration::from_millis(self.0.get_wall_time(self.1).0)
+    }
+}
+
+impl Network for ReplicaEnvironment {
+    fn call(
+        &self,
+        to: ReplicaIndex,
+        request: Bytes,
+        timeout: Duration,
+    ) -> BoxFuture<'static, Result<Bytes, NetworkError>> {
+        let from = self.1;
+        let response = self
+            .0
+            .call_replica(from, to, request, move |ledger, request| {
+                ledger.handle_peer_request(from, request)
+            });
+        Box::pin(async move {
+            tokio::time::timeout(timeout, response)
+                .await
+                .ok()
+                .flatten()
+                .ok_or_else(|| NetworkError("no response".into()))
+        })
+    }
+}
+
+impl World {
+    pub fn get_ledger(&self, replica: ReplicaIndex) -> Option<Arc<Ledger>> {
+        self.replicas[usize::from(replica)].lock().ledger.clone()
+    }
+
+    pub fn get_replica_status(&self, replica: ReplicaIndex) -> Option<Status> {
+        Some(self.get_ledger(replica)?.watch_status().borrow().clone())
+    }
+
+    pub fn is_voter(&self, replica: ReplicaIndex) -> bool {
+        self.get_ledger(replica)
+            .is_some_and(|ledger| ledger.is_voter())
+    }
+
+    pub fn find_leader(&self) -> Option<ReplicaIndex> {
+        let statuses = (0..REPLICA_COUNT as u8)
+            .filter_map(|replica| Some((replica, self.get_replica_status(replica)?)));
+        let leader = statuses
+            .filter(|(_, status)| status.role == Role::Leader)
+            .max_by_key(|(_, status)| status.term);
+        leader.map(|(replica, _)| replica)
+    }
+
+    /// Sends `request` now, and runs `handle` in whichever boot of replica `to` it reaches. A loss is
+    /// either `None`, like a closed connection, or silence.
+    pub fn call_replica<H>(
+        self: &Arc<Self>,
+        from: ProcessIndex,
+        to: ReplicaIndex,
+        request: Bytes,
+        handle: H,
+    ) -> BoxFuture<'static, Option<Bytes>>
+    where
+        H: FnOnce(Arc<Ledger>, Bytes) -> BoxFuture<'static, Bytes> + Send + 'static,
+    {
+        let (world, (sender, receiver)) = (self.clone(), oneshot::channel());
+        self.scheduler.spawn_task(None, async move {
+            let exchange = async {
+                world.transmit_message(from, to, &request).await?;
+                let ledger = world.get_ledger(to)?;
+                let response = world
+                    .scheduler
+                    .run_on(to, async move { handle(ledger, request).await })
+                    .await?;
+                world
+                    .transmit_message(to, from, &response)
+                    .await
+                    .map(|()| response)
+            };
+            if let Some(response) = exchange.await {
+                sender.send(response).ok();
+            }
+        });
+        let is_loss_silent = self
+            .get_link_fault(from, to)
+            .or(self.get_link_fault(to, from))
+            .is_some()
+            && self.random.draw_bool(0.5);
+        Box::pin(async move {
+            match receiver.await {
+                Err(_) if is_loss_silent => std::future::pending().await,
+                result => result.ok(),
+            }
+        })
+    }
+
+    pub fn start_replica(self: &Arc<Self>, replica: ReplicaIndex) {
+        let mut host = self.replicas[usize::from(replica)].lock();
+        if std::mem::replace(&mut host.is_running, true) {
+            return;
+        }
+        let environment = Arc::new(ReplicaEnvironment(self.clone(), replica));
+        let view = ClusterView {
+            topology: self.topology.clone(),
+            policies: self.policies.clone(),
+        };
+        let options = LedgerOptions {
+            shard: ShardId(0),
+            config: Config {
+                snapshot_interval: Duration::from_millis(
+                    self.random.pick_from(&[300, 2000, 30_000]),
+                ),
+                ..Config::new(replica, REPLICA_COUNT as u8)
+            },
+            environment: Environment {
+                disk: Arc::new(self.disks[usize::from(replica)].clone()),
+                clock: environment.clone(),
+                executor: Arc::new(ProcessExecutor(self.scheduler.clone(), replica)),
+                random_seed: self.random.lock_rng().random(),
+            },
+            network: environment,
+            store: host.store.clone(),
+            get_view: Box::new(move || view.clone()),
+        };
+        let world = self.clone();
+        self.scheduler.spawn_task(Some(replica), async move {
+            let ledger = Ledger::start(options).await.expect("the replica starts");
+            world.replicas[usize::from(replica)].lock().ledger = Some(ledger.clone());
+            if let Err(failure) = ledger.run_maintenance().await {
+                panic!("replica {replica} failed: {failure}");
+            }
+        });
+    }
+
+    pub fn crash_replica(&self, replica: ReplicaIndex) {
+        self.disks[usize::from(replica)].cut_power();
+        let image = self.copy_disk(replica);
+        self.restore_disk(replica, image);
+    }
+
+    pub fn copy_disk(&self, replica: ReplicaIndex) -> DiskImage {
+        let store = self.replicas[usize::from(replica)]
+            .lock()
+            .store
+            .copy_persisted_entries();
+        DiskImage(
+            self.disks[usize::from(replica)].state.lock().files.clone(),
+            store,
+        )
+    }
+
+    /// Replaces the disk of a crashed replica.
+    pub fn restore_disk(&self, replica: ReplicaIndex, DiskImage(files, store): DiskImage) {
+        self.disks[usize::from(replica)].state.lock().files = files;
+        *self.replicas[usize::from(replica)].lock() = ReplicaHost {
+            store: store.into(),
+            ..ReplicaHost::default()
+        };
+    }
+}

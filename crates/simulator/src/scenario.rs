@@ -1,0 +1,200 @@
+//! The phases of one seed: boot, load under faults, recovery, and load that must succeed.
+
+use std::{ops::AddAssign, sync::Arc};
+
+use bulwark_protocol::ledger_api::{BankRequest, BankResponse};
+use bulwark_simulation_runtime::{run_in_virtual_time, sleep_ms};
+use futures::future::{join, join_all};
+
+use crate::{
+    agents::Agent,
+    faults::FaultInjector,
+    world::{AGENT_COUNT, World},
+};
+
+const FAULT_PHASE_MS: u64 = 4000;
+const DEFAULT_TIMEOUT_MS: u64 = 3000;
+/// The time after the last fault from which every job must be admitted and finish.
+const RECOVERY_TIME_MS: u64 = 4000;
+/// More than a full pool serves, so that they need triples made after the last fault.
+const FINAL_JOBS_PER_GROUP: u64 = 40;
+const FINAL_JOB_INTERVAL_MS: u64 = 100;
+
+/// What happened in one or more seeds.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub struct Summary {
+    /// Jobs with a signed success.
+    pub succeeded_count: u64,
+    /// Jobs with a signed failure.
+    pub failed_count: u64,
+    /// Jobs that expired.
+    pub expired_count: u64,
+    /// Jobs that were never saved.
+    pub refused_count: u64,
+    /// Leases that reached a worker.
+    pub lease_count: u64,
+    /// Messages on the network.
+    pub message_count: u64,
+    /// Virtual time.
+    pub duration_ms: u64,
+    /// A hash of all messages and their times.
+    pub trace_digest: u64,
+}
+
+impl AddAssign for Summary {
+    fn add_assign(&mut self, other: Self) {
+        self.succeeded_count += other.succeeded_count;
+        self.failed_count += other.failed_count;
+        self.expired_count += other.expired_count;
+        self.refused_count += other.refused_count;
+        self.lease_count += other.lease_count;
+        self.message_count += other.message_count;
+        self.duration_ms += other.duration_ms;
+        self.trace_digest ^= other.trace_digest;
+    }
+}
+
+/// Runs the scenario of `seed`. The same seed and code always give the same run.
+///
+/// # Panics
+/// If a promise is violated.
+pub fn run_seed(seed: u64) -> Summary {
+    run_in_virtual_time(async {
+        let world = Arc::new(World::new(seed));
+        let summary = world
+            .scheduler
+            .run_until(seed, run_scenario(world.clone()))
+            .await;
+        // Replicas refer to the world, so it is freed only without them.
+        (0..world.count_servers()).for_each(|process| world.crash_process(process));
+        summary
+    })
+}
+
+async fn run_scenario(world: Arc<World>) -> Summary {
+    let random = &world.random;
+    let agents: Vec<_> = (0..AGENT_COUNT)
+        .map(|index| Agent::new(&world, index))
+        .collect();
+    let injector = FaultInjector::new(world.clone());
+    let is_recovered = || (0..world.count_servers()).all(|process| injector.is_recovered(process));
+    (0..world.count_servers()).for_each(|process| world.start_process(process));
+    agents.iter().for_each(|agent| {
+        world
+            .scheduler
+            .spawn_task(None, agent.clone().receive_callbacks())
+    });
+
+    let is_tolerated = random.draw_bool(0.25);
+    tracing::info!(
+        is_tolerated,
+        group_count = world.topology.groups.len(),
+        "booting"
+    );
+    // Otherwise the faults also hit the first election and key generation.
+    if is_tolerated || random.draw_bool(0.8) {
+        world.wait_until("the cluster boots", is_recovered).await;
+        sleep_ms(600).await;
+        agents[0].fetch_group_keys().await;
+    }
+    let faults = async {
+        match is_tolerated {
+            true => injector.inject_tolerated_faults(FAULT_PHASE_MS).await,
+            false => injector.inject_arbitrary_faults(FAULT_PHASE_MS).await,
+        }
+    };
+    join(faults, submit_random_jobs(&world, &agents, is_tolerated)).await;
+
+    world
+        .wait_until("every process recovers", is_recovered)
+        .await;
+    let dead_count = random.pick_from(&[0, 1, 1, 2]);
+    injector.destroy_members(dead_count);
+    sleep_ms(RECOVERY_TIME_MS).await;
+    submit_final_jobs(&world, &agents).await;
+    check_final_state(&world, &agents).await
+}
+
+/// Under arbitrary faults, many timeouts are so short that the job finishes near its cut-off.
+async fn submit_random_jobs(world: &World, agents: &[Agent], is_tolerated: bool) {
+    let random = &world.random;
+    let submit_later = async |index: u64| {
+        sleep_ms(random.draw_in(0..=FAULT_PHASE_MS)).await;
+        let is_short = !is_tolerated && random.draw_bool(0.5);
+        let timeout_ms = if is_short {
+            random.draw_in(200..=900)
+        } else {
+            DEFAULT_TIMEOUT_MS
+        };
+        agents[index as usize % agents.len()]
+            .clone()
+            .run_job(timeout_ms, None, is_tolerated)
+            .await
+    };
+    join_all((0..random.draw_in(20..=100)).map(submit_later)).await;
+}
+
+/// Each job has one candidate, so that a healthy group cannot hide a stuck one.
+async fn submit_final_jobs(world: &World, agents: &[Agent]) {
+    // A long final phase is most of a seed's cost, and finds only failures to generate triples.
+    let job_count = if world.random.draw_bool(0.25) {
+        FINAL_JOBS_PER_GROUP
+    } else {
+        3
+    };
+    let submit_later = async |(group, index): (_, u64)| {
+        sleep_ms(index * FINAL_JOB_INTERVAL_MS).await;
+        let agent = agents[index as usize % agents.len()].clone();
+        let is_admitted = agent
+            .run_job(DEFAULT_TIMEOUT_MS, Some(vec![group]), true)
+            .await;
+        assert!(
+            is_admitted,
+            "liveness: group {group} refused job {index} after recovery"
+        );
+    };
+    let jobs: Vec<_> = world
+        .topology
+        .groups
+        .keys()
+        .flat_map(|&group| (0..job_count).map(move |index| (group, index)))
+        .collect();
+    join_all(jobs.into_iter().map(submit_later)).await;
+}
+
+async fn check_final_state(world: &World, agents: &[Agent]) -> Summary {
+    world
+        .wait_until("every saved job has its callback", || {
+            world.jobs.lock().has_all_callbacks()
+        })
+        .await;
+    assert_eq!(
+        agents[0].fetch_group_keys().await,
+        world.topology.groups.len(),
+        "P5: a group has no public key"
+    );
+    let settings = &world.topology.settings;
+    for agent in agents {
+        let Some(BankResponse::Account(account)) = agent.request(BankRequest::GetAccount).await
+        else {
+            panic!(
+                "liveness: the ledger did not return the account of {}",
+                agent.bank
+            );
+        };
+        world
+            .jobs
+            .lock()
+            .check_account(agent.bank, account, settings.fee_cents);
+    }
+    let (leases, conditions) = (world.leases.lock(), world.conditions.lock());
+    let mut digest = [0; 8];
+    conditions.trace.finalize_xof().fill(&mut digest);
+    Summary {
+        lease_count: leases.count_leases(),
+        message_count: conditions.message_count,
+        duration_ms: world.started_at.elapsed().as_millis() as u64,
+        trace_digest: u64::from_le_bytes(digest),
+        ..world.jobs.lock().check_results(&leases, settings)
+    }
+}

@@ -1,0 +1,258 @@
+//! The hosts of the workers.
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use bulwark_protocol::{
+    ids::{NodeId, WorkerId},
+    ledger_api::{GroupRequest, GroupResponse, LedgerRequest, LedgerResponse},
+    wire,
+};
+use bulwark_simulation_runtime::ProcessIndex;
+use bulwark_worker::{
+    LedgerCall, Message, Now, Output, Worker, WorkerConfig, WorkerSetup, WorkerStatus,
+};
+use parking_lot::Mutex;
+use rand::Rng;
+use tokio::{
+    sync::Notify,
+    time::{Instant, timeout_at},
+};
+use tracing::Instrument;
+use zeroize::Zeroizing;
+
+use crate::{
+    ledger_client::LedgerClient,
+    world::{World, get_worker_index},
+};
+
+/// Added to a request's own `wait_ms`.
+const LEDGER_TIMEOUT_MS: u64 = 1000;
+/// More iterations than this at one instant are a busy loop.
+const MAX_STEPS_PER_INSTANT: u32 = 100_000;
+
+enum Input {
+    Message(WorkerId, Message),
+    Response(LedgerCall, GroupResponse),
+    Shutdown,
+}
+
+#[derive(Default)]
+struct Memory {
+    /// By arrival time, and then in sending order.
+    inputs: BTreeMap<(Instant, u64), Input>,
+    input_count: u64,
+    status: Option<WorkerStatus>,
+}
+
+pub struct WorkerHost {
+    pub id: WorkerId,
+    /// Every version of the key file, the current one last.
+    pub key_files: Mutex<Vec<Zeroizing<Vec<u8>>>>,
+    /// `None` while the worker is down.
+    memory: Mutex<Option<Memory>>,
+    has_input: Notify,
+}
+
+impl WorkerHost {
+    pub fn new(id: WorkerId) -> Self {
+        Self {
+            id,
+            key_files: Mutex::default(),
+            memory: Mutex::default(),
+            has_input: Notify::new(),
+        }
+    }
+
+    pub fn get_status(&self) -> Option<WorkerStatus> {
+        self.memory.lock().as_ref()?.status
+    }
+
+    pub fn is_running(&self) -> bool {
+        self.memory.lock().is_some()
+    }
+
+    pub fn discard_memory(&self) {
+        *self.memory.lock() = None;
+    }
+
+    /// Has the effect of SIGTERM.
+    pub fn request_shutdown(&self) {
+        self.push_input(0, Input::Shutdown);
+    }
+
+    fn push_input(&self, delay_ms: u64, input: Input) {
+        if let Some(memory) = &mut *self.memory.lock() {
+            memory.input_count += 1;
+            memory.inputs.insert(
+                (
+                    Instant::now() + Duration::from_millis(delay_ms),
+                    memory.input_count,
+                ),
+                input,
+            );
+            self.has_input.notify_one();
+        }
+    }
+
+    fn pop_due_input(&self) -> Option<Input> {
+        let mut memory = self.memory.lock();
+        let entry = memory.as_mut()?.inputs.first_entry()?;
+        (entry.key().0 <= Instant::now()).then(|| entry.remove())
+    }
+
+    /// Waits until an input is due, or until `deadline`.
+    async fn wait_for_input(&self, deadline: Instant) {
+        loop {
+            let next_arrival = self
+                .memory
+                .lock()
+                .as_ref()
+                .and_then(|memory| Some(memory.inputs.keys().next()?.0));
+            let wake_time = next_arrival.map_or(deadline, |arrival| arrival.min(deadline));
+            if wake_time <= Instant::now()
+                || timeout_at(wake_time, self.has_input.notified())
+                    .await
+                    .is_err()
+            {
+                return;
+            }
+        }
+    }
+}
+
+impl World {
+    fn read_clocks(&self, process: ProcessIndex) -> Now {
+        Now {
+            monotonic: self.started_at.elapsed(),
+            wall: self.get_wall_time(process),
+        }
+    }
+
+    pub fn start_worker(self: &Arc<Self>, process: ProcessIndex) {
+        let host = self.get_worker(process);
+        if host.is_running() {
+            return;
+        }
+        *host.memory.lock() = Some(Memory::default());
+        let job_block_count = self.policy.count_blocks(1);
+        let setup = WorkerSetup {
+            id: host.id,
+            config: WorkerConfig {
+                batch_block_count: (job_block_count * self.random.draw_in(5..=7) + 1) as u32,
+                pool_block_count: job_block_count * 32,
+                ..WorkerConfig::default()
+            },
+            topology: self.topology.clone(),
+            policies: self.policies.clone(),
+            secret: self.cluster.lock().secrets[&NodeId::Worker(host.id)].clone(),
+            key_file: host.key_files.lock().last().cloned(),
+            seed: self.random.lock_rng().random(),
+        };
+        let worker = Worker::new(setup, self.read_clocks(process));
+        let span = tracing::info_span!(parent: None, "worker", name = %NodeId::Worker(host.id));
+        self.scheduler.spawn_task(
+            Some(process),
+            self.clone().run_worker(process, worker).instrument(span),
+        );
+    }
+
+    async fn run_worker(self: Arc<Self>, process: ProcessIndex, mut worker: Worker) {
+        let host = self.get_worker(process);
+        let (mut instant, mut step_count) = (Duration::ZERO, 0);
+        while !worker.can_exit() {
+            let now = self.read_clocks(process);
+            step_count = if std::mem::replace(&mut instant, now.monotonic) == now.monotonic {
+                step_count + 1
+            } else {
+                0
+            };
+            assert!(
+                step_count < MAX_STEPS_PER_INSTANT,
+                "liveness: {:?} is in a busy loop",
+                host.id
+            );
+            for _ in 0..self.random.draw_in(1..=8) {
+                match host.pop_due_input() {
+                    Some(Input::Message(sender, message)) => {
+                        self.leases
+                            .lock()
+                            .observe_delivery(sender, host.id, &message);
+                        worker.handle_message(now, sender, message);
+                    }
+                    Some(Input::Response(call, response)) => {
+                        self.leases.lock().observe_response(&response);
+                        worker.handle_ledger_response(now, call, response);
+                    }
+                    Some(Input::Shutdown) => worker.begin_shutdown(now),
+                    None => break,
+                }
+            }
+            if worker.get_next_timeout() <= now.monotonic {
+                worker.handle_timeout(now);
+            }
+            while let Some(output) = worker.poll_output() {
+                self.perform_output(host, output);
+            }
+            if let Some(memory) = &mut *host.memory.lock() {
+                memory.status = Some(worker.get_status());
+            }
+            host.wait_for_input(self.started_at + worker.get_next_timeout())
+                .await;
+        }
+        host.discard_memory();
+    }
+
+    fn perform_output(self: &Arc<Self>, host: &WorkerHost, output: Output) {
+        let process = get_worker_index(host.id);
+        match output {
+            Output::Send(recipient, message) => {
+                tracing::trace!(to = %NodeId::Worker(recipient), "{:.400}", format!("{message:?}"));
+                self.leases
+                    .lock()
+                    .observe_message(host.id, recipient, &message);
+                let (to, bytes) = (get_worker_index(recipient), wire::encode(&message));
+                for delay_ms in self.draw_delays_ms(process, to, &bytes) {
+                    let message = wire::decode(&bytes).expect("a message decodes");
+                    self.get_worker(to)
+                        .push_input(delay_ms, Input::Message(host.id, message));
+                }
+            }
+            Output::CallLedger(call, request) => {
+                self.leases.lock().observe_request(&request);
+                let client = LedgerClient {
+                    world: self.clone(),
+                    node: NodeId::Worker(host.id),
+                    process,
+                };
+                self.scheduler.spawn_task(
+                    Some(process),
+                    call_ledger(client, call, request).in_current_span(),
+                );
+            }
+            Output::StoreKey(file) => host.key_files.lock().push(file),
+        }
+    }
+}
+
+async fn call_ledger(client: LedgerClient, call: LedgerCall, request: GroupRequest) {
+    let wait_ms = match request {
+        GroupRequest::PollLeases { wait_ms, .. } => wait_ms.into(),
+        _ => 0,
+    };
+    tracing::trace!(?call, "{:.700}", format!("{request:?}"));
+    match client
+        .request(LedgerRequest::Group(request), wait_ms + LEDGER_TIMEOUT_MS)
+        .await
+        .0
+    {
+        Some(LedgerResponse::Group(response)) => {
+            tracing::trace!(?call, "{:.400}", format!("{response:?}"));
+            client
+                .world
+                .get_worker(client.process)
+                .push_input(0, Input::Response(call, response));
+        }
+        Some(response) => panic!("the ledger answered a correct worker with {response:?}"),
+        None => {}
+    }
+}

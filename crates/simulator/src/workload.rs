@@ -1,0 +1,154 @@
+//! Random jobs, some with malicious inputs, and their plaintext verdicts.
+
+use std::sync::Arc;
+
+use bulwark_mpc::{
+    field::Fp,
+    loan::{LoanPolicy, Scenario},
+    shamir,
+};
+use bulwark_protocol::{
+    GROUP_SIZE, MAX_AMOUNT_CENTS,
+    ids::{BankId, GroupId, JobId, NodeId},
+    job::{Job, JobHeader},
+    policy::{Policy, PolicyFile},
+    verdict::{Verdict, VerdictKey},
+};
+use rand::{Rng, seq::IteratorRandom};
+
+use crate::world::World;
+
+/// What is wrong with the first contribution.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum InputDefect {
+    OutOfRange,
+    ForgedSignature,
+    /// One member's share is off the polynomial.
+    InconsistentShare,
+}
+
+pub struct TestJob {
+    pub job: Arc<Job>,
+    pub verdict_key: VerdictKey,
+    pub expected_verdict: Verdict,
+    pub defect: Option<InputDefect>,
+}
+
+/// Returns a policy with few scenarios, so that a job is cheap.
+pub fn build_policy() -> Policy {
+    let scenarios = [(100, 4500), (900, 4000)].map(|(rate_shock_bps, max_dti_bps)| Scenario {
+        rate_shock_bps,
+        max_dti_bps,
+    });
+    let rules = LoanPolicy {
+        max_dti_bps: 4300,
+        max_exposure_months: 60,
+        min_passed_scenarios: 2,
+        scenarios: scenarios.into(),
+    };
+    Policy::new(PolicyFile {
+        rules,
+        ..PolicyFile::default()
+    })
+    .expect("the policy is valid")
+}
+
+fn evaluate_plaintext(
+    policy: &LoanPolicy,
+    [income, amount, payment]: [u64; 3],
+    positions: &[[u64; 3]],
+) -> Verdict {
+    let [balance, variable_balance, payments] =
+        [0, 1, 2].map(|column| positions.iter().map(|row| row[column]).sum::<u64>());
+    let payment = payment + payments;
+    let dti_ok = 10_000 * payment <= u64::from(policy.max_dti_bps) * income;
+    let exposure_ok = amount + balance <= u64::from(policy.max_exposure_months) * income;
+    let passed_scenarios = policy.scenarios.iter().filter(|scenario| {
+        120_000 * payment + u64::from(scenario.rate_shock_bps) * variable_balance
+            <= 12 * u64::from(scenario.max_dti_bps) * income
+    });
+    let stress_ok = passed_scenarios.count() >= policy.min_passed_scenarios as usize;
+    Verdict {
+        approved: dti_ok && exposure_ok && stress_ok,
+        dti_ok,
+        exposure_ok,
+        stress_ok,
+    }
+}
+
+impl World {
+    /// Returns a job with one or two random candidates, unless `candidates` names them.
+    pub fn draw_job(
+        &self,
+        submitter: BankId,
+        timeout_ms: u64,
+        candidates: Option<Vec<GroupId>>,
+    ) -> TestJob {
+        use InputDefect::{ForgedSignature, InconsistentShare, OutOfRange};
+        let random = &self.random;
+        let defect = random
+            .draw_bool(0.15)
+            .then(|| random.pick_from(&[OutOfRange, ForgedSignature, InconsistentShare]));
+        let draw_amounts = |limits: [u64; 3]| limits.map(|limit| random.draw_in(0..=limit));
+        let application = draw_amounts([1_500_000, 5_000_000, 100_000]);
+        let mut positions: Vec<_> = (0..random.draw_in(1..=2))
+            .map(|_| draw_amounts([40_000_000, 10_000_000, 250_000]))
+            .collect();
+        let expected_verdict = evaluate_plaintext(&self.policy.rules, application, &positions);
+        if defect == Some(OutOfRange) {
+            positions[0][random.pick_from(&[0, 1, 2])] =
+                random.pick_from(&[MAX_AMOUNT_CENTS + 1, Fp::MODULUS - 1]);
+        }
+        let candidate_count = random.pick_from(&[1, 2, 2, 2]);
+        let (rng, mut cluster) = (&mut *random.lock_rng(), self.cluster.lock());
+        let header = JobHeader {
+            submitter,
+            candidates: candidates.unwrap_or_else(|| {
+                self.topology
+                    .groups
+                    .keys()
+                    .copied()
+                    .choose_multiple(rng, candidate_count)
+            }),
+            ..cluster.build_header(
+                JobId(rng.random()),
+                &self.policy,
+                self.get_true_time().add_ms(timeout_ms),
+                positions.len() as u16,
+            )
+        };
+        let mut job = cluster
+            .seal_job(header, &self.policy, application, &positions, rng)
+            .expect("the candidates exist");
+        match defect {
+            Some(ForgedSignature) => {
+                let mut bytes = job.contributions[0].0.to_vec();
+                *bytes.last_mut().expect("an input ends with a signature") ^= 1;
+                job.contributions[0].0 = bytes.into();
+            }
+            Some(InconsistentShare) => {
+                let sealer = cluster
+                    .sealers
+                    .get_mut(&job.header.contributors[0])
+                    .expect("the bank exists");
+                let input = sealer.seal_shares(&self.topology, &job.header, None, rng, |rng| {
+                    let mut shares = positions[0].map(|value| {
+                        shamir::share(Fp::new(value), [Fp::random(rng), Fp::random(rng)])
+                    });
+                    shares[0][rng.random_range(0..GROUP_SIZE)] = Fp::random(rng);
+                    shares
+                });
+                job.contributions[0] = input.expect("the candidates exist");
+            }
+            _ => {}
+        }
+        let verdict_key =
+            cluster.secrets[&NodeId::Bank(submitter)].derive_verdict_key(job.header.job_id);
+        TestJob {
+            job: job.into(),
+            verdict_key,
+            expected_verdict,
+            defect,
+        }
+    }
+}

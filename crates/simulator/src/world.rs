@@ -1,0 +1,140 @@
+//! The state of one simulation.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use bulwark_protocol::{
+    GROUP_SIZE, REPLICA_COUNT,
+    ids::{GroupId, WorkerId},
+    policy::{Policy, PolicySet},
+    testing::TestCluster,
+    time::Timestamp,
+    topology::Topology,
+};
+use bulwark_simulation_runtime::{ProcessIndex, Random, Scheduler, SimulatedDisk, sleep_ms};
+use parking_lot::Mutex;
+use tokio::time::Instant;
+
+use crate::{
+    job_checker::JobChecker, lease_checker::LeaseChecker, network::Conditions,
+    replicas::ReplicaHost, workers::WorkerHost, workload::build_policy,
+};
+
+const START_TIME: Timestamp = Timestamp(1_800_000_000_000);
+/// Replicas have the indexes below this, workers the next ones, and agents the last ones.
+pub const FIRST_WORKER_INDEX: ProcessIndex = REPLICA_COUNT as u8;
+/// The banks that submit jobs.
+pub const AGENT_COUNT: u8 = 3;
+/// How long the scenario waits for anything that must happen.
+const LIVENESS_TIMEOUT_MS: u64 = 30_000;
+
+pub struct World {
+    pub scheduler: Arc<Scheduler>,
+    pub random: Random,
+    pub topology: Arc<Topology>,
+    pub policy: Policy,
+    pub policies: Arc<PolicySet>,
+    pub cluster: Mutex<TestCluster>,
+    pub conditions: Mutex<Conditions>,
+    pub clock_offsets_ms: Mutex<BTreeMap<ProcessIndex, i64>>,
+    pub disks: Vec<SimulatedDisk>,
+    pub replicas: Vec<Mutex<ReplicaHost>>,
+    pub workers: Vec<WorkerHost>,
+    pub jobs: Mutex<JobChecker>,
+    pub leases: Mutex<LeaseChecker>,
+    pub started_at: Instant,
+}
+
+pub fn get_worker_index(worker: WorkerId) -> ProcessIndex {
+    FIRST_WORKER_INDEX + worker.group.0 as u8 * GROUP_SIZE as u8 + worker.member
+}
+
+impl World {
+    pub fn new(seed: u64) -> Self {
+        let random = Random::new(seed);
+        let group_count = random.draw_in(2..=3) as u16;
+        let cluster = TestCluster::new(
+            group_count * GROUP_SIZE as u16,
+            group_count,
+            &mut *random.lock_rng(),
+        );
+        let policy = build_policy();
+        let mut policies = PolicySet::default();
+        policies.insert(policy.clone()).expect("the set is empty");
+        let workers = (0..group_count).flat_map(|group| {
+            (0..GROUP_SIZE as u8).map(move |member| WorkerId {
+                group: GroupId(group),
+                member,
+            })
+        });
+        Self {
+            scheduler: Arc::default(),
+            topology: cluster.topology.clone().into(),
+            policy,
+            policies: policies.into(),
+            cluster: cluster.into(),
+            conditions: Conditions::draw(&random).into(),
+            clock_offsets_ms: Mutex::default(),
+            disks: (0..REPLICA_COUNT)
+                .map(|_| SimulatedDisk::new(random.clone()))
+                .collect(),
+            replicas: (0..REPLICA_COUNT).map(|_| Mutex::default()).collect(),
+            workers: workers.map(WorkerHost::new).collect(),
+            jobs: Mutex::default(),
+            leases: Mutex::default(),
+            started_at: Instant::now(),
+            random,
+        }
+    }
+
+    pub fn get_true_time(&self) -> Timestamp {
+        START_TIME.add_ms(self.started_at.elapsed().as_millis() as u64)
+    }
+
+    pub fn get_wall_time(&self, process: ProcessIndex) -> Timestamp {
+        let offset_ms = self
+            .clock_offsets_ms
+            .lock()
+            .get(&process)
+            .copied()
+            .unwrap_or(0);
+        Timestamp(self.get_true_time().0.saturating_add_signed(offset_ms))
+    }
+
+    /// Returns the number of replicas and workers, which is also the first agent's index.
+    pub fn count_servers(&self) -> u8 {
+        FIRST_WORKER_INDEX + self.workers.len() as u8
+    }
+
+    pub fn get_worker(&self, process: ProcessIndex) -> &WorkerHost {
+        &self.workers[usize::from(process - FIRST_WORKER_INDEX)]
+    }
+
+    /// Boots a replica or a worker, unless it is running.
+    pub fn start_process(self: &Arc<Self>, process: ProcessIndex) {
+        match process < FIRST_WORKER_INDEX {
+            true => self.start_replica(process),
+            false => self.start_worker(process),
+        }
+    }
+
+    /// Cuts the power of a replica or a worker.
+    pub fn crash_process(&self, process: ProcessIndex) {
+        self.scheduler.drop_tasks(Some(process));
+        self.scheduler.set_paused(process, false);
+        match process < FIRST_WORKER_INDEX {
+            true => self.crash_replica(process),
+            false => self.get_worker(process).discard_memory(),
+        }
+    }
+
+    pub async fn wait_until(&self, description: &str, condition: impl Fn() -> bool) {
+        let deadline = self.get_true_time().add_ms(LIVENESS_TIMEOUT_MS);
+        while !condition() {
+            assert!(
+                self.get_true_time() < deadline,
+                "liveness: timeout until {description}"
+            );
+            sleep_ms(20).await;
+        }
+    }
+}

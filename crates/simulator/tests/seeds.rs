@@ -1,0 +1,26 @@
+//! The quick subset of seeds. The `bulwark-simulator` binary runs more.
+
+use bulwark_simulator::{Summary, run_seed};
+
+#[test]
+fn promises_hold_and_every_outcome_occurs() {
+    let mut total = Summary::default();
+    for seed in 0..24 {
+        println!("seed {seed}");
+        total += run_seed(seed);
+    }
+    let counts = [
+        total.succeeded_count,
+        total.failed_count,
+        total.expired_count,
+        total.refused_count,
+    ];
+    assert!(counts.iter().all(|&count| count > 0), "{total:?}");
+}
+
+#[test]
+fn a_seed_replays_exactly() {
+    for seed in 100..106 {
+        assert_eq!(run_seed(seed), run_seed(seed), "seed {seed}");
+    }
+}
