@@ -1,6 +1,7 @@
 //! `bulwark up`: a cluster on this machine.
 
 use std::{
+    io::{Write, stderr},
     net::{Ipv4Addr, SocketAddr},
     path::PathBuf,
 };
@@ -128,10 +129,13 @@ async fn supervise_cluster(cluster: &LocalCluster) -> anyhow::Result<()> {
                 ..
             } = error
             {
-                eprintln!(
-                    "warning: {node} ended with {status}; its log is {}",
-                    log_file.display()
-                );
+                // A closed standard error must not end the cluster.
+                let log_file = log_file.display();
+                writeln!(
+                    stderr(),
+                    "warning: {node} ended with {status}; its log is {log_file}"
+                )
+                .ok();
             }
         }
     }

@@ -168,17 +168,17 @@ impl LocalCluster {
             addresses.insert(node, plan.address);
         }
         self.authority.move_processes(&addresses)?;
-        self.distribute_topology()
-    }
-
-    /// Gives the authority's topology to every process, and rewrites `cluster.json`.
-    pub fn distribute_topology(&self) -> Result<(), DeployError> {
-        let topology = self.authority.bundle.read_topology()?;
-        for (node, _) in topology.list_endpoints() {
+        for &node in addresses.keys() {
             self.authority
                 .bundle
                 .link_into(&self.get_process_directory(node))?;
         }
+        self.reload_topology()
+    }
+
+    /// Takes note of the authority's newest topology, and rewrites `cluster.json`.
+    pub fn reload_topology(&self) -> Result<(), DeployError> {
+        let topology = self.authority.bundle.read_topology()?;
         let mut state = self.state.lock();
         state.manifest = build_manifest(&self.directory, &topology, &state.launcher.binary)?;
         state.topology = Arc::new(topology);

@@ -15,6 +15,7 @@ use bulwark_protocol::{
 use super::ports::PortReservation;
 use crate::{DeployError, Plan, ProcessPlan, error::WithPath, plan::expand_callback_url};
 
+const MAX_PROCESS_COUNT: usize = 5000;
 const GROUPS_PER_SHARD: u16 = 20;
 /// Adjacent groups then have no operator in common, so either can lend the other any guest.
 const MIN_OPERATOR_COUNT: usize = 2 * GROUP_SIZE;
@@ -76,6 +77,14 @@ impl ClusterOptions {
         if !(1..=group_count).contains(&shard_count) {
             return Err(DeployError::Invalid(format!(
                 "the shard count is {shard_count}, expected 1 to the group count ({group_count})"
+            )));
+        }
+        let process_count = GROUP_SIZE * usize::from(group_count)
+            + REPLICA_COUNT * usize::from(shard_count)
+            + usize::from(self.bank_count);
+        if process_count > MAX_PROCESS_COUNT {
+            return Err(DeployError::Invalid(format!(
+                "the cluster has {process_count} processes, but one machine has ports for {MAX_PROCESS_COUNT}"
             )));
         }
         if let Some(directory) = &self.positions_directory {

@@ -1,0 +1,11 @@
+//! Tests of the `bulwark` binary, on clusters of real processes.
+
+#![allow(clippy::unwrap_used)]
+
+mod leaks;
+mod membership;
+mod provisioning;
+mod recovery;
+mod shell;
+mod support;
+mod up;

@@ -1,0 +1,213 @@
+//! Changes of membership under load, with the operator's commands.
+
+use std::{fs, path::Path};
+
+use bulwark_deploy::{LocalCluster, PARENT_PID_VARIABLE, Plan, ProcessPlan};
+use bulwark_protocol::ids::{BankId, GroupId, NodeId};
+
+use crate::support::{
+    TIMEOUT, Workspace, build_command, build_small_options, connect_desk, fetch_metric,
+    fetch_readiness, load::Load, parse_node, run_successfully, wait_until,
+};
+
+/// Runs `keygen` for `processes` in the cluster's directory, and returns the paths of the requests.
+async fn generate_keys(cluster: &LocalCluster, processes: Vec<ProcessPlan>) -> String {
+    let directory = cluster.get_directory();
+    let selection: String = processes
+        .iter()
+        .map(|process| format!(" --process {}", process.name))
+        .collect();
+    let requests = processes
+        .iter()
+        .map(|process| {
+            format!(
+                " requests/{}.json",
+                get_directory_name(cluster, process.name)
+            )
+        })
+        .collect();
+    let plan = Plan {
+        processes,
+        ..Plan::default()
+    };
+    fs::write(directory.join("plan.toml"), toml::to_string(&plan).unwrap()).unwrap();
+    run_successfully(
+        directory,
+        &format!("keygen --plan plan.toml --directory . {selection}"),
+    )
+    .await;
+    requests
+}
+
+fn get_directory_name(cluster: &LocalCluster, node: NodeId) -> String {
+    cluster
+        .get_process_directory(node)
+        .path
+        .file_name()
+        .unwrap()
+        .display()
+        .to_string()
+}
+
+/// Runs `bulwark authority ARGUMENTS`, and installs the new revision everywhere.
+async fn revise_topology(cluster: &LocalCluster, arguments: &str) {
+    let directory = cluster.get_directory();
+    run_successfully(
+        directory,
+        &format!("authority {arguments} --directory authority"),
+    )
+    .await;
+    cluster.reload_topology().unwrap();
+    let names = Vec::from_iter(
+        cluster
+            .get_topology()
+            .list_endpoints()
+            .map(|(node, _)| get_directory_name(cluster, node)),
+    );
+    run_successfully(
+        directory,
+        &format!("install --bundle authority/public {}", names.join(" ")),
+    )
+    .await;
+}
+
+/// Replaces `node` with a process that has new keys, a new address and no data, and checks that
+/// the former process, started again from `former_directory`, is refused by `peers`.
+async fn replace_process(
+    cluster: &LocalCluster,
+    node: NodeId,
+    operator: Option<BankId>,
+    peers: &[NodeId],
+    former_directory: &Path,
+) {
+    let former_admin_url = cluster.get_process(node).unwrap().admin_url;
+    cluster.kill_process(node).unwrap();
+    fs::rename(cluster.get_process_directory(node).path, former_directory).unwrap();
+    let plan = ProcessPlan {
+        operator,
+        ..cluster.plan_process(node).unwrap()
+    };
+    let request = generate_keys(cluster, vec![plan]).await;
+    revise_topology(cluster, &format!("replace {request}")).await;
+    cluster.spawn_process(node).unwrap();
+    cluster
+        .wait_until_process_ready(node, TIMEOUT)
+        .await
+        .unwrap();
+
+    let count_refusals =
+        async |peer| fetch_metric(cluster, peer, "bulwark_transport_failed_handshakes_total").await;
+    let mut earlier_counts = Vec::new();
+    for &peer in peers {
+        earlier_counts.push(count_refusals(peer).await);
+    }
+    let _former_process = build_command(former_directory, "node --config node.toml")
+        .env(PARENT_PID_VARIABLE, std::process::id().to_string())
+        .stderr(fs::File::create(former_directory.join("node.log")).unwrap())
+        .spawn()
+        .unwrap();
+    for (&peer, earlier_count) in peers.iter().zip(earlier_counts) {
+        wait_until("the peer refuses the former key", async || {
+            count_refusals(peer).await >= earlier_count + 3.0
+        })
+        .await;
+    }
+    assert_eq!(fetch_readiness(&former_admin_url).await, Some(false));
+}
+
+#[tokio::test]
+async fn a_group_is_added_and_another_drained() {
+    let workspace = Workspace::acquire().await;
+    let cluster = workspace.start_cluster(build_small_options()).await;
+    let load = Load::start(connect_desk(&cluster));
+    load.wait_for_group(GroupId(1)).await;
+
+    let members: [NodeId; 5] =
+        std::array::from_fn(|member| parse_node(&format!("worker:2:{member}")));
+    let plans = (20..).zip(members).map(|(operator, node)| ProcessPlan {
+        operator: Some(BankId(operator)),
+        ..cluster.plan_process(node).unwrap()
+    });
+    let requests = generate_keys(&cluster, plans.collect()).await;
+    revise_topology(&cluster, &format!("add {requests}")).await;
+    for node in members {
+        cluster.spawn_process(node).unwrap();
+    }
+    load.wait_for_group(GroupId(2)).await;
+
+    revise_topology(&cluster, "drain 1").await;
+    wait_until("group 1 gets no jobs", async || {
+        !load.collect_groups(60).await.contains(&GroupId(1))
+    })
+    .await;
+    for member in 0..5 {
+        cluster
+            .stop_process(parse_node(&format!("worker:1:{member}")))
+            .await;
+    }
+    load.collect_groups(20).await;
+    // An agent that never saw group 1 running still publishes its key.
+    let agent = parse_node("bank:bank-00");
+    let jwks = connect_desk(&cluster).fetch_jwks().await;
+    load.finish().await;
+    cluster.restart_process(agent).unwrap();
+    cluster
+        .wait_until_process_ready(agent, TIMEOUT)
+        .await
+        .unwrap();
+    assert_eq!(connect_desk(&cluster).fetch_jwks().await, jwks);
+    assert_eq!(jwks.keys.len(), 3);
+}
+
+#[tokio::test]
+async fn a_replaced_worker_signs_under_the_same_key() {
+    let workspace = Workspace::acquire().await;
+    let cluster = workspace.start_cluster(build_small_options()).await;
+    let jwks = connect_desk(&cluster).fetch_jwks().await;
+    let load = Load::start(connect_desk(&cluster));
+    load.wait_for_group(GroupId(1)).await;
+
+    let members: [NodeId; 5] =
+        std::array::from_fn(|member| parse_node(&format!("worker:1:{member}")));
+    replace_process(
+        &cluster,
+        members[0],
+        Some(BankId(5)),
+        &members[1..],
+        &workspace.join("former"),
+    )
+    .await;
+    // With two other members down, group 1 needs the replacement for every result.
+    for &node in &members[3..] {
+        cluster.stop_process(node).await;
+    }
+    load.collect_groups(10).await;
+    load.wait_for_group(GroupId(1)).await;
+    load.finish().await;
+    assert_eq!(connect_desk(&cluster).fetch_jwks().await, jwks);
+}
+
+#[tokio::test]
+async fn a_replaced_replica_counts_toward_the_majority() {
+    let workspace = Workspace::acquire().await;
+    let cluster = workspace.start_cluster(build_small_options()).await;
+    let load = Load::start(connect_desk(&cluster));
+    load.collect_groups(20).await;
+
+    let replicas: [NodeId; 5] =
+        std::array::from_fn(|index| parse_node(&format!("ledger:0:{index}")));
+    replace_process(
+        &cluster,
+        replicas[0],
+        None,
+        &replicas[1..],
+        &workspace.join("former"),
+    )
+    .await;
+    // With two other replicas down, every write needs the replacement.
+    for &node in &replicas[3..] {
+        cluster.kill_process(node).unwrap();
+    }
+    load.collect_groups(20).await;
+    load.finish().await;
+}

@@ -1,0 +1,114 @@
+//! Acknowledged jobs survive the loss of every process.
+
+use std::time::Duration;
+
+use bulwark_deploy::Signal;
+use bulwark_protocol::{
+    document::{DocumentState, FeeState, JobDocument},
+    ids::NodeId,
+};
+use tokio::task::JoinSet;
+
+use crate::support::{
+    TIMEOUT, Workspace, assert_refused, build_small_options, connect_desk,
+    desk::{assert_approved, build_request},
+    fetch_readiness, parse_node, run_successfully,
+    up::{Up, send_signal},
+};
+
+const JOB_COUNT: usize = 40;
+
+#[tokio::test]
+async fn acknowledged_jobs_survive_sigkill_of_every_process() {
+    let workspace = Workspace::acquire().await;
+    let up = Up::start(&workspace, "--banks 3").await;
+    let finished = up
+        .desk
+        .run_check("finished", &build_request("finished"))
+        .await;
+    let jwks = up.desk.fetch_jwks().await;
+
+    // The kill comes with the last acknowledgement, so some jobs are queued or being evaluated.
+    let mut submissions = JoinSet::new();
+    for index in 0..JOB_COUNT {
+        let (desk, key) = (up.desk.clone(), format!("key-{index}"));
+        submissions.spawn(async move {
+            let document = desk.submit_check(&key, &build_request(&key)).await;
+            (key, document)
+        });
+    }
+    let acknowledged: Vec<(String, JobDocument)> = submissions.join_all().await;
+    for process in &up.manifest.processes {
+        send_signal(process.pid.unwrap(), Signal::KILL);
+    }
+    up.end_with(Signal::KILL).await;
+
+    let up = Up::start(&workspace, "").await;
+    assert_eq!(up.desk.fetch_jwks().await, jwks);
+    assert_eq!(up.desk.wait_until_terminal(finished.job_id).await, finished);
+    let mut charged_count = 1;
+    for (key, acknowledgement) in &acknowledged {
+        let document = up.desk.wait_until_terminal(acknowledgement.job_id).await;
+        assert_eq!(document.deadline, acknowledgement.deadline);
+        assert_eq!(
+            up.desk.submit_check(key, &build_request(key)).await,
+            document
+        );
+        if document.state == DocumentState::Expired {
+            assert_eq!((document.fee, document.receipt), (FeeState::Refunded, None));
+        } else {
+            assert_approved(&document, &jwks);
+            charged_count += 1;
+        }
+    }
+    let account: serde_json::Value = up.desk.fetch_json("/v1/account").await;
+    assert_eq!(account["held_count"], 0);
+    assert_eq!(account["charged_count"], charged_count);
+    assert_eq!(account["refunded_count"], 1 + JOB_COUNT - charged_count);
+    assert_approved(
+        &up.desk.run_check("new", &build_request("new")).await,
+        &jwks,
+    );
+}
+
+#[tokio::test]
+async fn a_shard_with_missing_replicas_resumes_only_when_forced() {
+    let workspace = Workspace::acquire().await;
+    let cluster = workspace.start_cluster(build_small_options()).await;
+    let desk = connect_desk(&cluster);
+    let finished = desk.run_check("finished", &build_request("finished")).await;
+    let replicas: Vec<NodeId> = (0..5)
+        .map(|index| parse_node(&format!("ledger:0:{index}")))
+        .collect();
+    for &replica in &replicas {
+        cluster.kill_process(replica).unwrap();
+    }
+    for &replica in &replicas[..3] {
+        cluster.spawn_process(replica).unwrap();
+    }
+    tokio::time::sleep(Duration::from_secs(3)).await;
+
+    for (index, &replica) in replicas[..3].iter().enumerate() {
+        let admin_url = cluster.get_process(replica).unwrap().admin_url;
+        assert_ne!(fetch_readiness(&admin_url).await, Some(true));
+        let command = format!("ledger force-recovery --config cluster/ledger-0-{index}/node.toml");
+        assert_refused(
+            &workspace,
+            &command,
+            &["the write is lost", "--accept-data-loss"],
+        )
+        .await;
+    }
+    for index in 0..3 {
+        let command = format!(
+            "ledger force-recovery --config cluster/ledger-0-{index}/node.toml --accept-data-loss"
+        );
+        run_successfully(&workspace, &command).await;
+    }
+    cluster.wait_until_ready(TIMEOUT).await.unwrap();
+    assert_eq!(desk.wait_until_terminal(finished.job_id).await, finished);
+    assert_approved(
+        &desk.run_check("new", &build_request("new")).await,
+        &desk.fetch_jwks().await,
+    );
+}

@@ -1,0 +1,66 @@
+//! `bulwark submit`, `status` and `verify`.
+
+use std::fs;
+
+use bulwark_protocol::document::JobDocument;
+use serde_json::json;
+
+use crate::support::{
+    Workspace, assert_refused, build_command, build_small_options, connect_desk,
+    desk::build_request, run_successfully,
+};
+
+#[tokio::test]
+async fn a_check_is_submitted_read_and_verified_from_the_shell() {
+    let workspace = Workspace::acquire().await;
+    let cluster = workspace.start_cluster(build_small_options()).await;
+    let write_json = |name, value: &serde_json::Value| {
+        fs::write(workspace.join(name), value.to_string()).unwrap()
+    };
+    write_json("request.json", &build_request("b-1"));
+    write_json(
+        "jwks.json",
+        &json!(connect_desk(&cluster).fetch_jwks().await),
+    );
+
+    let submit = "submit request.json --directory cluster --idempotency-key key --wait";
+    let result = run_successfully(&workspace, submit).await;
+    let job_id = serde_json::from_str::<JobDocument>(&result).unwrap().job_id;
+    assert_eq!(run_successfully(&workspace, submit).await, result);
+    let bank = &cluster.get_manifest().banks[0];
+    let mut status = build_command(&workspace, &format!("status {job_id} --url {}", bank.url));
+    let output = status
+        .env("BULWARK_API_TOKEN", bank.api_token.expose())
+        .output()
+        .await
+        .unwrap();
+    assert_eq!(String::from_utf8(output.stdout).unwrap(), result);
+    assert_refused(
+        &workspace,
+        &format!("status {job_id} --directory cluster --bank bank-01"),
+        &["404"],
+    )
+    .await;
+    write_json(
+        "request.json",
+        &json!({"borrower_id": "b-1", "contributors": ["bank-01"]}),
+    );
+    assert_refused(&workspace, submit, &["application"]).await;
+    drop(cluster);
+
+    let verify = "verify --jwks jwks.json result.json";
+    let document: serde_json::Value = serde_json::from_str(&result).unwrap();
+    write_json("result.json", &document);
+    assert!(
+        run_successfully(&workspace, verify)
+            .await
+            .contains("approved")
+    );
+    let mut forged_document = document.clone();
+    forged_document["verdict"]["stress_ok"] = json!(false);
+    write_json("result.json", &forged_document);
+    assert_refused(&workspace, verify, &["verdict contradicts its receipt"]).await;
+    write_json("result.json", &document);
+    write_json("jwks.json", &json!({"keys": []}));
+    assert_refused(&workspace, verify, &["no Ed25519 key"]).await;
+}

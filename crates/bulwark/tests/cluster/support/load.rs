@@ -1,0 +1,93 @@
+//! Continuous checks in the background, all of which must be approved.
+
+use std::{
+    sync::{
+        Arc, Mutex,
+        atomic::{AtomicBool, Ordering},
+    },
+    time::Duration,
+};
+
+use bulwark_protocol::{document::JobDocument, ids::GroupId};
+use tokio::task::JoinSet;
+
+use super::{
+    desk::{Desk, assert_approved, build_request},
+    wait_until,
+};
+
+const CLIENT_COUNT: usize = 4;
+const REQUEST_INTERVAL: Duration = Duration::from_millis(50);
+
+pub struct Load {
+    desk: Desk,
+    documents: Arc<Mutex<Vec<JobDocument>>>,
+    is_stopping: Arc<AtomicBool>,
+    clients: JoinSet<()>,
+}
+
+impl Load {
+    pub fn start(desk: Desk) -> Self {
+        let mut load = Self {
+            desk,
+            documents: Arc::default(),
+            is_stopping: Arc::default(),
+            clients: JoinSet::new(),
+        };
+        for client_index in 0..CLIENT_COUNT {
+            let (desk, documents) = (load.desk.clone(), load.documents.clone());
+            let is_stopping = load.is_stopping.clone();
+            load.clients.spawn(async move {
+                for index in (0..).take_while(|_| !is_stopping.load(Ordering::Relaxed)) {
+                    let key = format!("load-{client_index}-{index}");
+                    let document = desk.run_check(&key, &build_request(&key)).await;
+                    documents.lock().unwrap().push(document);
+                    tokio::time::sleep(REQUEST_INTERVAL).await;
+                }
+            });
+        }
+        load
+    }
+
+    /// Waits for the next `count` results, and returns the groups that signed them.
+    pub async fn collect_groups(&self, count: usize) -> Vec<GroupId> {
+        let get_count = || self.documents.lock().unwrap().len();
+        let start = get_count();
+        wait_until("the load has more results", async || {
+            get_count() >= start + count
+        })
+        .await;
+        let jwks = self.desk.fetch_jwks().await;
+        let documents = self.documents.lock().unwrap();
+        documents[start..]
+            .iter()
+            .map(|document| assert_approved(document, &jwks))
+            .collect()
+    }
+
+    pub async fn wait_for_group(&self, group: GroupId) {
+        wait_until("the group signs a result", async || {
+            self.collect_groups(10).await.contains(&group)
+        })
+        .await;
+    }
+
+    /// Stops, and checks that every job is unchanged, charged once and verifies under today's keys.
+    pub async fn finish(self) {
+        self.is_stopping.store(true, Ordering::Relaxed);
+        self.clients.join_all().await;
+        let jwks = self.desk.fetch_jwks().await;
+        let documents = self.documents.lock().unwrap().clone();
+        for document in &documents {
+            assert_approved(document, &jwks);
+            assert_eq!(
+                self.desk.wait_until_terminal(document.job_id).await,
+                *document
+            );
+        }
+        let account: serde_json::Value = self.desk.fetch_json("/v1/account").await;
+        assert_eq!(account["charged_count"], documents.len());
+        assert_eq!(account["held_count"], 0);
+        assert_eq!(account["refunded_count"], 0);
+    }
+}

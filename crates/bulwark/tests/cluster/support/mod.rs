@@ -1,0 +1,182 @@
+//! Runs the binary, and starts clusters one at a time.
+
+pub mod desk;
+pub mod load;
+pub mod up;
+
+use std::{
+    ops::Deref,
+    path::Path,
+    process::Output,
+    time::{Duration, Instant},
+};
+
+use bulwark_deploy::{ClusterOptions, Launcher, LocalCluster, build_http_client};
+use bulwark_protocol::ids::NodeId;
+use tempfile::TempDir;
+use tokio::{
+    process::Command,
+    sync::{Mutex, MutexGuard},
+};
+
+use self::desk::Desk;
+
+pub const BINARY: &str = env!("CARGO_BIN_EXE_bulwark");
+pub const CSV_HEADER: &str =
+    "borrower_id,balance_cents,variable_rate_balance_cents,monthly_payment_cents\n";
+/// Bounds every wait. No test asserts that anything is fast.
+pub const TIMEOUT: Duration = Duration::from_secs(90);
+
+static MACHINE: Mutex<()> = Mutex::const_new(());
+
+/// A temporary directory, and the sole right to run a cluster, so that tests do not overload each other.
+pub struct Workspace {
+    directory: TempDir,
+    _machine: MutexGuard<'static, ()>,
+}
+
+impl Workspace {
+    pub async fn acquire() -> Self {
+        Self {
+            _machine: MACHINE.lock().await,
+            directory: tempfile::tempdir().unwrap(),
+        }
+    }
+
+    /// Creates a cluster in `cluster/`, starts it with debug logs and waits until it is ready.
+    pub async fn start_cluster(&self, options: ClusterOptions) -> LocalCluster {
+        let cluster = LocalCluster::create(&self.join("cluster"), &options).unwrap();
+        let mut launcher = Launcher::new(BINARY);
+        for (node, _) in cluster.get_topology().list_endpoints() {
+            launcher.environments.insert(
+                node,
+                vec![("BULWARK_LOG".into(), "debug,openraft=info".into())],
+            );
+        }
+        cluster.start(launcher).unwrap();
+        cluster.wait_until_ready(TIMEOUT).await.unwrap();
+        cluster
+    }
+}
+
+impl Deref for Workspace {
+    type Target = Path;
+
+    fn deref(&self) -> &Path {
+        self.directory.path()
+    }
+}
+
+impl Drop for Workspace {
+    fn drop(&mut self) {
+        if std::thread::panicking() {
+            eprintln!("the cluster's logs are in {}", self.display());
+            self.directory.disable_cleanup(true);
+        }
+    }
+}
+
+/// Returns the options of a cluster with two groups and three agents.
+pub fn build_small_options() -> ClusterOptions {
+    ClusterOptions {
+        bank_count: 3,
+        ..ClusterOptions::default()
+    }
+}
+
+pub fn connect_desk(cluster: &LocalCluster) -> Desk {
+    Desk::new(&cluster.get_manifest().banks[0])
+}
+
+pub fn parse_node(name: &str) -> NodeId {
+    name.parse().unwrap()
+}
+
+/// Returns the command `bulwark ARGUMENTS` in `directory`. Spaces separate the arguments.
+pub fn build_command(directory: &Path, arguments: &str) -> Command {
+    let mut command = Command::new(BINARY);
+    command
+        .args(arguments.split_whitespace())
+        .current_dir(directory)
+        .kill_on_drop(true);
+    command
+}
+
+async fn run_command(directory: &Path, arguments: &str) -> Output {
+    let output = build_command(directory, arguments).output();
+    tokio::time::timeout(TIMEOUT, output)
+        .await
+        .expect(arguments)
+        .unwrap()
+}
+
+/// Runs `bulwark ARGUMENTS`, which must succeed, and returns its standard output.
+pub async fn run_successfully(directory: &Path, arguments: &str) -> String {
+    let output = run_command(directory, arguments).await;
+    assert!(
+        output.status.success(),
+        "{arguments}: {}",
+        String::from_utf8_lossy(&output.stderr)
+    );
+    String::from_utf8(output.stdout).unwrap()
+}
+
+/// Runs `bulwark ARGUMENTS`, which must exit with 1 and an error that has all `expected_parts`.
+pub async fn assert_refused(directory: &Path, arguments: &str, expected_parts: &[&str]) {
+    let output = run_command(directory, arguments).await;
+    let error = String::from_utf8_lossy(&output.stderr);
+    assert_eq!(output.status.code(), Some(1), "{arguments}: {error}");
+    for part in expected_parts {
+        assert!(
+            error.contains(part),
+            "{arguments}: expected {part:?} in {error:?}"
+        );
+    }
+}
+
+pub async fn wait_until(description: &str, mut is_done: impl AsyncFnMut() -> bool) {
+    let deadline = Instant::now() + TIMEOUT;
+    while !is_done().await {
+        assert!(
+            Instant::now() < deadline,
+            "timed out waiting until {description}"
+        );
+        tokio::time::sleep(Duration::from_millis(50)).await;
+    }
+}
+
+pub fn build_client() -> reqwest::Client {
+    build_http_client()
+        .tls_certs_only([])
+        .timeout(TIMEOUT)
+        .build()
+        .unwrap()
+}
+
+/// Returns the answer of `/readyz`, or `None` if the process does not listen.
+pub async fn fetch_readiness(admin_url: &str) -> Option<bool> {
+    let response = build_client()
+        .get(format!("{admin_url}/readyz"))
+        .send()
+        .await;
+    Some(response.ok()?.status().is_success())
+}
+
+/// Returns the sum of all series of the metric `name`.
+pub async fn fetch_metric(cluster: &LocalCluster, node: NodeId, name: &str) -> f64 {
+    let url = cluster.get_process(node).unwrap().admin_url + "/metrics";
+    let text = build_client()
+        .get(url)
+        .send()
+        .await
+        .unwrap()
+        .text()
+        .await
+        .unwrap();
+    let series = text
+        .lines()
+        .filter(|line| line.split([' ', '{']).next() == Some(name));
+    series
+        .map(|line| line.rsplit(' ').next().unwrap().parse::<f64>().unwrap())
+        .sum()
+}
