@@ -79,19 +79,19 @@ impl Ledger {
             return Ok(());
         };
         self.get_leader_time()?;
-        // Entries after this capture are no older than `time`, so every search has the same answer.
-        let (time, retained, banks) = {
+        // Entries after this capture are newer than `limit`, so the searches agree.
+        let (limit, retained, banks) = {
             let state = &self.shared.core.lock().state;
             let banks = state
                 .list_banks()
                 .map(|bank| (bank, state.get_bank_sequences(bank)));
             (
-                state.get_time(),
+                state.get_prune_limit(retention_seconds.saturating_mul(1000)),
                 state.get_retained_sequences(),
                 banks.collect::<Vec<_>>(),
             )
         };
-        let limit = time.subtract_ms(retention_seconds.saturating_mul(1000));
+
         let first_sequence = self
             .find_first_since(retained.clone(), EntryKey::Sequence, limit)
             .await?;

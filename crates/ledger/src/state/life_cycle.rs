@@ -37,6 +37,8 @@ impl LedgerState {
         bank.live_bytes += byte_count;
         self.live_bytes += byte_count;
         self.totals.admitted_count += 1;
+        let timeout_ms = submission.job.header.deadline.get_ms_since(self.time);
+        self.max_timeout_ms = self.max_timeout_ms.max(timeout_ms);
         self.cutoffs.insert((submission.cutoff, key));
         let job = LiveJob {
             job: submission.job,

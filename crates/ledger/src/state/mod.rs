@@ -64,6 +64,8 @@ pub struct LedgerState {
     groups: BTreeMap<GroupId, Group>,
     banks: BTreeMap<BankId, Bank>,
     live_bytes: u64,
+    /// The longest time from any job's admission to its deadline.
+    max_timeout_ms: u64,
     /// The retained terminal entries are `first_sequence..next_sequence`.
     first_sequence: u64,
     next_sequence: u64,

@@ -74,6 +74,12 @@ impl LedgerState {
         self.first_sequence..self.next_sequence
     }
 
+    /// Returns the time before which entries are older than `retention_ms`, and past their deadlines.
+    /// Until its deadline, a pruned job's contributions could be submitted and evaluated again.
+    pub fn get_prune_limit(&self, retention_ms: u64) -> Timestamp {
+        self.time.subtract_ms(retention_ms.max(self.max_timeout_ms))
+    }
+
     /// Returns the bank sequence numbers of the retained terminal entries of `bank`.
     pub fn get_bank_sequences(&self, bank: BankId) -> Range<u64> {
         (self.banks.get(&bank)).map_or(1..1, |bank| bank.pruned_count + 1..bank.entry_count + 1)

@@ -178,7 +178,7 @@ async fn requests_of_another_role_are_rejected() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn listing_pages_by_sequence_and_time_until_retention_ends() {
+async fn listing_pages_by_sequence_and_time() {
     let client = Client::create().await;
     client.run_jobs(0..10).await;
     let first_end = client.get_directory().await.ledger_time;
@@ -191,7 +191,13 @@ async fn listing_pages_by_sequence_and_time_until_retention_ends() {
     assert_eq!(client.list_jobs(0, second_start).await, all_jobs[10..]);
     assert_eq!(client.list_jobs(20, second_start).await, all_jobs[20..]);
     assert_eq!(client.list_jobs(u64::MAX, Timestamp(0)).await, []);
+}
 
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn retention_ends_no_earlier_than_the_deadline_and_frees_the_job_id() {
+    let client = Client::create().await;
+    let deadline = client.submit_job(0, 6000).await.header.deadline;
+    client.run_jobs(0..0).await;
     let set_retention = |seconds| {
         Arc::make_mut(&mut client.shard.view.write().topology)
             .settings
@@ -208,12 +214,12 @@ async fn listing_pages_by_sequence_and_time_until_retention_ends() {
     })
     .await;
     set_retention(None);
+    assert!(client.get_directory().await.ledger_time >= deadline);
     assert!(matches!(
         client.get_job(BANK, 0, 0).await,
         BankResponse::NotFound
     ));
     assert_eq!(client.poll_callbacks(BANK).await, []);
     client.run_jobs(0..1).await;
-    assert_eq!(client.list_jobs(0, Timestamp(0)).await[0].0, 26);
-    assert_eq!(client.get_account().await.charged_count, 26);
+    assert_eq!(client.list_jobs(0, Timestamp(0)).await[0].0, 2);
 }

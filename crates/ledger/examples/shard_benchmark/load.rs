@@ -1,0 +1,371 @@
+//! Banks and groups that speak the ledger's protocol and do no other work.
+
+use std::{
+    collections::HashMap,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+    time::{Duration, SystemTime},
+};
+
+use anyhow::{Result, bail, ensure};
+use bulwark_deploy::LocalCluster;
+use bulwark_ledger::testing::{build_job, build_job_id, build_report};
+use bulwark_node::{ConfigFile, NodeContext};
+use bulwark_protocol::{
+    ids::{BankId, FencingToken, GroupId, JobId, NodeId, ShardId, WorkerId},
+    job::Job,
+    ledger_api::{
+        BankRequest, BankResponse, GroupRequest, GroupResponse, JobRecord, JobState, LedgerRequest,
+        LedgerResponse, MAX_BATCH_COUNT, REPORT_INTERVAL_MS,
+    },
+    time::Timestamp,
+};
+use bulwark_transport::LedgerClient;
+use futures::future::try_join_all;
+use parking_lot::Mutex;
+use tokio::{
+    sync::{mpsc, oneshot},
+    time::{Instant, sleep, sleep_until, timeout},
+};
+
+use crate::signer::Signer;
+
+pub const BANK_COUNT: u16 = 60;
+pub const GROUP_COUNT: u16 = 20;
+/// Has no callback poller, so its outbox accumulates.
+const BACKLOG_BANK: BankId = BankId(BANK_COUNT - 1);
+const WAIT_MS: u32 = 10_000;
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(120);
+/// The agent's interval.
+const ACKNOWLEDGEMENT_INTERVAL: Duration = Duration::from_secs(1);
+
+#[derive(Clone, Copy)]
+pub struct Phase {
+    pub job_count: u64,
+    pub rate: Option<f64>,
+    pub concurrency: usize,
+    pub input_bytes: usize,
+    pub uses_long_poll: bool,
+}
+
+pub struct Load {
+    banks: Vec<LedgerClient>,
+    callbacks: Mutex<HashMap<JobId, oneshot::Sender<JobRecord>>>,
+    job_count: AtomicU64,
+    backlog_count: AtomicU64,
+    refusal_count: AtomicU64,
+}
+
+fn connect_node(cluster: &LocalCluster, node: NodeId) -> Result<LedgerClient> {
+    let context = NodeContext::open(ConfigFile::load(&cluster.get_process(node)?.config_file)?)?;
+    Ok(LedgerClient::new(context.network, ShardId(0)))
+}
+
+async fn call_as_worker(client: &LedgerClient, request: GroupRequest) -> Result<GroupResponse> {
+    match client
+        .request(LedgerRequest::Group(request), REQUEST_TIMEOUT)
+        .await?
+        .response
+    {
+        LedgerResponse::Group(response) => Ok(response),
+        response => bail!("unexpected {response:?}"),
+    }
+}
+
+fn spawn_checked(task: impl Future<Output = Result<()>> + Send + 'static) {
+    tokio::spawn(async { task.await.unwrap_or_else(|error| eprintln!("{error:#}")) });
+}
+
+/// Completes each lease at once, with one report in flight.
+async fn start_group(client: LedgerClient, signer: Signer) -> Result<()> {
+    call_as_worker(&client, GroupRequest::RegisterKey(signer.get_group_key())).await?;
+    call_as_worker(
+        &client,
+        GroupRequest::ClaimCoordinator {
+            previous_term: 0,
+            incarnation: 1,
+        },
+    )
+    .await?;
+    let (sender, mut completions) = mpsc::channel(MAX_BATCH_COUNT);
+    let poller = client.clone();
+    spawn_checked(async move {
+        let mut after_token = FencingToken(0);
+        loop {
+            let request = GroupRequest::PollLeases {
+                term: 1,
+                after_token,
+                wait_ms: WAIT_MS,
+            };
+            let GroupResponse::Leases(leases) = call_as_worker(&poller, request).await? else {
+                bail!("the coordinator's term ended");
+            };
+            for lease in leases {
+                after_token = lease.token;
+                sender.send(signer.complete_lease(&lease)).await?;
+            }
+        }
+    });
+    spawn_checked(async move {
+        for sequence in 0.. {
+            let mut report = build_report(1, sequence, 1 << 50, 1024);
+            let batch = completions.recv_many(&mut report.completions, MAX_BATCH_COUNT);
+            timeout(Duration::from_millis(REPORT_INTERVAL_MS), batch)
+                .await
+                .ok();
+            call_as_worker(&client, GroupRequest::Report(report)).await?;
+        }
+        Ok(())
+    });
+    Ok(())
+}
+
+/// Runs `operation` for each index below `count` on `concurrency` tasks, and returns its latencies.
+/// With a `rate`, a latency starts at the operation's scheduled time.
+async fn run_concurrently<F: Future<Output = Result<()>> + Send>(
+    count: u64,
+    concurrency: usize,
+    rate: Option<f64>,
+    operation: impl Fn(u64) -> F + Clone + Send + 'static,
+) -> Result<Vec<Duration>> {
+    let (start, next_index) = (Instant::now(), Arc::new(AtomicU64::new(0)));
+    let tasks = (0..concurrency).map(|_| {
+        let (next_index, operation) = (next_index.clone(), operation.clone());
+        tokio::spawn(async move {
+            let mut latencies = Vec::new();
+            loop {
+                let index = next_index.fetch_add(1, Relaxed);
+                if index >= count {
+                    return anyhow::Ok(latencies);
+                }
+                let mut scheduled = Instant::now();
+                if let Some(rate) = rate {
+                    scheduled = start + Duration::from_secs_f64(index as f64 / rate);
+                    sleep_until(scheduled).await;
+                }
+                operation(index).await?;
+                latencies.push(scheduled.elapsed());
+            }
+        })
+    });
+    let results = try_join_all(tasks).await?;
+    Ok(results.into_iter().collect::<Result<Vec<_>>>()?.concat())
+}
+
+fn select_bank(number: u64) -> BankId {
+    BankId((number % u64::from(BACKLOG_BANK.0)) as u16)
+}
+
+fn check_completion(record: &JobRecord) -> Result<()> {
+    ensure!(
+        matches!(record.state, JobState::Completed { .. }),
+        "unexpected {record:?}"
+    );
+    Ok(())
+}
+
+impl Load {
+    pub async fn start(cluster: &LocalCluster) -> Result<Arc<Self>> {
+        for group in (0..GROUP_COUNT).map(GroupId) {
+            let client = connect_node(cluster, NodeId::Worker(WorkerId { group, member: 0 }))?;
+            start_group(client, Signer::new(group.0 as u8)).await?;
+        }
+        let banks = (0..BANK_COUNT).map(|bank| connect_node(cluster, NodeId::Bank(BankId(bank))));
+        let load = Arc::new(Self {
+            banks: banks.collect::<Result<_>>()?,
+            callbacks: Mutex::default(),
+            job_count: AtomicU64::new(0),
+            backlog_count: AtomicU64::new(0),
+            refusal_count: AtomicU64::new(0),
+        });
+        (0..BACKLOG_BANK.0)
+            .for_each(|bank| spawn_checked(load.clone().deliver_callbacks(BankId(bank))));
+        sleep(Duration::from_millis(2 * REPORT_INTERVAL_MS)).await;
+        Ok(load)
+    }
+
+    pub fn count_jobs(&self) -> u64 {
+        self.job_count.load(Relaxed)
+    }
+
+    async fn call_as_bank(&self, bank: BankId, request: BankRequest) -> Result<BankResponse> {
+        let reply =
+            self.banks[usize::from(bank.0)].request(LedgerRequest::Bank(request), REQUEST_TIMEOUT);
+        match reply.await?.response {
+            LedgerResponse::Bank(response) => Ok(response),
+            response => bail!("unexpected {response:?}"),
+        }
+    }
+
+    async fn poll_callbacks(
+        &self,
+        bank: BankId,
+        after_sequence: u64,
+        wait_ms: u32,
+    ) -> Result<Vec<(u64, JobRecord)>> {
+        let request = BankRequest::PollCallbacks {
+            after_sequence,
+            max_count: 1024,
+            wait_ms,
+        };
+        match self.call_as_bank(bank, request).await? {
+            BankResponse::Callbacks(callbacks) => Ok(callbacks),
+            response => bail!("unexpected {response:?}"),
+        }
+    }
+
+    async fn deliver_callbacks(self: Arc<Self>, bank: BankId) -> Result<()> {
+        let (sender, mut delivered) = mpsc::channel(MAX_BATCH_COUNT);
+        let load = self.clone();
+        spawn_checked(async move {
+            let mut sequences = Vec::new();
+            while delivered.recv_many(&mut sequences, MAX_BATCH_COUNT).await > 0 {
+                let request = BankRequest::AcknowledgeCallbacks(std::mem::take(&mut sequences));
+                load.call_as_bank(bank, request).await?;
+                sleep(ACKNOWLEDGEMENT_INTERVAL).await;
+            }
+            Ok(())
+        });
+        let mut after_sequence = 0;
+        loop {
+            for (sequence, record) in self.poll_callbacks(bank, after_sequence, WAIT_MS).await? {
+                after_sequence = sequence;
+                let waiter = self.callbacks.lock().remove(&record.header.job_id);
+                ensure!(
+                    waiter.is_some_and(|waiter| waiter.send(record).is_ok()),
+                    "unexpected callback"
+                );
+                sender.send(sequence).await?;
+            }
+        }
+    }
+
+    /// Repeats a refused submission, so that every job runs.
+    async fn submit_job(&self, number: u64, bank: BankId, input_bytes: usize) -> Result<()> {
+        let candidates =
+            [number, number + 7].map(|group| GroupId((group % u64::from(GROUP_COUNT)) as u16));
+        loop {
+            let deadline = Timestamp::from(SystemTime::now()).add_ms(30_000);
+            let job: Arc<Job> = build_job(number, bank, &candidates, deadline, input_bytes).into();
+            match self.call_as_bank(bank, BankRequest::Submit(job)).await? {
+                BankResponse::Job(_) => return Ok(()),
+                BankResponse::Overloaded { retry_after_ms } => {
+                    self.refusal_count.fetch_add(1, Relaxed);
+                    sleep(Duration::from_millis(retry_after_ms.into())).await;
+                }
+                response => bail!("unexpected {response:?}"),
+            }
+        }
+    }
+
+    async fn read_job(&self, number: u64, bank: BankId, wait_ms: u32) -> Result<BankResponse> {
+        let job_id = build_job_id(number);
+        self.call_as_bank(bank, BankRequest::GetJob { job_id, wait_ms })
+            .await
+    }
+
+    async fn read_completed_job(&self, number: u64, bank: BankId) -> Result<()> {
+        match self.read_job(number, bank, 60_000).await? {
+            BankResponse::Job(record) => check_completion(&record),
+            response => bail!("unexpected {response:?}"),
+        }
+    }
+
+    async fn run_job(self: Arc<Self>, number: u64, phase: Phase) -> Result<()> {
+        let (waiter, callback) = oneshot::channel();
+        self.callbacks.lock().insert(build_job_id(number), waiter);
+        self.submit_job(number, select_bank(number), phase.input_bytes)
+            .await?;
+        if phase.uses_long_poll {
+            self.read_completed_job(number, select_bank(number)).await?;
+        }
+        check_completion(&callback.await?)
+    }
+
+    pub async fn run_jobs(self: &Arc<Self>, phase: Phase) -> Result<Vec<Duration>> {
+        let (load, first) = (
+            self.clone(),
+            self.job_count.fetch_add(phase.job_count, Relaxed),
+        );
+        let run_job = move |index| load.clone().run_job(first + index, phase);
+        run_concurrently(phase.job_count, phase.concurrency, phase.rate, run_job).await
+    }
+
+    /// Reads jobs that are uniformly distributed over the history, or jobs that do not exist.
+    pub async fn read_jobs(
+        self: &Arc<Self>,
+        read_count: u64,
+        concurrency: usize,
+        is_saved: bool,
+    ) -> Result<Vec<Duration>> {
+        let load = self.clone();
+        run_concurrently(read_count, concurrency, None, move |_| {
+            let (load, number) = (load.clone(), rand::random_range(0..load.count_jobs()));
+            async move {
+                if is_saved {
+                    return load.read_completed_job(number, select_bank(number)).await;
+                }
+                let response = load.read_job(number, select_bank(number + 1), 0).await?;
+                ensure!(
+                    matches!(response, BankResponse::NotFound),
+                    "unexpected {response:?}"
+                );
+                Ok(())
+            }
+        })
+        .await
+    }
+
+    pub async fn build_backlog(self: &Arc<Self>, phase: Phase) -> Result<()> {
+        let (load, first) = (
+            self.clone(),
+            self.backlog_count.fetch_add(phase.job_count, Relaxed),
+        );
+        let run_job = move |index| {
+            let load = load.clone();
+            async move {
+                load.submit_job(first + index, BACKLOG_BANK, 0).await?;
+                load.read_completed_job(first + index, BACKLOG_BANK).await
+            }
+        };
+        run_concurrently(phase.job_count, phase.concurrency, None, run_job)
+            .await
+            .map(drop)
+    }
+
+    /// Reads and acknowledges one page at a time. Each callback has the latency of its page.
+    pub async fn drain_backlog(&self) -> Result<Vec<Duration>> {
+        let mut latencies = Vec::new();
+        loop {
+            let start = Instant::now();
+            let callbacks = self.poll_callbacks(BACKLOG_BANK, 0, 0).await?;
+            if callbacks.is_empty() {
+                return Ok(latencies);
+            }
+            let sequences = callbacks.iter().map(|(sequence, _)| *sequence).collect();
+            self.call_as_bank(BACKLOG_BANK, BankRequest::AcknowledgeCallbacks(sequences))
+                .await?;
+            latencies.extend(vec![start.elapsed(); callbacks.len()]);
+        }
+    }
+
+    pub async fn check_accounts(&self) -> Result<()> {
+        let mut charged_count = 0;
+        for bank in (0..BANK_COUNT).map(BankId) {
+            if let BankResponse::Account(account) =
+                self.call_as_bank(bank, BankRequest::GetAccount).await?
+            {
+                charged_count += account.charged_count;
+            }
+        }
+        let job_count = self.count_jobs() + self.backlog_count.load(Relaxed);
+        println!(
+            "charged {charged_count} of {job_count} jobs, after {:?} refusals",
+            self.refusal_count
+        );
+        ensure!(charged_count == job_count, "the fee totals are wrong");
+        Ok(())
+    }
+}

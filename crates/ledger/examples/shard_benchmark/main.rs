@@ -1,0 +1,146 @@
+//! Measures one ledger shard alone: five `bulwark node` processes, with TLS and fsync, under 60
+//! synthetic banks and 20 synthetic groups. Every completion has a real Ed25519 signature, which the
+//! leader verifies. The `bulwark` binary is taken from `PATH`.
+
+mod load;
+mod measure;
+#[path = "../../tests/shard/support/signer.rs"]
+mod signer;
+
+use std::{
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use anyhow::{Result, ensure};
+use bulwark_deploy::{ClusterOptions, LocalCluster};
+use clap::Parser;
+
+use crate::{
+    load::{BANK_COUNT, GROUP_COUNT, Load, Phase},
+    measure::{list_replicas, measure_operations, print_memory},
+};
+
+#[derive(Parser)]
+struct Arguments {
+    /// Jobs in each timed phase.
+    #[arg(long, default_value_t = 100_000)]
+    job_count: u64,
+    /// Offered jobs per second. Without it, the load is closed loop.
+    #[arg(long)]
+    rate: Option<f64>,
+    /// The most jobs between submission and callback.
+    #[arg(long, default_value_t = 1024)]
+    concurrency: usize,
+    /// Bytes of each of a job's six sealed inputs.
+    #[arg(long, default_value_t = 800)]
+    input_bytes: usize,
+    /// Repeats the measurements after filling the shard to each of these numbers of jobs.
+    #[arg(long, value_delimiter = ',', default_value = "0")]
+    retained: Vec<u64>,
+    /// Also measures long polls, status reads, a callback backlog and a restart.
+    #[arg(long)]
+    all: bool,
+}
+
+#[tokio::main(worker_threads = 6)]
+async fn main() -> Result<()> {
+    let arguments = Arguments::parse();
+    let directory = tempfile::tempdir()?;
+    let options = ClusterOptions {
+        group_count: GROUP_COUNT,
+        bank_count: BANK_COUNT,
+        ..ClusterOptions::default()
+    };
+    let cluster = LocalCluster::create(directory.path(), &options)?;
+    start_replicas(&cluster).await?;
+    let load = Load::start(&cluster).await?;
+    let phase = Phase {
+        job_count: arguments.job_count,
+        rate: arguments.rate,
+        concurrency: arguments.concurrency,
+        input_bytes: arguments.input_bytes,
+        uses_long_poll: false,
+    };
+    for &retained_count in &arguments.retained {
+        let fill = Phase {
+            job_count: retained_count.saturating_sub(load.count_jobs()).max(2000),
+            rate: None,
+            input_bytes: 0,
+            ..phase
+        };
+        measure_operations(&cluster, "fill", load.run_jobs(fill)).await?;
+        println!("retained jobs: {}", load.count_jobs());
+        for _ in 0..3 {
+            measure_operations(&cluster, "life cycle", load.run_jobs(phase)).await?;
+        }
+        print_memory(&cluster)?;
+        if arguments.all {
+            measure_other_operations(&cluster, &load, phase).await?;
+        }
+    }
+    load.check_accounts().await?;
+    ensure!(
+        cluster.reap_exited_processes().is_empty(),
+        "a replica exited"
+    );
+    Ok(())
+}
+
+async fn measure_other_operations(
+    cluster: &LocalCluster,
+    load: &Arc<Load>,
+    phase: Phase,
+) -> Result<()> {
+    let polling = Phase {
+        uses_long_poll: true,
+        ..phase
+    };
+    measure_operations(
+        cluster,
+        "life cycle with a long poll",
+        load.run_jobs(polling),
+    )
+    .await?;
+    for (name, is_saved) in [
+        ("read of a terminal job", true),
+        ("read of an absent job", false),
+    ] {
+        for (concurrency, read_count) in [(1, 1000), (phase.concurrency, phase.job_count)] {
+            let name = format!("{name}, {concurrency} at once");
+            measure_operations(
+                cluster,
+                &name,
+                load.read_jobs(read_count, concurrency, is_saved),
+            )
+            .await?;
+        }
+    }
+    load.build_backlog(phase).await?;
+    measure_operations(
+        cluster,
+        "callback of one bank's backlog",
+        load.drain_backlog(),
+    )
+    .await?;
+    for _ in 0..3 {
+        list_replicas().try_for_each(|node| cluster.kill_process(node))?;
+        let start = Instant::now();
+        start_replicas(cluster).await?;
+        println!(
+            "restart of all replicas after SIGKILL: {:.2?}",
+            start.elapsed()
+        );
+    }
+    Ok(())
+}
+
+async fn start_replicas(cluster: &LocalCluster) -> Result<()> {
+    list_replicas().try_for_each(|node| cluster.spawn_process(node).map(drop))?;
+    for node in list_replicas() {
+        cluster
+            .wait_until_process_ready(node, Duration::from_secs(120))
+            .await?;
+    }
+    Ok(())
+}
