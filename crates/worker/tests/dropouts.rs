@@ -26,7 +26,7 @@ fn healthy_group_wastes_nothing() {
     );
     let pool_size = world.config.pool_block_count;
     for status in (0..5).map(|member| world.get_status(get_member(member))) {
-        assert!((pool_size..pool_size + 80).contains(&status.stock_block_count));
+        assert!((pool_size..pool_size + 88).contains(&status.stock_block_count));
         assert_eq!(status.session_count, 0);
     }
 }
@@ -188,13 +188,13 @@ fn group_recovers_from_a_restart_of_all_members() {
 fn signers_with_a_late_clock_are_replaced() {
     let mut world = World::start(9, 1);
     for offset in [0, 1] {
-        world.get_node(world.get_follower(offset)).wall_offset_ms = 10_000;
+        world.get_node(world.get_follower(offset)).wall_offset_ms = 100_000;
     }
     world.run_load(to_duration(1000));
     // A request that overtakes the previous attempt gets a used commitment, which costs one timeout.
     world.assert_no_double_work(60);
 
-    world.get_node(world.get_follower(2)).wall_offset_ms = 10_000;
+    world.get_node(world.get_follower(2)).wall_offset_ms = 100_000;
     let result_count = world.ledger.results.len();
     world.run_load(to_duration(400));
     assert_eq!(world.ledger.results.len(), result_count);
@@ -203,7 +203,7 @@ fn signers_with_a_late_clock_are_replaced() {
 #[test]
 fn slow_network_causes_no_suspicion() {
     let mut world = World::start(10, 1);
-    world.delay = to_duration(10)..to_duration(14);
+    world.delay = to_duration(10)..=to_duration(14);
     world.run_load(to_duration(5000));
     world.assert_no_double_work(350);
     let counters = world.get_status(world.get_coordinator()).counters;
@@ -222,7 +222,7 @@ fn jobs_finish_despite_loss_and_reordering() {
     for seed in 0..4 {
         let mut world = World::start(seed, 2);
         let mut rng = ChaCha8Rng::seed_from_u64(seed);
-        world.delay = to_duration(0)..to_duration(5);
+        world.delay = to_duration(0)..=to_duration(5);
         world.filter = Box::new(move |_, _, message| {
             !rng.random_bool(if message.is_bulk() { 0.001 } else { 0.05 })
         });

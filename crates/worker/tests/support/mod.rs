@@ -3,31 +3,35 @@
 #![allow(dead_code, clippy::unwrap_used)]
 
 pub mod ledger;
+pub mod scheduler;
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    ops::RangeInclusive,
+    sync::Arc,
+    time::Duration,
+};
 
 use bulwark_protocol::{
     ids::{BankId, FencingToken, GroupId, JobId, NodeId, WorkerId},
     job::{Job, JobHeader, Outcome},
-    ledger_api::{GroupRequest, GroupResponse},
     policy::{Policy, PolicyFile, PolicySet},
     testing::TestCluster,
     time::Timestamp,
-    wire,
 };
-use bulwark_worker::{
-    LedgerCall, Message, Now, Output, Worker, WorkerConfig, WorkerSetup, WorkerStatus,
-    message::Answer,
-};
+use bulwark_worker::{Message, Now, Worker, WorkerConfig, WorkerSetup, WorkerStatus};
 use bytes::Bytes;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use zeroize::Zeroizing;
 
-use self::ledger::Ledger;
+use self::{
+    ledger::Ledger,
+    scheduler::{CostModel, Event, Input, Usage},
+};
 
 const WALL_ORIGIN: Timestamp = Timestamp(1_800_000_000_000);
-const CONTRIBUTOR_COUNT: u16 = 2;
+const CONTRIBUTOR_COUNT: u16 = 5;
 
 pub const fn to_duration(milliseconds: u64) -> Duration {
     Duration::from_millis(milliseconds)
@@ -41,13 +45,6 @@ pub const fn get_member(member: u8) -> WorkerId {
     }
 }
 
-enum Event {
-    Message(WorkerId, WorkerId, Bytes),
-    Request(WorkerId, LedgerCall, GroupRequest),
-    /// Carries the caller's boot count, since a connection ends with its process.
-    Response(WorkerId, u32, LedgerCall, GroupResponse),
-}
-
 #[derive(Default)]
 pub struct Node {
     pub worker: Option<Worker>,
@@ -55,7 +52,11 @@ pub struct Node {
     pub pause_end_time: Duration,
     pub wall_offset_ms: u64,
     pub is_cut_off_from_ledger: bool,
+    pub usage: Usage,
     boot_count: u32,
+    busy_end_time: Duration,
+    inputs: Vec<Input>,
+    bulk_inputs: VecDeque<Input>,
 }
 
 /// Returns whether a message from the first worker to the second is delivered.
@@ -70,7 +71,8 @@ pub struct World {
     pub nodes: BTreeMap<WorkerId, Node>,
     pub ledger: Ledger,
     pub filter: Filter,
-    pub delay: std::ops::Range<Duration>,
+    pub delay: RangeInclusive<Duration>,
+    pub cost_model: Option<CostModel>,
     /// Each job with its submission time and its expected `exposure_ok`.
     pub jobs: Vec<(JobHeader, Duration, bool)>,
     events: BTreeMap<(Duration, u64), Event>,
@@ -87,10 +89,14 @@ impl World {
         let policy = Policy::new(file).unwrap();
         let job_block_count = policy.count_blocks(CONTRIBUTOR_COUNT.into());
         let config = WorkerConfig {
-            batch_block_count: 80,
+            batch_block_count: 88,
             pool_block_count: 32 * job_block_count,
             ..WorkerConfig::default()
         };
+        Self::start_with(seed, group_count, policy, config)
+    }
+
+    pub fn start_with(seed: u64, group_count: u16, policy: Policy, config: WorkerConfig) -> Self {
         let mut rng = ChaCha8Rng::seed_from_u64(seed);
         let mut world = Self {
             now: Duration::ZERO,
@@ -101,7 +107,8 @@ impl World {
             nodes: BTreeMap::new(),
             ledger: Ledger::default(),
             filter: Box::new(|_, _, _| true),
-            delay: Duration::from_micros(200)..Duration::from_micros(900),
+            delay: Duration::from_micros(200)..=Duration::from_micros(900),
+            cost_model: None,
             jobs: Vec::new(),
             events: BTreeMap::new(),
             event_count: 0,
@@ -161,7 +168,9 @@ impl World {
             seed: self.rng.random(),
         };
         self.get_node(id).worker = Some(Worker::new(setup, self.get_now(id)));
-        self.get_node(id).boot_count += 1;
+        let node = self.get_node(id);
+        node.boot_count += 1;
+        (node.inputs, node.bulk_inputs) = Default::default();
     }
 
     pub fn kill_worker(&mut self, id: WorkerId) {
@@ -174,7 +183,7 @@ impl World {
 
     /// Seals a job whose balance is exactly at the exposure limit, or one cent above it.
     pub fn build_job(&mut self) -> Job {
-        let deadline = WALL_ORIGIN.add_ms(self.now.as_millis() as u64 + 3000);
+        let deadline = WALL_ORIGIN.add_ms(self.now.as_millis() as u64 + 60_000);
         let header = self.cluster.build_header(
             JobId(self.rng.random()),
             &self.policy,
@@ -184,7 +193,10 @@ impl World {
         let exposure_ok: bool = self.rng.random();
         self.jobs.push((header.clone(), self.now, exposure_ok));
         let positions = [
-            [3_000_000, 0, 100],
+            [1_000_000, 0, 100],
+            [1_000_000, 0, 100],
+            [1_000_000, 0, 100],
+            [0, 0, 0],
             [2_000_000 + u64::from(!exposure_ok), 0, 100],
         ];
         self.cluster
@@ -205,6 +217,16 @@ impl World {
             .unwrap()
             .queue
             .push_back((Arc::new(job), 0));
+    }
+
+    /// Forgets the jobs that no lease has taken.
+    pub fn discard_queued_jobs(&mut self) {
+        let queue = std::mem::take(&mut self.ledger.groups.get_mut(&GroupId(0)).unwrap().queue);
+        self.jobs.retain(|entry| {
+            queue
+                .iter()
+                .all(|(job, _)| job.header.job_id != entry.0.job_id)
+        });
     }
 
     /// Submits 25 jobs per second.
@@ -271,120 +293,5 @@ impl World {
         let latency = self.check_verdicts();
         assert!(latency < to_duration(max_latency_ms), "latency {latency:?}");
         assert_eq!(self.ledger.lease_count, self.jobs.len() as u64);
-    }
-
-    pub fn run_for(&mut self, duration: Duration) {
-        let end_time = self.now + duration;
-        while self.now < end_time {
-            self.ledger.advance(self.now);
-            for (id, call, response) in std::mem::take(&mut self.ledger.responses) {
-                self.schedule_event(Event::Response(
-                    id,
-                    self.nodes[&id].boot_count,
-                    call,
-                    response,
-                ));
-            }
-            let timers = self.nodes.iter().filter_map(|(&id, node)| {
-                Some((
-                    node.worker
-                        .as_ref()?
-                        .get_next_timeout()
-                        .max(node.pause_end_time),
-                    id,
-                ))
-            });
-            let (timer_time, id) = timers.min().unwrap();
-            let event_time = self
-                .events
-                .first_key_value()
-                .map_or(Duration::MAX, |(key, _)| key.0);
-            self.now = self.now.max(timer_time.min(event_time).min(end_time));
-            if event_time <= self.now {
-                let (_, event) = self.events.pop_first().unwrap();
-                self.deliver_event(event);
-            } else if timer_time <= self.now {
-                self.call_worker(id, Worker::handle_timeout);
-            }
-        }
-    }
-
-    fn schedule_event(&mut self, event: Event) {
-        let time = self.now + self.rng.random_range(self.delay.clone());
-        self.insert_event(time, event);
-    }
-
-    fn insert_event(&mut self, time: Duration, event: Event) {
-        self.event_count += 1;
-        self.events.insert((time, self.event_count), event);
-    }
-
-    pub fn inject_message(&mut self, sender: WorkerId, recipient: WorkerId, message: &Message) {
-        self.schedule_event(Event::Message(sender, recipient, wire::encode(message)));
-    }
-
-    fn deliver_event(&mut self, event: Event) {
-        match event {
-            Event::Message(_, id, _) | Event::Response(id, ..)
-                if self.nodes[&id].pause_end_time > self.now =>
-            {
-                self.insert_event(self.nodes[&id].pause_end_time, event);
-            }
-            Event::Request(id, ..) | Event::Response(id, ..)
-                if self.nodes[&id].is_cut_off_from_ledger => {}
-            Event::Response(id, boot_count, ..) if self.nodes[&id].boot_count != boot_count => {}
-            Event::Message(sender, id, bytes) => self.call_worker(id, |worker, now| {
-                worker.handle_message(now, sender, wire::decode(&bytes).unwrap())
-            }),
-            Event::Request(id, call, request) => {
-                self.ledger.handle_request(self.now, id, call, request)
-            }
-            Event::Response(id, _, call, response) => self.call_worker(id, |worker, now| {
-                worker.handle_ledger_response(now, call, response)
-            }),
-        }
-    }
-
-    pub fn call_worker(&mut self, id: WorkerId, call: impl FnOnce(&mut Worker, Now)) {
-        let now = self.get_now(id);
-        let Some(worker) = &mut self.get_node(id).worker else {
-            return;
-        };
-        call(worker, now);
-        let outputs: Vec<_> = std::iter::from_fn(|| worker.poll_output()).collect();
-        for output in outputs {
-            match output {
-                Output::Send(recipient, message) => {
-                    self.check_message(id, recipient, &message);
-                    if (self.filter)(id, recipient, &message) {
-                        self.inject_message(id, recipient, &message);
-                    }
-                }
-                Output::CallLedger(call, request) => {
-                    self.schedule_event(Event::Request(id, call, request))
-                }
-                Output::StoreKey(file) => self.get_node(id).key_file = Some(file),
-            }
-        }
-    }
-
-    /// Asserts that guests get no inputs or openings, and that a member's shares of a round never change.
-    fn check_message(&mut self, sender: WorkerId, recipient: WorkerId, message: &Message) {
-        assert!(
-            sender.group == recipient.group
-                || matches!(
-                    message,
-                    Message::Generation(_) | Message::Invitation { .. } | Message::GuestStatus(_)
-                )
-        );
-        if let Message::Answer(token, Answer::Shares(answer)) = message {
-            assert!(
-                *self
-                    .sent_shares
-                    .entry((sender, *token, answer.round))
-                    .or_insert(answer.shares.clone())
-                    == answer.shares
-            );
-        }
     }
 }

@@ -1,0 +1,110 @@
+//! Models one group on five one-core machines, with the default policy and five contributors.
+//!
+//! The workers are the production state machines, and their computation is measured. The network
+//! and the ledger are models. Every verdict is checked.
+
+#[path = "../tests/support/mod.rs"]
+mod support;
+
+use std::time::Duration;
+
+use bulwark_protocol::policy::{Policy, PolicyError, PolicyFile};
+use bulwark_worker::WorkerConfig;
+use clap::Parser;
+use rand::Rng;
+use support::{
+    World, get_member,
+    scheduler::{CostModel, Usage},
+};
+
+#[derive(Parser)]
+struct Arguments {
+    /// Poisson arrivals per second
+    #[arg(long, default_value_t = 25.0)]
+    rate: f64,
+    /// Virtual seconds of arrivals
+    #[arg(long, default_value_t = 10.0)]
+    duration: f64,
+    /// Network round trip, without CPU time
+    #[arg(long, default_value_t = 0.5)]
+    round_trip_ms: f64,
+    /// CPU time of one write, sender and recipient together
+    #[arg(long, default_value_t = 130.0)]
+    write_us: f64,
+    /// CPU time of one byte, sender and recipient together
+    #[arg(long, default_value_t = 5.0)]
+    byte_ns: f64,
+    /// Pause a random member for this long in every second
+    #[arg(long, default_value_t = 0)]
+    pause_ms: u64,
+    /// Seed of the arrivals and the pauses
+    #[arg(long, default_value_t = 1)]
+    seed: u64,
+}
+
+fn main() -> Result<(), PolicyError> {
+    let arguments = Arguments::parse();
+    let mut world = World::start_with(
+        arguments.seed,
+        1,
+        Policy::new(PolicyFile::default())?,
+        WorkerConfig::default(),
+    );
+    let delay = Duration::from_secs_f64(arguments.round_trip_ms / 2e3);
+    world.delay = delay..=delay;
+    world.cost_model = Some(CostModel {
+        write_cost: Duration::from_secs_f64(arguments.write_us / 2e6),
+        byte_nanoseconds: arguments.byte_ns / 2.0,
+    });
+    world
+        .nodes
+        .values_mut()
+        .for_each(|node| node.usage = Usage::default());
+
+    let (start_time, mut next_pause_time) = (world.now, world.now);
+    let end_time = start_time + Duration::from_secs_f64(arguments.duration);
+    while world.now < end_time {
+        if arguments.pause_ms > 0 && world.now >= next_pause_time {
+            next_pause_time += Duration::from_secs(1);
+            let member = get_member(world.rng.random_range(0..5));
+            world.pause_worker(member, Duration::from_millis(arguments.pause_ms));
+        }
+        let job = world.build_job();
+        world.submit_job(job);
+        let interval = -(1.0 - world.rng.random::<f64>()).ln() / arguments.rate;
+        world.run_for(Duration::from_secs_f64(interval));
+    }
+    let usages: Vec<Usage> = world.nodes.values().map(|node| node.usage).collect();
+    let completed_count = world.ledger.results.len() as f64;
+    world.discard_queued_jobs();
+    world.check_verdicts();
+
+    let mut latencies: Vec<_> = world
+        .jobs
+        .iter()
+        .map(|(header, time, _)| world.ledger.results[&header.job_id].1 - *time)
+        .collect();
+    latencies.sort_unstable();
+    let get_percentile =
+        |percent: usize| latencies[latencies.len() * percent / 100].as_secs_f64() * 1e3;
+    let sum_per_job =
+        |get_value: fn(&Usage) -> f64| usages.iter().map(get_value).sum::<f64>() / completed_count;
+    let seconds = (world.now.min(end_time) - start_time).as_secs_f64();
+    let utilizations: Vec<_> = usages
+        .iter()
+        .map(|usage| {
+            ((usage.computation + usage.communication).as_secs_f64() / seconds * 100.0) as u32
+        })
+        .collect();
+    println!(
+        "{:.0} jobs/s; p50 {:.1} ms, p99 {:.1} ms; per job: {:.1} ms computation, {:.1} ms communication, {:.1} writes, {:.2} MB; CPU % {utilizations:?}",
+        completed_count / seconds,
+        get_percentile(50),
+        get_percentile(99),
+        sum_per_job(|usage| usage.computation.as_secs_f64() * 1e3),
+        sum_per_job(|usage| usage.communication.as_secs_f64() * 1e3),
+        sum_per_job(|usage| usage.write_count as f64),
+        sum_per_job(|usage| usage.byte_count as f64 / 1e6),
+    );
+    Ok(())
+}
