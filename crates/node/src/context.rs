@@ -63,13 +63,15 @@ impl NodeContext {
         let identity = Identity::load(config.node, &config.identity_directory)?;
         let root_secret = load_root_secret(&config.identity_directory.join(ROOT_SECRET_FILE))?;
         let topology = watch_path(config.topology_file.clone(), load_topology)?;
-        check_keys(&topology.borrow(), &identity, &root_secret).with_context(|| {
-            format!(
-                "{} does not match {}",
-                config.identity_directory.display(),
-                config.topology_file.display()
-            )
-        })?;
+        ensure!(
+            topology
+                .borrow()
+                .lists_keys(config.node, identity.get_key_digest(), &root_secret),
+            "{} does not list the keys in {} for {}",
+            config.topology_file.display(),
+            config.identity_directory.display(),
+            config.node
+        );
         let policies = watch_path(config.policy_directory.clone(), load_policies)?;
         (fs::DirBuilder::new()
             .recursive(true)
@@ -134,32 +136,6 @@ impl NodeContext {
 fn load_root_secret(path: &Path) -> Result<RootSecret> {
     let parse_file = || anyhow::Ok(Zeroizing::new(fs::read_to_string(path)?).parse()?);
     parse_file().with_context(|| format!("invalid root secret file {}", path.display()))
-}
-
-/// Refuses to start with keys that every peer would refuse.
-fn check_keys(topology: &Topology, identity: &Identity, root_secret: &RootSecret) -> Result<()> {
-    let node = identity.get_node();
-    let endpoint = topology
-        .get_endpoint(node)
-        .with_context(|| format!("the topology lacks {node}"))?;
-    ensure!(
-        endpoint.tls_key_digest == identity.get_key_digest(),
-        "the topology pins another TLS key for {node}"
-    );
-    let is_secret_listed = match node {
-        NodeId::Bank(bank) => {
-            topology.banks[&bank].verifying_key == root_secret.derive_verifying_key()
-        }
-        NodeId::Worker(worker) => topology
-            .get_worker(worker)
-            .is_some_and(|entry| entry.sealing_key == root_secret.derive_sealing_key()),
-        NodeId::Ledger(_) => true,
-    };
-    ensure!(
-        is_secret_listed,
-        "the topology's public key for {node} does not derive from the root secret"
-    );
-    Ok(())
 }
 
 pub(crate) fn bind_listener(address: SocketAddr) -> Result<TcpListener> {

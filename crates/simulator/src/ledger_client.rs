@@ -51,13 +51,22 @@ impl LedgerClient {
         request: &LedgerRequest,
     ) -> Option<LedgerResponse> {
         let node = self.node;
+        let request = wire::encode(request);
+        if let (Some(corrupted), Some(ledger)) = (
+            self.world.corrupt_message(&request),
+            self.world.get_ledger(replica),
+        ) {
+            self.world.scheduler.spawn_task(Some(replica), async move {
+                drop(ledger.handle_request(node, corrupted).await)
+            });
+        }
         let handle = move |ledger: Arc<bulwark_ledger::Ledger>, request: Bytes| {
             let request = wire::decode(&request).expect("a request decodes");
             async move { wire::encode(&ledger.handle_request(node, request).await) }.boxed()
         };
         let response = self
             .world
-            .call_replica(self.process, replica, wire::encode(request), handle)
+            .call_replica(self.process, replica, request, handle)
             .await?;
         Some(wire::decode(&response).expect("a response decodes"))
     }

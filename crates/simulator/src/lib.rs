@@ -5,6 +5,7 @@
 //! are models. A violated promise is a panic whose message starts with the promise's number.
 
 mod agents;
+mod corruption;
 mod faults;
 mod job_checker;
 mod lease_checker;
@@ -16,4 +17,5 @@ mod workers;
 mod workload;
 mod world;
 
+pub use corruption::{corrupt_bytes, fuzz_seed};
 pub use scenario::{Summary, run_seed};

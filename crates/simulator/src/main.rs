@@ -6,7 +6,7 @@ use std::{
     time::Instant,
 };
 
-use bulwark_simulator::{Summary, run_seed};
+use bulwark_simulator::{Summary, fuzz_seed, run_seed};
 use clap::Parser;
 use parking_lot::Mutex;
 
@@ -25,6 +25,9 @@ struct Arguments {
     /// Continue after a seed fails.
     #[arg(long)]
     keep_going: bool,
+    /// Deliver corrupted messages and look for panics, instead of checking promises under faults.
+    #[arg(long)]
+    fuzz: bool,
 }
 
 #[derive(Default)]
@@ -50,7 +53,13 @@ fn main() -> ExitCode {
             // The panic message names the thread, and so the seed.
             let thread = std::thread::Builder::new()
                 .name(format!("seed {seed}"))
-                .spawn(move || run_seed(seed));
+                .spawn(move || match arguments.fuzz {
+                    true => Summary {
+                        message_count: fuzz_seed(seed),
+                        ..Summary::default()
+                    },
+                    false => run_seed(seed),
+                });
             let result = thread.expect("a thread can be started").join();
             let mut totals = totals.lock();
             match result {

@@ -28,6 +28,7 @@ pub struct Conditions {
     /// Covers the time, ends and content of every message, to compare two runs of one seed.
     pub trace: blake3::Hasher,
     pub message_count: u64,
+    pub corrupted_count: u64,
 }
 
 impl Conditions {

@@ -61,24 +61,17 @@ impl AddAssign for Summary {
 pub fn run_seed(seed: u64) -> Summary {
     run_in_virtual_time(async {
         let world = Arc::new(World::new(seed));
-        let summary = world
-            .scheduler
-            .run_until(seed, run_scenario(world.clone()))
-            .await;
-        // Replicas refer to the world, so it is freed only without them.
-        (0..world.count_servers()).for_each(|process| world.crash_process(process));
-        summary
+        world.run_scenario(seed, run_phases(world.clone())).await
     })
 }
 
-async fn run_scenario(world: Arc<World>) -> Summary {
+async fn run_phases(world: Arc<World>) -> Summary {
     let random = &world.random;
     let agents: Vec<_> = (0..AGENT_COUNT)
         .map(|index| Agent::new(&world, index))
         .collect();
     let injector = FaultInjector::new(world.clone());
     let is_recovered = || (0..world.count_servers()).all(|process| injector.is_recovered(process));
-    (0..world.count_servers()).for_each(|process| world.start_process(process));
     agents.iter().for_each(|agent| {
         world
             .scheduler

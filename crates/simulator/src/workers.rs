@@ -174,13 +174,13 @@ impl World {
             for _ in 0..self.random.draw_in(1..=8) {
                 match host.pop_due_input() {
                     Some(Input::Message(sender, message)) => {
-                        self.leases
-                            .lock()
-                            .observe_delivery(sender, host.id, &message);
+                        self.check_leases(|checker| {
+                            checker.observe_delivery(sender, host.id, &message)
+                        });
                         worker.handle_message(now, sender, message);
                     }
                     Some(Input::Response(call, response)) => {
-                        self.leases.lock().observe_response(&response);
+                        self.check_leases(|checker| checker.observe_response(&response));
                         worker.handle_ledger_response(now, call, response);
                     }
                     Some(Input::Shutdown) => worker.begin_shutdown(now),
@@ -207,10 +207,12 @@ impl World {
         match output {
             Output::Send(recipient, message) => {
                 tracing::trace!(to = %NodeId::Worker(recipient), "{:.400}", format!("{message:?}"));
-                self.leases
-                    .lock()
-                    .observe_message(host.id, recipient, &message);
+                self.check_leases(|checker| checker.observe_message(host.id, recipient, &message));
                 let (to, bytes) = (get_worker_index(recipient), wire::encode(&message));
+                if let Some(message) = self.corrupt_message(&bytes) {
+                    self.get_worker(to)
+                        .push_input(self.random.draw_in(0..=3), Input::Message(host.id, message));
+                }
                 for delay_ms in self.draw_delays_ms(process, to, &bytes) {
                     let message = wire::decode(&bytes).expect("a message decodes");
                     self.get_worker(to)
@@ -218,7 +220,7 @@ impl World {
                 }
             }
             Output::CallLedger(call, request) => {
-                self.leases.lock().observe_request(&request);
+                self.check_leases(|checker| checker.observe_request(&request));
                 let client = LedgerClient {
                     world: self.clone(),
                     node: NodeId::Worker(host.id),
@@ -252,7 +254,10 @@ async fn call_ledger(client: LedgerClient, call: LedgerCall, request: GroupReque
                 .get_worker(client.process)
                 .push_input(0, Input::Response(call, response));
         }
-        Some(response) => panic!("the ledger answered a correct worker with {response:?}"),
+        Some(response) => assert!(
+            client.world.is_fuzzing,
+            "the ledger answered a correct worker with {response:?}"
+        ),
         None => {}
     }
 }

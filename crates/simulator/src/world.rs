@@ -42,6 +42,8 @@ pub struct World {
     pub jobs: Mutex<JobChecker>,
     pub leases: Mutex<LeaseChecker>,
     pub started_at: Instant,
+    /// Whether messages are corrupted, so that no promise holds.
+    pub is_fuzzing: bool,
 }
 
 pub fn get_worker_index(worker: WorkerId) -> ProcessIndex {
@@ -82,7 +84,28 @@ impl World {
             jobs: Mutex::default(),
             leases: Mutex::default(),
             started_at: Instant::now(),
+            is_fuzzing: false,
             random,
+        }
+    }
+
+    /// Boots every process, and runs until `scenario` returns.
+    pub async fn run_scenario<T: Send + 'static>(
+        self: &Arc<Self>,
+        seed: u64,
+        scenario: impl Future<Output = T> + Send + 'static,
+    ) -> T {
+        (0..self.count_servers()).for_each(|process| self.start_process(process));
+        let output = self.scheduler.run_until(seed, scenario).await;
+        // Replicas refer to the world, so it is freed only without them.
+        (0..self.count_servers()).for_each(|process| self.crash_process(process));
+        output
+    }
+
+    /// Passes the lease checker to `observe`, unless messages are corrupted.
+    pub fn check_leases(&self, observe: impl FnOnce(&mut LeaseChecker)) {
+        if !self.is_fuzzing {
+            observe(&mut self.leases.lock());
         }
     }
 

@@ -5,8 +5,10 @@ use std::sync::Arc;
 use bulwark_consensus::{ProposeError, ReplicaIndex, Role};
 use futures::FutureExt;
 
+use bulwark_simulation_runtime::sleep_ms;
+
 use crate::checker::check_time;
-use crate::world::{ALL, World, sleep_ms};
+use crate::world::{ALL, World};
 
 impl World {
     /// Returns whether replica `index` acknowledged a new command.
@@ -18,6 +20,7 @@ impl World {
         let mut command = id.to_le_bytes().to_vec();
         command.resize(self.random.draw_in(8..=200) as usize, 0);
         let result = self
+            .scheduler
             .run_on(index, async move { replica.propose(command.into()).await })
             .await;
         let mut checker = self.checker.lock();
@@ -43,7 +46,7 @@ impl World {
                 world.checker.lock().check_read(expected_minimum, position);
             }
         };
-        self.run_on(index, read).await;
+        self.scheduler.run_on(index, read).await;
     }
 
     pub async fn write_until_acknowledged(self: &Arc<Self>) {
@@ -67,7 +70,7 @@ impl World {
                 let extra_index = world
                     .random
                     .draw_bool(0.1)
-                    .then(|| world.random.draw_index());
+                    .then(|| world.random.pick_from(&ALL));
                 for index in ALL
                     .into_iter()
                     .filter(|index| world.has_role(*index, Role::Leader))

@@ -6,9 +6,10 @@ use bulwark_consensus::{
     AppliedEntry, ReplicaIndex, RestoreSource, SnapshotFuture, StateMachine, StateMachineError,
 };
 
+use bulwark_simulation_runtime::{is_on_majority, sleep_ms};
+
 use crate::checker::State;
-use crate::disk::is_on_majority;
-use crate::world::{World, sleep_ms};
+use crate::world::World;
 
 #[derive(Clone, Copy, Default)]
 pub struct MachineConditions {

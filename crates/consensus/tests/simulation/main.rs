@@ -5,11 +5,9 @@
 
 mod checker;
 mod clients;
-mod disk;
 mod machine;
 mod network;
 mod random_faults;
 mod recovery_traces;
 mod scenarios;
-mod scheduler;
 mod world;

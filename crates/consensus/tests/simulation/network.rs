@@ -8,7 +8,9 @@ use bytes::Bytes;
 use futures::future::BoxFuture;
 use tokio::sync::oneshot;
 
-use crate::world::{World, sleep_ms};
+use bulwark_simulation_runtime::sleep_ms;
+
+use crate::world::World;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Kind {
@@ -99,6 +101,7 @@ async fn exchange_messages(
         .then_some(())?;
     let replica = world.get_replica(to)?;
     let response = world
+        .scheduler
         .run_on(to, async move {
             replica.handle_peer_request(from, request).await
         })

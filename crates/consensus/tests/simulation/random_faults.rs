@@ -9,10 +9,11 @@ use std::time::Duration;
 use bulwark_consensus::ReplicaIndex;
 use parking_lot::Mutex;
 
-use crate::disk::Files;
+use bulwark_simulation_runtime::{Files, sleep_ms};
+
 use crate::machine::MachineConditions;
 use crate::network::{Action, Kind};
-use crate::world::{ALL, World, simulate, sleep_ms};
+use crate::world::{ALL, World, simulate};
 
 const DEFAULT_SEEDS: Range<u64> = 0..60;
 const FAULTS_PER_SEED: usize = 40;
@@ -97,7 +98,7 @@ impl Injector {
         }
         let (backups, skewed) = (
             vec![Vec::new(); ALL.len()],
-            [random.draw_index(), random.draw_index()],
+            [random.pick_from(&ALL), random.pick_from(&ALL)],
         );
         Self {
             world,
@@ -147,6 +148,7 @@ impl Injector {
         self.world.scheduler.set_paused(index, false);
         if let Some(replica) = self.world.get_replica(index) {
             self.world
+                .scheduler
                 .run_on(index, async move { replica.shutdown().await })
                 .await;
             self.world.restart_replica(index);
@@ -248,7 +250,7 @@ async fn run_random_faults(world: Arc<World>) -> Summary {
         )
         .await;
         let leader = world.find_leader().filter(|_| world.random.draw_bool(0.4));
-        let index = leader.unwrap_or_else(|| world.random.draw_index());
+        let index = leader.unwrap_or_else(|| world.random.pick_from(&ALL));
         injector
             .inject_fault(world.random.pick_from(&faults), index)
             .await;

@@ -4,10 +4,11 @@ use std::sync::Arc;
 
 use bulwark_consensus::{FORCE_MARKER, ReplicaIndex, Role};
 
-use crate::disk::Files;
+use bulwark_simulation_runtime::{Files, sleep_ms};
+
 use crate::network::Action::{Deliver, Drop, Hold};
 use crate::network::Kind::{PreVote, Probe, Replication, Response, Vote};
-use crate::world::{ALL, World, simulate, sleep_ms};
+use crate::world::{ALL, World, simulate};
 
 /// Runs `trace` under several seeds, and then checks that the healed shard has lost nothing.
 fn run_trace<F: Future<Output = ()> + Send + 'static>(

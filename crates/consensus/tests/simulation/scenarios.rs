@@ -4,8 +4,9 @@ use std::sync::Arc;
 
 use bulwark_consensus::{ReplicaIndex, Role};
 
-use crate::disk::Files;
-use crate::world::{ALL, World, simulate, sleep_ms};
+use bulwark_simulation_runtime::{Files, sleep_ms};
+
+use crate::world::{ALL, World, simulate};
 
 /// Returns the longest time without an acknowledgement since `start_ms`.
 fn measure_outage_ms(world: &World, start_ms: u64) -> u64 {
@@ -153,6 +154,7 @@ fn a_rolling_restart_leaves_no_outcome_unknown() {
             for index in ALL {
                 let replica = world.get_replica(index).unwrap();
                 world
+                    .scheduler
                     .run_on(index, async move { replica.shutdown().await })
                     .await;
                 sleep_ms(1).await;

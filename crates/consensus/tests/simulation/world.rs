@@ -1,60 +1,26 @@
 //! Five simulated machines, and the faults that a scenario can inflict on them.
 
-use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
-use bulwark_consensus::{
-    Clock, Config, Environment, INTACT_MARKER, Replica, ReplicaIndex, Role, Status,
-};
+use bulwark_consensus::{Clock, Config, Environment, Replica, ReplicaIndex, Role, Status};
 use parking_lot::{Mutex, MutexGuard};
-use rand::{Rng, SeedableRng};
-use rand_chacha::ChaCha8Rng;
-use tokio::sync::oneshot;
+use rand::Rng;
 use tokio::time::Instant;
-use tracing::subscriber::DefaultGuard;
-use tracing_subscriber::EnvFilter;
-use tracing_subscriber::fmt::format::Writer;
-use tracing_subscriber::fmt::time::FormatTime;
+
+use bulwark_simulation_runtime::{
+    Files, ProcessExecutor, Random, Scheduler, SimulatedDisk, run_in_virtual_time, sleep_ms,
+};
 
 use crate::checker::{Checker, State};
-use crate::disk::{Files, SimulatedDisk};
 use crate::machine::{Machine, MachineConditions};
 use crate::network::{Action, Conditions, Kind, SimulatedNetwork};
-use crate::scheduler::{ProcessExecutor, Scheduler};
 
 pub const REPLICA_COUNT: u8 = 5;
 pub const ALL: [ReplicaIndex; REPLICA_COUNT as usize] = [0, 1, 2, 3, 4];
 const START_TIME_MS: u64 = 1_800_000_000_000;
 /// How long a scenario waits for anything that must happen.
 const LIVENESS_TIMEOUT_MS: u64 = 30_000;
-
-#[derive(Clone)]
-pub struct Random(Arc<Mutex<ChaCha8Rng>>);
-
-impl Random {
-    pub fn draw_in(&self, range: RangeInclusive<u64>) -> u64 {
-        self.0.lock().random_range(range)
-    }
-
-    pub fn draw_bool(&self, probability: f64) -> bool {
-        self.0.lock().random_bool(probability)
-    }
-
-    pub fn pick_from<T: Copy>(&self, values: &[T]) -> T {
-        values[self.0.lock().random_range(0..values.len())]
-    }
-
-    pub fn draw_index(&self) -> ReplicaIndex {
-        self.0.lock().random_range(0..REPLICA_COUNT)
-    }
-}
-
-pub async fn sleep_ms(duration_ms: u64) {
-    if duration_ms > 0 {
-        tokio::time::sleep(Duration::from_millis(duration_ms)).await;
-    }
-}
 
 #[derive(Default)]
 pub struct Node {
@@ -85,38 +51,13 @@ impl Clock for NodeClock {
     }
 }
 
-struct SimulatedTime(Instant);
-
-impl FormatTime for SimulatedTime {
-    fn format_time(&self, writer: &mut Writer<'_>) -> std::fmt::Result {
-        write!(writer, "{:>6} ms", self.0.elapsed().as_millis())
-    }
-}
-
-/// Prints this thread's events with their simulated times, if `RUST_LOG` is set.
-fn start_logging() -> Option<DefaultGuard> {
-    let builder =
-        tracing_subscriber::fmt().with_env_filter(EnvFilter::try_from_default_env().ok()?);
-    Some(tracing::subscriber::set_default(
-        builder
-            .with_timer(SimulatedTime(Instant::now()))
-            .with_ansi(false)
-            .finish(),
-    ))
-}
-
 /// Runs `scenario` on initialized disks, with no replica started.
 pub fn simulate<T: Send + 'static, F: Future<Output = T> + Send + 'static>(
     seed: u64,
     scenario: impl FnOnce(Arc<World>) -> F,
 ) -> T {
-    let runtime = tokio::runtime::Builder::new_current_thread()
-        .enable_time()
-        .start_paused(true)
-        .build();
-    runtime.expect("a runtime").block_on(async {
+    run_in_virtual_time(async {
         let world = Arc::new(World::new(seed));
-        let _log_guard = start_logging();
         let output = world
             .scheduler
             .run_until(seed, scenario(world.clone()))
@@ -128,19 +69,8 @@ pub fn simulate<T: Send + 'static, F: Future<Output = T> + Send + 'static>(
 
 impl World {
     fn new(seed: u64) -> Self {
-        let random = Random(Arc::new(Mutex::new(ChaCha8Rng::seed_from_u64(!seed))));
-        let create_disk = |_| {
-            let disk = SimulatedDisk {
-                state: Arc::default(),
-                random: random.clone(),
-            };
-            disk.state
-                .lock()
-                .files
-                .insert(INTACT_MARKER.into(), Vec::new());
-            disk.state.lock().max_latency_ms = 2;
-            disk
-        };
+        let random = Random::new(seed);
+        let create_disk = |_| SimulatedDisk::new(random.clone());
         Self {
             scheduler: Arc::default(),
             config: Mutex::new(Config::new(0, REPLICA_COUNT)),
@@ -200,18 +130,6 @@ impl World {
             .max_by_key(|index| self.get_term(*index))
     }
 
-    /// Runs `task` in the process of replica `index`. Returns `None` if that process crashes.
-    pub async fn run_on<T: Send + 'static>(
-        &self,
-        index: ReplicaIndex,
-        task: impl Future<Output = T> + Send + 'static,
-    ) -> Option<T> {
-        let (sender, receiver) = oneshot::channel();
-        self.scheduler
-            .spawn_task(Some(index), async move { drop(sender.send(task.await)) });
-        receiver.await.ok()
-    }
-
     /// Boots replica `index`, unless it is running.
     pub fn start_replica(self: &Arc<Self>, index: ReplicaIndex) {
         if std::mem::replace(&mut self.lock_node(index).is_running, true) {
@@ -225,7 +143,7 @@ impl World {
             disk: Arc::new(self.get_disk(index).clone()),
             clock: Arc::new(NodeClock(self.clone(), index)),
             executor: Arc::new(ProcessExecutor(self.scheduler.clone(), index)),
-            random_seed: self.random.0.lock().random(),
+            random_seed: self.random.lock_rng().random(),
         };
         let world = self.clone();
         self.scheduler.spawn_task(Some(index), async move {

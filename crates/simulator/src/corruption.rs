@@ -1,0 +1,119 @@
+//! Fuzzing of the decoders and of the handlers behind them, with corrupted copies of real messages.
+//!
+//! No promise is checked: the protocols assume semi-honest workers. A run fails if a process panics
+//! or loops.
+
+use std::sync::Arc;
+
+use bulwark_protocol::{
+    ids::{BankId, NodeId},
+    ledger_api::{BankRequest, LedgerRequest},
+    time::Timestamp,
+};
+use bulwark_simulation_runtime::{Random, run_in_virtual_time, sleep_ms};
+use serde::de::DeserializeOwned;
+
+use crate::{ledger_client::LedgerClient, world::World};
+
+const CORRUPTION_PROBABILITY: f64 = 0.2;
+const JOB_COUNT: usize = 40;
+/// Varints that are large as a length, an index or an operand.
+const LARGE_VARINTS: [&[u8]; 4] = [
+    &[0xff, 0xff, 0x03],
+    &[0xff, 0xff, 0xff, 0xff, 0x0f],
+    &[0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0x7f],
+    &[0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0x01],
+];
+
+/// Returns `original` with one to three random edits, most of them near its start or end, where
+/// the structured fields are.
+pub fn corrupt_bytes(random: &Random, original: &[u8]) -> Vec<u8> {
+    let mut bytes = original.to_vec();
+    for _ in 0..random.pick_from(&[1, 1, 1, 2, 3]) {
+        let Some(last_index) = bytes.len().checked_sub(1) else {
+            break;
+        };
+        let distance = random
+            .draw_in(0..=last_index.min(random.pick_from(&[8, 40, 200, usize::MAX])) as u64)
+            as usize;
+        let index = random.pick_from(&[distance, distance, last_index - distance]);
+        match random.draw_in(0..=9) {
+            0 => bytes.truncate(index),
+            1 => _ = bytes.remove(index),
+            2..=4 => {
+                _ = bytes.splice(
+                    index..=index,
+                    random.pick_from(&LARGE_VARINTS).iter().copied(),
+                )
+            }
+            5..=7 => bytes[index] = random.draw_in(0..=8) as u8,
+            _ => bytes[index] = random.draw_in(0..=255) as u8,
+        }
+    }
+    bytes
+}
+
+impl World {
+    /// While fuzzing, sometimes returns a corrupted copy of the message `bytes` that still decodes.
+    pub fn corrupt_message<T: DeserializeOwned>(&self, bytes: &[u8]) -> Option<T> {
+        (self.is_fuzzing && self.random.draw_bool(CORRUPTION_PROBABILITY)).then_some(())?;
+        let message = bulwark_protocol::wire::decode(&corrupt_bytes(&self.random, bytes)).ok()?;
+        self.conditions.lock().corrupted_count += 1;
+        Some(message)
+    }
+}
+
+/// Runs a shard whose workers and replicas also receive corrupted messages, and returns their number.
+///
+/// # Panics
+/// If a worker or a replica does.
+pub fn fuzz_seed(seed: u64) -> u64 {
+    run_in_virtual_time(async {
+        let world = Arc::new(World {
+            is_fuzzing: true,
+            ..World::new(seed)
+        });
+        world.run_scenario(seed, send_requests(world.clone())).await;
+        world.conditions.lock().corrupted_count
+    })
+}
+
+async fn send_requests(world: Arc<World>) {
+    let bank = BankId(0);
+    let client = LedgerClient {
+        world: world.clone(),
+        node: NodeId::Bank(bank),
+        process: world.count_servers(),
+    };
+    for _ in 0..JOB_COUNT {
+        let job = world.draw_job(bank, 3000, None).job;
+        let job_id = job.header.job_id;
+        for request in [
+            BankRequest::CheckAdmission {
+                header: job.header.clone(),
+                block_count: job.block_count,
+            },
+            BankRequest::Submit(job),
+            BankRequest::GetJob {
+                job_id,
+                wait_ms: 50,
+            },
+            BankRequest::Redeliver(job_id),
+            BankRequest::PollCallbacks {
+                after_sequence: 0,
+                max_count: 8,
+                wait_ms: 0,
+            },
+            BankRequest::AcknowledgeCallbacks(vec![1, 2]),
+            BankRequest::ListJobs {
+                after_sequence: 1,
+                decided_from: Timestamp(0),
+                max_count: 8,
+            },
+            BankRequest::GetDirectory,
+        ] {
+            client.request(LedgerRequest::Bank(request), 100).await;
+        }
+        sleep_ms(50).await;
+    }
+}
