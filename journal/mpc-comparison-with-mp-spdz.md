@@ -1,0 +1,54 @@
+# The same loan check in MP-SPDZ
+
+## Question
+
+Is a protocol of our own worth its code, against a general framework at its best setting?
+
+## Setup
+
+MP-SPDZ 3a0a7b1d (after 0.4.2), built with clang at `-O3 -march=native`: five parties, threshold 2, TLS on loopback,
+preprocessing included. The program has the default policy's 289 scenarios as one vector, the two limits, two range tests for
+each of six amounts, the threshold, a masked validity test and the masked verdict. Every job's verdict was checked. CPU is user
+plus system time of all five processes, start-up included.
+
+## Finding its best setting
+
+One run each, on a lightly loaded machine.
+
+| Program | Field and comparison | Jobs | CPU-ms per job | MB per job |
+|---|---|---|---|---|
+| `shamir-party.x` | 128 bits, random bits | 100 | 550 | 18.0 |
+| | the same, bits from squares | 100 | 1,441 | 14.8 |
+| | daBits | 100 | 556 | 13.3 |
+| | edaBits | 100 | 377 | 2.8 |
+| | edaBits, 20 jobs in parallel, batch size 1,000 | 100 | 679 | 2.5 |
+| | edaBits, 20 jobs in parallel, batch size 10,000 | 400 | 254 | 2.5 |
+| | **edaBits, 20 jobs in parallel, batch size 30,000** | 400 | **251** | 2.7 |
+| | edaBits, 20 jobs in parallel, batch size 100,000 | 400 | 315 | 3.7 |
+| | p = 2^61 - 1, random bits | 50 | 516 | 15.0 |
+| | p = 2^61 - 1, edaBits | 50 | 525 | 3.7 |
+| `atlas-party.x` | 128 bits, edaBits | 100 | 589 | 2.3 |
+| | 128 bits, random bits | 100 | 1,627 | 12.7 |
+
+Short runs overstate its cost, through start-up and unused preprocessing, so the comparison uses 400 jobs.
+
+## Side by side
+
+Alternating runs of that setting and of `bulwark bench --groups 1 --rate 100 --duration 15` at 2f304bb, on one Zen 5 machine.
+
+| Run | MP-SPDZ, CPU-ms per job | Bulwark's five workers, CPU-ms per job | Ratio |
+|---|---|---|---|
+| 1 | 217.6 | 12.9 | 17 |
+| 2 | 214.6 | 12.1 | 18 |
+| 3 | 216.2 | 14.3 | 15 |
+
+The machine was overloaded by other work (load average 110 to 150 on 32 cores), so only CPU time is comparable. In runs 1 and
+2, Bulwark finished only 82% and 84% of the offered jobs; none was late, expired, failed or wrong.
+
+The setup favours MP-SPDZ. Bulwark's workers also unseal inputs, check their consistency, talk to the ledger and sign, and
+its jobs had 2 to 8 contributors (54,300 triples) against one. MP-SPDZ's comparisons at this setting assume inputs of bounded
+length and mask them statistically, so its range tests would not stop an arbitrary field element.
+
+MP-SPDZ sends fewer bytes: 2.7 MB per job, against 2.8 MB for our protocol with one contributor, because edaBits run the
+comparison as a binary circuit. A binary comparison with vectorized preprocessing is the most promising way to send less. We
+did not build it, since the workload is defined as 50,000 triples in the prime field.
