@@ -37,6 +37,12 @@ struct Arguments {
     /// Pause a random member for this long in every second
     #[arg(long, default_value_t = 0)]
     pause_ms: u64,
+    /// Leases per second above which the king rotates
+    #[arg(long, default_value_t = WorkerConfig::default().king_rotation_rate)]
+    king_rotation_rate: f64,
+    /// Blocks in one batch
+    #[arg(long, default_value_t = WorkerConfig::default().batch_block_count)]
+    batch_block_count: u32,
     /// Seed of the arrivals and the pauses
     #[arg(long, default_value_t = 1)]
     seed: u64,
@@ -48,7 +54,11 @@ fn main() -> Result<(), PolicyError> {
         arguments.seed,
         1,
         Policy::new(PolicyFile::default())?,
-        WorkerConfig::default(),
+        WorkerConfig {
+            king_rotation_rate: arguments.king_rotation_rate,
+            batch_block_count: arguments.batch_block_count,
+            ..WorkerConfig::default()
+        },
     );
     let delay = Duration::from_secs_f64(arguments.round_trip_ms / 2e3);
     world.delay = delay..=delay;

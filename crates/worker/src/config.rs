@@ -1,6 +1,6 @@
 //! The tunable parameters of a worker.
 
-use std::time::Duration;
+use std::{ops::RangeInclusive, time::Duration};
 
 use bulwark_mpc::preprocessing::DEFAULT_BATCH_BLOCK_COUNT;
 
@@ -19,10 +19,13 @@ pub struct WorkerConfig {
     pub ledger_timeout: Duration,
     /// The interval of lease renewals.
     pub renewal_interval: Duration,
-    /// The least time for which a round waits before the standbys are asked too.
-    pub min_round_timeout: Duration,
-    /// The upper bound of that time, which adapts to the observed rounds.
-    pub max_round_timeout: Duration,
+    /// The bounds of the adaptive time for which a round waits before the standbys are asked too.
+    pub round_timeout_bounds: RangeInclusive<Duration>,
+    /// The bounds of the adaptive time after which the coordinator takes a lease over from its king.
+    pub king_timeout_bounds: RangeInclusive<Duration>,
+    /// The leases per second above which all members are kings, instead of the coordinator alone.
+    /// That adds capacity and a round trip: see `journal/worker-king.md`.
+    pub king_rotation_rate: f64,
     /// How long after its start a lease waits for the consistency shares of all live members.
     pub consistency_timeout: Duration,
     /// The most leases that the group evaluates at once.
@@ -33,7 +36,7 @@ pub struct WorkerConfig {
     pub pool_block_count: u64,
     /// The most batches in generation at once.
     pub max_running_batch_count: u64,
-    /// The time without a finished batch after which a new epoch starts.
+    /// The silence of unfinished batches after which a new epoch starts.
     pub batch_timeout: Duration,
     /// How long a returning member must stay live before it replaces its guest.
     pub readmission_delay: Duration,
@@ -50,15 +53,16 @@ impl Default for WorkerConfig {
             claim_stagger: Duration::from_millis(60),
             ledger_timeout: Duration::from_millis(500),
             renewal_interval: Duration::from_millis(150),
-            min_round_timeout: Duration::from_millis(20),
-            max_round_timeout: Duration::from_millis(150),
+            round_timeout_bounds: Duration::from_millis(20)..=Duration::from_millis(150),
+            king_timeout_bounds: Duration::from_millis(150)..=Duration::from_millis(1500),
+            king_rotation_rate: 70.0,
             consistency_timeout: Duration::from_millis(100),
             max_lease_count: 32,
             batch_block_count: DEFAULT_BATCH_BLOCK_COUNT as u32,
             // 64 jobs of the default policy, or 28 MB per member.
             pool_block_count: 20_000,
-            max_running_batch_count: 4,
-            batch_timeout: Duration::from_millis(750),
+            max_running_batch_count: 8,
+            batch_timeout: Duration::from_millis(400),
             readmission_delay: Duration::from_secs(1),
             max_guest_duty_count: 2,
         }

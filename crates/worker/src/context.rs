@@ -41,9 +41,14 @@ impl Context {
         self.send(WorkerId { member, ..self.id }, message);
     }
 
+    /// Returns what the next [`Self::call_ledger`] will return.
+    pub(crate) fn get_next_call(&self) -> LedgerCall {
+        LedgerCall(self.call_count)
+    }
+
     pub(crate) fn call_ledger(&mut self, request: GroupRequest) -> LedgerCall {
+        let call = self.get_next_call();
         self.call_count += 1;
-        let call = LedgerCall(self.call_count);
         self.outputs.push_back(Output::CallLedger(call, request));
         call
     }

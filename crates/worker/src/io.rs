@@ -68,10 +68,12 @@ pub struct Counters {
     pub guest_block_count: u64,
     /// Unused blocks that it dropped as coordinator.
     pub discarded_block_count: u64,
-    /// Leases for which it aggregated a signature.
+    /// Leases that it completed as coordinator.
     pub completed_lease_count: u64,
     /// Leases that it gave back.
     pub released_lease_count: u64,
+    /// Leases that it took over from their king.
+    pub replaced_king_count: u64,
     /// Rounds that timed out while it was king.
     pub round_timeout_count: u64,
 }

@@ -1,9 +1,11 @@
 //! One member of a worker group. [`Worker`] is the protocol, without sockets, disk or clock.
 //!
 //! Every member generates blocks and evaluates leases on request. One member also coordinates: it
-//! talks to the ledger, plans the stock and opens the rounds of each lease. Safety never depends on
-//! there being only one coordinator. `docs/workers.md` describes the protocol.
+//! talks to the ledger, plans the stock and assigns each lease to a king, which opens its rounds.
+//! Safety never depends on there being only one coordinator or king.
+//! `docs/workers.md` describes the protocol.
 
+mod adaptive_timeout;
 mod block_store;
 mod clock;
 mod config;
@@ -11,6 +13,7 @@ mod context;
 mod coordinator;
 mod election;
 mod io;
+mod king;
 mod liveness;
 mod member_set;
 pub mod message;

@@ -6,7 +6,8 @@ use bulwark_mpc::{field::Fp, shamir::Polynomial};
 use bulwark_protocol::{
     GROUP_QUORUM, GROUP_SIZE,
     ids::{EpochId, FencingToken, GroupId, WorkerId},
-    job::{Lease, Outcome},
+    job::{Lease, Outcome, SignedResult},
+    ledger_api::ReleaseReason,
 };
 use bulwark_signing::{Commitment, KeyMessage, SignatureShare};
 use bytes::Bytes;
@@ -21,6 +22,10 @@ pub enum Message {
     Heartbeat(Heartbeat),
     /// Key generation or repair, between members.
     Key(KeyMessage),
+    /// From the coordinator to a member: be the king of this lease.
+    Assignment(Arc<Lease>),
+    /// From a king to the coordinator.
+    Conclusion(FencingToken, Conclusion),
     /// From a king to a member: unseal the inputs, bind the blocks and answer with the consistency share.
     Start(Arc<Lease>),
     /// From a king to a member: take the next step of a lease.
@@ -97,6 +102,22 @@ pub struct Retention {
     pub last_token: FencingToken,
     /// The leases that have not ended.
     pub live_tokens: Vec<FencingToken>,
+}
+
+impl Retention {
+    /// Returns false if the lease `token` is known to have ended.
+    pub fn is_live(&self, token: FencingToken) -> bool {
+        token > self.last_token || self.live_tokens.contains(&token)
+    }
+}
+
+/// How a king ends a lease.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub enum Conclusion {
+    /// The group has signed a result.
+    Completed(SignedResult),
+    /// Fewer than three live members can continue.
+    Released(ReleaseReason),
 }
 
 /// A request to continue a lease.

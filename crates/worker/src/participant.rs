@@ -29,7 +29,7 @@ use crate::{
 };
 
 /// The session with the lowest token is dropped beyond this count.
-const MAX_SESSION_COUNT: usize = 1024;
+pub(crate) const MAX_SESSION_COUNT: usize = 1024;
 /// Longer than the longest job timeout.
 const SESSION_LIFETIME: Duration = Duration::from_secs(65);
 
@@ -38,6 +38,8 @@ struct Session {
     end_time: Duration,
     evaluation: Result<Evaluation, Abstention>,
     nonces: Option<Nonces>,
+    /// What this member signed last, with the decoded commitments.
+    signed: Option<(Outcome, Signers, SigningSession)>,
 }
 
 struct Evaluation {
@@ -78,8 +80,7 @@ impl Participant {
     /// Drops the inputs and blocks of the leases that have ended.
     pub(crate) fn drop_sessions(&mut self, context: &Context, retention: &Retention) {
         self.sessions.retain(|token, session| {
-            (*token > retention.last_token || retention.live_tokens.contains(token))
-                && session.end_time > context.get_now()
+            retention.is_live(*token) && session.end_time > context.get_now()
         });
     }
 
@@ -102,6 +103,7 @@ impl Participant {
                     end_time: context.get_now() + SESSION_LIFETIME,
                     evaluation,
                     nonces: None,
+                    signed: None,
                 },
             );
         }
@@ -125,6 +127,18 @@ impl Participant {
         session
             .and_then(|session| session.take_step(context, key, step))
             .unwrap_or_else(|reason| Some(Answer::Abstention(reason)))
+    }
+
+    /// Returns the session in which this member signed `outcome` with `signers`, which saves a king
+    /// that is a signer from decoding the commitments again.
+    pub(crate) fn take_signing_session(
+        &mut self,
+        token: FencingToken,
+        outcome: Outcome,
+        signers: &Signers,
+    ) -> Option<SigningSession> {
+        let signed = self.sessions.get_mut(&token)?.signed.take()?;
+        ((signed.0, signed.1.commitments) == (outcome, signers.commitments)).then_some(signed.2)
     }
 
     fn start_evaluation(
@@ -234,10 +248,12 @@ impl Session {
         let is_late =
             matches!(outcome, Outcome::Succeeded { .. }) && context.wall_time > header.deadline;
         let key = key.filter(|_| !is_late).ok_or(Abstention::CannotSign)?;
-        let Some(Signers {
-            attempt,
-            commitments,
-        }) = signers
+        let Some(
+            signers @ Signers {
+                attempt,
+                commitments,
+            },
+        ) = signers
         else {
             return Ok(Some(Answer::Commitment {
                 round_count,
@@ -251,9 +267,12 @@ impl Session {
             return Ok(None);
         };
         let message = build_signing_input(header, context.id.group, self.lease.attempt, &outcome);
-        let share = SigningSession::new(message.as_bytes(), &commitments, Some(&nonces))
-            .and_then(|session| session.sign(key, nonces))
+        let session = SigningSession::new(message.as_bytes(), &commitments, Some(&nonces))
             .map_err(|_| Abstention::CannotSign)?;
+        let share = session
+            .sign(key, nonces)
+            .map_err(|_| Abstention::CannotSign)?;
+        self.signed = Some((outcome, signers, session));
         Ok(Some(Answer::Signature {
             attempt,
             outcome,

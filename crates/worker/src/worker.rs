@@ -21,6 +21,7 @@ use crate::{
     context::Context,
     coordinator::Coordinator,
     election::Election,
+    king::King,
     liveness::Liveness,
     message::{Heartbeat, Leadership, MemberState, Retention},
     participant::Participant,
@@ -44,6 +45,7 @@ pub struct Worker {
     store: BlockStore,
     seats: Seats,
     participant: Participant,
+    king: King,
     coordinator: Option<Coordinator>,
     /// The newest term that this boot has coordinated. No term is coordinated twice.
     coordinated_term: u64,
@@ -83,6 +85,7 @@ impl Worker {
             call_count: 0,
         };
         Self {
+            king: King::new(&context.config),
             context,
             keys,
             liveness: Liveness::default(),
@@ -219,6 +222,13 @@ impl Worker {
         }
         match message {
             Message::Generation(message) => {
+                if let Some(coordinator) = self
+                    .coordinator
+                    .as_mut()
+                    .filter(|_| message.plan.group == context.id.group)
+                {
+                    coordinator.record_generation(context, message.plan.epoch);
+                }
                 if self
                     .seats
                     .handle_generation(context, &mut self.store, sender, message)
@@ -270,9 +280,11 @@ impl Worker {
                     context.send_to_member(member, Message::Answer(token, answer));
                 }
             }
-            Message::Answer(token, answer) => {
+            Message::Answer(token, answer) => self.king.handle_answer(member, token, answer),
+            Message::Assignment(lease) => self.king.handle_assignment(lease),
+            Message::Conclusion(token, conclusion) => {
                 if let Some(coordinator) = &mut self.coordinator {
-                    coordinator.handle_answer(member, token, answer);
+                    coordinator.handle_conclusion(context, member, token, conclusion);
                 }
             }
             _ => tracing::warn!(member, "ignored a message that a member may not send"),
@@ -299,6 +311,7 @@ impl Worker {
             self.store.raise_floor(epoch, floor);
         }
         self.participant.drop_sessions(&self.context, retention);
+        self.king.drop_runs(retention);
         self.liveness
             .set_own_stock(&self.context, self.store.list_ends(), false);
     }
@@ -306,6 +319,7 @@ impl Worker {
     fn observe_leadership(&mut self, leadership: Leadership) {
         if self.election.observe_leadership(leadership) {
             self.coordinator = None;
+            self.king.drop_all_runs();
         }
     }
 
@@ -342,8 +356,21 @@ impl Worker {
         self.liveness.update_suspicions(&mut self.context);
         self.update_own_state();
         self.election.advance(&mut self.context, &self.liveness);
-        if let (Some(coordinator), Some(key)) = (&mut self.coordinator, self.keys.get_key_share()) {
-            coordinator.advance(&mut self.context, &self.liveness, key);
+        if let Some(key) = self.keys.get_key_share() {
+            let (live_members, coordinator) = (
+                self.liveness.get_live_members(),
+                self.election.get_leadership().member,
+            );
+            self.king.advance(
+                &mut self.context,
+                &mut self.participant,
+                key,
+                live_members,
+                coordinator,
+            );
+        }
+        if let Some(coordinator) = &mut self.coordinator {
+            coordinator.advance(&mut self.context, &self.liveness);
             if now >= self.next_retention_time {
                 self.next_retention_time = now + self.context.config.heartbeat_interval;
                 let retention = coordinator.build_retention(now);

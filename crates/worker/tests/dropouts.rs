@@ -78,6 +78,28 @@ fn new_coordinator_continues_the_lease_on_the_same_triples() {
 }
 
 #[test]
+fn coordinator_takes_over_from_a_stalled_king() {
+    let mut world = World::start(11, 2);
+    world.config.king_rotation_rate = 0.0;
+    (0..5).for_each(|member| world.boot_worker(get_member(member)));
+    world.run_for(to_duration(1000));
+    for _ in 0..10 {
+        let job = world.build_job();
+        world.submit_job(job);
+    }
+    world.run_for(to_duration(4));
+    world.pause_worker(world.get_follower(1), to_duration(1000));
+    world.assert_no_double_work(200);
+    assert_eq!(
+        world
+            .get_status(world.get_coordinator())
+            .counters
+            .replaced_king_count,
+        2
+    );
+}
+
+#[test]
 fn paused_coordinator_suspects_nobody_and_steps_down() {
     let mut world = World::start(2, 2);
     let coordinator = world.get_coordinator();
@@ -219,8 +241,12 @@ fn slow_network_causes_no_suspicion() {
 
 #[test]
 fn jobs_finish_despite_loss_and_reordering() {
-    for seed in 0..4 {
+    for seed in 0..8 {
         let mut world = World::start(seed, 2);
+        if seed % 2 == 1 {
+            world.config.king_rotation_rate = 0.0;
+            (0..5).for_each(|member| world.boot_worker(get_member(member)));
+        }
         let mut rng = ChaCha8Rng::seed_from_u64(seed);
         world.delay = to_duration(0)..=to_duration(5);
         world.filter = Box::new(move |_, _, message| {

@@ -29,6 +29,8 @@ struct RunningEpoch {
     finished_count: u64,
     /// When the last batch finished, or generation resumed.
     progress_time: Duration,
+    /// When the newest message of the epoch arrived.
+    activity_time: Duration,
 }
 
 pub(super) struct Committee {
@@ -73,6 +75,12 @@ impl Committee {
         self.running.as_ref().map_or(0, |epoch| {
             (f64::from(epoch.plan.batch_block_count) / seconds) as u64
         })
+    }
+
+    pub(super) fn record_activity(&mut self, context: &Context, id: EpochId) {
+        if let Some(epoch) = self.running.as_mut().filter(|epoch| epoch.plan.epoch == id) {
+            epoch.activity_time = context.get_now();
+        }
     }
 
     /// Ends the epoch if the topology no longer allows its committee.
@@ -148,7 +156,9 @@ impl Committee {
         let timeout =
             context.config.batch_timeout * (1 << self.stall_count.min(MAX_STALL_DOUBLING_COUNT));
         if epoch.finished_count < epoch.started_count
-            && context.clock.check_timer(epoch.progress_time + timeout)
+            && context
+                .clock
+                .check_timer(epoch.progress_time.max(epoch.activity_time) + timeout)
         {
             self.stall_count += 1;
             context.counters.stalled_epoch_count += 1;
@@ -210,6 +220,7 @@ impl Committee {
             started_count: 0,
             finished_count: 0,
             progress_time: context.get_now(),
+            activity_time: context.get_now(),
         });
         Some(())
     }

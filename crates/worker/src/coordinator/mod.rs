@@ -1,31 +1,24 @@
-//! The coordinator of one term: it polls leases, runs their kings and reports to the ledger.
+//! The coordinator of one term: it polls leases, assigns them to kings and reports to the ledger.
 
 mod committee;
 mod guests;
-mod king;
-mod round_timer;
+mod leases;
 mod stock;
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::time::Duration;
 
 use bulwark_protocol::{
-    ids::{FencingToken, WorkerId},
+    ids::{EpochId, FencingToken, WorkerId},
     job::{BlockRange, Lease},
     ledger_api::{GroupHealth, GroupRecord, GroupReport, GroupRequest, Offer},
 };
-use bulwark_signing::KeyShare;
 
-use self::{
-    committee::Committee,
-    king::{Conclusion, King, KingContext},
-    round_timer::RoundTimer,
-    stock::Stock,
-};
+use self::{committee::Committee, leases::Leases, stock::Stock};
 use crate::{
     LedgerCall,
     context::Context,
     liveness::Liveness,
-    message::{Answer, GuestStatus, Retention},
+    message::{Conclusion, GuestStatus, Retention},
 };
 
 const POLL_WAIT_MS: u32 = 300;
@@ -34,19 +27,9 @@ const POLL_TIMEOUT: Duration = Duration::from_millis(400);
 /// The interval of reading the group's record, which shows leases that ended before they were polled.
 const RECORD_INTERVAL: Duration = Duration::from_secs(2);
 
-enum LeaseState {
-    New(Arc<Lease>),
-    Running(Box<King>),
-    /// The conclusion, and the reports that have carried it.
-    Concluded(Conclusion, Vec<LedgerCall>),
-}
-
-/// The most reports whose acknowledgement of a conclusion is remembered.
-const MAX_REMEMBERED_REPORT_COUNT: usize = 32;
-
 pub(crate) struct Coordinator {
     term: u64,
-    leases: BTreeMap<FencingToken, (BlockRange, LeaseState)>,
+    leases: Leases,
     /// The highest token that a poll has returned.
     last_token: FencingToken,
     /// Live leases of the newest group record that no poll has returned yet.
@@ -59,7 +42,6 @@ pub(crate) struct Coordinator {
     ledger_response_time: Duration,
     report_sequence: u64,
     reported_offer: Offer,
-    round_timer: RoundTimer,
     stock: Stock,
     committee: Committee,
 }
@@ -69,7 +51,7 @@ impl Coordinator {
         let now = context.get_now();
         Self {
             term,
-            leases: BTreeMap::new(),
+            leases: Leases::new(&context.config),
             last_token: FencingToken::default(),
             unpolled_leases: Vec::new(),
             polls: None,
@@ -79,7 +61,7 @@ impl Coordinator {
             ledger_response_time: now,
             report_sequence: 0,
             reported_offer: Offer::default(),
-            round_timer: RoundTimer::default(),
+
             stock: Stock::default(),
             committee: Committee::new(term),
         }
@@ -106,10 +88,20 @@ impl Coordinator {
         self.committee.guests.record_status(context, worker, status);
     }
 
-    pub(crate) fn handle_answer(&mut self, member: u8, token: FencingToken, answer: Answer) {
-        if let Some((_, LeaseState::Running(king))) = self.leases.get_mut(&token) {
-            king.handle_answer(member, answer);
-        }
+    pub(crate) fn handle_conclusion(
+        &mut self,
+        context: &mut Context,
+        member: u8,
+        token: FencingToken,
+        conclusion: Conclusion,
+    ) {
+        self.leases
+            .record_conclusion(context, member, token, conclusion);
+    }
+
+    /// Takes a message of the generator of `epoch` as a sign that its batches are moving.
+    pub(crate) fn record_generation(&mut self, context: &Context, epoch: EpochId) {
+        self.committee.record_activity(context, epoch);
     }
 
     pub(crate) fn handle_record(&mut self, record: GroupRecord) {
@@ -138,10 +130,7 @@ impl Coordinator {
             if lease.token > self.last_token {
                 self.last_token = lease.token;
                 self.stock.record_lease(lease.blocks);
-                self.leases.insert(
-                    lease.token,
-                    (lease.blocks, LeaseState::New(Arc::new(lease))),
-                );
+                self.leases.insert(context.get_now(), lease);
             }
         }
         self.unpolled_leases
@@ -155,27 +144,36 @@ impl Coordinator {
         lost_tokens: &[FencingToken],
     ) {
         self.ledger_response_time = context.get_now();
-        self.leases.retain(|token, (_, state)| {
-            !lost_tokens.contains(token)
-                && !matches!(state, LeaseState::Concluded(_, calls) if calls.contains(&call))
-        });
+        self.leases.remove_ended(call, lost_tokens);
     }
 
     pub(crate) fn build_retention(&self, now: Duration) -> Retention {
         let live_ranges = self
             .leases
-            .values()
-            .map(|entry| entry.0)
-            .chain(self.unpolled_leases.iter().map(|entry| entry.1));
+            .list_ranges()
+            .chain(self.unpolled_leases.iter().copied())
+            .map(|entry| entry.1);
         Retention {
             floors: self.stock.list_floors(now, live_ranges),
             last_token: self.last_token,
-            live_tokens: self.leases.keys().copied().collect(),
+            live_tokens: self.leases.list_ranges().map(|entry| entry.0).collect(),
         }
     }
 
-    pub(crate) fn advance(&mut self, context: &mut Context, liveness: &Liveness, key: &KeyShare) {
-        self.advance_kings(context, liveness, key);
+    pub(crate) fn advance(&mut self, context: &mut Context, liveness: &Liveness) {
+        let signers = liveness
+            .get_staying_members()
+            .filter(|member| liveness.get_heartbeat(member).state.has_key);
+        let seated_members = self
+            .committee
+            .get_epoch()
+            .map(|epoch| epoch.1)
+            .unwrap_or_default();
+        self.leases.assign_kings(
+            context,
+            liveness.get_live_members(),
+            signers & seated_members,
+        );
         if context
             .clock
             .check_interval(&mut self.next_poll_time, POLL_TIMEOUT)
@@ -199,9 +197,7 @@ impl Coordinator {
             .assess(context, liveness, self.committee.get_epoch());
         self.committee
             .start_batches(context, assessment.missing_block_count);
-        let signers = liveness
-            .get_staying_members()
-            .filter(|member| liveness.get_heartbeat(member).state.has_key);
+
         let offer = match signers.is_quorum() {
             true => Offer {
                 ranges: assessment.ranges,
@@ -210,35 +206,6 @@ impl Coordinator {
             false => Offer::default(),
         };
         self.send_report(context, liveness, offer);
-    }
-
-    fn advance_kings(&mut self, context: &mut Context, liveness: &Liveness, key: &KeyShare) {
-        let mut environment = KingContext {
-            context,
-            timer: &mut self.round_timer,
-            key,
-            live_members: liveness.get_live_members(),
-        };
-        for (token, (_, state)) in &mut self.leases {
-            if let LeaseState::New(lease) = state {
-                *state =
-                    LeaseState::Running(Box::new(King::start(&mut environment, lease.clone())));
-            }
-            if let LeaseState::Running(king) = state
-                && let Some(conclusion) = king.advance(&mut environment)
-            {
-                match &conclusion {
-                    Conclusion::Completed(_) => {
-                        environment.context.counters.completed_lease_count += 1
-                    }
-                    Conclusion::Released(reason) => {
-                        tracing::warn!(%token, ?reason, "released a lease");
-                        environment.context.counters.released_lease_count += 1;
-                    }
-                }
-                *state = LeaseState::Concluded(conclusion, Vec::new());
-            }
-        }
     }
 
     /// Returns whether the ledger should learn of `offer` before the next periodic report.
@@ -268,11 +235,10 @@ impl Coordinator {
         let is_periodic = context
             .clock
             .check_interval(&mut self.next_renewal_time, context.config.renewal_interval);
-        let has_conclusion = self
-            .leases
-            .values()
-            .any(|(_, state)| matches!(state, LeaseState::Concluded(_, calls) if calls.is_empty()));
-        if !is_periodic && !has_conclusion && !self.is_offer_urgent(context, &offer) {
+        if !is_periodic
+            && !self.leases.has_unreported_conclusion()
+            && !self.is_offer_urgent(context, &offer)
+        {
             return;
         }
         let live_members = liveness.get_live_members();
@@ -293,31 +259,12 @@ impl Coordinator {
             offer,
             health,
         };
-        let mut carried_calls = Vec::new();
-        for (&token, (_, state)) in &mut self.leases {
-            match state {
-                // Without a quorum the leases must expire, so that the other candidate gets the jobs.
-                LeaseState::Running(_) if is_periodic && live_members.is_quorum() => {
-                    report.renewals.push(token)
-                }
-                LeaseState::Concluded(conclusion, calls) if is_periodic || calls.is_empty() => {
-                    match conclusion {
-                        Conclusion::Completed(result) => {
-                            report.completions.push((token, result.clone()))
-                        }
-                        Conclusion::Released(reason) => report.releases.push((token, *reason)),
-                    }
-                    carried_calls.push(calls);
-                }
-                _ => {}
-            }
+        // Without a quorum the leases must expire, so that the other candidate gets the jobs.
+        if is_periodic && live_members.is_quorum() {
+            report.renewals = self.leases.list_running();
         }
-        let call = context.call_ledger(GroupRequest::Report(report));
-        for calls in carried_calls {
-            if calls.len() == MAX_REMEMBERED_REPORT_COUNT {
-                calls.remove(0);
-            }
-            calls.push(call);
-        }
+        self.leases
+            .add_conclusions(&mut report, context.get_next_call(), is_periodic);
+        context.call_ledger(GroupRequest::Report(report));
     }
 }

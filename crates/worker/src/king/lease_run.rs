@@ -17,18 +17,13 @@ use bulwark_protocol::{
 };
 use bulwark_signing::{Commitment, KeyShare, SignatureShare, SigningSession};
 
-use super::round_timer::RoundTimer;
 use crate::{
     MemberSet, Message,
+    adaptive_timeout::AdaptiveTimeout,
     context::Context,
-    message::{Abstention, Answer, Opening, RoundShares, Signers, Step, Transcript},
+    message::{Abstention, Answer, Conclusion, Opening, RoundShares, Signers, Step, Transcript},
+    participant::Participant,
 };
-
-/// How the group ends a lease.
-pub(super) enum Conclusion {
-    Completed(SignedResult),
-    Released(ReleaseReason),
-}
 
 /// What the king knows of one member.
 #[derive(Clone, Copy, Default)]
@@ -58,7 +53,7 @@ struct Answers {
     commitments: Vec<(u8, Commitment)>,
 }
 
-pub(super) struct King {
+pub(super) struct LeaseRun {
     lease: Arc<Lease>,
     start_time: Duration,
     members: [Member; GROUP_SIZE],
@@ -78,18 +73,19 @@ pub(super) struct King {
 }
 
 /// What a king needs from the rest of the worker.
-pub(super) struct KingContext<'a> {
+pub(super) struct Environment<'a> {
     pub(super) context: &'a mut Context,
-    pub(super) timer: &'a mut RoundTimer,
+    pub(super) participant: &'a mut Participant,
+    pub(super) round_timeout: &'a mut AdaptiveTimeout,
     pub(super) key: &'a KeyShare,
     pub(super) live_members: MemberSet,
 }
 
-impl King {
+impl LeaseRun {
     /// Sends `lease` to the live members.
-    pub(super) fn start(environment: &mut KingContext, lease: Arc<Lease>) -> Self {
+    pub(super) fn start(environment: &mut Environment, lease: Arc<Lease>) -> Self {
         let now = environment.context.get_now();
-        let mut king = Self {
+        let mut run = Self {
             lease,
             start_time: now,
             members: Default::default(),
@@ -105,8 +101,8 @@ impl King {
             retry_time: now,
             timeout_count: 0,
         };
-        king.ask_all_members(environment);
-        king
+        run.ask_all_members(environment);
+        run
     }
 
     pub(super) fn handle_answer(&mut self, member: u8, answer: Answer) {
@@ -171,7 +167,7 @@ impl King {
     }
 
     /// Takes every step that the answers and the time allow.
-    pub(super) fn advance(&mut self, environment: &mut KingContext) -> Option<Conclusion> {
+    pub(super) fn advance(&mut self, environment: &mut Environment) -> Option<Conclusion> {
         if let Some(result) = self.aggregate_signature(environment) {
             return Some(Conclusion::Completed(result));
         }
@@ -225,7 +221,7 @@ impl King {
     }
 
     /// Opens the consistency round, and rejects the inputs on any evidence against them.
-    fn check_inputs(&mut self, environment: &mut KingContext) {
+    fn check_inputs(&mut self, environment: &mut Environment) {
         if self.phase == Phase::Rejecting {
             return;
         }
@@ -264,8 +260,8 @@ impl King {
     }
 
     /// Returns whether the validity round must wait for the consistency share of a live member.
-    fn wait_for_consistency(&self, environment: &mut KingContext) -> bool {
-        let KingContext {
+    fn wait_for_consistency(&self, environment: &mut Environment) -> bool {
+        let Environment {
             context,
             live_members,
             ..
@@ -278,17 +274,16 @@ impl King {
                 .check_timer(self.start_time + context.config.consistency_timeout)
     }
 
-    fn open_round(&mut self, environment: &mut KingContext) {
+    fn open_round(&mut self, environment: &mut Environment) {
         let answers = std::mem::take(&mut self.answers).shares;
         let answers: [_; GROUP_QUORUM] = std::array::from_fn(|index| &answers[index]);
         let Some(opening) = build_opening(answers) else {
             tracing::error!(token = %self.lease.token, "the members' shares are malformed");
             return;
         };
-        environment.timer.record_round(
-            &environment.context.config,
-            environment.context.get_now() - self.step_time,
-        );
+        environment
+            .round_timeout
+            .record_duration(environment.context.get_now() - self.step_time);
         self.is_validity_open |= answers[0].1.is_output;
         self.openings.push(opening);
         match answers.map(|(member, shares)| Some((*member, shares.commitment?))) {
@@ -337,7 +332,7 @@ impl King {
 
     fn start_signing(
         &mut self,
-        environment: &mut KingContext,
+        environment: &mut Environment,
         commitments: [(u8, Commitment); GROUP_QUORUM],
     ) {
         let attempt = self.signers.map_or(0, |signers| signers.attempt + 1);
@@ -353,7 +348,7 @@ impl King {
         );
     }
 
-    fn aggregate_signature(&mut self, environment: &KingContext) -> Option<SignedResult> {
+    fn aggregate_signature(&mut self, environment: &mut Environment) -> Option<SignedResult> {
         let signers = self
             .signers
             .filter(|_| self.signature_shares.len() >= GROUP_QUORUM)?;
@@ -371,7 +366,14 @@ impl King {
             ..
         } = *self.lease;
         let message = build_signing_input(&job.header, group, attempt, &outcome);
-        let signature = SigningSession::new(message.as_bytes(), &signers.commitments, None)
+        let own_session = environment
+            .participant
+            .take_signing_session(token, outcome, &signers);
+        let signature = own_session
+            .map_or_else(
+                || SigningSession::new(message.as_bytes(), &signers.commitments, None),
+                Ok,
+            )
             .and_then(|session| session.aggregate(environment.key, &shares))
             .inspect_err(
                 |error| tracing::warn!(%token, %error, "signing failed and will be repeated"),
@@ -387,7 +389,7 @@ impl King {
 
     fn start_step(
         &mut self,
-        environment: &mut KingContext,
+        environment: &mut Environment,
         members: MemberSet,
         signers: Option<Signers>,
     ) {
@@ -399,7 +401,7 @@ impl King {
 
     fn send_step(
         &mut self,
-        environment: &mut KingContext,
+        environment: &mut Environment,
         members: MemberSet,
         signers: Option<Signers>,
     ) {
@@ -427,16 +429,14 @@ impl King {
                 ),
             );
         }
-        self.retry_time = context.get_now()
-            + environment
-                .timer
-                .get_timeout(&context.config, self.timeout_count);
+        self.retry_time =
+            context.get_now() + environment.round_timeout.get_timeout(self.timeout_count);
         context.clock.check_timer(self.retry_time);
     }
 
     /// Sends the lease to the members that lack it, and the current step to those that have not
     /// answered it. During signing this collects commitments for a new set of signers.
-    fn ask_all_members(&mut self, environment: &mut KingContext) {
+    fn ask_all_members(&mut self, environment: &mut Environment) {
         for member in (self.select_pending() & environment.live_members).iter() {
             environment
                 .context

@@ -1,0 +1,90 @@
+//! A member's role as king, which opens the rounds of the leases that the coordinator assigns to it.
+
+mod lease_run;
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use bulwark_protocol::{ids::FencingToken, job::Lease};
+use bulwark_signing::KeyShare;
+
+use self::lease_run::{Environment, LeaseRun};
+use crate::{
+    MemberSet, Message, WorkerConfig,
+    adaptive_timeout::AdaptiveTimeout,
+    context::Context,
+    message::{Answer, Retention},
+    participant::{MAX_SESSION_COUNT, Participant},
+};
+
+pub(crate) struct King {
+    /// Assigned leases that have not started.
+    new_leases: Vec<Arc<Lease>>,
+    runs: BTreeMap<FencingToken, LeaseRun>,
+    round_timeout: AdaptiveTimeout,
+}
+
+impl King {
+    pub(crate) fn new(config: &WorkerConfig) -> Self {
+        Self {
+            new_leases: Vec::new(),
+            runs: BTreeMap::new(),
+            round_timeout: AdaptiveTimeout::new(config.round_timeout_bounds.clone()),
+        }
+    }
+
+    pub(crate) fn handle_assignment(&mut self, lease: Arc<Lease>) {
+        if self.runs.len() + self.new_leases.len() < MAX_SESSION_COUNT {
+            self.new_leases.push(lease);
+        }
+    }
+
+    pub(crate) fn handle_answer(&mut self, member: u8, token: FencingToken, answer: Answer) {
+        if let Some(run) = self.runs.get_mut(&token) {
+            run.handle_answer(member, answer);
+        }
+    }
+
+    /// Abandons the leases that have ended.
+    pub(crate) fn drop_runs(&mut self, retention: &Retention) {
+        self.new_leases
+            .retain(|lease| retention.is_live(lease.token));
+        self.runs.retain(|&token, _| retention.is_live(token));
+    }
+
+    /// Abandons all leases, since a new coordinator assigns them again.
+    pub(crate) fn drop_all_runs(&mut self) {
+        self.new_leases.clear();
+        self.runs.clear();
+    }
+
+    pub(crate) fn advance(
+        &mut self,
+        context: &mut Context,
+        participant: &mut Participant,
+        key: &KeyShare,
+        live_members: MemberSet,
+        coordinator: u8,
+    ) {
+        let mut environment = Environment {
+            context,
+            participant,
+            round_timeout: &mut self.round_timeout,
+            key,
+            live_members,
+        };
+        for lease in self.new_leases.drain(..) {
+            self.runs
+                .entry(lease.token)
+                .or_insert_with(|| LeaseRun::start(&mut environment, lease));
+        }
+        self.runs.retain(|&token, run| {
+            let Some(conclusion) = run.advance(&mut environment) else {
+                return true;
+            };
+            environment
+                .context
+                .send_to_member(coordinator, Message::Conclusion(token, conclusion));
+            false
+        });
+    }
+}
