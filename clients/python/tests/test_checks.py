@@ -90,7 +90,7 @@ def test_bank_cannot_read_or_redeliver_the_job_of_another(cluster: Cluster) -> N
     [
         ({"borrower_id": ""}, 422, "borrower_id"),
         ({"borrower_id": "b-1 "}, 422, "borrower_id"),
-        ({"borrower_id": "b" * 20_000}, 413, "body"),
+        ({"borrower_id": "b" * 20_000_000}, 413, "body"),
         ({"contributors": []}, 422, "contributors"),
         ({"contributors": ["bank-01", "bank-01"]}, 422, "contributors"),
         ({"contributors": ["bank-99"]}, 422, "contributors"),
@@ -98,6 +98,7 @@ def test_bank_cannot_read_or_redeliver_the_job_of_another(cluster: Cluster) -> N
         ({"timeout_ms": 199}, 422, "timeout_ms"),
         ({"timeout_ms": 60_001}, 422, "timeout_ms"),
         ({"timeout": 3000}, 422, "timeout"),
+        ({"application": [3, 2, 1]}, 422, "application"),
         ({"policy": "unknown"}, 422, "policy"),
         *(
             (

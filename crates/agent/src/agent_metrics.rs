@@ -13,6 +13,8 @@ pub struct AgentMetrics {
     contributor_failures: Counter,
     unknown_submissions: Counter,
     submission_duration: Histogram,
+    /// Jobs that the ledger refused after their contributions were collected.
+    pub discarded_collections: Counter,
     pub delivered_callbacks: Counter,
     pub failed_callbacks: Counter,
 }
@@ -30,6 +32,7 @@ impl AgentMetrics {
             contributor_failures: submissions("contributor_failed"),
             unknown_submissions: submissions("unknown"),
             submission_duration: histogram!("bulwark_agent_submission_duration_seconds"),
+            discarded_collections: counter!("bulwark_agent_discarded_collections_total"),
             delivered_callbacks: callbacks("delivered"),
             failed_callbacks: callbacks("failed"),
         }

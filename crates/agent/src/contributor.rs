@@ -40,6 +40,8 @@ pub enum Refusal {
     PolicyNotApproved(Digest),
     #[error(transparent)]
     InvalidCandidates(#[from] SealError),
+    #[error("the job's deadline has passed")]
+    DeadlinePassed,
     #[error("the query budget for this borrower is exhausted")]
     BudgetExhausted,
     #[error("its position source is unavailable")]
@@ -54,6 +56,7 @@ impl Refusal {
             Self::InvalidRequest(_) => "invalid_request",
             Self::PolicyNotApproved(_) => "policy_not_approved",
             Self::InvalidCandidates(_) => "invalid_candidates",
+            Self::DeadlinePassed => "deadline_passed",
             Self::BudgetExhausted => "budget_exhausted",
             Self::SourceUnavailable => "source_unavailable",
             Self::StorageFailed => "storage_failed",
@@ -82,8 +85,14 @@ impl Contributor {
         let budget_directory = data_directory.join(BUDGET_DIRECTORY);
         Ok(Self {
             positions: PositionSource::open(&config.positions, base_directory).await?,
-            budget: QueryBudget::open(&budget_directory, config.query_budget)
-                .with_context(|| format!("cannot open {}", budget_directory.display()))?,
+            budget: QueryBudget::open(&budget_directory, config.query_budget).with_context(
+                || {
+                    format!(
+                        "cannot open {}; deleting it resets every budget",
+                        budget_directory.display()
+                    )
+                },
+            )?,
             audit_log: AuditLog::new(data_directory.join(AUDIT_DIRECTORY)),
             error_log: LogLimit::default(),
         })
@@ -112,6 +121,10 @@ pub async fn contribute_position(
     let borrower_digest = agent.derive_borrower_digest(borrower_id);
     let result = async {
         check_request(agent, sender, header, borrower_id)?;
+        // Requests that waited out a pause of this agent must not use up the budget.
+        if agent.get_job_shard(header.job_id).is_past(header.deadline) {
+            return Err(Refusal::DeadlinePassed);
+        }
         seal_position(agent, header, borrower_id, borrower_digest).await
     };
     let result = result.await;

@@ -11,6 +11,7 @@ use std::{
 use bulwark_protocol::{
     ids::{GroupId, PublicKey, ShardId},
     ledger_api::GroupStatus,
+    time::Timestamp,
     topology::Topology,
 };
 use parking_lot::Mutex;
@@ -24,9 +25,10 @@ use crate::{
     ledger_clock::LedgerClock,
 };
 
-/// The interval between reads of the directory while jobs arrive, or while the shard is not ready.
-const ACTIVE_REFRESH_INTERVAL: Duration = Duration::from_millis(250);
-const IDLE_REFRESH_INTERVAL: Duration = Duration::from_secs(2);
+/// The interval between reads of the directory while the shard is not ready, or refuses jobs.
+const SHORT_REFRESH_INTERVAL: Duration = Duration::from_millis(250);
+/// The interval otherwise. A stale directory is harmless, since the ledger picks among two candidates.
+const REFRESH_INTERVAL: Duration = Duration::from_secs(2);
 /// How long after a refusal the agent asks for admission before it collects contributions.
 const OVERLOAD_MEMORY: Duration = Duration::from_secs(2);
 /// Bounds the ledger reads that unauthenticated requests for the key set can cause.
@@ -48,7 +50,7 @@ pub struct Shard {
     pub id: ShardId,
     pub ledger: Ledger,
     view: watch::Sender<Option<Arc<ShardView>>>,
-    view_used: Notify,
+    job_refused: Notify,
     refused_at: Mutex<Option<Instant>>,
     key_cache: Mutex<KeyCache>,
     is_ready: AtomicBool,
@@ -60,7 +62,7 @@ impl Shard {
             id,
             ledger,
             view: watch::Sender::default(),
-            view_used: Notify::new(),
+            job_refused: Notify::new(),
             refused_at: Mutex::default(),
             key_cache: Mutex::default(),
             is_ready: AtomicBool::new(false),
@@ -76,10 +78,10 @@ impl Shard {
             });
             self.is_ready.store(is_ready, Ordering::Relaxed);
             on_refresh();
-            sleep(ACTIVE_REFRESH_INTERVAL).await;
-            if is_ready {
-                let idle_time = IDLE_REFRESH_INTERVAL - ACTIVE_REFRESH_INTERVAL;
-                drop(timeout(idle_time, self.view_used.notified()).await);
+            if is_ready && !self.has_recent_refusal() {
+                drop(timeout(REFRESH_INTERVAL, self.job_refused.notified()).await);
+            } else {
+                sleep(SHORT_REFRESH_INTERVAL).await;
             }
         }
     }
@@ -109,14 +111,20 @@ impl Shard {
 
     /// Returns the newest directory, waiting until `deadline` for the first one.
     pub async fn get_view(&self, deadline: Instant) -> Option<Arc<ShardView>> {
-        self.view_used.notify_one();
         let mut receiver = self.view.subscribe();
         let view = timeout_at(deadline, receiver.wait_for(Option::is_some)).await;
         view.ok()?.ok()?.clone()
     }
 
+    /// Returns whether ledger time is known to be past `time`.
+    pub fn is_past(&self, time: Timestamp) -> bool {
+        (self.view.borrow().as_ref())
+            .is_some_and(|view| view.clock.get_time_at(Instant::now()) > time)
+    }
+
     pub fn record_refusal(&self) {
         *self.refused_at.lock() = Some(Instant::now());
+        self.job_refused.notify_waiters();
     }
 
     pub fn has_recent_refusal(&self) -> bool {

@@ -173,7 +173,13 @@ impl Submission {
             result = find_job_after_delay => return result,
         };
         match job {
-            Ok(job) => resolve_admission(shard, shard.ledger.submit_job(job).await?),
+            Ok(job) => {
+                let admission = shard.ledger.submit_job(job).await?;
+                if matches!(admission, Admission::Overloaded { .. }) {
+                    self.agent.metrics.discarded_collections.increment(1);
+                }
+                resolve_admission(shard, admission)
+            }
             Err(error) => find_job().await.unwrap_or(Err(error)),
         }
     }

@@ -134,7 +134,12 @@ async fn contributor_refuses_every_invalid_header() {
     let world = TestWorld::start().await;
     let valid_header = JobHeader {
         submitter: BankId(1),
-        ..(world.cluster).build_header(JobId([7; 16]), &world.policy, LEDGER_START_TIME, 2)
+        ..(world.cluster).build_header(
+            JobId([7; 16]),
+            &world.policy,
+            LEDGER_START_TIME.add_ms(JOB_TIMEOUT_MS),
+            2,
+        )
     };
     let request_position = |header| {
         let borrower_id = "b-1".to_owned();
@@ -146,7 +151,11 @@ async fn contributor_refuses_every_invalid_header() {
     let response = request_position(valid_header.clone()).await;
     assert!(matches!(response, ContributionResponse::Sealed(_)));
     type Edit = fn(&mut JobHeader);
-    let cases: [(Edit, &str); 7] = [
+    let cases: [(Edit, &str); 8] = [
+        (
+            |header| header.deadline = LEDGER_START_TIME.subtract_ms(1),
+            "deadline has passed",
+        ),
         (
             |header| header.submitter = BankId(2),
             "not the job's submitter",

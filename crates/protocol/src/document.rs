@@ -3,9 +3,12 @@
 #[cfg(feature = "openapi")]
 mod schemas;
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, fmt};
 
-use serde::{Deserialize, Serialize};
+use serde::{
+    Deserialize, Deserializer, Serialize,
+    de::{MapAccess, Visitor, value::MapAccessDeserializer},
+};
 
 use crate::{
     ids::{BankId, JobId, ShardId},
@@ -42,7 +45,29 @@ pub struct CheckRequest {
     #[cfg_attr(feature = "openapi", schema(default = "default"))]
     pub policy: Option<String>,
     /// The loan application.
+    #[serde(deserialize_with = "deserialize_application")]
     pub application: Application,
+}
+
+/// Accepts only an object. The derived code would also take an array of amounts, by position.
+fn deserialize_application<'de, D: Deserializer<'de>>(
+    deserializer: D,
+) -> Result<Application, D::Error> {
+    struct ObjectVisitor;
+
+    impl<'de> Visitor<'de> for ObjectVisitor {
+        type Value = Application;
+
+        fn expecting(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+            formatter.write_str("an object")
+        }
+
+        fn visit_map<A: MapAccess<'de>>(self, map: A) -> Result<Application, A::Error> {
+            Application::deserialize(MapAccessDeserializer::new(map))
+        }
+    }
+
+    deserializer.deserialize_map(ObjectVisitor)
 }
 
 /// The amounts of a loan application.

@@ -3,7 +3,10 @@
 //! A charge reaches the operating system before the contribution is sent, so it survives a crash of
 //! the agent. It is not synced: a power loss forgets the last seconds (journal/agent-query-budget.md).
 
-use std::path::Path;
+use std::{
+    path::{Path, PathBuf},
+    time::{Duration, Instant},
+};
 
 use bulwark_protocol::{
     TIMEOUT_RANGE_MS,
@@ -22,6 +25,7 @@ use crate::config::QueryBudgetConfig;
 const KEYSPACE_NAME: &str = "buckets-v1";
 const CACHE_BYTES: u64 = 8 << 20;
 const MEMTABLE_BYTES: u64 = 8 << 20;
+const REOPEN_DELAY: Duration = Duration::from_millis(500);
 /// Jobs per bucket whose retries are recognized.
 const MAX_RECENT_JOB_COUNT: usize = 16;
 const MAX_RETRY_WINDOW_MS: u64 = 24 * 3600 * 1000;
@@ -33,6 +37,8 @@ pub enum BudgetError {
     Store(#[from] fjall::Error),
     #[error("query budget store: {0}")]
     Corrupt(#[from] DecodeError),
+    #[error("query budget store: closed after an error")]
+    Closed,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -71,25 +77,72 @@ fn get_retry_window_ms(retention_seconds: Option<u64>) -> u64 {
     (retention_ms.saturating_sub(2 * max_timeout_ms) / 2).min(MAX_RETRY_WINDOW_MS)
 }
 
-pub struct QueryBudget {
-    config: QueryBudgetConfig,
+struct Store {
     database: Database,
     buckets: Keyspace,
-    /// Makes each read and write of a bucket atomic.
-    update_lock: Mutex<()>,
 }
 
-impl QueryBudget {
-    pub fn open(directory: &Path, config: QueryBudgetConfig) -> Result<Self, BudgetError> {
+impl Store {
+    fn open(directory: &Path) -> Result<Self, BudgetError> {
         let builder = Database::builder(directory).cache_size(CACHE_BYTES);
         let database = builder.worker_threads(1).open()?;
         let get_options = || KeyspaceCreateOptions::default().max_memtable_size(MEMTABLE_BYTES);
         Ok(Self {
-            config,
             buckets: database.keyspace(KEYSPACE_NAME, get_options)?,
             database,
-            update_lock: Mutex::new(()),
         })
+    }
+
+    fn read_bucket(&self, key: &[u8]) -> Result<Bucket, BudgetError> {
+        let bucket = self.buckets.get(key)?.map(|bytes| wire::decode(&bytes));
+        Ok(bucket.transpose()?.unwrap_or_default())
+    }
+}
+
+enum StoreState {
+    Open(Store),
+    /// After a failed write, as on a full disk, the store refuses all others until it is reopened.
+    Closed {
+        reopen_at: Instant,
+    },
+}
+
+pub struct QueryBudget {
+    config: QueryBudgetConfig,
+    directory: PathBuf,
+    state: Mutex<StoreState>,
+}
+
+impl QueryBudget {
+    pub fn open(directory: &Path, config: QueryBudgetConfig) -> Result<Self, BudgetError> {
+        Ok(Self {
+            config,
+            directory: directory.to_owned(),
+            state: StoreState::Open(Store::open(directory)?).into(),
+        })
+    }
+
+    /// Runs `operation` atomically. Closes the store if it fails, and reopens it later.
+    fn access_store<T>(
+        &self,
+        operation: impl FnOnce(&Store) -> Result<T, BudgetError>,
+    ) -> Result<T, BudgetError> {
+        let mut state = self.state.lock();
+        if let StoreState::Closed { reopen_at } = &mut *state
+            && Instant::now() >= *reopen_at
+        {
+            *reopen_at = Instant::now() + REOPEN_DELAY;
+            *state = StoreState::Open(Store::open(&self.directory)?);
+        }
+        let StoreState::Open(store) = &*state else {
+            return Err(BudgetError::Closed);
+        };
+        let result = operation(store);
+        if matches!(result, Err(BudgetError::Store(_))) {
+            let reopen_at = Instant::now() + REOPEN_DELAY;
+            *state = StoreState::Closed { reopen_at };
+        }
+        result
     }
 
     /// Counts the job of `header` against its submitter's budget for the borrower.
@@ -105,27 +158,23 @@ impl QueryBudget {
         let is_same_job = |&(job_id, deadline): &(JobId, Timestamp)| {
             job_id == header.job_id && deadline.0.abs_diff(header.deadline.0) < retry_window_ms
         };
-        let _guard = self.update_lock.lock();
-        let mut bucket = self.read_bucket(&key)?;
-        if bucket.recent_jobs.iter().any(is_same_job) {
-            return Ok(Charge::Repeated);
-        }
-        bucket.level = bucket.get_level(self.config, now) + 1.0;
-        if bucket.level > f64::from(self.config.max_query_count) {
-            return Ok(Charge::Exhausted);
-        }
-        bucket.updated_at = now;
-        bucket.recent_jobs.truncate(MAX_RECENT_JOB_COUNT - 1);
-        bucket
-            .recent_jobs
-            .insert(0, (header.job_id, header.deadline));
-        self.buckets.insert(key, &*wire::encode(&bucket))?;
-        Ok(Charge::Counted)
-    }
-
-    fn read_bucket(&self, key: &[u8]) -> Result<Bucket, BudgetError> {
-        let bucket = self.buckets.get(key)?.map(|bytes| wire::decode(&bytes));
-        Ok(bucket.transpose()?.unwrap_or_default())
+        self.access_store(|store| {
+            let mut bucket = store.read_bucket(&key)?;
+            if bucket.recent_jobs.iter().any(is_same_job) {
+                return Ok(Charge::Repeated);
+            }
+            bucket.level = bucket.get_level(self.config, now) + 1.0;
+            if bucket.level > f64::from(self.config.max_query_count) {
+                return Ok(Charge::Exhausted);
+            }
+            bucket.updated_at = now;
+            bucket.recent_jobs.truncate(MAX_RECENT_JOB_COUNT - 1);
+            bucket
+                .recent_jobs
+                .insert(0, (header.job_id, header.deadline));
+            store.buckets.insert(key, &*wire::encode(&bucket))?;
+            Ok(Charge::Counted)
+        })
     }
 
     /// Removes the buckets in which no query counts any more, until `is_cancelled`. Reads the whole store.
@@ -134,18 +183,21 @@ impl QueryBudget {
         now: Timestamp,
         is_cancelled: impl Fn() -> bool,
     ) -> Result<(), BudgetError> {
-        for entry in self.buckets.iter().take_while(|_| !is_cancelled()) {
+        let entries = self.access_store(|store| Ok(store.buckets.iter()))?;
+        for entry in entries.take_while(|_| !is_cancelled()) {
             let key = entry.key()?;
-            let _guard = self.update_lock.lock();
-            if self.read_bucket(&key)?.get_level(self.config, now) == 0.0 {
-                self.buckets.remove(key)?;
-            }
+            self.access_store(|store| {
+                if store.read_bucket(&key)?.get_level(self.config, now) == 0.0 {
+                    store.buckets.remove(key)?;
+                }
+                Ok(())
+            })?;
         }
         Ok(())
     }
 
     pub fn sync_to_disk(&self) -> Result<(), BudgetError> {
-        Ok(self.database.persist(PersistMode::SyncData)?)
+        self.access_store(|store| Ok(store.database.persist(PersistMode::SyncData)?))
     }
 }
 
@@ -233,7 +285,8 @@ mod tests {
             budget
                 .remove_empty_buckets(START.add_ms(elapsed_ms), || false)
                 .unwrap();
-            assert_eq!(budget.buckets.len().unwrap(), expected_count);
+            let count = budget.access_store(|store| Ok(store.buckets.len()?));
+            assert_eq!(count.unwrap(), expected_count);
         }
     }
 }

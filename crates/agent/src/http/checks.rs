@@ -1,6 +1,6 @@
 //! Submits and reads one check.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use axum::{
     Json,
@@ -24,6 +24,8 @@ use super::{
     problem::{Problem, ProblemCode},
 };
 use crate::{agent::Agent, submission, validation::Check};
+
+const LONG_POLL_GRACE_PERIOD: Duration = Duration::from_millis(500);
 
 pub(super) fn build_document(agent: &Agent, record: &JobRecord) -> Result<JobDocument, Problem> {
     agent.build_document(record).map_err(|error| {
@@ -112,10 +114,12 @@ pub async fn get_check(
 ) -> Result<Json<JobDocument>, Problem> {
     let shard = agent.get_job_shard(job_id);
     let wait_ms = parameters.wait_ms.min(*TIMEOUT_RANGE_MS.end());
-    let long_poll = shard.ledger.get_job(job_id, wait_ms);
+    // A new leader starts the wait afresh, so the agent times it too.
+    let timeout = Duration::from_millis(wait_ms.into()) + LONG_POLL_GRACE_PERIOD;
+    let long_poll = tokio::time::timeout(timeout, shard.ledger.get_job(job_id, wait_ms));
     let record = match agent.shutdown.run_until_cancelled(long_poll).await {
-        Some(result) => result?,
-        None => shard.ledger.get_job(job_id, 0).await?,
+        Some(Ok(result)) => result?,
+        _ => shard.ledger.get_job(job_id, 0).await?,
     };
     build_found_document(&agent, record).map(Json)
 }

@@ -14,6 +14,7 @@ use super::problem::{Problem, ProblemCode};
 use crate::validation::FieldError;
 
 const MAX_BODY_BYTES: usize = 16 * 1024;
+const MAX_DISCARDED_BYTES: usize = 64 << 20;
 const BODY_TIMEOUT: Duration = Duration::from_secs(10);
 const MAX_IDEMPOTENCY_KEY_LENGTH: usize = 255;
 
@@ -57,12 +58,13 @@ pub fn get_idempotency_key(headers: &HeaderMap) -> Result<&[u8], Problem> {
     }
 }
 
-pub async fn read_json<T: DeserializeOwned>(body: Body) -> Result<T, Problem> {
+pub async fn read_json<T: DeserializeOwned>(mut body: Body) -> Result<T, Problem> {
     let reject = |code, cause: String| Problem::from_field(code, FieldError::new("body", cause));
-    let collection = Limited::new(body, MAX_BODY_BYTES).collect();
+    let collection = Limited::new(&mut body, MAX_BODY_BYTES).collect();
     match tokio::time::timeout(BODY_TIMEOUT, collection).await {
         Ok(Ok(collected)) => parse_json(&collected.to_bytes()),
         Ok(Err(error)) if error.is::<LengthLimitError>() => {
+            tokio::spawn(tokio::time::timeout(BODY_TIMEOUT, discard_body(body)));
             let cause = format!("exceeds {MAX_BODY_BYTES} bytes");
             Err(reject(ProblemCode::BodyTooLarge, cause))
         }
@@ -74,8 +76,18 @@ pub async fn read_json<T: DeserializeOwned>(body: Body) -> Result<T, Problem> {
     }
 }
 
+/// Closing a socket with unread data resets it, and a client that is still sending would lose the response.
+async fn discard_body(body: Body) {
+    let mut body = Limited::new(body, MAX_DISCARDED_BYTES);
+    while let Some(Ok(_)) = body.frame().await {}
+}
+
 fn parse_json<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Problem> {
     let bytes = bytes.strip_prefix("\u{feff}".as_bytes()).unwrap_or(bytes);
+    if bytes.trim_ascii_start().starts_with(b"[") {
+        let error = FieldError::new("body", "expected a JSON object");
+        return Err(error.into());
+    }
     serde_json::from_slice(bytes).map_err(|error| {
         // Tracking the path allocates for every key, so only a rejected body is parsed with it.
         let mut deserializer = serde_json::Deserializer::from_slice(bytes);

@@ -5,9 +5,15 @@ use std::{
     os::unix::fs::MetadataExt,
     path::{Path, PathBuf},
     sync::Arc,
+    time::Duration,
 };
 
-use tokio::sync::Mutex;
+use futures::future::{BoxFuture, FutureExt, Shared, TryFutureExt};
+use parking_lot::Mutex;
+use tokio::{
+    sync::oneshot,
+    time::{Instant, timeout_at},
+};
 
 use super::{Book, CsvError};
 
@@ -30,45 +36,91 @@ fn get_file_version(path: &Path) -> Result<FileVersion, CsvError> {
 
 type LoadResult = Result<Arc<Book>, CsvError>;
 
+/// How long lookups wait for a new file. After that they use the previous book until it is loaded.
+const MAX_LOAD_WAIT: Duration = Duration::from_millis(250);
+
+/// A read of the file that is in progress.
+#[derive(Clone)]
+struct Load {
+    started_at: Instant,
+    result: Shared<BoxFuture<'static, LoadResult>>,
+}
+
+#[derive(Default)]
+struct State {
+    loaded: Option<(FileVersion, LoadResult)>,
+    load: Option<Load>,
+}
+
 pub struct CsvFile {
     path: PathBuf,
-    loaded: Arc<Mutex<Option<(FileVersion, LoadResult)>>>,
+    state: Arc<Mutex<State>>,
 }
 
 impl CsvFile {
     pub async fn open(path: PathBuf) -> Result<Self, CsvError> {
         let file = Self {
             path,
-            loaded: Arc::default(),
+            state: Arc::default(),
         };
         file.get_book().await?;
         Ok(file)
     }
 
-    /// Returns the book of the file as it is now. A malformed replacement is an error: the previous
-    /// book would understate the debt that was added since.
+    /// Returns the file's book. A malformed replacement is an error: the previous book would
+    /// understate the debt that was added since, for an unlimited time.
     pub async fn get_book(&self) -> LoadResult {
-        let mut loaded = self.loaded.clone().lock_owned().await;
         let version = get_file_version(&self.path)?;
-        if let Some((loaded_version, result)) = &*loaded
-            && *loaded_version == version
-        {
-            return result.clone();
-        }
-        let path = self.path.clone();
-        // The task owns the lock, so its result is kept even if this lookup times out.
-        let load_book = move || {
-            let result = Book::read(&path).map(Arc::new);
-            if get_file_version(&path)? != version {
-                return Err(CsvError::new(&path, "the file changed while it was read"));
-            }
-            tracing::info!(path = %path.display(), is_valid = result.is_ok(), "read positions file");
-            *loaded = Some((version, result.clone()));
-            result
+        let (load, previous_book) = {
+            let mut state = self.state.lock();
+            let previous_book = match &state.loaded {
+                Some((loaded_version, result)) if *loaded_version == version => {
+                    return result.clone();
+                }
+                Some((_, Ok(book))) => Some(book.clone()),
+                _ => None,
+            };
+            let load = state.load.get_or_insert_with(|| self.start_load(version));
+            (load.clone(), previous_book)
         };
-        (tokio::task::spawn_blocking(load_book).await)
-            .map_err(|error| CsvError::new(&self.path, error))?
+        match previous_book {
+            Some(book) => {
+                (timeout_at(load.started_at + MAX_LOAD_WAIT, load.result).await).unwrap_or(Ok(book))
+            }
+            None => load.result.await,
+        }
     }
+
+    fn start_load(&self, version: FileVersion) -> Load {
+        let (path, state) = (self.path.clone(), self.state.clone());
+        let (sender, receiver) = oneshot::channel();
+        tokio::task::spawn_blocking(move || {
+            let result = read_unchanged_file(&path, version);
+            tracing::info!(path = %path.display(), is_valid = result.is_ok(), "read positions file");
+            let next_state = State {
+                loaded: Some((version, result.clone())),
+                load: None,
+            };
+            let previous_state = std::mem::replace(&mut *state.lock(), next_state);
+            drop(sender.send(result));
+            // Freeing a large book takes long, so it happens here, outside the lock.
+            drop(previous_state);
+        });
+        let path = self.path.clone();
+        let result = receiver.unwrap_or_else(move |error| Err(CsvError::new(&path, error)));
+        Load {
+            started_at: Instant::now(),
+            result: result.boxed().shared(),
+        }
+    }
+}
+
+fn read_unchanged_file(path: &Path, version: FileVersion) -> LoadResult {
+    let book = Book::read(path);
+    if get_file_version(path)? != version {
+        return Err(CsvError::new(path, "the file changed while it was read"));
+    }
+    book.map(Arc::new)
 }
 
 #[cfg(test)]
@@ -82,7 +134,8 @@ mod tests {
         fs::rename(temporary_path, path).unwrap();
     }
 
-    #[tokio::test]
+    /// Paused time does not advance while a blocking task runs, so no load is ever too slow.
+    #[tokio::test(start_paused = true)]
     async fn lookups_follow_replacement_corruption_and_removal() {
         let directory = tempfile::tempdir().unwrap();
         let path = directory.path().join("bank-00.csv");
