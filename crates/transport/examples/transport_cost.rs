@@ -1,0 +1,76 @@
+//! Measures the CPU time of small messages and of bulk bytes between two workers on loopback.
+//!
+//! Both ends run on one thread, so the figures are the sum of sender and receiver.
+
+use std::time::Duration;
+
+use bulwark_protocol::{ids::NodeId, testing::TestCluster};
+use bulwark_transport::{Channel, Inbox, Network, testing::TestNetwork};
+use bytes::Bytes;
+use cpu_time::ProcessTime;
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+struct End {
+    network: Network,
+    inbox: Inbox,
+    peer: NodeId,
+}
+
+/// Each end in turn sends `burst_count` messages of `length` bytes. Returns the CPU time per message.
+async fn exchange_messages(
+    ends: &mut [End; 2],
+    length: usize,
+    burst_count: u32,
+    turn_count: u32,
+) -> Duration {
+    let (payload, start) = (Bytes::from(vec![7; length]), ProcessTime::now());
+    for _ in 0..turn_count {
+        let [sender, receiver] = ends;
+        for _ in 0..burst_count {
+            (sender
+                .network
+                .send(sender.peer, Channel::WorkerBulk, payload.clone()))
+            .expect("the queue has room");
+        }
+        for _ in 0..burst_count {
+            receiver.inbox.recv().await.expect("the network runs");
+        }
+        ends.swap(0, 1);
+    }
+    start.elapsed() / (turn_count * burst_count)
+}
+
+#[tokio::main(flavor = "current_thread")]
+async fn main() {
+    let cluster = TestNetwork::new(TestCluster::new(5, 1, &mut rand::rng()).topology);
+    let nodes = ["worker:0:0", "worker:0:1"].map(|name| name.parse().expect("a process name"));
+    let mut ends = [0, 1].map(|index| {
+        let (network, inbox) = cluster.start_node(nodes[index]);
+        End {
+            network,
+            inbox,
+            peer: nodes[1 - index],
+        }
+    });
+    let benchmark = async move {
+        let connection_time = exchange_messages(&mut ends, 1, 1, 2).await;
+        println!("first message, with any handshake: {connection_time:.0?}");
+        for (length, burst_count, turn_count) in [
+            (200, 1, 20_000),
+            (200, 16, 4000),
+            (8000, 1, 20_000),
+            (600_000, 1, 1000),
+        ] {
+            let time = exchange_messages(&mut ends, length, burst_count, turn_count).await;
+            let byte_ns = time.as_nanos() as f64 / length as f64;
+            println!(
+                "{length} bytes, {burst_count} at once: {time:.1?} per message, {byte_ns:.2} ns per byte"
+            );
+        }
+    };
+    tokio::spawn(benchmark)
+        .await
+        .expect("the benchmark does not panic");
+}
