@@ -79,6 +79,12 @@ impl Channel {
             && topology.get_endpoint(server).is_some()
     }
 
+    /// Returns whether both peers send messages on the connection that the lower node ID opened, so that
+    /// TCP acknowledgements travel with data. See `journal/transport-connections.md`.
+    pub(crate) fn is_shared(self) -> bool {
+        self == Self::Worker
+    }
+
     pub(crate) fn build_alpn_protocol(self) -> Vec<u8> {
         format!("bulwark/{WIRE_VERSION}/{}", self.get_name()).into_bytes()
     }

@@ -3,10 +3,7 @@
 use std::{
     convert::Infallible,
     io::{self, IoSlice},
-    sync::{
-        Arc,
-        atomic::{AtomicBool, Ordering},
-    },
+    sync::Arc,
     time::Duration,
 };
 
@@ -70,15 +67,15 @@ impl Connection<'_> {
                 .set_buffer_limit(Some(WRITE_BUFFER_LENGTH)),
         }
         let (reader, writer) = tokio::io::split(self.stream);
-        let has_written = AtomicBool::new(false);
+
         let Err(error) = tokio::select! {
             biased;
             () = wait_for_revocation(self.topology, self.peer) => {
                 Err(io::Error::new(io::ErrorKind::PermissionDenied, "the topology no longer pins the peer's key"))
             }
             result = read_frames(reader) => result,
-            result = write_frames(writer, self.link, self.peer.channel, &has_written) => result,
-            () = wait_until_idle(self.link, &has_written), if is_client => Err(io::Error::other("idle")),
+            result = write_frames(writer, self.link, self.peer.channel) => result,
+            () = wait_until_idle(self.link), if is_client => Err(io::Error::other("idle")),
         };
         error
     }
@@ -94,10 +91,10 @@ async fn wait_for_revocation(mut topology: watch::Receiver<Arc<Topology>>, peer:
     }
 }
 
-async fn wait_until_idle(link: &Link, has_written: &AtomicBool) {
+async fn wait_until_idle(link: &Link) {
     loop {
         tokio::time::sleep(IDLE_INTERVAL).await;
-        if !has_written.swap(false, Ordering::Relaxed) && !link.has_calls() {
+        if link.check_idle() {
             return;
         }
     }
@@ -107,7 +104,6 @@ async fn write_frames(
     mut writer: impl AsyncWrite + Unpin,
     link: &Link,
     channel: Channel,
-    has_written: &AtomicBool,
 ) -> io::Result<Infallible> {
     let sent_bytes =
         counter!("bulwark_transport_sent_bytes_total", "channel" => channel.get_name());
@@ -117,7 +113,7 @@ async fn write_frames(
     loop {
         link.wait_for_frames().await;
         link.take_batch(&mut batch);
-        has_written.store(true, Ordering::Relaxed);
+
         write_batch(&mut writer, &batch).await?;
         sent_frames.increment(batch.len() as u64);
         sent_bytes.increment(

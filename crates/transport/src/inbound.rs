@@ -94,24 +94,29 @@ impl Inbox {
     }
 }
 
-/// The limits of one peer and channel. They outlive a connection, so reconnecting does not reset them.
+/// The inbox as one peer and channel see it. Its limits outlive a connection, so reconnecting does
+/// not reset them.
 #[derive(Clone)]
-struct Budget {
+pub(crate) struct Intake {
+    from: NodeId,
+    channel: Channel,
+    inbox: mpsc::UnboundedSender<InboxEntry>,
     inbox_bytes: Arc<Semaphore>,
     open_calls: Arc<Semaphore>,
 }
 
-struct Client {
-    budget: Budget,
-    /// Dropped to close the client's current connection.
-    connection_guard: Option<oneshot::Sender<Infallible>>,
+struct ClientConnection {
+    link: Arc<Link>,
+    /// Dropped to close the connection.
+    _guard: oneshot::Sender<Infallible>,
 }
 
 pub(crate) struct Server {
-    identity: Identity,
-    topology: watch::Receiver<Arc<Topology>>,
+    pub(crate) identity: Identity,
+    pub(crate) topology: watch::Receiver<Arc<Topology>>,
     inbox: mpsc::UnboundedSender<InboxEntry>,
-    clients: Mutex<HashMap<(NodeId, Channel), Client>>,
+    intakes: Mutex<HashMap<(NodeId, Channel), Intake>>,
+    connections: Mutex<HashMap<(NodeId, Channel), ClientConnection>>,
 }
 
 impl Server {
@@ -125,7 +130,8 @@ impl Server {
                 identity,
                 topology,
                 inbox,
-                clients: Mutex::default(),
+                intakes: Mutex::default(),
+                connections: Mutex::default(),
             }),
             Inbox(receiver),
         )
@@ -161,8 +167,9 @@ impl Server {
             }
         };
         drop(handshake_permit);
-        let (budget, replaced) = self.register_client(peer);
+
         let link = Link::new(peer.channel.get_max_response_length());
+        let replaced = self.register_connection(peer, &link);
         let connection = Connection {
             stream,
             peer,
@@ -172,56 +179,84 @@ impl Server {
         let error = tokio::select! {
             biased;
             _ = replaced => io::Error::other("the peer opened a newer connection"),
-            error = connection.run(|reader| self.read_requests(reader, peer, &link, budget)) => error,
+            error = connection.run(|reader| read_requests(reader, &link, self.open_intake(peer))) => error,
         };
         link.close();
         tracing::debug!(peer = %peer.node, channel = peer.channel.get_name(), %error, "inbound connection closed");
     }
 
-    /// Closes the peer's previous connection on the channel.
-    fn register_client(&self, peer: Peer) -> (Budget, oneshot::Receiver<Infallible>) {
+    /// Closes the peer's previous connection on the channel. The result ends when this one is replaced.
+    fn register_connection(&self, peer: Peer, link: &Arc<Link>) -> oneshot::Receiver<Infallible> {
         let (guard, replaced) = oneshot::channel();
-        let mut clients = self.clients.lock();
-        let client = clients
-            .entry((peer.node, peer.channel))
-            .or_insert_with(|| Client {
-                budget: Budget {
-                    inbox_bytes: Semaphore::new(2 * peer.channel.get_max_request_length()).into(),
-                    open_calls: Semaphore::new(2 * MAX_CALL_COUNT).into(),
-                },
-                connection_guard: None,
-            });
-        client.connection_guard = Some(guard);
-        (client.budget.clone(), replaced)
+        self.connections.lock().insert(
+            (peer.node, peer.channel),
+            ClientConnection {
+                link: link.clone(),
+                _guard: guard,
+            },
+        );
+        replaced
     }
 
-    async fn read_requests(
-        &self,
-        mut reader: impl AsyncRead + Unpin,
-        peer: Peer,
-        link: &Arc<Link>,
-        budget: Budget,
-    ) -> io::Result<Infallible> {
-        loop {
-            let frame = Frame::read(&mut reader, peer.channel.get_max_request_length()).await?;
-            let open_call = match frame.kind {
-                FrameKind::Message => None,
-                FrameKind::Request => Some(OpenCall {
-                    link: link.clone(),
-                    call_id: frame.call_id,
-                    _permit: acquire_permits(&budget.open_calls, 1).await?,
-                }),
-                kind => return Err(reject_frame(format!("a client sent a {kind:?} frame"))),
-            };
-            let permit = acquire_permits(&budget.inbox_bytes, frame.get_memory_cost()).await?;
-            let incoming = Incoming {
+    /// Returns the link of the newest connection that `node` opened on `channel`, which may have closed.
+    pub(crate) fn get_client_link(&self, node: NodeId, channel: Channel) -> Option<Arc<Link>> {
+        Some(self.connections.lock().get(&(node, channel))?.link.clone())
+    }
+
+    pub(crate) fn open_intake(&self, peer: Peer) -> Intake {
+        let mut intakes = self.intakes.lock();
+        let intake = intakes
+            .entry((peer.node, peer.channel))
+            .or_insert_with(|| Intake {
                 from: peer.node,
                 channel: peer.channel,
-                payload: frame.payload,
-                responder: Responder(open_call),
-            };
-            let _ = self.inbox.send((incoming, permit));
+                inbox: self.inbox.clone(),
+                inbox_bytes: Semaphore::new(2 * peer.channel.get_max_request_length()).into(),
+                open_calls: Semaphore::new(2 * MAX_CALL_COUNT).into(),
+            });
+        intake.clone()
+    }
+}
+
+async fn read_requests(
+    mut reader: impl AsyncRead + Unpin,
+    link: &Arc<Link>,
+    intake: Intake,
+) -> io::Result<Infallible> {
+    loop {
+        let frame = Frame::read(&mut reader, intake.channel.get_max_request_length()).await?;
+        match frame.kind {
+            FrameKind::Message => intake.deliver_message(frame).await?,
+            FrameKind::Request => intake.deliver_request(frame, link).await?,
+            kind => return Err(reject_frame(format!("a client sent a {kind:?} frame"))),
         }
+    }
+}
+
+impl Intake {
+    pub(crate) async fn deliver_message(&self, frame: Frame) -> io::Result<()> {
+        self.deliver_frame(frame, Responder(None)).await
+    }
+
+    async fn deliver_request(&self, frame: Frame, link: &Arc<Link>) -> io::Result<()> {
+        let call = OpenCall {
+            link: link.clone(),
+            call_id: frame.call_id,
+            _permit: acquire_permits(&self.open_calls, 1).await?,
+        };
+        self.deliver_frame(frame, Responder(Some(call))).await
+    }
+
+    async fn deliver_frame(&self, frame: Frame, responder: Responder) -> io::Result<()> {
+        let permit = acquire_permits(&self.inbox_bytes, frame.get_memory_cost()).await?;
+        let incoming = Incoming {
+            from: self.from,
+            channel: self.channel,
+            payload: frame.payload,
+            responder,
+        };
+        let _ = self.inbox.send((incoming, permit));
+        Ok(())
     }
 }
 

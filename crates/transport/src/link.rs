@@ -41,6 +41,8 @@ struct State {
     calls: HashMap<u32, PendingCall>,
     next_call_id: u32,
     is_closed: bool,
+    /// Whether a frame has passed since the last idle check.
+    is_active: bool,
 }
 
 pub(crate) struct Link {
@@ -124,6 +126,7 @@ impl Link {
     /// Moves the next frames to `batch`, without the requests of cancelled calls.
     pub(crate) fn take_batch(&self, batch: &mut Vec<Frame>) {
         let mut state = self.state.lock();
+        state.is_active = true;
         let mut batch_cost = 0;
         while batch_cost < BATCH_LENGTH
             && let Some((frame, _)) = state.queue.pop_front()
@@ -147,8 +150,14 @@ impl Link {
         }
     }
 
-    pub(crate) fn has_calls(&self) -> bool {
-        !self.state.lock().calls.is_empty()
+    pub(crate) fn mark_active(&self) {
+        self.state.lock().is_active = true;
+    }
+
+    /// Returns whether no call is open and no frame has passed since the previous check.
+    pub(crate) fn check_idle(&self) -> bool {
+        let mut state = self.state.lock();
+        !std::mem::take(&mut state.is_active) && state.calls.is_empty()
     }
 
     pub(crate) fn drop_stale_messages(&self) {

@@ -23,8 +23,7 @@ pub struct Network(Arc<Shared>);
 type LinkEntry = (Arc<Link>, AbortHandle);
 
 struct Shared {
-    identity: Identity,
-    topology: watch::Receiver<Arc<Topology>>,
+    server: Arc<Server>,
     runtime: Handle,
     links: RwLock<HashMap<(NodeId, Channel), LinkEntry>>,
     server_task: AbortHandle,
@@ -47,10 +46,9 @@ impl Network {
         topology: watch::Receiver<Arc<Topology>>,
         listener: TcpListener,
     ) -> (Self, Inbox) {
-        let (server, inbox) = Server::new(identity.clone(), topology.clone());
+        let (server, inbox) = Server::new(identity, topology);
         let shared = Shared {
-            identity,
-            topology,
+            server: server.clone(),
             runtime: Handle::current(),
             links: RwLock::default(),
             server_task: tokio::spawn(server.run(listener)).abort_handle(),
@@ -60,22 +58,32 @@ impl Network {
 
     /// Returns this process's name.
     pub fn get_node(&self) -> NodeId {
-        self.0.identity.get_node()
+        self.0.server.identity.get_node()
     }
 
     /// Queues a message without blocking.
     ///
-    /// Delivery is at most once, and in order for each peer and channel. Messages are lost only
-    /// when a connection fails or cannot be opened.
+    /// Delivery is at most once. Messages are lost only when a connection fails or cannot be opened.
+    /// They arrive in order, except on [`Channel::Worker`] just after the peer has connected.
     pub fn send(&self, to: NodeId, channel: Channel, payload: Bytes) -> Result<(), SendError> {
-        self.get_link(to, channel)?.push_frame(Frame {
+        let frame = Frame {
             kind: FrameKind::Message,
             call_id: 0,
             payload,
-        })
+        };
+        if channel.is_shared()
+            && to < self.get_node()
+            && let Some(link) = self.0.server.get_client_link(to, channel)
+        {
+            match link.push_frame(frame.clone()) {
+                Err(SendError::Unreachable) => {}
+                result => return result,
+            }
+        }
+        self.get_link(to, channel)?.push_frame(frame)
     }
 
-    /// Queues a request now, in order with [`Self::send`], and returns the future of its response.
+    /// Queues a request now, in order with other requests, and returns the future of its response.
     ///
     /// Dropping the future cancels a request that has not left yet.
     pub fn call(
@@ -104,20 +112,16 @@ impl Network {
         if let Some((link, _)) = shared.links.read().get(&(to, channel)) {
             return Ok(link.clone());
         }
-        if !channel.is_allowed(&shared.topology.borrow(), self.get_node(), to) {
+        if !channel.is_allowed(&shared.server.topology.borrow(), self.get_node(), to) {
             return Err(SendError::NotAllowed);
         }
         let mut links = shared.links.write();
         let (link, _) = links.entry((to, channel)).or_insert_with(|| {
             let link = Link::new(channel.get_max_request_length());
-            let (identity, topology, task_link) = (
-                shared.identity.clone(),
-                shared.topology.clone(),
-                link.clone(),
-            );
+            let (server, task_link) = (shared.server.clone(), link.clone());
             let task = shared
                 .runtime
-                .spawn(async move { run_link(identity, topology, to, channel, &task_link).await });
+                .spawn(async move { run_link(&server, to, channel, &task_link).await });
             (link, task.abort_handle())
         });
         Ok(link.clone())

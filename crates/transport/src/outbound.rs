@@ -1,18 +1,18 @@
 //! The client end of a link: connects on demand, reconnects, and reads responses.
 
-use std::{convert::Infallible, io, sync::Arc, time::Duration};
+use std::{convert::Infallible, io, time::Duration};
 
-use bulwark_protocol::{ids::NodeId, topology::Topology};
+use bulwark_protocol::ids::NodeId;
 use tokio::{
     io::AsyncRead,
-    sync::watch,
     time::{Instant, sleep_until},
 };
 
 use crate::{
-    CallError, Channel, Identity,
+    CallError, Channel,
     connection::Connection,
     frame::{Frame, FrameKind, reject_frame},
+    inbound::{Intake, Server},
     link::Link,
 };
 
@@ -20,13 +20,10 @@ const MIN_RECONNECT_INTERVAL: Duration = Duration::from_millis(5);
 const MAX_RECONNECT_INTERVAL: Duration = Duration::from_millis(80);
 
 /// Serves `link` until the future is dropped.
-pub(crate) async fn run_link(
-    identity: Identity,
-    topology: watch::Receiver<Arc<Topology>>,
-    node: NodeId,
-    channel: Channel,
-    link: &Link,
-) {
+pub(crate) async fn run_link(server: &Server, node: NodeId, channel: Channel, link: &Link) {
+    let Server {
+        identity, topology, ..
+    } = server;
     let mut reconnect_interval = MIN_RECONNECT_INTERVAL;
     let mut is_failure_logged = false;
     loop {
@@ -45,7 +42,10 @@ pub(crate) async fn run_link(
                     topology: topology.clone(),
                 };
                 let error =
-                    Box::pin(connection.run(|reader| read_responses(reader, link, channel))).await;
+                    Box::pin(connection.run(|reader| {
+                        read_responses(reader, link, channel, server.open_intake(peer))
+                    }))
+                    .await;
                 tracing::debug!(peer = %node, channel = channel.get_name(), %error, "outbound connection closed");
                 link.fail_sent_calls();
                 reconnect_interval = MIN_RECONNECT_INTERVAL;
@@ -67,12 +67,17 @@ async fn read_responses(
     mut reader: impl AsyncRead + Unpin,
     link: &Link,
     channel: Channel,
+    intake: Intake,
 ) -> io::Result<Infallible> {
     loop {
         let frame = Frame::read(&mut reader, channel.get_max_response_length()).await?;
         match frame.kind {
             FrameKind::Response => link.finish_call(frame.call_id, Ok(frame.payload)),
             FrameKind::Unanswered => link.finish_call(frame.call_id, Err(CallError::Unanswered)),
+            FrameKind::Message if channel.is_shared() => {
+                link.mark_active();
+                intake.deliver_message(frame).await?;
+            }
             kind => return Err(reject_frame(format!("a server sent a {kind:?} frame"))),
         }
     }

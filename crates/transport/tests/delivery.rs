@@ -4,9 +4,11 @@ mod support;
 
 use std::time::Duration;
 
-use bulwark_transport::{CallError, Channel, SendError};
+use bulwark_protocol::ids::NodeId;
+use bulwark_transport::{CallError, Channel, Inbox, Network, SendError};
 use bytes::Bytes;
 use support::{TIMEOUT, build_network, call_peer, parse_node, spawn_name_server};
+use tokio::time::timeout;
 
 #[tokio::test]
 async fn messages_of_every_size_arrive_intact_and_in_order() {
@@ -137,4 +139,38 @@ async fn a_peer_that_does_not_read_fills_only_its_own_queue() {
         Err(SendError::QueueFull)
     );
     call_peer(&network, healthy, Channel::Agent).await.unwrap();
+}
+
+#[tokio::test]
+async fn workers_share_one_connection_and_fall_back_when_it_closes() {
+    let cluster = build_network();
+    let (low, high) = (parse_node("worker:0:0"), parse_node("worker:0:1"));
+    let (high_network, mut high_inbox) = cluster.start_node(high);
+    // Nothing accepts at the address of `low`, so only its own connection can reach it.
+    let other_listener = cluster.get_listener(parse_node("worker:0:2"));
+    let (low_network, mut low_inbox) = Network::start(
+        cluster.identities[&low].clone(),
+        cluster.topology.subscribe(),
+        other_listener,
+    );
+    send_until_received(&low_network, high, &mut high_inbox).await;
+    send_until_received(&high_network, low, &mut low_inbox).await;
+
+    drop(low_network);
+    let (_restarted, mut low_inbox) = cluster.start_node(low);
+    send_until_received(&high_network, low, &mut low_inbox).await;
+}
+
+async fn send_until_received(network: &Network, to: NodeId, inbox: &mut Inbox) {
+    let attempts = async {
+        loop {
+            network
+                .send(to, Channel::Worker, "message".into())
+                .expect("the queue has room");
+            if let Ok(Some(incoming)) = timeout(Duration::from_millis(50), inbox.recv()).await {
+                return incoming.from;
+            }
+        }
+    };
+    assert_eq!(timeout(TIMEOUT, attempts).await, Ok(network.get_node()));
 }
