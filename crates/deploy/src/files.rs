@@ -1,7 +1,7 @@
 //! Reads and atomically writes files, with errors that name the path.
 
 use std::{
-    fs::{self, Permissions},
+    fs::{self, File, Permissions},
     io::Write,
     os::unix::fs::{MetadataExt, PermissionsExt},
     path::Path,
@@ -34,7 +34,7 @@ pub fn read_json<T: DeserializeOwned>(path: &Path) -> Result<T, DeployError> {
     serde_json::from_str(&read_text(path)?).with_path(path)
 }
 
-/// Replaces `path` atomically, and creates its directory if necessary.
+/// Replaces `path` atomically and durably, and creates its directory if necessary.
 pub fn write_file(path: &Path, content: &str, access: Access) -> Result<(), DeployError> {
     let directory = path.parent().unwrap_or(path);
     fs::create_dir_all(directory).with_path(directory)?;
@@ -43,8 +43,9 @@ pub fn write_file(path: &Path, content: &str, access: Access) -> Result<(), Depl
         .tempfile_in(directory)
         .with_path(directory)?;
     file.write_all(content.as_bytes()).with_path(path)?;
+    file.as_file().sync_all().with_path(path)?;
     file.persist(path).with_path(path)?;
-    Ok(())
+    File::open(directory).and_then(|directory| directory.sync_all()).with_path(directory)
 }
 
 /// Replaces `path` atomically with `value` as JSON.
