@@ -102,6 +102,7 @@ OFFERED_ON_TIME = bound_member("on_time_fraction", ">=", 0.999)
 ADMITTED_ON_TIME = bound_member("admitted_on_time_fraction", "==", 1)
 NO_EXPIRY = bound_member("expired_count", "==", 0)
 STABLE_STOCK = Target("stock, last over second quarter", compute_stock_ratio, ">=", 0.9)
+RECOVERY = Target("on-time fraction in the last 3 s", lambda report: compute_on_time_fraction(report["per_second"][-3:]), "==", 1)
 
 
 def build_steady(options):
@@ -161,14 +162,9 @@ def build_burst(options):
 
 
 def build_deadline_race(options):
-    """Pauses three members of each group for 120 ms of every 200 ms, so that jobs end around their cut-off."""
+    """Slows the replicas' disks, so that a job takes about the 100 ms that it has until its cut-off."""
     duration = 16 if options.short else 60
-    faults = [
-        build_fault(1 + period * 0.2 + group * 0.2 / options.groups, "pause", f"worker:{group}:{member}", 0.12)
-        for period in range((duration - 1) * 5)
-        for group in range(options.groups)
-        for member in range(3)
-    ]
+    faults = [build_fault(0, "disk_delay", name, delay_ms=15) for name in list_replicas()]
     for index, start in enumerate(range(2, duration - 2, 3)):
         offset_ms = 5000 if index % 2 else -5000
         faults.append(build_fault(start, "clock_skew", LEADER, 1, offset_ms=offset_ms))
@@ -177,8 +173,8 @@ def build_deadline_race(options):
             faults.append(build_fault(start + 0.5, "clock_skew", name, 2, offset_ms=-offset_ms))
     near_cutoff = Target("successes per second within 50 ms of the cut-off", lambda report: report["near_cutoff_count"] / duration, ">=", 200)
     targets = [near_cutoff, bound_member("expired_count", ">=", 1)]
-    arguments = ["--timeout-ms", "200-240", "--read-percent", 10]
-    return Scenario(duration, targets, faults, arguments, rate=250 * options.groups)
+    arguments = ["--timeout-ms", "200-210", "--read-percent", 10]
+    return Scenario(duration, targets, faults, arguments, rate=125 * options.groups)
 
 
 def build_leader_faults(action):
@@ -204,23 +200,22 @@ def build_worker_disks(_options):
 def build_shard_restart(_options):
     faults = [build_fault(3, "kill", name, 1) for name in list_replicas()[:3]]
     faults += [build_fault(10, "kill", name, 1) for name in list_replicas()]
-    recovery = Target("on-time fraction in the last 3 s", lambda report: compute_on_time_fraction(report["per_second"][-3:]), "==", 1)
-    return Scenario(18, [recovery], faults)
+    return Scenario(18, [RECOVERY], faults)
 
 
 def build_webhook_faults(_options):
     faults = [build_fault(2, "callback_outage", "bank:bank-00", 6), build_fault(10, "callback_stall", "bank:bank-00", 6)]
-    return Scenario(20, [NO_EXPIRY, bound_other_banks("bank-00", 0.999)], faults)
+    return Scenario(20, [NO_EXPIRY, RECOVERY, bound_other_banks("bank-00", 0.999)], faults)
 
 
 def build_silent_contributor(_options):
-    targets = [NO_EXPIRY, bound_member("refused_count", ">=", 1)]
+    targets = [NO_EXPIRY, RECOVERY, bound_member("refused_count", ">=", 1)]
     return build_series([("pause", "bank:bank-02"), ("isolate", "bank:bank-02")], 7, 5, targets)
 
 
 def build_agent_restart(_options):
     steps = [(action, "bank:bank-00") for action in ("kill", "terminate", "wipe", "disk_full")]
-    return build_series(steps, 3, 0.5, [NO_EXPIRY])
+    return build_series(steps, 4, 0.5, [NO_EXPIRY, RECOVERY])
 
 
 SCENARIO_BUILDERS = {

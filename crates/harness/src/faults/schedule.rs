@@ -4,7 +4,7 @@ use std::{
     collections::BTreeSet, fmt, ops::RangeInclusive, path::Path, str::FromStr, time::Duration,
 };
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Result, ensure};
 use bulwark_protocol::{
     REPLICA_COUNT,
     ids::{NodeId, ParseIdError, ReplicaId, ShardId},
@@ -37,6 +37,8 @@ pub(crate) enum Action {
     DiskFull,
     /// The target's `fsync` calls block.
     DiskStall,
+    /// Each `fsync` call of the target takes `delay_ms` longer.
+    DiskDelay,
     /// The bank's webhook answers 503.
     CallbackOutage,
     /// The bank's webhook accepts requests and does not answer.
@@ -56,7 +58,7 @@ impl Action {
     pub fn needs_shim(self) -> bool {
         matches!(
             self,
-            Self::Isolate | Self::ClockSkew | Self::DiskFull | Self::DiskStall
+            Self::Isolate | Self::ClockSkew | Self::DiskFull | Self::DiskStall | Self::DiskDelay
         )
     }
 }
@@ -121,6 +123,7 @@ pub(crate) struct Fault {
     /// `None` lasts until the measurement is over.
     pub duration_ms: Option<f64>,
     pub offset_ms: Option<i32>,
+    pub delay_ms: Option<u16>,
 }
 
 impl TimedRecord for Fault {
@@ -151,16 +154,21 @@ impl Fault {
                 "duration_ms is {duration_ms}, but must be 0 to {MAX_TIME_MS}"
             );
         }
-        match (self.action, self.offset_ms, target) {
-            (Action::ClockSkew, None, _) => bail!("clock_skew needs offset_ms"),
-            (Action::ClockSkew, ..) => Ok(()),
-            (_, Some(_), _) => bail!("offset_ms applies only to clock_skew"),
-            (_, _, Target::Process(NodeId::Bank(_))) => Ok(()),
-            (Action::CallbackOutage | Action::CallbackStall, ..) => {
-                bail!("a callback fault needs a target such as bank:bank-07, not {target}")
-            }
-            _ => Ok(()),
-        }
+        ensure!(
+            self.offset_ms.is_some() == (self.action == Action::ClockSkew),
+            "clock_skew needs offset_ms, and no other action takes it"
+        );
+        ensure!(
+            self.delay_ms.is_some() == (self.action == Action::DiskDelay),
+            "disk_delay needs delay_ms, and no other action takes it"
+        );
+        let is_callback_fault =
+            matches!(self.action, Action::CallbackOutage | Action::CallbackStall);
+        ensure!(
+            !is_callback_fault || matches!(target, Target::Process(NodeId::Bank(_))),
+            "a callback fault needs a target such as bank:bank-07, not {target}"
+        );
+        Ok(())
     }
 }
 
@@ -196,6 +204,7 @@ pub(crate) fn generate_pauses(
             target: Target::Process(*targets.choose(rng)?),
             duration_ms: Some(rng.random_range(min_log..=max_log).exp().round()),
             offset_ms: None,
+            delay_ms: None,
         })
     })
     .take_while(|fault| fault.at_ms < plan.run_duration_ms)

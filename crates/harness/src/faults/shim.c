@@ -33,6 +33,7 @@ struct control {
     _Atomic int64_t is_disk_full;
     _Atomic int64_t is_disk_stalled;
     _Atomic int64_t clock_offset_ms;
+    _Atomic int64_t fsync_delay_ms;
     /* Connections on these ports lead to the load generator, and are never cut. */
     _Atomic int64_t client_ports[CLIENT_PORT_COUNT];
 };
@@ -102,6 +103,8 @@ static bool reject_file_write(int descriptor) {
 }
 
 static void wait_for_disk(void) {
+    if (control->fsync_delay_ms > 0)
+        usleep(control->fsync_delay_ms * 1000);
     while (control->is_disk_stalled)
         usleep(POLL_INTERVAL_US);
 }

@@ -19,6 +19,7 @@ pub(super) struct ShimState {
     pub is_disk_full: bool,
     pub is_disk_stalled: bool,
     pub clock_offset_ms: i64,
+    pub fsync_delay_ms: i64,
 }
 
 /// The control file of one process.
@@ -57,7 +58,7 @@ impl ShimControl {
     pub fn write_state(&self, state: &ShimState) -> io::Result<()> {
         let flags = [state.is_isolated, state.is_disk_full, state.is_disk_stalled];
         let words = (flags.map(i64::from).into_iter())
-            .chain([state.clock_offset_ms])
+            .chain([state.clock_offset_ms, state.fsync_delay_ms])
             .chain(self.client_ports.map(i64::from));
         self.file
             .write_all_at(&Vec::from_iter(words.flat_map(i64::to_ne_bytes)), 0)

@@ -130,6 +130,10 @@ impl FaultTarget {
             shim.write_state(&ShimState {
                 is_isolated: self.is_active(Action::Isolate),
                 is_disk_full: self.is_active(Action::DiskFull),
+                fsync_delay_ms: faults()
+                    .filter_map(|fault| fault.delay_ms)
+                    .map(i64::from)
+                    .sum(),
                 is_disk_stalled: self.is_active(Action::DiskStall),
                 clock_offset_ms: faults()
                     .filter_map(|fault| fault.offset_ms)

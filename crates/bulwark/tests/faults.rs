@@ -1,0 +1,253 @@
+//! Runs `bulwark bench` on real processes under each fault action. The tests assert that no
+//! promise is violated and that jobs complete, and nothing about speed.
+
+use std::{
+    fs,
+    net::TcpListener,
+    path::Path,
+    process::{Child, Command, Stdio},
+    time::{Duration, SystemTime},
+};
+
+use bulwark_deploy::{ClusterOptions, Launcher, LocalCluster};
+use bulwark_protocol::ids::BankId;
+use serde_json::{Value, json};
+use tokio::sync::Mutex;
+
+const BINARY: &str = env!("CARGO_BIN_EXE_bulwark");
+const LEADER: &str = "ledger:0:leader";
+/// Outlasts every fault here, also on a slow machine, so that no job has a reason to expire.
+const LONG_TIMEOUT_MS: &str = "40000";
+
+/// One cluster at a time, since each has 21 processes.
+static CLUSTER_LOCK: Mutex<()> = Mutex::const_new(());
+
+fn build_fault(at_ms: u64, action: &str, target: &str, duration_ms: u64) -> Value {
+    json!({"at_ms": at_ms, "action": action, "target": target, "duration_ms": duration_ms})
+}
+
+fn build_permanent_kill(at_ms: u64, target: &str) -> Value {
+    json!({"at_ms": at_ms, "action": "kill", "target": target})
+}
+
+fn build_clock_skew(at_ms: u64, target: &str, offset_ms: i64) -> Value {
+    json!({"at_ms": at_ms, "action": "clock_skew", "target": target, "duration_ms": 900, "offset_ms": offset_ms})
+}
+
+fn get_count(report: &Value, member: &str) -> u64 {
+    report[member]
+        .as_u64()
+        .unwrap_or_else(|| panic!("the report has no count {member}"))
+}
+
+fn spawn_bench(directory: &Path, arguments: &str) -> Child {
+    (Command::new(BINARY)
+        .current_dir(directory)
+        .arg("bench")
+        .args(arguments.split_whitespace()))
+    .stdout(Stdio::piped())
+    .stderr(Stdio::piped())
+    .spawn()
+    .expect("bulwark starts")
+}
+
+fn wait_for_success(child: Child) {
+    let output = child.wait_with_output().expect("bulwark ends");
+    let [stdout, stderr] =
+        [&output.stdout, &output.stderr].map(|bytes| String::from_utf8_lossy(bytes));
+    println!("{stderr}{stdout}");
+    assert!(output.status.success());
+}
+
+/// Reads `report.json`, and asserts that it has no violation.
+fn read_clean_report(directory: &Path) -> Value {
+    let report = fs::read(directory.join("report.json")).expect("the report exists");
+    let report = serde_json::from_slice(&report).expect("the report is JSON");
+    assert_eq!(get_count(&report, "violation_count"), 0);
+    report
+}
+
+/// Runs 20 jobs/s for `duration_seconds` under `faults`, and returns the report, which has no violation.
+fn run_bench(duration_seconds: u32, timeout_ms: &str, faults: &[Value]) -> Value {
+    let _lock = CLUSTER_LOCK.blocking_lock();
+    let directory = tempfile::tempdir().expect("the temporary directory is writable");
+    let schedule: String = faults.iter().map(|fault| format!("{fault}\n")).collect();
+    fs::write(directory.path().join("faults.jsonl"), schedule).expect("the schedule is written");
+    let arguments = format!(
+        "--groups 2 --banks 6 --seed 1 --rate 20 --duration {duration_seconds} --timeout-ms {timeout_ms} \
+         --read-percent 100 --faults faults.jsonl --report report.json"
+    );
+    wait_for_success(spawn_bench(directory.path(), &arguments));
+    let report = read_clean_report(directory.path());
+    assert_eq!(
+        report["faults"].as_array().map(Vec::len),
+        Some(faults.len())
+    );
+    report
+}
+
+/// Asserts that jobs were admitted, and that each of them got its verdict.
+fn assert_admitted_jobs_succeeded(report: &Value) {
+    let admitted_count = get_count(report, "admitted_count");
+    assert!(admitted_count > 0);
+    assert_eq!(
+        get_count(report, "on_time_count") + get_count(report, "late_count"),
+        admitted_count
+    );
+}
+
+#[test]
+fn every_verdict_is_right_without_faults() {
+    let report = run_bench(3, LONG_TIMEOUT_MS, &[]);
+    assert_admitted_jobs_succeeded(&report);
+    assert!(
+        (1..get_count(&report, "admitted_count")).contains(&get_count(&report, "approved_count"))
+    );
+    for (member, minimum) in [
+        ("triples_per_job", 50_000.0),
+        ("cpu_ms_per_job", 1.0),
+        ("bytes_per_job", 1e5),
+    ] {
+        assert!(report[member].as_f64().unwrap() >= minimum, "{member}");
+    }
+}
+
+#[test]
+fn jobs_survive_leader_faults() {
+    let faults = [
+        build_fault(500, "pause", LEADER, 1200),
+        build_fault(2500, "isolate", LEADER, 1200),
+        build_fault(4500, "disk_stall", LEADER, 1200),
+        build_fault(6500, "kill", LEADER, 500),
+    ];
+    assert_admitted_jobs_succeeded(&run_bench(8, LONG_TIMEOUT_MS, &faults));
+}
+
+#[test]
+fn jobs_survive_lost_and_full_replica_disks() {
+    let faults = [
+        build_fault(1000, "wipe", LEADER, 300),
+        build_fault(3500, "rollback", LEADER, 300),
+        build_fault(6000, "disk_full", LEADER, 1000),
+    ];
+    assert_admitted_jobs_succeeded(&run_bench(8, LONG_TIMEOUT_MS, &faults));
+}
+
+#[test]
+fn jobs_survive_a_restart_of_the_whole_shard() {
+    let faults = Vec::from_iter(
+        (0..5).map(|replica| build_fault(1500, "kill", &format!("ledger:0:{replica}"), 500)),
+    );
+    assert_admitted_jobs_succeeded(&run_bench(4, LONG_TIMEOUT_MS, &faults));
+}
+
+#[test]
+fn jobs_survive_worker_faults() {
+    let faults = [
+        build_fault(500, "pause", "worker:0:0", 1500),
+        build_fault(500, "isolate", "worker:1:0", 1500),
+        build_fault(2500, "wipe", "worker:0:1", 300),
+        build_fault(2500, "rollback", "worker:1:1", 300),
+        build_fault(4000, "terminate", "worker:0:2", 0),
+        build_permanent_kill(5000, "worker:0:3"),
+        build_permanent_kill(5000, "worker:1:2"),
+    ];
+    assert_admitted_jobs_succeeded(&run_bench(8, LONG_TIMEOUT_MS, &faults));
+}
+
+#[test]
+fn jobs_survive_agent_and_webhook_faults() {
+    let faults = [
+        build_fault(500, "callback_outage", "bank:bank-00", 2000),
+        build_fault(500, "callback_stall", "bank:bank-01", 2000),
+        build_fault(1500, "kill", "bank:bank-00", 300),
+        build_fault(3000, "isolate", "bank:bank-02", 1000),
+        build_fault(4500, "wipe", "bank:bank-01", 300),
+    ];
+    assert_admitted_jobs_succeeded(&run_bench(6, LONG_TIMEOUT_MS, &faults));
+}
+
+/// With every worker paused for longer than the timeout, the jobs admitted just before must expire,
+/// and those with deadlines around the resumption race with their completion.
+#[test]
+fn no_job_succeeds_after_its_deadline() {
+    let mut faults = vec![
+        build_clock_skew(300, "bank:bank-00", 5000),
+        build_clock_skew(1000, LEADER, -5000),
+        build_clock_skew(3000, LEADER, 5000),
+        build_fault(4200, "pause", LEADER, 600),
+    ];
+    for (at_ms, duration_ms) in [(1500, 450), (2500, 450), (3500, 450), (5500, 1500)] {
+        let workers = (0..10).map(|index| format!("worker:{}:{}", index / 5, index % 5));
+        faults.extend(workers.map(|worker| build_fault(at_ms, "pause", &worker, duration_ms)));
+    }
+    faults.sort_by_key(|fault| fault["at_ms"].as_u64());
+    let report = run_bench(8, "200-900", &faults);
+    assert!(get_count(&report, "expired_count") > 0);
+}
+
+/// Two load processes share one running cluster, as on two machines, and their parts merge.
+#[tokio::test]
+async fn parts_of_a_running_cluster_merge_into_one_report() {
+    let _lock = CLUSTER_LOCK.lock().await;
+    let directory = tempfile::tempdir().unwrap();
+    let directory = directory.path();
+    wait_for_success(spawn_bench(
+        directory,
+        "positions --seed 7 --banks 4 --directory positions",
+    ));
+    let listeners = [(); 2].map(|()| TcpListener::bind("127.0.0.1:0").unwrap());
+    let ports = listeners
+        .each_ref()
+        .map(|listener| listener.local_addr().unwrap().port());
+    let build_url = |bank: u16| {
+        (
+            BankId(bank),
+            format!(
+                "http://127.0.0.1:{}/{}",
+                ports[usize::from(bank % 2)],
+                BankId(bank)
+            ),
+        )
+    };
+    let options = ClusterOptions {
+        group_count: 1,
+        bank_count: 4,
+        positions_directory: Some(directory.join("positions")),
+        callback_urls: (0..4).map(build_url).collect(),
+        max_query_count: Some(u32::MAX),
+        ..ClusterOptions::default()
+    };
+    let cluster = LocalCluster::create(&directory.join("cluster"), &options).unwrap();
+    cluster.start(Launcher::new(BINARY)).unwrap();
+    cluster
+        .wait_until_ready(Duration::from_secs(120))
+        .await
+        .unwrap();
+    drop(listeners);
+
+    for rate in [10, 20] {
+        let start_at = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs() + 6;
+        let children = [0, 1].map(|index| {
+            let arguments = format!(
+                "--cluster cluster/cluster.json --seed 7 --rate {rate} --duration 2 --timeout-ms {LONG_TIMEOUT_MS} \
+                 --start-at {start_at} --webhook-port {} --submitters {index},{} --part {index}.part",
+                ports[index],
+                index + 2
+            );
+            spawn_bench(directory, &arguments)
+        });
+        children.into_iter().for_each(wait_for_success);
+        wait_for_success(spawn_bench(
+            directory,
+            "merge --report report.json 0.part 1.part",
+        ));
+        let report = read_clean_report(directory);
+        assert_admitted_jobs_succeeded(&report);
+        assert_eq!(
+            report["ledger_totals"]["admitted_count"],
+            report["admitted_count"]
+        );
+        assert_eq!(report["per_role"]["worker"]["measured_count"], 5);
+    }
+}
