@@ -9,6 +9,8 @@ use crate::world::World;
 
 /// The longest delay of a late message. It exceeds a lease's duration.
 const MAX_LATENESS_MS: u64 = 1500;
+/// Several times the messages of the busiest correct run.
+const MAX_MESSAGE_COUNT: u64 = 400_000;
 
 /// What happens to the messages on one direction of a link, until a time.
 #[derive(Debug, Clone, Copy)]
@@ -58,6 +60,10 @@ impl World {
         let fault = self.get_link_fault(from, to);
         let mut conditions = self.conditions.lock();
         conditions.message_count += 1;
+        assert!(
+            conditions.message_count < MAX_MESSAGE_COUNT,
+            "liveness: message storm from process {from} to process {to}"
+        );
         conditions
             .trace
             .update(&now.0.to_le_bytes())
