@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
-"""Runs fault and overload scenarios with `bulwark bench`, and compares each report with its targets.
+"""Runs fault and overload scenarios with `bulwark bench`, and checks their targets.
 
-Exits with 1 if a run violates a promise or misses a target. docs/benchmarking.md lists the scenarios.
+Exits with 1 if a run violates a promise or misses a target. See docs/benchmarking.md.
 """
 
 import argparse
@@ -77,21 +77,29 @@ def compute_stock_ratio(report):
 def compute_on_time_fraction(counts):
     """Returns the on-time share of the jobs that the count objects `counts` were offered."""
     counts = list(counts)
-    return sum(count["on_time_count"] for count in counts) / sum(count["offered_count"] for count in counts)
+    return sum(count["on_time_count"] for count in counts) / sum(
+        count["offered_count"] for count in counts
+    )
 
 
 def bound_other_banks(bank, bound):
     """Returns a target on the on-time share of all banks but `bank`."""
     return Target(
         "on-time fraction of the other banks",
-        lambda report: compute_on_time_fraction(counts for name, counts in report["per_bank"].items() if name != bank),
+        lambda report: compute_on_time_fraction(
+            counts for name, counts in report["per_bank"].items() if name != bank
+        ),
         ">=",
         bound,
     )
 
 
 def list_workers(options):
-    return [f"worker:{group}:{member}" for member in range(GROUP_SIZE) for group in range(options.groups)]
+    return [
+        f"worker:{group}:{member}"
+        for member in range(GROUP_SIZE)
+        for group in range(options.groups)
+    ]
 
 
 def list_replicas():
@@ -102,16 +110,26 @@ OFFERED_ON_TIME = bound_member("on_time_fraction", ">=", 0.999)
 ADMITTED_ON_TIME = bound_member("admitted_on_time_fraction", "==", 1)
 NO_EXPIRY = bound_member("expired_count", "==", 0)
 STABLE_STOCK = Target("stock, last over second quarter", compute_stock_ratio, ">=", 0.9)
-RECOVERY = Target("on-time fraction in the last 3 s", lambda report: compute_on_time_fraction(report["per_second"][-3:]), "==", 1)
+RECOVERY = Target(
+    "on-time fraction in the last 3 s",
+    lambda report: compute_on_time_fraction(report["per_second"][-3:]),
+    "==",
+    1,
+)
 
 
 def build_steady(options):
-    return Scenario(15 if options.short else 60, [OFFERED_ON_TIME, bound_member("triples_per_job", ">=", 50_000)])
+    return Scenario(
+        15 if options.short else 60,
+        [OFFERED_ON_TIME, bound_member("triples_per_job", ">=", 50_000)],
+    )
 
 
 def build_dead_members(options, list_members, targets):
     faults = [
-        build_fault(2, "kill", f"worker:{group}:{member}") for group in range(options.groups) for member in list_members()
+        build_fault(2, "kill", f"worker:{group}:{member}")
+        for group in range(options.groups)
+        for member in list_members()
     ]
     return Scenario(30 if options.short else 302, targets, faults)
 
@@ -127,11 +145,18 @@ def build_one_dead_random(options):
 
 
 def build_two_dead(options):
-    return build_dead_members(options, lambda: random.sample(range(GROUP_SIZE), 2), [NO_EXPIRY, STABLE_STOCK])
+    return build_dead_members(
+        options, lambda: random.sample(range(GROUP_SIZE), 2), [NO_EXPIRY, STABLE_STOCK]
+    )
 
 
 def build_pauses(options):
-    waste = Target("triples consumed over needed", lambda report: report["triples_consumed"] / report["triples_needed"], "<=", 1.02)
+    waste = Target(
+        "triples consumed over needed",
+        lambda report: report["triples_consumed"] / report["triples_needed"],
+        "<=",
+        1.02,
+    )
     arguments = ["--pause-percent-per-minute", 20, "--pause-ms", "50-30000"]
     return Scenario(60 if options.short else 300, [waste, OFFERED_ON_TIME], arguments=arguments)
 
@@ -145,33 +170,53 @@ def build_burst(options):
     start, length = 5, 10 if options.short else 30
     goodput = Target(
         "goodput during the burst over capacity",
-        lambda report: mean(second["on_time_count"] for second in report["per_second"][start : start + length]) / options.capacity,
+        lambda report: (
+            mean(second["on_time_count"] for second in report["per_second"][start : start + length])
+            / options.capacity
+        ),
         ">=",
         0.9,
     )
-    refusal_latency = Target("refusal latency p99 in ms", lambda report: report["refusal_latency_ms"]["p99"], "<=", 100)
+    refusal_latency = Target(
+        "refusal latency p99 in ms", lambda report: report["refusal_latency_ms"]["p99"], "<=", 100
+    )
     memory = Target(
         "largest resident set in MB",
-        lambda report: max(role["peak_resident_bytes"] for role in report["per_role"].values()) / 1e6,
+        lambda report: (
+            max(role["peak_resident_bytes"] for role in report["per_role"].values()) / 1e6
+        ),
         "<=",
         1000,
     )
-    targets = [bound_member("admitted_on_time_fraction", ">=", 0.99), goodput, bound_other_banks(BURST_BANK, 0.99)]
+    targets = [
+        bound_member("admitted_on_time_fraction", ">=", 0.99),
+        goodput,
+        bound_other_banks(BURST_BANK, 0.99),
+    ]
     arguments = ["--burst", f"{BURST_BANK}:{start}:{length}:{3 * options.capacity}"]
     return Scenario(start + length + 5, [*targets, refusal_latency, memory], arguments=arguments)
 
 
 def build_deadline_race(options):
-    """Slows the replicas' disks, so that a job takes about the 100 ms that it has until its cut-off."""
+    """Slows the replicas' disks, so that a job takes about the 100 ms until its cut-off."""
     duration = 16 if options.short else 60
-    faults = [build_fault(0, "disk_delay", name, delay_ms=15) for name in list_replicas()]
+    faults = [
+        build_fault(second, "disk_delay", name, 1, delay_ms=(6, 8, 10)[second % 3])
+        for second in range(duration)
+        for name in list_replicas()
+    ]
     for index, start in enumerate(range(2, duration - 2, 3)):
         offset_ms = 5000 if index % 2 else -5000
         faults.append(build_fault(start, "clock_skew", LEADER, 1, offset_ms=offset_ms))
         faults.append(build_fault(start + 1.5, "pause", LEADER, random.choice([0.06, 0.15, 0.6])))
         for name in (random.choice(list_workers(options)), f"bank:bank-{index % 4:02}"):
             faults.append(build_fault(start + 0.5, "clock_skew", name, 2, offset_ms=-offset_ms))
-    near_cutoff = Target("successes per second within 50 ms of the cut-off", lambda report: report["near_cutoff_count"] / duration, ">=", 200)
+    near_cutoff = Target(
+        "successes per second within 50 ms of the cut-off",
+        lambda report: report["near_cutoff_count"] / duration,
+        ">=",
+        200,
+    )
     targets = [near_cutoff, bound_member("expired_count", ">=", 1)]
     arguments = ["--timeout-ms", "200-210", "--read-percent", 10]
     return Scenario(duration, targets, faults, arguments, rate=125 * options.groups)
@@ -179,22 +224,35 @@ def build_deadline_race(options):
 
 def build_leader_faults(action):
     def build_scenario(options):
-        targets = [bound_member("longest_write_outage_ms", "<=", 500), NO_EXPIRY, bound_member("leases_per_job", "==", 1)]
+        targets = [
+            bound_member("longest_write_outage_ms", "<=", 500),
+            NO_EXPIRY,
+            bound_member("leases_per_job", "==", 1),
+        ]
         return build_series([(action, LEADER)] * (3 if options.short else 10), 5, 2.5, targets)
 
     return build_scenario
 
 
 def build_replica_disks(_options):
-    steps = [("wipe", LEADER), ("rollback", LEADER), ("wipe", "ledger:0:3"), ("rollback", "ledger:0:4")]
-    return build_series([*steps, ("disk_full", LEADER), ("disk_stall", LEADER)], 5, 2, [OFFERED_ON_TIME])
+    steps = [
+        ("wipe", LEADER),
+        ("rollback", LEADER),
+        ("wipe", "ledger:0:3"),
+        ("rollback", "ledger:0:4"),
+    ]
+    return build_series(
+        [*steps, ("disk_full", LEADER), ("disk_stall", LEADER)], 5, 2, [OFFERED_ON_TIME]
+    )
 
 
 def build_worker_disks(_options):
-    """Every member of group 0 loses its disk in turn, so the group ends up signing with repaired shares only."""
+    """Each member of group 0 loses its disk in turn, so the group signs with repaired shares."""
     actions = ["wipe", "rollback", "wipe", "wipe", "wipe"]
     steps = [(action, f"worker:0:{member}") for member, action in enumerate(actions)]
-    return build_series([*steps, ("disk_full", "worker:1:0"), ("isolate", "worker:1:0")], 3, 1, [OFFERED_ON_TIME])
+    return build_series(
+        [*steps, ("disk_full", "worker:1:0"), ("isolate", "worker:1:0")], 3, 1, [OFFERED_ON_TIME]
+    )
 
 
 def build_shard_restart(_options):
@@ -204,7 +262,10 @@ def build_shard_restart(_options):
 
 
 def build_webhook_faults(_options):
-    faults = [build_fault(2, "callback_outage", "bank:bank-00", 6), build_fault(10, "callback_stall", "bank:bank-00", 6)]
+    faults = [
+        build_fault(2, "callback_outage", "bank:bank-00", 6),
+        build_fault(10, "callback_stall", "bank:bank-00", 6),
+    ]
     return Scenario(20, [NO_EXPIRY, RECOVERY, bound_other_banks("bank-00", 0.999)], faults)
 
 
@@ -240,20 +301,35 @@ SCENARIO_BUILDERS = {
 
 
 def run_bench(scenario, directory, options):
-    """Runs `scenario` with its files in `directory`, and returns the report, or None if there is none."""
+    """Runs `scenario` with its files in `directory`, and returns the report if there is one."""
     shutil.rmtree(directory, ignore_errors=True)
     directory.mkdir(parents=True)
     faults = sorted(scenario.faults, key=operator.itemgetter("at_ms"))
     (directory / "faults.jsonl").write_text("".join(json.dumps(fault) + "\n" for fault in faults))
     command = [options.binary, "bench", "--groups", options.groups, "--seed", options.seed]
-    command += ["--rate", scenario.rate or RATE_PER_GROUP * options.groups, "--duration", scenario.duration_seconds]
+    command += [
+        "--rate",
+        scenario.rate or RATE_PER_GROUP * options.groups,
+        "--duration",
+        scenario.duration_seconds,
+    ]
     command += ["--faults", directory / "faults.jsonl", "--report", directory / "report.json"]
-    command += ["--history", directory / "history.jsonl", "--directory", directory / "run", *scenario.arguments]
+    command += [
+        "--history",
+        directory / "history.jsonl",
+        "--directory",
+        directory / "run",
+        *scenario.arguments,
+    ]
     command = [str(word) for word in command]
     print(shlex.join(command), flush=True)
     subprocess.run(command, check=False)
     report_path = directory / "report.json"
-    return json.loads(report_path.read_text()) if report_path.exists() and report_path.stat().st_size else None
+    return (
+        json.loads(report_path.read_text())
+        if report_path.exists() and report_path.stat().st_size
+        else None
+    )
 
 
 def run_scenario(name, options):
@@ -268,7 +344,8 @@ def run_scenario(name, options):
     for target in [bound_member("violation_count", "==", 0), *scenario.targets]:
         value = target.get_value(report) or 0
         is_met = COMPARISONS[target.comparison](value, target.bound)
-        print(f"{'met ' if is_met else 'MISS'} {name}: {target.name} = {value:.6g} ({target.comparison} {target.bound})", flush=True)
+        status, bound = "met " if is_met else "MISS", f"{target.comparison} {target.bound}"
+        print(f"{status} {name}: {target.name} = {value:.6g} ({bound})", flush=True)
         is_success &= is_met
     if is_success:
         shutil.rmtree(directory / "run")
@@ -278,13 +355,19 @@ def run_scenario(name, options):
 
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("names", nargs="*", metavar="NAME", help=f"default: all of {', '.join(SCENARIO_BUILDERS)}")
+    parser.add_argument(
+        "names", nargs="*", metavar="NAME", help=f"default: all of {', '.join(SCENARIO_BUILDERS)}"
+    )
     parser.add_argument("--binary", type=Path, default=Path("target/release/bulwark"))
     parser.add_argument("--output-directory", type=Path, default=Path("target/scenarios"))
     parser.add_argument("--groups", type=int, default=4)
     parser.add_argument("--seed", type=int, default=random.getrandbits(32))
     parser.add_argument("--short", action="store_true", help="shorten the long scenarios")
-    parser.add_argument("--capacity", type=float, help="the cluster's measured capacity in jobs/s, which burst needs")
+    parser.add_argument(
+        "--capacity",
+        type=float,
+        help="the cluster's measured capacity in jobs/s, which burst needs",
+    )
     options = parser.parse_args()
     names = options.names or list(SCENARIO_BUILDERS)
     if unknown_names := set(names) - set(SCENARIO_BUILDERS):
