@@ -1,0 +1,78 @@
+"""Records a run and checks it. Exits with 1 on a violation, and then keeps the run's files."""
+
+import argparse
+import asyncio
+import os
+import shutil
+import sys
+import tempfile
+from collections import Counter
+from pathlib import Path
+
+from .checks import CHECKS, MAX_LOAD_PER_CORE, find_violations, measure_timeliness
+from .history import History
+from .record import Record
+from .run import Options, record_run
+
+MAX_PRINTED_COUNT = 5
+
+
+def print_summary(history: History) -> None:
+    record = history.record
+    statuses = Counter(exchange.status for exchange in history.list_exchanges("submit"))
+    states = Counter(result.document["state"] for _, result in history.list_results())
+    print(f"{len(record.exchanges)} requests, {len(record.callbacks)} callbacks")
+    print(f"{sum(event.kind == 'fault' for event in record.events)} fault events")
+    print(f"submissions by status: {dict(statuses)}")
+    print(f"{len(history.jobs)} jobs: {dict(states)}")
+    for phase, load in record.load_per_core.items():
+        if (counts := measure_timeliness(history, phase)).offered_count:
+            note = ", too high to judge timing" * (load > MAX_LOAD_PER_CORE)
+            print(f"{phase}: {counts}, load average per core {load:.2f}{note}")
+
+
+def report_violations(record: Record) -> bool:
+    """Prints the result of each check, and returns whether there was a violation."""
+    history = History(record)
+    print_summary(history)
+    violations = find_violations(history)
+    for name in CHECKS:
+        messages = violations.get(name, [])
+        print(f"{name}: {len(messages)} violations")
+        for message in messages[:MAX_PRINTED_COUNT]:
+            print(f"    {message}")
+    return bool(violations)
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser(prog="python -m tests.promises", description=__doc__)
+    parser.add_argument("--seed", type=int, default=1, help="selects the workload and the faults")
+    parser.add_argument("--duration", type=float, default=90, help="seconds of load (default 90)")
+    parser.add_argument("--rate", type=float, default=20, help="checks per second (default 20)")
+    parser.add_argument("--record", type=Path, help="checks this record.json, and runs nothing")
+    arguments = parser.parse_args()
+    if arguments.record:
+        return report_violations(Record.load(arguments.record))
+    if arguments.duration <= 0 or arguments.rate <= 0:
+        parser.error("--duration and --rate must be positive")
+    binary = Path(os.environ.get("BULWARK_BINARY", ""))
+    if not binary.is_file():
+        parser.error("the environment variable BULWARK_BINARY must name the bulwark executable")
+
+    directory = Path(tempfile.mkdtemp(prefix=f"bulwark-promises-{arguments.seed}-"))
+    # The copy keeps a rebuild from changing what a restart runs.
+    binary = Path(shutil.copy(binary, directory))
+    options = Options(binary, directory, arguments.seed, arguments.duration, arguments.rate)
+    record = asyncio.run(record_run(options))
+    binary.unlink()
+    record.save(directory / "record.json")
+    if report_violations(record):
+        print(f"FAILED; record.json, logs and data are in {directory}")
+        return 1
+    shutil.rmtree(directory)
+    print("passed")
+    return 0
+
+
+if __name__ == "__main__":
+    sys.exit(main())

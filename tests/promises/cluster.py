@@ -1,0 +1,130 @@
+"""Starts `bulwark up`, and controls its processes through cluster.json."""
+
+import asyncio
+import json
+import os
+import select
+import signal
+import subprocess
+import time
+from collections.abc import AsyncIterator, Iterable
+from contextlib import asynccontextmanager, suppress
+from pathlib import Path
+
+import aiohttp
+
+from .record import Json
+
+START_TIMEOUT_SECONDS = 180
+POLL_INTERVAL_SECONDS = 0.05
+ADMIN_TIMEOUT = aiohttp.ClientTimeout(total=1)
+
+
+class Process:
+    """One node. Signals go through a pidfd, so they cannot reach a process that reuses the ID."""
+
+    def __init__(self, entry: Json) -> None:
+        self.name: str = entry["name"]
+        self.data_directory = Path(entry["data_directory"])
+        self.log_file = Path(entry["log_file"])
+        self.admin_url: str = entry["admin_url"]
+        self.should_run = True
+        self._command: list[str] = entry["command"]
+        self._pidfd = os.pidfd_open(entry["pid"])
+        self._child: subprocess.Popen[bytes] | None = None
+
+    def send_signal(self, number: signal.Signals) -> None:
+        with suppress(ProcessLookupError):
+            signal.pidfd_send_signal(self._pidfd, number)
+
+    def has_exited(self) -> bool:
+        poller = select.poll()
+        poller.register(self._pidfd, select.POLLIN)
+        return bool(poller.poll(0))
+
+    def restart(self) -> None:
+        """Runs the process's command. The previous process must have exited."""
+        if self._child:
+            self._child.wait()
+        os.close(self._pidfd)
+        with self.log_file.open("ab") as log:
+            self._child = subprocess.Popen(
+                self._command, stdin=subprocess.DEVNULL, stdout=log, stderr=log
+            )
+        self._pidfd = os.pidfd_open(self._child.pid)
+        self.should_run = True
+
+
+async def stop_processes(
+    processes: Iterable[Process], number: signal.Signals = signal.SIGKILL
+) -> None:
+    """Signals all `processes` at once, and waits for them to exit."""
+    processes = list(processes)
+    for process in processes:
+        process.should_run = False
+        process.send_signal(number)
+    while not all(process.has_exited() for process in processes):
+        await asyncio.sleep(POLL_INTERVAL_SECONDS)
+
+
+class Cluster:
+    """A running cluster with one shard."""
+
+    def __init__(self, manifest: Json, session: aiohttp.ClientSession) -> None:
+        self.banks: dict[str, Json] = {bank["id"]: bank for bank in manifest["banks"]}
+        self.processes = [Process(entry) for entry in manifest["processes"]]
+        self._session = session
+
+    def list_processes(self, name_prefix: str) -> list[Process]:
+        return [process for process in self.processes if process.name.startswith(name_prefix)]
+
+    async def find_leader(self) -> Process | None:
+        """Returns the running replica that most recently reported itself as the leader."""
+        replicas = self.list_processes("ledger:")
+        pages = await asyncio.gather(*(self._get_page(replica, "metrics") for replica in replicas))
+        for replica, page in zip(replicas, pages, strict=True):
+            if page and "bulwark_ledger_is_leader 1" in page.splitlines():
+                return replica
+        return None
+
+    async def wait_until_ready(self, processes: list[Process], timeout: float) -> list[Process]:
+        """Returns those of `processes` whose /readyz has not succeeded within `timeout` seconds."""
+        deadline = time.monotonic() + timeout
+        while True:
+            pages = await asyncio.gather(*(self._get_page(item, "readyz") for item in processes))
+            processes = [item for item, page in zip(processes, pages, strict=True) if page is None]
+            if not processes or time.monotonic() > deadline:
+                return processes
+            await asyncio.sleep(POLL_INTERVAL_SECONDS)
+
+    async def _get_page(self, process: Process, name: str) -> str | None:
+        url = f"{process.admin_url.rstrip('/')}/{name}"
+        try:
+            async with self._session.get(url, timeout=ADMIN_TIMEOUT) as response:
+                return await response.text() if response.ok else None
+        except (aiohttp.ClientError, TimeoutError):
+            return None
+
+
+@asynccontextmanager
+async def start_cluster(
+    binary: Path, directory: Path, options: list[str], session: aiohttp.ClientSession
+) -> AsyncIterator[Cluster]:
+    """Runs `bulwark up` with `options`, and kills every node at exit."""
+    log_file = directory / "up.log"
+    with log_file.open("wb") as log:
+        command = [str(binary), "up", "--directory", str(directory / "cluster"), *options]
+        launcher = subprocess.Popen(command, stdout=log, stderr=log)
+    cluster = None
+    try:
+        deadline = time.monotonic() + START_TIMEOUT_SECONDS
+        while "\nready" not in (output := log_file.read_text()):
+            if launcher.poll() is not None or time.monotonic() > deadline:
+                raise RuntimeError(f"bulwark up did not print ready:\n{output}")
+            await asyncio.sleep(POLL_INTERVAL_SECONDS)
+        cluster = Cluster(json.loads((directory / "cluster/cluster.json").read_text()), session)
+        yield cluster
+    finally:
+        await stop_processes(cluster.processes if cluster else [])
+        launcher.terminate()
+        launcher.wait()

@@ -1,0 +1,108 @@
+"""Groups a record's traffic by job."""
+
+import json
+import math
+from collections import defaultdict
+from dataclasses import dataclass, field
+from datetime import datetime
+
+from .record import Callback, Exchange, Json, Record
+
+STATE_RANKS = {"queued": 0, "leased": 1, "succeeded": 2, "failed": 2, "expired": 2}
+TERMINAL_RANK = 2
+DEFAULT_TIMEOUT_MS = 3000
+
+
+def parse_time(text: str) -> float:
+    return datetime.fromisoformat(text).timestamp()
+
+
+def canonicalize_request(request: Json | None) -> str:
+    """Returns the part of `request` that an idempotency key binds."""
+    assert request is not None
+    bound = [request["borrower_id"], sorted(request["contributors"]), request["application"]]
+    return json.dumps(bound, sort_keys=True)
+
+
+@dataclass
+class Observation:
+    """A job document that was current at some time from `started_at` to `ended_at`."""
+
+    bank: str
+    started_at: float
+    ended_at: float
+    document: Json
+
+    @property
+    def rank(self) -> int:
+        return STATE_RANKS[self.document["state"]]
+
+
+@dataclass
+class Job:
+    """An acknowledged job. `acknowledgement` is the earliest 202 that named it."""
+
+    job_id: str
+    acknowledgement: Exchange
+    # Every submission under the job's idempotency key.
+    submissions: list[Exchange]
+    observations: list[Observation] = field(default_factory=list)
+    callbacks: list[Callback] = field(default_factory=list)
+
+    @property
+    def bank(self) -> str:
+        return self.acknowledgement.bank
+
+    @property
+    def deadline(self) -> float:
+        return parse_time(self.acknowledgement.response["deadline"])
+
+    @property
+    def submitted_at(self) -> float:
+        return min(exchange.started_at for exchange in self.submissions)
+
+    def find_terminal_observation(self) -> Observation | None:
+        """Returns the earliest observation of a terminal state."""
+        terminal = (item for item in self.observations if item.rank == TERMINAL_RANK)
+        return min(terminal, key=lambda item: item.ended_at, default=None)
+
+
+class History:
+    def __init__(self, record: Record) -> None:
+        self.record = record
+        self.submissions: dict[tuple[str, str], list[Exchange]] = defaultdict(list)
+        self.jobs: dict[str, Job] = {}
+        # Documents of jobs that no 202 named.
+        self.unacknowledged: list[Observation] = []
+        for exchange in sorted(self.list_exchanges("submit"), key=lambda item: item.ended_at):
+            submissions = self.submissions[exchange.bank, exchange.subject]
+            submissions.append(exchange)
+            if exchange.status == 202:
+                job_id = exchange.response["job_id"]
+                self.jobs.setdefault(job_id, Job(job_id, exchange, submissions))
+        for exchange in self.list_exchanges("submit", "read", "redeliver", "export"):
+            if exchange.status in (200, 202):
+                documents = exchange.response if exchange.route == "export" else [exchange.response]
+                for document in documents:
+                    self._add_observation(
+                        Observation(exchange.bank, exchange.started_at, exchange.ended_at, document)
+                    )
+        for callback in record.callbacks:
+            document = json.loads(callback.body)
+            self._add_observation(
+                Observation(callback.bank, -math.inf, callback.received_at, document)
+            )
+            if job := self.jobs.get(document["job_id"]):
+                job.callbacks.append(callback)
+
+    def list_exchanges(self, *routes: str) -> list[Exchange]:
+        return [exchange for exchange in self.record.exchanges if exchange.route in routes]
+
+    def list_results(self) -> list[tuple[Job, Observation]]:
+        """Returns each terminal job with the earliest observation of its result."""
+        results = ((job, job.find_terminal_observation()) for job in self.jobs.values())
+        return [(job, result) for job, result in results if result]
+
+    def _add_observation(self, observation: Observation) -> None:
+        job = self.jobs.get(observation.document["job_id"])
+        (job.observations if job else self.unacknowledged).append(observation)

@@ -1,0 +1,75 @@
+"""Everything that the banks sent and received in one run. Times are Unix seconds."""
+
+import json
+from dataclasses import asdict, dataclass, field
+from pathlib import Path
+from typing import Any, Literal
+
+Json = dict[str, Any]
+# Maps a bank and a borrower ID to rows of (balance, variable-rate balance, monthly payment).
+Books = dict[str, dict[str, list[list[int]]]]
+Route = Literal["submit", "read", "redeliver", "account", "export", "statement", "jwks"]
+
+FORMAT_VERSION = 1
+
+
+@dataclass
+class Exchange:
+    """One HTTP request and its response. `status` is None if no response arrived."""
+
+    route: Route
+    bank: str
+    # The idempotency key of a submission, or the job ID of a read or a redelivery.
+    subject: str
+    request: Json | None
+    started_at: float
+    ended_at: float
+    status: int | None
+    response: Any
+    phase: str
+
+
+@dataclass
+class Callback:
+    """One request to a bank's webhook. `is_accepted` is whether the webhook answered 2xx."""
+
+    bank: str
+    headers: dict[str, str]
+    body: str
+    received_at: float
+    is_accepted: bool
+
+
+@dataclass
+class Event:
+    """A fault, or something that the recorder observed outside the HTTP API."""
+
+    time: float
+    kind: Literal["fault", "exit", "not_ready", "leak", "leader"]
+    detail: str
+
+
+@dataclass
+class Record:
+    """The input of the checker."""
+
+    books: Books
+    policy: Json = field(default_factory=dict)
+    webhook_secrets: dict[str, str] = field(default_factory=dict)
+    exchanges: list[Exchange] = field(default_factory=list)
+    callbacks: list[Callback] = field(default_factory=list)
+    events: list[Event] = field(default_factory=list)
+    # The highest one-minute load average in each phase, divided by the number of cores.
+    load_per_core: dict[str, float] = field(default_factory=dict)
+
+    def save(self, path: Path) -> None:
+        path.write_text(json.dumps({"format_version": FORMAT_VERSION, **asdict(self)}))
+
+    @classmethod
+    def load(cls, path: Path) -> "Record":
+        fields = json.loads(path.read_text())
+        if (version := fields.pop("format_version", None)) != FORMAT_VERSION:
+            raise ValueError(f"{path} has format_version {version}, expected {FORMAT_VERSION}")
+        for name, item_type in ("exchanges", Exchange), ("callbacks", Callback), ("events", Event):
+            fields[name] = [item_type(**item) for item in fields[name]]
+        return cls(**fields)

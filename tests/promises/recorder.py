@@ -1,0 +1,105 @@
+"""The banks' side of the HTTP API and the webhook. Appends all traffic to a record."""
+
+import asyncio
+import json
+import time
+from typing import Any, Literal
+
+import aiohttp
+from aiohttp import web
+
+from .record import Callback, Event, Exchange, Json, Record, Route
+
+REQUEST_TIMEOUT = aiohttp.ClientTimeout(total=15)
+WEBHOOK_STALL_SECONDS = 2
+PATHS: dict[Route, str] = {
+    "submit": "/v1/checks",
+    "read": "/v1/checks/{}",
+    "redeliver": "/v1/checks/{}/redeliver",
+    "account": "/v1/account",
+    "export": "/v1/export",
+    "statement": "/v1/statement",
+    "jwks": "/.well-known/jwks.json",
+}
+
+WebhookFault = Literal["error", "disconnect", "stall"]
+
+
+class Recorder:
+    """Records with one monotonic clock, anchored to the wall clock at construction."""
+
+    def __init__(self, record: Record, session: aiohttp.ClientSession) -> None:
+        self.record = record
+        self.phase = "start"
+        self.banks: dict[str, Json] = {}
+        self.webhook_faults: dict[str, WebhookFault] = {}
+        self.delivered_job_ids: set[str] = set()
+        self._session = session
+        self._clock_offset = time.time() - time.monotonic()
+
+    def get_time(self) -> float:
+        return time.monotonic() + self._clock_offset
+
+    def add_event(
+        self, kind: Literal["fault", "exit", "not_ready", "leak", "leader"], detail: str
+    ) -> None:
+        self.record.events.append(Event(self.get_time(), kind, detail))
+        print(f"{time.strftime('%H:%M:%S')} {kind}: {detail}", flush=True)
+
+    async def register_banks(self, banks: dict[str, Json]) -> None:
+        """Takes the banks of cluster.json, and records their secrets and the default policy."""
+        self.banks = banks
+        self.record.webhook_secrets = {name: bank["webhook_secret"] for name, bank in banks.items()}
+        name = next(iter(banks))
+        url = f"{banks[name]['url']}/v1/policies/default"
+        async with self._session.get(url, headers=self._build_headers(name)) as response:
+            response.raise_for_status()
+            self.record.policy = await response.json()
+
+    async def send_request(
+        self, route: Route, bank: str, subject: str = "", body: Json | None = None, wait_ms: int = 0
+    ) -> Exchange:
+        """Sends one request, without retries."""
+        phase, started_at = self.phase, self.get_time()
+        headers = self._build_headers(bank)
+        if route == "submit":
+            headers["Idempotency-Key"] = subject
+        status: int | None = None
+        content: Any
+        try:
+            async with self._session.request(
+                "POST" if route in ("submit", "redeliver") else "GET",
+                self.banks[bank]["url"] + PATHS[route].format(subject),
+                params={"wait_ms": wait_ms} if wait_ms else None,
+                headers=headers,
+                json=body,
+                timeout=REQUEST_TIMEOUT,
+            ) as response:
+                text, status = await response.text(), response.status
+            is_json_lines = route == "export" and status == 200
+            content = [*map(json.loads, text.splitlines())] if is_json_lines else json.loads(text)
+        except (aiohttp.ClientError, TimeoutError) as error:
+            content = repr(error)
+        ended_at = self.get_time()
+        exchange = Exchange(
+            route, bank, subject, body, started_at, ended_at, status, content, phase
+        )
+        self.record.exchanges.append(exchange)
+        return exchange
+
+    async def handle_callback(self, request: web.Request) -> web.Response:
+        bank, body = request.match_info["bank"], await request.text()
+        fault = self.webhook_faults.get(bank)
+        headers = {name.lower(): value for name, value in request.headers.items()}
+        self.record.callbacks.append(Callback(bank, headers, body, self.get_time(), not fault))
+        if not fault:
+            self.delivered_job_ids.add(headers.get("webhook-id", ""))
+            return web.Response(status=204)
+        if fault == "stall":
+            await asyncio.sleep(WEBHOOK_STALL_SECONDS)
+        if fault == "disconnect" and request.transport:
+            request.transport.abort()
+        return web.Response(status=500)
+
+    def _build_headers(self, bank: str) -> dict[str, str]:
+        return {"Authorization": f"Bearer {self.banks[bank]['api_token']}"}

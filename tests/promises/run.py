@@ -1,0 +1,197 @@
+"""The phases of one run."""
+
+import asyncio
+import os
+import signal
+import socket
+from dataclasses import dataclass
+from pathlib import Path
+from random import Random
+
+import aiohttp
+from aiohttp import web
+
+from .clients import Clients
+from .cluster import Cluster, Process, start_cluster, stop_processes
+from .faults import FaultInjector
+from .leaks import build_patterns
+from .record import Record
+from .recorder import Recorder
+from .workload import BORROWER_PREFIX, Workload
+
+GROUP_COUNT = 2
+BANK_COUNT = 6
+BURST_COUNT = 400
+CALLBACK_TIMEOUT_SECONDS = 60
+MAX_AUDIT_ROUND_COUNT = 8
+AUDITED_JOB_COUNT = 100
+
+
+@dataclass
+class Options:
+    binary: Path
+    directory: Path
+    seed: int
+    duration: float
+    rate: float
+
+
+async def record_run(options: Options) -> Record:
+    """Runs a cluster under load and faults, and returns what happened."""
+    random = Random(options.seed)
+    workload = Workload(random, BANK_COUNT)
+    workload.write_books(options.directory / "positions")
+    record = Record(workload.books)
+    async with aiohttp.ClientSession(connector=aiohttp.TCPConnector(limit=0)) as session:
+        recorder = Recorder(record, session)
+        application = web.Application()
+        application.router.add_post("/{bank}", recorder.handle_callback)
+        server = web.AppRunner(application, access_log=None)
+        await server.setup()
+        listener = socket.create_server(("127.0.0.1", 0))
+        await web.SockSite(server, listener, backlog=1024).start()
+        arguments = [
+            f"--groups={GROUP_COUNT}",
+            f"--banks={BANK_COUNT}",
+            f"--positions={options.directory / 'positions'}",
+            f"--callback-url=http://127.0.0.1:{listener.getsockname()[1]}/{{bank}}",
+            f"--query-budget={2**32 - 1}",
+        ]
+        async with start_cluster(options.binary, options.directory, arguments, session) as cluster:
+            await recorder.register_banks(cluster.banks)
+            await Run(options, random, workload, cluster, recorder).run_phases()
+        await server.cleanup()
+    return record
+
+
+class Run:
+    def __init__(
+        self,
+        options: Options,
+        random: Random,
+        workload: Workload,
+        cluster: Cluster,
+        recorder: Recorder,
+    ) -> None:
+        self._options = options
+        self._random = random
+        self._cluster = cluster
+        self._recorder = recorder
+        self._clients = Clients(recorder, workload, Random(random.random()))
+        patterns = build_patterns(workload.canary_amounts, BORROWER_PREFIX)
+        self._faults = FaultInjector(cluster, recorder, options.directory, patterns)
+
+    async def run_phases(self) -> None:
+        try:
+            async with asyncio.TaskGroup() as tasks:
+                monitors = [
+                    tasks.create_task(self._faults.restart_exited_forever()),
+                    tasks.create_task(self._sample_load_forever()),
+                ]
+                await self._clients.retry_request("jwks", next(iter(self._cluster.banks)))
+                await self._faults.back_up_all()
+                await self._run_with_members_down()
+                await self._run_with_random_faults()
+                await self._run_without_faults()
+                await self._audit_each_leader()
+                for monitor in monitors:
+                    monitor.cancel()
+        except* TimeoutError as errors:
+            for error in errors.exceptions:
+                self._recorder.add_event("not_ready", str(error))
+        await stop_processes(self._cluster.processes)
+        await asyncio.gather(*map(self._faults.scan_for_leaks, self._cluster.processes))
+
+    def _start_phase(self, name: str) -> None:
+        self._recorder.phase = name
+        print(f"phase {name}, load average {os.getloadavg()[0]:.0f}", flush=True)
+
+    async def _sample_load_forever(self) -> None:
+        peaks = self._recorder.record.load_per_core
+        while True:
+            load = os.getloadavg()[0] / (os.cpu_count() or 1)
+            peaks[self._recorder.phase] = max(peaks.get(self._recorder.phase, 0.0), load)
+            await asyncio.sleep(0.2)
+
+    async def _generate_plain_load(self, duration_fraction: float) -> None:
+        duration = self._options.duration * duration_fraction
+        await self._clients.generate_load(self._options.rate, duration, is_varied=False)
+        await self._wait_for_callbacks()
+
+    async def _run_with_members_down(self) -> None:
+        """Kills one member of every group under load, then a second one."""
+        groups = [
+            self._random.sample(self._cluster.list_processes(f"worker:{group}:"), 2)
+            for group in range(GROUP_COUNT)
+        ]
+        await self._faults.wait_for_recovery(self._cluster.processes)
+        for index, (phase, duration_fraction) in enumerate([("one_down", 0.2), ("two_down", 0.05)]):
+            self._start_phase(phase)
+            load = asyncio.create_task(self._generate_plain_load(duration_fraction))
+            await asyncio.sleep(0.5)
+            targets = [members[index] for members in groups]
+            self._recorder.add_event("fault", f"kill {', '.join(item.name for item in targets)}")
+            await stop_processes(targets)
+            await load
+        for members in groups:
+            for member in members:
+                member.restart()
+        await self._faults.wait_for_recovery(self._cluster.processes)
+
+    async def _run_with_random_faults(self) -> None:
+        self._start_phase("random_faults")
+        duration = self._options.duration * 0.7
+        async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(self._faults.inject_faults(Random(self._random.random()), duration))
+            await self._clients.generate_load(self._options.rate, duration, is_varied=True)
+        await self._faults.wait_for_recovery(self._cluster.processes)
+        await self._clients.resolve_unanswered()
+        await self._wait_for_callbacks()
+
+    async def _run_without_faults(self) -> None:
+        self._start_phase("recovered")
+        await self._generate_plain_load(0.05)
+        self._start_phase("burst")
+        await self._clients.send_burst(BURST_COUNT)
+        self._start_phase("drain")
+        await self._clients.resolve_unanswered()
+        await self._wait_for_callbacks()
+
+    async def _wait_for_callbacks(self) -> None:
+        """Returns at a timeout too, since the checker reports each missing callback."""
+        deadline = self._recorder.get_time() + CALLBACK_TIMEOUT_SECONDS
+        while self._recorder.get_time() < deadline:
+            if self._clients.submitters.keys() <= self._recorder.delivered_job_ids:
+                return
+            await asyncio.sleep(0.1)
+
+    async def _audit_each_leader(self) -> None:
+        """Reads the history under different leaders, since only the leader's copy is visible."""
+        self._start_phase("audit")
+        replicas = self._cluster.list_processes("ledger:")
+        audited: list[Process] = []
+        for _ in range(MAX_AUDIT_ROUND_COUNT):
+            paused = audited[-1:] + self._random.sample(audited[:-1], min(1, len(audited[:-1])))
+            for replica in paused:
+                replica.send_signal(signal.SIGSTOP)
+            await self._read_history()
+            leader = await self._cluster.find_leader()
+            for replica in paused:
+                replica.send_signal(signal.SIGCONT)
+            await self._faults.wait_for_recovery(replicas)
+            if leader:
+                self._recorder.add_event("leader", leader.name)
+                audited = [replica for replica in audited if replica is not leader] + [leader]
+            if len(audited) == len(replicas):
+                return
+
+    async def _read_history(self) -> None:
+        retry_request = self._clients.retry_request
+        jobs = list(self._clients.submitters.items())
+        sample = self._random.sample(jobs, min(len(jobs), AUDITED_JOB_COUNT))
+        async with asyncio.TaskGroup() as tasks:
+            for job_id, bank in sample:
+                tasks.create_task(retry_request("read", bank, job_id))
+            for bank in self._cluster.banks:
+                for route in "export", "statement", "account", "jwks":
+                    tasks.create_task(retry_request(route, bank))
