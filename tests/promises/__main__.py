@@ -4,6 +4,7 @@ import argparse
 import asyncio
 import os
 import shutil
+import signal
 import sys
 import tempfile
 from collections import Counter
@@ -12,7 +13,7 @@ from pathlib import Path
 from .checks import CHECKS, MAX_LOAD_PER_CORE, find_violations, measure_timeliness
 from .history import History
 from .record import Record
-from .run import Options, record_run
+from .run import Options, Run, record_run
 
 MAX_PRINTED_COUNT = 5
 
@@ -63,7 +64,8 @@ def main() -> int:
     # The copy keeps a rebuild from changing what a restart runs.
     binary = Path(shutil.copy(binary, directory))
     options = Options(binary, directory, arguments.seed, arguments.duration, arguments.rate)
-    record = asyncio.run(record_run(options))
+    signal.signal(signal.SIGTERM, signal.default_int_handler)
+    record = asyncio.run(record_run(options, Run.run_all_phases))
     binary.unlink()
     record.save(directory / "record.json")
     if report_violations(record):

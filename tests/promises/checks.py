@@ -204,7 +204,8 @@ def check_fees(history: History) -> Iterator[str]:
     for exchange in history.list_exchanges("account", "statement"):
         if exchange.status != 200:
             continue
-        totals, prefix = exchange.response, f"the {exchange.route} of {exchange.bank}"
+        totals = exchange.response.get("total", exchange.response)
+        prefix = f"the {exchange.route} of {exchange.bank}"
         names = ["charged", "refunded"] + ["held"] * (exchange.route == "account")
         counts = {name: totals[f"{name}_count"] for name in names}
         for name, count in counts.items():

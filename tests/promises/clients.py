@@ -141,19 +141,17 @@ class Clients:
         earlier = random.choice(self._acknowledged[-random.choice([5, 100, 10**9]) :])
         bank, job_id, body = earlier.bank, earlier.response["job_id"], earlier.request or {}
         other_bank = random.choice([name for name in self._workload.banks if name != bank])
-        send_request = self.recorder.send_request
-        await random.choice(
-            [
-                lambda: send_request("read", bank, job_id),
-                lambda: send_request("read", bank, job_id),
-                lambda: send_request("account", bank),
-                lambda: send_request("account", bank),
-                lambda: send_request("redeliver", bank, job_id),
-                lambda: send_request(random.choice(["read", "redeliver"]), other_bank, job_id),
-                lambda: self._submit(bank, earlier.subject, body),
-                lambda: self._submit(bank, earlier.subject, _change_amount(body)),
-            ]
-        )()
+        requests: list[tuple[Route, str, str]] = [
+            ("read", bank, job_id),
+            ("account", bank, ""),
+            ("redeliver", bank, job_id),
+            ("redeliver", other_bank, job_id),
+            ("read", other_bank, job_id),
+        ]
+        if random.random() < 0.25:
+            await self._submit(bank, earlier.subject, random.choice([body, _change_amount(body)]))
+        else:
+            await self.recorder.send_request(*random.choice(requests))
 
 
 def _change_amount(body: Json) -> Json:

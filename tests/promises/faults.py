@@ -9,10 +9,12 @@ from collections.abc import Iterator
 from contextlib import AsyncExitStack
 from pathlib import Path
 from random import Random
+from typing import get_args
 
 from .cluster import Cluster, Process, stop_processes
 from .leaks import find_leaks
-from .recorder import Recorder
+from .record import EventKind
+from .recorder import Recorder, WebhookFault
 
 RECOVERY_TIMEOUT_SECONDS = 60
 MAX_DAMAGED_COUNT = 2
@@ -101,9 +103,26 @@ class FaultInjector:
             for process in self._cluster.processes:
                 if process.should_run and process.has_exited():
                     last_line = process.log_file.read_text(errors="replace").splitlines()[-1:]
-                    kind = "fault" if process in self._corrupted else "exit"
-                    self._recorder.add_event(kind, f"{process.name} exited: {last_line}")
+                    kind: EventKind = "fault" if process in self._corrupted else "exit"
+                    self._recorder.add_event(kind, f"{process.name} exited: {last_line!s:.300}")
+                    if process in self._corrupted and process.name.startswith("bank:"):
+                        # Only the bank can decide to reset its query budget.
+                        shutil.rmtree(process.data_directory / "query-budget", ignore_errors=True)
                     process.restart()
+
+    async def delete_files(self, processes: list[Process], pattern: str) -> None:
+        """Restarts `processes` without the files in their data directories that match `pattern`."""
+        await stop_processes(processes)
+        for process in processes:
+            paths = list(process.data_directory.glob(pattern))
+            if not paths:
+                raise FileNotFoundError(f"{process.data_directory} has no file {pattern}")
+            for path in paths:
+                path.unlink()
+            self._recorder.add_event("fault", f"{process.name}: delete {pattern}")
+            self._corrupted.add(process)
+            process.restart()
+        await self.wait_for_recovery(processes)
 
     async def wait_for_recovery(self, processes: list[Process]) -> None:
         if unready := await self._cluster.wait_until_ready(processes, RECOVERY_TIMEOUT_SECONDS):
@@ -181,7 +200,7 @@ class FaultInjector:
 
     async def _fail_webhooks(self, random: Random, end_time: float) -> None:
         banks, faults = list(self._cluster.banks), self._recorder.webhook_faults
-        for fault in itertools.cycle(("error", "disconnect", "stall")):
+        for fault in itertools.cycle(get_args(WebhookFault)):
             if self._recorder.get_time() > end_time:
                 return
             bank, duration = random.choice(banks), random.uniform(0.5, 6)

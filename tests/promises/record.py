@@ -9,6 +9,7 @@ Json = dict[str, Any]
 # Maps a bank and a borrower ID to rows of (balance, variable-rate balance, monthly payment).
 Books = dict[str, dict[str, list[list[int]]]]
 Route = Literal["submit", "read", "redeliver", "account", "export", "statement", "jwks"]
+EventKind = Literal["fault", "exit", "not_ready", "leak", "leader"]
 
 FORMAT_VERSION = 1
 
@@ -45,7 +46,7 @@ class Event:
     """A fault, or something that the recorder observed outside the HTTP API."""
 
     time: float
-    kind: Literal["fault", "exit", "not_ready", "leak", "leader"]
+    kind: EventKind
     detail: str
 
 

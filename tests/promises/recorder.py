@@ -8,7 +8,7 @@ from typing import Any, Literal
 import aiohttp
 from aiohttp import web
 
-from .record import Callback, Event, Exchange, Json, Record, Route
+from .record import Callback, Event, EventKind, Exchange, Json, Record, Route
 
 REQUEST_TIMEOUT = aiohttp.ClientTimeout(total=15)
 WEBHOOK_STALL_SECONDS = 2
@@ -40,9 +40,7 @@ class Recorder:
     def get_time(self) -> float:
         return time.monotonic() + self._clock_offset
 
-    def add_event(
-        self, kind: Literal["fault", "exit", "not_ready", "leak", "leader"], detail: str
-    ) -> None:
+    def add_event(self, kind: EventKind, detail: str) -> None:
         self.record.events.append(Event(self.get_time(), kind, detail))
         print(f"{time.strftime('%H:%M:%S')} {kind}: {detail}", flush=True)
 

@@ -4,6 +4,7 @@ import asyncio
 import os
 import signal
 import socket
+from collections.abc import Awaitable, Callable
 from dataclasses import dataclass
 from pathlib import Path
 from random import Random
@@ -36,8 +37,8 @@ class Options:
     rate: float
 
 
-async def record_run(options: Options) -> Record:
-    """Runs a cluster under load and faults, and returns what happened."""
+async def record_run(options: Options, scenario: Callable[["Run"], Awaitable[None]]) -> Record:
+    """Runs `scenario` on a new cluster, reads the history back, and returns what happened."""
     random = Random(options.seed)
     workload = Workload(random, BANK_COUNT)
     workload.write_books(options.directory / "positions")
@@ -59,7 +60,7 @@ async def record_run(options: Options) -> Record:
         ]
         async with start_cluster(options.binary, options.directory, arguments, session) as cluster:
             await recorder.register_banks(cluster.banks)
-            await Run(options, random, workload, cluster, recorder).run_phases()
+            await Run(options, random, workload, cluster, recorder).run_scenario(scenario)
         await server.cleanup()
     return record
 
@@ -81,7 +82,7 @@ class Run:
         patterns = build_patterns(workload.canary_amounts, BORROWER_PREFIX)
         self._faults = FaultInjector(cluster, recorder, options.directory, patterns)
 
-    async def run_phases(self) -> None:
+    async def run_scenario(self, scenario: Callable[["Run"], Awaitable[None]]) -> None:
         try:
             async with asyncio.TaskGroup() as tasks:
                 monitors = [
@@ -90,17 +91,29 @@ class Run:
                 ]
                 await self._clients.retry_request("jwks", next(iter(self._cluster.banks)))
                 await self._faults.back_up_all()
-                await self._run_with_members_down()
-                await self._run_with_random_faults()
-                await self._run_without_faults()
+                await scenario(self)
                 await self._audit_each_leader()
                 for monitor in monitors:
                     monitor.cancel()
         except* TimeoutError as errors:
-            for error in errors.exceptions:
-                self._recorder.add_event("not_ready", str(error))
+            self._recorder.add_event("not_ready", f"the run ended early: {errors.exceptions}")
         await stop_processes(self._cluster.processes)
         await asyncio.gather(*map(self._faults.scan_for_leaks, self._cluster.processes))
+
+    async def run_all_phases(self) -> None:
+        await self._run_with_members_down()
+        await self._run_with_random_faults()
+        await self._run_without_faults()
+
+    async def delete_after_snapshot(self, pattern: str) -> None:
+        """Deletes the files that match `pattern` on two replicas, once they have snapshots."""
+        self._start_phase("deletion")
+        replicas = self._cluster.list_processes("ledger:")[:2]
+        while not all(any(item.data_directory.rglob("snapshot.v1")) for item in replicas):
+            await self._clients.generate_load(self._options.rate, 1, is_varied=False)
+        await self._clients.resolve_unanswered()
+        await self._wait_for_callbacks()
+        await self._faults.delete_files(replicas, pattern)
 
     def _start_phase(self, name: str) -> None:
         self._recorder.phase = name
@@ -119,13 +132,16 @@ class Run:
         await self._wait_for_callbacks()
 
     async def _run_with_members_down(self) -> None:
-        """Kills one member of every group under load, then a second one."""
+        """Kills one member of every group under load, then a second one.
+
+        At the default duration this lasts until the replicas have taken their first snapshots.
+        """
         groups = [
             self._random.sample(self._cluster.list_processes(f"worker:{group}:"), 2)
             for group in range(GROUP_COUNT)
         ]
         await self._faults.wait_for_recovery(self._cluster.processes)
-        for index, (phase, duration_fraction) in enumerate([("one_down", 0.2), ("two_down", 0.05)]):
+        for index, (phase, duration_fraction) in enumerate([("one_down", 0.3), ("two_down", 0.05)]):
             self._start_phase(phase)
             load = asyncio.create_task(self._generate_plain_load(duration_fraction))
             await asyncio.sleep(0.5)
@@ -140,7 +156,7 @@ class Run:
 
     async def _run_with_random_faults(self) -> None:
         self._start_phase("random_faults")
-        duration = self._options.duration * 0.7
+        duration = self._options.duration * 0.6
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self._faults.inject_faults(Random(self._random.random()), duration))
             await self._clients.generate_load(self._options.rate, duration, is_varied=True)

@@ -1,0 +1,226 @@
+"""The checker accepts a correct record, and rejects each kind of wrong one."""
+
+import base64
+import json
+from collections.abc import Callable
+from dataclasses import replace
+from datetime import UTC, datetime
+from pathlib import Path
+from typing import Any
+
+import jwt
+import pytest
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
+from jwt.algorithms import OKPAlgorithm
+from standardwebhooks.webhooks import Webhook
+
+from .checks import find_violations
+from .history import History
+from .leaks import build_patterns, find_leaks
+from .oracle import MODULUS, derive_mask
+from .record import Callback, Event, Exchange, Json, Record, Route
+
+GROUP_KEY = Ed25519PrivateKey.from_private_bytes(bytes(32))
+WEBHOOK_SECRET = f"whsec_{base64.b64encode(bytes(24)).decode()}"
+VERDICT_KEY = "11" * 32
+BANK = "bank-00"
+POLICY = {
+    "digest": "aa",
+    "max_dti_bps": 4300,
+    "max_exposure_months": 60,
+    "min_passed_scenarios": 1,
+    "scenarios": [{"rate_shock_bps": 200, "max_dti_bps": 4300}],
+}
+# With the position in `build_record`, the payments are exactly 43% of the income.
+APPLICATION = {
+    "monthly_income_cents": 100_000,
+    "requested_amount_cents": 0,
+    "monthly_payment_cents": 40_000,
+}
+REQUEST = {"borrower_id": "b", "contributors": [BANK], "application": APPLICATION}
+VERDICT = {"approved": False, "dti_ok": True, "exposure_ok": True, "stress_ok": False}
+
+
+def format_time(seconds: float) -> str:
+    return datetime.fromtimestamp(seconds, UTC).isoformat()
+
+
+QUEUED = {
+    "job_id": "job",
+    "state": "queued",
+    "deadline": format_time(103),
+    "fee": "held",
+    "fee_cents": 25,
+}
+EXPIRED = {**QUEUED, "state": "expired", "fee": "refunded", "decided_at": format_time(102.9)}
+
+
+def build_success(key: Ed25519PrivateKey = GROUP_KEY, bits: int = 3, **changes: Any) -> Json:
+    mask, commitment = derive_mask(VERDICT_KEY, 0, 0)
+    signing_key = jwt.PyJWK(OKPAlgorithm.to_jwk(key, as_dict=True))
+    payload = {
+        "job_id": "job",
+        "state": "succeeded",
+        "deadline": QUEUED["deadline"],
+        "submitter": BANK,
+        "contributors": [BANK],
+        "policy_digest": "aa",
+        "group": 0,
+        "attempt": 0,
+        "mask_commitment": commitment,
+        "masked_verdict": f"{(mask + bits) % MODULUS:016x}",
+    }
+    return {
+        **QUEUED,
+        "state": "succeeded",
+        "fee": "charged",
+        "decided_at": format_time(100.5),
+        "verdict": VERDICT,
+        "verdict_key": VERDICT_KEY,
+        "receipt": jwt.encode(payload, signing_key, "EdDSA", headers={"kid": "group-0"}),
+        **changes,
+    }
+
+
+def build_exchange(
+    route: Route, time: float, status: int, response: Any, **changes: Any
+) -> Exchange:
+    subject, request = ("key", REQUEST) if route == "submit" else ("job", None)
+    exchange = Exchange(
+        route, BANK, subject, request, time, time + 0.1, status, response, "one_down"
+    )
+    return replace(exchange, **changes)
+
+
+def build_callback(document: Json, time: float, separator: str = ",") -> Callback:
+    body = json.dumps(document, separators=(separator, ":"))
+    timestamp = datetime.fromtimestamp(int(time), UTC)
+    headers = {
+        "webhook-id": document["job_id"],
+        "webhook-timestamp": str(int(time)),
+        "webhook-signature": Webhook(WEBHOOK_SECRET).sign(document["job_id"], timestamp, body),
+    }
+    return Callback(BANK, headers, body, time, is_accepted=True)
+
+
+def build_account(held: int = 0, charged: int = 0, refunded: int = 0) -> Json:
+    counts = {"held": held, "charged": charged, "refunded": refunded}
+    amounts = {f"{name}_cents": 25 * count for name, count in counts.items()}
+    return amounts | {f"{name}_count": count for name, count in counts.items()}
+
+
+def build_record(result: Json | None = None, callback_time: float = 101) -> Record:
+    """Returns a run with one job, which is submitted at time 100 and has its deadline at 103."""
+    result = result or build_success()
+    key = OKPAlgorithm.to_jwk(GROUP_KEY.public_key(), as_dict=True) | {"kid": "group-0"}
+    exchanges = [
+        build_exchange("jwks", 99, 200, {"keys": [key]}),
+        build_exchange("submit", 100, 202, QUEUED),
+        build_exchange("account", 100.2, 200, build_account(held=1)),
+        build_exchange("read", 100.3, 200, {**QUEUED, "state": "leased"}),
+        build_exchange("export", 110, 200, [result]),
+    ]
+    books = {BANK: {"b": [[500, 500, 1000], [0, 0, 2000]]}}
+    callbacks = [build_callback(result, callback_time)]
+    return Record(books, POLICY, {BANK: WEBHOOK_SECRET}, exchanges, callbacks)
+
+
+def extend_record(*items: Exchange | Callback | Event, record: Record | None = None) -> Record:
+    record = record or build_record()
+    record.exchanges += [item for item in items if isinstance(item, Exchange)]
+    record.callbacks += [item for item in items if isinstance(item, Callback)]
+    record.events += [item for item in items if isinstance(item, Event)]
+    return record
+
+
+def add_exchange(route: Route, time: float, status: int, response: Any, **changes: Any) -> Record:
+    return extend_record(build_exchange(route, time, status, response, **changes))
+
+
+def add_second_job() -> Record:
+    """The second job has the first one's signature."""
+    return add_exchange("submit", 102, 202, build_success(job_id="other"), subject="other-key")
+
+
+OTHER_REQUEST = {**REQUEST, "borrower_id": "c"}
+APPROVAL = dict.fromkeys(VERDICT, True)
+OTHER_KEY = Ed25519PrivateKey.from_private_bytes(bytes([1] * 32))
+WRONG_RECORDS: dict[str, Callable[[], Record]] = {
+    "P1 lost job": lambda: add_exchange("read", 100.2, 404, {}),
+    "P1 missing from an export": lambda: add_exchange("export", 111, 200, []),
+    "P1 admitted again": lambda: add_exchange(
+        "submit", 100.1, 202, {**QUEUED, "deadline": format_time(103.1)}
+    ),
+    "P2 two terminal states": lambda: add_exchange("read", 104, 200, EXPIRED),
+    "P2 expired with a receipt": lambda: build_record({**EXPIRED, "receipt": "a.b.cc"}, 103),
+    "P3 late success": lambda: build_record(build_success(decided_at=format_time(103)), 104),
+    "P3 backdated success": lambda: extend_record(
+        build_exchange("read", 103.1, 200, {**QUEUED, "state": "leased"}),
+        record=build_record(callback_time=104),
+    ),
+    "P3 early expiry": lambda: build_record({**EXPIRED, "decided_at": format_time(101)}),
+    "P4 different repeat": lambda: extend_record(build_callback(build_success(), 102, ", ")),
+    "P4 no callback": lambda: replace(build_record(), callbacks=[]),
+    "P4 wrong signature": lambda: replace(build_record(), webhook_secrets={BANK: "whsec_AAAB"}),
+    "P5 wrong key": lambda: build_record(build_success(OTHER_KEY)),
+    "P5 other verdict signed": lambda: build_record(build_success(bits=7)),
+    "P5 other policy signed": lambda: replace(build_record(), policy={**POLICY, "digest": "bb"}),
+    "P6 stored input": lambda: extend_record(Event(105, "leak", "a file has an amount")),
+    "P6 read by another bank": lambda: add_exchange("read", 102, 200, build_success(), bank="x"),
+    "P7 stale after a callback": lambda: add_exchange("read", 102, 200, QUEUED),
+    "P7 queued after leased": lambda: add_exchange("read", 100.5, 200, QUEUED),
+    "P8 refusal below the admitted load": lambda: add_exchange("submit", 101, 429, {}, subject="k"),
+    "P8 late callback": lambda: build_record(callback_time=103.5),
+    "P9 both": lambda: add_exchange("account", 105, 200, build_account(charged=1, refunded=1)),
+    "P9 neither": lambda: add_exchange("account", 105, 200, build_account()),
+    "P9 still held": lambda: add_exchange("account", 105, 200, build_account(held=1)),
+    "P9 refunded success": lambda: build_record(build_success(fee="refunded")),
+    "P10 repeated nonce": add_second_job,
+    "verdicts wrong bit": lambda: build_record(build_success(bits=7, verdict=APPROVAL)),
+    "idempotency two bodies": lambda: add_exchange(
+        "submit", 100.1, 202, QUEUED, request=OTHER_REQUEST
+    ),
+    "idempotency refused retry": lambda: add_exchange("submit", 102, 429, {}),
+    "idempotency false conflict": lambda: add_exchange("submit", 102, 422, {}),
+    "idempotency refused but saved": lambda: extend_record(
+        build_callback({**EXPIRED, "job_id": "refused"}, 104)
+    ),
+    "recovery crash": lambda: extend_record(Event(101, "exit", "worker:0:0 exited")),
+    "recovery internal error": lambda: add_exchange("read", 102, 500, {}),
+}
+
+
+def test_correct_record_passes_after_saving(tmp_path: Path) -> None:
+    record = extend_record(
+        build_exchange("submit", 100.05, 422, {}, request=OTHER_REQUEST),
+        build_exchange("read", 100.35, 200, QUEUED),
+        build_exchange("read", 102, 404, {}, bank="bank-01"),
+        build_exchange("submit", 104, 202, build_success()),
+        build_exchange("account", 105, 200, build_account(charged=1)),
+        build_callback(build_success(), 106),
+    )
+    record.save(tmp_path / "record.json")
+    assert find_violations(History(Record.load(tmp_path / "record.json"))) == {}
+
+
+@pytest.mark.parametrize("name", WRONG_RECORDS)
+def test_wrong_record_is_rejected(name: str) -> None:
+    assert name.split()[0] in find_violations(History(WRONG_RECORDS[name]()))
+
+
+@pytest.mark.parametrize(
+    "content",
+    [
+        b"income=9876543210,",
+        bytes.fromhex("ea16b04c02") + bytes(4096),
+        bytes.fromhex("000000024cb016ea"),
+        bytes.fromhex("eaadc0e524"),
+        b"borrower-1",
+    ],
+    ids=["decimal", "little-endian", "big-endian", "varint", "borrower ID"],
+)
+def test_planted_leak_is_found(tmp_path: Path, content: bytes) -> None:
+    patterns = build_patterns([9876543210], "borrower-")
+    (tmp_path / "clean").write_bytes(b"9876543211")
+    (tmp_path / "leaking").write_bytes(b"x" + content)
+    assert len(list(find_leaks(tmp_path, patterns))) == 1
