@@ -8,6 +8,7 @@ use bulwark_protocol::{
     keys::{RootSecret, compute_sha256},
     topology::Topology,
 };
+use rayon::prelude::*;
 use rcgen::{KeyPair, PublicKeyData};
 use zeroize::Zeroizing;
 
@@ -81,13 +82,15 @@ impl PublicBundle {
         topology: &Topology,
         certificates: BTreeMap<NodeId, String>,
     ) -> Result<(), DeployError> {
-        for (node, certificate) in certificates {
-            files::write_file(
-                &self.get_certificate_file(node),
-                &certificate,
-                Access::Public,
-            )?;
-        }
+        certificates
+            .into_par_iter()
+            .try_for_each(|(node, certificate)| {
+                files::write_file(
+                    &self.get_certificate_file(node),
+                    &certificate,
+                    Access::Public,
+                )
+            })?;
         files::write_json(&self.path.join(TOPOLOGY_FILE), topology, Access::Public)
     }
 

@@ -45,7 +45,9 @@ pub fn write_file(path: &Path, content: &str, access: Access) -> Result<(), Depl
     file.write_all(content.as_bytes()).with_path(path)?;
     file.as_file().sync_all().with_path(path)?;
     file.persist(path).with_path(path)?;
-    File::open(directory).and_then(|directory| directory.sync_all()).with_path(directory)
+    File::open(directory)
+        .and_then(|directory| directory.sync_all())
+        .with_path(directory)
 }
 
 /// Replaces `path` atomically with `value` as JSON.

@@ -9,6 +9,7 @@ use bulwark_protocol::{
     ids::NodeId,
     topology::{Topology, split_address},
 };
+use rayon::prelude::*;
 
 use crate::{
     Authority, BankManifest, ClusterManifest, DeployError, Plan, ProcessDirectory, ProcessManifest,
@@ -26,7 +27,8 @@ pub fn initialize_cluster(plan: &Plan, directory: &Path) -> Result<ClusterManife
     files::create_empty_directory(&directory)?;
     // An invalid plan leaves `directory` empty.
     let staging = tempfile::tempdir_in(&directory).with_path(&directory)?;
-    let requests = (plan.processes.iter())
+    // Concurrent fsyncs share journal commits.
+    let requests = (plan.processes.par_iter())
         .map(|process| ProcessDirectory::new(staging.path(), process.name).create(process))
         .collect::<Result<Vec<_>, _>>()?;
     let authority = Authority::create(&staging.path().join(AUTHORITY_DIRECTORY), plan, &requests)?;

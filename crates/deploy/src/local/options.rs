@@ -182,3 +182,55 @@ pub(super) fn plan_group(
     };
     (0..GROUP_SIZE as u8).map(plan_member).collect()
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn every_group_has_distinct_operators_and_guests_in_its_shard() {
+        for (group_count, shard_count, bank_count) in [
+            (2, None, 1),
+            (2, None, 5),
+            (4, Some(2), 7),
+            (3, None, 11),
+            (24, Some(12), 60),
+            (41, None, 60),
+        ] {
+            let options = ClusterOptions {
+                group_count,
+                shard_count,
+                bank_count,
+                ..ClusterOptions::default()
+            };
+            let mut operators = BTreeMap::<_, BTreeMap<_, std::collections::BTreeSet<_>>>::new();
+            for process in options
+                .build_plan(&mut PortReservation::default())
+                .unwrap()
+                .processes
+            {
+                if let NodeId::Worker(worker) = process.name {
+                    operators
+                        .entry(process.shard)
+                        .or_default()
+                        .entry(worker.group)
+                        .or_default()
+                        .insert(process.operator.unwrap());
+                }
+            }
+            assert_eq!(
+                operators.len(),
+                usize::from(shard_count.unwrap_or(group_count.div_ceil(20)))
+            );
+            for groups in operators.values() {
+                for group in groups.values() {
+                    assert_eq!(group.len(), GROUP_SIZE);
+                    assert!(
+                        groups.values().any(|other| other.is_disjoint(group)),
+                        "{options:?}"
+                    );
+                }
+            }
+        }
+    }
+}

@@ -6,17 +6,19 @@
 use std::{
     collections::BTreeSet,
     net::{Ipv4Addr, TcpListener},
-    ops::Range,
+    ops::{Range, RangeInclusive},
+    path::Path,
 };
 
 use bulwark_protocol::ids::NodeId;
 use rand::seq::SliceRandom;
 
-use crate::{DeployError, ProcessPlan};
+use crate::{DeployError, ProcessPlan, error::WithPath, files};
 
 const BLOCK_SIZE: u16 = 64;
-/// Ports 10,240 to 32,767: below the range from which the kernel picks source ports.
-const BLOCK_RANGE: Range<u16> = 160..512;
+/// Ports 10,240 to 65,471.
+const BLOCK_RANGE: Range<u16> = 160..1023;
+const EPHEMERAL_RANGE_FILE: &str = "/proc/sys/net/ipv4/ip_local_port_range";
 
 /// The port blocks of one cluster.
 #[derive(Default)]
@@ -27,6 +29,27 @@ pub(super) struct PortReservation {
 
 fn bind_port(port: u16) -> Option<TcpListener> {
     TcpListener::bind((Ipv4Addr::LOCALHOST, port)).ok()
+}
+
+/// Returns the range from which the kernel picks the source ports of outgoing connections.
+fn read_ephemeral_range() -> Result<RangeInclusive<u16>, DeployError> {
+    let path = Path::new(EPHEMERAL_RANGE_FILE);
+    let text = files::read_text(path)?;
+    match Vec::from_iter(text.split_whitespace().map(str::parse))[..] {
+        [Ok(first_port), Ok(last_port)] => Ok(first_port..=last_port),
+        _ => Err("expected two port numbers").with_path(path),
+    }
+}
+
+/// Returns the first port of every block in random order, with the blocks that overlap
+/// `ephemeral_range` last: an outgoing connection can take such a port before its process listens.
+fn order_blocks(ephemeral_range: &RangeInclusive<u16>) -> Vec<u16> {
+    let mut first_ports = Vec::from_iter(BLOCK_RANGE.map(|block| block * BLOCK_SIZE));
+    first_ports.shuffle(&mut rand::rng());
+    first_ports.sort_by_key(|&port| {
+        port <= *ephemeral_range.end() && port + BLOCK_SIZE > *ephemeral_range.start()
+    });
+    first_ports
 }
 
 impl PortReservation {
@@ -59,9 +82,7 @@ impl PortReservation {
     }
 
     fn reserve_block(&mut self) -> Result<(), DeployError> {
-        let mut blocks = Vec::from_iter(BLOCK_RANGE);
-        blocks.shuffle(&mut rand::rng());
-        for first_port in blocks.into_iter().map(|block| block * BLOCK_SIZE) {
+        for first_port in order_blocks(&read_ephemeral_range()?) {
             let ports = first_port + 1..first_port + BLOCK_SIZE;
             if let Some(guard) = bind_port(first_port)
                 && ports.clone().all(|port| bind_port(port).is_some())
@@ -76,5 +97,54 @@ impl PortReservation {
             BLOCK_RANGE.start * BLOCK_SIZE,
             BLOCK_RANGE.end * BLOCK_SIZE - 1
         )))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use bulwark_protocol::{ids::BankId, topology::split_address};
+
+    use super::*;
+
+    #[test]
+    fn blocks_outside_the_ephemeral_range_come_first() {
+        for (ephemeral_range, outside_count) in [
+            (32_768..=60_999, 421),
+            (16_384..=32_767, 607),
+            (1024..=65_535, 0),
+        ] {
+            let is_outside = |&first_port: &u16| {
+                (first_port..first_port + BLOCK_SIZE).all(|port| !ephemeral_range.contains(&port))
+            };
+            assert_eq!(
+                order_blocks(&ephemeral_range)
+                    .into_iter()
+                    .take_while(is_outside)
+                    .count(),
+                outside_count
+            );
+        }
+    }
+
+    #[test]
+    fn concurrent_reservations_share_no_port() {
+        let reserve_ports = || {
+            let mut reservation = PortReservation::default();
+            let plans = (0..200).map(|bank| {
+                reservation
+                    .plan_process(NodeId::Bank(BankId(bank)))
+                    .unwrap()
+            });
+            let ports = Vec::from_iter(plans.map(|plan| split_address(&plan.address).unwrap().1));
+            (reservation, ports)
+        };
+        let threads = [(); 4].map(|()| std::thread::spawn(reserve_ports));
+        let results = threads.map(|thread| thread.join().unwrap());
+        let ports = results
+            .iter()
+            .flat_map(|(_, ports)| ports)
+            .flat_map(|&port| port..port + 3);
+        assert_eq!(BTreeSet::from_iter(ports).len(), 4 * 200 * 3);
+        assert!(PortReservation::reclaim(results[0].1.iter().copied()).is_none());
     }
 }
