@@ -18,6 +18,7 @@ mod positions;
 mod runtime;
 mod shard;
 mod submission;
+mod throttle;
 mod tls;
 mod validation;
 

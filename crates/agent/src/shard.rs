@@ -23,14 +23,13 @@ use tokio::{
 use crate::{
     ledger::{Ledger, LedgerError},
     ledger_clock::LedgerClock,
+    throttle::Throttle,
 };
 
 /// The interval between reads of the directory while the shard is not ready, or refuses jobs.
 const SHORT_REFRESH_INTERVAL: Duration = Duration::from_millis(250);
 /// The interval otherwise. A stale directory is harmless, since the ledger picks among two candidates.
 const REFRESH_INTERVAL: Duration = Duration::from_secs(2);
-/// How long after a refusal the agent asks for admission before it collects contributions.
-const OVERLOAD_MEMORY: Duration = Duration::from_secs(2);
 /// Bounds the ledger reads that unauthenticated requests for the key set can cause.
 const KEY_REFRESH_INTERVAL: Duration = Duration::from_millis(200);
 
@@ -51,7 +50,7 @@ pub struct Shard {
     pub ledger: Ledger,
     view: watch::Sender<Option<Arc<ShardView>>>,
     job_refused: Notify,
-    refused_at: Mutex<Option<Instant>>,
+    pub throttle: Mutex<Throttle>,
     key_cache: Mutex<KeyCache>,
     is_ready: AtomicBool,
 }
@@ -63,7 +62,7 @@ impl Shard {
             ledger,
             view: watch::Sender::default(),
             job_refused: Notify::new(),
-            refused_at: Mutex::default(),
+            throttle: Throttle::new(Instant::now()).into(),
             key_cache: Mutex::default(),
             is_ready: AtomicBool::new(false),
         }
@@ -123,12 +122,12 @@ impl Shard {
     }
 
     pub fn record_refusal(&self) {
-        *self.refused_at.lock() = Some(Instant::now());
+        self.throttle.lock().handle_refusal(Instant::now());
         self.job_refused.notify_waiters();
     }
 
     pub fn has_recent_refusal(&self) -> bool {
-        (self.refused_at.lock()).is_some_and(|instant| instant.elapsed() < OVERLOAD_MEMORY)
+        self.throttle.lock().is_overloaded(Instant::now())
     }
 
     /// Returns the groups' keys. A key never changes, so the ledger is read only while one is missing.

@@ -154,11 +154,29 @@ impl Submission {
         let shard = self.agent.get_job_shard(self.job_id);
         let block_count = (self.check.policy).count_blocks(self.check.contributors.len());
         let header = self.build_header(shard, block_count).await?;
-        if shard.has_recent_refusal()
-            && let Some(admission) = shard.ledger.check_admission(&header, block_count).await?
-        {
+        if !shard.has_recent_refusal() {
+            return self.collect_and_submit(shard, header, block_count).await;
+        }
+        if let Some(admission) = shard.ledger.check_admission(&header, block_count).await? {
             return resolve_admission(shard, admission);
         }
+        if !shard.throttle.lock().take_token(Instant::now()) {
+            let retry_after_ms = BUSY_RETRY_AFTER_MS;
+            return resolve_admission(shard, Admission::Overloaded { retry_after_ms });
+        }
+        let result = self.collect_and_submit(shard, header, block_count).await;
+        if !matches!(result, Err(SubmitError::Overloaded { .. })) {
+            shard.throttle.lock().return_token();
+        }
+        result
+    }
+
+    async fn collect_and_submit(
+        &self,
+        shard: &Shard,
+        header: JobHeader,
+        block_count: u64,
+    ) -> SubmitResult {
         let find_job = || find_saved_job(shard, self.job_id, self.request_digest);
         let find_job_after_delay = async {
             sleep(LOOKUP_DELAY).await;

@@ -15,7 +15,7 @@ use bulwark_protocol::{
     time::Timestamp,
     wire::{self, DecodeError},
 };
-use fjall::{Database, Keyspace, KeyspaceCreateOptions, PersistMode};
+use fjall::{Database, Keyspace, KeyspaceCreateOptions, PersistMode, config::PartitioningPolicy};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
@@ -23,7 +23,7 @@ use crate::config::QueryBudgetConfig;
 
 /// The name holds the version of the stored format.
 const KEYSPACE_NAME: &str = "buckets-v1";
-const CACHE_BYTES: u64 = 8 << 20;
+const CACHE_BYTES: u64 = 32 << 20;
 const MEMTABLE_BYTES: u64 = 8 << 20;
 const REOPEN_DELAY: Duration = Duration::from_millis(500);
 /// Jobs per bucket whose retries are recognized.
@@ -86,7 +86,13 @@ impl Store {
     fn open(directory: &Path) -> Result<Self, BudgetError> {
         let builder = Database::builder(directory).cache_size(CACHE_BYTES);
         let database = builder.worker_threads(1).open()?;
-        let get_options = || KeyspaceCreateOptions::default().max_memtable_size(MEMTABLE_BYTES);
+        // An unpartitioned filter outgrows the cache, and is then read from disk for every lookup.
+        let get_options = || {
+            KeyspaceCreateOptions::default()
+                .max_memtable_size(MEMTABLE_BYTES)
+                .filter_block_partitioning_policy(PartitioningPolicy::all(true))
+                .index_block_partitioning_policy(PartitioningPolicy::all(true))
+        };
         Ok(Self {
             buckets: database.keyspace(KEYSPACE_NAME, get_options)?,
             database,

@@ -38,6 +38,9 @@ type LoadResult = Result<Arc<Book>, CsvError>;
 
 /// How long lookups wait for a new file. After that they use the previous book until it is loaded.
 const MAX_LOAD_WAIT: Duration = Duration::from_millis(250);
+/// An error can be transient, so after this long an unchanged file is read again.
+const ERROR_LIFETIME: Duration = Duration::from_secs(2);
+const MAX_READ_COUNT: usize = 3;
 
 /// A read of the file that is in progress.
 #[derive(Clone)]
@@ -46,9 +49,22 @@ struct Load {
     result: Shared<BoxFuture<'static, LoadResult>>,
 }
 
+struct Loaded {
+    version: FileVersion,
+    result: LoadResult,
+    finished_at: Instant,
+}
+
+impl Loaded {
+    fn is_current(&self, version: FileVersion) -> bool {
+        self.version == version
+            && (self.result.is_ok() || self.finished_at.elapsed() < ERROR_LIFETIME)
+    }
+}
+
 #[derive(Default)]
 struct State {
-    loaded: Option<(FileVersion, LoadResult)>,
+    loaded: Option<Loaded>,
     load: Option<Load>,
 }
 
@@ -74,11 +90,9 @@ impl CsvFile {
         let (load, previous_book) = {
             let mut state = self.state.lock();
             let previous_book = match &state.loaded {
-                Some((loaded_version, result)) if *loaded_version == version => {
-                    return result.clone();
-                }
-                Some((_, Ok(book))) => Some(book.clone()),
-                _ => None,
+                Some(loaded) if loaded.is_current(version) => return loaded.result.clone(),
+                Some(loaded) => loaded.result.clone().ok(),
+                None => None,
             };
             let load = state.load.get_or_insert_with(|| self.start_load(version));
             (load.clone(), previous_book)
@@ -95,10 +109,14 @@ impl CsvFile {
         let (path, state) = (self.path.clone(), self.state.clone());
         let (sender, receiver) = oneshot::channel();
         tokio::task::spawn_blocking(move || {
-            let result = read_unchanged_file(&path, version);
+            let (version, result) = read_stable_file(&path, version);
             tracing::info!(path = %path.display(), is_valid = result.is_ok(), "read positions file");
             let next_state = State {
-                loaded: Some((version, result.clone())),
+                loaded: Some(Loaded {
+                    version,
+                    result: result.clone(),
+                    finished_at: Instant::now(),
+                }),
                 load: None,
             };
             let previous_state = std::mem::replace(&mut *state.lock(), next_state);
@@ -115,12 +133,23 @@ impl CsvFile {
     }
 }
 
-fn read_unchanged_file(path: &Path, version: FileVersion) -> LoadResult {
-    let book = Book::read(path);
-    if get_file_version(path)? != version {
-        return Err(CsvError::new(path, "the file changed while it was read"));
+/// Reads the file again if it changes meanwhile. Returns the version that was read.
+fn read_stable_file(path: &Path, mut version: FileVersion) -> (FileVersion, LoadResult) {
+    for _ in 0..MAX_READ_COUNT {
+        let book = Book::read(path);
+        match get_file_version(path) {
+            Ok(next_version) if next_version == version => return (version, book.map(Arc::new)),
+            Ok(next_version) => version = next_version,
+            Err(error) => return (version, Err(error)),
+        }
     }
-    book.map(Arc::new)
+    (
+        version,
+        Err(CsvError::new(
+            path,
+            "the file keeps changing while it is read",
+        )),
+    )
 }
 
 #[cfg(test)]
