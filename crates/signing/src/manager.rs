@@ -75,6 +75,9 @@ pub struct KeyManager {
     repair: Option<RepairTarget>,
     /// By the index of the member under repair.
     repair_helpers: BTreeMap<u8, RepairHelper>,
+    /// The newest delta that came before its session's request, by target and helper. Only a request
+    /// starts a session: if deltas did, those of two sessions would restart each other without end.
+    early_deltas: BTreeMap<(u8, u8), (RepairSession, Zeroizing<Vec<u8>>)>,
     next_retry_ms: u64,
     actions: VecDeque<KeyAction>,
 }
@@ -90,6 +93,7 @@ impl KeyManager {
             generation_deadline_ms: 0,
             repair: None,
             repair_helpers: BTreeMap::new(),
+            early_deltas: BTreeMap::new(),
             next_retry_ms: 0,
             actions: VecDeque::new(),
         }
@@ -175,7 +179,6 @@ impl KeyManager {
                 self.join_repair(session, rng)
             }
             Payload::RepairDelta(session, delta) if session.helpers.contains(&peer) => {
-                self.join_repair(session, rng)?;
                 self.handle_delta(peer, session, &Zeroizing::new(delta))
             }
             Payload::RepairSigma(session, sigma) if session.helpers.contains(&peer) => {
@@ -277,6 +280,12 @@ impl KeyManager {
                 self.send(*peer, Payload::RepairDelta(session, delta.clone()));
             }
         }
+        for peer in session.helpers {
+            if let Some((early_session, delta)) = self.early_deltas.remove(&(session.target, peer))
+            {
+                self.handle_delta(peer, early_session, &delta)?;
+            }
+        }
         Ok(())
     }
 
@@ -286,9 +295,13 @@ impl KeyManager {
         session: RepairSession,
         delta: &[u8],
     ) -> Result<(), SigningError> {
-        if let Some(helper) = self.repair_helpers.get_mut(&session.target)
-            && let Some(sigma) = helper.handle_delta(peer, delta)?
-        {
+        let helper = self.repair_helpers.get_mut(&session.target);
+        let Some(helper) = helper.filter(|helper| helper.session == session) else {
+            self.early_deltas
+                .insert((session.target, peer), (session, delta.to_vec().into()));
+            return Ok(());
+        };
+        if let Some(sigma) = helper.handle_delta(peer, delta)? {
             self.send(session.target, Payload::RepairSigma(session, sigma));
         }
         Ok(())
