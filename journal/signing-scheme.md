@@ -45,3 +45,8 @@ All five must hold shares of the same key before anyone uses it, and any of them
 
 Repair uses the library's repairable threshold scheme with three random helpers per attempt, and checks the result against the
 member's registered verifying share. It does not refresh shares; the threat model states the consequence.
+
+The first repair protocol let a helper's delta start a session at another helper, to tolerate reordering. Its unit tests passed,
+but about 6% of the simulator's seeds ran out of memory: with any delay above the 250 ms retry interval, two sessions overlapped
+and restarted each other, each restart sending two more deltas. Now only the target's request starts a session, and an early
+delta waits for it.

@@ -84,7 +84,7 @@ impl Agent {
     }
 
     pub fn build_document(&self, record: &JobRecord) -> Result<JobDocument, UnmaskError> {
-        JobDocument::build(record, self.secret.derive_verdict_key(record.header.job_id))
+        JobDocument::build(record, self.secret.derive_verdict_key(&record.header))
     }
 
     pub fn seal_application(
@@ -92,10 +92,7 @@ impl Agent {
         header: &JobHeader,
         amounts: [u64; VALUE_COUNT],
     ) -> Result<SealedInput, SealError> {
-        let (topology, key) = (
-            self.get_topology(),
-            self.secret.derive_verdict_key(header.job_id),
-        );
+        let (topology, key) = (self.get_topology(), self.secret.derive_verdict_key(header));
         (self.sealer.lock()).seal_application(&topology, header, amounts, &key, &mut rand::rng())
     }
 

@@ -12,6 +12,7 @@ use zeroize::{ZeroizeOnDrop, Zeroizing};
 
 use crate::{
     ids::{Digest, JobId, PublicKey},
+    job::JobHeader,
     verdict::VerdictKey,
 };
 
@@ -75,9 +76,18 @@ impl RootSecret {
         Digest(*self.derive_bytes("bulwark v1 request digest", &input))
     }
 
-    /// Returns the key that unmasks the verdict of the bank's job `job_id`.
-    pub fn derive_verdict_key(&self, job_id: JobId) -> VerdictKey {
-        VerdictKey::from_bytes(*self.derive_bytes("bulwark v1 verdict key", &job_id.0))
+    /// Returns the key that unmasks the verdict of the bank's job `header`.
+    ///
+    /// It depends on the request and the deadline too, because a job ID can be used again once
+    /// the ledger has pruned its job, and a mask must never be opened twice.
+    pub fn derive_verdict_key(&self, header: &JobHeader) -> VerdictKey {
+        let input = [
+            &header.job_id.0[..],
+            &header.request_digest.0,
+            &header.deadline.0.to_be_bytes(),
+        ]
+        .concat();
+        VerdictKey::from_bytes(*self.derive_bytes("bulwark v1 verdict key", &input))
     }
 
     /// Returns a bank's `verifying_key` for the topology.

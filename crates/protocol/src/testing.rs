@@ -129,8 +129,7 @@ impl TestCluster {
         rng: &mut impl CryptoRng,
     ) -> Result<Job, SealError> {
         const UNKNOWN_BANK: &str = "the header names banks of the cluster";
-        let verdict_key =
-            self.secrets[&NodeId::Bank(header.submitter)].derive_verdict_key(header.job_id);
+        let verdict_key = self.secrets[&NodeId::Bank(header.submitter)].derive_verdict_key(&header);
         let sealer = self.sealers.get_mut(&header.submitter).expect(UNKNOWN_BANK);
         let application =
             sealer.seal_application(&self.topology, &header, application, &verdict_key, rng)?;

@@ -7,7 +7,7 @@ use bulwark_protocol::{
     MAX_AMOUNT_CENTS,
     document::{JobDocument, VerifyError},
     ids::{BankId, Digest, GroupId, JobId, NodeId, PublicKey, WorkerId},
-    job::{Job, MAX_SEALED_INPUT_BYTES, Outcome, SignedResult},
+    job::{Job, JobHeader, MAX_SEALED_INPUT_BYTES, Outcome, SignedResult},
     keys::RootSecret,
     ledger_api::{JobRecord, JobState},
     policy::{Policy, PolicyFile},
@@ -185,8 +185,7 @@ fn document_verifies_only_as_signed() {
         fee_cents: 25,
         state,
     };
-    let document =
-        JobDocument::build(&record, secret.derive_verdict_key(record.header.job_id)).unwrap();
+    let document = JobDocument::build(&record, secret.derive_verdict_key(&record.header)).unwrap();
     let document: JobDocument =
         serde_json::from_str(&serde_json::to_string(&document).unwrap()).unwrap();
     let verdict = Verdict {
@@ -207,8 +206,13 @@ fn document_verifies_only_as_signed() {
         ..document.clone()
     };
     assert_eq!(changed.verify(&jwks), Err(VerifyError::Mismatch("verdict")));
+    // A job that reuses a pruned job's ID has other masks.
+    let later_header = JobHeader {
+        deadline: Timestamp(9000),
+        ..record.header
+    };
     let changed = JobDocument {
-        verdict_key: Some(secret.derive_verdict_key(JobId([8; 16]))),
+        verdict_key: Some(secret.derive_verdict_key(&later_header)),
         ..document.clone()
     };
     assert_eq!(changed.verify(&jwks), Err(UnmaskError::WrongKey.into()));

@@ -142,8 +142,7 @@ impl World {
             }
             _ => {}
         }
-        let verdict_key =
-            cluster.secrets[&NodeId::Bank(submitter)].derive_verdict_key(job.header.job_id);
+        let verdict_key = cluster.secrets[&NodeId::Bank(submitter)].derive_verdict_key(&job.header);
         TestJob {
             job: job.into(),
             verdict_key,

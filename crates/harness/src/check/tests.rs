@@ -86,8 +86,7 @@ impl Fixture {
     }
 
     fn build_document(&self, state: JobState) -> JobDocument {
-        let key =
-            self.cluster.secrets[&NodeId::Bank(BANK)].derive_verdict_key(self.record.header.job_id);
+        let key = self.cluster.secrets[&NodeId::Bank(BANK)].derive_verdict_key(&self.record.header);
         JobDocument::build(
             &JobRecord {
                 state,
