@@ -59,6 +59,8 @@ pub enum KeyAction {
     Register(GroupKey),
 }
 
+type EarlyDelta = (RepairSession, Zeroizing<Vec<u8>>);
+
 enum Registration {
     Unknown,
     Absent,
@@ -77,7 +79,7 @@ pub struct KeyManager {
     repair_helpers: BTreeMap<u8, RepairHelper>,
     /// The newest delta that came before its session's request, by target and helper. Only a request
     /// starts a session: if deltas did, those of two sessions would restart each other without end.
-    early_deltas: BTreeMap<(u8, u8), (RepairSession, Zeroizing<Vec<u8>>)>,
+    early_deltas: BTreeMap<(u8, u8), EarlyDelta>,
     next_retry_ms: u64,
     actions: VecDeque<KeyAction>,
 }
