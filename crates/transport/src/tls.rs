@@ -239,7 +239,7 @@ impl Identity {
 /// A client that only waits for long polls sends nothing, so only keepalive probes tell it that the
 /// server dropped the connection during a partition.
 fn configure_socket(socket: &TcpStream, has_long_polls: bool) -> io::Result<()> {
-    let idle_time = Duration::from_secs(if has_long_polls { 1 } else { 15 });
+    let idle_time = Duration::from_secs(if has_long_polls { 4 } else { 15 });
     let socket = SockRef::from(socket);
     socket.set_tcp_nodelay(true)?;
     socket.set_tcp_keepalive(
