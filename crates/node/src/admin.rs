@@ -11,7 +11,8 @@ use std::{
 use axum::{Router, http::StatusCode, routing::get};
 use metrics_exporter_prometheus::{PrometheusBuilder, PrometheusHandle};
 use tokio::net::TcpListener;
-use tokio_util::sync::CancellationToken;
+
+use crate::NodeContext;
 
 const HISTOGRAM_BUCKETS: [f64; 13] = [
     0.001, 0.0025, 0.005, 0.01, 0.025, 0.05, 0.1, 0.25, 0.5, 1.0, 2.5, 5.0, 10.0,
@@ -55,9 +56,10 @@ pub(crate) fn install_recorder() -> anyhow::Result<PrometheusHandle> {
 pub(crate) fn spawn_server(
     listener: TcpListener,
     metrics: PrometheusHandle,
-    readiness: Readiness,
-    shutdown: CancellationToken,
+    context: &NodeContext,
 ) {
+    let (readiness, shutdown) = (context.readiness.clone(), context.shutdown.clone());
+    let topology = context.topology.clone();
     let get_readiness = async move || {
         if readiness.is_ready() && !shutdown.is_cancelled() {
             (StatusCode::OK, "ready\n")
@@ -67,6 +69,7 @@ pub(crate) fn spawn_server(
     };
     let render_metrics = async move || {
         metrics_process::Collector::default().collect();
+        metrics::gauge!("bulwark_topology_revision").set(topology.borrow().revision as f64);
         metrics.render()
     };
     let router = Router::new()

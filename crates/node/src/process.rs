@@ -78,12 +78,7 @@ where
     let context = NodeContext::open(file)?;
     let shutdown = context.shutdown.clone();
     let listener = bind_listener(context.config.admin_address).context("invalid admin_address")?;
-    admin::spawn_server(
-        listener,
-        metrics,
-        context.readiness.clone(),
-        shutdown.clone(),
-    );
+    admin::spawn_server(listener, metrics, &context);
     tracing::info!(node = %context.config.node, version = env!("CARGO_PKG_VERSION"), "started");
     let mut role = tokio::spawn(run_role(context));
     tokio::select! {

@@ -111,8 +111,10 @@ async fn run_phases(world: Arc<World>) -> Summary {
 /// Under arbitrary faults, many timeouts are so short that the job finishes near its cut-off.
 async fn submit_random_jobs(world: &World, agents: &[Agent], is_tolerated: bool) {
     let random = &world.random;
+    // Bursts fill queues and empty pools, which steady arrivals do not.
+    let burst_interval_ms = random.pick_from(&[1, 1, 250, 2000]);
     let submit_later = async |index: u64| {
-        sleep_ms(random.draw_in(0..=FAULT_PHASE_MS)).await;
+        sleep_ms(random.draw_in(0..=FAULT_PHASE_MS) / burst_interval_ms * burst_interval_ms).await;
         let is_short = !is_tolerated && random.draw_bool(0.5);
         let timeout_ms = if is_short {
             random.draw_in(200..=900)
