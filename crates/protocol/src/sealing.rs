@@ -3,6 +3,9 @@
 //! A [`SealedInput`] is an encoded envelope followed by the bank's Ed25519 signature. Each share is
 //! encrypted with AES-256-GCM under a key agreed between a temporary X25519 key of the agent and
 //! the worker's sealing key. Both sides cache that key, so a share costs no public-key operation.
+//!
+//! The bank certifies its temporary key, so a share that decrypts comes from that bank or from the
+//! recipient's own operator. The envelope's signature excludes the latter; one member checks it.
 
 mod sealer;
 mod unsealer;
@@ -18,7 +21,7 @@ use zeroize::{ZeroizeOnDrop, Zeroizing};
 
 pub use self::{
     sealer::{SealError, Sealer},
-    unsealer::{InputShares, UnsealError, Unsealer},
+    unsealer::{InputShares, UnsealError, Unsealer, verify_signatures},
 };
 use crate::{
     GROUP_SIZE,
@@ -58,6 +61,8 @@ impl Source {
 struct Envelope {
     version: u8,
     sender_key: PublicKey,
+    /// The bank's signature of `sender_key`.
+    key_signature: Bytes,
     /// Random, and the same for every recipient, since each recipient has its own key.
     nonce: [u8; NONCE_LEN],
     /// In the order of the header's candidates.
@@ -70,6 +75,16 @@ struct CandidateShares {
     mask_digests: Vec<[Digest; GROUP_SIZE]>,
     /// An encrypted [`MemberShares`] for each member.
     ciphertexts: [Bytes; GROUP_SIZE],
+}
+
+impl CandidateShares {
+    /// Returns the associated data of each ciphertext, which also authenticates `mask_digests`.
+    fn compute_associated_data(&self, binding: &[u8; 32]) -> [u8; 32] {
+        blake3::derive_key(
+            "bulwark v1 share context",
+            &wire::encode(&(binding, &self.mask_digests)),
+        )
+    }
 }
 
 #[derive(Serialize, Deserialize, ZeroizeOnDrop)]
@@ -96,6 +111,10 @@ impl MemberShares {
 
 fn build_signed_message(binding: &[u8; 32], envelope: &[u8]) -> [u8; 32] {
     blake3::keyed_hash(binding, envelope).into()
+}
+
+fn build_key_message(sender_key: &PublicKey) -> [u8; 32] {
+    blake3::derive_key("bulwark v1 sender key", &sender_key.0)
 }
 
 /// The public context of one share key.

@@ -12,7 +12,7 @@ use bulwark_protocol::{
     ledger_api::{JobRecord, JobState},
     policy::{Policy, PolicyFile},
     receipt::{Jwks, ReceiptError, build_signing_input},
-    sealing::{InputShares, SealError, UnsealError, Unsealer},
+    sealing::{InputShares, SealError, Sealer, UnsealError, Unsealer, verify_signatures},
     testing::TestCluster,
     time::Timestamp,
     verdict::{UnmaskError, Verdict},
@@ -113,12 +113,34 @@ fn contributions_cannot_be_replayed_or_altered() {
     for (index, apply_change) in changes.into_iter().enumerate() {
         let mut changed_job = job.clone();
         apply_change(&mut changed_job);
-        let result = unseal_job(&cluster, &changed_job, 0, 1, 0);
+        let result = verify_signatures(&cluster.topology, &changed_job);
         assert!(
             matches!(result, Err(UnsealError::Invalid(_))),
             "change {index}"
         );
+        assert!(
+            unseal_job(&cluster, &changed_job, 0, 1, 0).is_err(),
+            "change {index}"
+        );
     }
+    assert_eq!(verify_signatures(&cluster.topology, &job), Ok(()));
+}
+
+#[test]
+fn a_share_under_an_uncertified_key_is_invalid() {
+    let (cluster, mut job, mut rng) = create_job();
+    let mut forger = Sealer::new(
+        BankId(1),
+        &cluster.secrets[&NodeId::Bank(BankId(0))],
+        &mut rng,
+    );
+    job.contributions[1] = forger
+        .seal_position(&cluster.topology, &job.header, [0; 3], &mut rng)
+        .unwrap();
+    assert_eq!(
+        unseal_job(&cluster, &job, 0, 1, 0).err(),
+        Some(UnsealError::Invalid(BankId(1)))
+    );
 }
 
 #[test]

@@ -7,12 +7,13 @@ use aws_lc_rs::{
     signature::Ed25519KeyPair,
 };
 use bulwark_mpc::{field::Fp, shamir};
+use bytes::Bytes;
 use rand::{CryptoRng, Rng};
 use zeroize::Zeroizing;
 
 use super::{
     CandidateShares, ENVELOPE_VERSION, Envelope, KeyContext, MemberShares, Source, VALUE_COUNT,
-    build_signed_message,
+    build_key_message, build_signed_message,
 };
 use crate::{
     GROUP_SIZE, MAX_ATTEMPT_COUNT,
@@ -46,12 +47,19 @@ pub struct Sealer {
     bank: BankId,
     signing_key: Ed25519KeyPair,
     sender_key: AgreementKey,
+    key_signature: Bytes,
     envelope_count: u32,
     share_keys: HashMap<KeyContext, LessSafeKey>,
 }
 
-fn generate_sender_key(rng: &mut impl CryptoRng) -> AgreementKey {
-    AgreementKey::from_seed(&Zeroizing::new(rng.random()))
+/// Returns a temporary key and the bank's signature of it.
+fn generate_sender_key(
+    signing_key: &Ed25519KeyPair,
+    rng: &mut impl CryptoRng,
+) -> (AgreementKey, Bytes) {
+    let key = AgreementKey::from_seed(&Zeroizing::new(rng.random()));
+    let signature = signing_key.sign(&build_key_message(&key.public_key));
+    (key, Bytes::copy_from_slice(signature.as_ref()))
 }
 
 fn share_values(
@@ -64,10 +72,13 @@ fn share_values(
 impl Sealer {
     /// Creates the sealer of `bank`.
     pub fn new(bank: BankId, secret: &RootSecret, rng: &mut impl CryptoRng) -> Self {
+        let signing_key = secret.derive_signing_key();
+        let (sender_key, key_signature) = generate_sender_key(&signing_key, rng);
         Self {
             bank,
-            signing_key: secret.derive_signing_key(),
-            sender_key: generate_sender_key(rng),
+            signing_key,
+            sender_key,
+            key_signature,
             envelope_count: 0,
             share_keys: HashMap::new(),
         }
@@ -123,6 +134,7 @@ impl Sealer {
         let mut envelope = Envelope {
             version: ENVELOPE_VERSION,
             sender_key: self.sender_key.public_key,
+            key_signature: self.key_signature.clone(),
             nonce: rng.random(),
             candidates: Vec::with_capacity(header.candidates.len()),
         };
@@ -138,6 +150,7 @@ impl Sealer {
                 mask_digests: masks.iter().map(Mask::compute_share_digests).collect(),
                 ciphertexts: Default::default(),
             };
+            let associated_data = candidate.compute_associated_data(&binding);
             for (member, worker) in entry.members.iter().enumerate() {
                 let key = self.get_share_key(KeyContext {
                     bank: self.bank,
@@ -151,7 +164,7 @@ impl Sealer {
                 let mut buffer =
                     Vec::from(wire::encode(&select_member_shares(&shares, &masks, member)));
                 let nonce = Nonce::assume_unique_for_key(envelope.nonce);
-                key.seal_in_place_append_tag(nonce, Aad::from(binding), &mut buffer)
+                key.seal_in_place_append_tag(nonce, Aad::from(associated_data), &mut buffer)
                     .expect("the shares are shorter than AES-GCM's limit");
                 candidate.ciphertexts[member] = buffer.into();
             }
@@ -166,7 +179,7 @@ impl Sealer {
 
     fn count_envelope(&mut self, rng: &mut impl CryptoRng) {
         if self.envelope_count == MAX_ENVELOPES_PER_KEY {
-            self.sender_key = generate_sender_key(rng);
+            (self.sender_key, self.key_signature) = generate_sender_key(&self.signing_key, rng);
             self.share_keys.clear();
             self.envelope_count = 0;
         }

@@ -8,11 +8,11 @@ use zeroize::Zeroizing;
 
 use super::{
     ENVELOPE_VERSION, Envelope, KeyContext, MemberShares, SIGNATURE_LENGTH, Source,
-    build_signed_message,
+    build_key_message, build_signed_message,
 };
 use crate::{
     GROUP_SIZE,
-    ids::{BankId, Digest, WorkerId},
+    ids::{BankId, Digest, PublicKey, WorkerId},
     job::{Job, JobHeader, SealedInput},
     keys::{AgreementKey, RootSecret, is_valid_signature},
     topology::Topology,
@@ -43,11 +43,50 @@ pub struct InputShares {
     pub mask_commitment: Digest,
 }
 
-/// Verifies and decrypts the inputs that are sealed to one worker.
+/// Checks the signature of every input of `job`. The member that leads an evaluation calls this
+/// before it opens a value.
+pub fn verify_signatures(topology: &Topology, job: &Job) -> Result<(), UnsealError> {
+    let header = &job.header;
+    let positions = header
+        .contributors
+        .iter()
+        .map(|&bank| Source::Position(bank))
+        .zip(&job.contributions);
+    for (source, input) in
+        positions.chain([(Source::Application(header.submitter), &job.application)])
+    {
+        let (verifying_key, envelope, signature) = split_input(topology, source.get_bank(), input)?;
+        let message = build_signed_message(&source.compute_binding(header), envelope);
+        if !is_valid_signature(verifying_key, &message, signature) {
+            return Err(UnsealError::Invalid(source.get_bank()));
+        }
+    }
+    Ok(())
+}
+
+/// Returns the bank's verifying key, the encoded envelope and its signature.
+fn split_input<'a>(
+    topology: &'a Topology,
+    bank: BankId,
+    input: &'a SealedInput,
+) -> Result<(&'a PublicKey, &'a [u8], &'a [u8]), UnsealError> {
+    let entry = topology
+        .banks
+        .get(&bank)
+        .ok_or(UnsealError::Unreadable(bank))?;
+    let (envelope, signature) = input
+        .0
+        .split_last_chunk::<SIGNATURE_LENGTH>()
+        .ok_or(UnsealError::Invalid(bank))?;
+    Ok((&entry.verifying_key, envelope, signature))
+}
+
+/// Authenticates and decrypts the inputs that are sealed to one worker.
 pub struct Unsealer {
     worker: WorkerId,
     sealing_key: AgreementKey,
-    share_keys: HashMap<KeyContext, LessSafeKey>,
+    /// By the verifying key that certified the sender key, which a topology change can replace.
+    share_keys: HashMap<(PublicKey, KeyContext), LessSafeKey>,
 }
 
 impl Unsealer {
@@ -109,19 +148,7 @@ impl Unsealer {
     ) -> Result<(MemberShares, Vec<[Digest; GROUP_SIZE]>), UnsealError> {
         let bank = source.get_bank();
         let (invalid, unreadable) = (UnsealError::Invalid(bank), UnsealError::Unreadable(bank));
-        let verifying_key = &topology.banks.get(&bank).ok_or(unreadable)?.verifying_key;
-        let binding = source.compute_binding(header);
-        let (envelope, signature) = input
-            .0
-            .split_last_chunk::<SIGNATURE_LENGTH>()
-            .ok_or(invalid)?;
-        if !is_valid_signature(
-            verifying_key,
-            &build_signed_message(&binding, envelope),
-            signature,
-        ) {
-            return Err(invalid);
-        }
+        let (verifying_key, envelope, _) = split_input(topology, bank, input)?;
         let envelope = (wire::decode::<Envelope>(envelope).ok())
             .filter(|envelope| envelope.version == ENVELOPE_VERSION)
             .ok_or(invalid)?;
@@ -137,26 +164,41 @@ impl Unsealer {
         };
         let mut buffer =
             Zeroizing::new(candidate.ciphertexts[usize::from(self.worker.member)].to_vec());
-        let plaintext = (self.get_share_key(context).ok_or(invalid)?)
-            .open_in_place(
-                Nonce::assume_unique_for_key(envelope.nonce),
-                Aad::from(binding),
-                &mut buffer,
-            )
-            .map_err(|_| unreadable)?;
+        let plaintext = (self
+            .get_share_key(context, verifying_key, &envelope.key_signature)
+            .ok_or(invalid)?)
+        .open_in_place(
+            Nonce::assume_unique_for_key(envelope.nonce),
+            Aad::from(candidate.compute_associated_data(&source.compute_binding(header))),
+            &mut buffer,
+        )
+        .map_err(|_| unreadable)?;
         Ok((
             wire::decode(plaintext).map_err(|_| invalid)?,
             candidate.mask_digests,
         ))
     }
 
-    fn get_share_key(&mut self, context: KeyContext) -> Option<&LessSafeKey> {
+    /// Returns `None` unless `key_signature` certifies a usable sender key.
+    fn get_share_key(
+        &mut self,
+        context: KeyContext,
+        verifying_key: &PublicKey,
+        key_signature: &[u8],
+    ) -> Option<&LessSafeKey> {
         if self.share_keys.len() >= MAX_CACHED_KEY_COUNT {
             self.share_keys.clear();
         }
-        Some(match self.share_keys.entry(context) {
+        Some(match self.share_keys.entry((*verifying_key, context)) {
             Entry::Occupied(entry) => entry.into_mut(),
             Entry::Vacant(entry) => {
+                if !is_valid_signature(
+                    verifying_key,
+                    &build_key_message(&context.sender_key),
+                    key_signature,
+                ) {
+                    return None;
+                }
                 entry.insert(context.agree_on_key(&self.sealing_key, &context.sender_key)?)
             }
         })
