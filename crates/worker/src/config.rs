@@ -55,7 +55,7 @@ impl Default for WorkerConfig {
             renewal_interval: Duration::from_millis(150),
             round_timeout_bounds: Duration::from_millis(20)..=Duration::from_millis(150),
             king_timeout_bounds: Duration::from_millis(150)..=Duration::from_millis(1500),
-            king_rotation_rate: 70.0,
+            king_rotation_rate: 40.0,
             consistency_timeout: Duration::from_millis(100),
             max_lease_count: 32,
             batch_block_count: DEFAULT_BATCH_BLOCK_COUNT as u32,

@@ -161,8 +161,8 @@ pub struct Signers {
 /// A member's response to the king.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub enum Answer {
-    /// The share of the consistency round.
-    Consistency(Fp),
+    /// The response to `Start`.
+    Consistency(FirstShares),
     /// The shares of an evaluation round.
     Shares(RoundShares),
     /// Nothing is left to open, and the member is ready to sign.
@@ -183,6 +183,24 @@ pub enum Answer {
     },
     /// The member does not do what the king asked.
     Abstention(Abstention),
+}
+
+/// One member's shares of the consistency round and of round 0.
+///
+/// Round 0 opens linear functions of the inputs under fresh masks. Shares of inconsistent inputs
+/// differ from a masked sharing by the error alone, so they need not wait for the polynomial.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct FirstShares {
+    /// The share of the consistency round.
+    pub consistency_share: Fp,
+    /// The encoded shares of round 0.
+    pub shares: Bytes,
+}
+
+impl fmt::Debug for FirstShares {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str("FirstShares(..)")
+    }
 }
 
 /// One member's shares of one round.

@@ -5,13 +5,7 @@
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-use bulwark_mpc::{
-    Evaluator,
-    circuit::Circuit,
-    field::{self, Fp},
-    loan,
-    shamir::Polynomial,
-};
+use bulwark_mpc::{Evaluator, circuit::Circuit, field, loan, shamir::Polynomial};
 use bulwark_protocol::{
     MAX_CONTRIBUTOR_COUNT,
     ids::{Digest, FencingToken},
@@ -25,7 +19,9 @@ use bulwark_signing::{Commitment, KeyShare, Nonces, SigningSession};
 use crate::{
     block_store::BlockStore,
     context::Context,
-    message::{Abstention, Answer, Opening, Retention, RoundShares, Signers, Step, Transcript},
+    message::{
+        Abstention, Answer, FirstShares, Opening, Retention, RoundShares, Signers, Step, Transcript,
+    },
 };
 
 /// The session with the lowest token is dropped beyond this count.
@@ -45,7 +41,7 @@ struct Session {
 struct Evaluation {
     evaluator: Evaluator,
     round_count: usize,
-    consistency_share: Fp,
+    first_shares: FirstShares,
     mask_commitment: Digest,
     polynomial: Option<Polynomial>,
 }
@@ -108,7 +104,7 @@ impl Participant {
             );
         }
         match &self.sessions[&token].evaluation {
-            Ok(evaluation) => Answer::Consistency(evaluation.consistency_share),
+            Ok(evaluation) => Answer::Consistency(evaluation.first_shares.clone()),
             Err(reason) => Answer::Abstention(*reason),
         }
     }
@@ -163,7 +159,14 @@ impl Participant {
         let evaluator = Evaluator::new(circuit, std::mem::take(&mut *inputs.shares), blocks)
             .map_err(|_| Abstention::Unsupported)?;
         Ok(Evaluation {
-            consistency_share: evaluator.get_consistency_share(&lease.challenge.0),
+            first_shares: FirstShares {
+                consistency_share: evaluator.get_consistency_share(&lease.challenge.0),
+                shares: field::encode_elements(
+                    &evaluator
+                        .get_shares(0)
+                        .map_err(|_| Abstention::Unsupported)?,
+                ),
+            },
             evaluator,
             round_count,
             mask_commitment: inputs.mask_commitment,
@@ -290,7 +293,7 @@ impl Evaluation {
     ) -> Result<usize, Abstention> {
         let polynomial = *self.polynomial.get_or_insert(transcript.polynomial);
         if polynomial != transcript.polynomial
-            || polynomial.get_share(member.into()) != self.consistency_share
+            || polynomial.get_share(member.into()) != self.first_shares.consistency_share
         {
             return Err(Abstention::InvalidInput);
         }

@@ -281,7 +281,7 @@ impl Worker {
                 }
             }
             Message::Answer(token, answer) => self.king.handle_answer(member, token, answer),
-            Message::Assignment(lease) => self.king.handle_assignment(lease),
+            Message::Assignment(lease) => self.king.handle_assignment(context, member, lease),
             Message::Conclusion(token, conclusion) => {
                 if let Some(coordinator) = &mut self.coordinator {
                     coordinator.handle_conclusion(context, member, token, conclusion);

@@ -33,8 +33,8 @@ fn healthy_group_wastes_nothing() {
 
 #[test]
 fn standbys_replace_both_active_members_in_any_round() {
-    // Steps 0 to 6 are the rounds, and step 7 is the signature.
-    for failing_step in 0..=7 {
+    // Steps 1 to 6 are the rounds after the first, and step 7 is the signature.
+    for failing_step in 1..=7 {
         let mut world = World::start(failing_step.into(), 1);
         let mut silent_members = Vec::new();
         world.filter = Box::new(move |sender, _, message| {
@@ -87,9 +87,10 @@ fn coordinator_takes_over_from_a_stalled_king() {
         let job = world.build_job();
         world.submit_job(job);
     }
-    world.run_for(to_duration(4));
+    world.run_for(to_duration(3));
     world.pause_worker(world.get_follower(1), to_duration(1000));
-    world.assert_no_double_work(200);
+    // The second king waits for the paused member's consistency share until it is suspected.
+    world.assert_no_double_work(250);
     assert_eq!(
         world
             .get_status(world.get_coordinator())

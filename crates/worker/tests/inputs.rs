@@ -103,6 +103,16 @@ fn contribution_to_another_job_is_invalid() {
 }
 
 #[test]
+fn wrong_signature_is_invalid() {
+    let mut world = World::start(7, 1);
+    let mut job = world.build_job();
+    let mut bytes = job.application.0.to_vec();
+    *bytes.last_mut().expect("the input ends with its signature") ^= 1;
+    job.application.0 = bytes.into();
+    assert_failure(&mut world, job, FailureReason::InputInvalid);
+}
+
+#[test]
 fn three_readable_shares_suffice_and_two_do_not() {
     let mut world = World::start(5, 1);
     let job = build_job_with_unreadable_shares(&mut world, 2);
@@ -116,9 +126,10 @@ fn three_readable_shares_suffice_and_two_do_not() {
 #[test]
 fn unknown_policy_and_wrong_block_count_are_released_as_unsupported() {
     let mut world = World::start(6, 1);
-    let (mut first, mut second) = (world.build_job(), world.build_job());
-    first.header.policy_digest = Digest([1; 32]);
-    second.block_count += 1;
+    let mut first = world.build_job();
+    first.block_count += 1;
+    world.policy.digest = Digest([1; 32]);
+    let second = world.build_job();
     world.submit_job(first);
     world.submit_job(second);
     world.run_for(to_duration(100));

@@ -163,10 +163,10 @@ fn second_polynomial_is_refused_even_if_the_share_lies_on_it() {
 fn second_transcript_is_refused() {
     let mut fixture = Fixture::new();
     assert!(matches!(
-        fixture.repeat_step(1, |_| {}),
+        fixture.repeat_step(0, |_| {}),
         Some(Answer::Shares(_))
     ));
-    let answer = fixture.repeat_step(1, |transcript| {
+    let answer = fixture.repeat_step(0, |transcript| {
         let Opening::Values(bytes) = &mut transcript.openings[0] else {
             panic!("round 0 is masked")
         };
@@ -183,7 +183,7 @@ fn second_transcript_is_refused() {
 #[test]
 fn output_must_match_the_signers_own_share() {
     let mut fixture = Fixture::new();
-    let answer = fixture.repeat_step(7, |transcript| {
+    let answer = fixture.repeat_step(6, |transcript| {
         let Opening::Polynomials(polynomials) = &mut transcript.openings[0] else {
             panic!("round 6 is the output")
         };
@@ -198,7 +198,7 @@ fn output_must_match_the_signers_own_share() {
 #[test]
 fn nonces_sign_once() {
     let mut fixture = Fixture::new();
-    let signers = fixture.steps[7].signers.expect("step 7 signs");
+    let signers = fixture.steps[6].signers.expect("the last step signs");
     let token = fixture.lease.token;
     assert!(
         fixture

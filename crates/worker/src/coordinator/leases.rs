@@ -20,6 +20,9 @@ const MAX_REMEMBERED_REPORT_COUNT: usize = 32;
 /// The time constant of the lease rate.
 const RATE_WINDOW: Duration = Duration::from_millis(500);
 
+/// Assignments older than this are repeated at this interval, in case a message was lost.
+const REPETITION_INTERVAL: Duration = Duration::from_millis(250);
+
 enum State {
     Unassigned,
 
@@ -43,6 +46,7 @@ pub(super) struct Leases {
     /// The leases per second, as of `rate_time`, with exponential decay.
     lease_rate: f64,
     rate_time: Duration,
+    next_repetition_time: Duration,
 }
 
 impl Leases {
@@ -51,6 +55,7 @@ impl Leases {
             states: BTreeMap::new(),
             lease_rate: 0.0,
             rate_time: Duration::ZERO,
+            next_repetition_time: Duration::ZERO,
             king_timeout: AdaptiveTimeout::new(config.king_timeout_bounds.clone()),
         }
     }
@@ -78,7 +83,14 @@ impl Leases {
         candidates: MemberSet,
     ) {
         let own_member = context.id.member;
+        let now = context.get_now();
+        let repeats = now >= self.next_repetition_time;
+        if repeats {
+            self.next_repetition_time = now + REPETITION_INTERVAL;
+        }
         let mut lease_counts = [0; GROUP_SIZE];
+        // The coordinator has the ledger's traffic too.
+        lease_counts[usize::from(own_member)] = 1;
         for (_, state) in self.states.values() {
             if let State::Assigned { king, .. } = state {
                 lease_counts[usize::from(*king)] += 1;
@@ -90,7 +102,10 @@ impl Leases {
                     candidates
                         .iter()
                         .min_by_key(|&member| {
-                            (lease_counts[usize::from(member)], member != own_member)
+                            (
+                                lease_counts[usize::from(member)],
+                                (lease.token.0 + u64::from(member)) % GROUP_SIZE as u64,
+                            )
                         })
                         .unwrap_or(own_member)
                 }
@@ -108,6 +123,10 @@ impl Leases {
                         time,
                     };
                     context.send(context.id, Message::Assignment(lease.clone()));
+                    continue;
+                }
+                State::Assigned { king, time } if repeats && now >= time + REPETITION_INTERVAL => {
+                    context.send_to_member(king, Message::Assignment(lease.clone()));
                     continue;
                 }
                 _ => continue,

@@ -14,6 +14,7 @@ use bulwark_protocol::{
     job::{Lease, Outcome, SignedResult},
     ledger_api::ReleaseReason,
     receipt::build_signing_input,
+    sealing::{self, UnsealError},
 };
 use bulwark_signing::{Commitment, KeyShare, SignatureShare, SigningSession};
 
@@ -21,7 +22,10 @@ use crate::{
     MemberSet, Message,
     adaptive_timeout::AdaptiveTimeout,
     context::Context,
-    message::{Abstention, Answer, Conclusion, Opening, RoundShares, Signers, Step, Transcript},
+    message::{
+        Abstention, Answer, Conclusion, FirstShares, Opening, RoundShares, Signers, Step,
+        Transcript,
+    },
     participant::Participant,
 };
 
@@ -53,12 +57,21 @@ struct Answers {
     commitments: Vec<(u8, Commitment)>,
 }
 
+impl Answers {
+    fn add_shares(&mut self, member: u8, shares: RoundShares) {
+        self.members.insert(member);
+        self.shares.push((member, shares));
+    }
+}
+
 pub(super) struct LeaseRun {
     lease: Arc<Lease>,
     start_time: Duration,
     members: [Member; GROUP_SIZE],
     phase: Phase,
     openings: Vec<Opening>,
+    /// Whether the inputs' signatures are valid, once they are checked.
+    signature_check: Option<bool>,
     is_validity_open: bool,
     /// The members that have been sent the current step.
     asked_members: MemberSet,
@@ -91,6 +104,7 @@ impl LeaseRun {
             members: Default::default(),
             phase: Phase::Starting,
             openings: Vec::new(),
+            signature_check: None,
             is_validity_open: false,
             asked_members: MemberSet::default(),
             answers: Answers::default(),
@@ -110,8 +124,25 @@ impl LeaseRun {
         let round_count = self.openings.len() as u8;
         let is_new = !self.answers.members.contains(member);
         match answer {
-            Answer::Consistency(share) => {
-                state.status.get_or_insert(Ok(share));
+            Answer::Consistency(FirstShares {
+                consistency_share,
+                shares,
+            }) => {
+                if state.status.is_none() {
+                    state.status = Some(Ok(consistency_share));
+                    if self.phase == Phase::Starting && is_new {
+                        self.answers.add_shares(
+                            member,
+                            RoundShares {
+                                polynomial: Polynomial([Fp::ZERO; GROUP_QUORUM]),
+                                round: 0,
+                                is_output: false,
+                                shares,
+                                commitment: None,
+                            },
+                        );
+                    }
+                }
             }
             Answer::Shares(shares)
                 if self.phase == Phase::Evaluating(shares.polynomial)
@@ -119,8 +150,7 @@ impl LeaseRun {
             {
                 state.round_count = state.round_count.max(shares.round);
                 if shares.round == round_count && is_new {
-                    self.answers.members.insert(member);
-                    self.answers.shares.push((member, shares));
+                    self.answers.add_shares(member, shares);
                 }
             }
             Answer::Commitment {
@@ -171,10 +201,20 @@ impl LeaseRun {
         if let Some(result) = self.aggregate_signature(environment) {
             return Some(Conclusion::Completed(result));
         }
+        // The first answer is usually this member's own, so the check overlaps the round trip.
+        if self.signature_check.is_none() && self.select_pending() != MemberSet::ALL {
+            match sealing::verify_signatures(&environment.context.topology, &self.lease.job) {
+                Err(UnsealError::Unreadable(_)) => {
+                    return Some(Conclusion::Released(ReleaseReason::Unsupported));
+                }
+                result => self.signature_check = Some(result.is_ok()),
+            }
+        }
         self.check_inputs(environment);
         if let Some(commitments) = self.choose_signers(environment.live_members) {
             self.start_signing(environment, commitments);
-        } else if self.answers.shares.len() >= GROUP_QUORUM
+        } else if matches!(self.phase, Phase::Evaluating(_))
+            && self.answers.shares.len() >= GROUP_QUORUM
             && !self.wait_for_consistency(environment)
         {
             self.open_round(environment);
@@ -248,15 +288,13 @@ impl LeaseRun {
         }
         let is_invalid = !self.select_abstainers(Abstention::InvalidInput).is_empty()
             || self.select_abstainers(Abstention::Unreadable).len() > GROUP_SIZE - GROUP_QUORUM;
-        if is_invalid && !self.is_validity_open {
+        if (is_invalid || self.signature_check == Some(false)) && !self.is_validity_open {
             self.phase = Phase::Rejecting;
+            let members = self.select_capable().iter().take(GROUP_QUORUM).collect();
+            self.start_step(environment, members, None);
         } else if let (Phase::Starting, Some(polynomial)) = (self.phase, polynomial) {
             self.phase = Phase::Evaluating(polynomial);
-        } else {
-            return;
         }
-        let members = self.select_capable().iter().take(GROUP_QUORUM).collect();
-        self.start_step(environment, members, None);
     }
 
     /// Returns whether the validity round must wait for the consistency share of a live member.

@@ -12,7 +12,7 @@ use crate::{
     MemberSet, Message, WorkerConfig,
     adaptive_timeout::AdaptiveTimeout,
     context::Context,
-    message::{Answer, Retention},
+    message::{Answer, Conclusion, Retention},
     participant::{MAX_SESSION_COUNT, Participant},
 };
 
@@ -20,6 +20,8 @@ pub(crate) struct King {
     /// Assigned leases that have not started.
     new_leases: Vec<Arc<Lease>>,
     runs: BTreeMap<FencingToken, LeaseRun>,
+    /// Kept until the lease ends, to answer a repeated assignment.
+    conclusions: BTreeMap<FencingToken, Conclusion>,
     round_timeout: AdaptiveTimeout,
 }
 
@@ -28,12 +30,25 @@ impl King {
         Self {
             new_leases: Vec::new(),
             runs: BTreeMap::new(),
+            conclusions: BTreeMap::new(),
             round_timeout: AdaptiveTimeout::new(config.round_timeout_bounds.clone()),
         }
     }
 
-    pub(crate) fn handle_assignment(&mut self, lease: Arc<Lease>) {
-        if self.runs.len() + self.new_leases.len() < MAX_SESSION_COUNT {
+    pub(crate) fn handle_assignment(
+        &mut self,
+        context: &mut Context,
+        coordinator: u8,
+        lease: Arc<Lease>,
+    ) {
+        if let Some(conclusion) = self.conclusions.get(&lease.token) {
+            context.send_to_member(
+                coordinator,
+                Message::Conclusion(lease.token, conclusion.clone()),
+            );
+        } else if self.runs.len() + self.new_leases.len() + self.conclusions.len()
+            < MAX_SESSION_COUNT
+        {
             self.new_leases.push(lease);
         }
     }
@@ -49,12 +64,16 @@ impl King {
         self.new_leases
             .retain(|lease| retention.is_live(lease.token));
         self.runs.retain(|&token, _| retention.is_live(token));
+        self.conclusions
+            .retain(|&token, _| retention.is_live(token));
     }
 
-    /// Abandons all leases, since a new coordinator assigns them again.
+    /// Abandons all unfinished leases, since a new coordinator assigns them again.
     pub(crate) fn drop_all_runs(&mut self) {
         self.new_leases.clear();
         self.runs.clear();
+        self.conclusions
+            .retain(|_, conclusion| matches!(conclusion, Conclusion::Completed(_)));
     }
 
     pub(crate) fn advance(
@@ -81,6 +100,7 @@ impl King {
             let Some(conclusion) = run.advance(&mut environment) else {
                 return true;
             };
+            self.conclusions.insert(token, conclusion.clone());
             environment
                 .context
                 .send_to_member(coordinator, Message::Conclusion(token, conclusion));
