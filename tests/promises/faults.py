@@ -18,6 +18,7 @@ from .recorder import Recorder, WebhookFault
 
 RECOVERY_TIMEOUT_SECONDS = 60
 MAX_DAMAGED_COUNT = 2
+FAULT_DURATIONS_SECONDS = (0.05, 0.15, 0.3, 0.6, 1.5, 3.5)
 DAMAGING_ACTIONS = ("wipe", "rollback", "corrupt")
 # An action, the number of processes that it stops or pauses, and the number of disks it damages.
 QUORUM_FAULTS = (
@@ -96,6 +97,16 @@ class FaultInjector:
             self._kill_all(duration * random.uniform(0.5, 0.7)),
         )
 
+    async def pause_leaders(self, random: Random, duration: float) -> None:
+        """Forces one election after another for `duration` seconds."""
+        end_time = self._recorder.get_time() + duration
+        replicas = self._cluster.list_processes("ledger:")
+        while self._recorder.get_time() < end_time:
+            if leader := await self._cluster.find_leader():
+                targets = list({leader, random.choice(replicas)})
+                await self._inject_fault("pause", targets, [], random, random.uniform(0.2, 0.6))
+            await asyncio.sleep(random.uniform(0, 0.3))
+
     async def restart_exited_forever(self) -> None:
         """Acts as the service manager. Only a process with a corrupt file may exit by itself."""
         while True:
@@ -149,7 +160,10 @@ class FaultInjector:
                     targets.sort(key=lambda process: process is not leader)
                 damaged = self._select_damaged(targets, damaged_count)
                 targets = (damaged + [item for item in targets if item not in damaged])[:count]
-                await self._inject_fault(Random(random.random()), action, targets, damaged)
+                duration = random.choice(FAULT_DURATIONS_SECONDS)
+                await self._inject_fault(
+                    action, targets, damaged, Random(random.random()), duration
+                )
                 await self.wait_for_recovery(processes)
 
     def _select_damaged(self, processes: list[Process], count: int) -> list[Process]:
@@ -158,11 +172,15 @@ class FaultInjector:
         return (others[: MAX_DAMAGED_COUNT - len(corrupted)] + corrupted)[:count]
 
     async def _inject_fault(
-        self, random: Random, action: str, targets: list[Process], damaged: list[Process]
+        self,
+        action: str,
+        targets: list[Process],
+        damaged: list[Process],
+        random: Random,
+        duration: float,
     ) -> None:
-        duration = random.choice([0.05, 0.15, 0.3, 0.6, 1.5, 3.5])
         names = [f"{item.name}{' (damaged)' * (item in damaged)}" for item in targets]
-        self._recorder.add_event("fault", f"{action} {', '.join(names)} for {duration} s")
+        self._recorder.add_event("fault", f"{action} {', '.join(names)} for {duration:.2f} s")
         if action == "pause":
             for number, delay in (signal.SIGSTOP, duration), (signal.SIGCONT, 0):
                 for process in targets:

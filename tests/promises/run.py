@@ -4,7 +4,7 @@ import asyncio
 import os
 import signal
 import socket
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Coroutine
 from dataclasses import dataclass
 from pathlib import Path
 from random import Random
@@ -101,8 +101,10 @@ class Run:
         await asyncio.gather(*map(self._faults.scan_for_leaks, self._cluster.processes))
 
     async def run_all_phases(self) -> None:
+        """At the default duration, no replica restarts before it has taken its first snapshot."""
         await self._run_with_members_down()
-        await self._run_with_random_faults()
+        await self._run_with_faults("elections", self._faults.pause_leaders, 0.15)
+        await self._run_with_faults("random_faults", self._faults.inject_faults, 0.55)
         await self._run_without_faults()
 
     async def delete_after_snapshot(self, pattern: str) -> None:
@@ -132,16 +134,13 @@ class Run:
         await self._wait_for_callbacks()
 
     async def _run_with_members_down(self) -> None:
-        """Kills one member of every group under load, then a second one.
-
-        At the default duration this lasts until the replicas have taken their first snapshots.
-        """
+        """Kills one member of every group under load, then a second one."""
         groups = [
             self._random.sample(self._cluster.list_processes(f"worker:{group}:"), 2)
             for group in range(GROUP_COUNT)
         ]
         await self._faults.wait_for_recovery(self._cluster.processes)
-        for index, (phase, duration_fraction) in enumerate([("one_down", 0.3), ("two_down", 0.05)]):
+        for index, (phase, duration_fraction) in enumerate([("one_down", 0.2), ("two_down", 0.05)]):
             self._start_phase(phase)
             load = asyncio.create_task(self._generate_plain_load(duration_fraction))
             await asyncio.sleep(0.5)
@@ -154,11 +153,16 @@ class Run:
                 member.restart()
         await self._faults.wait_for_recovery(self._cluster.processes)
 
-    async def _run_with_random_faults(self) -> None:
-        self._start_phase("random_faults")
-        duration = self._options.duration * 0.6
+    async def _run_with_faults(
+        self,
+        phase: str,
+        inject_faults: Callable[[Random, float], Coroutine[None, None, None]],
+        duration_fraction: float,
+    ) -> None:
+        self._start_phase(phase)
+        duration = self._options.duration * duration_fraction
         async with asyncio.TaskGroup() as tasks:
-            tasks.create_task(self._faults.inject_faults(Random(self._random.random()), duration))
+            tasks.create_task(inject_faults(Random(self._random.random()), duration))
             await self._clients.generate_load(self._options.rate, duration, is_varied=True)
         await self._faults.wait_for_recovery(self._cluster.processes)
         await self._clients.resolve_unanswered()
