@@ -4,6 +4,10 @@ use std::time::Duration;
 
 use crate::{ReplicaIndex, StartError};
 
+/// Above about 1,500 requests per second, each entry is larger than the last until the interval is
+/// `max_entry_interval`. Below, the interval stays near `min_entry_interval`.
+const INTERVAL_PER_REQUEST: Duration = Duration::from_micros(600);
+
 /// Settings of one replica. All replicas of a shard use the same values, except `replica_index`.
 #[derive(Clone, Debug)]
 pub struct Config {
@@ -24,6 +28,8 @@ pub struct Config {
     /// The shortest time between two entries, unless the second is full. A command that arrives
     /// at an idle leader is not delayed. See `journal/consensus-batching.md`.
     pub min_entry_interval: Duration,
+    /// The interval grows with the number of commands in the previous entry, up to this value.
+    pub max_entry_interval: Duration,
 }
 
 impl Config {
@@ -38,6 +44,7 @@ impl Config {
             max_log_bytes: 512 << 20,
             election_timeout: Duration::from_millis(250),
             min_entry_interval: Duration::from_millis(2),
+            max_entry_interval: Duration::from_millis(8),
         }
     }
 
@@ -69,6 +76,14 @@ impl Config {
 
     pub(crate) fn get_heartbeat_interval(&self) -> Duration {
         self.election_timeout / 6
+    }
+
+    /// Returns the spacing after an entry, or a read round, that served `request_count` requests.
+    pub(crate) fn compute_entry_interval(&self, request_count: usize) -> Duration {
+        let interval = INTERVAL_PER_REQUEST * request_count as u32;
+        interval
+            .min(self.max_entry_interval)
+            .max(self.min_entry_interval)
     }
 
     pub(crate) fn list_peers(&self) -> impl Iterator<Item = ReplicaIndex> + use<> {

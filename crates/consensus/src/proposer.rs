@@ -177,7 +177,8 @@ impl<R: Send + 'static> Proposer<R> {
         let mut earliest = Instant::now();
         loop {
             self.wait_for_batch(earliest).await;
-            earliest = Instant::now() + self.shared.config.min_entry_interval;
+            let command_count = self.queue.lock().commands.len();
+            earliest = Instant::now() + self.shared.config.compute_entry_interval(command_count);
             let Some(batch) = self.build_batch() else {
                 return;
             };

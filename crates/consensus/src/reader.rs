@@ -42,7 +42,7 @@ impl Reader {
 async fn serve_rounds(shared: Arc<Shared>, mut receiver: mpsc::Receiver<Waiter>) {
     let mut waiters = Vec::new();
     while receiver.recv_many(&mut waiters, MAX_WAITERS).await > 0 {
-        let earliest = Instant::now() + shared.config.min_entry_interval;
+        let earliest = Instant::now() + shared.config.compute_entry_interval(waiters.len());
         let result = confirm_leadership(&shared).await;
         for waiter in waiters.drain(..) {
             waiter.send(result).ok();

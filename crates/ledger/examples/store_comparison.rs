@@ -36,16 +36,23 @@ fn open_ingestion(directory: &Path) -> Result<WriteBatch> {
         Arc::new(DiskStore::open(directory)?),
         tokio::runtime::Runtime::new()?,
     );
+    let retained_count =
+        std::env::var("RETAINED_COUNT").map_or(Ok(u64::MAX), |count| count.parse())?;
     Ok(Box::new(move |entries| {
-        for entry in entries {
-            ensure!(
-                store
-                    .get_entry(EntryKey::Job(JobKey::from(&entry.record.header)))?
-                    .is_none()
-            );
-            store.append_entry(entry.into());
-        }
-        Ok(runtime.block_on(store.clone().persist_entries(0))?)
+        let first_sequence = entries[0].sequence.saturating_sub(retained_count);
+        let keys = entries
+            .iter()
+            .map(|entry| EntryKey::Job(JobKey::from(&entry.record.header)));
+        ensure!(
+            runtime
+                .block_on(store.clone().read_entries(keys.collect()))?
+                .iter()
+                .all(Option::is_none)
+        );
+        entries
+            .into_iter()
+            .for_each(|entry| store.append_entry(entry.into()));
+        Ok(runtime.block_on(store.clone().persist_entries(first_sequence))?)
     }))
 }
 
@@ -141,6 +148,11 @@ fn main() -> Result<()> {
                 "{entry_count}: {cpu_us:.1} CPU-us and {byte_count:.0} B written each, {resident_mib:.0} MiB resident"
             );
             previous = usage;
+            let script = "du -sm .; find . -type f | wc -l";
+            std::process::Command::new("sh")
+                .args(["-c", script])
+                .current_dir(&directory)
+                .status()?;
         }
     }
     drop(write_batch);

@@ -1,6 +1,6 @@
 //! Synthetic jobs and reports, and a log without replication, for tests and benchmarks.
 
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 
 use bulwark_consensus::{AppliedEntry, Certification};
 use bulwark_protocol::{
@@ -8,6 +8,7 @@ use bulwark_protocol::{
     ids::{BankId, Digest, EpochId, FencingToken, GroupId, JobId, WorkerId},
     job::{BlockRange, Job, JobHeader, Lease, Outcome, SealedInput, SignedResult},
     ledger_api::{GroupHealth, GroupReport, JobRecord, JobState, Offer},
+    policy::{Policy, PolicyFile},
     time::Timestamp,
 };
 use bytes::Bytes;
@@ -55,6 +56,15 @@ pub fn build_job(
         contributions: vec![input.clone(); 5],
         application: input,
     }
+}
+
+/// Returns `job` under the default policy, so that it passes a replica's validation.
+pub fn apply_default_policy(mut job: Job) -> Job {
+    static POLICY: LazyLock<Policy> =
+        LazyLock::new(|| Policy::new(PolicyFile::default()).expect("the default policy is valid"));
+    job.header.policy_digest = POLICY.digest;
+    job.block_count = POLICY.count_blocks(job.header.contributors.len());
+    job
 }
 
 /// Returns a success of `lease` whose signature is not valid.

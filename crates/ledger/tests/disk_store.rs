@@ -1,6 +1,6 @@
 //! The disk store across reopening, retention and damage.
 
-use std::{fs, ops::Range, sync::Arc};
+use std::{fs, ops::Range, path::PathBuf, sync::Arc};
 
 use bulwark_ledger::{
     store::{DiskStore, EntryKey, StoreError, TerminalEntry, TerminalStore},
@@ -12,6 +12,16 @@ fn open_store(directory: &TempDir) -> Arc<DiskStore> {
     Arc::new(DiskStore::open(directory.path()).expect("a usable directory"))
 }
 
+fn list_tables(directory: &TempDir) -> impl Iterator<Item = PathBuf> {
+    let list_paths = |path: PathBuf| {
+        fs::read_dir(path)
+            .expect("a directory")
+            .map(|entry| entry.expect("an entry").path())
+    };
+    list_paths(directory.path().join("terminal/keyspaces"))
+        .flat_map(move |keyspace| list_paths(keyspace.join("tables")))
+}
+
 async fn persist_range(store: &Arc<DiskStore>, sequences: Range<u64>, first_sequence: u64) {
     sequences.for_each(|sequence| store.append_entry(build_terminal_entry(sequence).into()));
     store
@@ -21,10 +31,15 @@ async fn persist_range(store: &Arc<DiskStore>, sequences: Range<u64>, first_sequ
         .expect("a writable store");
 }
 
+fn get_entry(store: &DiskStore, key: EntryKey) -> Result<Option<Arc<TerminalEntry>>, StoreError> {
+    futures::executor::block_on(tokio::task::unconstrained(store.read_entry(key)))
+}
+
 /// Returns the number of the keys of `entry` under which `store` has it.
 fn count_indexed_keys(store: &DiskStore, entry: &TerminalEntry) -> usize {
-    let is_indexed =
-        |&key: &EntryKey| store.get_entry(key).expect("a readable store").as_deref() == Some(entry);
+    let is_indexed = |&key: &EntryKey| {
+        get_entry(store, key).expect("a readable store").as_deref() == Some(entry)
+    };
     entry.list_keys().filter(is_indexed).count()
 }
 
@@ -49,7 +64,7 @@ async fn reopening_keeps_exactly_the_persisted_entries() {
 }
 
 #[tokio::test]
-async fn retention_keeps_a_reused_job_id_and_the_newest_entry() {
+async fn retention_keeps_a_reused_job_id() {
     let directory = TempDir::new().unwrap();
     let store = open_store(&directory);
     persist_range(&store, 0..100, 0).await;
@@ -59,13 +74,14 @@ async fn retention_keeps_a_reused_job_id_and_the_newest_entry() {
         ..build_terminal_entry(5)
     };
     store.append_entry(reuse.clone().into());
-    persist_range(&store, 0..0, 101).await;
+    persist_range(&store, 0..0, 100).await;
     drop(store);
     let store = open_store(&directory);
     assert_eq!(count_indexed_keys(&store, &reuse), 3);
     assert_eq!(store.get_persisted_end().unwrap(), 101);
+    // An entry can outlast its index records, until its table is dropped.
     assert!(
-        (0..100).all(|sequence| count_indexed_keys(&store, &build_terminal_entry(sequence)) == 0)
+        (0..100).all(|sequence| count_indexed_keys(&store, &build_terminal_entry(sequence)) <= 1)
     );
 }
 
@@ -73,10 +89,7 @@ async fn retention_keeps_a_reused_job_id_and_the_newest_entry() {
 async fn flipped_bit_is_reported_and_never_returned() {
     let directory = TempDir::new().unwrap();
     persist_range(&open_store(&directory), 0..1000, 0).await;
-    let keyspaces = fs::read_dir(directory.path().join("terminal/keyspaces")).unwrap();
-    let largest_table = keyspaces
-        .flat_map(|keyspace| fs::read_dir(keyspace.unwrap().path().join("tables")).unwrap())
-        .map(|table| table.unwrap().path())
+    let largest_table = list_tables(&directory)
         .max_by_key(|path| fs::metadata(path).unwrap().len())
         .unwrap();
     let mut bytes = fs::read(&largest_table).unwrap();
@@ -86,7 +99,7 @@ async fn flipped_bit_is_reported_and_never_returned() {
     let store = open_store(&directory);
     let mut corrupt_count = 0;
     for sequence in 0..1000 {
-        match store.get_entry(EntryKey::Sequence(sequence)) {
+        match get_entry(&store, EntryKey::Sequence(sequence)) {
             Err(StoreError::Corrupt(_)) => corrupt_count += 1,
             result => assert_eq!(
                 result.unwrap().as_deref(),
@@ -104,4 +117,36 @@ async fn flipped_bit_is_reported_and_never_returned() {
     ));
     store.clone().clear_entries().await.unwrap();
     assert_eq!(store.get_persisted_end().unwrap(), 0);
+}
+
+#[tokio::test]
+async fn file_count_does_not_grow_with_the_number_of_snapshots() {
+    let directory = TempDir::new().unwrap();
+    let store = open_store(&directory);
+    for sequence in 0..60 {
+        persist_range(&store, sequence..sequence + 1, 0).await;
+    }
+    drop(store);
+    let _store = open_store(&directory);
+    assert!(list_tables(&directory).count() < 50);
+}
+
+#[tokio::test]
+async fn lost_manifest_is_detected() {
+    for path in [
+        "version",
+        "keyspaces/0/current",
+        "keyspaces/1/current",
+        "keyspaces/2/current",
+        "keyspaces/3/current",
+    ] {
+        let directory = TempDir::new().unwrap();
+        persist_range(&open_store(&directory), 0..10, 0).await;
+        fs::remove_file(directory.path().join("terminal").join(path)).unwrap();
+        let end = open_store(&directory).get_persisted_end();
+        assert!(
+            matches!(end, Ok(0) | Err(StoreError::Corrupt(_))),
+            "{path}: {end:?}"
+        );
+    }
 }

@@ -374,5 +374,3 @@ pub const LEASE_DURATION_MS: u64 = 800;
 pub const REPORT_INTERVAL_MS: u64 = 200;
 /// The most elements of a list in a request or a response, and the highest `max_lease_count`.
 pub const MAX_BATCH_COUNT: usize = 4096;
-/// The highest `block_count` of a job.
-pub const MAX_BLOCK_COUNT: u64 = 1 << 16;

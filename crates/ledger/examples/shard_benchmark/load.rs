@@ -11,7 +11,7 @@ use std::{
 
 use anyhow::{Result, bail, ensure};
 use bulwark_deploy::LocalCluster;
-use bulwark_ledger::testing::{build_job, build_job_id, build_report};
+use bulwark_ledger::testing::{apply_default_policy, build_job, build_job_id, build_report};
 use bulwark_node::{ConfigFile, NodeContext};
 use bulwark_protocol::{
     ids::{BankId, FencingToken, GroupId, JobId, NodeId, ShardId, WorkerId},
@@ -248,7 +248,9 @@ impl Load {
             [number, number + 7].map(|group| GroupId((group % u64::from(GROUP_COUNT)) as u16));
         loop {
             let deadline = Timestamp::from(SystemTime::now()).add_ms(30_000);
-            let job: Arc<Job> = build_job(number, bank, &candidates, deadline, input_bytes).into();
+            let job: Arc<Job> =
+                apply_default_policy(build_job(number, bank, &candidates, deadline, input_bytes))
+                    .into();
             match self.call_as_bank(bank, BankRequest::Submit(job)).await? {
                 BankResponse::Job(_) => return Ok(()),
                 BankResponse::Overloaded { retry_after_ms } => {

@@ -46,7 +46,7 @@ pub(super) fn limit_count(max_count: u32) -> usize {
 }
 
 impl Ledger {
-    pub(super) fn look_up_job(&self, key: JobKey) -> Result<Lookup, StoreError> {
+    pub(super) async fn look_up_job(&self, key: JobKey) -> Result<Lookup, StoreError> {
         loop {
             let retained = {
                 let core = self.shared.core.lock();
@@ -55,7 +55,7 @@ impl Ledger {
                 }
                 core.state.get_retained_sequences()
             };
-            let entry = (self.shared.store.get_entry(EntryKey::Job(key))?)
+            let entry = (self.shared.store.read_entry(EntryKey::Job(key)).await?)
                 .filter(|entry| JobKey::from(&entry.record.header) == key);
             match entry {
                 Some(entry) if retained.contains(&entry.sequence) => {
@@ -86,13 +86,18 @@ impl Ledger {
         let deadline = compute_wait_deadline(wait_ms);
         let mut is_confirmed = false;
         loop {
-            let wake_time = match self.look_up_job(key)? {
+            let wake_time = match self.look_up_job(key).await? {
                 // A terminal state is final, so reading it needs no proof of leadership.
                 Lookup::Terminal(record) => return Ok(Some(record)),
                 Lookup::Live { .. } if Instant::now() < deadline => deadline,
-                _ if !is_confirmed => {
+                lookup if !is_confirmed => {
                     self.replica.wait_for_linearizable_read().await?;
                     is_confirmed = true;
+                    if let Lookup::Absent { checked_sequence } = lookup
+                        && (self.shared.core.lock().state).is_absent_since(key, checked_sequence)
+                    {
+                        return Ok(None);
+                    }
                     continue;
                 }
                 Lookup::Absent { .. } => return Ok(None),

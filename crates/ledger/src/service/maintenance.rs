@@ -137,7 +137,9 @@ impl Ledger {
     }
 
     fn export_metrics(&self) {
-        let (status, statistics) = (self.status.borrow().clone(), self.replica.get_statistics());
+        // Replication takes its own locks before the status lock, so no borrow may span a call to it.
+        let status = self.status.borrow().clone();
+        let statistics = self.replica.get_statistics();
         gauge!("bulwark_ledger_is_leader").set(u8::from(status.role == Role::Leader));
         gauge!("bulwark_ledger_is_voter").set(u8::from(self.is_voter()));
         gauge!("bulwark_ledger_term").set(status.term as f64);

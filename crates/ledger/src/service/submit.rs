@@ -87,7 +87,7 @@ impl Ledger {
         let view = (self.get_view)();
         check_ownership(&view, self.shard, bank, &job.header)?;
         for _ in 0..MAX_PROPOSAL_COUNT {
-            let outcome = match self.look_up_job(JobKey::from(&job.header))? {
+            let outcome = match self.look_up_job(JobKey::from(&job.header)).await? {
                 Lookup::Absent { checked_sequence } => {
                     self.propose_job(&view, &job, checked_sequence).await
                 }

@@ -4,7 +4,7 @@ use bulwark_protocol::{
     GROUP_SIZE, MAX_CANDIDATE_COUNT, MAX_CONTRIBUTOR_COUNT, TIMEOUT_RANGE_MS,
     ids::{BankId, ShardId},
     job::{Job, JobHeader, MAX_SEALED_INPUT_BYTES},
-    ledger_api::{GroupKey, GroupReport, MAX_BATCH_COUNT, MAX_BLOCK_COUNT, MAX_OFFER_RANGE_COUNT},
+    ledger_api::{GroupKey, GroupReport, MAX_BATCH_COUNT, MAX_OFFER_RANGE_COUNT},
     time::Timestamp,
 };
 
@@ -97,18 +97,20 @@ pub(super) fn check_header(
             "candidate {group} is not a group of shard {shard}"
         );
     }
+
+    // Without its policy, a job could claim any number of triples.
+    let Some(policy) = view.policies.get_by_digest(&header.policy_digest) else {
+        return Err(RequestError::Rejected(format!(
+            "policy {} is not in the ledger replica's policy_directory",
+            header.policy_digest
+        )));
+    };
+    let expected_count = policy.count_blocks(contributors.len());
     require!(
-        (1..=MAX_BLOCK_COUNT).contains(&block_count),
-        "block_count is {block_count}, expected 1 to {MAX_BLOCK_COUNT}"
+        block_count == expected_count,
+        "block_count is {block_count}, and policy {:?} needs {expected_count}",
+        policy.name
     );
-    if let Some(policy) = view.policies.get_by_digest(&header.policy_digest) {
-        let expected_count = policy.count_blocks(contributors.len());
-        require!(
-            block_count == expected_count,
-            "block_count is {block_count}, and policy {:?} needs {expected_count}",
-            policy.name
-        );
-    }
     // An agent's estimate of ledger time can be ahead by the skew bound.
     let max_timeout_ms = u64::from(*TIMEOUT_RANGE_MS.end());
     require!(

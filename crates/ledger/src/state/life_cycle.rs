@@ -20,12 +20,7 @@ impl LedgerState {
         events: &mut Vec<Event>,
     ) -> CommandResult {
         let key = JobKey::from(&submission.job.header);
-        let unchecked_count = (self.next_sequence).saturating_sub(submission.checked_sequence);
-        let mut unchecked_keys = self.recent_keys.iter().rev().take(unchecked_count as usize);
-        if self.jobs.contains_key(&key)
-            || unchecked_count > self.recent_keys.len() as u64
-            || unchecked_keys.any(|&recent| recent == key)
-        {
+        if !self.is_absent_since(key, submission.checked_sequence) {
             return CommandResult::PossibleDuplicate;
         }
         if self.time >= submission.cutoff {

@@ -63,6 +63,15 @@ impl LedgerState {
         self.jobs.contains_key(&key)
     }
 
+    /// Returns whether job `key` is not live, and is known to have no entry from `checked_sequence` on.
+    pub fn is_absent_since(&self, key: JobKey, checked_sequence: u64) -> bool {
+        let unchecked_count = self.next_sequence.saturating_sub(checked_sequence) as usize;
+        let mut unchecked_keys = self.recent_keys.iter().rev().take(unchecked_count);
+        !self.is_live(key)
+            && unchecked_count <= self.recent_keys.len()
+            && unchecked_keys.all(|&recent| recent != key)
+    }
+
     /// Returns the record and the cut-off of job `key`, if it is live.
     pub fn get_live_job(&self, key: JobKey) -> Option<(JobRecord, Timestamp)> {
         let job = self.jobs.get(&key)?;

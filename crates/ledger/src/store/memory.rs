@@ -27,6 +27,11 @@ struct Indexes {
 }
 
 impl MemoryStore {
+    fn get_entry(&self, key: EntryKey) -> Option<Arc<TerminalEntry>> {
+        let indexes = self.indexes.read();
+        (indexes.appended.get(&key).or(indexes.persisted.get(&key))).cloned()
+    }
+
     /// Returns a store of the persisted entries, which is what a crash leaves.
     #[must_use]
     pub fn copy_persisted_entries(&self) -> Self {
@@ -45,16 +50,18 @@ impl TerminalStore for MemoryStore {
         index_entry(&mut self.indexes.write().appended, &entry);
     }
 
-    fn get_entry(&self, key: EntryKey) -> Result<Option<Arc<TerminalEntry>>, StoreError> {
-        let indexes = self.indexes.read();
-        Ok((indexes.appended.get(&key).or(indexes.persisted.get(&key))).cloned())
+    fn read_entry(&self, key: EntryKey) -> StoreFuture<Option<Arc<TerminalEntry>>> {
+        Box::pin(ready(Ok(self.get_entry(key))))
     }
 
     fn read_entries(
         self: Arc<Self>,
         keys: Vec<EntryKey>,
     ) -> StoreFuture<Vec<Option<Arc<TerminalEntry>>>> {
-        Box::pin(ready(keys.iter().map(|&key| self.get_entry(key)).collect()))
+        Box::pin(ready(Ok(keys
+            .iter()
+            .map(|&key| self.get_entry(key))
+            .collect())))
     }
 
     fn persist_entries(self: Arc<Self>, first_sequence: u64) -> StoreFuture<()> {

@@ -2,6 +2,7 @@
 
 mod disk;
 mod memory;
+mod trees;
 
 use std::{fmt::Display, sync::Arc};
 
@@ -76,17 +77,16 @@ pub trait TerminalStore: Send + Sync + 'static {
     /// Makes `entry` readable, replacing any entry with its keys. It does no I/O.
     fn append_entry(&self, entry: Arc<TerminalEntry>);
 
-    /// Returns the entry of `key`. It may read from the disk.
-    fn get_entry(&self, key: EntryKey) -> Result<Option<Arc<TerminalEntry>>, StoreError>;
+    /// Returns the entry of `key`. It does not queue behind [`TerminalStore::read_entries`].
+    fn read_entry(&self, key: EntryKey) -> StoreFuture<Option<Arc<TerminalEntry>>>;
 
-    /// Returns the entry of each of `keys`, without blocking the caller's thread.
+    /// Returns the entry of each of `keys`.
     fn read_entries(
         self: Arc<Self>,
         keys: Vec<EntryKey>,
     ) -> StoreFuture<Vec<Option<Arc<TerminalEntry>>>>;
 
-    /// Makes all appended entries durable. It may delete entries below `first_sequence`, but never
-    /// the newest.
+    /// Makes all appended entries durable. It may delete entries below `first_sequence`.
     fn persist_entries(self: Arc<Self>, first_sequence: u64) -> StoreFuture<()>;
 
     /// Returns the sequence number after the newest durable entry.

@@ -9,7 +9,6 @@ use bulwark_protocol::{
     ledger_api::{
         BankRequest, BankResponse, GroupRequest, JobState, LedgerRequest, LedgerResponse,
     },
-    policy::{Policy, PolicyFile},
     time::Timestamp,
 };
 
@@ -119,13 +118,10 @@ async fn invalid_submissions_save_nothing() {
             job.header.candidates.push(GroupId(9))
         }),
         ("deadline", |job| job.header.deadline = Timestamp(u64::MAX)),
-        ("block_count is 0", |job| job.block_count = 0),
-        ("and policy \"default\" needs", |job| {
-            job.header.policy_digest = Policy::new(PolicyFile::default())
-                .expect("a valid policy")
-                .digest;
-            job.block_count = 1;
+        ("policy_directory", |job| {
+            job.header.policy_digest = Digest::default()
         }),
+        ("and policy \"default\" needs", |job| job.block_count += 1),
         ("4 contributions", |job| drop(job.contributions.pop())),
         ("sealed input", |job| {
             job.application = SealedInput(vec![0; 4097].into())

@@ -5,7 +5,7 @@ use std::{
     sync::atomic::{AtomicU64, Ordering},
 };
 
-use bulwark_ledger::testing::{build_job, build_job_id, build_report};
+use bulwark_ledger::testing::{apply_default_policy, build_job, build_job_id, build_report};
 use bulwark_protocol::{
     ids::{BankId, FencingToken, GroupId, NodeId, WorkerId},
     job::{Job, Lease, SignedResult},
@@ -123,7 +123,7 @@ impl Client {
 
     pub async fn build_job(&self, number: u64, timeout_ms: u64) -> Job {
         let deadline = self.get_directory().await.ledger_time.add_ms(timeout_ms);
-        build_job(number, BANK, &[WORKER.group], deadline, 64)
+        apply_default_policy(build_job(number, BANK, &[WORKER.group], deadline, 64))
     }
 
     pub async fn send_report(&self, completions: Vec<(FencingToken, SignedResult)>) {

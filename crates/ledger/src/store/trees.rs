@@ -1,0 +1,204 @@
+//! Three LSM trees, written only by ingestion of sorted tables. Every function can block on the disk.
+
+use std::{collections::BTreeMap, io, path::Path, sync::Arc};
+
+use bytes::Buf;
+use fjall::{
+    AbstractTree, Database, Keyspace, KeyspaceCreateOptions, Slice,
+    compaction::Leveled,
+    config::{PartitioningPolicy, PinningPolicy},
+};
+
+use super::{EntryKey, StoreError, TerminalEntry, memory::EntryIndex};
+use crate::format::{FormatError, decode_versioned, encode_versioned};
+
+const CACHE_BYTES: u64 = 32 << 20;
+/// Level 1 holds four tables, and is rewritten after every four ingestions. So tables are sized
+/// for the little that one snapshot adds, not for a full memtable.
+const INDEX_TABLE_BYTES: u64 = 2 << 20;
+const ENTRY_TABLE_BYTES: u64 = 8 << 20;
+const LEVEL_RATIO: f32 = 6.0;
+/// The last key of every tree. Its value, the sequence number after the tree's newest entry, reveals
+/// a tree that lost its manifest and opened empty. It also makes successive tables overlap, so that
+/// compaction merges them; ascending keys would otherwise leave one file for each snapshot.
+const END_KEY: [u8; 19] = [0xff; 19];
+
+pub(super) struct Trees {
+    /// Maps a sequence number to its entry.
+    entries: Keyspace,
+    /// Maps a bank sequence number to a sequence number.
+    bank_index: Keyspace,
+    /// Maps a job key to a sequence number.
+    job_index: Keyspace,
+    _database: Database,
+}
+
+impl From<fjall::Error> for StoreError {
+    fn from(error: fjall::Error) -> Self {
+        use io::ErrorKind::{AlreadyExists, InvalidData, InvalidInput, NotFound, UnexpectedEof};
+        let mut causes = std::iter::successors(Some(&error as &dyn std::error::Error), |cause| {
+            cause.source()
+        });
+        match causes.find_map(|cause| cause.downcast_ref::<io::Error>()) {
+            Some(cause)
+                if !matches!(
+                    cause.kind(),
+                    AlreadyExists | InvalidData | InvalidInput | NotFound | UnexpectedEof
+                ) =>
+            {
+                Self::wrap_failure(cause)
+            }
+            _ if matches!(error, fjall::Error::Locked | fjall::Error::Poisoned) => {
+                Self::wrap_failure(error)
+            }
+            _ => Self::Corrupt(error.to_string()),
+        }
+    }
+}
+
+impl From<FormatError> for StoreError {
+    fn from(error: FormatError) -> Self {
+        match error {
+            FormatError::UnsupportedVersion(_) => Self::wrap_failure(error),
+            FormatError::Malformed(_) => Self::Corrupt(error.to_string()),
+        }
+    }
+}
+
+/// The encoding preserves the order of keys of one kind.
+fn encode_key(key: EntryKey) -> Vec<u8> {
+    match key {
+        EntryKey::Sequence(sequence) => sequence.to_be_bytes().into(),
+        EntryKey::Bank(bank, sequence) => {
+            [&bank.0.to_be_bytes()[..], &sequence.to_be_bytes()].concat()
+        }
+        EntryKey::Job(job) => [&job.bank.0.to_be_bytes()[..], &job.job_id.0].concat(),
+    }
+}
+
+fn read_end(tree: &Keyspace) -> fjall::Result<u64> {
+    Ok(tree.get(END_KEY)?.map_or(0, |value| (&value[..]).get_u64()))
+}
+
+impl Trees {
+    pub fn open(directory: &Path) -> Result<Self, StoreError> {
+        let database = (Database::builder(directory).cache_size(CACHE_BYTES))
+            .worker_threads(1)
+            .open()?;
+        // Partitioned indexes and filters pass through the cache, so memory does not grow with the data.
+        let open_tree = |name, table_bytes, is_always_hit| {
+            database.keyspace(name, || {
+                let compaction = Leveled::default()
+                    .with_table_target_size(table_bytes)
+                    .with_level_ratio_policy(vec![LEVEL_RATIO]);
+                KeyspaceCreateOptions::default()
+                    .compaction_strategy(Arc::new(compaction))
+                    .expect_point_read_hits(is_always_hit)
+                    .index_block_partitioning_policy(PartitioningPolicy::all(true))
+                    .filter_block_partitioning_policy(PartitioningPolicy::new([false, true]))
+                    .index_block_pinning_policy(PinningPolicy::all(false))
+            })
+        };
+        Ok(Self {
+            entries: open_tree("entries", ENTRY_TABLE_BYTES, true)?,
+            bank_index: open_tree("bank_index", INDEX_TABLE_BYTES, true)?,
+            job_index: open_tree("job_index", INDEX_TABLE_BYTES, false)?,
+            _database: database,
+        })
+    }
+
+    fn list_trees(&self) -> [&Keyspace; 3] {
+        [&self.job_index, &self.bank_index, &self.entries]
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.list_trees().iter().all(|tree| tree.table_count() == 0)
+    }
+
+    /// Returns the sequence number after the newest entry that all trees have.
+    pub fn get_end(&self) -> Result<u64, StoreError> {
+        (self.list_trees().into_iter()).try_fold(u64::MAX, |end, tree| Ok(end.min(read_end(tree)?)))
+    }
+
+    fn select_tree(&self, key: EntryKey) -> &Keyspace {
+        match key {
+            EntryKey::Sequence(_) => &self.entries,
+            EntryKey::Bank(..) => &self.bank_index,
+            EntryKey::Job(_) => &self.job_index,
+        }
+    }
+
+    pub fn get_entry(&self, key: EntryKey) -> Result<Option<Arc<TerminalEntry>>, StoreError> {
+        let mut value = self.select_tree(key).get(encode_key(key))?;
+        if let (EntryKey::Bank(..) | EntryKey::Job(_), Some(sequence)) = (key, &value) {
+            value = self.entries.get(sequence)?;
+        }
+        Ok(value.map(|value| decode_versioned(&value)).transpose()?)
+    }
+
+    /// Writes each value, or a tombstone for `None`. It raises each tree's end to `end`.
+    fn ingest_changes(&self, changes: &[(EntryKey, Option<Slice>)], end: u64) -> fjall::Result<()> {
+        for tree in self.list_trees() {
+            let mut rows: BTreeMap<Slice, _> = (changes.iter())
+                .filter(|&&(key, _)| std::ptr::eq(self.select_tree(key), tree))
+                .map(|(key, value)| (encode_key(*key).into(), value.clone()))
+                .collect();
+            if rows.is_empty() {
+                continue;
+            }
+            rows.insert(
+                END_KEY.into(),
+                Some(read_end(tree)?.max(end).to_be_bytes().into()),
+            );
+            let mut ingestion = tree.start_ingestion()?;
+            for (key, value) in rows {
+                match value {
+                    Some(value) => ingestion.write(key, value)?,
+                    None => ingestion.write_tombstone(key)?,
+                }
+            }
+            ingestion.finish()?;
+        }
+        Ok(())
+    }
+
+    pub fn write_entries(&self, index: &EntryIndex) -> fjall::Result<()> {
+        let changes = index.iter().map(|(&key, entry)| match key {
+            EntryKey::Sequence(_) => (key, Some(encode_versioned(entry)[..].into())),
+            _ => (key, Some(entry.sequence.to_be_bytes().into())),
+        });
+        let end = index.values().map(|entry| entry.sequence + 1).max();
+        self.ingest_changes(&changes.collect::<Vec<_>>(), end.unwrap_or(0))
+    }
+
+    /// Deletes the first `max_count` entries in `start..end` from the indexes, and returns the new
+    /// start. The entries go with whole tables, since compaction would not push their tombstones down.
+    pub fn delete_entries(
+        &self,
+        start: u64,
+        end: u64,
+        max_count: usize,
+    ) -> Result<u64, StoreError> {
+        let mut changes = Vec::new();
+        let mut new_start = start;
+        for item in (self.entries.range(start.to_be_bytes()..end.to_be_bytes())).take(max_count) {
+            let (sequence, value) = item.into_inner()?;
+            let entry: TerminalEntry = decode_versioned(&value)?;
+            for key in entry.list_keys() {
+                // A later job may have reused the ID of a pruned one.
+                let is_reused = matches!(key, EntryKey::Job(_))
+                    && self.job_index.get(encode_key(key))?.as_ref() != Some(&sequence);
+                if !is_reused && !matches!(key, EntryKey::Sequence(_)) {
+                    changes.push((key, None));
+                }
+            }
+            new_start = entry.sequence + 1;
+        }
+        self.ingest_changes(&changes, 0)?;
+        if new_start > start {
+            (self.entries.tree.drop_range(..new_start.to_be_bytes()))
+                .map_err(fjall::Error::from)?;
+        }
+        Ok(new_start)
+    }
+}
