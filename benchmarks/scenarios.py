@@ -201,7 +201,7 @@ def build_deadline_race(options):
     """Slows the replicas' disks, so that a job takes about the 100 ms until its cut-off."""
     duration = 16 if options.short else 60
     faults = [
-        build_fault(second, "disk_delay", name, 1, delay_ms=(6, 8, 10)[second % 3])
+        build_fault(second, "disk_delay", name, 1, delay_ms=(3, 5, 7)[second % 3])
         for second in range(duration)
         for name in list_replicas()
     ]
@@ -279,10 +279,41 @@ def build_agent_restart(_options):
     return build_series(steps, 4, 0.5, [NO_EXPIRY, RECOVERY])
 
 
+def build_one_dead_pauses(options):
+    """On a few groups, 2% per minute is about two pauses in a run. This has 100 times as many."""
+    scenario = build_one_dead_random(options)
+    scenario.arguments = ["--pause-percent-per-minute", 200, "--pause-ms", "50-1500"]
+    return scenario
+
+
+def build_random_faults(options):
+    """Overlaps faults of every kind, with one lost disk for each role every 15 s."""
+    duration = 30 if options.short else 120
+    actions = ["pause", "kill", "terminate", "isolate", "disk_full", "disk_stall", "clock_skew"]
+    agents = [f"bank:bank-{bank:02}" for bank in range(10)]
+    faults = []
+    for names, interval in (
+        (list_workers(options), 0.5),
+        (list_replicas() + [LEADER] * REPLICA_COUNT, 1.5),
+        (agents, 3),
+    ):
+        for index in range(int(duration / interval)):
+            is_disk_loss = index * interval % 15 == 6
+            action = random.choice(["wipe", "rollback"] if is_disk_loss else actions)
+            start, length = (index + random.random()) * interval, random.uniform(0.05, 2.5)
+            fault = build_fault(start, action, random.choice(names), length)
+            if action == "clock_skew":
+                fault["offset_ms"] = random.randint(-10_000, 10_000)
+            faults.append(fault)
+    arguments = ["--timeout-ms", "200-3000", "--read-percent", 30]
+    return Scenario(duration + 15, [RECOVERY], faults, arguments)
+
+
 SCENARIO_BUILDERS = {
     "steady": build_steady,
     "one_dead": build_one_dead,
     "one_dead_random": build_one_dead_random,
+    "one_dead_pauses": build_one_dead_pauses,
     "two_dead": build_two_dead,
     "pauses": build_pauses,
     "rolling_restart": build_rolling_restart,
@@ -297,6 +328,7 @@ SCENARIO_BUILDERS = {
     "webhook_faults": build_webhook_faults,
     "silent_contributor": build_silent_contributor,
     "agent_restart": build_agent_restart,
+    "random_faults": build_random_faults,
 }
 
 

@@ -63,7 +63,7 @@ struct Measurement {
 impl Run {
     /// Runs the load and the faults, and checks the history.
     pub async fn execute(self) -> Result<RunPart> {
-        let client = AgentClient::new(&self.banks)?;
+        let client = AgentClient::new(&self.banks, &self.input.entries)?;
         let mut reference = fetch_reference(&client, &self.banks).await?;
         let initial_accounts = read_settled_accounts(&client).await?;
         let initial_totals = (read_settled_totals(&client).await)

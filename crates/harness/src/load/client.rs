@@ -18,27 +18,48 @@ use reqwest::{
     header::{CONTENT_TYPE, RETRY_AFTER},
 };
 use serde::de::DeserializeOwned;
+use tokio::sync::Semaphore;
 
-use crate::history::Response;
+use crate::{history::Response, trace::TraceEntry};
 
 /// The timeout of a request, beyond the time for which the API lets it wait.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
 const STATUS_TIMEOUT: Duration = Duration::from_millis(700);
 /// Below the agents' own idle timeout, so that no request is sent on a closing connection.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(4);
+/// Below the number of ephemeral ports.
+const MAX_CONNECTION_COUNT: u64 = 16_384;
+const MIN_BANK_CONNECTION_COUNT: usize = 32;
 
 /// Sends requests to the agents of this load machine's banks.
 pub(crate) struct AgentClient {
     http: reqwest::Client,
     banks: BTreeMap<BankId, BankManifest>,
+    /// Bounds each bank's concurrent job requests, so that an overloaded cluster cannot exhaust
+    /// this process's file descriptors. The wait for a permit counts as latency.
+    connection_permits: BTreeMap<BankId, Semaphore>,
     /// Selects the agent that is asked for the cluster's status. Advances when that agent fails.
     status_agent_index: AtomicUsize,
 }
 
 impl AgentClient {
-    /// Creates a client of `banks`, which must not be empty.
-    pub fn new(banks: &[BankManifest]) -> Result<Self> {
+    /// Creates a client of `banks`, which must not be empty. Half of the process's file
+    /// descriptors are divided among the banks by their shares of `entries`.
+    pub fn new(banks: &[BankManifest], entries: &[TraceEntry]) -> Result<Self> {
+        let connection_count = MAX_CONNECTION_COUNT.min(rlimit::Resource::NOFILE.get_soft()? / 2);
+        let build_permits = |bank: &BankManifest| {
+            let job_count = entries
+                .iter()
+                .filter(|entry| entry.submitter == bank.id)
+                .count();
+            let share = connection_count as usize * job_count / entries.len().max(1);
+            (
+                bank.id,
+                Semaphore::new(share.max(MIN_BANK_CONNECTION_COUNT)),
+            )
+        };
         Ok(Self {
+            connection_permits: banks.iter().map(build_permits).collect(),
             http: build_http_client()
                 .pool_idle_timeout(IDLE_TIMEOUT)
                 .build()?,
@@ -70,6 +91,7 @@ impl AgentClient {
         let request = (self.build_request(Method::POST, bank, "/v1/checks", 0))
             .header("idempotency-key", idempotency_key)
             .header(CONTENT_TYPE, "application/json");
+        let _permit = self.connection_permits[&bank].acquire().await;
         send_request(request.body(body)).await
     }
 
@@ -79,6 +101,7 @@ impl AgentClient {
             0 => format!("/v1/checks/{job_id}"),
             _ => format!("/v1/checks/{job_id}?wait_ms={wait_ms}"),
         };
+        let _permit = self.connection_permits[&bank].acquire().await;
         send_request(self.build_request(Method::GET, bank, &path, wait_ms)).await
     }
 
