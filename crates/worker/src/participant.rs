@@ -202,6 +202,10 @@ impl Session {
             );
         };
         let evaluation = self.evaluation.as_mut().map_err(|reason| *reason)?;
+        if usize::from(transcript.first_round) > evaluation.evaluator.get_round() {
+            // An earlier step was lost. The king repeats it after a timeout.
+            return Ok(None);
+        }
         let polynomial = transcript.polynomial;
         let round = evaluation.apply_transcript(context.id.member, transcript)?;
         if let Some(outcome) = evaluation

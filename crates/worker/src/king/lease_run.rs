@@ -1,7 +1,7 @@
 //! The king's side of one lease: it opens each round and aggregates the signature.
 //!
-//! The king holds no secret of the lease. It asks three members, usually itself among them, and
-//! after a timeout all that are left. The first three to answer a round are asked for the next.
+//! The king holds no secret of the lease. It asks every live member for every round, and opens a
+//! round with the first three answers.
 
 use std::{sync::Arc, time::Duration};
 
@@ -32,6 +32,8 @@ struct Member {
     status: Option<Result<Fp, Abstention>>,
     /// The number of openings that the member has acknowledged.
     round_count: u8,
+    /// The number of openings sent to the member. Only a timeout repeats them.
+    sent_round_count: u8,
     cannot_sign: bool,
 }
 
@@ -255,7 +257,12 @@ impl LeaseRun {
         } else {
             return;
         }
-        let members = self.select_capable().iter().take(GROUP_QUORUM).collect();
+        self.start_round(environment);
+    }
+
+    /// Sends the next step to every live member that has not abstained.
+    fn start_round(&mut self, environment: &mut Environment) {
+        let members = (self.select_capable() | self.select_pending()) & environment.live_members;
         self.start_step(environment, members, None);
     }
 
@@ -290,11 +297,7 @@ impl LeaseRun {
             [Some(first), Some(second), Some(third)] => {
                 self.start_signing(environment, [first, second, third])
             }
-            _ => self.start_step(
-                environment,
-                answers.iter().map(|answer| answer.0).collect(),
-                None,
-            ),
+            _ => self.start_round(environment),
         }
     }
 
@@ -408,7 +411,10 @@ impl LeaseRun {
         let context = &mut *environment.context;
         self.asked_members = self.asked_members | members;
         for member in members.iter() {
-            let first_round = self.members[usize::from(member)].round_count;
+            let first_round = std::mem::replace(
+                &mut self.members[usize::from(member)].sent_round_count,
+                self.openings.len() as u8,
+            );
             let transcript = match self.phase {
                 Phase::Starting => break,
                 Phase::Evaluating(polynomial) => Some(Transcript {
@@ -437,6 +443,9 @@ impl LeaseRun {
     /// Sends the lease to the members that lack it, and the current step to those that have not
     /// answered it. During signing this collects commitments for a new set of signers.
     fn ask_all_members(&mut self, environment: &mut Environment) {
+        for member in &mut self.members {
+            member.sent_round_count = member.round_count;
+        }
         for member in (self.select_pending() & environment.live_members).iter() {
             environment
                 .context
