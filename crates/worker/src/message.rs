@@ -32,6 +32,8 @@ pub enum Message {
     Step(FencingToken, Step),
     /// From a member to the king, in response to `Start` or `Step`.
     Answer(FencingToken, Answer),
+    /// Between the active members of a lease, each of which opens the round for itself.
+    PeerShares(FencingToken, RoundShares),
     /// From a coordinator to a worker of another group. Repeated for as long as the guest is needed.
     Invitation {
         /// Whether the recipient has a seat already. Otherwise this only asks for its load.
@@ -127,6 +129,8 @@ pub struct Step {
     pub transcript: Option<Transcript>,
     /// Present once the king has chosen the signers.
     pub signers: Option<Signers>,
+    /// The members, the king among them, with which the recipient opens the following rounds.
+    pub peers: Option<MemberSet>,
 }
 
 /// The openings that a member has not acknowledged.

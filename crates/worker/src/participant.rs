@@ -23,8 +23,10 @@ use bulwark_protocol::{
 use bulwark_signing::{Commitment, KeyShare, Nonces, SigningSession};
 
 use crate::{
+    MemberSet, Message,
     block_store::BlockStore,
     context::Context,
+    king::build_opening,
     message::{Abstention, Answer, Opening, Retention, RoundShares, Signers, Step, Transcript},
 };
 
@@ -40,6 +42,16 @@ struct Session {
     nonces: Option<Nonces>,
     /// What this member signed last, with the decoded commitments.
     signed: Option<(Outcome, Signers, SigningSession)>,
+    exchange: Option<Exchange>,
+    /// The peers' shares that no opening has used yet, by round. A round has one entry per member.
+    peer_shares: BTreeMap<u8, Vec<(u8, RoundShares)>>,
+}
+
+/// A round that this member opens for itself.
+struct Exchange {
+    king: u8,
+    peers: MemberSet,
+    own_shares: RoundShares,
 }
 
 struct Evaluation {
@@ -104,6 +116,8 @@ impl Participant {
                     evaluation,
                     nonces: None,
                     signed: None,
+                    exchange: None,
+                    peer_shares: BTreeMap::new(),
                 },
             );
         }
@@ -117,16 +131,33 @@ impl Participant {
         &mut self,
         context: &mut Context,
         key: Option<&KeyShare>,
+        king: u8,
         token: FencingToken,
         step: Step,
-    ) -> Option<Answer> {
-        let session = self
-            .sessions
-            .get_mut(&token)
-            .ok_or(Abstention::UnknownLease);
-        session
-            .and_then(|session| session.take_step(context, key, step))
-            .unwrap_or_else(|reason| Some(Answer::Abstention(reason)))
+    ) {
+        let Some(session) = self.sessions.get_mut(&token) else {
+            let answer = Answer::Abstention(Abstention::UnknownLease);
+            return context.send_to_member(king, Message::Answer(token, answer));
+        };
+        session.answer_step(context, key, king, step);
+        session.open_rounds(context, key);
+    }
+
+    pub(crate) fn handle_peer_shares(
+        &mut self,
+        context: &mut Context,
+        key: Option<&KeyShare>,
+        member: u8,
+        token: FencingToken,
+        shares: RoundShares,
+    ) {
+        let Some(session) = self.sessions.get_mut(&token) else {
+            return;
+        };
+        let entries = session.peer_shares.entry(shares.round).or_default();
+        entries.retain(|entry| entry.0 != member);
+        entries.push((member, shares));
+        session.open_rounds(context, key);
     }
 
     /// Returns the session in which this member signed `outcome` with `signers`, which saves a king
@@ -186,6 +217,69 @@ impl Participant {
 }
 
 impl Session {
+    /// Answers `king`, and sends the shares to the step's peers too. The last round goes to the king
+    /// only, whose request to sign carries its opening.
+    fn answer_step(&mut self, context: &mut Context, key: Option<&KeyShare>, king: u8, step: Step) {
+        let (token, peers) = (self.lease.token, step.peers);
+        self.exchange = None;
+        let Some(answer) = self
+            .take_step(context, key, step)
+            .unwrap_or_else(|reason| Some(Answer::Abstention(reason)))
+        else {
+            return;
+        };
+        if let (Some(peers), Answer::Shares(shares)) = (peers, &answer)
+            && shares.commitment.is_none()
+        {
+            let own_member = context.id.member;
+            for member in peers
+                .iter()
+                .filter(|member| ![king, own_member].contains(member))
+            {
+                context.send_to_member(member, Message::PeerShares(token, shares.clone()));
+            }
+            self.exchange = Some(Exchange {
+                king,
+                peers,
+                own_shares: shares.clone(),
+            });
+        }
+        context.send_to_member(king, Message::Answer(token, answer));
+    }
+
+    /// Opens each round for which two peers' shares have arrived.
+    fn open_rounds(&mut self, context: &mut Context, key: Option<&KeyShare>) {
+        while let Some((king, step)) = self.build_next_step(context.id.member) {
+            self.answer_step(context, key, king, step);
+        }
+    }
+
+    /// Returns the king and the step that it would send, so that the same guards apply to both.
+    fn build_next_step(&mut self, own_member: u8) -> Option<(u8, Step)> {
+        let exchange = self.exchange.as_ref()?;
+        let RoundShares {
+            polynomial, round, ..
+        } = exchange.own_shares;
+        let mut entries = self
+            .peer_shares
+            .get(&round)?
+            .iter()
+            .filter(|entry| entry.1.polynomial == polynomial);
+        let own_entry = (own_member, exchange.own_shares.clone());
+        let opening = build_opening([&own_entry, entries.next()?, entries.next()?])?;
+        self.peer_shares.remove(&round);
+        let step = Step {
+            transcript: Some(Transcript {
+                polynomial,
+                first_round: round,
+                openings: vec![opening],
+            }),
+            signers: None,
+            peers: Some(exchange.peers),
+        };
+        Some((exchange.king, step))
+    }
+
     fn take_step(
         &mut self,
         context: &mut Context,

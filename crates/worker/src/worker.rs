@@ -273,12 +273,14 @@ impl Worker {
                 context.send_to_member(member, Message::Answer(token, answer));
             }
             Message::Step(token, step) => {
-                if let Some(answer) =
-                    self.participant
-                        .handle_step(context, self.keys.get_key_share(), token, step)
-                {
-                    context.send_to_member(member, Message::Answer(token, answer));
-                }
+                let key = self.keys.get_key_share();
+                self.participant
+                    .handle_step(context, key, member, token, step);
+            }
+            Message::PeerShares(token, shares) => {
+                let key = self.keys.get_key_share();
+                self.participant
+                    .handle_peer_shares(context, key, member, token, shares);
             }
             Message::Answer(token, answer) => self.king.handle_answer(member, token, answer),
             Message::Assignment(lease) => self.king.handle_assignment(lease),

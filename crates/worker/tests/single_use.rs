@@ -205,6 +205,7 @@ fn nonces_sign_once() {
             .ask(Message::Step(
                 token,
                 Step {
+                    peers: None,
                     transcript: None,
                     signers: Some(signers)
                 }
@@ -214,6 +215,7 @@ fn nonces_sign_once() {
     let Some(Answer::Commitment { commitment, .. }) = fixture.ask(Message::Step(
         token,
         Step {
+            peers: None,
             transcript: None,
             signers: None,
         },

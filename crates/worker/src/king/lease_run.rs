@@ -1,9 +1,10 @@
 //! The king's side of one lease: it opens each round and aggregates the signature.
 //!
-//! The king holds no secret of the lease. It asks three members, usually itself among them, and
-//! after a timeout all that are left. The first three to answer a round are asked for the next.
+//! The king holds no secret of the lease. It chooses two peers, and the three send their shares to
+//! each other, so a round takes one hop. After a timeout it asks all members that are left, and
+//! opens the remaining rounds for the first three that answer.
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use bulwark_mpc::{
     field::{self, Fp},
@@ -63,6 +64,12 @@ pub(super) struct LeaseRun {
     /// The members that have been sent the current step.
     asked_members: MemberSet,
     answers: Answers,
+    /// The members that open the rounds for themselves, this one among them.
+    peers: Option<MemberSet>,
+    /// Whether this member's shares of the current round have been sent to the peers.
+    has_sent_shares: bool,
+    /// By member, the answer of a peer that has opened the current round before this member.
+    early_answers: BTreeMap<u8, Answer>,
     signers: Option<Signers>,
     signature_shares: Vec<(u8, Outcome, SignatureShare)>,
     /// The members that have let an attempt to sign time out.
@@ -94,6 +101,9 @@ impl LeaseRun {
             is_validity_open: false,
             asked_members: MemberSet::default(),
             answers: Answers::default(),
+            peers: None,
+            has_sent_shares: false,
+            early_answers: BTreeMap::new(),
             signers: None,
             signature_shares: Vec::new(),
             stalled_signers: MemberSet::default(),
@@ -142,6 +152,13 @@ impl LeaseRun {
                     self.signature_shares.push((member, outcome, share));
                 }
             }
+            Answer::Shares(RoundShares { round, .. })
+            | Answer::Commitment {
+                round_count: Some(round),
+                ..
+            } if round > round_count => {
+                self.early_answers.insert(member, answer);
+            }
             Answer::Abstention(reason) => self.handle_abstention(member, reason),
             Answer::Shares(_) | Answer::Commitment { .. } => {}
         }
@@ -172,6 +189,7 @@ impl LeaseRun {
             return Some(Conclusion::Completed(result));
         }
         self.check_inputs(environment);
+        self.send_own_shares(environment);
         if let Some(commitments) = self.choose_signers(environment.live_members) {
             self.start_signing(environment, commitments);
         } else if self.answers.shares.len() >= GROUP_QUORUM
@@ -255,8 +273,41 @@ impl LeaseRun {
         } else {
             return;
         }
-        let members = self.select_capable().iter().take(GROUP_QUORUM).collect();
+        let own_member = MemberSet::from_member(environment.context.id.member);
+        let capable_members = self.select_capable();
+        let members: MemberSet = (capable_members & own_member)
+            .iter()
+            .chain((capable_members - own_member).iter())
+            .take(GROUP_QUORUM)
+            .collect();
+        self.peers = (self.phase != Phase::Rejecting && !(members & own_member).is_empty())
+            .then_some(members);
         self.start_step(environment, members, None);
+    }
+
+    /// Sends this member's shares to the peers. Withholding them delays the validity round for all.
+    fn send_own_shares(&mut self, environment: &mut Environment) {
+        let own_member = environment.context.id.member;
+        let Some(peers) = self.peers.filter(|_| !self.has_sent_shares) else {
+            return;
+        };
+        let Some((_, shares)) = self
+            .answers
+            .shares
+            .iter()
+            .find(|entry| entry.0 == own_member)
+        else {
+            return;
+        };
+        if shares.commitment.is_some() || self.wait_for_consistency(environment) {
+            return;
+        }
+        self.has_sent_shares = true;
+        self.is_validity_open |= shares.is_output;
+        for member in peers.iter().filter(|&member| member != own_member) {
+            let message = Message::PeerShares(self.lease.token, shares.clone());
+            environment.context.send_to_member(member, message);
+        }
     }
 
     /// Returns whether the validity round must wait for the consistency share of a live member.
@@ -281,9 +332,12 @@ impl LeaseRun {
             tracing::error!(token = %self.lease.token, "the members' shares are malformed");
             return;
         };
+        // The timeout also covers the start and the signing, which take two hops.
+        let is_one_hop = self.peers.is_some() && !self.openings.is_empty();
+        let duration = environment.context.get_now() - self.step_time;
         environment
             .round_timeout
-            .record_duration(environment.context.get_now() - self.step_time);
+            .record_duration(if is_one_hop { duration * 2 } else { duration });
         self.is_validity_open |= answers[0].1.is_output;
         self.openings.push(opening);
         match answers.map(|(member, shares)| Some((*member, shares.commitment?))) {
@@ -295,6 +349,9 @@ impl LeaseRun {
                 answers.iter().map(|answer| answer.0).collect(),
                 None,
             ),
+        }
+        for (member, answer) in std::mem::take(&mut self.early_answers) {
+            self.handle_answer(member, answer);
         }
     }
 
@@ -335,6 +392,7 @@ impl LeaseRun {
         environment: &mut Environment,
         commitments: [(u8, Commitment); GROUP_QUORUM],
     ) {
+        self.peers = None;
         let attempt = self.signers.map_or(0, |signers| signers.attempt + 1);
         self.signers = Some(Signers {
             attempt,
@@ -396,6 +454,7 @@ impl LeaseRun {
         (self.asked_members, self.answers) = Default::default();
         self.step_time = environment.context.get_now();
         self.timeout_count = 0;
+        self.has_sent_shares = false;
         self.send_step(environment, members, signers);
     }
 
@@ -408,6 +467,10 @@ impl LeaseRun {
         let context = &mut *environment.context;
         self.asked_members = self.asked_members | members;
         for member in members.iter() {
+            let peers = self.peers.filter(|_| member != context.id.member);
+            if peers.is_some() && !self.openings.is_empty() {
+                continue;
+            }
             let first_round = self.members[usize::from(member)].round_count;
             let transcript = match self.phase {
                 Phase::Starting => break,
@@ -425,6 +488,7 @@ impl LeaseRun {
                     Step {
                         transcript,
                         signers,
+                        peers,
                     },
                 ),
             );
@@ -437,6 +501,7 @@ impl LeaseRun {
     /// Sends the lease to the members that lack it, and the current step to those that have not
     /// answered it. During signing this collects commitments for a new set of signers.
     fn ask_all_members(&mut self, environment: &mut Environment) {
+        self.peers = None;
         for member in (self.select_pending() & environment.live_members).iter() {
             environment
                 .context
@@ -465,7 +530,7 @@ impl LeaseRun {
     }
 }
 
-fn build_opening(answers: [&(u8, RoundShares); GROUP_QUORUM]) -> Option<Opening> {
+pub(crate) fn build_opening(answers: [&(u8, RoundShares); GROUP_QUORUM]) -> Option<Opening> {
     let [first, second, third] = answers.map(|(member, shares)| {
         Some((
             usize::from(*member),

@@ -7,6 +7,7 @@ use std::{collections::BTreeMap, sync::Arc};
 use bulwark_protocol::{ids::FencingToken, job::Lease};
 use bulwark_signing::KeyShare;
 
+pub(crate) use self::lease_run::build_opening;
 use self::lease_run::{Environment, LeaseRun};
 use crate::{
     MemberSet, Message, WorkerConfig,
