@@ -15,6 +15,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::MemberSet;
 
+/// The number of commitments that a member produces at once.
+pub(crate) const COMMITMENT_BATCH_COUNT: usize = 16;
+
 /// A message from one worker to another.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub enum Message {
@@ -32,6 +35,14 @@ pub enum Message {
     Step(FencingToken, Step),
     /// From a member to the king, in response to `Start` or `Step`.
     Answer(FencingToken, Answer),
+    /// From a king to a member: produce commitments for future leases.
+    CommitmentRequest,
+    /// The response to a `CommitmentRequest`.
+    Commitments(Vec<Commitment>),
+    /// From a king to a signer: the signing steps of several leases.
+    Steps(Vec<(FencingToken, Step)>),
+    /// The response to `Steps`.
+    Answers(Vec<(FencingToken, Answer)>),
     /// From a coordinator to a worker of another group. Repeated for as long as the guest is needed.
     Invitation {
         /// Whether the recipient has a seat already. Otherwise this only asks for its load.
@@ -196,8 +207,8 @@ pub struct RoundShares {
     pub is_output: bool,
     /// The encoded shares.
     pub shares: Bytes,
-    /// Sent with the last round, which saves a round trip.
-    pub commitment: Option<Commitment>,
+    /// Whether the signing follows this round.
+    pub is_last: bool,
 }
 
 impl fmt::Debug for RoundShares {

@@ -3,7 +3,11 @@
 //! The guards against using a triple or a nonce for two values are all here and in the block store:
 //! blocks are bound once, one polynomial and one transcript are accepted, and nonces sign once.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    sync::Arc,
+    time::Duration,
+};
 
 use bulwark_mpc::{
     Evaluator,
@@ -25,11 +29,16 @@ use bulwark_signing::{Commitment, KeyShare, Nonces, SigningSession};
 use crate::{
     block_store::BlockStore,
     context::Context,
-    message::{Abstention, Answer, Opening, Retention, RoundShares, Signers, Step, Transcript},
+    message::{
+        Abstention, Answer, COMMITMENT_BATCH_COUNT, Opening, Retention, RoundShares, Signers, Step,
+        Transcript,
+    },
 };
 
 /// The session with the lowest token is dropped beyond this count.
 pub(crate) const MAX_SESSION_COUNT: usize = 1024;
+/// The oldest unused nonces are dropped beyond this count.
+const MAX_POOLED_NONCE_COUNT: usize = 1024;
 /// Longer than the longest job timeout.
 const SESSION_LIFETIME: Duration = Duration::from_secs(65);
 
@@ -56,6 +65,8 @@ pub(crate) struct Participant {
     /// By policy digest and contributor count.
     circuits: BTreeMap<(Digest, usize), Arc<Circuit>>,
     sessions: BTreeMap<FencingToken, Session>,
+    /// Unused nonces whose commitments the kings hold.
+    nonce_pool: VecDeque<Nonces>,
 }
 
 impl Participant {
@@ -65,6 +76,7 @@ impl Participant {
             policies,
             circuits: BTreeMap::new(),
             sessions: BTreeMap::new(),
+            nonce_pool: VecDeque::new(),
         }
     }
 
@@ -125,8 +137,35 @@ impl Participant {
             .get_mut(&token)
             .ok_or(Abstention::UnknownLease);
         session
-            .and_then(|session| session.take_step(context, key, step))
+            .and_then(|session| {
+                if let Some(signers) = &step.signers
+                    && let Some(index) = self.nonce_pool.iter().position(|nonces| {
+                        signers
+                            .commitments
+                            .contains(&(context.id.member, nonces.get_commitment()))
+                    })
+                {
+                    session.nonces = self.nonce_pool.remove(index);
+                }
+                session.take_step(context, key, step)
+            })
             .unwrap_or_else(|reason| Some(Answer::Abstention(reason)))
+    }
+
+    /// Draws a batch of nonces, each of which signs once for any lease, and returns the commitments.
+    pub(crate) fn generate_commitments(
+        &mut self,
+        context: &mut Context,
+        key: &KeyShare,
+    ) -> Vec<Commitment> {
+        let batch: Vec<_> = (0..COMMITMENT_BATCH_COUNT)
+            .map(|_| key.generate_nonces(&mut context.rng))
+            .collect();
+        let commitments = batch.iter().map(Nonces::get_commitment).collect();
+        self.nonce_pool.extend(batch);
+        self.nonce_pool
+            .drain(..self.nonce_pool.len().saturating_sub(MAX_POOLED_NONCE_COUNT));
+        commitments
     }
 
     /// Returns the session in which this member signed `outcome` with `signers`, which saves a king
@@ -216,15 +255,12 @@ impl Session {
             .map_err(|_| Abstention::NoBlocks)?;
         let is_output = evaluation.evaluator.is_output_round(round);
         let is_last = round + 1 == evaluation.round_count;
-        let commitment = key
-            .filter(|_| is_last)
-            .map(|key| self.get_commitment(context, key));
         Ok(Some(Answer::Shares(RoundShares {
             polynomial,
             round: round as u8,
             is_output,
             shares: field::encode_elements(&shares),
-            commitment,
+            is_last,
         })))
     }
 

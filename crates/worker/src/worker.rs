@@ -281,6 +281,31 @@ impl Worker {
                 }
             }
             Message::Answer(token, answer) => self.king.handle_answer(member, token, answer),
+            Message::CommitmentRequest => {
+                if let Some(key) = self.keys.get_key_share() {
+                    let commitments = self.participant.generate_commitments(context, key);
+                    context.send_to_member(member, Message::Commitments(commitments));
+                }
+            }
+            Message::Commitments(commitments) => self.king.handle_commitments(member, commitments),
+            Message::Steps(steps) => {
+                let key = self.keys.get_key_share();
+                let answers = steps
+                    .into_iter()
+                    .filter_map(|(token, step)| {
+                        Some((
+                            token,
+                            self.participant.handle_step(context, key, token, step)?,
+                        ))
+                    })
+                    .collect();
+                context.send_to_member(member, Message::Answers(answers));
+            }
+            Message::Answers(answers) => {
+                for (token, answer) in answers {
+                    self.king.handle_answer(member, token, answer);
+                }
+            }
             Message::Assignment(lease) => self.king.handle_assignment(lease),
             Message::Conclusion(token, conclusion) => {
                 if let Some(coordinator) = &mut self.coordinator {

@@ -17,6 +17,7 @@ use bulwark_protocol::{
 };
 use bulwark_signing::{Commitment, KeyShare, SignatureShare, SigningSession};
 
+use super::signing_queue::{MAX_BATCH_DELAY, SigningQueue};
 use crate::{
     MemberSet, Message,
     adaptive_timeout::AdaptiveTimeout,
@@ -77,6 +78,7 @@ pub(super) struct Environment<'a> {
     pub(super) context: &'a mut Context,
     pub(super) participant: &'a mut Participant,
     pub(super) round_timeout: &'a mut AdaptiveTimeout,
+    pub(super) signing_queue: &'a mut SigningQueue,
     pub(super) key: &'a KeyShare,
     pub(super) live_members: MemberSet,
 }
@@ -147,6 +149,10 @@ impl LeaseRun {
         }
     }
 
+    pub(super) fn is_signing(&self) -> bool {
+        self.signers.is_some()
+    }
+
     fn is_current_step(&self, round_count: Option<u8>) -> bool {
         match self.phase {
             Phase::Starting => false,
@@ -186,6 +192,9 @@ impl LeaseRun {
         if environment.context.clock.check_timer(self.retry_time) {
             self.timeout_count += 1;
             self.record_stalled_signers();
+            environment
+                .signing_queue
+                .drop_commitments(self.stalled_signers);
             environment.context.counters.round_timeout_count += 1;
             self.ask_all_members(environment);
         } else if self.phase != Phase::Starting
@@ -286,15 +295,14 @@ impl LeaseRun {
             .record_duration(environment.context.get_now() - self.step_time);
         self.is_validity_open |= answers[0].1.is_output;
         self.openings.push(opening);
-        match answers.map(|(member, shares)| Some((*member, shares.commitment?))) {
-            [Some(first), Some(second), Some(third)] => {
-                self.start_signing(environment, [first, second, third])
-            }
-            _ => self.start_step(
-                environment,
-                answers.iter().map(|answer| answer.0).collect(),
-                None,
-            ),
+        let members = answers.iter().map(|answer| answer.0).collect();
+        if answers[0].1.is_last
+            && let Some(commitments) = environment.signing_queue.take_commitments(members)
+            && let Ok(commitments) = commitments.try_into()
+        {
+            self.start_signing(environment, commitments);
+        } else {
+            self.start_step(environment, members, None);
         }
     }
 
@@ -418,19 +426,24 @@ impl LeaseRun {
                 }),
                 Phase::Rejecting => None,
             };
-            context.send_to_member(
-                member,
-                Message::Step(
-                    self.lease.token,
-                    Step {
-                        transcript,
-                        signers,
-                    },
-                ),
+            let (token, step) = (
+                self.lease.token,
+                Step {
+                    transcript,
+                    signers,
+                },
             );
+            if signers.is_some() {
+                environment
+                    .signing_queue
+                    .push_step(context.get_now(), member, token, step);
+            } else {
+                context.send_to_member(member, Message::Step(token, step));
+            }
         }
-        self.retry_time =
-            context.get_now() + environment.round_timeout.get_timeout(self.timeout_count);
+        self.retry_time = context.get_now()
+            + environment.round_timeout.get_timeout(self.timeout_count)
+            + signers.map_or(Duration::ZERO, |_| MAX_BATCH_DELAY);
         context.clock.check_timer(self.retry_time);
     }
 

@@ -1,13 +1,17 @@
 //! A member's role as king, which opens the rounds of the leases that the coordinator assigns to it.
 
 mod lease_run;
+mod signing_queue;
 
 use std::{collections::BTreeMap, sync::Arc};
 
 use bulwark_protocol::{ids::FencingToken, job::Lease};
-use bulwark_signing::KeyShare;
+use bulwark_signing::{Commitment, KeyShare};
 
-use self::lease_run::{Environment, LeaseRun};
+use self::{
+    lease_run::{Environment, LeaseRun},
+    signing_queue::SigningQueue,
+};
 use crate::{
     MemberSet, Message, WorkerConfig,
     adaptive_timeout::AdaptiveTimeout,
@@ -21,6 +25,7 @@ pub(crate) struct King {
     new_leases: Vec<Arc<Lease>>,
     runs: BTreeMap<FencingToken, LeaseRun>,
     round_timeout: AdaptiveTimeout,
+    signing_queue: SigningQueue,
 }
 
 impl King {
@@ -28,6 +33,7 @@ impl King {
         Self {
             new_leases: Vec::new(),
             runs: BTreeMap::new(),
+            signing_queue: SigningQueue::default(),
             round_timeout: AdaptiveTimeout::new(config.round_timeout_bounds.clone()),
         }
     }
@@ -42,6 +48,10 @@ impl King {
         if let Some(run) = self.runs.get_mut(&token) {
             run.handle_answer(member, answer);
         }
+    }
+
+    pub(crate) fn handle_commitments(&mut self, member: u8, commitments: Vec<Commitment>) {
+        self.signing_queue.add_commitments(member, commitments);
     }
 
     /// Abandons the leases that have ended.
@@ -69,6 +79,7 @@ impl King {
             context,
             participant,
             round_timeout: &mut self.round_timeout,
+            signing_queue: &mut self.signing_queue,
             key,
             live_members,
         };
@@ -86,5 +97,11 @@ impl King {
                 .send_to_member(coordinator, Message::Conclusion(token, conclusion));
             false
         });
+        let is_evaluating = self.runs.values().any(|run| !run.is_signing());
+        self.signing_queue.flush_steps(context, is_evaluating);
+        if !self.runs.is_empty() {
+            self.signing_queue
+                .request_commitments(context, live_members);
+        }
     }
 }
