@@ -196,8 +196,6 @@ pub struct RoundShares {
     pub is_output: bool,
     /// The encoded shares.
     pub shares: Bytes,
-    /// Sent with the last round, which saves a round trip.
-    pub commitment: Option<Commitment>,
 }
 
 impl fmt::Debug for RoundShares {

@@ -215,16 +215,11 @@ impl Session {
             .get_shares(round)
             .map_err(|_| Abstention::NoBlocks)?;
         let is_output = evaluation.evaluator.is_output_round(round);
-        let is_last = round + 1 == evaluation.round_count;
-        let commitment = key
-            .filter(|_| is_last)
-            .map(|key| self.get_commitment(context, key));
         Ok(Some(Answer::Shares(RoundShares {
             polynomial,
             round: round as u8,
             is_output,
             shares: field::encode_elements(&shares),
-            commitment,
         })))
     }
 

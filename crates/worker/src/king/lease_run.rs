@@ -286,16 +286,8 @@ impl LeaseRun {
             .record_duration(environment.context.get_now() - self.step_time);
         self.is_validity_open |= answers[0].1.is_output;
         self.openings.push(opening);
-        match answers.map(|(member, shares)| Some((*member, shares.commitment?))) {
-            [Some(first), Some(second), Some(third)] => {
-                self.start_signing(environment, [first, second, third])
-            }
-            _ => self.start_step(
-                environment,
-                answers.iter().map(|answer| answer.0).collect(),
-                None,
-            ),
-        }
+        let members = answers.iter().map(|answer| answer.0).collect();
+        self.start_step(environment, members, None);
     }
 
     fn record_stalled_signers(&mut self) {
