@@ -48,12 +48,8 @@ pub(crate) struct Layer {
 /// A run of values in a round's opening. A round opens its parts in the order of [`PARTS`].
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Part {
-    /// The first round of the sign tests of this round's layer.
-    MaskedInputs,
-    /// The second round of the sign tests of the previous layer.
-    MaskedScores,
-    /// The third round of the sign tests of the layer before that.
-    BlindedFactors,
+    /// The sign tests of the layer that is this many rounds old.
+    SignTests(usize),
     /// `left - a` and `right - b` of each multiplication.
     MaskedOperands,
     /// The number of failed requirements, less `a`.
@@ -64,15 +60,18 @@ pub(crate) enum Part {
     Outputs,
 }
 
-pub(crate) const PARTS: [Part; 7] = [
-    Part::MaskedInputs,
-    Part::MaskedScores,
-    Part::BlindedFactors,
-    Part::MaskedOperands,
-    Part::MaskedFailureCount,
-    Part::Validity,
-    Part::Outputs,
-];
+pub(crate) static PARTS: std::sync::LazyLock<Vec<Part>> = std::sync::LazyLock::new(|| {
+    let others = [
+        Part::MaskedOperands,
+        Part::MaskedFailureCount,
+        Part::Validity,
+        Part::Outputs,
+    ];
+    others
+        .into_iter()
+        .chain((0..OPENING_COUNTS.len()).map(Part::SignTests))
+        .collect()
+});
 
 /// Builds a [`Circuit`]. Each gate is scheduled in the earliest round that its operands allow.
 #[derive(Debug, Default)]
@@ -256,9 +255,7 @@ impl Circuit {
         };
         let remaining_round_count = self.layers.len() - 1 - round;
         match part {
-            Part::MaskedInputs => count_test_openings(0),
-            Part::MaskedScores => count_test_openings(1),
-            Part::BlindedFactors => count_test_openings(2),
+            Part::SignTests(age) => count_test_openings(age),
             Part::MaskedOperands => 2 * self.layers[round].multiplications.len(),
             Part::MaskedFailureCount => usize::from(remaining_round_count == 2),
             Part::Validity => usize::from(remaining_round_count == 1),

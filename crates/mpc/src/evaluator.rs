@@ -9,7 +9,7 @@ use crate::circuit::{CONSISTENCY_TRIPLE, Circuit, PARTS, Part, VALIDITY_TRIPLE};
 use crate::field::Fp;
 use crate::preprocessing::BlockRange;
 use crate::preprocessing::layout::{FACTOR_COUNT, TRIPLE_A, TRIPLE_B, TRIPLE_PRODUCT};
-use crate::sign_test::{OPENING_COUNTS, SignTests};
+use crate::sign_test::{OPENING_COUNTS, Runs, SignTests};
 
 /// Why an [`Evaluator`] refused a call. Its state is unchanged.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
@@ -58,6 +58,10 @@ pub struct Evaluator {
     blocks: BlockRange,
     wires: Zeroizing<Vec<Fp>>,
     openings: Vec<Vec<Fp>>,
+    /// The state of each layer's sign tests.
+    runs: std::collections::BTreeMap<usize, Runs>,
+    /// The shares of the later rounds of sign tests, by round and age.
+    masked_operands: std::collections::BTreeMap<(usize, usize), Vec<Fp>>,
 }
 
 impl Evaluator {
@@ -87,6 +91,8 @@ impl Evaluator {
             blocks,
             wires,
             openings: Vec::new(),
+            runs: Default::default(),
+            masked_operands: Default::default(),
         };
         evaluator.evaluate_combinations();
         Ok(evaluator)
@@ -142,7 +148,7 @@ impl Evaluator {
     pub fn get_shares(&self, round: usize) -> Result<Vec<Fp>, EvaluatorError> {
         self.check_round(round)?;
         let mut shares = vec![Fp::ZERO; self.circuit.get_opening_count(round)];
-        for part in PARTS {
+        for &part in PARTS.iter() {
             let indexes = self.circuit.locate_part(round, part);
             if !indexes.is_empty() {
                 self.write_shares(round, part, &mut shares[indexes]);
@@ -162,8 +168,10 @@ impl Evaluator {
         )?;
         self.openings.push(values);
         self.finish_multiplications(round);
-        if !self.get_opened(round, Part::BlindedFactors).is_empty() {
-            self.finish_sign_tests(round + 1 - OPENING_COUNTS.len(), round);
+        for age in 0..OPENING_COUNTS.len().min(round + 1) {
+            if !self.circuit.layers[round - age].sign_tests.is_empty() {
+                self.advance_sign_tests(round - age, age);
+            }
         }
         self.evaluate_combinations();
         Ok(())
@@ -186,21 +194,13 @@ impl Evaluator {
     fn write_shares(&self, round: usize, part: Part, shares: &mut [Fp]) {
         let layer = &self.circuit.layers[round];
         match part {
-            Part::MaskedInputs => {
+            Part::SignTests(0) => {
                 for (share, (operand, _)) in shares.iter_mut().zip(&layer.sign_tests) {
                     *share = self.wires[operand.0];
                 }
                 self.get_sign_tests(round).mask_inputs(shares);
             }
-            Part::MaskedScores => {
-                let masked_inputs = self.get_opened(round - 1, Part::MaskedInputs);
-                self.get_sign_tests(round - 1)
-                    .mask_scores(masked_inputs, shares);
-            }
-            Part::BlindedFactors => {
-                shares.copy_from_slice(self.get_opened(round - 1, Part::MaskedScores));
-                self.get_sign_tests(round - 2).blind_factors(shares);
-            }
+            Part::SignTests(age) => shares.copy_from_slice(&self.masked_operands[&(round, age)]),
             Part::MaskedOperands => {
                 for (pair, gate) in shares
                     .as_chunks_mut()
@@ -240,17 +240,29 @@ impl Evaluator {
         }
     }
 
-    fn finish_sign_tests(&mut self, layer: usize, round: usize) {
-        let results = Zeroizing::new(self.get_sign_tests(layer).get_results(
-            self.get_opened(layer, Part::MaskedInputs),
-            self.get_opened(round, Part::BlindedFactors),
-        ));
-        for ((_, wire), result) in self.circuit.layers[layer]
-            .sign_tests
-            .iter()
-            .zip(results.iter())
-        {
-            self.wires[wire.0] = *result;
+    fn advance_sign_tests(&mut self, layer: usize, age: usize) {
+        let mut runs = self.runs.remove(&layer).unwrap_or_default();
+        let tests = self.get_sign_tests(layer);
+        let opened = self.get_opened(layer + age, Part::SignTests(age));
+        tests.apply_opening(
+            age,
+            self.get_opened(layer, Part::SignTests(0)),
+            opened,
+            &mut runs,
+        );
+        if age + 1 < OPENING_COUNTS.len() {
+            let shares = tests.mask_operands(age + 1, &runs);
+            self.masked_operands
+                .insert((layer + age + 1, age + 1), shares);
+            self.runs.insert(layer, runs);
+        } else {
+            for ((_, wire), result) in self.circuit.layers[layer]
+                .sign_tests
+                .iter()
+                .zip(&runs[0][0])
+            {
+                self.wires[wire.0] = *result;
+            }
         }
     }
 

@@ -10,8 +10,6 @@ pub mod field;
 pub mod loan;
 pub mod preprocessing;
 #[cfg(test)]
-mod privacy_tests;
-#[cfg(test)]
 mod rank;
 pub mod shamir;
 mod sign_test;

@@ -102,10 +102,10 @@ fn check_limit(field: impl ToString, value: u32, maximum: u32) -> Result<(), Pol
     })
 }
 
-/// Builds the `default` policy: rate shocks of 25 to 425 basis points against debt-to-income limits
-/// of 36% to 52%, of which a majority must pass.
+/// Builds the `default` policy: 395 scenarios, with rate shocks in steps of 25 basis points against
+/// debt-to-income limits of 36% to 52%, of which a majority must pass.
 pub fn build_default_policy() -> LoanPolicy {
-    let scenarios: Vec<Scenario> = (25..=425)
+    let scenarios: Vec<Scenario> = (25..)
         .step_by(25)
         .flat_map(|rate_shock_bps| {
             (3600..=5200).step_by(100).map(move |max_dti_bps| Scenario {
@@ -113,6 +113,7 @@ pub fn build_default_policy() -> LoanPolicy {
                 max_dti_bps,
             })
         })
+        .take(395)
         .collect();
     LoanPolicy {
         max_dti_bps: 4300,

@@ -59,8 +59,8 @@ impl Default for WorkerConfig {
             consistency_timeout: Duration::from_millis(100),
             max_lease_count: 32,
             batch_block_count: DEFAULT_BATCH_BLOCK_COUNT as u32,
-            // 64 jobs of the default policy, or 28 MB per member.
-            pool_block_count: 20_000,
+            // 64 jobs of the default policy.
+            pool_block_count: 27_049,
             max_running_batch_count: 8,
             batch_timeout: Duration::from_millis(400),
             readmission_delay: Duration::from_secs(1),

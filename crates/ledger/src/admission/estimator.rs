@@ -7,7 +7,7 @@ use crate::state::{GroupLoad, OFFER_LIFETIME_MS};
 /// How long a group that is silent, or that reports no production, is expected to resume.
 const GRACE_PERIOD_MS: u64 = 1500;
 /// The production assumed of a group that has not measured its own yet: about 50 default jobs.
-const INITIAL_BLOCKS_PER_SECOND: u64 = 15_000;
+const INITIAL_BLOCKS_PER_SECOND: u64 = 20_287;
 const INITIAL_SERVICE_MS: f64 = 20.0;
 /// The weight of one sample in the mean service time.
 const SERVICE_GAIN: f64 = 1.0 / 16.0;

@@ -1,66 +1,31 @@
 //! The columns of a block, and the gates that fill them level by level.
 //!
-//! A block holds sharings of:
-//! - a mask `r` of 61 random bits, its top bit, and for each of the 20 chunks of 3 bits below that
-//!   the seven comparisons `[chunk > j]`;
-//! - ten Beaver triples `(a, b, a * b)` with `b` nonzero;
-//! - the sign `(-1)^r * legendre(b_0 * ... * b_9)`.
+//! A block holds sharings of a mask `r`, of its 61 bits, and of generic Beaver triples.
 
 use std::sync::LazyLock;
 
-/// The number of bits in a chunk of the mask.
-pub(crate) const CHUNK_BIT_COUNT: usize = 3;
-/// The number of chunks below the top bit of the mask.
-pub(crate) const CHUNK_COUNT: usize = 20;
-/// The number of comparisons stored for one chunk.
-pub(crate) const STEP_COUNT: usize = (1 << CHUNK_BIT_COUNT) - 1;
-/// The number of Beaver triples in a block: one for each pair of chunks.
-pub(crate) const FACTOR_COUNT: usize = CHUNK_COUNT / 2;
-
-/// The column of `[chunk > threshold]`. Chunk 0 is the least significant.
-pub(crate) const fn get_step_column(chunk: usize, threshold: usize) -> usize {
-    chunk * STEP_COUNT + threshold
-}
-
-/// The column of bit 60 of the mask.
-pub(crate) const TOP_BIT: usize = CHUNK_COUNT * STEP_COUNT;
+/// The number of bits in the mask, which are the first columns.
+pub(crate) const BIT_COUNT: usize = 61;
+/// The number of Beaver triples in a block.
+pub(crate) const FACTOR_COUNT: usize = crate::BLOCK_TRIPLE_COUNT as usize - BIT_COUNT;
 /// The column of the mask.
-pub(crate) const MASK: usize = TOP_BIT + 1;
-/// The column of the sign.
-pub(crate) const SIGN: usize = MASK + 1;
+pub(crate) const MASK: usize = BIT_COUNT;
 /// The first column of the triples' `a`.
-pub(crate) const TRIPLE_A: usize = SIGN + 1;
+pub(crate) const TRIPLE_A: usize = MASK + 1;
 /// The first column of the triples' `b`.
 pub(crate) const TRIPLE_B: usize = TRIPLE_A + FACTOR_COUNT;
 /// The first column of the triples' `a * b`.
 pub(crate) const TRIPLE_PRODUCT: usize = TRIPLE_B + FACTOR_COUNT;
 /// The number of columns of a finished block.
 pub(crate) const STORED_COLUMN_COUNT: usize = TRIPLE_PRODUCT + FACTOR_COUNT;
+pub(super) const COLUMN_COUNT: usize = STORED_COLUMN_COUNT;
 
-/// A temporary copy of `(-1)^r`.
-pub(super) const PARITY: usize = STORED_COLUMN_COUNT;
-/// A temporary random value whose square hides all but the Legendre symbol of a product.
-pub(super) const BLINDING: usize = PARITY + 1;
-/// The first temporary column of the product tree.
-const TREE: usize = BLINDING + 1;
-/// The number of columns of a block under construction.
-pub(super) const COLUMN_COUNT: usize = TREE + 12;
-
-/// The columns that hold a chunk's bits at first, from the least significant.
-const BIT_THRESHOLDS: [usize; CHUNK_BIT_COUNT] = [0, 1, 3];
-
-/// Returns the columns of the mask's 61 bits, from the least significant.
 pub(super) fn get_bit_columns() -> impl DoubleEndedIterator<Item = usize> {
-    (0..CHUNK_COUNT)
-        .flat_map(|chunk| BIT_THRESHOLDS.map(|threshold| get_step_column(chunk, threshold)))
-        .chain([TOP_BIT])
+    0..BIT_COUNT
 }
 
-/// Returns the columns that start as random sharings.
 pub(super) fn get_random_columns() -> impl Iterator<Item = usize> {
-    get_bit_columns()
-        .chain(SIGN..TRIPLE_PRODUCT)
-        .chain([BLINDING])
+    get_bit_columns().chain(TRIPLE_A..TRIPLE_PRODUCT)
 }
 
 /// One interactive multiplication of the columns `left` and `right`.
@@ -90,19 +55,18 @@ impl Level {
 }
 
 /// The levels of a batch, in order.
-pub(super) static LEVELS: LazyLock<[Level; 4]> = LazyLock::new(build_levels);
+pub(super) static LEVELS: LazyLock<[Level; 1]> = LazyLock::new(build_levels);
 
-fn build_levels() -> [Level; 4] {
+fn build_levels() -> [Level; 1] {
     let gate = |left, right, target| Gate {
         left,
         right,
         target,
     };
-    let mut levels: [Level; 4] = Default::default();
+    let mut levels: [Level; 1] = Default::default();
 
     // A random value times the inverse square root of its square is a random sign.
     levels[0].openings = get_bit_columns()
-        .chain([SIGN])
         .map(|column| gate(column, column, column))
         .collect();
     levels[0].exponent_bit_count = 59;
@@ -114,38 +78,6 @@ fn build_levels() -> [Level; 4] {
         ));
     }
 
-    // With a new top bit `h`, `[x > j]` becomes `h OR [x > j]` in the lower half of the thresholds
-    // and `h AND [x > j]` in the upper half.
-    for (level, &bit_threshold) in levels.iter_mut().zip(&BIT_THRESHOLDS) {
-        for chunk in 0..CHUNK_COUNT {
-            let bit = get_step_column(chunk, bit_threshold);
-            for threshold in 0..bit_threshold {
-                let (step, conjunction) = (get_step_column(chunk, threshold), bit + 1 + threshold);
-                level.products.push(gate(step, bit, conjunction));
-                level.disjunctions.push([step, bit, conjunction]);
-            }
-        }
-    }
-
-    // Open `blinding^2 * sign * parity * b_0 * ... * b_9`, which is uniform. Its Legendre symbol
-    // turns the random sign into `parity * legendre(b_0 * ... * b_9)`.
-    let mut factors: Vec<usize> = (TRIPLE_B..TRIPLE_PRODUCT)
-        .chain([BLINDING, BLINDING])
-        .collect();
-    let mut next_column = TREE;
-    for (index, level) in levels[..3].iter_mut().enumerate() {
-        let first_column = next_column;
-        for pair in factors.chunks(2) {
-            level.products.push(gate(pair[0], pair[1], next_column));
-            next_column += 1;
-        }
-        factors = (first_column..next_column).collect();
-        if index == 0 {
-            factors.extend([SIGN, PARITY]);
-        }
-    }
-    levels[3].openings.push(gate(factors[0], factors[1], SIGN));
-    levels[3].exponent_bit_count = 60;
     levels
 }
 

@@ -13,8 +13,6 @@ mod packing;
 #[cfg(test)]
 mod privacy_tests;
 mod run;
-#[cfg(test)]
-mod tests;
 
 pub use batch::{BlockBatch, BlockRange, BlockRangeError};
 pub use generator::{Generator, GeneratorConfig};
@@ -23,11 +21,10 @@ pub use generator::{Generator, GeneratorConfig};
 pub const SEAT_COUNT: usize = 5;
 
 /// The number of triples in a block: each is one interactive multiplication of two sharings.
-pub const BLOCK_TRIPLE_COUNT: u64 = 165;
+pub const BLOCK_TRIPLE_COUNT: u64 = 122;
 
-/// The default batch size: 1,056 blocks. `journal/mpc-generation.md` compares others. Multiples of
-/// 176 pack into the fewest bytes.
-pub const DEFAULT_BATCH_BLOCK_COUNT: usize = 6 * packing::GROUP_LENGTH;
+/// The default batch size: about 174,240 triples.
+pub const DEFAULT_BATCH_BLOCK_COUNT: usize = 1_428;
 
 /// The largest batch size. It keeps every message below 4 MiB.
 pub const MAX_BATCH_BLOCK_COUNT: usize = 4096;

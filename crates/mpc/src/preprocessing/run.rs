@@ -9,7 +9,7 @@ use bytes::Bytes;
 use super::batch::{BlockBatch, Column};
 use super::gates::{RING_LENGTH, SEEDED_SEAT_COUNT, Seat, get_ring_position, get_ring_seat};
 use super::keys::{Label, SharedRandomness};
-use super::layout::{self, COLUMN_COUNT, Gate, LEVELS, Level, MASK, PARITY, STORED_COLUMN_COUNT};
+use super::layout::{self, COLUMN_COUNT, Gate, LEVELS, Level, MASK, STORED_COLUMN_COUNT};
 use super::message::{Header, MessageBuilder, read_column};
 use super::{GeneratorError, SEAT_COUNT};
 use crate::field::{Fp, raise_to_mersenne_power};
@@ -259,7 +259,6 @@ impl BatchRun {
 
     /// Turns each sign `(-1)^bit` of the mask into the bit, and adds the bits up to the mask.
     fn convert_signs_to_bits(&mut self) {
-        self.columns[PARITY] = self.columns[layout::get_step_column(0, 0)].clone();
         let mut mask = Column::new(self.block_count);
         for column in layout::get_bit_columns().rev() {
             let shares = &mut self.columns[column];
