@@ -99,7 +99,8 @@ pub enum PositionSourceConfig {
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct QueryBudgetConfig {
-    /// The most checks in a burst, and the number that one window restores. About 34 checks binary-search one position.
+    /// The most checks in a burst, and the number that one window restores.
+    /// Each check can halve the range in which the submitter knows a position to lie.
     pub max_query_count: u32,
     /// The time in which an exhausted budget is fully restored, at a constant rate.
     pub window_seconds: u32,

@@ -9,7 +9,6 @@ use std::{
     time::{Duration, SystemTime},
 };
 
-use anyhow::Context;
 use bulwark_protocol::{
     MAX_CONTRIBUTOR_COUNT,
     ids::{BankId, Digest},
@@ -85,14 +84,7 @@ impl Contributor {
         let budget_directory = data_directory.join(BUDGET_DIRECTORY);
         Ok(Self {
             positions: PositionSource::open(&config.positions, base_directory).await?,
-            budget: QueryBudget::open(&budget_directory, config.query_budget).with_context(
-                || {
-                    format!(
-                        "cannot open {}; deleting it resets every budget",
-                        budget_directory.display()
-                    )
-                },
-            )?,
+            budget: QueryBudget::open(&budget_directory, config.query_budget),
             audit_log: AuditLog::new(data_directory.join(AUDIT_DIRECTORY)),
             error_log: LogLimit::default(),
         })
@@ -106,8 +98,10 @@ impl Contributor {
         refusal
     }
 
-    pub fn sync_to_disk(&self) -> anyhow::Result<()> {
-        Ok(self.budget.sync_to_disk()?)
+    pub fn sync_to_disk(&self) {
+        if let Err(error) = self.budget.sync_to_disk() {
+            tracing::warn!(%error, "cannot sync the query budget");
+        }
     }
 }
 

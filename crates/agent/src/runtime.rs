@@ -63,7 +63,8 @@ pub async fn run(mut context: NodeContext) -> anyhow::Result<()> {
     server.serve(router, &agent.shutdown).await;
     dispatchers.join_all().await;
     background_tasks.shutdown().await;
-    agent.contributor.sync_to_disk()
+    agent.contributor.sync_to_disk();
+    Ok(())
 }
 
 /// The transport bounds each peer's open calls, and with them the tasks spawned here.

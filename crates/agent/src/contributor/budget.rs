@@ -39,6 +39,10 @@ pub enum BudgetError {
     Corrupt(#[from] DecodeError),
     #[error("query budget store: closed after an error")]
     Closed,
+    #[error(
+        "cannot open the query budget store {0}: {1}; if it is damaged, delete it, which resets every budget"
+    )]
+    Open(PathBuf, fjall::Error),
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -83,7 +87,7 @@ struct Store {
 }
 
 impl Store {
-    fn open(directory: &Path) -> Result<Self, BudgetError> {
+    fn open(directory: &Path) -> fjall::Result<Self> {
         let builder = Database::builder(directory).cache_size(CACHE_BYTES);
         let database = builder.worker_threads(1).open()?;
         // An unpartitioned filter outgrows the cache, and is then read from disk for every lookup.
@@ -120,12 +124,18 @@ pub struct QueryBudget {
 }
 
 impl QueryBudget {
-    pub fn open(directory: &Path, config: QueryBudgetConfig) -> Result<Self, BudgetError> {
-        Ok(Self {
+    /// A store that cannot be opened refuses every charge, and is tried again later.
+    pub fn open(directory: &Path, config: QueryBudgetConfig) -> Self {
+        let reopen_at = Instant::now();
+        let budget = Self {
             config,
             directory: directory.to_owned(),
-            state: StoreState::Open(Store::open(directory)?).into(),
-        })
+            state: StoreState::Closed { reopen_at }.into(),
+        };
+        if let Err(error) = budget.access_store(|_| Ok(())) {
+            tracing::error!(%error, "cannot contribute");
+        }
+        budget
     }
 
     /// Runs `operation` atomically. Closes the store if it fails, and reopens it later.
@@ -138,7 +148,10 @@ impl QueryBudget {
             && Instant::now() >= *reopen_at
         {
             *reopen_at = Instant::now() + REOPEN_DELAY;
-            *state = StoreState::Open(Store::open(&self.directory)?);
+            *state = StoreState::Open(
+                Store::open(&self.directory)
+                    .map_err(|error| BudgetError::Open(self.directory.clone(), error))?,
+            );
         }
         let StoreState::Open(store) = &*state else {
             return Err(BudgetError::Closed);
@@ -247,7 +260,7 @@ mod tests {
     #[test]
     fn budget_is_per_pair_counts_retries_once_and_survives_reopening() {
         let directory = tempfile::tempdir().unwrap();
-        let budget = QueryBudget::open(directory.path(), CONFIG).unwrap();
+        let budget = QueryBudget::open(directory.path(), CONFIG);
         let charges = charge_jobs(&budget, [1, 1, 2, 3, 3], START);
         assert_eq!(charges, [Counted, Repeated, Counted, Exhausted, Exhausted]);
         for (submitter, borrower) in [(2, BORROWER), (1, Digest([2; 32]))] {
@@ -258,7 +271,7 @@ mod tests {
             );
         }
         drop(budget);
-        let budget = QueryBudget::open(directory.path(), CONFIG).unwrap();
+        let budget = QueryBudget::open(directory.path(), CONFIG);
         assert_eq!(
             charge_jobs(&budget, [3, 2], START.add_ms(499_000)),
             [Exhausted, Repeated]
@@ -272,7 +285,7 @@ mod tests {
     #[test]
     fn job_id_is_not_free_for_a_deadline_after_the_ledger_has_forgotten_it() {
         let directory = tempfile::tempdir().unwrap();
-        let budget = QueryBudget::open(directory.path(), CONFIG).unwrap();
+        let budget = QueryBudget::open(directory.path(), CONFIG);
         let charges = [0, 60_000, 3_600_000, 7_200_000].map(|offset_ms| {
             let header = build_header(1, 1, START.add_ms(offset_ms));
             budget
@@ -283,9 +296,23 @@ mod tests {
     }
 
     #[test]
+    fn damaged_store_refuses_charges_until_it_is_deleted() {
+        let parent = tempfile::tempdir().unwrap();
+        let directory = parent.path().join("budget");
+        drop(QueryBudget::open(&directory, CONFIG));
+        std::fs::write(directory.join("version"), "damaged").unwrap();
+        let budget = QueryBudget::open(&directory, CONFIG);
+        let header = build_header(1, 1, START);
+        assert!(budget.charge_job(&header, BORROWER, None, START).is_err());
+        std::fs::remove_dir_all(&directory).unwrap();
+        std::thread::sleep(REOPEN_DELAY);
+        assert_eq!(charge_jobs(&budget, [1], START), [Counted]);
+    }
+
+    #[test]
     fn only_empty_buckets_are_removed() {
         let directory = tempfile::tempdir().unwrap();
-        let budget = QueryBudget::open(directory.path(), CONFIG).unwrap();
+        let budget = QueryBudget::open(directory.path(), CONFIG);
         charge_jobs(&budget, [1], START);
         for (elapsed_ms, expected_count) in [(499_000, 1), (500_000, 0)] {
             budget
