@@ -36,6 +36,14 @@ pub enum AuthorityCommand {
         #[arg(value_name = "REQUEST.json")]
         request: PathBuf,
     },
+    /// Take the fee, the retention and the clock skew bound from a plan's [settings].
+    Configure {
+        #[command(flatten)]
+        location: Location,
+        /// The agreed plan.
+        #[arg(long, value_name = "PLAN.toml")]
+        plan: PathBuf,
+    },
     /// Stop giving a group new jobs. Its receipts keep verifying.
     Drain {
         #[command(flatten)]
@@ -60,7 +68,7 @@ pub struct Location {
 }
 
 pub fn run_authority_command(command: AuthorityCommand) -> anyhow::Result<()> {
-    use AuthorityCommand::{Add, Create, Drain, Replace, Resume};
+    use AuthorityCommand::{Add, Configure, Create, Drain, Replace, Resume};
 
     let authority = match &command {
         Create {
@@ -74,6 +82,7 @@ pub fn run_authority_command(command: AuthorityCommand) -> anyhow::Result<()> {
         )?,
         Add { location, .. }
         | Replace { location, .. }
+        | Configure { location, .. }
         | Drain { location, .. }
         | Resume { location, .. } => Authority::open(&location.directory)?,
     };
@@ -81,6 +90,7 @@ pub fn run_authority_command(command: AuthorityCommand) -> anyhow::Result<()> {
         Create { .. } => {}
         Add { requests, .. } => authority.add_processes(&load_requests(&requests)?)?,
         Replace { request, .. } => authority.replace_process(&JoinRequest::load(&request)?)?,
+        Configure { plan, .. } => authority.change_settings(Plan::load(&plan)?.settings)?,
         Drain { group, .. } => authority.set_group_draining(GroupId(group), true)?,
         Resume { group, .. } => authority.set_group_draining(GroupId(group), false)?,
     }

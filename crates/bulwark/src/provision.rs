@@ -3,7 +3,9 @@
 use std::path::PathBuf;
 
 use anyhow::ensure;
-use bulwark_deploy::{MANIFEST_FILE, Plan, ProcessDirectory, PublicBundle, initialize_cluster};
+use bulwark_deploy::{
+    MANIFEST_FILE, Plan, ProcessDirectory, PublicBundle, files, initialize_cluster,
+};
 use bulwark_protocol::ids::{BankId, NodeId};
 
 use crate::authority::print_revision;
@@ -15,7 +17,7 @@ pub struct InitArguments {
     /// Lists every process's name, address, operator and settings.
     #[arg(long, value_name = "PLAN.toml")]
     plan: PathBuf,
-    /// An empty or missing directory for the output.
+    /// Receives one directory for each process, authority/ and cluster.json.
     #[arg(long, value_name = "DIR")]
     directory: PathBuf,
 }
@@ -34,6 +36,9 @@ pub struct KeygenArguments {
     /// Selects one process of the plan. Repeatable.
     #[arg(long, value_name = "NAME", conflicts_with = "operator")]
     process: Vec<NodeId>,
+    /// Keeps this root secret, from which a bank's job IDs and verdict keys derive. For one process only.
+    #[arg(long, value_name = "FILE")]
+    root_secret: Option<PathBuf>,
 }
 
 #[derive(clap::Args)]
@@ -76,10 +81,21 @@ pub fn generate_keys(arguments: &KeygenArguments) -> anyhow::Result<()> {
         !processes.is_empty(),
         "{plan_path} has no process with this --operator"
     );
+    ensure!(
+        arguments.root_secret.is_none() || processes.len() == 1,
+        "--root-secret needs exactly one --process"
+    );
+    let mut secret = arguments
+        .root_secret
+        .as_deref()
+        .map(files::read_root_secret)
+        .transpose()?;
     let request_directory = arguments.directory.join(REQUEST_DIRECTORY);
     for process in &processes {
         let directory = ProcessDirectory::new(&arguments.directory, process.name);
-        directory.create(process)?.save(&request_directory)?;
+        directory
+            .create(process, secret.take())?
+            .save(&request_directory)?;
         println!("{}: {}", process.name, directory.path.display());
     }
     println!(

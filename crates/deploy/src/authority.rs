@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, path::Path};
 use bulwark_protocol::{
     config::CA_CERTIFICATE_FILE,
     ids::{GroupId, NodeId},
-    topology::{Endpoint, TOPOLOGY_FORMAT_VERSION, Topology},
+    topology::{ClusterSettings, Endpoint, TOPOLOGY_FORMAT_VERSION, Topology},
 };
 use bulwark_transport::certificates::{self, compute_key_digest};
 use zeroize::Zeroizing;
@@ -123,6 +123,14 @@ impl Authority {
                 .get_mut(&group)
                 .ok_or_else(build_error)?
                 .is_draining = is_draining;
+            Ok(BTreeMap::new())
+        })
+    }
+
+    /// Publishes a revision with other settings.
+    pub fn change_settings(&self, settings: ClusterSettings) -> Result<(), DeployError> {
+        self.revise_topology(|topology| {
+            topology.settings = settings;
             Ok(BTreeMap::new())
         })
     }

@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, path::PathBuf};
 use bulwark_protocol::{
     config::{CA_CERTIFICATE_FILE, CERTIFICATE_FILE, NodeConfig, ROOT_SECRET_FILE, TLS_KEY_FILE},
     ids::{Digest, NodeId},
-    keys::{RootSecret, compute_sha256},
+    keys::compute_sha256,
     topology::Topology,
 };
 use rayon::prelude::*;
@@ -129,12 +129,10 @@ fn check_own_keys(
     directory: &ProcessDirectory,
 ) -> Result<(), DeployError> {
     let identity_directory = directory.path.join(&config.identity_directory);
-    let read_secret = |name| files::read_text(&identity_directory.join(name)).map(Zeroizing::new);
-    let tls_key = KeyPair::from_pem(&read_secret(TLS_KEY_FILE)?).with_path(&identity_directory)?;
+    let tls_key = Zeroizing::new(files::read_text(&identity_directory.join(TLS_KEY_FILE))?);
+    let tls_key = KeyPair::from_pem(&tls_key).with_path(&identity_directory)?;
     let tls_key_digest = compute_sha256(&tls_key.subject_public_key_info());
-    let secret = read_secret(ROOT_SECRET_FILE)?
-        .parse::<RootSecret>()
-        .with_path(&identity_directory)?;
+    let secret = files::read_root_secret(&identity_directory.join(ROOT_SECRET_FILE))?;
     let node = config.node;
     if topology.lists_keys(node, tls_key_digest, &secret) {
         return Ok(());

@@ -7,7 +7,9 @@ use std::{
     path::Path,
 };
 
+use bulwark_protocol::keys::RootSecret;
 use serde::{Serialize, de::DeserializeOwned};
+use zeroize::Zeroizing;
 
 use crate::error::{DeployError, WithPath};
 
@@ -34,14 +36,22 @@ pub fn read_json<T: DeserializeOwned>(path: &Path) -> Result<T, DeployError> {
     serde_json::from_str(&read_text(path)?).with_path(path)
 }
 
+/// Reads a root secret file.
+pub fn read_root_secret(path: &Path) -> Result<RootSecret, DeployError> {
+    Zeroizing::new(read_text(path)?)
+        .parse::<RootSecret>()
+        .with_path(path)
+}
+
 /// Replaces `path` atomically and durably, and creates its directory if necessary.
 pub fn write_file(path: &Path, content: &str, access: Access) -> Result<(), DeployError> {
     let directory = path.parent().unwrap_or(path);
     fs::create_dir_all(directory).with_path(directory)?;
-    let mut file = tempfile::Builder::new()
-        .permissions(Permissions::from_mode(access as u32))
-        .tempfile_in(directory)
-        .with_path(directory)?;
+    let mut file = tempfile::NamedTempFile::new_in(directory).with_path(directory)?;
+    // Set after creation, so that the umask cannot hide a public file from the service's user.
+    file.as_file()
+        .set_permissions(Permissions::from_mode(access as u32))
+        .with_path(path)?;
     file.write_all(content.as_bytes()).with_path(path)?;
     file.as_file().sync_all().with_path(path)?;
     file.persist(path).with_path(path)?;

@@ -12,24 +12,35 @@ use bulwark_protocol::{
 use rayon::prelude::*;
 
 use crate::{
-    Authority, BankManifest, ClusterManifest, DeployError, Plan, ProcessDirectory, ProcessManifest,
-    error::WithPath, files,
+    Authority, BankManifest, ClusterManifest, DeployError, MANIFEST_FILE, Plan, ProcessDirectory,
+    ProcessManifest, error::WithPath,
 };
 
 /// The authority's directory in a cluster directory.
 pub(crate) const AUTHORITY_DIRECTORY: &str = "authority";
 
-/// Writes the authority, one directory per process and `cluster.json` into the empty `directory`.
+/// Writes the authority, one directory per process and `cluster.json` into `directory`, which
+/// must have none of them.
 ///
 /// The replicas' data directories are not created, since each belongs on the replica's machine.
 pub fn initialize_cluster(plan: &Plan, directory: &Path) -> Result<ClusterManifest, DeployError> {
     let directory = path::absolute(directory).with_path(directory)?;
-    files::create_empty_directory(&directory)?;
-    // An invalid plan leaves `directory` empty.
+    let process_paths =
+        (plan.processes.iter()).map(|process| ProcessDirectory::new(&directory, process.name).path);
+    let other_paths = [MANIFEST_FILE, AUTHORITY_DIRECTORY].map(|name| directory.join(name));
+    if let Some(path) = other_paths
+        .into_iter()
+        .chain(process_paths)
+        .find(|path| path.exists())
+    {
+        return Err("it already exists").with_path(&path);
+    }
+    std::fs::create_dir_all(&directory).with_path(&directory)?;
+    // An invalid plan leaves nothing behind.
     let staging = tempfile::tempdir_in(&directory).with_path(&directory)?;
     // Concurrent fsyncs share journal commits.
     let requests = (plan.processes.par_iter())
-        .map(|process| ProcessDirectory::new(staging.path(), process.name).create(process))
+        .map(|process| ProcessDirectory::new(staging.path(), process.name).create(process, None))
         .collect::<Result<Vec<_>, _>>()?;
     let authority = Authority::create(&staging.path().join(AUTHORITY_DIRECTORY), plan, &requests)?;
     let topology = authority.bundle.read_topology()?;

@@ -74,10 +74,14 @@ impl ProcessDirectory {
 
     /// Generates the keys and configuration of `plan`, and returns what the authority needs.
     ///
-    /// The directory must be empty or missing.
-    pub fn create(&self, plan: &ProcessPlan) -> Result<JoinRequest, DeployError> {
+    /// The directory must be empty or missing. With `secret`, only the TLS key is new.
+    pub fn create(
+        &self,
+        plan: &ProcessPlan,
+        secret: Option<RootSecret>,
+    ) -> Result<JoinRequest, DeployError> {
         let config = build_config(plan)?;
-        let secret = RootSecret::generate(&mut rand::rng());
+        let secret = secret.unwrap_or_else(|| RootSecret::generate(&mut rand::rng()));
         let role = build_role(plan, &secret)?;
         let tls_key = generate_key_and_request(plan.name)?;
 

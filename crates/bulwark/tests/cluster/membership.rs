@@ -6,12 +6,19 @@ use bulwark_deploy::{LocalCluster, PARENT_PID_VARIABLE, Plan, ProcessPlan};
 use bulwark_protocol::ids::{BankId, GroupId, NodeId};
 
 use crate::support::{
-    TIMEOUT, Workspace, build_command, build_small_options, connect_desk, fetch_metric,
-    fetch_readiness, load::Load, parse_node, run_successfully, wait_until,
+    TIMEOUT, Workspace, build_command, build_small_options, connect_desk,
+    desk::{Desk, assert_approved, build_request},
+    fetch_metric, fetch_readiness,
+    load::Load,
+    parse_node, run_successfully, wait_until,
 };
 
 /// Runs `keygen` for `processes` in the cluster's directory, and returns the paths of the requests.
-async fn generate_keys(cluster: &LocalCluster, processes: Vec<ProcessPlan>) -> String {
+async fn generate_keys(
+    cluster: &LocalCluster,
+    processes: Vec<ProcessPlan>,
+    options: &str,
+) -> String {
     let directory = cluster.get_directory();
     let selection: String = processes
         .iter()
@@ -33,7 +40,7 @@ async fn generate_keys(cluster: &LocalCluster, processes: Vec<ProcessPlan>) -> S
     fs::write(directory.join("plan.toml"), toml::to_string(&plan).unwrap()).unwrap();
     run_successfully(
         directory,
-        &format!("keygen --plan plan.toml --directory . {selection}"),
+        &format!("keygen --plan plan.toml --directory . {selection} {options}"),
     )
     .await;
     requests
@@ -69,6 +76,7 @@ async fn revise_topology(cluster: &LocalCluster, arguments: &str) {
         &format!("install --bundle authority/public {}", names.join(" ")),
     )
     .await;
+    wait_for_revision(cluster).await;
 }
 
 /// Replaces `node` with a process that has new keys, a new address and no data, and checks that
@@ -87,7 +95,7 @@ async fn replace_process(
         operator,
         ..cluster.plan_process(node).unwrap()
     };
-    let request = generate_keys(cluster, vec![plan]).await;
+    let request = generate_keys(cluster, vec![plan], "").await;
     revise_topology(cluster, &format!("replace {request}")).await;
     cluster.spawn_process(node).unwrap();
     cluster
@@ -128,7 +136,7 @@ async fn a_group_is_added_and_another_drained() {
         operator: Some(BankId(operator)),
         ..cluster.plan_process(node).unwrap()
     });
-    let requests = generate_keys(&cluster, plans.collect()).await;
+    let requests = generate_keys(&cluster, plans.collect(), "").await;
     revise_topology(&cluster, &format!("add {requests}")).await;
     for node in members {
         cluster.spawn_process(node).unwrap();
@@ -210,4 +218,90 @@ async fn a_replaced_replica_counts_toward_the_majority() {
     }
     load.collect_groups(20).await;
     load.finish().await;
+}
+
+async fn start_agent(
+    cluster: &LocalCluster,
+    bank: BankId,
+    action: &str,
+    keygen_options: &str,
+) -> Desk {
+    let node = NodeId::Bank(bank);
+    let plan = ProcessPlan {
+        agent: Some(toml::toml! { positions = { source = "none" } }),
+        ..cluster.plan_process(node).unwrap()
+    };
+    let request = generate_keys(cluster, vec![plan], keygen_options).await;
+    revise_topology(cluster, &format!("{action} {request}")).await;
+    cluster.spawn_process(node).unwrap();
+    cluster
+        .wait_until_process_ready(node, TIMEOUT)
+        .await
+        .unwrap();
+    Desk::new(cluster.get_manifest().get_bank(bank).unwrap())
+}
+
+#[tokio::test]
+async fn a_bank_joins_and_later_moves_its_agent_with_its_root_secret() {
+    let workspace = Workspace::acquire().await;
+    let cluster = workspace.start_cluster(build_small_options()).await;
+    let load = Load::start(connect_desk(&cluster));
+    let (bank, node) = (BankId(3), parse_node("bank:bank-03"));
+    let mut request = build_request("b-1");
+    request["contributors"] = serde_json::json!(["bank-01", "bank-03"]);
+    let desk = start_agent(&cluster, bank, "add", "").await;
+    let document = desk.run_check("first", &request).await;
+    assert_approved(&document, &desk.fetch_jwks().await);
+
+    cluster.kill_process(node).unwrap();
+    fs::rename(
+        cluster.get_process_directory(node).path,
+        workspace.join("former"),
+    )
+    .unwrap();
+    let desk = start_agent(
+        &cluster,
+        bank,
+        "replace",
+        "--root-secret ../former/identity/root-secret",
+    )
+    .await;
+    assert_eq!(desk.run_check("first", &request).await, document);
+    assert_approved(
+        &desk.run_check("second", &request).await,
+        &desk.fetch_jwks().await,
+    );
+    load.finish().await;
+}
+
+#[tokio::test]
+async fn a_new_fee_applies_to_later_jobs_only() {
+    let workspace = Workspace::acquire().await;
+    let cluster = workspace.start_cluster(build_small_options()).await;
+    let desk = connect_desk(&cluster);
+    let first = desk.run_check("first", &build_request("first")).await;
+    assert_eq!(first.fee_cents, 25);
+    fs::write(
+        workspace.join("plan.toml"),
+        "process = []\nsettings.fee_cents = 40",
+    )
+    .unwrap();
+    revise_topology(&cluster, "configure --plan ../plan.toml").await;
+    assert_eq!(
+        desk.run_check("second", &build_request("second"))
+            .await
+            .fee_cents,
+        40
+    );
+    assert_eq!(desk.wait_until_terminal(first.job_id).await, first);
+}
+
+async fn wait_for_revision(cluster: &LocalCluster) {
+    let revision = cluster.get_topology().revision as f64;
+    for node in cluster.list_running_processes() {
+        wait_until("the process has the revision", async || {
+            fetch_metric(cluster, node, "bulwark_topology_revision").await == revision
+        })
+        .await;
+    }
 }

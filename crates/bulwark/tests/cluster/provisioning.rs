@@ -214,9 +214,10 @@ async fn an_invalid_plan_is_refused_with_its_cause() {
     assert_refused(
         directory,
         "init --plan plan.toml --directory output",
-        &["not empty"],
+        &["already exists"],
     )
     .await;
+    assert_refused(directory, "up --directory output", &["not local"]).await;
 }
 
 #[tokio::test]

@@ -156,6 +156,11 @@ async fn invalid_options_are_refused_before_anything_is_created() {
         .await;
         assert!(!directory.path().join("cluster").exists(), "{options}");
     }
-    fs::write(directory.path().join("notes.txt"), "").unwrap();
-    assert_refused(directory.path(), "up --directory .", &["not empty"]).await;
+    fs::create_dir(directory.path().join("worker-1-2")).unwrap();
+    assert_refused(
+        directory.path(),
+        "up --directory .",
+        &["worker-1-2: it already exists"],
+    )
+    .await;
 }

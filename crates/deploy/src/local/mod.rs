@@ -9,15 +9,13 @@ mod readiness;
 use std::{
     collections::BTreeMap,
     fs::File,
+    net::SocketAddr,
     path::{self, Path, PathBuf},
     process::Child,
     sync::Arc,
 };
 
-use bulwark_protocol::{
-    ids::NodeId,
-    topology::{Topology, split_address},
-};
+use bulwark_protocol::{ids::NodeId, topology::Topology};
 use parking_lot::Mutex;
 pub use rustix::process::Signal;
 
@@ -51,7 +49,7 @@ struct State {
 }
 
 impl LocalCluster {
-    /// Creates a cluster in the empty or missing `directory`, and starts nothing.
+    /// Creates a cluster in `directory`, and starts nothing.
     pub fn create(directory: &Path, options: &ClusterOptions) -> Result<Self, DeployError> {
         options.validate()?;
         let mut ports = PortReservation::default();
@@ -73,9 +71,20 @@ impl LocalCluster {
     pub fn open(directory: &Path) -> Result<Self, DeployError> {
         let cluster = Self::load(directory, PortReservation::default())?;
         let topology = cluster.get_topology();
-        let ports = (topology.list_endpoints())
-            .filter_map(|(_, endpoint)| Some(split_address(&endpoint.address)?.1));
-        match PortReservation::reclaim(ports) {
+        let mut ports = Vec::new();
+        for (node, endpoint) in topology.list_endpoints() {
+            match endpoint.address.parse::<SocketAddr>() {
+                Ok(address) if address.ip().is_loopback() => ports.push(address.port()),
+                _ => {
+                    return Err(format!(
+                        "the cluster is not local: {node} is at {}",
+                        endpoint.address
+                    ))
+                    .with_path(directory);
+                }
+            }
+        }
+        match PortReservation::reclaim(ports.into_iter()) {
             Some(ports) => cluster.state.lock().ports = ports,
             None => cluster.reassign_ports()?,
         }
