@@ -11,12 +11,19 @@ const CLAIM_RETRY_INTERVAL: Duration = Duration::from_millis(250);
 #[derive(Default)]
 pub(crate) struct Election {
     leadership: Leadership,
+    /// The term that a claim replaces. It is below the known term only if the ledger was restored
+    /// from older disks, and then repeated claims raise it until it is a new term again.
+    ledger_term: u64,
     next_claim_time: Option<Duration>,
 }
 
 impl Election {
     pub(crate) fn get_leadership(&self) -> Leadership {
         self.leadership
+    }
+
+    pub(crate) fn set_ledger_term(&mut self, term: u64) {
+        self.ledger_term = term;
     }
 
     /// Adopts `leadership` if it is newer than the known one, and returns whether it was.
@@ -29,7 +36,8 @@ impl Election {
                 member = leadership.member,
                 "new coordinator"
             );
-            (self.leadership, self.next_claim_time) = (leadership, None);
+            (self.leadership, self.ledger_term, self.next_claim_time) =
+                (leadership, leadership.term, None);
         }
         is_newer
     }
@@ -83,7 +91,7 @@ impl Election {
             .check_interval(next_claim_time, CLAIM_RETRY_INTERVAL)
         {
             context.call_ledger(GroupRequest::ClaimCoordinator {
-                previous_term: self.leadership.term,
+                previous_term: self.ledger_term,
                 incarnation: context.incarnation,
             });
         }

@@ -331,6 +331,7 @@ impl Worker {
             incarnation: record.incarnation,
         };
         self.observe_leadership(leadership);
+        self.election.set_ledger_term(record.term);
         let is_own = (leadership.member, leadership.incarnation)
             == (self.context.id.member, self.context.incarnation);
         if is_own

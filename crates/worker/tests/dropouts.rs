@@ -208,6 +208,28 @@ fn group_recovers_from_a_restart_of_all_members() {
 }
 
 #[test]
+fn group_recovers_from_a_ledger_that_forgot_terms_and_leases() {
+    let mut world = World::start(12, 1);
+    let old_record = world.ledger.groups[&GroupId(0)].record.clone();
+    for _ in 0..2 {
+        world.boot_worker(world.get_coordinator());
+        world.run_load(to_duration(1000));
+    }
+    world.check_verdicts();
+    let group = world
+        .ledger
+        .groups
+        .get_mut(&GroupId(0))
+        .expect("group 0 exists");
+    *group = Default::default();
+    group.record = old_record;
+    world.run_for(to_duration(2000));
+    world.run_load(to_duration(1000));
+    assert!(world.check_verdicts() < to_duration(300));
+    assert!(world.get_term() >= 3);
+}
+
+#[test]
 fn signers_with_a_late_clock_are_replaced() {
     let mut world = World::start(9, 1);
     for offset in [0, 1] {

@@ -28,6 +28,8 @@ struct Epoch {
 struct Remainder {
     range: BlockRange,
     holders: MemberSet,
+    /// Includes the blocks whose holders are absent now.
+    confirmed_block_count: u64,
 }
 
 impl Remainder {
@@ -165,12 +167,12 @@ impl Stock {
         for remainder in &remainders {
             let is_replaced = remainder.holders.len() < safe_count && safe_total >= pool_size;
             let is_excess = kept_total >= 2 * pool_size || kept_count >= MAX_OFFER_RANGE_COUNT - 1;
-            let is_useless = remainder.count_blocks() < self.min_lease_block_count.unwrap_or(1)
-                && remainder.holders.len() >= safe_count;
+            let is_useless =
+                remainder.confirmed_block_count < self.min_lease_block_count.unwrap_or(1);
             let is_obsolete = remainder.range.epoch < self.oldest_epoch;
             if !is_current(remainder) {
                 if members.is_quorum() && (is_replaced || is_excess || is_useless || is_obsolete) {
-                    self.withdraw_epoch(context, remainder.range);
+                    self.withdraw_epoch(context, remainder);
                     continue;
                 }
                 kept_total += remainder.count_blocks();
@@ -218,17 +220,17 @@ impl Stock {
                         end,
                     },
                     holders,
+                    confirmed_block_count: epoch.confirmed_end.saturating_sub(start),
                 }
             })
             .collect()
     }
 
-    fn withdraw_epoch(&mut self, context: &mut Context, range: BlockRange) {
-        if let Some(epoch) = self.epochs.get_mut(&range.epoch) {
+    fn withdraw_epoch(&mut self, context: &mut Context, remainder: &Remainder) {
+        if let Some(epoch) = self.epochs.get_mut(&remainder.range.epoch) {
             epoch.withdrawal_time = Some(context.get_now());
-            let block_count = epoch.confirmed_end.saturating_sub(range.start);
-            self.discarded_block_count += block_count;
-            context.counters.discarded_block_count += block_count;
+            self.discarded_block_count += remainder.confirmed_block_count;
+            context.counters.discarded_block_count += remainder.confirmed_block_count;
         }
     }
 }
