@@ -16,17 +16,18 @@ const CHECK_INTERVAL: Duration = Duration::from_millis(100);
 /// one snapshot behind catches up from the log.
 pub(crate) async fn run_compaction(shared: Arc<Shared>, raft: Raft) -> Result<(), Fatal<Types>> {
     let config = &shared.config;
-    let mut last_compaction = Instant::now();
+    // The log may be one interval old already, and the process may not live for another.
+    let mut due_at = Instant::now() + config.snapshot_interval / 10;
     loop {
         sleep(CHECK_INTERVAL.min(config.snapshot_interval)).await;
         let new_bytes = shared.bytes_since_snapshot.load(Ordering::Relaxed);
         let is_due = new_bytes >= config.snapshot_threshold_bytes
-            || last_compaction.elapsed() >= config.snapshot_interval
+            || Instant::now() >= due_at
             || shared.is_log_full();
         if !is_due {
             continue;
         }
-        last_compaction = Instant::now();
+        due_at = Instant::now() + config.snapshot_interval;
         if let Some(covered) = shared.get_snapshot_log_id() {
             shared
                 .retained_index
