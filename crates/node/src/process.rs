@@ -8,12 +8,14 @@ use tokio::{
     runtime::{Builder, Runtime},
     signal::unix::{SignalKind, signal},
 };
-use tracing_subscriber::{EnvFilter, filter::LevelFilter};
+use tracing_subscriber::EnvFilter;
 
 use crate::{ConfigFile, NodeContext, admin, context::bind_listener};
 
 /// The environment variable with the log filter, such as `debug` or `info,bulwark_transport=debug`.
 const LOG_FILTER_VARIABLE: &str = "BULWARK_LOG";
+/// The storage libraries log a dozen routine lines at each start.
+const DEFAULT_LOG_FILTER: &str = "info,fjall=warn,lsm_tree=error";
 /// How long a role may take to return after SIGINT or SIGTERM.
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(10);
 
@@ -31,11 +33,10 @@ where
 }
 
 fn install_logger() -> Result<()> {
-    let filter = EnvFilter::builder()
-        .with_default_directive(LevelFilter::INFO.into())
-        .with_env_var(LOG_FILTER_VARIABLE)
-        .from_env()
-        .with_context(|| format!("invalid {LOG_FILTER_VARIABLE}"))?;
+    let directives =
+        std::env::var(LOG_FILTER_VARIABLE).unwrap_or_else(|_| DEFAULT_LOG_FILTER.into());
+    let filter =
+        EnvFilter::try_new(directives).with_context(|| format!("invalid {LOG_FILTER_VARIABLE}"))?;
     tracing_subscriber::fmt()
         .json()
         .flatten_event(true)

@@ -24,7 +24,7 @@ enum Action {
     Isolate,
     /// Affects random links of the target, each in one direction.
     CutLinks,
-    /// Holds what the target sends to the ledger, so that its completions arrive under stale tokens.
+    /// Cuts what the target's group sends to the ledger, so that finished leases expire.
     DelayReports,
     SkewClock,
     SlowDisk,
@@ -46,8 +46,8 @@ const OTHER_ACTIONS: [Action; 4] = [
     Action::SlowDisk,
 ];
 
-/// Injects faults within the assumptions of the guarantees: a group keeps three key shares, one
-/// replica at a time loses its disk, and a majority of the replicas' clocks are right.
+/// Injects faults within the assumptions of the guarantees: a group keeps three key shares, at most
+/// two replicas at a time lose their disks, and a majority of the replicas' clocks are right.
 pub struct FaultInjector {
     world: Arc<World>,
     /// The processes that are paused, down, or have not yet recovered a lost disk.
@@ -179,7 +179,7 @@ impl FaultInjector {
     fn can_lose_disk(&self, target: ProcessIndex) -> bool {
         let wiped_processes = self.wiped_processes.lock();
         if target < FIRST_WORKER_INDEX {
-            return wiped_processes.range(..FIRST_WORKER_INDEX).next().is_none();
+            return wiped_processes.range(..FIRST_WORKER_INDEX).count() < 2;
         }
         let group: GroupId = self.world.get_worker(target).id.group;
         let members = self
@@ -222,8 +222,20 @@ impl FaultInjector {
                     .filter(|_| random.draw_bool(probability))
                     .for_each(|link| _ = set_link_fault(link, fault));
             }
-            Action::DelayReports => (0..FIRST_WORKER_INDEX)
-                .for_each(|replica| _ = set_link_fault((target, replica), LinkFault::Hold)),
+            Action::DelayReports => {
+                let fault = random.pick_from(&[LinkFault::Drop, LinkFault::Hold]);
+                let senders = self
+                    .list_quorum_systems()
+                    .into_iter()
+                    .filter(|system| system.contains(&target))
+                    .flatten();
+                let links = senders.flat_map(|sender| {
+                    (0..FIRST_WORKER_INDEX).map(move |replica| (sender, replica))
+                });
+                links
+                    .filter(|(sender, replica)| sender != replica)
+                    .for_each(|link| _ = set_link_fault(link, fault));
+            }
             Action::SkewClock => return self.skew_clock(target, duration_ms).await,
             Action::SlowDisk => {
                 return self

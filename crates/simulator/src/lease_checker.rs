@@ -24,6 +24,8 @@ pub struct LeaseChecker {
     leases: BTreeMap<FencingToken, Arc<Lease>>,
     /// The signatures that workers have reported.
     signatures: BTreeMap<FencingToken, Vec<Bytes>>,
+    /// The first report of each lease's completion, with its sender.
+    completion_reports: BTreeMap<FencingToken, (WorkerId, GroupRequest)>,
     /// By token, member and round; the consistency round is `None`.
     shares: BTreeMap<(FencingToken, u8, Option<u8>), blake3::Hash>,
     /// By token and round.
@@ -81,9 +83,26 @@ impl LeaseChecker {
         );
     }
 
-    pub fn observe_request(&mut self, request: &GroupRequest) {
+    /// Returns the reports that completed earlier leases of the jobs that `response` leases.
+    pub fn list_stale_reports(&self, response: &GroupResponse) -> Vec<(WorkerId, GroupRequest)> {
+        let GroupResponse::Leases(leases) = response else {
+            return Vec::new();
+        };
+        let earlier_leases = leases.iter().flat_map(|lease| {
+            self.list_job_leases(lease.job.header.job_id)
+                .filter(|other| other.token < lease.token)
+        });
+        earlier_leases
+            .filter_map(|lease| self.completion_reports.get(&lease.token).cloned())
+            .collect()
+    }
+
+    pub fn observe_request(&mut self, sender: WorkerId, request: &GroupRequest) {
         if let GroupRequest::Report(report) = request {
             for (token, result) in &report.completions {
+                self.completion_reports
+                    .entry(*token)
+                    .or_insert_with(|| (sender, request.clone()));
                 let signatures = self.signatures.entry(*token).or_default();
                 if !signatures.contains(&result.signature) {
                     signatures.push(result.signature.clone());

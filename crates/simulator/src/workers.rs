@@ -181,6 +181,7 @@ impl World {
                     }
                     Some(Input::Response(call, response)) => {
                         self.check_leases(|checker| checker.observe_response(&response));
+                        self.deliver_stale_reports(&response);
                         worker.handle_ledger_response(now, call, response);
                     }
                     Some(Input::Shutdown) => worker.begin_shutdown(now),
@@ -202,6 +203,25 @@ impl World {
         host.discard_memory();
     }
 
+    /// Delivers late copies of completions at the worst time, just after their jobs were leased again.
+    /// Random delays almost never hit that interval.
+    fn deliver_stale_reports(&self, response: &GroupResponse) {
+        let Some((leader, ledger)) = self
+            .find_leader()
+            .and_then(|leader| Some((leader, self.get_ledger(leader)?)))
+        else {
+            return;
+        };
+        for (sender, report) in self.leases.lock().list_stale_reports(response) {
+            let ledger = ledger.clone();
+            self.scheduler.spawn_task(Some(leader), async move {
+                ledger
+                    .handle_request(NodeId::Worker(sender), LedgerRequest::Group(report))
+                    .await;
+            });
+        }
+    }
+
     fn perform_output(self: &Arc<Self>, host: &WorkerHost, output: Output) {
         let process = get_worker_index(host.id);
         match output {
@@ -220,7 +240,7 @@ impl World {
                 }
             }
             Output::CallLedger(call, request) => {
-                self.check_leases(|checker| checker.observe_request(&request));
+                self.check_leases(|checker| checker.observe_request(host.id, &request));
                 let client = LedgerClient {
                     world: self.clone(),
                     node: NodeId::Worker(host.id),
