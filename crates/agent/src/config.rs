@@ -109,7 +109,7 @@ pub struct QueryBudgetConfig {
 impl Default for QueryBudgetConfig {
     fn default() -> Self {
         Self {
-            max_query_count: 20,
+            max_query_count: 5,
             window_seconds: 30 * 24 * 3600,
         }
     }

@@ -33,7 +33,7 @@ pub struct ClusterOptions {
     pub positions_directory: Option<PathBuf>,
     /// The callback URL of each bank that has one.
     pub callback_urls: BTreeMap<BankId, String>,
-    /// The query budget per submitter and borrower. `None` is the agent's default.
+    /// The query budget per submitter and borrower. `None` is 20 in a new cluster.
     pub max_query_count: Option<u32>,
     /// Settings on which all processes must agree.
     pub settings: ClusterSettings,
