@@ -116,9 +116,6 @@ class FaultInjector:
                     last_line = process.log_file.read_text(errors="replace").splitlines()[-1:]
                     kind: EventKind = "fault" if process in self._corrupted else "exit"
                     self._recorder.add_event(kind, f"{process.name} exited: {last_line!s:.300}")
-                    if process in self._corrupted and process.name.startswith("bank:"):
-                        # Only the bank can decide to reset its query budget.
-                        shutil.rmtree(process.data_directory / "query-budget", ignore_errors=True)
                     process.restart()
 
     async def delete_files(self, processes: list[Process], pattern: str) -> None:
@@ -165,6 +162,18 @@ class FaultInjector:
                     action, targets, damaged, Random(random.random()), duration
                 )
                 await self.wait_for_recovery(processes)
+                if action == "corrupt" and prefix == "bank:":
+                    await self._reset_query_budget(damaged[0])
+
+    async def _reset_query_budget(self, agent: Process) -> None:
+        """Acts as the bank's operator. With a corrupt budget, an agent refuses to contribute."""
+        await asyncio.sleep(1)
+        await stop_processes([agent], signal.SIGTERM)
+        await self.scan_for_leaks(agent)
+        shutil.rmtree(agent.data_directory / "query-budget")
+        self._corrupted.discard(agent)
+        agent.restart()
+        await self.wait_for_recovery([agent])
 
     def _select_damaged(self, processes: list[Process], count: int) -> list[Process]:
         corrupted = [process for process in processes if process in self._corrupted]

@@ -25,6 +25,7 @@ BANK_COUNT = 6
 BURST_COUNT = 400
 CALLBACK_TIMEOUT_SECONDS = 60
 MAX_AUDIT_ROUND_COUNT = 8
+MAX_AUDIT_PAUSE_SECONDS = 5
 AUDITED_JOB_COUNT = 100
 
 
@@ -108,9 +109,12 @@ class Run:
         await self._run_without_faults()
 
     async def delete_after_snapshot(self, pattern: str) -> None:
-        """Deletes the files that match `pattern` on two replicas, once they have snapshots."""
+        """Deletes the files that match `pattern` on two replicas, once they have snapshots.
+
+        Elections prefer the highest index, so these replicas lead during the audit.
+        """
         self._start_phase("deletion")
-        replicas = self._cluster.list_processes("ledger:")[:2]
+        replicas = self._cluster.list_processes("ledger:")[-2:]
         while not all(any(item.data_directory.rglob("snapshot.v1")) for item in replicas):
             await self._clients.generate_load(self._options.rate, 1, is_varied=False)
         await self._clients.resolve_unanswered()
@@ -194,10 +198,13 @@ class Run:
             paused = audited[-1:] + self._random.sample(audited[:-1], min(1, len(audited[:-1])))
             for replica in paused:
                 replica.send_signal(signal.SIGSTOP)
-            await self._read_history()
+            reading = asyncio.create_task(self._read_history())
+            # A leader that finds a corrupt file restarts, and then needs the paused replicas.
+            await asyncio.wait([reading], timeout=MAX_AUDIT_PAUSE_SECONDS)
             leader = await self._cluster.find_leader()
             for replica in paused:
                 replica.send_signal(signal.SIGCONT)
+            await reading
             await self._faults.wait_for_recovery(replicas)
             if leader:
                 self._recorder.add_event("leader", leader.name)

@@ -1,0 +1,29 @@
+"""Short runs on a real cluster."""
+
+import asyncio
+import os
+from pathlib import Path
+
+from .checks import find_violations
+from .history import History
+from .run import Options, Run, record_run
+
+
+def test_short_run_with_random_faults_keeps_promises(tmp_path: Path) -> None:
+    options = Options(Path(os.environ["BULWARK_BINARY"]), tmp_path, seed=1, duration=25, rate=5)
+    history = History(asyncio.run(record_run(options, Run.run_all_phases)))
+    # P8 measures speed, which depends on the machine. The full-length command checks it.
+    assert find_violations(history).keys() <= {"P8"}, find_violations(history)
+    assert any(result.document["state"] == "succeeded" for _, result in history.list_results())
+
+
+def test_replica_that_lost_its_job_index_denies_no_job(tmp_path: Path) -> None:
+    """The storage library opens a tree without a `current` file as a new, empty tree."""
+
+    async def delete_job_index(run: Run) -> None:
+        await run.delete_after_snapshot("terminal/keyspaces/3/current")
+
+    options = Options(Path(os.environ["BULWARK_BINARY"]), tmp_path, seed=1, duration=0, rate=2)
+    record = asyncio.run(record_run(options, delete_job_index))
+    assert find_violations(History(record)) == {}
+    assert {"ledger:0:3", "ledger:0:4"} & {e.detail for e in record.events if e.kind == "leader"}
