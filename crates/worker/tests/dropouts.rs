@@ -104,8 +104,11 @@ fn coordinator_takes_over_from_a_stalled_king() {
 fn paused_coordinator_suspects_nobody_and_steps_down() {
     let mut world = World::start(2, 2);
     let coordinator = world.get_coordinator();
-    world.pause_worker(coordinator, to_duration(2000));
-    world.run_load(to_duration(4000));
+    world.pause_worker(coordinator, to_duration(2001));
+    world.run_load(to_duration(2000));
+    // The timer fires before the waiting heartbeats are read.
+    world.call_worker(coordinator, Worker::handle_timeout);
+    world.run_load(to_duration(2000));
     world.assert_no_double_work(300);
     let status = world.get_status(coordinator);
     assert_eq!(
@@ -194,6 +197,23 @@ fn rolling_restart_with_wiped_disks_delays_no_job() {
         assert!(world.get_status(id).is_ready());
     }
     world.assert_no_double_work(100);
+}
+
+#[test]
+fn restarted_members_of_an_idle_group_get_stock_and_memory_stays_bounded() {
+    let mut world = World::start(13, 1);
+    for id in (0..10).map(|index| get_member(index % 5)) {
+        world.boot_worker(id);
+        world.run_for(to_duration(1500));
+        assert!(world.get_status(id).is_ready());
+        let max_block_count = world.config.pool_block_count * 5 / 2;
+        assert!(
+            world
+                .nodes
+                .keys()
+                .all(|&id| world.get_status(id).stock_block_count <= max_block_count)
+        );
+    }
 }
 
 #[test]
