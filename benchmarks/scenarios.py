@@ -5,6 +5,7 @@ Exits with 1 if a run violates a promise or misses a target. See docs/benchmarki
 """
 
 import argparse
+import itertools
 import json
 import operator
 import random
@@ -166,13 +167,25 @@ def build_rolling_restart(options):
     return build_series(steps, 1.5 if options.short else 3, 0, [ADMITTED_ON_TIME])
 
 
+def measure_capacity(options):
+    """Doubles the rate until a tenth of the jobs miss, and returns the goodput with no stock."""
+    for doubling_count in itertools.count():
+        scenario = Scenario(12, [], rate=125 * options.groups * 2**doubling_count)
+        report = run_bench(scenario, options.output_directory / "capacity", options)
+        if report is None or report["violation_count"] > 0:
+            sys.exit("the capacity run failed")
+        if report["on_time_fraction"] < 0.9:
+            return mean(second["on_time_count"] for second in report["per_second"][4:])
+
+
 def build_burst(options):
+    capacity = round(options.capacity or measure_capacity(options))
     start, length = 5, 10 if options.short else 30
     goodput = Target(
-        "goodput during the burst over capacity",
+        f"goodput during the burst over the capacity of {capacity} jobs/s",
         lambda report: (
             mean(second["on_time_count"] for second in report["per_second"][start : start + length])
-            / options.capacity
+            / capacity
         ),
         ">=",
         0.9,
@@ -193,7 +206,7 @@ def build_burst(options):
         goodput,
         bound_other_banks(BURST_BANK, 0.99),
     ]
-    arguments = ["--burst", f"{BURST_BANK}:{start}:{length}:{3 * options.capacity}"]
+    arguments = ["--burst", f"{BURST_BANK}:{start}:{length}:{3 * capacity}"]
     return Scenario(start + length + 5, [*targets, refusal_latency, memory], arguments=arguments)
 
 
@@ -201,7 +214,7 @@ def build_deadline_race(options):
     """Slows the replicas' disks, so that a job takes about the 100 ms until its cut-off."""
     duration = 16 if options.short else 60
     faults = [
-        build_fault(second, "disk_delay", name, 1, delay_ms=(3, 5, 7)[second % 3])
+        build_fault(second, "disk_delay", name, 1, delay_ms=(4, 6, 8)[second % 3])
         for second in range(duration)
         for name in list_replicas()
     ]
@@ -219,7 +232,7 @@ def build_deadline_race(options):
     )
     targets = [near_cutoff, bound_member("expired_count", ">=", 1)]
     arguments = ["--timeout-ms", "200-210", "--read-percent", 10]
-    return Scenario(duration, targets, faults, arguments, rate=125 * options.groups)
+    return Scenario(duration, targets, faults, arguments, rate=150 * options.groups)
 
 
 def build_leader_faults(action):
@@ -398,14 +411,12 @@ def main():
     parser.add_argument(
         "--capacity",
         type=float,
-        help="the cluster's measured capacity in jobs/s, which burst needs",
+        help="in jobs/s, for burst; default: measured first",
     )
     options = parser.parse_args()
     names = options.names or list(SCENARIO_BUILDERS)
     if unknown_names := set(names) - set(SCENARIO_BUILDERS):
         parser.error(f"unknown scenarios: {', '.join(sorted(unknown_names))}")
-    if "burst" in names and options.capacity is None:
-        parser.error("the scenario burst needs --capacity")
     if not options.binary.is_file():
         parser.error(f"--binary {options.binary} does not exist; run `cargo build --release`")
     failed_names = [name for name in names if not run_scenario(name, options)]
