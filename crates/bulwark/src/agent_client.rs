@@ -9,13 +9,15 @@ use bulwark_protocol::{
     document::JobDocument,
     ids::{BankId, JobId},
 };
-use reqwest::{Certificate, RequestBuilder, Url};
+use reqwest::{Certificate, RequestBuilder, Response, StatusCode, Url, header::HeaderValue};
 use serde::{Serialize, de::DeserializeOwned};
 
 const TOKEN_VARIABLE: &str = "BULWARK_API_TOKEN";
 const LONG_POLL_MS: u64 = 20_000;
 /// Longer than a long poll, and than a submission with the largest `timeout_ms`.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(70);
+const MAX_RETRY_COUNT: usize = 4;
+const RETRY_DELAY: Duration = Duration::from_secs(1);
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
 
 #[derive(clap::Args)]
@@ -108,6 +110,8 @@ impl AgentClient {
         idempotency_key: &str,
         body: &impl Serialize,
     ) -> anyhow::Result<JobDocument> {
+        let idempotency_key = HeaderValue::from_str(idempotency_key)
+            .context("the idempotency key has a control character")?;
         let request = self.http.post(format!("{}/v1/checks", self.base_url));
         self.send_request(
             request
@@ -136,7 +140,7 @@ impl AgentClient {
         &self,
         request: RequestBuilder,
     ) -> anyhow::Result<T> {
-        let response = request.bearer_auth(self.api_token.expose()).send().await?;
+        let response = send_with_retries(request.bearer_auth(self.api_token.expose())).await?;
         let status = response.status();
         if !status.is_success() {
             let problem = response
@@ -151,4 +155,25 @@ impl AgentClient {
         }
         Ok(response.json().await?)
     }
+}
+
+/// Repeats `request` after 429 and 503, which is safe for a read and under one idempotency key.
+async fn send_with_retries(request: RequestBuilder) -> anyhow::Result<Response> {
+    for _ in 0..MAX_RETRY_COUNT {
+        let response = request
+            .try_clone()
+            .context("invalid request")?
+            .send()
+            .await?;
+        if ![
+            StatusCode::TOO_MANY_REQUESTS,
+            StatusCode::SERVICE_UNAVAILABLE,
+        ]
+        .contains(&response.status())
+        {
+            return Ok(response);
+        }
+        tokio::time::sleep(RETRY_DELAY).await;
+    }
+    Ok(request.send().await?)
 }
