@@ -188,7 +188,8 @@ pub enum Answer {
 /// One member's shares of the consistency round and of round 0.
 ///
 /// Round 0 opens linear functions of the inputs under fresh masks. Shares of inconsistent inputs
-/// differ from a masked sharing by the error alone, so they need not wait for the polynomial.
+/// differ from a masked sharing by the error alone, so a king may see them. Their opening must wait
+/// until the polynomial is known to be the only one.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct FirstShares {
     /// The share of the consistency round.

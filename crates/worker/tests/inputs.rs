@@ -88,6 +88,32 @@ fn wrong_share_of_a_slow_member_is_detected() {
 }
 
 #[test]
+fn round_0_is_not_opened_before_the_polynomial_is_unique() {
+    let mut world = World::start(8, 1);
+    let slow_member = world.get_follower(3);
+    let job = build_job_with_shares(&mut world, Fp::ONE, Some(slow_member.member));
+    world.pause_worker(slow_member, to_duration(70));
+    // The king accepts its own polynomial without a message.
+    let mut acceptor_count = 1;
+    world.filter = Box::new(move |_, _, message| {
+        match message {
+            Message::Answer(_, Answer::Shares(shares)) if shares.round == 0 => acceptor_count += 1,
+            Message::Step(_, step)
+                if step
+                    .transcript
+                    .as_ref()
+                    .is_some_and(|transcript| !transcript.openings.is_empty()) =>
+            {
+                assert!(acceptor_count >= 3)
+            }
+            _ => {}
+        }
+        true
+    });
+    assert_failure(&mut world, job, FailureReason::InputInvalid);
+}
+
+#[test]
 fn negative_amount_is_out_of_range() {
     let mut world = World::start(3, 1);
     let job = build_job_with_shares(&mut world, -Fp::ONE, None);

@@ -41,7 +41,7 @@ struct Member {
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Phase {
-    /// Fewer than three consistency shares have arrived.
+    /// The consistency shares are collected.
     Starting,
     /// The rounds are opened under this polynomial, and then the outcome is signed.
     Evaluating(Polynomial),
@@ -293,7 +293,32 @@ impl LeaseRun {
             let members = self.select_capable().iter().take(GROUP_QUORUM).collect();
             self.start_step(environment, members, None);
         } else if let (Phase::Starting, Some(polynomial)) = (self.phase, polynomial) {
+            self.start_evaluation(environment, polynomial);
+        }
+    }
+
+    /// Opens round 0 from the answers to `Start` only if all five shares lie on `polynomial`.
+    ///
+    /// With fewer, another king may have another polynomial and open other values, and shares of
+    /// round 1 under both would reveal a mask. So three members must first accept this polynomial.
+    fn start_evaluation(&mut self, environment: &mut Environment, polynomial: Polynomial) {
+        let capable_members = self.select_capable();
+        let can_get_all = (self.select_pending() & environment.live_members) | capable_members
+            == MemberSet::ALL
+            && self.timeout_count == 0
+            && environment.context.get_now() < self.retry_time;
+        if capable_members == MemberSet::ALL {
             self.phase = Phase::Evaluating(polynomial);
+        } else if !can_get_all {
+            self.phase = Phase::Evaluating(polynomial);
+            let first_members = self
+                .answers
+                .shares
+                .iter()
+                .take(GROUP_QUORUM)
+                .map(|entry| entry.0)
+                .collect();
+            self.start_step(environment, first_members, None);
         }
     }
 
