@@ -28,12 +28,8 @@ pub struct LeaseChecker {
     completion_reports: BTreeMap<FencingToken, (WorkerId, GroupRequest)>,
     /// By token, member and round; the consistency round is `None`.
     shares: BTreeMap<(FencingToken, u8, Option<u8>), blake3::Hash>,
-    /// By token and round, and for round 0 by consistency polynomial too.
-    ///
-    /// Round 0 is linear in the inputs and travels with the consistency round. With an inconsistent
-    /// share, two kings may open it differently, by an amount that only the bad share determines.
-    /// Consistent inputs have one polynomial, and any input has one opening of each later round.
-    openings: BTreeMap<(FencingToken, usize, Option<Bytes>), blake3::Hash>,
+    /// By token and round.
+    openings: BTreeMap<(FencingToken, usize), blake3::Hash>,
     /// The first two masked inputs that each lease opened.
     masked_inputs: BTreeMap<FencingToken, [Fp; 2]>,
     /// The commitment under which a signer was last asked to sign, by signer, king, token and attempt.
@@ -227,10 +223,9 @@ impl LeaseChecker {
     fn record_openings(&mut self, token: FencingToken, transcript: &Transcript) {
         for (round, opening) in (transcript.first_round.into()..).zip(&transcript.openings) {
             let digest = blake3::hash(&wire::encode(opening));
-            let polynomial = (round == 0).then(|| wire::encode(&transcript.polynomial));
             record_unique(
                 &mut self.openings,
-                (token, round, polynomial),
+                (token, round),
                 digest,
                 "P10: two different openings of (token, round)",
             );
