@@ -1,0 +1,53 @@
+# The shard simulator
+
+## Problem
+
+The hardest promises span components: a lease expires while its completion is in flight, during an election, while a
+member's key is under repair. Real-process fault runs reach few such interleavings and cannot replay one.
+
+## A model of the log, or the real replicas
+
+The plan was the ledger's pure state machine behind a model of the replicated log. But admission, linearizable reads, the
+wait after the cut-off and the idempotency check live in the request handling around that state machine, and a model would
+have had to reimplement them. The replica takes its network, disk, clock and executor as arguments, so the simulator runs
+five whole replicas instead. The model was never built. The scheduler and the disk of the replication simulator moved to
+`crates/simulation-runtime` for both to use.
+
+| Build | CPU per seed (about 90 jobs, 16 virtual seconds, 28,000 messages) |
+|---|---|
+| Development | 1.8 s, of which openraft's debug validation is over 13% and AES 21% |
+| `--profile simulation` | 1.0 s |
+
+The cryptography is real, which makes a seed ten times dearer than one of the replication simulator. In return a wrong
+transcript shows as a wrong verdict, and a reused mask shows in the opened values.
+
+## What it found
+
+**A message storm in key share repair** (fixed in 2ae667c). A helper joined a repair session on receiving another helper's
+delta, and kept one session per target. With two sessions in flight, which any delay over the 250 ms retry interval causes,
+each delta of one evicted the other and produced two more deltas. Seven of the first 100 seeds of one build were affected.
+Six of them never failed: they ran for minutes and took 13 GB, since virtual time advanced while the message count doubled.
+The busy-loop check looked only at one instant. A run now also fails at 400,000 messages. An earlier build had passed seeds
+0 to 99, and I did not find out why, so 100 seeds are too few to say much.
+
+**A privacy bug in a speed-up** (7 of about 520 seeds). c82d70a merged round 0 into the consistency round to save a round
+trip. An inconsistent share then let two successive kings open round 0 to different values, which failed the check of one
+opening per round. I judged the check too strict, since round 0 is linear and the difference is the sender's own error, and
+relaxed it (a515f85). That was wrong, as two separate model reviews showed: honest members answer round 1 under each of the two
+openings with the same triples, and two colluding kings can subtract the results without ever sending a second opening of
+round 1. The strict check is back, and round 0 now opens early only if all five consistency shares fit. The lesson: judge a
+second opening by what members answer to it, not by what it contains.
+
+Fuzzing the handlers with 195,000 corrupted messages that still decode (600 seeds) found no panic.
+
+## What the planted bugs found
+
+Seven of eight were caught at once. `no-fencing` survived 100 seeds. It needs a completion that the ledger did not get,
+then an expired lease, then a new lease, and the old completion arriving in the tens of milliseconds before the new one.
+My fault for it delayed one worker's reports, but the group replaces such a coordinator before the lease expires. Two changes
+together made it fail: the fault now cuts off the whole group, and the network redelivers old completions at the moment a job
+is leased again. I did not measure them separately.
+
+`reused-triple-offset` (a worker ignores the offset of a correct range) leaves every lease and every verdict right, so no
+check of ranges can see it. It is caught from the values: two inputs under one mask differ by less than 2^34, which two
+independent pairs of field elements do with probability 2^-52.
