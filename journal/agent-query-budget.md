@@ -1,0 +1,58 @@
+# The query budget
+
+## Problem
+
+Every contribution reads and writes one counter per (submitter, borrower), on the critical path of every job, five times per job. The
+counters must survive a restart. At 2,000 jobs/s an average bank sees 170 pairs per second, and one query takes 1.5 days to expire, which
+is up to 22 million live pairs: too many for memory.
+
+## Store
+
+One read and one write of a 16-byte key with a 48-byte value, on a busy 32-core machine:
+
+| Store | Survives | CPU (µs) | Wall (µs) | Worst (ms) |
+|---|---|---|---|---|
+| redb, commit with fsync | power loss | 114 | 264 | 2.7 |
+| SQLite, WAL, `synchronous=FULL` | power loss | 127 | 362 | 1.0 |
+| SQLite, WAL, `synchronous=NORMAL` | process crash | 21 | 28 | 14 |
+| fjall, unsynced journal (kept) | process crash | 3.1 | 3.1 | 0.1 |
+
+An fsync per contribution would add 0.6 CPU-ms per job, and put five more disks on the critical path. A submitter cannot cause a power loss
+at another bank, and gains only the last seconds' queries from one. The ledger already links fjall.
+
+That table has at most 50,000 keys, which all fit in the memtable, and it misled me. With 8 MB of cache and random new keys:
+
+| Filter and index blocks | 0.5 M keys | 1 M | 2 M | Read of an old key at 2 M |
+|---|---|---|---|---|
+| Default | 35 µs | 100 µs | 134 µs | not measured |
+| Pinned | 6.5 | 7.8 | 10.3 | 9.5 |
+| Partitioned (kept) | 7.6 | 10.4 | 12.9 | 20 |
+
+By default a table's filter is one block, which outgrows a cache shard and is then read again for every lookup. Pinning is faster, but its
+memory grows with the keys.
+
+Opening the store replays fjall's journal of up to 64 MB, which took 0.4 to 1.3 s between 0.25 and 1.75 million keys. A busy agent's
+restart takes that much longer, against the 2 s for which a submitter retries under the default timeout.
+
+## What failed
+
+- After one `ENOSPC`, fjall refuses every later write. Half a second of a full disk made a bank refuse all contributions until its
+  restart. The agent now drops the store after an error and reopens it 500 ms later.
+- A damaged store stopped the whole agent from starting, with its reads and callbacks. Now only contributions to other banks fail.
+- The first manual said that 20 checks locate a position "coarsely", from the 34 bits of an amount. Real payments span about 19 bits, and
+  one check searches the payment and the balance at once. Twenty checks found a payment to the cent.
+
+## Counting
+
+A fixed window allows twice the budget around its boundary. An exact sliding window stores one time per query, and benchmarks set the
+limit to billions. A leaky bucket has two numbers, and stores a level rather than a time, so a changed limit applies at once.
+
+Retries must be free, but a free job ID would be a free probe. Three facts close that:
+
+1. A contribution is bound to its header, and the ledger evaluates one job per (submitter, job ID). More contributions give no more verdicts.
+2. That holds only until the ledger prunes the job. So a retry is free only if its *deadline* is near the first request's, within half of
+   the retention less two timeouts. Comparing arrival times would fail, since a submitter could collect contributions with future deadlines now.
+3. The bucket is per borrower, so the same ID with another borrower counts.
+
+The charge comes after sealing, so a refusal costs nothing. Requests that are already past their deadline are refused uncharged; a paused
+agent would otherwise charge its whole backlog on resuming.
