@@ -17,8 +17,9 @@ use crate::{
     workload::Population,
 };
 
-/// Enough for 10,000 jobs per second, and few enough to leave the cores to the cluster.
-const MAX_THREAD_COUNT: usize = 4;
+/// 10,000 jobs per second need about two cores. The kernel divides a saturated machine among
+/// threads, so the generator needs more threads than that to get them.
+const MAX_THREAD_COUNT: usize = 16;
 
 /// Runs `bulwark bench`. The exit code is 1 if the run violated a promise.
 ///

@@ -12,13 +12,16 @@ use super::{
     AgentClient, Load,
     job::{JobClient, retry_request},
 };
-use crate::{check::count_jobs, history::Operation};
+use crate::check::count_jobs;
 
 pub(super) const ACCOUNT_PATH: &str = "/v1/account";
 
 /// How long a cluster without faults may make no progress before its jobs count as lost.
 const PROGRESS_TIMEOUT: Duration = Duration::from_secs(45);
 const ACCOUNT_POLL_INTERVAL: Duration = Duration::from_millis(100);
+/// Lets an agent finish the requests whose clients gave up while it was paused or overloaded.
+const ABANDONED_REQUEST_DELAY: Duration = Duration::from_secs(1);
+const MAX_SETTLEMENT_COUNT: usize = 3;
 const READ_CONCURRENCY: usize = 64;
 /// A run with at most this many jobs has every job read back. A larger run has a stride of them.
 const MAX_FINAL_READ_COUNT: usize = 20_000;
@@ -66,11 +69,10 @@ impl Load {
         self.audit_end.cancel();
         self.job_tasks.wait().await;
 
-        let end_time = Instant::now() + self.get_longest_timeout() + PROGRESS_TIMEOUT;
         let audits = self
             .client
             .list_banks()
-            .map(|bank| async move { Some((bank, self.audit_bank(bank, end_time).await.ok()?)) });
+            .map(|bank| async move { Some((bank, self.audit_bank(bank).await.ok()?)) });
         let accounts = join_all(audits).await.into_iter().flatten().collect();
 
         let end_time = Instant::now() + PROGRESS_TIMEOUT;
@@ -90,11 +92,6 @@ impl Load {
         (0..self.jobs.len()).map(|job_index| JobClient::new(self, job_index))
     }
 
-    fn get_longest_timeout(&self) -> Duration {
-        let timeout_ms = self.jobs.iter().map(|slot| slot.entry.timeout_ms).max();
-        Duration::from_millis(timeout_ms.unwrap_or(*TIMEOUT_RANGE_MS.start()).into())
-    }
-
     async fn wait_for_callbacks(&self) {
         let get_delivered_count = || self.counters.delivered_count.load(Ordering::Relaxed);
         loop {
@@ -108,40 +105,63 @@ impl Load {
         }
     }
 
-    /// If the bank has more jobs than were acknowledged, repeats each submission whose outcome is
-    /// unknown. That links those jobs to their submissions, and leaves any other as a violation.
-    async fn audit_bank(&self, bank: BankId, end_time: Instant) -> Result<Account> {
-        let account = read_settled_account(&self.client, bank, end_time).await?;
+    /// While the bank has more jobs than were acknowledged, repeats each submission whose outcome
+    /// is unknown. That links those jobs to their submissions, and leaves any other as a violation.
+    async fn audit_bank(&self, bank: BankId) -> Result<Account> {
         let jobs = || {
             self.list_jobs()
                 .filter(|job| job.slot.entry.submitter == bank)
         };
-        let acknowledged_count =
-            jobs().filter(|job| job.slot.status.get().is_some()).count() as u64;
-        if count_jobs(&account) <= count_jobs(&self.initial_accounts[&bank]) + acknowledged_count {
-            return Ok(account);
-        }
-        let is_outcome_unknown = |job: &JobClient| {
-            job.slot.status.get().is_none()
-                && job.slot.exchanges.lock().iter().any(|exchange| {
-                    exchange.operation == Operation::Submit
-                        && exchange.response.is_outcome_unknown()
-                })
-        };
-        let settle_job = |job| async move {
-            retry_request(end_time, || JobClient::submit_check(job)).await;
-            if let Some(status) = job.slot.status.get() {
-                timeout_at(
-                    end_time,
-                    self.webhook.watch_delivery(status.job_id).cancelled(),
-                )
-                .await
-                .ok();
+        let read_account = || read_settled_account(&self.client, bank, get_settlement_end_time());
+        for _ in 0..MAX_SETTLEMENT_COUNT {
+            let unknown_jobs = Vec::from_iter(jobs().filter(has_unknown_outcome));
+            if unknown_jobs.is_empty() {
+                break;
             }
-        };
-        stream::iter(jobs().filter(is_outcome_unknown))
-            .for_each_concurrent(READ_CONCURRENCY, settle_job)
-            .await;
-        read_settled_account(&self.client, bank, end_time).await
+            sleep(ABANDONED_REQUEST_DELAY).await;
+            let account = read_account().await?;
+            let acknowledged_count = jobs().filter(|job| job.slot.status.get().is_some()).count();
+            if count_jobs(&account)
+                <= count_jobs(&self.initial_accounts[&bank]) + acknowledged_count as u64
+            {
+                return Ok(account);
+            }
+            self.settle_jobs(&unknown_jobs).await;
+        }
+        read_account().await
     }
+
+    /// Submits `jobs` again, and waits for the callbacks of those that are acknowledged.
+    async fn settle_jobs(&self, jobs: &[JobClient<'_>]) {
+        let submit_job = |job| {
+            retry_request(Instant::now() + PROGRESS_TIMEOUT, move || {
+                JobClient::submit_check(job)
+            })
+        };
+        stream::iter(jobs.iter().copied())
+            .for_each_concurrent(READ_CONCURRENCY, submit_job)
+            .await;
+        let end_time = get_settlement_end_time();
+        for status in jobs.iter().filter_map(|job| job.slot.status.get()) {
+            timeout_at(
+                end_time,
+                self.webhook.watch_delivery(status.job_id).cancelled(),
+            )
+            .await
+            .ok();
+        }
+    }
+}
+
+fn has_unknown_outcome(job: &JobClient) -> bool {
+    let exchanges = job.slot.exchanges.lock();
+    job.slot.status.get().is_none()
+        && exchanges
+            .iter()
+            .any(|exchange| exchange.response.is_outcome_unknown())
+}
+
+/// Returns the time by which every job that is live now must have ended and been delivered.
+fn get_settlement_end_time() -> Instant {
+    Instant::now() + Duration::from_millis((*TIMEOUT_RANGE_MS.end()).into()) + PROGRESS_TIMEOUT
 }
