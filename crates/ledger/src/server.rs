@@ -8,18 +8,23 @@ use bulwark_node::{NodeContext, Readiness};
 use bulwark_protocol::{
     REPLICA_COUNT,
     ids::{NodeId, ReplicaId, ShardId},
-    ledger_api::LedgerResponse,
+    ledger_api::{GroupRequest, LedgerRequest, LedgerResponse},
     wire,
 };
 use bulwark_transport::{Channel, Inbox, Incoming, Network};
 use bytes::Bytes;
 use futures::{FutureExt, TryFutureExt, future::BoxFuture};
-use tokio::{sync::Semaphore, task::JoinSet};
+use tokio::{runtime::Handle, sync::Semaphore, task::JoinSet};
 
 use crate::{ClusterView, Ledger, LedgerOptions, store::DiskStore};
 
 /// The most request bytes of one caller in progress. A further request is not answered.
 const MAX_CALLER_BYTES: usize = 32 << 20;
+/// Signatures are a third of the leader's work. A report with this many is verified on a thread of
+/// its own, which pays for the two thread switches. See `journal/ledger-throughput.md`.
+const MIN_OFFLOADED_COMPLETION_COUNT: usize = 8;
+/// Each such thread waits for a commit, so they must not fill the pool that writes the log.
+static OFFLOAD_PERMITS: Semaphore = Semaphore::const_new(32);
 /// Lets the last responses, which name the next leader, leave before the connections close.
 const FLUSH_DELAY: Duration = Duration::from_millis(20);
 
@@ -138,11 +143,27 @@ async fn serve_inbox(ledger: &Arc<Ledger>, inbox: &mut Inbox, requests: &mut Joi
     }
 }
 
+async fn dispatch_request(
+    ledger: Arc<Ledger>,
+    caller: NodeId,
+    request: LedgerRequest,
+) -> LedgerResponse {
+    let is_large_report = matches!(&request, LedgerRequest::Group(GroupRequest::Report(report))
+    if report.completions.len() >= MIN_OFFLOADED_COMPLETION_COUNT);
+    if is_large_report && let Ok(_permit) = OFFLOAD_PERMITS.try_acquire() {
+        let handle = move || Handle::current().block_on(ledger.handle_request(caller, request));
+        return tokio::task::spawn_blocking(handle)
+            .await
+            .unwrap_or(LedgerResponse::OutcomeUnknown);
+    }
+    ledger.handle_request(caller, request).await
+}
+
 async fn serve_request(ledger: Arc<Ledger>, incoming: Incoming) {
     let request = wire::decode(&incoming.payload);
     drop(incoming.payload);
     let response = match request {
-        Ok(request) => ledger.handle_request(incoming.from, request).await,
+        Ok(request) => dispatch_request(ledger, incoming.from, request).await,
         Err(error) => LedgerResponse::Rejected(error.to_string()),
     };
     incoming.responder.respond(wire::encode(&response));

@@ -22,6 +22,15 @@ fn list_tables(directory: &TempDir) -> impl Iterator<Item = PathBuf> {
         .flat_map(move |keyspace| list_paths(keyspace.join("tables")))
 }
 
+fn flip_table_bit(directory: &TempDir) {
+    let tables = list_tables(directory).map(|path| (fs::read(&path).expect("a table"), path));
+    let (mut bytes, path) = tables
+        .max_by_key(|(bytes, _)| bytes.len())
+        .expect("a table");
+    bytes[50_000] ^= 1;
+    fs::write(path, bytes).expect("a writable table");
+}
+
 async fn persist_range(store: &Arc<DiskStore>, sequences: Range<u64>, first_sequence: u64) {
     sequences.for_each(|sequence| store.append_entry(build_terminal_entry(sequence).into()));
     store
@@ -89,12 +98,7 @@ async fn retention_keeps_a_reused_job_id() {
 async fn flipped_bit_is_reported_and_never_returned() {
     let directory = TempDir::new().unwrap();
     persist_range(&open_store(&directory), 0..1000, 0).await;
-    let largest_table = list_tables(&directory)
-        .max_by_key(|path| fs::metadata(path).unwrap().len())
-        .unwrap();
-    let mut bytes = fs::read(&largest_table).unwrap();
-    bytes[50_000] ^= 1;
-    fs::write(largest_table, bytes).unwrap();
+    flip_table_bit(&directory);
 
     let store = open_store(&directory);
     let mut corrupt_count = 0;
@@ -149,4 +153,19 @@ async fn lost_manifest_is_detected() {
             "{path}: {end:?}"
         );
     }
+}
+
+#[tokio::test]
+async fn damage_found_by_compaction_is_reported() {
+    let directory = TempDir::new().unwrap();
+    persist_range(&open_store(&directory), 0..1000, 0).await;
+    flip_table_bit(&directory);
+    let store = open_store(&directory);
+    for sequence in 1000..2000 {
+        store.append_entry(build_terminal_entry(sequence).into());
+        if let Err(error) = store.clone().persist_entries(0).await {
+            return assert!(matches!(error, StoreError::Corrupt(_)), "{error}");
+        }
+    }
+    panic!("1000 snapshots did not report the damage");
 }

@@ -116,6 +116,7 @@ impl DiskStore {
         if !self.buffers.read().sealed.is_empty() {
             return Err(StoreError::wrap_failure("an earlier write failed"));
         }
+        trees.check_compaction()?;
         let sealed = {
             let mut buffers = self.buffers.write();
             buffers.sealed = Arc::new(mem::take(&mut buffers.active));

@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, io, path::Path, sync::Arc};
 
 use bytes::Buf;
 use fjall::{
-    AbstractTree, Database, Keyspace, KeyspaceCreateOptions, Slice,
+    AbstractTree, Database, Keyspace, KeyspaceCreateOptions, PersistMode, Slice,
     compaction::Leveled,
     config::{PartitioningPolicy, PinningPolicy},
 };
@@ -30,7 +30,7 @@ pub(super) struct Trees {
     bank_index: Keyspace,
     /// Maps a job key to a sequence number.
     job_index: Keyspace,
-    _database: Database,
+    database: Database,
 }
 
 impl From<fjall::Error> for StoreError {
@@ -103,7 +103,7 @@ impl Trees {
             entries: open_tree("entries", ENTRY_TABLE_BYTES, true)?,
             bank_index: open_tree("bank_index", INDEX_TABLE_BYTES, true)?,
             job_index: open_tree("job_index", INDEX_TABLE_BYTES, false)?,
-            _database: database,
+            database,
         })
     }
 
@@ -118,6 +118,18 @@ impl Trees {
     /// Returns the sequence number after the newest entry that all trees have.
     pub fn get_end(&self) -> Result<u64, StoreError> {
         (self.list_trees().into_iter()).try_fold(u64::MAX, |end, tree| Ok(end.min(read_end(tree)?)))
+    }
+
+    /// Fails if a background compaction has failed. The library does not keep the cause, so a scan
+    /// tells a damaged table from a full disk.
+    pub fn check_compaction(&self) -> fjall::Result<()> {
+        let result = self.database.persist(PersistMode::Buffer);
+        if result.is_err() {
+            for tree in self.list_trees() {
+                tree.iter().try_for_each(|row| row.key().map(drop))?;
+            }
+        }
+        result
     }
 
     fn select_tree(&self, key: EntryKey) -> &Keyspace {
