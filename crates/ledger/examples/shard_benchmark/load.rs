@@ -154,7 +154,7 @@ async fn run_concurrently<F: Future<Output = Result<()>> + Send>(
     Ok(results.into_iter().collect::<Result<Vec<_>>>()?.concat())
 }
 
-fn select_bank(number: u64) -> BankId {
+pub fn select_bank(number: u64) -> BankId {
     BankId((number % u64::from(BACKLOG_BANK.0)) as u16)
 }
 
@@ -167,7 +167,7 @@ fn check_completion(record: &JobRecord) -> Result<()> {
 }
 
 impl Load {
-    pub async fn start(cluster: &LocalCluster) -> Result<Arc<Self>> {
+    pub async fn start(cluster: &LocalCluster, retained_count: u64) -> Result<Arc<Self>> {
         for group in (0..GROUP_COUNT).map(GroupId) {
             let client = connect_node(cluster, NodeId::Worker(WorkerId { group, member: 0 }))?;
             start_group(client, Signer::new(group.0 as u8)).await?;
@@ -176,7 +176,7 @@ impl Load {
         let load = Arc::new(Self {
             banks: banks.collect::<Result<_>>()?,
             callbacks: Mutex::default(),
-            job_count: AtomicU64::new(0),
+            job_count: AtomicU64::new(retained_count),
             backlog_count: AtomicU64::new(0),
             refusal_count: AtomicU64::new(0),
         });
@@ -353,7 +353,7 @@ impl Load {
         }
     }
 
-    pub async fn check_accounts(&self) -> Result<()> {
+    pub async fn check_accounts(&self, retained_count: u64) -> Result<()> {
         let mut charged_count = 0;
         for bank in (0..BANK_COUNT).map(BankId) {
             if let BankResponse::Account(account) =
@@ -362,7 +362,7 @@ impl Load {
                 charged_count += account.charged_count;
             }
         }
-        let job_count = self.count_jobs() + self.backlog_count.load(Relaxed);
+        let job_count = self.count_jobs() - retained_count + self.backlog_count.load(Relaxed);
         println!(
             "charged {charged_count} of {job_count} jobs, after {:?} refusals",
             self.refusal_count

@@ -4,6 +4,7 @@
 
 mod load;
 mod measure;
+mod prefill;
 #[path = "../../tests/shard/support/signer.rs"]
 mod signer;
 
@@ -35,9 +36,9 @@ struct Arguments {
     /// Bytes of each of a job's six sealed inputs.
     #[arg(long, default_value_t = 800)]
     input_bytes: usize,
-    /// Repeats the measurements after filling the shard to each of these numbers of jobs.
-    #[arg(long, value_delimiter = ',', default_value = "0")]
-    retained: Vec<u64>,
+    /// Terminal jobs that the shard has at the start.
+    #[arg(long, default_value_t = 0)]
+    retained: u64,
     /// Also measures long polls, status reads, a callback backlog and a restart.
     #[arg(long)]
     all: bool,
@@ -53,8 +54,10 @@ async fn main() -> Result<()> {
         ..ClusterOptions::default()
     };
     let cluster = LocalCluster::create(directory.path(), &options)?;
+    let processes = list_replicas().map(|node| Ok(cluster.get_process(node)?.data_directory));
+    prefill::prefill_shard(&processes.collect::<Result<Vec<_>>>()?, arguments.retained).await?;
     start_replicas(&cluster).await?;
-    let load = Load::start(&cluster).await?;
+    let load = Load::start(&cluster, arguments.retained).await?;
     let phase = Phase {
         job_count: arguments.job_count,
         rate: arguments.rate,
@@ -62,24 +65,20 @@ async fn main() -> Result<()> {
         input_bytes: arguments.input_bytes,
         uses_long_poll: false,
     };
-    for &retained_count in &arguments.retained {
-        let fill = Phase {
-            job_count: retained_count.saturating_sub(load.count_jobs()).max(2000),
-            rate: None,
-            input_bytes: 0,
-            ..phase
-        };
-        measure_operations(&cluster, "fill", load.run_jobs(fill)).await?;
-        println!("retained jobs: {}", load.count_jobs());
-        for _ in 0..3 {
-            measure_operations(&cluster, "life cycle", load.run_jobs(phase)).await?;
-        }
-        print_memory(&cluster)?;
-        if arguments.all {
-            measure_other_operations(&cluster, &load, phase).await?;
-        }
+    load.run_jobs(Phase {
+        job_count: 2000,
+        rate: None,
+        ..phase
+    })
+    .await?;
+    for _ in 0..3 {
+        measure_operations(&cluster, "life cycle", load.run_jobs(phase)).await?;
     }
-    load.check_accounts().await?;
+    print_memory(&cluster)?;
+    if arguments.all {
+        measure_other_operations(&cluster, &load, phase).await?;
+    }
+    load.check_accounts(arguments.retained).await?;
     ensure!(
         cluster.reap_exited_processes().is_empty(),
         "a replica exited"

@@ -1,0 +1,137 @@
+//! Gives a new shard a history without replicating it, which would take ten times the CPU.
+
+use std::{
+    path::{Path, PathBuf},
+    process,
+    sync::{Arc, OnceLock},
+    time::Duration,
+};
+
+use anyhow::{Result, ensure};
+use bulwark_consensus::{
+    AppliedEntry, Config, Environment, Network, NetworkError, Replica, RestoreSource,
+    SnapshotFuture, StateMachine, StateMachineError,
+};
+use bulwark_ledger::{
+    command::Command,
+    state::Event,
+    store::{DiskStore, TerminalEntry, TerminalStore},
+    testing::{TestLog, build_terminal_entry},
+};
+use bulwark_protocol::time::Timestamp;
+use bytes::Bytes;
+use futures::future::{BoxFuture, ready};
+
+use crate::load::select_bank;
+
+const BATCH_COUNT: usize = 100_000;
+
+/// Has the same snapshot after every entry.
+struct FixedState(Bytes);
+
+impl StateMachine for FixedState {
+    type Response = ();
+
+    async fn apply(&mut self, _: AppliedEntry) -> Result<Vec<()>, StateMachineError> {
+        Ok(Vec::new())
+    }
+
+    fn build_snapshot(&mut self) -> SnapshotFuture {
+        Box::pin(ready(Ok(self.0.clone())))
+    }
+
+    async fn restore(&mut self, _: RestoreSource) -> Result<(), StateMachineError> {
+        Ok(())
+    }
+}
+
+struct DirectNetwork(u8, Arc<OnceLock<Vec<Replica<()>>>>);
+
+impl Network for DirectNetwork {
+    fn call(
+        &self,
+        to: u8,
+        request: Bytes,
+        _: Duration,
+    ) -> BoxFuture<'static, Result<Bytes, NetworkError>> {
+        let call = (self.1.get())
+            .map(|replicas| replicas[usize::from(to)].handle_peer_request(self.0, request));
+        Box::pin(async { Ok(call.ok_or(NetworkError("not started".into()))?.await) })
+    }
+}
+
+/// Writes jobs `0..job_count` to the store in `directory`, and returns the snapshot that retains them.
+async fn write_history(directory: &Path, job_count: u64) -> Result<Bytes> {
+    let store = Arc::new(DiskStore::open(directory)?);
+    let mut log = TestLog {
+        now: Timestamp(0),
+        ..TestLog::default()
+    };
+    for first in (0..job_count).step_by(BATCH_COUNT) {
+        for number in (first..job_count).take(BATCH_COUNT) {
+            let mut record = build_terminal_entry(number).record;
+            let bank = select_bank(number);
+            record.header.submitter = bank;
+            // A redelivery numbers an entry as a terminal transition does.
+            let sequences = vec![log.state.get_bank_sequences(bank).end];
+            log.append_entry(
+                0,
+                &[
+                    Command::Redeliver(record),
+                    Command::AcknowledgeCallbacks { bank, sequences },
+                ],
+            );
+            if let Some(Event::Terminal(entry)) = log.events.pop() {
+                store.append_entry(Arc::new(TerminalEntry {
+                    is_redelivery: false,
+                    ..Arc::unwrap_or_clone(entry)
+                }));
+            }
+        }
+        store.clone().persist_entries(0).await?;
+    }
+    Ok(log.state.encode_snapshot())
+}
+
+/// Gives each initialized replica in `directories` the same `job_count` terminal jobs.
+pub async fn prefill_shard(directories: &[PathBuf], job_count: u64) -> Result<()> {
+    let snapshot = write_history(&directories[0], job_count).await?;
+    for directory in &directories[1..] {
+        let mut copy = process::Command::new("cp");
+        ensure!(
+            copy.arg("-r")
+                .arg(directories[0].join("terminal"))
+                .arg(directory)
+                .status()?
+                .success()
+        );
+    }
+    let (peers, mut replicas) = (Arc::new(OnceLock::new()), Vec::new());
+    for (index, directory) in (0..).zip(directories) {
+        let config = Config {
+            snapshot_interval: Duration::from_millis(200),
+            ..Config::new(index, directories.len() as u8)
+        };
+        let (network, state) = (
+            DirectNetwork(index, peers.clone()),
+            FixedState(snapshot.clone()),
+        );
+        replicas.push(
+            Replica::start(
+                config,
+                Environment::open(directory)?,
+                Arc::new(network),
+                state,
+            )
+            .await?,
+        );
+    }
+    let replicas = peers.get_or_init(|| replicas);
+    while (replicas.iter()).any(|replica| replica.get_statistics().snapshot_index == 0) {
+        tokio::time::sleep(Duration::from_millis(100)).await;
+    }
+    for replica in replicas {
+        replica.shutdown().await;
+    }
+    Ok(())
+}
