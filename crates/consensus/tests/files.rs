@@ -7,7 +7,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use bulwark_consensus::{
-    Config, MAX_COMMAND_BYTES, ProposeError, Role, StartError, force_recovery, initialize,
+    Config, FileDisk, MAX_COMMAND_BYTES, ProposeError, Role, StartError, force_recovery, initialize,
 };
 use bytes::Bytes;
 use support::{REPLICA_COUNT, Shard, wait_until};
@@ -31,8 +31,13 @@ async fn write_command(shard: &Shard, command: &[u8]) -> u64 {
     }
 }
 
+/// Takes no snapshot however slow the machine is, so each replica has one log segment.
 async fn create_written_shard() -> (Shard, u64) {
-    let shard = Shard::create(build_config()).await;
+    let shard = Shard::create(Config {
+        snapshot_interval: Duration::from_secs(86_400),
+        ..build_config()
+    })
+    .await;
     let mut position = 0;
     for _ in 0..5 {
         position = write_command(&shard, b"command").await;
@@ -91,6 +96,8 @@ async fn a_torn_tail_is_dropped_and_corruption_is_set_aside() {
     let (shard, position) = create_written_shard().await;
     for (index, is_torn) in [(0, true), (1, false)] {
         shard.stop_replica(index).await;
+        // A cancelled write holds the lock until it ends, and would land behind the torn frame.
+        drop(FileDisk::open(&shard.get_data_directory(index)).unwrap());
         let segment = list_files(&shard, index, "log-").remove(0);
         let mut data = fs::read(&segment).unwrap();
         if is_torn {

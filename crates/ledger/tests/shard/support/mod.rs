@@ -99,8 +99,7 @@ impl Shard {
             },
             environment,
             network: Arc::new(InProcessNetwork(index, Arc::downgrade(&self.replicas))),
-            // A cancelled snapshot can hold the previous store for a moment.
-            store: Arc::new(wait_until(async || DiskStore::open(&directory).ok()).await),
+            store: Arc::new(DiskStore::open(&directory).expect("a usable store")),
             get_view: Box::new(move || view.read().clone()),
         };
         let ledger = Ledger::start(options).await.expect("valid storage");
@@ -114,7 +113,12 @@ impl Shard {
         self.get_replica(index).shutdown().await;
         self.replicas.write().remove(&index);
         let task = self.maintenance_tasks.write().remove(&index);
-        task.expect("a running replica").await.expect("no panic")
+        let result = task.expect("a running replica").await.expect("no panic");
+        // Cancelled writes hold the locks of the log and the store until they end.
+        let directory = self.get_directory(index);
+        drop(Environment::open(&directory));
+        wait_until(async || DiskStore::open(&directory).ok()).await;
+        result
     }
 
     pub fn get_replica(&self, index: ReplicaIndex) -> Arc<Ledger> {
