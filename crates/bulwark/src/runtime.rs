@@ -6,7 +6,7 @@ use bulwark_deploy::{Launcher, LocalCluster};
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use tokio::signal::unix::{SignalKind, signal};
 
-const READY_TIMEOUT: Duration = Duration::from_secs(180);
+const READY_TIMEOUT: Duration = Duration::from_secs(90);
 
 /// Runs `future` on the calling thread.
 pub fn block_on<T>(future: impl Future<Output = anyhow::Result<T>>) -> anyhow::Result<T> {
@@ -36,10 +36,10 @@ pub async fn start_cluster(cluster: &LocalCluster) -> anyhow::Result<()> {
         )?)
         .with_finish(ProgressFinish::AndClear);
     progress.enable_steady_tick(Duration::from_millis(100));
-    cluster.start(Launcher::new(std::env::current_exe()?))?;
+    let launcher = Launcher::new(std::env::current_exe()?);
     let report_progress = |ready_count| progress.set_position(ready_count as u64);
     Ok(cluster
-        .wait_with_progress(READY_TIMEOUT, report_progress)
+        .start_with_progress(launcher, READY_TIMEOUT, report_progress)
         .await?)
 }
 

@@ -219,9 +219,8 @@ async fn parts_of_a_running_cluster_merge_into_one_report() {
         ..ClusterOptions::default()
     };
     let cluster = LocalCluster::create(&directory.join("cluster"), &options).unwrap();
-    cluster.start(Launcher::new(BINARY)).unwrap();
     cluster
-        .wait_until_ready(Duration::from_secs(120))
+        .start(Launcher::new(BINARY), Duration::from_secs(120))
         .await
         .unwrap();
     drop(listeners);

@@ -112,8 +112,7 @@ pub(crate) async fn run_on_new_cluster(
 
     let mut launcher = Launcher::new(std::env::current_exe()?);
     let injector = Injector::new(cluster.clone(), faults, webhook_port, &mut launcher)?;
-    cluster.start(launcher)?;
-    cluster.wait_until_ready(READY_TIMEOUT).await?;
+    cluster.start(launcher, READY_TIMEOUT).await?;
     injector.take_backups().await?;
     cluster.wait_until_ready(READY_TIMEOUT).await?;
     let run = Run {

@@ -15,6 +15,8 @@ use tokio::time::{Instant, sleep};
 use super::{Launcher, LocalCluster, Signal, State};
 use crate::{DeployError, error::WithPath};
 
+/// The least number of processes that start together: several whole groups.
+const MIN_START_WINDOW_SIZE: usize = 25;
 /// Time from SIGTERM to SIGKILL. A process limits its own shutdown to 10 s.
 const STOP_TIMEOUT: Duration = Duration::from_secs(12);
 const STOP_POLL_INTERVAL: Duration = Duration::from_millis(10);
@@ -22,18 +24,41 @@ const LOG_TAIL_BYTES: u64 = 4096;
 const LOG_TAIL_LINE_COUNT: usize = 5;
 
 impl LocalCluster {
-    /// Starts every process with `launcher`, and writes `cluster.json`.
-    pub fn start(&self, mut launcher: Launcher) -> Result<(), DeployError> {
-        launcher.binary = path::absolute(&launcher.binary).with_path(&launcher.binary)?;
-        let mut state = self.state.lock();
-        for process in &mut state.manifest.processes {
-            process.command[0] = launcher.binary.display().to_string();
+    /// Starts every process with `launcher`, writes `cluster.json` and waits until the cluster is
+    /// ready. `timeout` applies to each process.
+    pub async fn start(&self, launcher: Launcher, timeout: Duration) -> Result<(), DeployError> {
+        self.start_with_progress(launcher, timeout, |_| {}).await
+    }
+
+    /// Like [`Self::start`], and calls `report_progress` with the number of ready processes.
+    ///
+    /// Only a few processes per core are starting at any time. With all at once, workers starve,
+    /// suspect each other and recruit guests, which multiplies the work.
+    pub async fn start_with_progress(
+        &self,
+        launcher: Launcher,
+        timeout: Duration,
+        mut report_progress: impl FnMut(usize),
+    ) -> Result<(), DeployError> {
+        self.state.lock().set_launcher(launcher)?;
+        let core_count = std::thread::available_parallelism().map_or(1, usize::from);
+        let window_size = MIN_START_WINDOW_SIZE.max(2 * core_count);
+        // In this order, a process needs only earlier ones and those of its own group or shard.
+        let nodes = Vec::from_iter(self.get_topology().list_endpoints().map(|(node, _)| node));
+        let mut unstarted_nodes = nodes.iter();
+        for (index, &node) in nodes.iter().enumerate() {
+            for &next_node in
+                unstarted_nodes
+                    .by_ref()
+                    .take(if index == 0 { window_size } else { 1 })
+            {
+                self.state.lock().spawn_process(next_node)?;
+            }
+            self.wait_until_process_ready(node, timeout).await?;
+            report_progress(index + 1);
         }
-        state.launcher = launcher;
-        for (node, _) in state.topology.clone().list_endpoints() {
-            state.spawn_process(node)?;
-        }
-        state.save_manifest(&self.directory)
+        self.state.lock().save_manifest(&self.directory)?;
+        self.wait_until_ready(timeout).await
     }
 
     /// Starts `node`, which must not be running, and returns its process ID.
@@ -140,6 +165,15 @@ impl Drop for LocalCluster {
 }
 
 impl State {
+    fn set_launcher(&mut self, mut launcher: Launcher) -> Result<(), DeployError> {
+        launcher.binary = path::absolute(&launcher.binary).with_path(&launcher.binary)?;
+        for process in &mut self.manifest.processes {
+            process.command[0] = launcher.binary.display().to_string();
+        }
+        self.launcher = launcher;
+        Ok(())
+    }
+
     fn spawn_process(&mut self, node: NodeId) -> Result<u32, DeployError> {
         if self.children.get_mut(&node).is_some_and(is_running) {
             return Err(DeployError::Process(node, "already running".into()));

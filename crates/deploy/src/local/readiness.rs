@@ -23,24 +23,12 @@ impl LocalCluster {
     ///
     /// Fails at once if a process ends by itself.
     pub async fn wait_until_ready(&self, timeout: Duration) -> Result<(), DeployError> {
-        self.wait_with_progress(timeout, |_| {}).await
-    }
-
-    /// Like [`Self::wait_until_ready`], and calls `report_progress` with the number of ready
-    /// processes.
-    pub async fn wait_with_progress(
-        &self,
-        timeout: Duration,
-        mut report_progress: impl FnMut(usize),
-    ) -> Result<(), DeployError> {
         let deadline = Instant::now() + timeout;
         let client = build_probe_client()?;
-        let nodes = self.list_running_processes();
-        for (index, &node) in nodes.iter().enumerate() {
+        for node in self.list_running_processes() {
             while let Err(reason) = self.probe_process(&client, node).await {
                 self.wait_before_retry(deadline, timeout, reason).await?;
             }
-            report_progress(index + 1);
         }
         while let Err(reason) = self.probe_groups(&client).await {
             self.wait_before_retry(deadline, timeout, reason).await?;

@@ -53,8 +53,7 @@ impl Workspace {
                 vec![("BULWARK_LOG".into(), "debug,openraft=info".into())],
             );
         }
-        cluster.start(launcher).unwrap();
-        cluster.wait_until_ready(TIMEOUT).await.unwrap();
+        cluster.start(launcher, TIMEOUT).await.unwrap();
         cluster
     }
 }
