@@ -5,15 +5,15 @@ therefore has the generator's own lag, from the scheduled arrival to the first r
 
 One thread sleeps until each arrival and spawns a task, since the runtime's timers round to a millisecond. At 100 to 600 jobs/s the
 median lag is 0.2 ms. A job costs the generator 110 to 180 µs of CPU time. All figures here are from a 32-core machine that other
-work kept saturated (load average 100 to 550), so they are noisy.
+work kept saturated (load average 100 to 550), so they are noisy, and the service's own code also changed between some builds.
 
 ## At 10,000 jobs/s against 8 groups, of which nine in ten are refused
 
 | Change | Median lag in each run | Kept |
 |---|---|---|
 | 4 threads, unbounded connections | 1,566 ms | No |
-| Each bank's connections bounded by its share of the trace | 0.9 ms in a 10 s run; 132 to 1,397 ms in six runs of 3 to 4 s | Yes |
-| The descriptor table grown before the start | 1,456, 1,455, 1,445 ms | No |
+| Each bank's connections bounded by its share of the trace | 0.9 ms in a 10 s run; 132 to 1,221 ms in five runs of 3 to 4 s | Yes |
+| The descriptor table grown before the start | 1,456, 1,455 and 1,445 ms against 646; at 3,000 jobs/s, 0.8 twice against 1.9 and 0.7 | No |
 | Transparent huge pages off in all processes | 1,952 and 1,397 ms, against 1,221 and 132 | No |
 | 16 threads | 188 and 2.5 ms, against 355 and 866 | Yes |
 

@@ -29,7 +29,9 @@ use crate::{
 };
 
 /// From the end of the preparation to the start of a run that has no given start time.
-const START_DELAY_MS: u64 = 300;
+const START_DELAY_MS: u64 = 1000;
+/// The usage baseline is read this long before the start, so that it includes little idle time.
+const BASELINE_LEAD: Duration = Duration::from_secs(1);
 const SAMPLE_INTERVAL: Duration = Duration::from_secs(5);
 const EXIT_CHECK_INTERVAL: Duration = Duration::from_millis(100);
 /// The measurement covers at least this much of the last fault.
@@ -68,7 +70,6 @@ impl Run {
         let initial_accounts = read_settled_accounts(&client).await?;
         let initial_totals = (read_settled_totals(&client).await)
             .context("the cluster has live jobs of another client, or a shard does not answer")?;
-        self.usage.sample_processes().await;
         let start_time =
             (self.start_time).unwrap_or(Timestamp::from(SystemTime::now()).add_ms(START_DELAY_MS));
         let clock = RunClock::new(start_time).with_context(|| {
@@ -191,6 +192,8 @@ async fn sample_stock(load: &Load, samples: &mut Vec<StockSample>) {
 }
 
 async fn sample_usage(load: &Load, usage: &UsageMonitor) {
+    sleep_until(load.clock.start - BASELINE_LEAD).await;
+    usage.sample_processes().await;
     let mut ticks = interval_at(load.clock.start + SAMPLE_INTERVAL, SAMPLE_INTERVAL);
     ticks.set_missed_tick_behavior(MissedTickBehavior::Skip);
     loop {
