@@ -28,6 +28,8 @@ pub struct LeaseChecker {
     completion_reports: BTreeMap<FencingToken, (WorkerId, GroupRequest)>,
     /// By token, member and round; the consistency round is `None`.
     shares: BTreeMap<(FencingToken, u8, Option<u8>), blake3::Hash>,
+    /// The consistency polynomial of the shares after round 0.
+    polynomials: BTreeMap<FencingToken, Bytes>,
     /// By token and round.
     openings: BTreeMap<(FencingToken, usize), blake3::Hash>,
     /// The first two masked inputs that each lease opened.
@@ -183,6 +185,9 @@ impl LeaseChecker {
                 .iter()
                 .for_each(|transcript| self.record_openings(*token, transcript)),
             Message::Answer(token, answer) => self.record_answer(sender, recipient, *token, answer),
+            Message::PeerShares(token, shares) => {
+                self.record_answer(sender, recipient, *token, &Answer::Shares(shares.clone()))
+            }
             _ => {}
         }
     }
@@ -194,6 +199,16 @@ impl LeaseChecker {
         token: FencingToken,
         answer: &Answer,
     ) {
+        if let Answer::Shares(shares) = answer
+            && shares.round > 0
+        {
+            record_unique(
+                &mut self.polynomials,
+                token,
+                wire::encode(&shares.polynomial),
+                "P10: shares after round 0 under two polynomials",
+            );
+        }
         let (round, shares) = match answer {
             Answer::Consistency(share) => (None, wire::encode(share)),
             Answer::Shares(shares) => (

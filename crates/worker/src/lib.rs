@@ -1,7 +1,7 @@
 //! One member of a worker group. [`Worker`] is the protocol, without sockets, disk or clock.
 //!
 //! Every member generates blocks and evaluates leases on request. One member also coordinates: it
-//! talks to the ledger, plans the stock and assigns each lease to a king, which opens its rounds.
+//! talks to the ledger, plans the stock and assigns each lease to a king, which leads its rounds.
 //! Safety never depends on there being only one coordinator or king.
 //! `docs/workers.md` describes the protocol.
 
@@ -17,6 +17,7 @@ mod king;
 mod liveness;
 mod member_set;
 pub mod message;
+mod opening;
 mod participant;
 mod runtime;
 mod seats;

@@ -32,6 +32,8 @@ pub enum Message {
     Step(FencingToken, Step),
     /// From a member to the king, in response to `Start` or `Step`.
     Answer(FencingToken, Answer),
+    /// Between the active members of a lease, each of which opens the round for itself.
+    PeerShares(FencingToken, RoundShares),
     /// From a coordinator to a worker of another group. Repeated for as long as the guest is needed.
     Invitation {
         /// Whether the recipient has a seat already. Otherwise this only asks for its load.
@@ -127,6 +129,9 @@ pub struct Step {
     pub transcript: Option<Transcript>,
     /// Present once the king has chosen the signers.
     pub signers: Option<Signers>,
+    /// The three members, the king among them, that exchange their shares of the following rounds.
+    /// The shares of the last round go to the king, as all shares do if this is `None`.
+    pub peers: Option<MemberSet>,
 }
 
 /// The openings that a member has not acknowledged.
@@ -165,6 +170,8 @@ pub enum Answer {
     Consistency(FirstShares),
     /// The shares of an evaluation round.
     Shares(RoundShares),
+    /// The round that the king's own member has opened with its peers.
+    Opened(Transcript),
     /// Nothing is left to open, and the member is ready to sign.
     Commitment {
         /// The length of the transcript; `None` if the step had none.

@@ -272,14 +272,20 @@ impl Worker {
                     .handle_start(context, &mut self.store, lease);
                 context.send_to_member(member, Message::Answer(token, answer));
             }
-            Message::Step(token, step) => {
-                if let Some(answer) =
-                    self.participant
-                        .handle_step(context, self.keys.get_key_share(), token, step)
-                {
-                    context.send_to_member(member, Message::Answer(token, answer));
-                }
-            }
+            Message::Step(token, step) => self.participant.handle_step(
+                context,
+                self.keys.get_key_share(),
+                member,
+                token,
+                step,
+            ),
+            Message::PeerShares(token, shares) => self.participant.handle_peer_shares(
+                context,
+                self.keys.get_key_share(),
+                member,
+                token,
+                shares,
+            ),
             Message::Answer(token, answer) => self.king.handle_answer(member, token, answer),
             Message::Assignment(lease) => self.king.handle_assignment(context, member, lease),
             Message::Conclusion(token, conclusion) => {

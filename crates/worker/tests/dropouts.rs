@@ -36,14 +36,19 @@ fn standbys_replace_both_active_members_in_any_round() {
     // Steps 1 to 6 are the rounds after the first, and step 7 is the signature.
     for failing_step in 1..=7 {
         let mut world = World::start(failing_step.into(), 1);
-        let mut silent_members = Vec::new();
+        let (king, mut silent_members) = (world.get_coordinator(), Vec::new());
         world.filter = Box::new(move |sender, _, message| {
             let step = match message {
-                Message::Answer(_, Answer::Shares(shares)) => shares.round,
+                Message::Answer(_, Answer::Shares(shares)) | Message::PeerShares(_, shares) => {
+                    shares.round
+                }
                 Message::Answer(_, Answer::Signature { .. }) => 7,
                 _ => return true,
             };
-            if step == failing_step && silent_members.len() < 2 && !silent_members.contains(&sender)
+            if step == failing_step
+                && sender != king
+                && silent_members.len() < 2
+                && !silent_members.contains(&sender)
             {
                 silent_members.push(sender);
             }

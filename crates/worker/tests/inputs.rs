@@ -45,7 +45,7 @@ fn assert_failure(world: &mut World, job: Job, expected: FailureReason) {
     let mut previous_filter = std::mem::replace(&mut world.filter, Box::new(|_, _, _| true));
     world.filter = Box::new(move |sender, recipient, message| {
         assert!(
-            !matches!(message, Message::Answer(_, Answer::Shares(shares)) if shares.round == VERDICT_ROUND)
+            !matches!(message, Message::Answer(_, Answer::Shares(shares)) | Message::PeerShares(_, shares) if shares.round == VERDICT_ROUND)
         );
         previous_filter(sender, recipient, message)
     });

@@ -55,7 +55,10 @@ impl Fixture {
         for (_, _, message) in record.into_iter().filter(|entry| entry.1 == signer) {
             match message {
                 Message::Start(started) => lease = Some(started),
-                Message::Step(_, step) => steps.push(step),
+                Message::Step(_, step) => steps.push(Step {
+                    peers: None,
+                    ..step
+                }),
                 _ => {}
             }
         }
@@ -181,9 +184,49 @@ fn second_transcript_is_refused() {
 }
 
 #[test]
+fn peer_shares_under_another_polynomial_open_nothing() {
+    let mut fixture = Fixture::new();
+    let (token, signer) = (fixture.lease.token, fixture.signer);
+    let Some(Answer::Shares(mut shares)) = fixture.repeat_step(0, |_| {}) else {
+        panic!("round 1 has shares")
+    };
+    let peers = [1, 2].map(|offset| WorkerId {
+        member: (signer.member + offset) % 5,
+        ..signer
+    });
+    let step = Step {
+        peers: Some(
+            [signer, peers[0], peers[1]]
+                .iter()
+                .map(|peer| peer.member)
+                .collect(),
+        ),
+        ..fixture.steps[0].clone()
+    };
+    assert!(fixture.ask(Message::Step(token, step)).is_none());
+    shares.polynomial.0[0] += Fp::ONE;
+    for peer in peers {
+        assert!(
+            fixture
+                .ask_from(peer, Message::PeerShares(token, shares.clone()))
+                .is_none()
+        );
+    }
+
+    // Under the right polynomial these shares open values that contradict the transcript.
+    shares.polynomial.0[0] -= Fp::ONE;
+    let answers =
+        peers.map(|peer| fixture.ask_from(peer, Message::PeerShares(token, shares.clone())));
+    assert!(matches!(
+        answers,
+        [None, Some(Answer::Abstention(Abstention::NoBlocks))]
+    ));
+}
+
+#[test]
 fn output_must_match_the_signers_own_share() {
     let mut fixture = Fixture::new();
-    let answer = fixture.repeat_step(6, |transcript| {
+    let answer = fixture.repeat_step(1, |transcript| {
         let Opening::Polynomials(polynomials) = &mut transcript.openings[0] else {
             panic!("round 6 is the output")
         };
@@ -198,7 +241,7 @@ fn output_must_match_the_signers_own_share() {
 #[test]
 fn nonces_sign_once() {
     let mut fixture = Fixture::new();
-    let signers = fixture.steps[6].signers.expect("the last step signs");
+    let signers = fixture.steps[1].signers.expect("the last step signs");
     let token = fixture.lease.token;
     assert!(
         fixture
@@ -206,6 +249,7 @@ fn nonces_sign_once() {
                 token,
                 Step {
                     transcript: None,
+                    peers: None,
                     signers: Some(signers)
                 }
             ))
@@ -215,6 +259,7 @@ fn nonces_sign_once() {
         token,
         Step {
             transcript: None,
+            peers: None,
             signers: None,
         },
     )) else {

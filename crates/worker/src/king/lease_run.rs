@@ -1,23 +1,21 @@
-//! The king's side of one lease: it opens each round and aggregates the signature.
+//! The king's side of one lease.
 //!
-//! The king holds no secret of the lease. It asks three members, usually itself among them, and
-//! after a timeout all that are left. The first three to answer a round are asked for the next.
+//! The king chooses three members, normally itself and the first two to answer, which then open the
+//! rounds among themselves. After a timeout it asks all members that are left, opens that round
+//! from the first three answers and continues with their senders. It opens the last round itself.
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-use bulwark_mpc::{
-    field::{self, Fp},
-    shamir::{self, Polynomial},
-};
+use bulwark_mpc::{field::Fp, shamir::Polynomial};
 use bulwark_protocol::{
     GROUP_QUORUM, GROUP_SIZE,
-    job::{Lease, Outcome, SignedResult},
+    job::Lease,
     ledger_api::ReleaseReason,
-    receipt::build_signing_input,
     sealing::{self, UnsealError},
 };
-use bulwark_signing::{Commitment, KeyShare, SignatureShare, SigningSession};
+use bulwark_signing::{Commitment, KeyShare};
 
+use super::signing::Signing;
 use crate::{
     MemberSet, Message,
     adaptive_timeout::AdaptiveTimeout,
@@ -72,15 +70,16 @@ pub(super) struct LeaseRun {
     openings: Vec<Opening>,
     /// Whether the inputs' signatures are valid, once they are checked.
     signature_check: Option<bool>,
-    is_validity_open: bool,
+    /// Whether the validity may have been opened, after which the inputs are not rejected.
+    are_inputs_final: bool,
     /// The members that have been sent the current step.
     asked_members: MemberSet,
     answers: Answers,
-    signers: Option<Signers>,
-    signature_shares: Vec<(u8, Outcome, SignatureShare)>,
-    /// The members that have let an attempt to sign time out.
-    stalled_signers: MemberSet,
-    step_time: Duration,
+    /// By member, the answer of a peer that is ahead of the king's own member.
+    early_answers: BTreeMap<u8, Answer>,
+    /// Whether the peers have opened a round since the last [`Self::advance`].
+    has_progressed: bool,
+    signing: Signing,
     retry_time: Duration,
     timeout_count: u32,
 }
@@ -105,13 +104,12 @@ impl LeaseRun {
             phase: Phase::Starting,
             openings: Vec::new(),
             signature_check: None,
-            is_validity_open: false,
+            are_inputs_final: false,
             asked_members: MemberSet::default(),
             answers: Answers::default(),
-            signers: None,
-            signature_shares: Vec::new(),
-            stalled_signers: MemberSet::default(),
-            step_time: now,
+            early_answers: BTreeMap::new(),
+            has_progressed: false,
+            signing: Signing::default(),
             retry_time: now,
             timeout_count: 0,
         };
@@ -164,16 +162,26 @@ impl LeaseRun {
                 attempt,
                 outcome,
                 share,
-            } => {
-                let is_current = self
-                    .signers
-                    .is_some_and(|signers| signers.attempt == attempt);
-                if is_current && self.signature_shares.iter().all(|entry| entry.0 != member) {
-                    self.signature_shares.push((member, outcome, share));
+            } => self.signing.record_share(member, attempt, outcome, share),
+            Answer::Opened(transcript)
+                if self.phase == Phase::Evaluating(transcript.polynomial)
+                    && transcript.first_round == round_count =>
+            {
+                self.openings.extend(transcript.openings);
+                (self.answers, self.has_progressed) = (Answers::default(), true);
+                for (member, answer) in std::mem::take(&mut self.early_answers) {
+                    self.handle_answer(member, answer);
                 }
             }
+            Answer::Shares(RoundShares { round, .. })
+            | Answer::Commitment {
+                round_count: Some(round),
+                ..
+            } if round > round_count => {
+                self.early_answers.insert(member, answer);
+            }
             Answer::Abstention(reason) => self.handle_abstention(member, reason),
-            Answer::Shares(_) | Answer::Commitment { .. } => {}
+            Answer::Shares(_) | Answer::Opened(_) | Answer::Commitment { .. } => {}
         }
     }
 
@@ -198,8 +206,15 @@ impl LeaseRun {
 
     /// Takes every step that the answers and the time allow.
     pub(super) fn advance(&mut self, environment: &mut Environment) -> Option<Conclusion> {
-        if let Some(result) = self.aggregate_signature(environment) {
+        if let Some(result) =
+            self.signing
+                .aggregate_shares(&self.lease, environment.participant, environment.key)
+        {
             return Some(Conclusion::Completed(result));
+        }
+        if std::mem::take(&mut self.has_progressed) {
+            self.timeout_count = 0;
+            self.restart_timer(environment);
         }
         // The first answer is usually this member's own, so the check overlaps the round trip.
         if self.signature_check.is_none() && self.select_pending() != MemberSet::ALL {
@@ -211,7 +226,12 @@ impl LeaseRun {
             }
         }
         self.check_inputs(environment);
-        if let Some(commitments) = self.choose_signers(environment.live_members) {
+        let capable_members = self.select_capable() & environment.live_members;
+        if let Some(commitments) = self.signing.choose_signers(
+            &self.answers.commitments,
+            capable_members,
+            self.timeout_count,
+        ) {
             self.start_signing(environment, commitments);
         } else if matches!(self.phase, Phase::Evaluating(_))
             && self.answers.shares.len() >= GROUP_QUORUM
@@ -222,10 +242,9 @@ impl LeaseRun {
         if let Some(reason) = self.find_release_reason(environment.live_members) {
             return Some(Conclusion::Released(reason));
         }
-        let capable_members = self.select_capable() & environment.live_members;
         if environment.context.clock.check_timer(self.retry_time) {
             self.timeout_count += 1;
-            self.record_stalled_signers();
+            self.signing.record_timeout();
             environment.context.counters.round_timeout_count += 1;
             self.ask_all_members(environment);
         } else if self.phase != Phase::Starting
@@ -288,7 +307,7 @@ impl LeaseRun {
         }
         let is_invalid = !self.select_abstainers(Abstention::InvalidInput).is_empty()
             || self.select_abstainers(Abstention::Unreadable).len() > GROUP_SIZE - GROUP_QUORUM;
-        if (is_invalid || self.signature_check == Some(false)) && !self.is_validity_open {
+        if (is_invalid || self.signature_check == Some(false)) && !self.are_inputs_final {
             self.phase = Phase::Rejecting;
             let members = self.select_capable().iter().take(GROUP_QUORUM).collect();
             self.start_step(environment, members, None);
@@ -307,10 +326,14 @@ impl LeaseRun {
             == MemberSet::ALL
             && self.timeout_count == 0
             && environment.context.get_now() < self.retry_time;
-        if capable_members == MemberSet::ALL {
-            self.phase = Phase::Evaluating(polynomial);
-        } else if !can_get_all {
-            self.phase = Phase::Evaluating(polynomial);
+        if capable_members != MemberSet::ALL && can_get_all {
+            return;
+        }
+        self.phase = Phase::Evaluating(polynomial);
+        environment
+            .round_timeout
+            .record_duration(environment.context.get_now() - self.start_time);
+        if capable_members != MemberSet::ALL {
             let first_members = self
                 .answers
                 .shares
@@ -330,7 +353,7 @@ impl LeaseRun {
             ..
         } = environment;
         self.answers.shares[0].1.is_output
-            && !self.is_validity_open
+            && !self.are_inputs_final
             && !(self.select_pending() & *live_members).is_empty()
             && !context
                 .clock
@@ -339,17 +362,16 @@ impl LeaseRun {
 
     fn open_round(&mut self, environment: &mut Environment) {
         let answers = std::mem::take(&mut self.answers).shares;
-        let answers: [_; GROUP_QUORUM] = std::array::from_fn(|index| &answers[index]);
-        let Some(opening) = build_opening(answers) else {
+        let answers: [_; GROUP_QUORUM] =
+            std::array::from_fn(|index| (answers[index].0, &answers[index].1));
+        let Some(opening) = Opening::from_shares(answers) else {
             tracing::error!(token = %self.lease.token, "the members' shares are malformed");
             return;
         };
-        environment
-            .round_timeout
-            .record_duration(environment.context.get_now() - self.step_time);
-        self.is_validity_open |= answers[0].1.is_output;
+
+        self.are_inputs_final |= answers[0].1.is_output;
         self.openings.push(opening);
-        match answers.map(|(member, shares)| Some((*member, shares.commitment?))) {
+        match answers.map(|(member, shares)| Some((member, shares.commitment?))) {
             [Some(first), Some(second), Some(third)] => {
                 self.start_signing(environment, [first, second, third])
             }
@@ -361,105 +383,38 @@ impl LeaseRun {
         }
     }
 
-    fn record_stalled_signers(&mut self) {
-        let signers: MemberSet = self
-            .signers
-            .iter()
-            .flat_map(|signers| signers.commitments)
-            .map(|entry| entry.0)
-            .collect();
-        self.stalled_signers = self.stalled_signers
-            | (signers - self.signature_shares.iter().map(|entry| entry.0).collect());
-    }
-
-    /// Returns the first three commitments. A stalled signer counts only if the others do not suffice.
-    fn choose_signers(&self, live_members: MemberSet) -> Option<[(u8, Commitment); GROUP_QUORUM]> {
-        let capable_members = self.select_capable() & live_members;
-        let preferred_members = capable_members - self.stalled_signers;
-        let members = if preferred_members.is_quorum() && self.timeout_count < 2 {
-            preferred_members
-        } else {
-            capable_members
-        };
-        let mut commitments = self
-            .answers
-            .commitments
-            .iter()
-            .filter(|entry| members.contains(entry.0));
-        Some([
-            *commitments.next()?,
-            *commitments.next()?,
-            *commitments.next()?,
-        ])
-    }
-
     fn start_signing(
         &mut self,
         environment: &mut Environment,
         commitments: [(u8, Commitment); GROUP_QUORUM],
     ) {
-        let attempt = self.signers.map_or(0, |signers| signers.attempt + 1);
-        self.signers = Some(Signers {
-            attempt,
-            commitments,
-        });
-        self.signature_shares.clear();
+        let signers = self.signing.start_attempt(commitments);
         self.start_step(
             environment,
             commitments.iter().map(|entry| entry.0).collect(),
-            self.signers,
+            Some(signers),
         );
     }
 
-    fn aggregate_signature(&mut self, environment: &mut Environment) -> Option<SignedResult> {
-        let signers = self
-            .signers
-            .filter(|_| self.signature_shares.len() >= GROUP_QUORUM)?;
-        let outcome = self.signature_shares[0].1;
-        let shares: Vec<_> = self
-            .signature_shares
-            .drain(..)
-            .map(|(member, _, share)| (member, share))
-            .collect();
-        let Lease {
-            group,
-            attempt,
-            ref job,
-            token,
-            ..
-        } = *self.lease;
-        let message = build_signing_input(&job.header, group, attempt, &outcome);
-        let own_session = environment
-            .participant
-            .take_signing_session(token, outcome, &signers);
-        let signature = own_session
-            .map_or_else(
-                || SigningSession::new(message.as_bytes(), &signers.commitments, None),
-                Ok,
-            )
-            .and_then(|session| session.aggregate(environment.key, &shares))
-            .inspect_err(
-                |error| tracing::warn!(%token, %error, "signing failed and will be repeated"),
-            )
-            .ok()?;
-        Some(SignedResult {
-            group,
-            attempt,
-            outcome,
-            signature,
-        })
-    }
-
+    /// Sends the next step to `members`. They continue by themselves, through the validity round, if
+    /// the king is one of them and no live member's consistency share is outstanding.
     fn start_step(
         &mut self,
         environment: &mut Environment,
         members: MemberSet,
         signers: Option<Signers>,
     ) {
-        (self.asked_members, self.answers) = Default::default();
-        self.step_time = environment.context.get_now();
-        self.timeout_count = 0;
-        self.send_step(environment, members, signers);
+        (self.asked_members, self.answers, self.timeout_count) = Default::default();
+        let can_exchange = self.phase != Phase::Rejecting
+            && members.contains(environment.context.id.member)
+            && (self.select_pending() & environment.live_members).is_empty();
+        self.are_inputs_final |= can_exchange;
+        self.send_step(
+            environment,
+            members,
+            signers,
+            can_exchange.then_some(members),
+        );
     }
 
     fn send_step(
@@ -467,8 +422,8 @@ impl LeaseRun {
         environment: &mut Environment,
         members: MemberSet,
         signers: Option<Signers>,
+        peers: Option<MemberSet>,
     ) {
-        let context = &mut *environment.context;
         self.asked_members = self.asked_members | members;
         for member in members.iter() {
             let first_round = self.members[usize::from(member)].round_count;
@@ -481,20 +436,22 @@ impl LeaseRun {
                 }),
                 Phase::Rejecting => None,
             };
-            context.send_to_member(
-                member,
-                Message::Step(
-                    self.lease.token,
-                    Step {
-                        transcript,
-                        signers,
-                    },
-                ),
-            );
+            let step = Step {
+                transcript,
+                signers,
+                peers,
+            };
+            environment
+                .context
+                .send_to_member(member, Message::Step(self.lease.token, step));
         }
-        self.retry_time =
-            context.get_now() + environment.round_timeout.get_timeout(self.timeout_count);
-        context.clock.check_timer(self.retry_time);
+        self.restart_timer(environment);
+    }
+
+    fn restart_timer(&mut self, environment: &mut Environment) {
+        self.retry_time = environment.context.get_now()
+            + environment.round_timeout.get_timeout(self.timeout_count);
+        environment.context.clock.check_timer(self.retry_time);
     }
 
     /// Sends the lease to the members that lack it, and the current step to those that have not
@@ -506,7 +463,7 @@ impl LeaseRun {
                 .send_to_member(member, Message::Start(self.lease.clone()));
         }
         let members = (self.select_capable() & environment.live_members) - self.answers.members;
-        self.send_step(environment, members, None);
+        self.send_step(environment, members, None, None);
         self.asked_members = self.asked_members | self.answers.members;
     }
 
@@ -526,28 +483,4 @@ impl LeaseRun {
             ReleaseReason::Unsupported
         })
     }
-}
-
-fn build_opening(answers: [&(u8, RoundShares); GROUP_QUORUM]) -> Option<Opening> {
-    let [first, second, third] = answers.map(|(member, shares)| {
-        Some((
-            usize::from(*member),
-            field::decode_elements(&shares.shares).ok()?,
-        ))
-    });
-    let columns = [first?, second?, third?];
-    let columns = columns
-        .each_ref()
-        .map(|(member, shares)| (*member, shares.as_slice()));
-    let values = shamir::reconstruct(columns).ok()?;
-    if !answers[0].1.is_output {
-        return Some(Opening::Values(field::encode_elements(&values)));
-    }
-    let interpolate = |index: usize| {
-        Polynomial::interpolate(columns.map(|(member, shares)| (member, shares[index]))).ok()
-    };
-    (0..values.len())
-        .map(interpolate)
-        .collect::<Option<_>>()
-        .map(Opening::Polynomials)
 }

@@ -1,6 +1,7 @@
-//! A member's role as king, which opens the rounds of the leases that the coordinator assigns to it.
+//! A member's role as king, which leads the rounds of the leases that the coordinator assigns to it.
 
 mod lease_run;
+mod signing;
 
 use std::{collections::BTreeMap, sync::Arc};
 

@@ -243,7 +243,9 @@ impl World {
                     Message::Generation(_) | Message::Invitation { .. } | Message::GuestStatus(_)
                 )
         );
-        if let Message::Answer(token, Answer::Shares(answer)) = message {
+        if let Message::Answer(token, Answer::Shares(answer)) | Message::PeerShares(token, answer) =
+            message
+        {
             assert!(
                 *self
                     .sent_shares

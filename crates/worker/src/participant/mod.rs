@@ -1,11 +1,14 @@
 //! A member's side of a lease. It answers any king, and keeps no timer.
 //!
-//! The guards against using a triple or a nonce for two values are all here and in the block store:
+//! The guards against using a triple or a nonce for two values are all in this module and in the block store:
 //! blocks are bound once, one polynomial and one transcript are accepted, and nonces sign once.
+
+mod evaluation;
+mod exchange;
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-use bulwark_mpc::{Evaluator, circuit::Circuit, field, loan, shamir::Polynomial};
+use bulwark_mpc::{Evaluator, circuit::Circuit, field, loan};
 use bulwark_protocol::{
     MAX_CONTRIBUTOR_COUNT,
     ids::{Digest, FencingToken},
@@ -16,12 +19,15 @@ use bulwark_protocol::{
 };
 use bulwark_signing::{Commitment, KeyShare, Nonces, SigningSession};
 
+use self::{
+    evaluation::Evaluation,
+    exchange::{Exchange, OpenRound},
+};
 use crate::{
+    MemberSet, Message,
     block_store::BlockStore,
     context::Context,
-    message::{
-        Abstention, Answer, FirstShares, Opening, Retention, RoundShares, Signers, Step, Transcript,
-    },
+    message::{Abstention, Answer, FirstShares, Retention, RoundShares, Signers, Step},
 };
 
 /// The session with the lowest token is dropped beyond this count.
@@ -33,17 +39,10 @@ struct Session {
     lease: Arc<Lease>,
     end_time: Duration,
     evaluation: Result<Evaluation, Abstention>,
+    exchange: Exchange,
     nonces: Option<Nonces>,
     /// What this member signed last, with the decoded commitments.
     signed: Option<(Outcome, Signers, SigningSession)>,
-}
-
-struct Evaluation {
-    evaluator: Evaluator,
-    round_count: usize,
-    first_shares: FirstShares,
-    mask_commitment: Digest,
-    polynomial: Option<Polynomial>,
 }
 
 pub(crate) struct Participant {
@@ -98,6 +97,7 @@ impl Participant {
                     lease,
                     end_time: context.get_now() + SESSION_LIFETIME,
                     evaluation,
+                    exchange: Exchange::default(),
                     nonces: None,
                     signed: None,
                 },
@@ -113,16 +113,30 @@ impl Participant {
         &mut self,
         context: &mut Context,
         key: Option<&KeyShare>,
+        king: u8,
         token: FencingToken,
         step: Step,
-    ) -> Option<Answer> {
-        let session = self
-            .sessions
-            .get_mut(&token)
-            .ok_or(Abstention::UnknownLease);
-        session
-            .and_then(|session| session.take_step(context, key, step))
-            .unwrap_or_else(|reason| Some(Answer::Abstention(reason)))
+    ) {
+        let Some(session) = self.sessions.get_mut(&token) else {
+            let answer = Answer::Abstention(Abstention::UnknownLease);
+            return context.send_to_member(king, Message::Answer(token, answer));
+        };
+        session.answer_step(context, key, king, step);
+        session.open_rounds(context, key);
+    }
+
+    pub(crate) fn handle_peer_shares(
+        &mut self,
+        context: &mut Context,
+        key: Option<&KeyShare>,
+        member: u8,
+        token: FencingToken,
+        shares: RoundShares,
+    ) {
+        if let Some(session) = self.sessions.get_mut(&token) {
+            session.exchange.insert_shares(member, shares);
+            session.open_rounds(context, key);
+        }
     }
 
     /// Returns the session in which this member signed `outcome` with `signers`, which saves a king
@@ -189,6 +203,51 @@ impl Participant {
 }
 
 impl Session {
+    /// Takes `step`, and sends the answer to the king or the shares to the peers.
+    fn answer_step(&mut self, context: &mut Context, key: Option<&KeyShare>, king: u8, step: Step) {
+        let (token, peers) = (self.lease.token, step.peers);
+        self.exchange.round = None;
+        let answer = self
+            .take_step(context, key, step)
+            .unwrap_or_else(|reason| Some(Answer::Abstention(reason)));
+        match (answer, peers) {
+            (Some(Answer::Shares(own_shares)), Some(peers))
+                if !self
+                    .evaluation
+                    .as_ref()
+                    .is_ok_and(|evaluation| evaluation.is_last_round(own_shares.round.into())) =>
+            {
+                for member in (peers - MemberSet::from_member(context.id.member)).iter() {
+                    context.send_to_member(member, Message::PeerShares(token, own_shares.clone()));
+                }
+                self.exchange.round = Some(OpenRound {
+                    king,
+                    peers,
+                    own_shares,
+                });
+            }
+            (Some(answer), _) => context.send_to_member(king, Message::Answer(token, answer)),
+            (None, _) => {}
+        }
+    }
+
+    /// Continues for as long as the peers' shares are there.
+    fn open_rounds(&mut self, context: &mut Context, key: Option<&KeyShare>) {
+        while let Some((king, step)) = self.exchange.open_round(context.id.member) {
+            if let Some(transcript) = step
+                .transcript
+                .as_ref()
+                .filter(|_| king == context.id.member)
+            {
+                context.send(
+                    context.id,
+                    Message::Answer(self.lease.token, Answer::Opened(transcript.clone())),
+                );
+            }
+            self.answer_step(context, key, king, step);
+        }
+    }
+
     fn take_step(
         &mut self,
         context: &mut Context,
@@ -218,7 +277,7 @@ impl Session {
             .get_shares(round)
             .map_err(|_| Abstention::NoBlocks)?;
         let is_output = evaluation.evaluator.is_output_round(round);
-        let is_last = round + 1 == evaluation.round_count;
+        let is_last = evaluation.is_last_round(round);
         let commitment = key
             .filter(|_| is_last)
             .map(|key| self.get_commitment(context, key));
@@ -281,65 +340,5 @@ impl Session {
             outcome,
             share,
         }))
-    }
-}
-
-impl Evaluation {
-    /// Applies the new openings, compares the repeated ones, and returns the round after them.
-    fn apply_transcript(
-        &mut self,
-        member: u8,
-        transcript: Transcript,
-    ) -> Result<usize, Abstention> {
-        let polynomial = *self.polynomial.get_or_insert(transcript.polynomial);
-        if polynomial != transcript.polynomial
-            || polynomial.get_share(member.into()) != self.first_shares.consistency_share
-        {
-            return Err(Abstention::InvalidInput);
-        }
-        let mut round = usize::from(transcript.first_round);
-        for opening in transcript.openings {
-            self.apply_opening(member, round, opening).ok_or_else(|| {
-                tracing::error!(
-                    round,
-                    "refused an opening that contradicts this member's transcript or shares"
-                );
-                Abstention::NoBlocks
-            })?;
-            round += 1;
-        }
-        Ok(round)
-    }
-
-    fn apply_opening(&mut self, member: u8, round: usize, opening: Opening) -> Option<()> {
-        if round > self.evaluator.get_round() || round >= self.round_count {
-            return None;
-        }
-        let values = match (opening, self.evaluator.is_output_round(round)) {
-            (Opening::Values(bytes), false) => field::decode_elements(&bytes).ok()?,
-            (Opening::Polynomials(polynomials), true) => {
-                let shares = polynomials
-                    .iter()
-                    .map(|polynomial| polynomial.get_share(member.into()));
-                shares
-                    .eq(self.evaluator.get_shares(round).ok()?)
-                    .then(|| polynomials.iter().map(Polynomial::get_secret).collect())?
-            }
-            _ => return None,
-        };
-        match self.evaluator.get_openings().get(round) {
-            Some(accepted_values) => (*accepted_values == values).then_some(()),
-            None => self.evaluator.apply_opening(values).ok(),
-        }
-    }
-
-    fn get_outcome(&self) -> Option<Outcome> {
-        Some(match self.evaluator.get_outcome()? {
-            bulwark_mpc::Outcome::Invalid => Outcome::Failed(FailureReason::InputOutOfRange),
-            bulwark_mpc::Outcome::Valid(outputs) => Outcome::Succeeded {
-                masked_verdict: outputs.first()?.value(),
-                mask_commitment: self.mask_commitment,
-            },
-        })
     }
 }
