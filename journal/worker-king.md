@@ -1,0 +1,87 @@
+# Who leads a lease, and in how many hops
+
+## Problem
+
+Between machines a write costs about 130 µs of CPU and a byte 5 ns, so loopback cannot rank designs. `examples/group_model.rs`
+runs the production workers in virtual time as five one-core machines: computation is measured thread CPU time, and each write
+and byte is charged. Unless stated, figures are from that model (0.5 ms round trip, five contributors, every verdict checked).
+The host was saturated by other work, which makes the computation vary from 5 to 10 ms per job.
+
+The model was optimistic. It gave a fixed king 140 to 165 jobs/s, where real one-core VMs gave 78: their tunnel costs about twice
+the process's own CPU. It did name the bottleneck correctly.
+
+## Fixed or rotating king
+
+The first version made the coordinator the king of every lease. Its core saturated while the others were a third idle.
+
+| | Fixed (eefef64) | Least loaded member (0b66dcd) |
+|---|---|---|
+| Saturated jobs/s, three seeds | 165, 160, 153 | 179, 186, 186 |
+| CPU % of the five members | 100, 74, 76, 70, 65 | 99, 96, 94, 93, 89 |
+| Writes per job at saturation | 21 | 32 |
+| Saturated jobs/s on real VMs | 78 | 97 |
+| p50 at 25 jobs/s | 13.3 ms | 13.7 ms |
+| p50 at 20 ms round trip | 219 ms | 234 ms |
+| p99 with a 400 ms pause in every second (one run) | 133 ms | 361 ms |
+
+Rotation loses coalescing, since concurrent leases no longer share their peers, and still wins on capacity. At light load it only
+adds a round trip and exposes a lease to one more member's pauses. So the king rotates above a lease rate. The first threshold, 70
+per second, came from the model; the VMs' coordinator was nearly saturated by then, so it is 40. A threshold on the number of
+running leases was rejected on paper: a slow network raises that number without loading any core.
+
+A lost assignment first cost the whole king timeout, and the timeouts themselves were samples of that timeout's estimator. Under
+5% loss a job took 2.0 s. Assignments are now repeated, a king keeps its conclusion for the repetition, and only a first king's
+completion is a sample.
+
+## Merging round 0 into the consistency round: a privacy bug
+
+Round 0 is linear in the inputs and freshly masked, so its shares can travel with the consistency share. c82d70a did that, and
+opened round 0 from the first three answers. At 20 ms round trip p50 fell from 217 to 194 ms. The same commit moved the signature
+checks to the king; together they raised saturation from 179-186 to 191-201 jobs/s.
+
+The argument covered round 0 and missed what the old order had guaranteed: an opening existed only after three members had accepted
+its polynomial, so there was only one. With an inconsistent share, two kings could now give different honest members different
+openings. Each member answers round 1 under its own. Round 1 need never be opened: two colluding operators add their own shares
+under both transcripts, and the difference is an unmasked function of the comparison mask, and so of honest inputs.
+
+The simulator found the two openings in about 1% of seeds. The first reaction was to relax its check (a515f85), since the two
+differ only by the sender's own error. The check was right, and is strict again.
+
+| Rule for opening round 0 at once | Verdict |
+|---|---|
+| Three shares | Broken, as above |
+| Four shares on one polynomial | Broken: the fifth member and two of the four can accept another |
+| Three members that answer their first king | Broken: a later king cannot know the first one's polynomial |
+| All five on one polynomial | Safe: any three interpolate the same one |
+
+With fewer than five, the acceptance step runs as before. Waiting for the slowest member cost nothing measurable at 20 ms (p50 191
+to 194 ms).
+
+## Active members open rounds among themselves
+
+The first all-to-all version (e39d130) beat the king on VMs. The version in use needs no special case for the validity round: the
+members exchange only once no live member's consistency share is outstanding, and until then the king opens. A member turns each
+opening into the step that a king would have sent, so one set of guards serves both.
+
+| Three seeds each | King opens, 16 hops | Exchange, 11 hops |
+|---|---|---|
+| p50 at 25 jobs/s | 13.5 to 13.8 ms | 10.5 to 10.6 ms |
+| p99 at 25 jobs/s | 25 to 30 ms | 25 to 26 ms |
+| p50 at 20 ms round trip | 191 to 194 ms | 138 to 143 ms |
+| p50, p99 with a 400 ms pause in every second | 20 to 23, 230 to 433 ms | 16, 173 to 479 ms |
+| Writes per job at 25 jobs/s | 65 | 74 |
+| Saturated jobs/s | 187 to 190 | 176 to 183 |
+
+The model charges it 5% of capacity, which the VMs did not show for the first version. Latency decided.
+
+## Signer sets
+
+The first retry rule took the first three commitments to arrive. Two members that answered requests for commitments but never
+signed then took turns in the set forever. Signers that let an attempt time out are now used last.
+
+## Where the CPU goes
+
+Workers at 25 jobs/s per group on loopback, 13 to 14 CPU-ms per job on the saturated host (16.4 in the first version, under
+different load): kernel and scheduler 27%, arithmetic 23%, FROST 13%, TLS 8%, allocator 7%, Tokio and transport 6%, copies 6%,
+input signatures 2% (9% when all five members checked them), the worker's own logic 2%. Turning off the allocator's purging changed
+nothing (page faults 1.5% against 1.1%).
