@@ -14,12 +14,12 @@ the process's own CPU. It did name the bottleneck correctly.
 
 The first version made the coordinator the king of every lease. Its core saturated while the others were a third idle.
 
-| | Fixed (eefef64) | Least loaded member (0b66dcd) |
+| At 0b66dcd, with rotation forced off or on | Fixed | Least loaded member |
 |---|---|---|
 | Saturated jobs/s, three seeds | 165, 160, 153 | 179, 186, 186 |
 | CPU % of the five members | 100, 74, 76, 70, 65 | 99, 96, 94, 93, 89 |
 | Writes per job at saturation | 21 | 32 |
-| Saturated jobs/s on real VMs | 78 | 97 |
+| Saturated jobs/s on real VMs (first version, then 0b66dcd) | 78 | 97 |
 | p50 at 25 jobs/s | 13.3 ms | 13.7 ms |
 | p50 at 20 ms round trip | 219 ms | 234 ms |
 | p99 with a 400 ms pause in every second (one run) | 133 ms | 361 ms |
@@ -72,7 +72,7 @@ opening into the step that a king would have sent, so one set of guards serves b
 | Writes per job at 25 jobs/s | 65 | 74 |
 | Saturated jobs/s | 187 to 190 | 176 to 183 |
 
-The model charges it 5% of capacity, which the VMs did not show for the first version. Latency decided.
+The last commit with king openings is 20cdb27. The model charges the exchange 5% of capacity, which the VMs did not show for the first version. Latency decided.
 
 ## Signer sets
 
