@@ -138,7 +138,8 @@ fn load_root_secret(path: &Path) -> Result<RootSecret> {
     parse_file().with_context(|| format!("invalid root secret file {}", path.display()))
 }
 
-pub(crate) fn bind_listener(address: SocketAddr) -> Result<TcpListener> {
+/// Listens on `address`, also just after a restart, with a backlog for bursts of connections.
+pub fn bind_listener(address: SocketAddr) -> Result<TcpListener> {
     let bind = || {
         let socket = if address.is_ipv4() {
             TcpSocket::new_v4()

@@ -9,5 +9,5 @@ mod reload;
 
 pub use admin::Readiness;
 pub use config_file::ConfigFile;
-pub use context::NodeContext;
+pub use context::{NodeContext, bind_listener};
 pub use process::run_node;

@@ -1,9 +1,10 @@
 //! Accepts HTTP connections, with bounds on their number and on idle time.
 
-use std::{net::SocketAddr, path::Path, sync::Arc, time::Duration};
+use std::{path::Path, sync::Arc, time::Duration};
 
 use anyhow::{Context, ensure};
 use axum::Router;
+use bulwark_node::bind_listener;
 use hyper::server::conn::http1;
 use hyper_util::{
     rt::{TokioIo, TokioTimer},
@@ -12,7 +13,7 @@ use hyper_util::{
 };
 use tokio::{
     io::{AsyncRead, AsyncWrite},
-    net::{TcpListener, TcpSocket, TcpStream},
+    net::{TcpListener, TcpStream},
     sync::Semaphore,
     time::{sleep, timeout},
 };
@@ -22,7 +23,6 @@ use tokio_util::sync::CancellationToken;
 use crate::{config::AgentConfig, tls::build_server_config};
 
 const MAX_CONNECTION_COUNT: usize = 16_384;
-const LISTEN_BACKLOG: u32 = 4096;
 const MAX_HEADER_BYTES: usize = 32 * 1024;
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 /// Longer than the idle timeout of common clients' pools, so that the client closes first.
@@ -45,8 +45,7 @@ impl Server {
         let tls = (config.tls.as_ref()).map(|tls| build_server_config(tls, base_directory));
         Ok(Self {
             acceptor: tls.transpose()?.map(TlsAcceptor::from),
-            listener: bind_listener(address)
-                .with_context(|| format!("cannot listen on agent.http_address {address}"))?,
+            listener: bind_listener(address).context("invalid agent.http_address")?,
         })
     }
 
@@ -83,16 +82,6 @@ impl Server {
             sleep(ACCEPT_RETRY_DELAY).await;
         }
     }
-}
-
-fn bind_listener(address: SocketAddr) -> std::io::Result<TcpListener> {
-    let socket = match address {
-        SocketAddr::V4(_) => TcpSocket::new_v4()?,
-        SocketAddr::V6(_) => TcpSocket::new_v6()?,
-    };
-    socket.set_reuseaddr(true)?;
-    socket.bind(address)?;
-    socket.listen(LISTEN_BACKLOG)
 }
 
 async fn serve_stream(
