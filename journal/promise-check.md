@@ -1,0 +1,74 @@
+# The independent promise check
+
+## Problem
+
+The harness, the simulators and the service were written together, so they can share a wrong assumption. A model that had
+written none of them listed the promises, wrote a second recorder and checker (`tests/promises`, in Python), and read the
+critical code. When it began, the harness's fault scenarios reported no violation.
+
+## Design
+
+| Choice | Alternative | Why |
+|---|---|---|
+| Only `bulwark up`, `cluster.json`, HTTP and signals | Reuse the harness's process control or the Python client | Shared code shares bugs. Writing the mask derivation from `docs/api.md` also tested that page. |
+| Per-job rules on intervals | A general linearizability search | A job's state only moves forward, so a violation is a lower state in a read that began after a higher one was seen. Account totals are bounded the same way. |
+| Concurrent fault sequences for the shard, each group, the agents and the webhooks | One fault at a time | The harness already does the latter. Every sequence waits for `/readyz`, which keeps it within two damaged disks. |
+| Retry every unanswered key at the end | Allow unknown jobs in the export | Then exported jobs must equal acknowledged jobs, which tests that a 4xx saved nothing. |
+| Read the history under several leaders | Read it once | Only the leader's store is visible, so a follower's damage is otherwise silent. |
+| Nine random 34-bit amounts as canaries | Search for every amount | Thousands of small amounts would match by chance. |
+| 65% of applications at a limit or one cent below | Random applications | These rarely test a comparison's boundary. |
+
+## Findings
+
+| Finding | Found by | Evidence | Fix |
+|---|---|---|---|
+| Opening round 0 from three unaccepted shares let two kings get round-1 shares for two values under one triple (P6, P10) | The simulator's strict check; reviewed after that check had been relaxed | Seed 254 had round-1 shares under two polynomials | `20cdb27` |
+| One replica without its job index's `current` file rejoined and, as leader, answered 404 for acknowledged jobs (P1, P7) | Reading | `test_replica_that_lost_its_job_index_denies_no_job` failed | `316a0b3` |
+| A replica could deadlock at any status change: a `watch` guard lived to the end of a statement that took another lock | Forced elections | Four replicas hung in three minutes, and one shard lost its quorum | `316a0b3` |
+| A replica without `terminal/version` exited at every boot | Seed 2 | `File exists` was not classified as corruption | `316a0b3` |
+| A key reused after pruning opened the same verdict mask twice (P6) | Reading | Two masked verdicts differed by exactly 7 | `a68d0f7` |
+| A group had no stock for 60 s after two lost key files and a restart (P8) | Seeds 1 and 3, just after the simulator | Overlapping repairs restarted each other | `2ae667c` |
+| The default budget of 20 checks did not protect a position | Reading | 20 checks found a payment to the cent and a balance within $1.28, since each check answers two independent comparisons | Default of 5 |
+| One corrupt file of the query budget kept the whole agent from starting | Seed 1 | Reads and callbacks stopped too | `0716e0f` |
+| A submitter could claim any `block_count` under an unknown policy digest, and so drain or block both candidates (P8) | Reading | Not run | `316a0b3` |
+
+After `316a0b3`, a sweep deleted, emptied, halved and bit-flipped each current file of one replica's terminal store, and removed
+each directory. In all 113 cases the replica came back and denied no job; in two it first exited once on a checksum.
+
+## Wrong guesses and blind spots
+
+- Most of the reading went into the deadline, nonces and fencing, and found nothing there.
+- Suspected: Raft's `ForwardToLeader` for an entry that was appended and then truncated, which would turn an unknown outcome
+  into a 429. The library has a separate error for that, and the proposer maps it correctly.
+- The first review of the merged round 0 (`c82d70a`) concluded that it was safe, because round 0 is linear. That was wrong: it
+  considered one king, and not what members send in round 1. No black-box check can see this bug.
+- The audit first kept two replicas paused until its reads ended. In one run the new leader then found a corrupt file and
+  restarted, and correctly waited for a majority that the checker withheld. Pauses now end after 5 s.
+- The first schedule restarted replicas so often that none took a snapshot, so it corrupted only empty stores. Restarts now
+  begin after 30 s.
+- A random file and a random damage rarely hit the one pair that matters. The missing index was found by reading. The deadlock
+  was found by accident, by a sweep over all files whose way to make the damaged replica lead forced hundreds of elections. The
+  `elections` phase comes from that.
+- Elections prefer the highest index, so the audit usually sees three or four of the five replicas as leader.
+- The checker deletes an agent's `query-budget/` one second after a start with a corrupt file, as the agent's log advises. That is an
+  operator's action, not a recovery by the service.
+
+## Runs
+
+All runs lasted 90 s at 20 checks per second, on 32 cores shared with other work. The load average never fell to the number of
+cores, so **no run judged P8's 99%**. A phase in which no job is on time fails at any load. These are the runs after the ledger's fixes.
+
+| Commit | Seed | Jobs | Load average in `one_down` | On time of offered, `one_down` | On time of admitted, `burst` | Result |
+|---|---|---|---|---|---|---|
+| `e7daa60` | 2 | 1,627 | 104 | 367 of 367 | 25 of 80 | Passed |
+| `e7daa60` | 4 | 1,211 | 104 | 351 of 351 | 3 of 108 | Passed |
+| `e7daa60` | 5 | 1,577 | 138 | 248 of 338 | 160 of 160 | Passed |
+| `e7daa60` | 6 | 1,340 | 138 | 294 of 356 | 143 of 143 | Passed |
+| `320a2c4` | 7 | 1,154 | 147 | 166 of 337 | 6 of 63 | Passed |
+| `320a2c4` | 1 | 1,442 | 237 | 0 of 348 | 143 of 143 | P8 failed in `one_down` |
+| `320a2c4` | 3 | 1,637 | 246 | 61 of 345 | 258 of 258 | P8 failed in `two_down`, with 0 of 20 |
+| `320a2c4` | 1, repeated | 1,551 | 122 | 348 of 348 | 201 of 201 | Passed |
+
+None of them broke another promise or gave a wrong verdict. Two earlier runs, at a load average of about 190, failed P8 in the
+same way. In one of them, members kept suspecting each other and ending epochs, while admission still accepted jobs that then expired.
+CPU starvation is the likely cause of these misses and of the late bursts, but only a run on an idle machine can show that.
