@@ -39,5 +39,5 @@ the burst every admitted job was on time, the median was 300 to 500 ms after the
 of 470 ms. Two seconds after the burst the ledger wrote nothing for 1.9 s, probably because of other writers on its disk, and 157 jobs expired.
 Admission control does not model commit latency, so it admits jobs into such a stall.
 
-A second run, with a burst of 1,500 jobs/s at a load average of 250: all 3,228 admitted jobs on time, and 98.2% of the other banks' jobs. 19 of the 22
+A second run, with a burst of 1,500 jobs/s at a load average of 250: all 3,228 admitted jobs on time, and 98.2% of the other banks' jobs. Most of the 22
 misses were refusals in the second before the burst, when the starved machine already took 1.4 s for a job. Refusals had a median of 86 ms and a p99 of 872 ms.
