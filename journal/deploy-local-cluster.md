@@ -39,3 +39,35 @@ spawns every child.
 
 ## Start time and memory
 
+The first version spawned every process at once. Workers that starve for CPU miss each other's heartbeats, start new epochs and recruit
+guests, which costs more CPU and leaves connections open. Now at most two processes per core (and at least 25) are between spawn and `/readyz`.
+
+`bulwark up --groups N --banks 60`, release build, on 32 cores that other builds and tests kept at a load average of 140 to 300. Each row is
+one run, so the wall times say little; "cores" is the cluster's CPU time over its wall time.
+
+| Workers | Start | Cores | Ready after | CPU-s | Suspicions | Descriptors per worker |
+|---|---|---|---|---|---|---|
+| 20 | All at once | 4.6 | 1.7 s | 8 | 0 | 32 |
+| 400 | All at once | 17.8 | 7.5 s | 134 | 363 | 43 |
+| 400 | Window (5729019) | 10.9 | 8.2 s | 89 | 5 | 32 |
+| 400 | All at once | 2.6 | 180 s | 461 | not read | 85 |
+| 400 | Window | 2.2 | 125 s | 276 | 4,299 | 81 |
+| 1,000 | Window | 9.8 | 87 s | 855 | 1,770 | not read |
+
+The window saves a third of the CPU time, and no wall time when there are cores to spare. It cannot help once the *idle* cost exceeds the
+available cores: an idle worker takes 6.5 ms of CPU a second and an idle replica of a shard with 20 groups about 100 ms, which is 4.7 cores for
+400 workers and would be 11.5 for 1,000. That is what the last three rows hit, so the goal of 1,000 workers in 60 s was missed under this load.
+
+The first guess was that page faults dominate a start. They do not: a worker has about 500, and needs 0.16 CPU-s to make its key and fill its pool.
+
+An idle worker has about 50 MB of private memory, of which 28 MB is its triple pool, so 1,000 need about 50 GB. With 20 workers, resident
+memory per worker (the shared binary included) under mimalloc's settings:
+
+| Setting | Worker | Replica | Agent |
+|---|---|---|---|
+| Default | 78 MB | 44 MB | 34 MB |
+| `MIMALLOC_ALLOW_THP=0` | 64 MB | 23 MB | 21 MB |
+| `MIMALLOC_PURGE_DELAY=0` | 63 MB | 43 MB | 31 MB |
+| Both | 54 MB | 23 MB | 21 MB |
+
+The default stays, since both settings trade memory for page faults under load, which was not measured.
