@@ -48,3 +48,5 @@ draws the income from the borrower's debts instead of independently.
 - **The checker finds no liveness bug.** After 0.5 s of a full disk an agent refused every contribution for the rest of the run, which
   failed 56% of all jobs. Refusals break no promise, so the run passed; it showed only in `per_second`. Scenarios now also require that
   every job of the last 3 s is on time, and the agent reopens its store.
+- **The audit's own submissions counted as latency.** One run reported a write outage of 87 s: the time from a job's arrival to the
+  202 that the audit got for it. Those jobs still count as misses, but no longer give a latency sample.

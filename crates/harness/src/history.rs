@@ -112,6 +112,8 @@ pub(crate) struct JobHistory {
 pub(crate) struct History {
     /// The wall-clock time of the start of the run.
     pub start_time: Timestamp,
+    /// From this time on, the only requests are the audit's.
+    pub settlement_start_us: Option<u64>,
     pub jobs: Vec<JobHistory>,
     /// In the order of arrival.
     pub callbacks: Vec<Callback>,

@@ -39,6 +39,7 @@ struct JobChecker<'a> {
     job: &'a JobHistory,
     job_index: usize,
     start_time: Timestamp,
+    settlement_start_us: Option<u64>,
     reference: &'a Reference,
     job_id: Option<JobId>,
     violations: Violations,
@@ -55,6 +56,7 @@ pub(super) fn check_job(
         job: &history.jobs[job_index],
         job_index,
         start_time: history.start_time,
+        settlement_start_us: history.settlement_start_us,
         reference,
         job_id: None,
         violations: Violations::default(),
@@ -391,7 +393,13 @@ impl JobChecker<'_> {
             (None, None, None) => JobOutcome::Unanswered,
         };
         let arrival_us = entry.get_arrival_us();
-        let get_delay_us = |time_us: u64| time_us.saturating_sub(arrival_us);
+        // An answer to the audit's own submission says nothing about the service's latency.
+        let get_delay_us = |time_us: u64| {
+            (self
+                .settlement_start_us
+                .is_none_or(|start_us| time_us < start_us))
+            .then(|| time_us.saturating_sub(arrival_us))
+        };
         let is_near_cutoff = terminal.is_some_and(|document| {
             let threshold = document
                 .deadline
@@ -404,8 +412,8 @@ impl JobChecker<'_> {
             outcome,
             response_delay_us: acknowledged_us
                 .or(refusal.map(|refusal| refusal.received_us))
-                .map(get_delay_us),
-            callback_delay_us: delivered_us.map(get_delay_us),
+                .and_then(get_delay_us),
+            callback_delay_us: delivered_us.and_then(get_delay_us),
             job_id_suffix: self
                 .job_id
                 .and_then(|job_id| job_id.0.last_chunk().copied()),

@@ -404,3 +404,19 @@ fn undocumented_response_is_a_violation() {
         fixture.assert_broken_rules(&[Rule::ValidResponse]);
     }
 }
+
+#[test]
+fn job_that_the_audit_created_is_a_miss_without_a_latency() {
+    let mut fixture = Fixture::new();
+    fixture.history.settlement_start_us = Some(5_000_000);
+    fixture.history.jobs[0].exchanges[0].received_us = 5_010_000;
+    fixture.history.callbacks[0].received_us = 5_060_000;
+    let summary = check_history(&fixture.history, &fixture.reference)
+        .0
+        .remove(0);
+    assert_eq!(summary.outcome, JobOutcome::Late);
+    assert_eq!(
+        (summary.response_delay_us, summary.callback_delay_us),
+        (None, None)
+    );
+}

@@ -68,6 +68,7 @@ impl Load {
         self.wait_for_callbacks().await;
         self.audit_end.cancel();
         self.job_tasks.wait().await;
+        (self.settlement_start_us).get_or_init(|| self.clock.get_time_us());
 
         let audits = self
             .client

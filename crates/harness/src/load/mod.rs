@@ -8,7 +8,7 @@ mod webhook;
 use std::{
     collections::BTreeMap,
     sync::{
-        Arc,
+        Arc, OnceLock,
         atomic::{AtomicU64, Ordering},
     },
     time::{Duration, SystemTime},
@@ -89,6 +89,7 @@ pub(crate) struct Load {
     job_tasks: TaskTracker,
     /// Ends the job tasks that still wait for a callback.
     audit_end: CancellationToken,
+    settlement_start_us: OnceLock<u64>,
     initial_accounts: BTreeMap<BankId, Account>,
     account_reads: Mutex<Vec<AccountRead>>,
 }
@@ -116,6 +117,7 @@ impl Load {
             counters: Counters::default(),
             job_tasks: TaskTracker::new(),
             audit_end: CancellationToken::new(),
+            settlement_start_us: OnceLock::new(),
             initial_accounts,
             account_reads: Mutex::default(),
         }
@@ -181,6 +183,7 @@ impl Load {
         };
         History {
             start_time: self.clock.start_time,
+            settlement_start_us: self.settlement_start_us.get().copied(),
             jobs: self.jobs.iter().map(take_job).collect(),
             callbacks: self.webhook.take_callbacks(),
             initial_accounts: self.initial_accounts.clone(),
