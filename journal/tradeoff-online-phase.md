@@ -1,0 +1,60 @@
+# The online phase: five trade-offs on real machines
+
+## Method
+
+Each alternative is one commit on b6aff3b ("base": three active members, a king that opens each round, commitments piggybacked on a
+round, the 3-round Legendre comparison on circuit-dependent triples). Merge 17cfbf8 keeps them reachable. All run just over 50,000
+triples per job. Every answer was checked, and none was wrong.
+
+- **Between machines:** 4 groups on 20 one-core VMs, five 2-core replicas, 60 agents on two 8-core VMs, 2 ms round trip. 15 s at 100
+  jobs/s, then 12 s at 420, which is above capacity. One run each, and two for base and all-to-all: fewer than the three we aim for.
+- **20 ms:** the same VMs with a 20 ms round trip on every link, 12 s at 100 jobs/s, one run.
+- **Loopback** and **pauses:** 8 groups at 200 jobs/s on one 8-core VM, three alternating runs of 12 s. The pauses hit 200% of the
+  workers per minute for 50 to 2,000 ms. We used three VMs, whose speeds differ by up to 1.5 times, so each has its own base row.
+
+| Design | Commit | Online messages, hops | MB per job | p50 / p99 between machines, ms | Saturated jobs/s | p50 / p99 at 20 ms |
+|---|---|---|---|---|---|---|
+| Base | b6aff3b | 40, 18 | 3.10 | 54 / 123, 52 / 121 | 351, 348 | 357 / 471 |
+| Five active | 30de30b | 68, 18 | 3.31 | 54 / 119 | 326 | 355 / 453 |
+| **All-to-all** | e39d130 | 52, 12 | 3.20 | 47 / 102, 44 / 111 | 376, 370 | 295 / 382 |
+| Signing batched across jobs | 41c5428 | 40, 18 | 3.10 | 52 / 114 | 344 | 376 / 471 |
+| A commitment round per job | e5b7a98 | 44, 20 | 3.10 | 52 / 116 | 351 | 398 / 501 |
+| Generic Beaver triples (270 scenarios) | 1c522bb | 116, 38 | 5.28 | 135 / 407 | 159 | 889 / 2,053 |
+| Ripple comparison (395 scenarios) | b1a5fc0 | 764, 254 | 5.13 | 559 / 1,481 | 130 | no job finishes |
+
+| VM | Design | Workers' CPU-ms per job | p99 on loopback, ms | p99 under pauses, ms | On time |
+|---|---|---|---|---|---|
+| A | Base | 11.5, 11.6, 11.6 | 45, 41, 45 | 113, 70, 51 | 100% |
+| A | Five active | 12.8, 13.0, 10.8 | 39, 42, 35 | 110, 61, 40 | 100% |
+| A | All-to-all | 11.6, 10.6, 11.4 | 41, 37, 44 | 83, 78, 68 | 100% |
+| B | Base | 17.5, 16.6, 16.2 | 247, 162, 250 | 187, 288, 571 | 100% |
+| B | Batched signing | 17.0, 17.1, 17.0 | 189, 291, 396 | 158, 301, 368 | 100% |
+| B | Commitment round | 16.7, 16.7, 17.5 | 136, 193, 450 | 248, 392, 603 | 100% |
+| C | Base | 16.6, 15.1, 14.0 | 151, 101, 74 | 161, 314, 118 | 100% |
+| C | Generic Beaver | 73, 85, 34 (23 to 33 in the pause runs) | about 2,960 | 383, 377, 2,923 | 38% to 100% |
+| C | Ripple | 42, 36, 29 | 2,941, 2,930, 1,981 | 2,938, 2,523, 2,915 | 70% to 99% |
+
+## Decisions
+
+**Three active, with replay.** Five active members cost 7% of capacity and 7% more bytes. They were meant to hide pauses, and gain
+about 10 ms of p99 there, within the noise: a standby joins after one 20 ms round timeout anyway.
+
+**All-to-all openings.** We guessed wrong here. With generic triples, all-to-all sends 2.5 times the bytes of a king, so we started
+with a king. But our circuit opens only 6,387 values per job, so all-to-all adds 3% to the bytes while it removes a third of the
+hops: 15% lower median between machines, 17% at 20 ms, and 7% more capacity, since the king no longer relays. It became the default
+in d19e1e6. The king remains for the start, stalls and signing.
+
+**Signing per job, with piggybacked commitments.** Batching saves no curve operation, since each job still needs its own signature,
+and at 25 to 90 jobs/s per group it rarely finds two jobs to share a message. Piggybacking saves one round trip against a separate
+commitment round: 41 ms at 20 ms, and nothing measurable at 2 ms.
+
+**Circuit-dependent triples.** Generic Beaver triples halve capacity and quadruple p99 at 20 ms, for fewer scenarios.
+
+**Fewer rounds, not fewer triples.** The ripple comparison fits 37% more scenarios into the same triples, but its 125 rounds take
+2.5 s at 20 ms. `mpc-sign-test.md` has the options in between.
+
+## A warning from the losers
+
+The two slow circuits saturated VM C's processors, and then did not degrade gracefully: up to 2.4 leases per job and 38% on time.
+Leases expired while their groups were only slow, and the repeated work slowed them further. Workers on their own machines did not
+do this at 1.2 to 3 times their capacity (at most 1.0000 leases per job), because a saturated worker there serves running jobs first.
