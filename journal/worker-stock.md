@@ -48,6 +48,9 @@ On real processes, 4 groups at 25 jobs/s each for 5 minutes (735e963), with ever
 | One member of each group dead, 2% of workers pausing each minute | 0.999 | 25, 152 ms |
 | 20% of workers pausing each minute, for 50 ms to 30 s | | 26, 144 ms |
 
+With members exchanging their shares (a3b94f9), a random dead member in each group gave p99 62 ms and the pauses 64 ms, again with
+every job on time. The host was less loaded during those runs, so the gain is not the change's alone.
+
 Discards were 0.3% to 0.5% of the triples needed in the first version's runs with a dead member or pauses.
 
 ## The committee
