@@ -43,7 +43,8 @@ each directory. In all 113 cases the replica came back and denied no job; in two
 - The first review of the merged round 0 (`c82d70a`) concluded that it was safe, because round 0 is linear. That was wrong: it
   considered one king, and not what members send in round 1. No black-box check can see this bug.
 - The audit first kept two replicas paused until its reads ended. In one run the new leader then found a corrupt file and
-  restarted, and correctly waited for a majority that the checker withheld. Pauses now end after 5 s.
+  restarted, and correctly waited for a majority that the checker withheld. Ending every pause after 5 s (`cecb240`) was
+  weaker: it excused any stall with two replicas paused. Pauses now end early only if a replica has restarted.
 - The first schedule restarted replicas so often that none took a snapshot, so it corrupted only empty stores. Restarts now
   begin after 30 s.
 - A random file and a random damage rarely hit the one pair that matters. The missing index was found by reading. The deadlock
@@ -52,6 +53,30 @@ each directory. In all 113 cases the replica came back and denied no job; in two
 - Elections prefer the highest index, so the audit usually sees three or four of the five replicas as leader.
 - The checker deletes an agent's `query-budget/` one second after a start with a corrupt file, as the agent's log advises. That is an
   operator's action, not a recovery by the service.
+
+## Second reading
+
+Another model, which had written none of the code or the checker, read the all-to-all openings (`d19e1e6`) against inconsistent
+shares, two colluding kings and arbitrary loss and delay. It found no leak. The argument is by reading only:
+
+- Round 0 is opened from five fitting consistency shares, from three answers under the king's polynomial, or from a member's own
+  shares and two peers' under its polynomial. The last two need three acceptances. A member accepts once, and has no blocks after
+  losing its session, so the polynomial is unique.
+- The challenge is drawn after sealing, so the members on that polynomial hold consistent inputs, and any three open the same values.
+- The evaluator refuses the verdict's shares until it has applied a validity of zero, whoever opened it.
+- The king reconstructs the verdict. A signer checks only that its polynomial passes through the signer's own share.
+
+It also read the commits up to `d69d020` that changed a fault test's limits, timing or workload.
+
+| Commit | Change | Judgement |
+|---|---|---|
+| `c82d70a` | `coordinator_takes_over_from_a_stalled_king`: 200 to 250 ms, and the pause 1 ms earlier | Weaker. The former limit fails at 207 ms, since the second king waits for the 200 ms suspicion. |
+| `c82d70a` | No dropout in round 0 | Weaker once `20cdb27` brought the acceptance round back |
+| `671a762` | The burst's capacity is the goodput of the first overloaded step | A collapse under overload lowers the target |
+| `cecb240` | The audit's pauses end after 5 s | Weaker, and replaced |
+| `a515f85` | Round 0 may differ between polynomials | Weaker, and reverted by `a19321d` |
+| `eefef64` | The worker tests' deadline goes from 3 s to 60 s | Their latency limits stay, and `dropouts.rs` still passes with 3 s |
+| `fbad0ef` to `671a762` | `deadline_race`: slow disks instead of paused workers, with tuned delays and a lower rate | The targets are unchanged |
 
 ## Runs
 

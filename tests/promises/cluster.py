@@ -29,6 +29,7 @@ class Process:
         self.log_file = Path(entry["log_file"])
         self.admin_url: str = entry["admin_url"]
         self.should_run = True
+        self.restart_count = 0
         self._command: list[str] = entry["command"]
         self._pidfd = os.pidfd_open(entry["pid"])
         self._child: subprocess.Popen[bytes] | None = None
@@ -53,6 +54,11 @@ class Process:
             )
         self._pidfd = os.pidfd_open(self._child.pid)
         self.should_run = True
+        self.restart_count += 1
+
+
+def count_restarts(processes: Iterable[Process]) -> int:
+    return sum(process.restart_count for process in processes)
 
 
 async def stop_processes(

@@ -13,7 +13,7 @@ import aiohttp
 from aiohttp import web
 
 from .clients import Clients
-from .cluster import Cluster, Process, start_cluster, stop_processes
+from .cluster import Cluster, Process, count_restarts, start_cluster, stop_processes
 from .faults import FaultInjector
 from .leaks import build_patterns
 from .record import Record
@@ -25,7 +25,6 @@ BANK_COUNT = 6
 BURST_COUNT = 400
 CALLBACK_TIMEOUT_SECONDS = 60
 MAX_AUDIT_ROUND_COUNT = 8
-MAX_AUDIT_PAUSE_SECONDS = 5
 AUDITED_JOB_COUNT = 100
 
 
@@ -198,10 +197,12 @@ class Run:
             paused = audited[-1:] + self._random.sample(audited[:-1], min(1, len(audited[:-1])))
             for replica in paused:
                 replica.send_signal(signal.SIGSTOP)
+            restart_count = count_restarts(replicas)
             reading = asyncio.create_task(self._read_history())
-            # A leader that finds a corrupt file restarts, and then needs the paused replicas.
-            await asyncio.wait([reading], timeout=MAX_AUDIT_PAUSE_SECONDS)
-            leader = await self._cluster.find_leader()
+            # A replica that finds a corrupt file restarts, and then needs the paused replicas.
+            while not reading.done() and count_restarts(replicas) == restart_count:
+                await asyncio.wait([reading], timeout=0.1)
+            leader = await self._cluster.find_leader() if reading.done() else None
             for replica in paused:
                 replica.send_signal(signal.SIGCONT)
             await reading
