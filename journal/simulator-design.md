@@ -51,3 +51,10 @@ is leased again. I did not measure them separately.
 `reused-triple-offset` (a worker ignores the offset of a correct range) leaves every lease and every verdict right, so no
 check of ranges can see it. It is caught from the values: two inputs under one mask differ by less than 2^34, which two
 independent pairs of field elements do with probability 2^-52.
+
+## Long runs
+
+| Commit | Seeds | Failures |
+|---|---|---|
+| d4664a1 (a king opens every round) | The first 8,000 or so; the run was ended when the protocol changed | 0 |
+| 1f533b6 (all-to-all openings) | 1,050 to 2,549: 100,819 successes, 17,026 signed failures, 4,435 expiries, 41 million messages | 0 |
