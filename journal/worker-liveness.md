@@ -12,6 +12,13 @@ clock, which counts at most 20 ms of any late wake-up. With that limit removed, 
 four peers on wake-up; with it, none. The first version of the test passed either way, because its scheduler delivered the waiting
 heartbeats before the timer.
 
+Lease renewal was on that clock too, which was wrong: the ledger's clock does not stop, so a starved coordinator renewed less often
+just when its jobs were slowest. It now uses monotonic time.
+
+A king that replaced a paused king waited for that member's consistency share until it was suspected: 207 ms for the job, against
+a test limit of 200. The limit was first raised, which was the wrong fix. A king no longer waits for a member that has already been
+silent for the consistency timeout, and the limit is 200 again.
+
 A peer that returns within 500 ms of falling silent raises the timeout by 100 ms, up to 500 ms, for 10 s. That has a cost: when
 members pause for 400 ms in every second, the group learns to wait those pauses out, and p99 reaches 430 to 480 ms in the model.
 

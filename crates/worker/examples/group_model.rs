@@ -62,6 +62,8 @@ fn main() -> Result<(), PolicyError> {
     );
     let delay = Duration::from_secs_f64(arguments.round_trip_ms / 2e3);
     world.delay = delay..=delay;
+    // Nothing refuses an overload here, so jobs queue for long.
+    world.job_timeout_ms = 60_000;
     world.cost_model = Some(CostModel {
         write_cost: Duration::from_secs_f64(arguments.write_us / 2e6),
         byte_nanoseconds: arguments.byte_ns / 2.0,

@@ -59,6 +59,18 @@ impl RunningClock {
         has_fired
     }
 
+    /// Like [`Self::check_interval`], but `next_time` is monotonic time, for a peer whose timeout does not stop.
+    pub(crate) fn check_monotonic_interval(
+        &mut self,
+        next_time: &mut Duration,
+        interval: Duration,
+    ) -> bool {
+        let mut running_time = next_time.saturating_sub(self.offset);
+        let has_fired = self.check_interval(&mut running_time, interval);
+        *next_time = running_time + self.offset;
+        has_fired
+    }
+
     pub(crate) fn get_monotonic_now(&self) -> Duration {
         self.now + self.offset
     }

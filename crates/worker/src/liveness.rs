@@ -51,6 +51,18 @@ impl Liveness {
         self.live_members
     }
 
+    /// Returns the live members that are worth waiting for: their next heartbeat is not already
+    /// overdue by the consistency timeout.
+    pub(crate) fn get_responsive_members(&self, context: &Context) -> MemberSet {
+        self.live_members.filter(|member| {
+            let peer = &self.peers[usize::from(member)];
+            let interval = Duration::from_millis(peer.heartbeat.interval_ms.into());
+            member == context.id.member
+                || context.get_now()
+                    <= peer.heard_time + interval + context.config.consistency_timeout
+        })
+    }
+
     /// Returns the live members that are not shutting down.
     pub(crate) fn get_staying_members(&self) -> MemberSet {
         self.live_members

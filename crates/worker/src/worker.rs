@@ -364,15 +364,12 @@ impl Worker {
         self.update_own_state();
         self.election.advance(&mut self.context, &self.liveness);
         if let Some(key) = self.keys.get_key_share() {
-            let (live_members, coordinator) = (
-                self.liveness.get_live_members(),
-                self.election.get_leadership().member,
-            );
+            let coordinator = self.election.get_leadership().member;
             self.king.advance(
                 &mut self.context,
                 &mut self.participant,
                 key,
-                live_members,
+                &self.liveness,
                 coordinator,
             );
         }

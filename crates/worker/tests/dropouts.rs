@@ -69,6 +69,39 @@ fn standbys_replace_both_active_members_in_any_round() {
 }
 
 #[test]
+fn standby_replaces_a_member_that_stalls_in_the_acceptance_round() {
+    let mut world = World::start(14, 2);
+    world.kill_worker(world.get_follower(1));
+    world.run_for(to_duration(500));
+    let (king, mut silent_member) = (world.get_coordinator(), None);
+    world.filter = Box::new(move |sender, _, message| match message {
+        Message::Answer(_, Answer::Shares(shares)) | Message::PeerShares(_, shares)
+            if sender != king =>
+        {
+            assert!(silent_member.is_some() || shares.round == 0);
+            *silent_member.get_or_insert(sender) != sender
+        }
+        _ => true,
+    });
+    let job = world.build_job();
+    world.submit_job(job);
+    world.assert_no_double_work(50);
+    assert!(world.get_status(king).counters.round_timeout_count > 0);
+}
+
+#[test]
+fn starved_coordinator_reports_at_every_wake_up() {
+    let mut world = World::start(15, 1);
+    let coordinator = world.get_coordinator();
+    for _ in 0..10 {
+        let report_count = world.ledger.report_count;
+        world.pause_worker(coordinator, to_duration(160));
+        world.run_for(to_duration(162));
+        assert!(world.ledger.report_count > report_count);
+    }
+}
+
+#[test]
 fn new_coordinator_continues_the_lease_on_the_same_triples() {
     for delay_ms in 1..=10 {
         let mut world = World::start(delay_ms, 1);
@@ -92,10 +125,9 @@ fn coordinator_takes_over_from_a_stalled_king() {
         let job = world.build_job();
         world.submit_job(job);
     }
-    world.run_for(to_duration(3));
+    world.run_for(to_duration(4));
     world.pause_worker(world.get_follower(1), to_duration(1000));
-    // The second king waits for the paused member's consistency share until it is suspected.
-    world.assert_no_double_work(250);
+    world.assert_no_double_work(200);
     assert_eq!(
         world
             .get_status(world.get_coordinator())
@@ -258,13 +290,13 @@ fn group_recovers_from_a_ledger_that_forgot_terms_and_leases() {
 fn signers_with_a_late_clock_are_replaced() {
     let mut world = World::start(9, 1);
     for offset in [0, 1] {
-        world.get_node(world.get_follower(offset)).wall_offset_ms = 100_000;
+        world.get_node(world.get_follower(offset)).wall_offset_ms = 10_000;
     }
     world.run_load(to_duration(1000));
     // A request that overtakes the previous attempt gets a used commitment, which costs one timeout.
     world.assert_no_double_work(60);
 
-    world.get_node(world.get_follower(2)).wall_offset_ms = 100_000;
+    world.get_node(world.get_follower(2)).wall_offset_ms = 10_000;
     let result_count = world.ledger.results.len();
     world.run_load(to_duration(400));
     assert_eq!(world.ledger.results.len(), result_count);

@@ -37,6 +37,7 @@ pub(crate) struct Coordinator {
     /// The first and the newest poll of this term.
     polls: Option<(LedgerCall, LedgerCall)>,
     next_poll_time: Duration,
+    /// In monotonic time, since leases expire while this process is starved.
     next_renewal_time: Duration,
     next_record_time: Duration,
     ledger_response_time: Duration,
@@ -56,7 +57,7 @@ impl Coordinator {
             unpolled_leases: Vec::new(),
             polls: None,
             next_poll_time: now,
-            next_renewal_time: now,
+            next_renewal_time: Duration::ZERO,
             next_record_time: now + RECORD_INTERVAL,
             ledger_response_time: now,
             report_sequence: 0,
@@ -234,7 +235,7 @@ impl Coordinator {
     fn send_report(&mut self, context: &mut Context, liveness: &Liveness, offer: Offer) {
         let is_periodic = context
             .clock
-            .check_interval(&mut self.next_renewal_time, context.config.renewal_interval);
+            .check_monotonic_interval(&mut self.next_renewal_time, context.config.renewal_interval);
         if !is_periodic
             && !self.leases.has_unreported_conclusion()
             && !self.is_offer_urgent(context, &offer)

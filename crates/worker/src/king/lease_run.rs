@@ -91,6 +91,8 @@ pub(super) struct Environment<'a> {
     pub(super) round_timeout: &'a mut AdaptiveTimeout,
     pub(super) key: &'a KeyShare,
     pub(super) live_members: MemberSet,
+    /// The live members whose consistency shares are awaited.
+    pub(super) responsive_members: MemberSet,
 }
 
 impl LeaseRun {
@@ -322,7 +324,8 @@ impl LeaseRun {
     /// round 1 under both would reveal a mask. So three members must first accept this polynomial.
     fn start_evaluation(&mut self, environment: &mut Environment, polynomial: Polynomial) {
         let capable_members = self.select_capable();
-        let can_get_all = (self.select_pending() & environment.live_members) | capable_members
+        let can_get_all = (self.select_pending() & environment.responsive_members)
+            | capable_members
             == MemberSet::ALL
             && self.timeout_count == 0
             && environment.context.get_now() < self.retry_time;
@@ -349,12 +352,12 @@ impl LeaseRun {
     fn wait_for_consistency(&self, environment: &mut Environment) -> bool {
         let Environment {
             context,
-            live_members,
+            responsive_members,
             ..
         } = environment;
         self.answers.shares[0].1.is_output
             && !self.are_inputs_final
-            && !(self.select_pending() & *live_members).is_empty()
+            && !(self.select_pending() & *responsive_members).is_empty()
             && !context
                 .clock
                 .check_timer(self.start_time + context.config.consistency_timeout)
@@ -407,7 +410,7 @@ impl LeaseRun {
         (self.asked_members, self.answers, self.timeout_count) = Default::default();
         let can_exchange = self.phase != Phase::Rejecting
             && members.contains(environment.context.id.member)
-            && (self.select_pending() & environment.live_members).is_empty();
+            && (self.select_pending() & environment.responsive_members).is_empty();
         self.are_inputs_final |= can_exchange;
         self.send_step(
             environment,

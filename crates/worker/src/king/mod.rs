@@ -10,9 +10,10 @@ use bulwark_signing::KeyShare;
 
 use self::lease_run::{Environment, LeaseRun};
 use crate::{
-    MemberSet, Message, WorkerConfig,
+    Message, WorkerConfig,
     adaptive_timeout::AdaptiveTimeout,
     context::Context,
+    liveness::Liveness,
     message::{Answer, Conclusion, Retention},
     participant::{MAX_SESSION_COUNT, Participant},
 };
@@ -82,15 +83,16 @@ impl King {
         context: &mut Context,
         participant: &mut Participant,
         key: &KeyShare,
-        live_members: MemberSet,
+        liveness: &Liveness,
         coordinator: u8,
     ) {
         let mut environment = Environment {
+            responsive_members: liveness.get_responsive_members(context),
             context,
             participant,
             round_timeout: &mut self.round_timeout,
             key,
-            live_members,
+            live_members: liveness.get_live_members(),
         };
         for lease in self.new_leases.drain(..) {
             self.runs

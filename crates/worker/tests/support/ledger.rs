@@ -40,6 +40,7 @@ pub struct Ledger {
     pub results: BTreeMap<JobId, (SignedResult, Duration)>,
     pub releases: Vec<ReleaseReason>,
     pub lease_count: u64,
+    pub report_count: u64,
     pub responses: Vec<(WorkerId, LedgerCall, GroupResponse)>,
     polls: Vec<Poll>,
 }
@@ -113,6 +114,7 @@ impl Ledger {
                     .for_each(|entry| entry.1 = now + LEASE_DURATION);
             }
             GroupRequest::Report(report) => {
+                self.report_count += 1;
                 let response = self.apply_report(now, caller.group, report);
                 return self.responses.push((caller, call, response));
             }

@@ -72,6 +72,7 @@ pub struct World {
     pub ledger: Ledger,
     pub filter: Filter,
     pub delay: RangeInclusive<Duration>,
+    pub job_timeout_ms: u64,
     pub cost_model: Option<CostModel>,
     /// Each job with its submission time and its expected `exposure_ok`.
     pub jobs: Vec<(JobHeader, Duration, bool)>,
@@ -108,6 +109,7 @@ impl World {
             ledger: Ledger::default(),
             filter: Box::new(|_, _, _| true),
             delay: Duration::from_micros(200)..=Duration::from_micros(900),
+            job_timeout_ms: 3000,
             cost_model: None,
             jobs: Vec::new(),
             events: BTreeMap::new(),
@@ -183,7 +185,7 @@ impl World {
 
     /// Seals a job whose balance is exactly at the exposure limit, or one cent above it.
     pub fn build_job(&mut self) -> Job {
-        let deadline = WALL_ORIGIN.add_ms(self.now.as_millis() as u64 + 60_000);
+        let deadline = WALL_ORIGIN.add_ms(self.now.as_millis() as u64 + self.job_timeout_ms);
         let header = self.cluster.build_header(
             JobId(self.rng.random()),
             &self.policy,
