@@ -56,11 +56,11 @@ impl Default for WorkerConfig {
             king_rotation_rate: 40.0,
             consistency_timeout: Duration::from_millis(100),
             max_lease_count: 32,
-            // A multiple of 176 packs best. `journal/worker-stock.md` compares sizes.
-            batch_block_count: 528,
+            // A multiple of 176 packs best. `journal/scale-400-machines.md` compares sizes.
+            batch_block_count: 1408,
             // 64 jobs of the default policy, or 28 MB per member.
             pool_block_count: 20_000,
-            max_running_batch_count: 12,
+            max_running_batch_count: 5,
             batch_timeout: Duration::from_millis(400),
             readmission_delay: Duration::from_secs(1),
             max_guest_duty_count: 2,
