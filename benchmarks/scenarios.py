@@ -214,7 +214,7 @@ def build_deadline_race(options):
     """Slows the replicas' disks, so that a job takes about the 100 ms until its cut-off."""
     duration = 16 if options.short else 60
     faults = [
-        build_fault(second, "disk_delay", name, 1, delay_ms=(4, 6, 8)[second % 3])
+        build_fault(second, "disk_delay", name, 1, delay_ms=(6, 8, 10)[second % 3])
         for second in range(duration)
         for name in list_replicas()
     ]
@@ -232,7 +232,7 @@ def build_deadline_race(options):
     )
     targets = [near_cutoff, bound_member("expired_count", ">=", 1)]
     arguments = ["--timeout-ms", "200-210", "--read-percent", 10]
-    return Scenario(duration, targets, faults, arguments, rate=150 * options.groups)
+    return Scenario(duration, targets, faults, arguments, rate=225 * options.groups)
 
 
 def build_leader_faults(action):

@@ -25,15 +25,21 @@ resume a process that another still holds, and a restart would lose its clock of
 The shortest timeout, 200 ms, leaves 100 ms until the cut-off, and a job takes about 30 ms. The aim was hundreds of successes each
 second in the last 50 ms.
 
-| Attempt (4 groups, 16 s) | Successes near the cut-off per second | Expired |
+| Attempt (4 groups; 16 s unless stated) | Successes near the cut-off per second | Expired |
 |---|---|---|
 | Pause three members of each group for 120 of every 200 ms, 1,000 jobs/s (in 7d218f2) | 53 | 4,543 |
 | `fsync` 15 ms slower on all replicas, 500 jobs/s, development build | 24 | 7,167 |
 | 6, 8 and 10 ms in turn, 500 jobs/s | 158 | 5,317 |
 | 3, 5 and 7 ms in turn, 500 jobs/s | 170 | 482 |
+| 4, 6 and 8 ms, 600 jobs/s, 60 s, saturated machine | 212 | 18,841 |
+| The same for 16 s, beside two other clusters, with all-to-all openings | 87 | 6,041 |
+| The same for 60 s, on a quieter machine | 93 | 778 |
+| The same at 900 jobs/s | 176 | 1,114 |
+| 6, 8 and 10 ms, 900 jobs/s, 60 s | 378 | 18,058 |
 
 Pausing workers was the wrong guess: it also stops triple generation, so two thirds of the jobs were refused. A slow disk delays
-only the commits, including the one that certifies a result, which is where the race is. The scenario now uses 4, 6 and 8 ms at 600 jobs/s.
+only the commits, including the one that certifies a result, which is where the race is. The scenario uses the last row. It is tuned to this
+machine, since jobs can miss the window on either side; a delay that follows the measured latency would not be. No attempt had a violation.
 
 ## Too few pauses
 
