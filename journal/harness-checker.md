@@ -50,3 +50,10 @@ draws the income from the borrower's debts instead of independently.
   every job of the last 3 s is on time, and the agent reopens its store.
 - **The audit's own submissions counted as latency.** One run reported a write outage of 87 s: the time from a job's arrival to the
   202 that the audit got for it. Those jobs still count as misses, but no longer give a latency sample.
+
+## The deadline race depends on the machine
+
+The scenario needs jobs that take about as long as the time to their cut-off, so its disk delays and rate were retuned four times
+(250, then 150, then 225 jobs/s per group), and its worker pauses were removed. Its targets never changed. Earlier settings gave 24 to
+212 successes per second near the cut-off. On an 8-core VM, which cannot carry the rate, it gave 14 and 2, with about 24,000 expiries,
+matching fee totals and no violation.

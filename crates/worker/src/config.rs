@@ -2,6 +2,8 @@
 
 use std::{ops::RangeInclusive, time::Duration};
 
+use bulwark_mpc::preprocessing::DEFAULT_BATCH_BLOCK_COUNT;
+
 /// The tunable parameters of a worker. The members of a group need not agree on them.
 #[derive(Debug, Clone)]
 pub struct WorkerConfig {
@@ -56,8 +58,7 @@ impl Default for WorkerConfig {
             king_rotation_rate: 40.0,
             consistency_timeout: Duration::from_millis(100),
             max_lease_count: 32,
-            // A multiple of 176 packs best. `journal/scale-400-machines.md` compares sizes.
-            batch_block_count: 1408,
+            batch_block_count: DEFAULT_BATCH_BLOCK_COUNT as u32,
             // 64 jobs of the default policy, or 28 MB per member.
             pool_block_count: 20_000,
             max_running_batch_count: 5,

@@ -25,9 +25,9 @@ pub const SEAT_COUNT: usize = 5;
 /// The number of triples in a block: each is one interactive multiplication of two sharings.
 pub const BLOCK_TRIPLE_COUNT: u64 = 165;
 
-/// The default batch size: 1,056 blocks. `journal/mpc-generation.md` compares others. Multiples of
-/// 176 pack into the fewest bytes.
-pub const DEFAULT_BATCH_BLOCK_COUNT: usize = 6 * packing::GROUP_LENGTH;
+/// The default batch size: 1,408 blocks. `journal/scale-400-machines.md` compares others. Multiples
+/// of 176 pack into the fewest bytes.
+pub const DEFAULT_BATCH_BLOCK_COUNT: usize = 8 * packing::GROUP_LENGTH;
 
 /// The largest batch size. It keeps every message below 4 MiB.
 pub const MAX_BATCH_BLOCK_COUNT: usize = 4096;
