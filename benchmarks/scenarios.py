@@ -168,14 +168,17 @@ def build_rolling_restart(options):
 
 
 def measure_capacity(options):
-    """Doubles the rate until a tenth of the jobs miss, and returns the goodput with no stock."""
+    """Doubles the rate until a tenth of the jobs miss, and returns the best sustained goodput."""
+    capacity = 0.0
     for doubling_count in itertools.count():
         scenario = Scenario(12, [], rate=125 * options.groups * 2**doubling_count)
         report = run_bench(scenario, options.output_directory / "capacity", options)
         if report is None or report["violation_count"] > 0:
             sys.exit("the capacity run failed")
+        goodput = mean(second["on_time_count"] for second in report["per_second"][4:])
+        capacity = max(capacity, goodput)
         if report["on_time_fraction"] < 0.9:
-            return mean(second["on_time_count"] for second in report["per_second"][4:])
+            return capacity
 
 
 def build_burst(options):
