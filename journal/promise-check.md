@@ -66,19 +66,19 @@ shares, two colluding kings and arbitrary loss and delay. It found no leak. The 
 - The evaluator refuses the verdict's shares until it has applied a validity of zero, whoever opened it.
 - The king reconstructs the verdict. A signer checks only that its polynomial passes through the signer's own share.
 
-It also read the commits up to `d69d020` that changed a fault test's limits, timing or workload.
+It also read the commits up to `84251f8` that changed a fault test's limits, timing or workload.
 
 | Commit | Change | Judgement |
 |---|---|---|
-| `c82d70a` | `coordinator_takes_over_from_a_stalled_king`: 200 to 250 ms, and the pause 1 ms earlier | Weaker. The former limit fails at 207 ms, since the second king waits for the 200 ms suspicion. |
-| `c82d70a` | No dropout in round 0 | Weaker once `20cdb27` brought the acceptance round back |
-| `671a762` | The burst's capacity is the goodput of the first overloaded step | A collapse under overload lowers the target |
+| `c82d70a` | `coordinator_takes_over_from_a_stalled_king`: 200 to 250 ms, and the pause 1 ms earlier | Weaker. The former limit fails at 207 ms, since the second king waits for the 200 ms suspicion. `f26c0fc` fixed the king and restored the test. |
+| `c82d70a` | No dropout in round 0 | Weaker once `20cdb27` brought the acceptance round back. `f26c0fc` added a test. |
+| `671a762` | The burst's capacity is the goodput of the first overloaded step | A collapse under overload lowered the target. `84251f8` takes the best step. |
 | `cecb240` | The audit's pauses end after 5 s | Weaker, and replaced |
 | `a515f85` | Round 0 may differ between polynomials | Weaker, and reverted by `a19321d` |
-| `eefef64` | The worker tests' deadline goes from 3 s to 60 s | Their latency limits stay, and `dropouts.rs` still passes with 3 s |
-| `fbad0ef` to `671a762` | `deadline_race`: slow disks instead of paused workers, with tuned delays and a lower rate | The targets are unchanged |
+| `eefef64` | The worker tests' deadline goes from 3 s to 60 s | Their latency limits stay, and `dropouts.rs` still passed with 3 s, which `f26c0fc` restored |
+| `fbad0ef` to `e2c43a9` | `deadline_race`: slow disks instead of paused workers, with delays and a rate that were tuned five times | The targets are unchanged |
 
-## Runs
+## Runs on a loaded machine
 
 All runs lasted 90 s at 20 checks per second, on 32 cores shared with other work. The load average never fell to the number of
 cores, so **no run judged P8's 99%**. A phase in which no job is on time fails at any load. These are the runs after the ledger's fixes.
@@ -97,3 +97,23 @@ cores, so **no run judged P8's 99%**. A phase in which no job is on time fails a
 None of them broke another promise or gave a wrong verdict. Two earlier runs, at a load average of about 190, failed P8 in the
 same way. In one of them, members kept suspecting each other and ending epochs, while admission still accepted jobs that then expired.
 CPU starvation is the likely cause of these misses and of the late bursts, but only a run on an idle machine can show that.
+
+## Runs on an idle machine
+
+Commit `84251f8`, release build, with the stricter audit. Seeds 1 and 3, which had failed P8 above, ran once each, side by side,
+for 90 s at 20 checks per second. The load average stayed below 4 on 32 cores, so P8's 99% was judged. Both passed every check.
+
+| | Seed 1 | Seed 3 |
+|---|---|---|
+| Requests, callbacks, fault events | 8,689, 2,851, 112 | 8,845, 2,848, 106 |
+| Jobs: succeeded, failed, expired | 2,081, 26, 22 | 2,113, 35, 20 |
+| On time of offered, `one_down` | 348 of 348 | 345 of 345 |
+| The same, `two_down` | 88 of 88 | 89 of 89 |
+| The same, `recovered` | 83 of 83 | 96 of 96 |
+| The same, `burst` | 400 of 400 | 400 of 400 |
+| On time of admitted, `elections` (not judged) | 253 of 256 | 253 of 256 |
+| The same, `random_faults` (not judged) | 813 of 827 | 856 of 869 |
+| Replicas that led during the audit | 4 | 4 |
+
+The code changed between the two sets of runs too, so they do not isolate the effect of the load. The burst was admitted in full,
+so on an idle machine it does not test refusal under overload; the `burst` scenario of `benchmarks/scenarios.py` does.
