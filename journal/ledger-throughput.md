@@ -34,3 +34,20 @@ gain there; the runs were not alternated. Where CPU matters more than 10 ms, rai
 
 With 4,096 jobs in flight and the machine at a load average near 250, the shard changed leader about every two seconds for a minute. Each change makes
 every client send its 5 KB again. Whether CPU starvation alone kept this going, or the retries did, was not separated.
+
+## On quieter machines
+
+The figures above came from a saturated host. Once it was mostly free, the same code did 17,300 to 17,700 jobs/s with 2,048 jobs in flight, and
+17,200 to 20,200 with 4,096, without a refusal. So the earlier bound was mostly starvation.
+
+On an idle 8-core VM, 10 million retained jobs against 1 million gave 21% less throughput (medians 10,377 against 13,203), a 28% longer restart
+(0.60 against 0.47 s) and the same memory. That misses the 20% target on two of three counts. The first phase after the prefill is the worst
+(7,611), which suggests cold caches or unfinished compaction; it was not profiled.
+
+The earlier runs, at a load average of 120 to 550, with the stores on tmpfs:
+
+| | 1 million | 10 million |
+|---|---|---|
+| CPU-ms per job | 0.37, 0.30, 0.35 | 0.68, 0.38, 0.42 |
+| Jobs/s | 2,829 to 4,680 | 1,376 to 2,129 |
+| Restart | 0.66, 0.52, 0.49 s | 2.72, 0.80, 0.79 s |

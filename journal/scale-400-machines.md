@@ -71,3 +71,7 @@ the groups' service rate and ignores commit latency; that is the next thing to f
 
 On the baseline, with 100 jobs/s running: unsynced writes were dropped on the leader, then on three replicas, then on all five. All 6,162
 acknowledged jobs reached one terminal state (48 expired during the outages), and the fee totals matched.
+
+The same on e99bcfb with 400 workers at 1,000 jobs/s, on one replica, on three of one shard and then on all 20: all 47,554 acknowledged jobs
+reached one terminal state (326 expired, 993 callbacks came late), with no violation. The longest write outage was 4.3 s, of which the
+replicas were off for 3.

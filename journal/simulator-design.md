@@ -58,3 +58,7 @@ independent pairs of field elements do with probability 2^-52.
 |---|---|---|
 | d4664a1 (a king opens every round) | The first 8,000 or so; the run was ended when the protocol changed | 0 |
 | 1f533b6 (all-to-all openings) | 1,050 to 2,549: 100,819 successes, 17,026 signed failures, 4,435 expiries, 41 million messages | 0 |
+
+## Full runs
+
+Seeds 0 to 9,999 passed on e99bcfb, in the release profile, 25 on each of 400 machines. Seeds 0 to 3,999 had passed on 9ea71d2.

@@ -41,7 +41,8 @@ about 10 ms of p99 there, within the noise: a standby joins after one 20 ms roun
 
 **All-to-all openings.** We guessed wrong here. With generic triples, all-to-all sends 2.5 times the bytes of a king, so we started
 with a king. But our circuit opens only 6,387 values per job, so all-to-all adds 3% to the bytes while it removes a third of the
-hops: 15% lower median between machines, 17% at 20 ms, and 7% more capacity, since the king no longer relays. It became the default
+hops: 15% lower median between machines, 17% at 20 ms, and 7% more capacity, probably since the king no longer relays. The worker's
+cost model predicts 5% less capacity instead, and we have no run at 400 machines that isolates the change. It became the default
 in d19e1e6. The king remains for the start, stalls and signing.
 
 **Signing per job, with piggybacked commitments.** Batching saves no curve operation, since each job still needs its own signature,
@@ -56,5 +57,6 @@ commitment round: 41 ms at 20 ms, and nothing measurable at 2 ms.
 ## A warning from the losers
 
 The two slow circuits saturated VM C's processors, and then did not degrade gracefully: up to 2.4 leases per job and 38% on time.
-Leases expired while their groups were only slow, and the repeated work slowed them further. Workers on their own machines did not
-do this at 1.2 to 3 times their capacity (at most 1.0000 leases per job), because a saturated worker there serves running jobs first.
+Leases were lost while their groups were only slow, and the repeated work slowed them further. Workers on their own machines did not
+do this at 1.2 to 3 times their capacity (1.0000 leases per job). One cause is fixed in f26c0fc: renewals ran on a clock that stops while
+a process is starved. A saturated 32-core machine still showed 1.03 leases per job afterwards.

@@ -57,3 +57,7 @@ Discards were 0.3% to 0.5% of the triples needed in the first version's runs wit
 
 Taking the members that the coordinator hears is not enough: one broken link between two others stalls every batch, and its test
 runs dry. The committee is the largest set whose members all hear each other, found among the 32 subsets.
+
+## Batch size at scale
+
+The batch size chosen above cost 15% of capacity on 400 real machines, and is now 1,408 blocks; see `scale-400-machines.md`.
