@@ -44,7 +44,8 @@ each directory. In all 113 cases the replica came back and denied no job; in two
   considered one king, and not what members send in round 1. No black-box check can see this bug.
 - The audit first kept two replicas paused until its reads ended. In one run the new leader then found a corrupt file and
   restarted, and correctly waited for a majority that the checker withheld. Ending every pause after 5 s (`cecb240`) was
-  weaker: it excused any stall with two replicas paused. Pauses now end early only if a replica has restarted.
+  weaker: it excused any stall with two replicas paused. Pauses now end early only if a replica has restarted (`23b37ef`), which a
+  reader who had not written it found stricter.
 - The first schedule restarted replicas so often that none took a snapshot, so it corrupted only empty stores. Restarts now
   begin after 30 s.
 - A random file and a random damage rarely hit the one pair that matters. The missing index was found by reading. The deadlock
