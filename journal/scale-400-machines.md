@@ -59,8 +59,8 @@ with its defaults, and 7.1 and 7.4 with the longer delay, so no option is set.
 
 ## The whole consortium on one machine
 
-With 12 groups on 8 fast cores a job costs 11.5 CPU-ms in all. With 80 groups on 32 cores it costs 20 or more, and the machine carries about
-1,400 jobs/s, not 2,000. The profile is flat: the kernel has 24%, `memmove` and `memset` 7%, Curve25519 about 10%, AES 8%. We suspect cache
+With 12 groups on 8 fast cores a job costs 11.5 CPU-ms in all. With 80 groups on 32 cores it costs 20 to 27, and the machine carries 1,000 to
+1,400 jobs/s depending on the host, not 2,000 (`one-machine.md`). The profile is flat: the kernel has 24%, `memmove` and `memset` 7%, Curve25519 about 10%, AES 8%. We suspect cache
 and memory bandwidth, since 400 workers share one 32 MB L3 cache, but did not confirm it with counters.
 
 Near that limit the ledger's leader starves too, and admitted jobs expire. Running the workers at nice 10 cut the longest write outage
