@@ -109,3 +109,15 @@ The first run had the most steal (66 s) and the slowest start. Its extra connect
 | `python -m tests.promises` | Passed: 2,114 jobs, 110 fault events |
 
 The script then took the capacity from the overloaded step's last 8 s. Against that step's whole goodput of 1,105, the burst reached 97%.
+
+## Did the last two commits make overload worse?
+
+f23d7a3 had looked better than 84251f8, but on another machine. Alternating on one machine, at 80 groups and 2,000 jobs/s for 15 s:
+
+| Commit | Goodput, jobs/s | Leases per job | CPU-ms per job |
+|---|---|---|---|
+| f23d7a3 | 682, 1,074, 1,079 | 1.51, 1.18, 1.20 | 39.2, 28.4, 28.1 |
+| 56e1cf6 | 938, 938, 804 | 1.27, 1.31, 1.38 | 32.0, 31.9, 37.5 |
+
+The later commit's median is 13% lower, and inside the earlier one's range, so this does not settle it. It does show that renewing on the monotonic
+clock (f26c0fc) did not cure the repeated leases. Bytes per job rise faster than leases (4.0 to 5.1 MB, from 3.2), so stock is being discarded too.
