@@ -17,19 +17,21 @@ pub mod topology;
 pub mod verdict;
 pub mod wire;
 
+use bulwark_mpc::{loan, shamir};
+
 /// Members of a worker group, and seats of a preprocessing committee.
-pub const GROUP_SIZE: usize = 5;
+pub const GROUP_SIZE: usize = shamir::MEMBER_COUNT;
 /// Members that evaluate and sign one job.
-pub const GROUP_QUORUM: usize = 3;
+pub const GROUP_QUORUM: usize = shamir::QUORUM_SIZE;
 /// Replicas of a ledger shard.
 pub const REPLICA_COUNT: usize = 5;
 /// Most contributors that one job names.
-pub const MAX_CONTRIBUTOR_COUNT: usize = 60;
+pub const MAX_CONTRIBUTOR_COUNT: usize = loan::MAX_CONTRIBUTOR_COUNT;
 /// Most candidate groups that one job names.
 pub const MAX_CANDIDATE_COUNT: usize = 2;
 /// Most leases of one job to one candidate group. Each lease has its own verdict mask.
 pub const MAX_ATTEMPT_COUNT: usize = 3;
 /// Largest amount of money, in cents.
-pub const MAX_AMOUNT_CENTS: u64 = (1 << 34) - 1;
+pub const MAX_AMOUNT_CENTS: u64 = loan::MAX_AMOUNT;
 /// Valid values of a job's `timeout_ms`.
 pub const TIMEOUT_RANGE_MS: std::ops::RangeInclusive<u32> = 200..=60_000;
