@@ -73,20 +73,20 @@ fn main() -> Result<(), Box<dyn Error>> {
     let mut commitments = nonces
         .each_ref()
         .map(|(member, nonces)| (*member, nonces.get_commitment()));
-    time_step("decode three commitments", || {
-        SigningSession::new(message, &commitments, None)
+    time_step("start a session as a non-signer", || {
+        SigningSession::new(&keys[0], message, &commitments, None)
     })?;
-    let session = time_step("decode the two other commitments", || {
-        SigningSession::new(message, &commitments, Some(&nonces[0].1))
+    let session = time_step("start a session as a signer", || {
+        SigningSession::new(&keys[0], message, &commitments, Some(&nonces[0].1))
     })?;
     let mut shares = Vec::new();
     for (member, nonces) in nonces {
         shares.push((member, session.sign(&keys[usize::from(member)], nonces)?));
     }
-    time_step("generate nonces, decode and sign", || {
+    time_step("generate nonces, start a session and sign", || {
         let nonces = keys[0].generate_nonces(rng);
         commitments[0].1 = nonces.get_commitment();
-        SigningSession::new(message, &commitments, Some(&nonces))?.sign(&keys[0], nonces)
+        SigningSession::new(&keys[0], message, &commitments, Some(&nonces))?.sign(&keys[0], nonces)
     })?;
     let signature = time_step("aggregate", || session.aggregate(&keys[0], &shares))?;
     let public_key = keys[0].get_group_key().public_key;

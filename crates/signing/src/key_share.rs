@@ -1,12 +1,16 @@
 //! One member's share of a group key, and the format of the key file.
 
-use std::fmt;
+use std::{collections::BTreeSet, fmt};
 
 use bulwark_protocol::{ids::PublicKey, ledger_api::GroupKey, wire};
-use frost_ed25519::keys::{KeyPackage, PublicKeyPackage, VerifyingShare};
+use curve25519_dalek::Scalar;
+use frost_ed25519::{
+    Identifier,
+    keys::{KeyPackage, PublicKeyPackage, VerifyingShare},
+};
 use zeroize::Zeroizing;
 
-use crate::{SigningError, get_identifier};
+use crate::{SigningError, get_identifier, list_peers};
 
 /// The key file is this byte, the encoded shares, and the BLAKE3 hash of both.
 const KEY_FILE_VERSION: u8 = 1;
@@ -17,6 +21,8 @@ pub struct KeyShare {
     pub(crate) secret: KeyPackage,
     pub(crate) public: PublicKeyPackage,
     group_key: GroupKey,
+    /// For each set of three signers that includes this member. Each costs a scalar inversion.
+    lagrange_coefficients: Vec<(BTreeSet<Identifier>, Scalar)>,
 }
 
 impl fmt::Debug for KeyShare {
@@ -49,6 +55,7 @@ impl KeyShare {
             secret,
             public,
             group_key,
+            lagrange_coefficients: compute_lagrange_coefficients(member)?,
         })
     }
 
@@ -56,6 +63,31 @@ impl KeyShare {
     pub fn get_group_key(&self) -> &GroupKey {
         &self.group_key
     }
+
+    /// Returns `None` unless `signers` are this member and two others, in ascending order.
+    pub(crate) fn get_lagrange_coefficient<'a>(
+        &self,
+        signers: impl Iterator<Item = &'a Identifier> + Clone,
+    ) -> Option<Scalar> {
+        (self.lagrange_coefficients.iter())
+            .find(|(set, _)| set.iter().eq(signers.clone()))
+            .map(|(_, coefficient)| *coefficient)
+    }
+}
+
+fn compute_lagrange_coefficients(
+    member: u8,
+) -> Result<Vec<(BTreeSet<Identifier>, Scalar)>, SigningError> {
+    let identifier = get_identifier(member)?;
+    let mut coefficients = Vec::new();
+    for first in list_peers(member) {
+        for second in list_peers(member).filter(|&second| second > first) {
+            let signers = [identifier, get_identifier(first)?, get_identifier(second)?].into();
+            let coefficient = frost_core::compute_lagrange_coefficient(&signers, None, identifier)?;
+            coefficients.push((signers, coefficient));
+        }
+    }
+    Ok(coefficients)
 }
 
 pub(crate) fn encode_key_file(shares: &[KeyShare]) -> Result<Zeroizing<Vec<u8>>, SigningError> {

@@ -4,6 +4,7 @@
 mod generation;
 mod key_share;
 mod manager;
+mod nonces;
 mod repair;
 mod signer;
 pub mod testing;
@@ -15,7 +16,8 @@ use rand::CryptoRng;
 pub use crate::{
     key_share::KeyShare,
     manager::{KeyAction, KeyManager, KeyMessage},
-    signer::{Commitment, Nonces, SignatureShare, SigningSession},
+    nonces::{Commitment, Nonces},
+    signer::{SignatureShare, SigningSession},
 };
 
 /// A signing, key generation or repair step failed.

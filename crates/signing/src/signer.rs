@@ -1,88 +1,69 @@
-//! The two FROST rounds. Commitments travel as bytes, and each process decodes each at most once.
+//! FROST's second round and aggregation (RFC 9591, sections 5.2 and 5.3).
+//!
+//! The library's `sign` and `aggregate` each derive the group commitment, with curve-independent
+//! arithmetic. A session derives it once, with `curve25519-dalek`'s vectorized multiplication. The
+//! binding factors, the challenge and the Lagrange coefficients are the library's, and the tests
+//! compare every output with the library's.
 
 use std::collections::BTreeMap;
 
+use bulwark_protocol::keys::is_valid_signature;
 use bytes::Bytes;
-use frost_ed25519::{self as frost, SigningPackage, round1, round2};
-use rand::CryptoRng;
+use curve25519_dalek::{EdwardsPoint, Scalar, traits::VartimeMultiscalarMul};
+use frost_ed25519::{
+    self as frost, Ciphersuite, Ed25519ScalarField, Ed25519Sha512, Error, Field, Identifier,
+    SigningPackage, round2,
+};
 use serde::{Deserialize, Serialize};
 
-use crate::{FrostRng, KeyShare, SigningError, get_identifier};
-
-/// A signer's public commitment to one pair of nonces.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct Commitment {
-    hiding: [u8; 32],
-    binding: [u8; 32],
-}
-
-impl Commitment {
-    fn decode(&self) -> Result<round1::SigningCommitments, SigningError> {
-        Ok(round1::SigningCommitments::new(
-            round1::NonceCommitment::deserialize(&self.hiding)?,
-            round1::NonceCommitment::deserialize(&self.binding)?,
-        ))
-    }
-}
-
-/// One pair of secret nonces. It cannot be cloned or serialized, and signing consumes it.
-pub struct Nonces {
-    secret: round1::SigningNonces,
-    commitment: Commitment,
-}
-
-impl Nonces {
-    /// Returns the commitment to send to the aggregator.
-    pub fn get_commitment(&self) -> Commitment {
-        self.commitment
-    }
-}
+use crate::{Commitment, KeyShare, Nonces, SigningError, get_identifier};
 
 /// One signer's share of a signature.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SignatureShare([u8; 32]);
 
-fn to_array(encoding: Vec<u8>) -> [u8; 32] {
-    encoding
-        .try_into()
-        .expect("Ed25519 scalars and points have 32 bytes")
+/// One message and one set of signers with their commitments, under one group key.
+pub struct SigningSession {
+    package: SigningPackage,
+    binding_factors: BTreeMap<Identifier, Scalar>,
+    group_commitment: EdwardsPoint,
 }
-
-impl KeyShare {
-    /// Draws new nonces.
-    pub fn generate_nonces(&self, rng: &mut impl CryptoRng) -> Nonces {
-        let (secret, commitments) = round1::commit(self.secret.signing_share(), &mut FrostRng(rng));
-        let encode = |commitment: &round1::NonceCommitment| {
-            to_array(commitment.serialize().expect("a random nonce is not zero"))
-        };
-        let commitment = Commitment {
-            hiding: encode(commitments.hiding()),
-            binding: encode(commitments.binding()),
-        };
-        Nonces { secret, commitment }
-    }
-}
-
-/// One message and one set of signers with their commitments.
-pub struct SigningSession(SigningPackage);
 
 impl SigningSession {
-    /// Decodes the `commitments` of each signing member. A signer passes its `own_nonces`, which
-    /// saves decoding its own commitment.
+    /// Decodes the `commitments` of each signing member, and derives the group commitment. A signer
+    /// passes its `own_nonces`, which saves decoding its own commitment.
     pub fn new(
+        key_share: &KeyShare,
         message: &[u8],
         commitments: &[(u8, Commitment)],
         own_nonces: Option<&Nonces>,
     ) -> Result<Self, SigningError> {
         let mut decoded = BTreeMap::new();
         for (member, commitment) in commitments {
-            let commitments = match own_nonces {
-                Some(nonces) if nonces.commitment == *commitment => *nonces.secret.commitments(),
+            let points = match own_nonces {
+                Some(nonces) if nonces.get_commitment() == *commitment => nonces.points,
                 _ => commitment.decode()?,
             };
-            decoded.insert(get_identifier(*member)?, commitments);
+            decoded.insert(get_identifier(*member)?, points);
         }
-        Ok(Self(SigningPackage::new(decoded, message)))
+        let package = SigningPackage::new(decoded, message);
+        let binding_factors: BTreeMap<Identifier, Scalar> = package
+            .binding_factor_preimages(key_share.public.verifying_key(), &[])?
+            .into_iter()
+            .map(|(signer, preimage)| (signer, Ed25519Sha512::H1(&preimage)))
+            .collect();
+        let points = package.signing_commitments().values();
+        let hiding_sum: EdwardsPoint = points.clone().map(|pair| pair.hiding().value()).sum();
+        // Variable time is safe: the commitments and the binding factors are public.
+        let binding_sum = EdwardsPoint::vartime_multiscalar_mul(
+            binding_factors.values(),
+            points.map(|pair| pair.binding().value()),
+        );
+        Ok(Self {
+            package,
+            binding_factors,
+            group_commitment: hiding_sum + binding_sum,
+        })
     }
 
     /// Signs with `nonces`, whose commitment the session must list for the share's member.
@@ -91,8 +72,22 @@ impl SigningSession {
         key_share: &KeyShare,
         nonces: Nonces,
     ) -> Result<SignatureShare, SigningError> {
-        let share = round2::sign(&self.0, &nonces.secret, &key_share.secret)?;
-        Ok(SignatureShare(to_array(share.serialize())))
+        let secret = &key_share.secret;
+        if self.package.signing_commitment(secret.identifier()) != Some(nonces.points) {
+            return Err(Error::IncorrectCommitment.into());
+        }
+        let lagrange_coefficient = key_share
+            .get_lagrange_coefficient(self.binding_factors.keys())
+            .ok_or(Error::IncorrectNumberOfCommitments)?;
+        let challenge = Ed25519Sha512::challenge(
+            &self.group_commitment,
+            secret.verifying_key(),
+            self.package.message(),
+        )?;
+        let share = *nonces.hiding
+            + *nonces.binding * self.binding_factors[secret.identifier()]
+            + lagrange_coefficient * secret.signing_share().to_scalar() * challenge.to_scalar();
+        Ok(SignatureShare(share.to_bytes()))
     }
 
     /// Combines the `shares` of all signing members into a verified Ed25519 signature.
@@ -101,6 +96,25 @@ impl SigningSession {
         key_share: &KeyShare,
         shares: &[(u8, SignatureShare)],
     ) -> Result<Bytes, SigningError> {
+        let response = shares
+            .iter()
+            .map(|(_, share)| Ed25519ScalarField::deserialize(&share.0).map_err(Error::from))
+            .sum::<Result<Scalar, _>>()?;
+        let signature = frost::Signature::new(self.group_commitment, response).serialize()?;
+        let public_key = &key_share.get_group_key().public_key;
+        if !is_valid_signature(public_key, self.package.message(), &signature) {
+            self.verify_shares(key_share, shares)?;
+            return Err(Error::InvalidSignature.into());
+        }
+        Ok(signature.into())
+    }
+
+    /// Returns an error that names the signer of the first wrong share.
+    fn verify_shares(
+        &self,
+        key_share: &KeyShare,
+        shares: &[(u8, SignatureShare)],
+    ) -> Result<(), SigningError> {
         let mut decoded = BTreeMap::new();
         for (member, share) in shares {
             decoded.insert(
@@ -108,8 +122,10 @@ impl SigningSession {
                 round2::SignatureShare::deserialize(&share.0)?,
             );
         }
-        Ok(frost::aggregate(&self.0, &decoded, &key_share.public)?
-            .serialize()?
-            .into())
+        frost::aggregate(&self.package, &decoded, &key_share.public)?;
+        Ok(())
     }
 }
+
+#[cfg(test)]
+mod tests;

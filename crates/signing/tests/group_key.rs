@@ -87,10 +87,13 @@ impl TestGroup {
             .each_ref()
             .map(|(member, nonces)| (*member, nonces.get_commitment()));
         let mut shares = nonces.map(|(member, nonces)| {
-            let session = SigningSession::new(b"message", &commitments, Some(&nonces)).unwrap();
+            let session =
+                SigningSession::new(get_share(member), b"message", &commitments, Some(&nonces))
+                    .unwrap();
             (member, session.sign(get_share(member), nonces).unwrap())
         });
-        let session = SigningSession::new(b"message", &commitments, None).unwrap();
+        let session =
+            SigningSession::new(get_share(signers[0]), b"message", &commitments, None).unwrap();
         let signature = session.aggregate(get_share(signers[0]), &shares).unwrap();
         assert!(is_valid_signature(
             &self.registered_key.as_ref().unwrap().public_key,

@@ -88,7 +88,7 @@ impl Signing {
         let build_session = || {
             let message =
                 build_signing_input(&lease.job.header, lease.group, lease.attempt, &outcome);
-            SigningSession::new(message.as_bytes(), &signers.commitments, None)
+            SigningSession::new(key, message.as_bytes(), &signers.commitments, None)
         };
         let signature = (participant.take_signing_session(lease.token, outcome, &signers))
             .map_or_else(build_session, Ok)

@@ -329,7 +329,7 @@ impl Session {
             return Ok(None);
         };
         let message = build_signing_input(header, context.id.group, self.lease.attempt, &outcome);
-        let session = SigningSession::new(message.as_bytes(), &commitments, Some(&nonces))
+        let session = SigningSession::new(key, message.as_bytes(), &commitments, Some(&nonces))
             .map_err(|_| Abstention::CannotSign)?;
         let share = session
             .sign(key, nonces)
