@@ -29,7 +29,14 @@ pub struct JobHeader {
     pub candidates: Vec<GroupId>,
 }
 
-/// One bank's values, shared for each candidate, sealed to each worker and signed. Opaque to the ledger.
+impl JobHeader {
+    /// Iterates over the banks that seal an input: the submitter, then each contributor.
+    pub fn list_banks(&self) -> impl Iterator<Item = BankId> {
+        std::iter::once(self.submitter).chain(self.contributors.iter().copied())
+    }
+}
+
+/// One bank's values, shared for each candidate, and sealed to each worker. Opaque to the ledger.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SealedInput(pub Bytes);
 
@@ -81,7 +88,7 @@ pub struct Lease {
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum FailureReason {
-    /// An input's signature, encryption, commitment or sharing is wrong.
+    /// An input's authentication, encryption, commitment or sharing is wrong.
     InputInvalid,
     /// An input is not an amount from 0 to 2^34 - 1.
     InputOutOfRange,

@@ -14,6 +14,7 @@ use crate::{
 };
 
 const MASK_LABEL: &[u8] = b"bulwark v1 verdict mask";
+const SALT_LENGTH: usize = 16;
 
 /// The answer to a loan check.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -54,13 +55,31 @@ impl fmt::Debug for VerdictKey {
 /// One member's share of a mask, with the salt that hides it in the commitment.
 #[derive(Zeroize)]
 pub(crate) struct MaskShare {
-    pub(crate) salt: [u8; 16],
+    salt: [u8; SALT_LENGTH],
     pub(crate) share: Fp,
 }
 
 impl MaskShare {
+    pub(crate) const ENCODED_LENGTH: usize = SALT_LENGTH + size_of::<u64>();
+
+    /// Returns the salt, then the share in little-endian order.
+    pub(crate) fn encode(&self) -> [u8; Self::ENCODED_LENGTH] {
+        let mut bytes = [0; Self::ENCODED_LENGTH];
+        bytes[..SALT_LENGTH].copy_from_slice(&self.salt);
+        bytes[SALT_LENGTH..].copy_from_slice(&self.share.value().to_le_bytes());
+        bytes
+    }
+
+    pub(crate) fn decode(bytes: &[u8; Self::ENCODED_LENGTH]) -> Self {
+        let share = std::array::from_fn(|index| bytes[SALT_LENGTH + index]);
+        Self {
+            salt: std::array::from_fn(|index| bytes[index]),
+            share: Fp::new(u64::from_le_bytes(share)),
+        }
+    }
+
     pub(crate) fn compute_digest(&self) -> Digest {
-        compute_sha256(&[&self.salt[..], &self.share.value().to_le_bytes()].concat())
+        compute_sha256(&self.encode())
     }
 }
 

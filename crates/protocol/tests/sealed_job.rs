@@ -12,7 +12,7 @@ use bulwark_protocol::{
     ledger_api::{JobRecord, JobState},
     policy::{Policy, PolicyFile},
     receipt::{Jwks, ReceiptError, build_signing_input},
-    sealing::{InputShares, SealError, Sealer, UnsealError, Unsealer, verify_signatures},
+    sealing::{InputShares, SealError, Sealer, UnsealError, Unsealer},
     testing::TestCluster,
     time::Timestamp,
     verdict::{UnmaskError, Verdict},
@@ -113,17 +113,29 @@ fn contributions_cannot_be_replayed_or_altered() {
     for (index, apply_change) in changes.into_iter().enumerate() {
         let mut changed_job = job.clone();
         apply_change(&mut changed_job);
-        let result = verify_signatures(&cluster.topology, &changed_job);
-        assert!(
-            matches!(result, Err(UnsealError::Invalid(_))),
-            "change {index}"
-        );
-        assert!(
-            unseal_job(&cluster, &changed_job, 0, 1, 0).is_err(),
-            "change {index}"
-        );
+        for (group, member) in (0..2).flat_map(|group| (0..5).map(move |member| (group, member))) {
+            let result = unseal_job(&cluster, &changed_job, group, member, 0);
+            assert!(result.is_err(), "change {index}, worker:{group}:{member}");
+        }
     }
-    assert_eq!(verify_signatures(&cluster.topology, &job), Ok(()));
+}
+
+#[test]
+fn a_replaced_worker_reads_the_inputs_sealed_after_the_topology_change() {
+    let (mut cluster, job, mut rng) = create_job();
+    let worker = WorkerId {
+        group: GroupId(0),
+        member: 2,
+    };
+    let secret = RootSecret::generate(&mut rng);
+    let group = cluster.topology.groups.get_mut(&worker.group).unwrap();
+    group.members[2].sealing_key = secret.derive_sealing_key();
+    cluster.secrets.insert(NodeId::Worker(worker), secret);
+    let policy = Policy::new(PolicyFile::default()).unwrap();
+    let job = cluster
+        .seal_job(job.header, &policy, APPLICATION, &POSITIONS, &mut rng)
+        .unwrap();
+    assert_eq!(reconstruct_inputs(&cluster, &job, 0, 0)[..3], APPLICATION);
 }
 
 #[test]

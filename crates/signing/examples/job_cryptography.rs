@@ -8,7 +8,7 @@ use bulwark_protocol::{
     keys::is_valid_signature,
     policy::{Policy, PolicyFile},
     receipt::build_signing_input,
-    sealing::{Unsealer, verify_signatures},
+    sealing::Unsealer,
     testing::TestCluster,
     time::Timestamp,
 };
@@ -54,10 +54,6 @@ fn main() -> Result<(), Box<dyn Error>> {
     let mut unsealer = Unsealer::new(worker, secret);
     time_step("unseal at one worker", || {
         unsealer.unseal_job(&cluster.topology, &job, 0)
-    })?;
-
-    time_step("verify the inputs' signatures", || {
-        verify_signatures(&cluster.topology, &job)
     })?;
 
     let keys = generate_key_shares(rng)?;

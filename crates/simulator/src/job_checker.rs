@@ -254,9 +254,10 @@ impl TrackedJob {
             }
             (Outcome::Failed(_), Some(InputDefect::InconsistentShare))
             | (Outcome::Failed(FailureReason::InputOutOfRange), Some(InputDefect::OutOfRange))
-            | (Outcome::Failed(FailureReason::InputInvalid), Some(InputDefect::ForgedSignature)) => {
-                true
-            }
+            | (
+                Outcome::Failed(FailureReason::InputInvalid),
+                Some(InputDefect::AlteredCiphertext),
+            ) => true,
             _ => false,
         };
         assert!(

@@ -22,7 +22,7 @@ use crate::world::World;
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum InputDefect {
     OutOfRange,
-    ForgedSignature,
+    AlteredCiphertext,
     /// One member's share is off the polynomial.
     InconsistentShare,
 }
@@ -84,11 +84,11 @@ impl World {
         timeout_ms: u64,
         candidates: Option<Vec<GroupId>>,
     ) -> TestJob {
-        use InputDefect::{ForgedSignature, InconsistentShare, OutOfRange};
+        use InputDefect::{AlteredCiphertext, InconsistentShare, OutOfRange};
         let random = &self.random;
         let defect = random
             .draw_bool(0.15)
-            .then(|| random.pick_from(&[OutOfRange, ForgedSignature, InconsistentShare]));
+            .then(|| random.pick_from(&[OutOfRange, AlteredCiphertext, InconsistentShare]));
         let draw_amounts = |limits: [u64; 3]| limits.map(|limit| random.draw_in(0..=limit));
         let application = draw_amounts([1_500_000, 5_000_000, 100_000]);
         let mut positions: Vec<_> = (0..random.draw_in(1..=2))
@@ -121,9 +121,9 @@ impl World {
             .seal_job(header, &self.policy, application, &positions, rng)
             .expect("the candidates exist");
         match defect {
-            Some(ForgedSignature) => {
+            Some(AlteredCiphertext) => {
                 let mut bytes = job.contributions[0].0.to_vec();
-                *bytes.last_mut().expect("an input ends with a signature") ^= 1;
+                bytes[job.contributions[0].0.len() / 2] ^= 1;
                 job.contributions[0].0 = bytes.into();
             }
             Some(InconsistentShare) => {

@@ -129,13 +129,24 @@ fn contribution_to_another_job_is_invalid() {
 }
 
 #[test]
-fn wrong_signature_is_invalid() {
+fn altered_input_is_invalid() {
     let mut world = World::start(7, 1);
     let mut job = world.build_job();
     let mut bytes = job.application.0.to_vec();
-    *bytes.last_mut().expect("the input ends with its signature") ^= 1;
+    bytes[job.application.0.len() / 2] ^= 1;
     job.application.0 = bytes.into();
     assert_failure(&mut world, job, FailureReason::InputInvalid);
+}
+
+#[test]
+fn input_of_an_unknown_bank_is_released_as_unsupported() {
+    let mut world = World::start(9, 1);
+    let mut job = world.build_job();
+    job.header.submitter = BankId(999);
+    world.submit_job(job);
+    world.run_for(to_duration(100));
+    assert_eq!(world.ledger.releases, [ReleaseReason::Unsupported]);
+    assert!(world.ledger.results.is_empty());
 }
 
 #[test]

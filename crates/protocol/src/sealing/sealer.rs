@@ -1,32 +1,28 @@
 //! The agent's side of sealing.
 
-use std::collections::{HashMap, hash_map::Entry};
+use std::collections::BTreeMap;
 
-use aws_lc_rs::{
-    aead::{Aad, LessSafeKey, Nonce},
-    signature::Ed25519KeyPair,
-};
+use aws_lc_rs::signature::{Ed25519KeyPair, Signature};
 use bulwark_mpc::{field::Fp, shamir};
-use bytes::Bytes;
 use rand::{CryptoRng, Rng};
 use zeroize::Zeroizing;
 
 use super::{
-    CandidateShares, ENVELOPE_VERSION, Envelope, KeyContext, MemberShares, Source, VALUE_COUNT,
-    build_key_message, build_signed_message,
+    VALUE_COUNT,
+    envelope::{InputKind, Preamble, append_plaintext},
+    share_keys::{KeyContext, ShareKeys, build_key_message},
 };
 use crate::{
     GROUP_SIZE, MAX_ATTEMPT_COUNT,
-    ids::{BankId, GroupId, WorkerId},
+    ids::{BankId, GroupId, PublicKey, WorkerId},
     job::{JobHeader, SealedInput},
-    keys::{AgreementKey, RootSecret},
+    keys::{AgreementKey, RootSecret, compute_sha256},
     topology::Topology,
     verdict::{Mask, VerdictKey},
-    wire,
 };
 
 /// Envelopes under one temporary key. Keeps the chance of a repeated random nonce below 2^-64.
-const MAX_ENVELOPES_PER_KEY: u32 = 1 << 16;
+pub(super) const MAX_ENVELOPES_PER_KEY: u32 = 1 << 16;
 
 /// A job's candidates are not groups to which a bank may seal its shares.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
@@ -42,24 +38,66 @@ pub enum SealError {
     InvalidSealingKey(WorkerId),
 }
 
-/// Shares, encrypts and signs one bank's inputs.
+/// Shares, encrypts and authenticates one bank's inputs.
 pub struct Sealer {
     bank: BankId,
     signing_key: Ed25519KeyPair,
-    sender_key: AgreementKey,
-    key_signature: Bytes,
-    envelope_count: u32,
-    share_keys: HashMap<KeyContext, LessSafeKey>,
+    sender: Sender,
 }
 
-/// Returns a temporary key and the bank's signature of it.
-fn generate_sender_key(
-    signing_key: &Ed25519KeyPair,
-    rng: &mut impl CryptoRng,
-) -> (AgreementKey, Bytes) {
-    let key = AgreementKey::from_seed(&Zeroizing::new(rng.random()));
-    let signature = signing_key.sign(&build_key_message(&key.public_key));
-    (key, Bytes::copy_from_slice(signature.as_ref()))
+/// A temporary key, and what has been derived from it.
+struct Sender {
+    key: AgreementKey,
+    key_signature: Signature,
+    envelope_count: u32,
+    groups: BTreeMap<GroupId, GroupKeys>,
+}
+
+/// The keys of one group, by member index.
+struct GroupKeys {
+    sealing_keys: [PublicKey; GROUP_SIZE],
+    share_keys: Vec<ShareKeys>,
+}
+
+impl Sender {
+    fn generate(signing_key: &Ed25519KeyPair, rng: &mut impl CryptoRng) -> Self {
+        let key = AgreementKey::from_seed(&Zeroizing::new(rng.random()));
+        Self {
+            key_signature: signing_key.sign(&build_key_message(&key.public_key)),
+            key,
+            envelope_count: 0,
+            groups: BTreeMap::new(),
+        }
+    }
+
+    /// Agrees on keys with the members of `group`, unless those for `sealing_keys` are cached.
+    fn update_group_keys(
+        &mut self,
+        bank: BankId,
+        group: GroupId,
+        sealing_keys: [PublicKey; GROUP_SIZE],
+    ) -> Result<(), SealError> {
+        if (self.groups.get(&group)).is_some_and(|keys| keys.sealing_keys == sealing_keys) {
+            return Ok(());
+        }
+        let agree_on_keys = |(member, sealing_key)| {
+            let worker = WorkerId { group, member };
+            let context = KeyContext {
+                bank,
+                sender_key: self.key.public_key,
+                worker,
+                sealing_key,
+            };
+            (context.agree_on_keys(&self.key, &sealing_key))
+                .ok_or(SealError::InvalidSealingKey(worker))
+        };
+        let keys = GroupKeys {
+            sealing_keys,
+            share_keys: ((0..).zip(sealing_keys).map(agree_on_keys)).collect::<Result<_, _>>()?,
+        };
+        self.groups.insert(group, keys);
+        Ok(())
+    }
 }
 
 fn share_values(
@@ -73,14 +111,10 @@ impl Sealer {
     /// Creates the sealer of `bank`.
     pub fn new(bank: BankId, secret: &RootSecret, rng: &mut impl CryptoRng) -> Self {
         let signing_key = secret.derive_signing_key();
-        let (sender_key, key_signature) = generate_sender_key(&signing_key, rng);
         Self {
             bank,
+            sender: Sender::generate(&signing_key, rng),
             signing_key,
-            sender_key,
-            key_signature,
-            envelope_count: 0,
-            share_keys: HashMap::new(),
         }
     }
 
@@ -119,95 +153,69 @@ impl Sealer {
         rng: &mut R,
         mut draw_shares: impl FnMut(&mut R) -> [[Fp; GROUP_SIZE]; VALUE_COUNT],
     ) -> Result<SealedInput, SealError> {
+        self.prepare_keys(topology, header, rng)?;
+        let sender = &self.sender;
+        let kind = match verdict_key {
+            Some(_) => InputKind::Application,
+            None => InputKind::Position,
+        };
+        let binding = kind.compute_binding(header);
+        let preamble = Preamble {
+            sender_key: sender.key.public_key,
+            key_signature: sender.key_signature.as_ref(),
+            nonce: rng.random(),
+        };
+        // The capacity is exact, so no reallocation leaves a copy of a plaintext behind.
+        let mut envelope = Vec::with_capacity(kind.get_envelope_length(header.candidates.len()));
+        preamble.append_to(&mut envelope);
+        for group in &header.candidates {
+            let shares = Zeroizing::new(draw_shares(rng));
+            let masks: Option<[Mask; MAX_ATTEMPT_COUNT]> = verdict_key
+                .map(|key| std::array::from_fn(|attempt| key.derive_mask(*group, attempt as u8)));
+            for digest in masks.iter().flatten().flat_map(Mask::compute_share_digests) {
+                envelope.extend_from_slice(&digest.0);
+            }
+            for (member, keys) in sender.groups[group].share_keys.iter().enumerate() {
+                let start = envelope.len();
+                append_plaintext(
+                    &mut envelope,
+                    shares.each_ref().map(|sharing| sharing[member]),
+                    masks.iter().flatten().map(|mask| &mask.shares[member]),
+                );
+                keys.encrypt_suffix(preamble.nonce, &binding, &mut envelope, start);
+            }
+        }
+        let body_digest = compute_sha256(&envelope);
+        for keys in (header.candidates.iter()).flat_map(|group| &sender.groups[group].share_keys) {
+            envelope.extend_from_slice(&keys.compute_mac(&binding, &body_digest));
+        }
+        Ok(SealedInput(envelope.into()))
+    }
+
+    /// Validates the header's candidates, and makes `self.sender` ready for one envelope to them.
+    fn prepare_keys(
+        &mut self,
+        topology: &Topology,
+        header: &JobHeader,
+        rng: &mut impl CryptoRng,
+    ) -> Result<(), SealError> {
         // A repeated candidate would use one key and nonce twice.
         match header.candidates[..] {
             [_] => {}
             [first, second] if first != second => {}
             _ => return Err(SealError::InvalidCandidates),
         }
-        self.count_envelope(rng);
-        let source = match verdict_key {
-            Some(_) => Source::Application(self.bank),
-            None => Source::Position(self.bank),
-        };
-        let binding = source.compute_binding(header);
-        let mut envelope = Envelope {
-            version: ENVELOPE_VERSION,
-            sender_key: self.sender_key.public_key,
-            key_signature: self.key_signature.clone(),
-            nonce: rng.random(),
-            candidates: Vec::with_capacity(header.candidates.len()),
-        };
+        if self.sender.envelope_count == MAX_ENVELOPES_PER_KEY {
+            self.sender = Sender::generate(&self.signing_key, rng);
+        }
+        self.sender.envelope_count += 1;
         for &group in &header.candidates {
             let entry = (topology.groups.get(&group))
                 .filter(|entry| entry.shard == topology.get_job_shard(header.job_id))
                 .ok_or(SealError::UnknownGroup(group))?;
-            let shares = Zeroizing::new(draw_shares(rng));
-            let masks: Vec<Mask> = (0..MAX_ATTEMPT_COUNT as u8)
-                .filter_map(|attempt| verdict_key.map(|key| key.derive_mask(group, attempt)))
-                .collect();
-            let mut candidate = CandidateShares {
-                mask_digests: masks.iter().map(Mask::compute_share_digests).collect(),
-                ciphertexts: Default::default(),
-            };
-            let associated_data = candidate.compute_associated_data(&binding);
-            for (member, worker) in entry.members.iter().enumerate() {
-                let key = self.get_share_key(KeyContext {
-                    bank: self.bank,
-                    sender_key: envelope.sender_key,
-                    worker: WorkerId {
-                        group,
-                        member: member as u8,
-                    },
-                    sealing_key: worker.sealing_key,
-                })?;
-                let mut buffer =
-                    Vec::from(wire::encode(&select_member_shares(&shares, &masks, member)));
-                let nonce = Nonce::assume_unique_for_key(envelope.nonce);
-                key.seal_in_place_append_tag(nonce, Aad::from(associated_data), &mut buffer)
-                    .expect("the shares are shorter than AES-GCM's limit");
-                candidate.ciphertexts[member] = buffer.into();
-            }
-            envelope.candidates.push(candidate);
+            let sealing_keys = entry.members.each_ref().map(|worker| worker.sealing_key);
+            (self.sender).update_group_keys(self.bank, group, sealing_keys)?;
         }
-        let envelope = wire::encode(&envelope);
-        let signature = self
-            .signing_key
-            .sign(&build_signed_message(&binding, &envelope));
-        Ok(SealedInput([&envelope, signature.as_ref()].concat().into()))
-    }
-
-    fn count_envelope(&mut self, rng: &mut impl CryptoRng) {
-        if self.envelope_count == MAX_ENVELOPES_PER_KEY {
-            (self.sender_key, self.key_signature) = generate_sender_key(&self.signing_key, rng);
-            self.share_keys.clear();
-            self.envelope_count = 0;
-        }
-        self.envelope_count += 1;
-    }
-
-    fn get_share_key(&mut self, context: KeyContext) -> Result<&LessSafeKey, SealError> {
-        match self.share_keys.entry(context) {
-            Entry::Occupied(entry) => Ok(entry.into_mut()),
-            Entry::Vacant(entry) => context
-                .agree_on_key(&self.sender_key, &context.sealing_key)
-                .map(|key| &*entry.insert(key))
-                .ok_or(SealError::InvalidSealingKey(context.worker)),
-        }
-    }
-}
-
-fn select_member_shares(
-    shares: &[[Fp; GROUP_SIZE]; VALUE_COUNT],
-    masks: &[Mask],
-    member: usize,
-) -> MemberShares {
-    MemberShares {
-        values: shares
-            .each_ref()
-            .map(|sharing| sharing[member].value().to_le_bytes()),
-        masks: (masks.iter().map(|mask| &mask.shares[member]))
-            .map(|mask| (mask.salt, mask.share.value().to_le_bytes()))
-            .collect(),
+        Ok(())
     }
 }

@@ -2,22 +2,22 @@
 
 use std::collections::{HashMap, hash_map::Entry};
 
-use aws_lc_rs::aead::{Aad, LessSafeKey, Nonce};
+use aws_lc_rs::constant_time::verify_slices_are_equal;
 use bulwark_mpc::{field::Fp, loan};
 use zeroize::Zeroizing;
 
 use super::{
-    ENVELOPE_VERSION, Envelope, KeyContext, MemberShares, SIGNATURE_LENGTH, Source,
-    build_key_message, build_signed_message,
+    envelope::{
+        InputKind, MAX_CIPHERTEXT_LENGTH, MemberView, Preamble, read_mask_share, read_value_shares,
+    },
+    share_keys::{KeyContext, ShareKeys, build_key_message},
 };
 use crate::{
-    GROUP_SIZE,
     ids::{BankId, Digest, PublicKey, WorkerId},
-    job::{Job, JobHeader, SealedInput},
-    keys::{AgreementKey, RootSecret, is_valid_signature},
+    job::{Job, SealedInput},
+    keys::{AgreementKey, RootSecret, compute_sha256, is_valid_signature},
     topology::Topology,
     verdict::compute_mask_commitment,
-    wire,
 };
 
 /// The cache of share keys is emptied at this size.
@@ -26,7 +26,8 @@ const MAX_CACHED_KEY_COUNT: usize = 1024;
 /// Why a worker has no shares of a job's inputs.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
 pub enum UnsealError {
-    /// The input is malformed, its signature is wrong, or a mask share contradicts its commitment.
+    /// The input is malformed, its key certificate or MAC is wrong, or a mask share contradicts its
+    /// commitment.
     #[error("the input of {0} is invalid")]
     Invalid(BankId),
     /// This worker cannot read the input, though other members may: it was sealed to the key of a
@@ -43,50 +44,12 @@ pub struct InputShares {
     pub mask_commitment: Digest,
 }
 
-/// Checks the signature of every input of `job`. The member that leads an evaluation calls this
-/// before it opens a value.
-pub fn verify_signatures(topology: &Topology, job: &Job) -> Result<(), UnsealError> {
-    let header = &job.header;
-    let positions = header
-        .contributors
-        .iter()
-        .map(|&bank| Source::Position(bank))
-        .zip(&job.contributions);
-    for (source, input) in
-        positions.chain([(Source::Application(header.submitter), &job.application)])
-    {
-        let (verifying_key, envelope, signature) = split_input(topology, source.get_bank(), input)?;
-        let message = build_signed_message(&source.compute_binding(header), envelope);
-        if !is_valid_signature(verifying_key, &message, signature) {
-            return Err(UnsealError::Invalid(source.get_bank()));
-        }
-    }
-    Ok(())
-}
-
-/// Returns the bank's verifying key, the encoded envelope and its signature.
-fn split_input<'a>(
-    topology: &'a Topology,
-    bank: BankId,
-    input: &'a SealedInput,
-) -> Result<(&'a PublicKey, &'a [u8], &'a [u8]), UnsealError> {
-    let entry = topology
-        .banks
-        .get(&bank)
-        .ok_or(UnsealError::Unreadable(bank))?;
-    let (envelope, signature) = input
-        .0
-        .split_last_chunk::<SIGNATURE_LENGTH>()
-        .ok_or(UnsealError::Invalid(bank))?;
-    Ok((&entry.verifying_key, envelope, signature))
-}
-
 /// Authenticates and decrypts the inputs that are sealed to one worker.
 pub struct Unsealer {
     worker: WorkerId,
     sealing_key: AgreementKey,
-    /// By the verifying key that certified the sender key, which a topology change can replace.
-    share_keys: HashMap<(PublicKey, KeyContext), LessSafeKey>,
+    /// By bank, verifying key and sender key. A topology change can replace a bank's verifying key.
+    share_keys: HashMap<(BankId, PublicKey, PublicKey), ShareKeys>,
 }
 
 impl Unsealer {
@@ -100,10 +63,10 @@ impl Unsealer {
     }
 
     /// Returns this worker's shares of all inputs of `job`, with the verdict mask of `attempt`.
-    pub fn unseal_job(
+    pub fn unseal_job<'a>(
         &mut self,
         topology: &Topology,
-        job: &Job,
+        job: &'a Job,
         attempt: u8,
     ) -> Result<InputShares, UnsealError> {
         let header = &job.header;
@@ -111,96 +74,92 @@ impl Unsealer {
         if job.contributions.len() != header.contributors.len() {
             return Err(invalid);
         }
-        let (application, mask_digests) = self.unseal_input(
-            topology,
-            header,
-            Source::Application(header.submitter),
-            &job.application,
-        )?;
-        let mask = Zeroizing::new(application.get_mask(attempt).ok_or(invalid)?);
-        let mask_digests = mask_digests.get(usize::from(attempt)).ok_or(invalid)?;
-        if mask.compute_digest() != mask_digests[usize::from(self.worker.member)] {
+        let member = usize::from(self.worker.member);
+        let candidate_index = (header.candidates.iter())
+            .position(|&group| group == self.worker.group)
+            .ok_or(invalid)?;
+        let parse_input = |input: &'a SealedInput, kind, bank| {
+            let candidate_count = header.candidates.len();
+            MemberView::parse(&input.0, kind, candidate_count, candidate_index, member)
+                .ok_or(UnsealError::Invalid(bank))
+        };
+        let mut buffer = Zeroizing::new([0; MAX_CIPHERTEXT_LENGTH]);
+
+        let view = parse_input(&job.application, InputKind::Application, header.submitter)?;
+        let binding = InputKind::Application.compute_binding(header);
+        let plaintext =
+            self.open_input(topology, header.submitter, &binding, &view, &mut buffer)?;
+        let mask = Zeroizing::new(read_mask_share(plaintext, attempt).ok_or(invalid)?);
+        let mask_digests = view.get_mask_digests(attempt).ok_or(invalid)?;
+        if mask.compute_digest() != mask_digests[member] {
             return Err(invalid);
         }
-
         let mut shares = Zeroizing::new(Vec::with_capacity(loan::count_inputs(
             header.contributors.len(),
         )));
-        shares.extend(application.get_values());
+        shares.extend(read_value_shares(plaintext));
         shares.push(mask.share);
+
+        let binding = InputKind::Position.compute_binding(header);
         for (&bank, input) in header.contributors.iter().zip(&job.contributions) {
-            let (position, _) =
-                self.unseal_input(topology, header, Source::Position(bank), input)?;
-            shares.extend(position.get_values());
+            let view = parse_input(input, InputKind::Position, bank)?;
+            let plaintext = self.open_input(topology, bank, &binding, &view, &mut buffer)?;
+            shares.extend(read_value_shares(plaintext));
         }
         Ok(InputShares {
             shares,
-            mask_commitment: compute_mask_commitment(mask_digests),
+            mask_commitment: compute_mask_commitment(&mask_digests),
         })
     }
 
-    fn unseal_input(
+    /// Authenticates the whole input of `bank`, and decrypts this worker's ciphertext into `buffer`.
+    fn open_input<'a>(
         &mut self,
         topology: &Topology,
-        header: &JobHeader,
-        source: Source,
-        input: &SealedInput,
-    ) -> Result<(MemberShares, Vec<[Digest; GROUP_SIZE]>), UnsealError> {
-        let bank = source.get_bank();
-        let (invalid, unreadable) = (UnsealError::Invalid(bank), UnsealError::Unreadable(bank));
-        let (verifying_key, envelope, _) = split_input(topology, bank, input)?;
-        let envelope = (wire::decode::<Envelope>(envelope).ok())
-            .filter(|envelope| envelope.version == ENVELOPE_VERSION)
-            .ok_or(invalid)?;
-        let (_, candidate) = (header.candidates.iter().zip(envelope.candidates))
-            .find(|(group, _)| **group == self.worker.group)
-            .ok_or(invalid)?;
-
-        let context = KeyContext {
-            bank,
-            sender_key: envelope.sender_key,
-            worker: self.worker,
-            sealing_key: self.sealing_key.public_key,
-        };
-        let mut buffer =
-            Zeroizing::new(candidate.ciphertexts[usize::from(self.worker.member)].to_vec());
-        let plaintext = (self
-            .get_share_key(context, verifying_key, &envelope.key_signature)
-            .ok_or(invalid)?)
-        .open_in_place(
-            Nonce::assume_unique_for_key(envelope.nonce),
-            Aad::from(candidate.compute_associated_data(&source.compute_binding(header))),
-            &mut buffer,
-        )
-        .map_err(|_| unreadable)?;
-        Ok((
-            wire::decode(plaintext).map_err(|_| invalid)?,
-            candidate.mask_digests,
-        ))
+        bank: BankId,
+        binding: &Digest,
+        view: &MemberView,
+        buffer: &'a mut [u8; MAX_CIPHERTEXT_LENGTH],
+    ) -> Result<&'a [u8], UnsealError> {
+        let keys = self.get_share_keys(topology, bank, &view.preamble)?;
+        let ciphertext = &mut buffer[..view.ciphertext.len()];
+        ciphertext.copy_from_slice(view.ciphertext);
+        // Decryption comes first: once it proves the keys right, a wrong MAC proves an alteration.
+        let plaintext = keys
+            .decrypt_in_place(view.preamble.nonce, binding, ciphertext)
+            .ok_or(UnsealError::Unreadable(bank))?;
+        let expected_mac = keys.compute_mac(binding, &compute_sha256(view.body));
+        verify_slices_are_equal(&expected_mac, view.mac).map_err(|_| UnsealError::Invalid(bank))?;
+        Ok(plaintext)
     }
 
-    /// Returns `None` unless `key_signature` certifies a usable sender key.
-    fn get_share_key(
+    /// Fails unless `preamble` holds a usable sender key that `bank` has certified.
+    pub(super) fn get_share_keys(
         &mut self,
-        context: KeyContext,
-        verifying_key: &PublicKey,
-        key_signature: &[u8],
-    ) -> Option<&LessSafeKey> {
+        topology: &Topology,
+        bank: BankId,
+        preamble: &Preamble,
+    ) -> Result<&ShareKeys, UnsealError> {
+        let entry = (topology.banks.get(&bank)).ok_or(UnsealError::Unreadable(bank))?;
+        let (verifying_key, sender_key) = (entry.verifying_key, preamble.sender_key);
         if self.share_keys.len() >= MAX_CACHED_KEY_COUNT {
             self.share_keys.clear();
         }
-        Some(match self.share_keys.entry((*verifying_key, context)) {
-            Entry::Occupied(entry) => entry.into_mut(),
-            Entry::Vacant(entry) => {
-                if !is_valid_signature(
-                    verifying_key,
-                    &build_key_message(&context.sender_key),
-                    key_signature,
-                ) {
-                    return None;
-                }
-                entry.insert(context.agree_on_key(&self.sealing_key, &context.sender_key)?)
-            }
-        })
+        let entry = match self.share_keys.entry((bank, verifying_key, sender_key)) {
+            Entry::Occupied(entry) => return Ok(entry.into_mut()),
+            Entry::Vacant(entry) => entry,
+        };
+        let message = build_key_message(&sender_key);
+        if !is_valid_signature(&verifying_key, &message, preamble.key_signature) {
+            return Err(UnsealError::Invalid(bank));
+        }
+        let context = KeyContext {
+            bank,
+            sender_key,
+            worker: self.worker,
+            sealing_key: self.sealing_key.public_key,
+        };
+        let keys = context.agree_on_keys(&self.sealing_key, &sender_key);
+        Ok(entry.insert(keys.ok_or(UnsealError::Invalid(bank))?))
     }
 }

@@ -7,12 +7,7 @@
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use bulwark_mpc::{field::Fp, shamir::Polynomial};
-use bulwark_protocol::{
-    GROUP_QUORUM, GROUP_SIZE,
-    job::Lease,
-    ledger_api::ReleaseReason,
-    sealing::{self, UnsealError},
-};
+use bulwark_protocol::{GROUP_QUORUM, GROUP_SIZE, job::Lease, ledger_api::ReleaseReason};
 use bulwark_signing::{Commitment, KeyShare};
 
 use super::signing::Signing;
@@ -68,8 +63,6 @@ pub(super) struct LeaseRun {
     members: [Member; GROUP_SIZE],
     phase: Phase,
     openings: Vec<Opening>,
-    /// Whether the inputs' signatures are valid, once they are checked.
-    signature_check: Option<bool>,
     /// Whether the validity may have been opened, after which the inputs are not rejected.
     are_inputs_final: bool,
     /// The members that have been sent the current step.
@@ -105,7 +98,6 @@ impl LeaseRun {
             members: Default::default(),
             phase: Phase::Starting,
             openings: Vec::new(),
-            signature_check: None,
             are_inputs_final: false,
             asked_members: MemberSet::default(),
             answers: Answers::default(),
@@ -218,14 +210,12 @@ impl LeaseRun {
             self.timeout_count = 0;
             self.restart_timer(environment);
         }
-        // The first answer is usually this member's own, so the check overlaps the round trip.
-        if self.signature_check.is_none() && self.select_pending() != MemberSet::ALL {
-            match sealing::verify_signatures(&environment.context.topology, &self.lease.job) {
-                Err(UnsealError::Unreadable(_)) => {
-                    return Some(Conclusion::Released(ReleaseReason::Unsupported));
-                }
-                result => self.signature_check = Some(result.is_ok()),
-            }
+        // An input of a bank that is not in this worker's topology yet is unreadable, but not invalid.
+        if self.phase == Phase::Starting
+            && !(self.lease.job.header.list_banks())
+                .all(|bank| environment.context.topology.banks.contains_key(&bank))
+        {
+            return Some(Conclusion::Released(ReleaseReason::Unsupported));
         }
         self.check_inputs(environment);
         let capable_members = self.select_capable() & environment.live_members;
@@ -309,7 +299,7 @@ impl LeaseRun {
         }
         let is_invalid = !self.select_abstainers(Abstention::InvalidInput).is_empty()
             || self.select_abstainers(Abstention::Unreadable).len() > GROUP_SIZE - GROUP_QUORUM;
-        if (is_invalid || self.signature_check == Some(false)) && !self.are_inputs_final {
+        if is_invalid && !self.are_inputs_final {
             self.phase = Phase::Rejecting;
             let members = self.select_capable().iter().take(GROUP_QUORUM).collect();
             self.start_step(environment, members, None);
