@@ -1,16 +1,17 @@
-//! Times the public-key and sealing steps of one job with five contributors.
+//! Times the sealing, signing and encoding steps of one job with five contributors.
 
 use std::{error::Error, hint::black_box, time::Instant};
 
 use bulwark_protocol::{
-    ids::{GroupId, JobId, NodeId, WorkerId},
-    job::{FailureReason, Outcome},
+    ids::{Digest, GroupId, JobId, NodeId, WorkerId},
+    job::{Job, JobHeader, Outcome},
     keys::is_valid_signature,
     policy::{Policy, PolicyFile},
     receipt::build_signing_input,
     sealing::Unsealer,
     testing::TestCluster,
     time::Timestamp,
+    wire,
 };
 use bulwark_signing::{SigningSession, testing::generate_key_shares};
 
@@ -25,7 +26,7 @@ fn time_step<T>(name: &str, mut run_step: impl FnMut() -> T) -> T {
         start.elapsed().as_secs_f64() * 1e6 / BATCH_LENGTH as f64
     };
     println!(
-        "{:8.1} µs  {name}",
+        "{:8.2} µs  {name}",
         (0..BATCH_COUNT).map(time_batch).fold(f64::MAX, f64::min)
     );
     run_step()
@@ -39,10 +40,8 @@ fn main() -> Result<(), Box<dyn Error>> {
     let job = time_step("seal the application and five positions", || {
         cluster.seal_job(header.clone(), &policy, [1; 3], &[[1; 3]; 5], rng)
     })?;
-    println!(
-        "{:8} B   the encoded job",
-        bulwark_protocol::wire::encode(&job).len()
-    );
+    let encoded_job = wire::encode(&job);
+    println!("{:8} B   the encoded job", encoded_job.len());
     let worker = WorkerId {
         group: GroupId(0),
         member: 0,
@@ -57,12 +56,13 @@ fn main() -> Result<(), Box<dyn Error>> {
     })?;
 
     let keys = generate_key_shares(rng)?;
-    let message = build_signing_input(
-        &header,
-        GroupId(0),
-        0,
-        &Outcome::Failed(FailureReason::InputInvalid),
-    );
+    let outcome = Outcome::Succeeded {
+        masked_verdict: 1,
+        mask_commitment: Digest::default(),
+    };
+    let message = time_step("build the receipt's signing input", || {
+        build_signing_input(&header, GroupId(0), 0, &outcome)
+    });
     let message = message.as_bytes();
     time_step("generate nonces", || keys[0].generate_nonces(rng));
     let nonces = [0, 1, 2].map(|member| (member, keys[usize::from(member)].generate_nonces(rng)));
@@ -91,5 +91,20 @@ fn main() -> Result<(), Box<dyn Error>> {
         message,
         &signature
     )));
+
+    time_step("encode the job", || wire::encode(&job));
+    time_step("decode the job", || wire::decode::<Job>(&encoded_job))?;
+    let encoded_header = time_step("encode the header", || wire::encode(&header));
+    time_step("decode the header", || {
+        wire::decode::<JobHeader>(&encoded_header)
+    })?;
+    let bank_secret = &cluster.secrets[&NodeId::Bank(header.submitter)];
+    let verdict_key = time_step("derive the verdict key", || {
+        bank_secret.derive_verdict_key(&header)
+    });
+    // The commitment is wrong, which is detected after all the hashing.
+    let _ = time_step("unmask the verdict", || {
+        verdict_key.unmask_verdict(GroupId(0), 0, 0, Digest::default())
+    });
     Ok(())
 }
