@@ -19,7 +19,6 @@ const KEY_FILE_VERSION: u8 = 1;
 #[derive(Clone)]
 pub struct KeyShare {
     pub(crate) secret: KeyPackage,
-    #[cfg_attr(not(test), expect(dead_code))]
     pub(crate) public: PublicKeyPackage,
     group_key: GroupKey,
     /// For each set of three signers that includes this member. Each costs a scalar inversion.
@@ -85,7 +84,7 @@ fn compute_lagrange_coefficients(
         for second in list_peers(member).filter(|&second| second > first) {
             let signers = [identifier, get_identifier(first)?, get_identifier(second)?].into();
             let coefficient = frost_core::compute_lagrange_coefficient(&signers, None, identifier)?;
-            coefficients.push((signers, crate::convert_scalar(coefficient)));
+            coefficients.push((signers, coefficient));
         }
     }
     Ok(coefficients)

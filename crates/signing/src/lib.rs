@@ -47,13 +47,6 @@ fn get_identifier(member: u8) -> Result<Identifier, SigningError> {
     Ok(Identifier::try_from(u16::from(member) + 1)?)
 }
 
-/// Converts a scalar of the library's older `curve25519-dalek`.
-fn convert_scalar(
-    scalar: frost_core::Scalar<frost_ed25519::Ed25519Sha512>,
-) -> curve25519_dalek::Scalar {
-    curve25519_dalek::Scalar::from_bytes_mod_order(scalar.to_bytes())
-}
-
 fn list_peers(member: u8) -> impl Iterator<Item = u8> {
     (0..GROUP_SIZE as u8).filter(move |&peer| peer != member)
 }

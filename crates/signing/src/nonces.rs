@@ -9,7 +9,10 @@ use std::sync::LazyLock;
 
 use curve25519_dalek::{EdwardsPoint, Scalar, edwards::CompressedEdwardsY};
 use frost_core::round1::Nonce;
-use frost_ed25519::{Ed25519Sha512, GroupError};
+use frost_ed25519::{
+    Ed25519Sha512, GroupError,
+    round1::{NonceCommitment, SigningCommitments},
+};
 use rand::CryptoRng;
 use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
@@ -24,8 +27,8 @@ static COFACTOR_INVERSE: LazyLock<Scalar> = LazyLock::new(|| Scalar::from(8u8).i
 pub struct Commitment(pub(crate) [[u8; 32]; 2]);
 
 impl Commitment {
-    /// Returns points of the prime-order subgroup.
-    pub(crate) fn decode(&self) -> Result<[EdwardsPoint; 2], SigningError> {
+    /// Returns points of the prime-order subgroup. The library refuses the identity when it hashes them.
+    pub(crate) fn decode(&self) -> Result<SigningCommitments, SigningError> {
         match self.0.map(|bytes| CompressedEdwardsY(bytes).decompress()) {
             [Some(hiding), Some(binding)] => Ok(multiply_by_cofactor([hiding, binding])),
             _ => Err(frost_ed25519::Error::from(GroupError::MalformedElement).into()),
@@ -33,8 +36,9 @@ impl Commitment {
     }
 }
 
-fn multiply_by_cofactor(points: [EdwardsPoint; 2]) -> [EdwardsPoint; 2] {
-    points.map(|point| point.mul_by_cofactor())
+fn multiply_by_cofactor(points: [EdwardsPoint; 2]) -> SigningCommitments {
+    let [hiding, binding] = points.map(|point| NonceCommitment::new(point.mul_by_cofactor()));
+    SigningCommitments::new(hiding, binding)
 }
 
 /// One pair of secret nonces. It cannot be cloned or serialized, and signing consumes it.
@@ -42,7 +46,7 @@ pub struct Nonces {
     pub(crate) hiding: Zeroizing<Scalar>,
     pub(crate) binding: Zeroizing<Scalar>,
     /// The result of decoding `commitment`.
-    pub(crate) points: [EdwardsPoint; 2],
+    pub(crate) points: SigningCommitments,
     commitment: Commitment,
 }
 
@@ -59,7 +63,7 @@ impl KeyShare {
         let [hiding, binding] = std::array::from_fn(|_| {
             let nonce =
                 Nonce::<Ed25519Sha512>::new(self.secret.signing_share(), &mut FrostRng(rng));
-            Zeroizing::new(crate::convert_scalar(nonce.to_scalar()))
+            Zeroizing::new(nonce.to_scalar())
         });
         let divided_points = [&hiding, &binding]
             .map(|nonce| EdwardsPoint::mul_base(&Zeroizing::new(**nonce * *COFACTOR_INVERSE)));
@@ -67,9 +71,7 @@ impl KeyShare {
             hiding,
             binding,
             points: multiply_by_cofactor(divided_points),
-            commitment: Commitment(
-                EdwardsPoint::compress_batch(&divided_points).map(|point| point.0),
-            ),
+            commitment: Commitment(divided_points.map(|point| point.compress().0)),
         }
     }
 }

@@ -1,20 +1,22 @@
 //! FROST's second round and aggregation (RFC 9591, sections 5.2 and 5.3).
 //!
-//! The hash functions and the Lagrange coefficients are the library's. The hashes' inputs are
-//! built here, so that all commitments are compressed with one field inversion.
+//! The library's `sign` and `aggregate` each derive the group commitment, with curve-independent
+//! arithmetic. A session derives it once, with `curve25519-dalek`'s vectorized multiplication. The
+//! binding factors, the challenge and the Lagrange coefficients are the library's, and the tests
+//! compare every output with the library's.
 
 use std::collections::BTreeMap;
 
 use bulwark_protocol::keys::is_valid_signature;
 use bytes::Bytes;
-use curve25519_dalek::{
-    EdwardsPoint, Scalar,
-    traits::{IsIdentity, VartimeMultiscalarMul},
+use curve25519_dalek::{EdwardsPoint, Scalar, traits::VartimeMultiscalarMul};
+use frost_ed25519::{
+    self as frost, Ciphersuite, Ed25519ScalarField, Ed25519Sha512, Error, Field, Identifier,
+    SigningPackage, round2,
 };
-use frost_ed25519::{Ciphersuite, Ed25519Sha512, Error, GroupError, Identifier};
 use serde::{Deserialize, Serialize};
 
-use crate::{Commitment, KeyShare, Nonces, SigningError, convert_scalar, get_identifier};
+use crate::{Commitment, KeyShare, Nonces, SigningError, get_identifier};
 
 /// One signer's share of a signature.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -22,10 +24,9 @@ pub struct SignatureShare([u8; 32]);
 
 /// One message and one set of signers with their commitments, under one group key.
 pub struct SigningSession {
-    message: Vec<u8>,
-    points: BTreeMap<Identifier, [EdwardsPoint; 2]>,
+    package: SigningPackage,
     binding_factors: BTreeMap<Identifier, Scalar>,
-    group_commitment: [u8; 32],
+    group_commitment: EdwardsPoint,
 }
 
 impl SigningSession {
@@ -45,43 +46,23 @@ impl SigningSession {
             };
             decoded.insert(get_identifier(*member)?, points);
         }
-        let points: Vec<EdwardsPoint> = decoded.values().flatten().copied().collect();
-        if points.iter().any(IsIdentity::is_identity) {
-            return Err(Error::from(GroupError::InvalidIdentityElement).into());
-        }
-        let encodings = EdwardsPoint::compress_batch_alloc(&points);
-        let mut list = Vec::new();
-        for (signer, pair) in decoded.keys().zip(encodings.chunks(2)) {
-            list.extend([&signer.serialize()[..], &pair[0].0, &pair[1].0].concat());
-        }
-        let public_key = &key_share.get_group_key().public_key.0[..];
-        let prefix = [
-            public_key,
-            &Ed25519Sha512::H4(message),
-            &Ed25519Sha512::H5(&list),
-        ]
-        .concat();
-        let binding_factors: BTreeMap<Identifier, Scalar> = (decoded.keys())
-            .map(|signer| {
-                (
-                    *signer,
-                    convert_scalar(Ed25519Sha512::H1(
-                        &[&prefix[..], &signer.serialize()].concat(),
-                    )),
-                )
-            })
+        let package = SigningPackage::new(decoded, message);
+        let binding_factors: BTreeMap<Identifier, Scalar> = package
+            .binding_factor_preimages(key_share.public.verifying_key(), &[])?
+            .into_iter()
+            .map(|(signer, preimage)| (signer, Ed25519Sha512::H1(&preimage)))
             .collect();
-        let hiding_sum: EdwardsPoint = decoded.values().map(|pair| pair[0]).sum();
+        let points = package.signing_commitments().values();
+        let hiding_sum: EdwardsPoint = points.clone().map(|pair| pair.hiding().value()).sum();
         // Variable time is safe: the commitments and the binding factors are public.
         let binding_sum = EdwardsPoint::vartime_multiscalar_mul(
             binding_factors.values(),
-            decoded.values().map(|pair| pair[1]),
+            points.map(|pair| pair.binding().value()),
         );
         Ok(Self {
-            message: message.to_vec(),
-            points: decoded,
+            package,
             binding_factors,
-            group_commitment: (hiding_sum + binding_sum).compress().0,
+            group_commitment: hiding_sum + binding_sum,
         })
     }
 
@@ -92,18 +73,20 @@ impl SigningSession {
         nonces: Nonces,
     ) -> Result<SignatureShare, SigningError> {
         let secret = &key_share.secret;
-        if self.points.get(secret.identifier()) != Some(&nonces.points) {
+        if self.package.signing_commitment(secret.identifier()) != Some(nonces.points) {
             return Err(Error::IncorrectCommitment.into());
         }
         let lagrange_coefficient = key_share
             .get_lagrange_coefficient(self.binding_factors.keys())
             .ok_or(Error::IncorrectNumberOfCommitments)?;
-        let public_key = &key_share.get_group_key().public_key.0[..];
-        let challenge =
-            Ed25519Sha512::H2(&[&self.group_commitment, public_key, &self.message].concat());
+        let challenge = Ed25519Sha512::challenge(
+            &self.group_commitment,
+            secret.verifying_key(),
+            self.package.message(),
+        )?;
         let share = *nonces.hiding
             + *nonces.binding * self.binding_factors[secret.identifier()]
-            + lagrange_coefficient * convert_scalar(secret.signing_share().to_scalar() * challenge);
+            + lagrange_coefficient * secret.signing_share().to_scalar() * challenge.to_scalar();
         Ok(SignatureShare(share.to_bytes()))
     }
 
@@ -113,15 +96,34 @@ impl SigningSession {
         key_share: &KeyShare,
         shares: &[(u8, SignatureShare)],
     ) -> Result<Bytes, SigningError> {
-        let response: Scalar = (shares.iter())
-            .map(|(_, share)| Scalar::from_bytes_mod_order(share.0))
-            .sum();
-        let signature = [self.group_commitment, response.to_bytes()].concat();
+        let response = shares
+            .iter()
+            .map(|(_, share)| Ed25519ScalarField::deserialize(&share.0).map_err(Error::from))
+            .sum::<Result<Scalar, _>>()?;
+        let signature = frost::Signature::new(self.group_commitment, response).serialize()?;
         let public_key = &key_share.get_group_key().public_key;
-        if !is_valid_signature(public_key, &self.message, &signature) {
+        if !is_valid_signature(public_key, self.package.message(), &signature) {
+            self.verify_shares(key_share, shares)?;
             return Err(Error::InvalidSignature.into());
         }
         Ok(signature.into())
+    }
+
+    /// Returns an error that names the signer of the first wrong share.
+    fn verify_shares(
+        &self,
+        key_share: &KeyShare,
+        shares: &[(u8, SignatureShare)],
+    ) -> Result<(), SigningError> {
+        let mut decoded = BTreeMap::new();
+        for (member, share) in shares {
+            decoded.insert(
+                get_identifier(*member)?,
+                round2::SignatureShare::deserialize(&share.0)?,
+            );
+        }
+        frost::aggregate(&self.package, &decoded, &key_share.public)?;
+        Ok(())
     }
 }
 

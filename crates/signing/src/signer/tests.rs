@@ -1,7 +1,7 @@
 //! Compares signing with `frost-ed25519`, and checks the handling of invalid commitments and shares.
 
 use curve25519_dalek::{constants::EIGHT_TORSION, edwards::CompressedEdwardsY};
-use frost_ed25519::{self as frost, SigningPackage, round1, round2};
+use frost_ed25519::{GroupError, round1};
 use rand::{Rng, SeedableRng, seq::SliceRandom};
 use rand_chacha::ChaCha8Rng;
 
@@ -54,6 +54,10 @@ fn commitments_shares_and_signatures_equal_those_of_the_library() {
             let (expected_nonces, expected_commitment) =
                 round1::commit(key.secret.signing_share(), &mut FrostRng(&mut rng.clone()));
             let nonces = key.generate_nonces(rng);
+            assert_eq!(
+                nonces.get_commitment().decode().unwrap(),
+                expected_commitment
+            );
             commitments.push((member, nonces.get_commitment()));
             expected_commitments.insert(*key.secret.identifier(), expected_commitment);
             signers.push((member, key, nonces, expected_nonces));
@@ -129,4 +133,19 @@ fn a_signer_needs_three_distinct_members_and_its_own_commitment() {
         sign_as_member(&keys, 0, &commitments),
         Err(Error::IncorrectCommitment)
     );
+}
+
+#[test]
+fn aggregation_names_the_signer_of_a_wrong_share() {
+    let keys = create_keys();
+    let commitments = list_commitments(&keys, &[0, 2, 4]);
+    let mut shares =
+        [0, 2, 4].map(|member| (member, sign_as_member(&keys, member, &commitments).unwrap()));
+    shares[1].1.0[0] ^= 1;
+    let session = SigningSession::new(&keys[0], MESSAGE, &commitments, None).unwrap();
+    let result = session.aggregate(&keys[0], &shares);
+    let Err(SigningError::Frost(Error::InvalidSignatureShare { culprits })) = result else {
+        panic!("expected InvalidSignatureShare, got {result:?}");
+    };
+    assert_eq!(culprits, [get_identifier(2).unwrap()]);
 }
