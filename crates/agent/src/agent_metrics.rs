@@ -6,6 +6,13 @@ use metrics::{Counter, Histogram, counter, histogram};
 
 use crate::submission::SubmitError;
 
+/// The outcome of a contribution request that was not refused.
+pub const CONTRIBUTED_OUTCOME: &str = "contributed";
+
+fn register_contributions(outcome: &'static str) -> Counter {
+    counter!("bulwark_agent_contributions_total", "outcome" => outcome)
+}
+
 pub struct AgentMetrics {
     accepted_submissions: Counter,
     conflicting_submissions: Counter,
@@ -15,6 +22,9 @@ pub struct AgentMetrics {
     submission_duration: Histogram,
     /// Jobs that the ledger refused after their contributions were collected.
     pub discarded_collections: Counter,
+    contributions: Counter,
+    /// Contributions that waited for the disk.
+    pub synced_contributions: Counter,
     pub delivered_callbacks: Counter,
     pub failed_callbacks: Counter,
 }
@@ -33,8 +43,17 @@ impl AgentMetrics {
             unknown_submissions: submissions("unknown"),
             submission_duration: histogram!("bulwark_agent_submission_duration_seconds"),
             discarded_collections: counter!("bulwark_agent_discarded_collections_total"),
+            contributions: register_contributions(CONTRIBUTED_OUTCOME),
+            synced_contributions: counter!("bulwark_agent_synced_contributions_total"),
             delivered_callbacks: callbacks("delivered"),
             failed_callbacks: callbacks("failed"),
+        }
+    }
+
+    pub fn record_contribution(&self, outcome: &'static str) {
+        match outcome {
+            CONTRIBUTED_OUTCOME => self.contributions.increment(1),
+            _ => register_contributions(outcome).increment(1),
         }
     }
 

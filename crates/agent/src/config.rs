@@ -104,6 +104,33 @@ pub struct QueryBudgetConfig {
     pub max_query_count: u32,
     /// The time in which an exhausted budget is fully restored, at a constant rate.
     pub window_seconds: u32,
+    /// The level up to which a budget is charged without an `fsync`, and to which a crash or a power
+    /// loss therefore raises every budget. The default is a fifth of `max_query_count`.
+    ///
+    /// With 0, every contribution to another bank waits until its charge and its audit record are on
+    /// disk. That costs CPU and latency (journal/agent-power-loss.md), so choose it only if the audit
+    /// log must not lose its last second.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub reserved_query_count: Option<u32>,
+}
+
+impl QueryBudgetConfig {
+    pub(crate) fn get_reserved_query_count(&self) -> u32 {
+        (self.reserved_query_count).unwrap_or(self.max_query_count / 5)
+    }
+
+    pub(crate) fn validate(&self) -> anyhow::Result<()> {
+        anyhow::ensure!(
+            self.window_seconds > 0,
+            "agent.query_budget.window_seconds must be at least 1"
+        );
+        anyhow::ensure!(
+            self.get_reserved_query_count() <= self.max_query_count,
+            "agent.query_budget.reserved_query_count must be at most max_query_count, which is {}",
+            self.max_query_count
+        );
+        Ok(())
+    }
 }
 
 impl Default for QueryBudgetConfig {
@@ -111,6 +138,7 @@ impl Default for QueryBudgetConfig {
         Self {
             max_query_count: 5,
             window_seconds: 30 * 24 * 3600,
+            reserved_query_count: None,
         }
     }
 }

@@ -2,6 +2,7 @@
 
 mod audit;
 mod budget;
+mod group_commit;
 
 use std::{
     path::Path,
@@ -22,12 +23,14 @@ use self::{
     budget::{Charge, QueryBudget},
 };
 use crate::{
-    agent::Agent, config::AgentConfig, log_limit::LogLimit, positions::PositionSource,
-    validation::validate_borrower_id,
+    agent::Agent, agent_metrics::CONTRIBUTED_OUTCOME, config::AgentConfig, log_limit::LogLimit,
+    positions::PositionSource, validation::validate_borrower_id,
 };
 
 const BUDGET_DIRECTORY: &str = "query-budget";
 const AUDIT_DIRECTORY: &str = "audit";
+/// The time from an audit record to the start of its sync.
+const AUDIT_SYNC_DELAY: Duration = Duration::from_secs(1);
 const BUDGET_CLEANUP_INTERVAL: Duration = Duration::from_secs(6 * 3600);
 
 /// Why this bank does not contribute. The submitter receives the message.
@@ -77,14 +80,16 @@ impl Contributor {
         base_directory: &Path,
         data_directory: &Path,
     ) -> anyhow::Result<Self> {
-        anyhow::ensure!(
-            config.query_budget.window_seconds > 0,
-            "agent.query_budget.window_seconds must be at least 1"
-        );
+        config.query_budget.validate()?;
         let budget_directory = data_directory.join(BUDGET_DIRECTORY);
         Ok(Self {
             positions: PositionSource::open(&config.positions, base_directory).await?,
-            budget: QueryBudget::open(&budget_directory, config.query_budget),
+            budget: QueryBudget::open(
+                &budget_directory,
+                config.query_budget,
+                SystemTime::now().into(),
+            )
+            .await,
             audit_log: AuditLog::new(data_directory.join(AUDIT_DIRECTORY)),
             error_log: LogLimit::default(),
         })
@@ -98,10 +103,24 @@ impl Contributor {
         refusal
     }
 
-    pub fn sync_to_disk(&self) {
-        if let Err(error) = self.budget.sync_to_disk() {
-            tracing::warn!(%error, "cannot sync the query budget");
+    fn log_audit_error(&self, error: impl std::fmt::Display) -> Refusal {
+        self.log_error(format_args!("audit log: {error}"), Refusal::StorageFailed)
+    }
+
+    async fn sync_audit_log(&self) {
+        if self.audit_log.is_open()
+            && let Err(error) = self.audit_log.sync_to_disk().await
+        {
+            tracing::error!(%error, "audit records may be lost");
         }
+    }
+
+    /// Syncs the records, and refuses all later requests of other banks.
+    pub async fn close(&self) {
+        if let Err(error) = self.budget.close().await {
+            tracing::warn!(%error, "cannot close the query budget");
+        }
+        self.sync_audit_log().await;
     }
 }
 
@@ -119,11 +138,14 @@ pub async fn contribute_position(
         if agent.get_job_shard(header.job_id).is_past(header.deadline) {
             return Err(Refusal::DeadlinePassed);
         }
-        seal_position(agent, header, borrower_id, borrower_digest).await
+        let contribution = seal_position(agent, header, borrower_id).await?;
+        // The budget is charged last, so that a request that gets no contribution costs nothing.
+        let charge = charge_budget(agent, header, borrower_digest).await?;
+        Ok((contribution, charge))
     };
     let result = result.await;
-    let outcome = (result.as_ref().err()).map_or("contributed", Refusal::get_label);
-    metrics::counter!("bulwark_agent_contributions_total", "outcome" => outcome).increment(1);
+    let outcome = (result.as_ref().err()).map_or(CONTRIBUTED_OUTCOME, Refusal::get_label);
+    agent.metrics.record_contribution(outcome);
     let contributor = &agent.contributor;
     let record = AuditRecord {
         version: AUDIT_FORMAT_VERSION,
@@ -134,10 +156,15 @@ pub async fn contribute_position(
         policy_digest: header.policy_digest,
         outcome,
     };
-    (contributor.audit_log.append_record(&record)).map_err(|error| {
-        contributor.log_error(format_args!("audit log: {error}"), Refusal::StorageFailed)
-    })?;
-    result
+    let audit_log = &contributor.audit_log;
+    (audit_log.append_record(&record)).map_err(|error| contributor.log_audit_error(error))?;
+    let (contribution, charge) = result?;
+    // Repeated queries are the ones that can probe a position, so their records are never lost.
+    if charge == Some(Charge::AboveReservation) {
+        agent.metrics.synced_contributions.increment(1);
+        (audit_log.sync_to_disk().await).map_err(|error| contributor.log_audit_error(error))?;
+    }
+    Ok(contribution)
 }
 
 fn check_request(
@@ -164,27 +191,43 @@ fn check_request(
     Err(Refusal::InvalidRequest(cause))
 }
 
-/// The budget is charged last, so that a request that gets no contribution costs nothing.
 async fn seal_position(
     agent: &Agent,
     header: &JobHeader,
     borrower_id: &str,
-    borrower_digest: Digest,
 ) -> Result<SealedInput, Refusal> {
     let contributor = &agent.contributor;
     let position = (contributor.positions.get_position(borrower_id).await)
         .map_err(|error| contributor.log_error(error, Refusal::SourceUnavailable))?;
-    let contribution = agent.seal_position(header, position.get_amounts())?;
-    // A bank can read its own book without probing.
+    Ok(agent.seal_position(header, position.get_amounts())?)
+}
+
+/// Returns `None` for the bank's own job, since it can read its own book without probing.
+async fn charge_budget(
+    agent: &Agent,
+    header: &JobHeader,
+    borrower_digest: Digest,
+) -> Result<Option<Charge>, Refusal> {
     if header.submitter == agent.bank {
-        return Ok(contribution);
+        return Ok(None);
     }
+    let contributor = &agent.contributor;
     let retention_seconds = agent.get_topology().settings.retention_seconds;
     let now = SystemTime::now().into();
-    match (contributor.budget).charge_job(header, borrower_digest, retention_seconds, now) {
-        Ok(Charge::Counted | Charge::Repeated) => Ok(contribution),
+    let charge = (contributor.budget).charge_job(header, borrower_digest, retention_seconds, now);
+    match charge.await {
         Ok(Charge::Exhausted) => Err(Refusal::BudgetExhausted),
+        Ok(charge) => Ok(Some(charge)),
         Err(error) => Err(contributor.log_error(error, Refusal::StorageFailed)),
+    }
+}
+
+/// Syncs the audit log shortly after each record. An idle agent does not wake for it.
+pub async fn sync_audit_log_forever(agent: Arc<Agent>) {
+    loop {
+        agent.contributor.audit_log.wait_for_record().await;
+        tokio::time::sleep(AUDIT_SYNC_DELAY).await;
+        agent.contributor.sync_audit_log().await;
     }
 }
 

@@ -16,7 +16,7 @@ use crate::{
     agent::Agent,
     callbacks::{Dispatcher, Webhook},
     config::AgentConfig,
-    contributor::{Contributor, clean_budget_forever, contribute_position},
+    contributor::{Contributor, clean_budget_forever, contribute_position, sync_audit_log_forever},
     http::{Server, build_router},
     shard::Shard,
 };
@@ -43,6 +43,7 @@ pub async fn run(mut context: NodeContext) -> anyhow::Result<()> {
     let mut dispatchers = JoinSet::new();
     background_tasks.spawn(serve_contributions(agent.clone(), context.inbox));
     background_tasks.spawn(clean_budget_forever(agent.clone()));
+    background_tasks.spawn(sync_audit_log_forever(agent.clone()));
     for &shard_id in agent.shards.keys() {
         let (poller, readiness) = (agent.clone(), context.readiness.clone());
         background_tasks.spawn(async move {
@@ -63,7 +64,7 @@ pub async fn run(mut context: NodeContext) -> anyhow::Result<()> {
     server.serve(router, &agent.shutdown).await;
     dispatchers.join_all().await;
     background_tasks.shutdown().await;
-    agent.contributor.sync_to_disk();
+    agent.contributor.close().await;
     Ok(())
 }
 

@@ -3,8 +3,12 @@
 use std::{
     fs::{self, File, OpenOptions},
     io::{self, Write},
-    os::unix::fs::OpenOptionsExt,
-    path::PathBuf,
+    os::unix::fs::{FileExt, OpenOptionsExt},
+    path::{Path, PathBuf},
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
 };
 
 use bulwark_protocol::{
@@ -13,6 +17,9 @@ use bulwark_protocol::{
 };
 use parking_lot::Mutex;
 use serde::Serialize;
+use tokio::sync::Notify;
+
+use super::group_commit::{GroupCommit, SyncError};
 
 pub const AUDIT_FORMAT_VERSION: u32 = 1;
 
@@ -34,39 +41,134 @@ pub fn format_date(time: Timestamp) -> String {
     (time.to_string().chars().take_while(|&c| c != 'T')).collect()
 }
 
+struct DayFile {
+    /// Days since the Unix epoch.
+    day: u64,
+    file: File,
+    is_name_synced: AtomicBool,
+}
+
+impl DayFile {
+    /// Syncs the content, and the first time also the entries of the file and of its `directory`.
+    fn sync_to_disk(&self, directory: &Path) -> io::Result<()> {
+        self.file.sync_data()?;
+        if !self.is_name_synced.load(Ordering::Relaxed) {
+            File::open(directory)?.sync_all()?;
+            File::open(directory.join(".."))?.sync_all()?;
+            self.is_name_synced.store(true, Ordering::Relaxed);
+        }
+        Ok(())
+    }
+}
+
 pub struct AuditLog {
     directory: PathBuf,
-    /// The open file, and its day since the Unix epoch.
-    file: Mutex<Option<(u64, File)>>,
+    file: Arc<Mutex<Option<Arc<DayFile>>>>,
+    record_appended: Notify,
+    group_commit: GroupCommit,
 }
 
 impl AuditLog {
     pub fn new(directory: PathBuf) -> Self {
         Self {
             directory,
-            file: Mutex::default(),
+            file: Arc::default(),
+            record_appended: Notify::new(),
+            group_commit: GroupCommit::default(),
         }
     }
 
-    /// Appends `record` with one write, without syncing.
+    /// Appends `record` with one write, so that it outlasts a crash of the agent.
     pub fn append_record(&self, record: &AuditRecord) -> io::Result<()> {
         let mut line = Vec::with_capacity(384);
         serde_json::to_writer(&mut line, record)?;
         line.push(b'\n');
         let day = record.time.0 / (24 * 3600 * 1000);
         let mut open_file = self.file.lock();
-        let mut file = match open_file.take() {
-            Some((open_day, file)) if open_day == day => file,
-            _ => self.open_file(record.time)?,
+        let file = match open_file.take() {
+            Some(file) if file.day == day => file,
+            previous_file => {
+                previous_file.map_or(Ok(()), |file| file.sync_to_disk(&self.directory))?;
+                Arc::new(DayFile {
+                    day,
+                    file: self.open_file(record.time)?,
+                    is_name_synced: false.into(),
+                })
+            }
         };
-        file.write_all(&line)?;
-        *open_file = Some((day, file));
+        (&file.file).write_all(&line)?;
+        *open_file = Some(file);
+        self.record_appended.notify_one();
         Ok(())
     }
 
+    /// Waits until a record has been appended since the previous wait ended.
+    pub async fn wait_for_record(&self) {
+        self.record_appended.notified().await;
+    }
+
+    /// Returns once the records so far are on disk. Appending does not wait for it.
+    pub async fn sync_to_disk(&self) -> Result<(), SyncError> {
+        let (shared_file, directory) = (self.file.clone(), self.directory.clone());
+        let sync = self.group_commit.request_sync(move || {
+            let open_file = shared_file.lock().clone();
+            let open_file = open_file.ok_or(io::Error::other("closed after an error"))?;
+            open_file.sync_to_disk(&directory)
+        });
+        sync.await
+    }
+
+    /// Returns whether a record has been appended, and no write has failed since.
+    pub fn is_open(&self) -> bool {
+        self.file.lock().is_some()
+    }
+
+    /// Opens the file for `time`, and ends a last line that a power loss or a full disk cut short.
     fn open_file(&self, time: Timestamp) -> io::Result<File> {
         fs::create_dir_all(&self.directory)?;
         let path = self.directory.join(format!("{}.jsonl", format_date(time)));
-        (OpenOptions::new().create(true).append(true).mode(0o600)).open(path)
+        let mut options = OpenOptions::new();
+        let mut file = (options.create(true).read(true).append(true).mode(0o600)).open(path)?;
+        if let Some(last_offset) = file.metadata()?.len().checked_sub(1) {
+            let mut last_byte = [0];
+            file.read_exact_at(&mut last_byte, last_offset)?;
+            if last_byte != *b"\n" {
+                file.write_all(b"\n")?;
+            }
+        }
+        Ok(file)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn records_start_on_their_own_line_in_the_file_of_their_date() {
+        let directory = tempfile::tempdir().unwrap();
+        let get_path = |date: &str| directory.path().join(format!("{date}.jsonl"));
+        fs::write(get_path("1970-01-01"), r#"{"version":1,"ti"#).unwrap();
+        let log = AuditLog::new(directory.path().to_owned());
+        for time in [0, 1, 24 * 3600 * 1000].map(Timestamp) {
+            let record = AuditRecord {
+                version: AUDIT_FORMAT_VERSION,
+                time,
+                submitter: BankId(1),
+                job_id: JobId([0; 16]),
+                borrower_digest: Digest::default(),
+                policy_digest: Digest::default(),
+                outcome: "contributed",
+            };
+            log.append_record(&record).unwrap();
+        }
+        log.sync_to_disk().await.unwrap();
+        let check_lines = |date| {
+            let text = fs::read_to_string(get_path(date)).unwrap();
+            let is_valid = |line| serde_json::from_str::<serde_json::Value>(line).is_ok();
+            Vec::from_iter(text.lines().map(is_valid))
+        };
+        assert_eq!(check_lines("1970-01-01"), [false, true, true]);
+        assert_eq!(check_lines("1970-01-02"), [true]);
     }
 }
