@@ -12,6 +12,7 @@ mod faults;
 mod history;
 mod input;
 mod json_lines;
+mod key_set;
 mod ledger_monitor;
 mod load;
 mod plaintext;

@@ -9,7 +9,10 @@ use std::{
 
 use anyhow::{Context, Result};
 use bulwark_deploy::{BankManifest, ClusterManifest};
-use bulwark_protocol::{ids::NodeId, receipt::Jwks, time::Timestamp};
+use bulwark_protocol::{
+    ids::{GroupId, NodeId},
+    time::Timestamp,
+};
 use tokio::{
     net::TcpListener,
     task::block_in_place,
@@ -22,6 +25,7 @@ use crate::{
     faults::{InjectedFault, Injector},
     history::History,
     input::RunInput,
+    key_set::wait_for_group_keys,
     ledger_monitor::{StockSample, read_settled_totals},
     load::{AgentClient, Load, RunClock, read_settled_accounts},
     report::{GeneratorStatistics, Percentiles, RunDescription, RunPart},
@@ -32,6 +36,8 @@ use crate::{
 const START_DELAY_MS: u64 = 1000;
 /// The usage baseline is read this long before the start, so that it includes little idle time.
 const BASELINE_LEAD: Duration = Duration::from_secs(1);
+/// The longest wait for the groups' keys. A given start time also ends it.
+const KEY_SET_TIMEOUT: Duration = Duration::from_secs(120);
 const SAMPLE_INTERVAL: Duration = Duration::from_secs(5);
 const EXIT_CHECK_INTERVAL: Duration = Duration::from_millis(100);
 /// The measurement covers at least this much of the last fault.
@@ -66,7 +72,7 @@ impl Run {
     /// Runs the load and the faults, and checks the history.
     pub async fn execute(self) -> Result<RunPart> {
         let client = AgentClient::new(&self.banks, &self.input.entries)?;
-        let mut reference = fetch_reference(&client, &self.banks).await?;
+        let mut reference = self.fetch_reference(&client).await?;
         let initial_accounts = read_settled_accounts(&client).await?;
         let initial_totals = (read_settled_totals(&client).await)
             .context("the cluster has live jobs of another client, or a shard does not answer")?;
@@ -124,27 +130,31 @@ impl Run {
             generator: describe_generator(&history, measurement.generator_cpu_seconds),
         })
     }
-}
 
-/// Reads the keys before the run, so that a key that changes during it fails the check.
-async fn fetch_reference(client: &AgentClient, banks: &[BankManifest]) -> Result<Reference> {
-    let decode_secret = |bank: &BankManifest| {
-        let key = decode_webhook_secret(bank.webhook_secret.expose());
-        anyhow::Ok((
-            bank.id,
-            key.with_context(|| format!("the webhook_secret of {} is malformed", bank.id))?,
-        ))
-    };
-    Ok(Reference {
-        policy: client
-            .fetch_json(banks[0].id, "/v1/policies/default")
-            .await?,
-        jwks: client
-            .fetch_json::<Jwks>(banks[0].id, "/.well-known/jwks.json")
-            .await?,
-        webhook_keys: banks.iter().map(decode_secret).collect::<Result<_>>()?,
-        is_ledger_time_bounded: true,
-    })
+    /// Reads the keys before the run, so that a key that changes during it fails the check.
+    async fn fetch_reference(&self, client: &AgentClient) -> Result<Reference> {
+        let banks = &self.banks;
+        let timeout = self.start_time.map_or(KEY_SET_TIMEOUT, |time| {
+            Duration::from_millis(time.get_ms_since(SystemTime::now().into())).min(KEY_SET_TIMEOUT)
+        });
+        let fetch_jwks = || client.fetch_json(banks[0].id, "/.well-known/jwks.json");
+        let jwks = wait_for_group_keys(fetch_jwks, &list_groups(&self.manifest), timeout).await?;
+        let decode_secret = |bank: &BankManifest| {
+            let key = decode_webhook_secret(bank.webhook_secret.expose());
+            anyhow::Ok((
+                bank.id,
+                key.with_context(|| format!("the webhook_secret of {} is malformed", bank.id))?,
+            ))
+        };
+        Ok(Reference {
+            policy: client
+                .fetch_json(banks[0].id, "/v1/policies/default")
+                .await?,
+            jwks,
+            webhook_keys: banks.iter().map(decode_secret).collect::<Result<_>>()?,
+            is_ledger_time_bounded: true,
+        })
+    }
 }
 
 /// Replays the trace under the faults, and then ends the faults that are still active.
@@ -212,26 +222,37 @@ async fn watch_exits(injector: Option<&Injector>, violations: &mut Violations) -
     Ok(())
 }
 
+fn list_groups(manifest: &ClusterManifest) -> BTreeSet<GroupId> {
+    (manifest.processes.iter())
+        .filter_map(|process| match process.name {
+            NodeId::Worker(worker) => Some(worker.group),
+            _ => None,
+        })
+        .collect()
+}
+
 fn describe_run(
     manifest: &ClusterManifest,
     seed: u64,
     start_time: Timestamp,
     duration_seconds: f64,
 ) -> RunDescription {
-    let (mut groups, mut shards) = (BTreeSet::new(), BTreeSet::new());
-    for process in &manifest.processes {
-        match process.name {
-            NodeId::Worker(worker) => groups.insert(worker.group),
-            NodeId::Ledger(replica) => shards.insert(replica.shard),
-            NodeId::Bank(_) => continue,
-        };
-    }
+    let shards =
+        BTreeSet::from_iter(
+            manifest
+                .processes
+                .iter()
+                .filter_map(|process| match process.name {
+                    NodeId::Ledger(replica) => Some(replica.shard),
+                    _ => None,
+                }),
+        );
     RunDescription {
         seed,
         start_time,
         duration_seconds,
         bank_count: manifest.banks.len(),
-        group_count: groups.len(),
+        group_count: list_groups(manifest).len(),
         shard_count: shards.len(),
     }
 }
