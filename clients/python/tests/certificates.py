@@ -7,12 +7,12 @@ from cryptography.hazmat.primitives import hashes, serialization
 from cryptography.hazmat.primitives.asymmetric import ec
 
 
-def write_certificate(directory: Path, name: str) -> tuple[Path, Path]:
-    """Writes a self-signed certificate for 127.0.0.1, and returns its file and its key's."""
+def write_certificate(directory: Path, name: str, host: str = "127.0.0.1") -> tuple[Path, Path]:
+    """Writes a self-signed certificate for the address `host`, and returns it and its key."""
     key = ec.generate_private_key(ec.SECP256R1())
     subject = x509.Name([x509.NameAttribute(x509.NameOID.COMMON_NAME, name)])
     now = datetime.datetime.now(datetime.UTC)
-    address = x509.IPAddress(ipaddress.ip_address("127.0.0.1"))
+    address = x509.IPAddress(ipaddress.ip_address(host))
     certificate = (
         x509.CertificateBuilder(subject, subject, key.public_key(), x509.random_serial_number())
         .not_valid_before(now - datetime.timedelta(days=1))

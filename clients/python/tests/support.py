@@ -3,6 +3,7 @@
 import json
 import os
 import signal
+import ssl
 import subprocess
 import threading
 import time
@@ -80,11 +81,23 @@ class WebhookReceiver(ThreadingHTTPServer):
 
     request_queue_size = 256
 
-    def __init__(self) -> None:
+    def __init__(self, ssl_context: ssl.SSLContext | None = None) -> None:
         super().__init__(("127.0.0.1", 0), WebhookHandler)
+        self.ssl_context = ssl_context
+        self.handshake_errors: list[OSError] = []
         self.callbacks: list[Callback] = []
         self.get_status: Callable[[str], int] = lambda _: 204
         threading.Thread(target=self.serve_forever, daemon=True).start()
+
+    def get_request(self) -> tuple[Any, Any]:
+        connection, address = super().get_request()
+        if self.ssl_context:
+            try:
+                connection = self.ssl_context.wrap_socket(connection, server_side=True)
+            except OSError as error:
+                self.handshake_errors.append(error)
+                raise
+        return connection, address
 
     def wait_for_callbacks(self, job_id: str, status: int = 204, count: int = 1) -> list[Callback]:
         def find_callbacks() -> list[Callback] | None:

@@ -1,12 +1,15 @@
 """Signed callbacks, their retries, and the bank's history."""
 
 import json
+import ssl
 from datetime import timedelta
+from pathlib import Path
 from typing import Any
 
 import pytest
+from certificates import write_certificate
 from standardwebhooks.webhooks import Webhook
-from support import Bank, Cluster, WebhookReceiver, run_check
+from support import Bank, Cluster, WebhookReceiver, run_check, wait_until
 
 from bulwark_client import Job, VerificationError, verify_job, verify_webhook
 
@@ -48,6 +51,56 @@ def test_redirected_callback_is_retried_and_blocks_no_other(
         receiver.wait_for_callbacks(run_check(bank.client, "bank-01").job_id)
     receiver.wait_for_callbacks(rejected.job_id, status=307, count=2)
     assert {callback.path for callback in receiver.callbacks} == {"/callbacks"}
+
+
+def build_server_context(certificate_file: Path, key_file: Path) -> ssl.SSLContext:
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+    context.load_cert_chain(certificate_file, key_file)
+    return context
+
+
+@pytest.mark.parametrize(
+    ("rejected_name", "expected_cause"),
+    [("unknown", "UnknownIssuer"), ("other-host", "not valid for name")],
+)
+def test_https_callback_waits_for_a_trusted_certificate(
+    cluster: Cluster, tmp_path: Path, rejected_name: str, expected_cause: str
+) -> None:
+    bank = cluster.banks[5]
+    certificates = {
+        "trusted": write_certificate(tmp_path, "trusted"),
+        "unknown": write_certificate(tmp_path, "unknown"),
+        "other-host": write_certificate(tmp_path, "other-host", host="127.0.0.2"),
+    }
+    ca_file = tmp_path / "ca.pem"
+    ca_file.write_text("".join(certificates[n][0].read_text() for n in ["trusted", "other-host"]))
+    with WebhookReceiver(build_server_context(*certificates[rejected_name])) as receiver:
+        url = f"https://127.0.0.1:{receiver.server_port}/callbacks"
+        with bank.stop_with_settings(callback_url=url, callback_ca_file=str(ca_file)):
+            bank.start_agent()
+            job = run_check(bank.client, "bank-01")
+            wait_until(lambda: len(receiver.handshake_errors) >= 3, "the agent has retried")
+            assert receiver.callbacks == []
+            assert expected_cause in bank.read_log()
+
+            receiver.ssl_context = build_server_context(*certificates["trusted"])
+            callback = receiver.wait_for_callbacks(job.job_id)[0]
+            secret = bank.entry["webhook_secret"]
+            assert verify_webhook(callback.body, callback.headers, secret) == job
+        receiver.shutdown()
+
+
+def test_https_callback_without_a_ca_file_rejects_a_self_signed_certificate(
+    cluster: Cluster, tmp_path: Path
+) -> None:
+    bank = cluster.banks[5]
+    with WebhookReceiver(build_server_context(*write_certificate(tmp_path, "bank"))) as receiver:
+        with bank.stop_with_settings(callback_url=f"https://127.0.0.1:{receiver.server_port}/"):
+            bank.start_agent()
+            run_check(bank.client, "bank-01")
+            wait_until(lambda: len(receiver.handshake_errors) >= 3, "the agent has retried")
+            assert receiver.callbacks == []
+        receiver.shutdown()
 
 
 def test_redelivery_has_an_identical_body(bank: Bank, receiver: WebhookReceiver) -> None:

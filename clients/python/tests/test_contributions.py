@@ -1,6 +1,8 @@
 """What a bank contributes, and when it refuses."""
 
 import json
+import shutil
+import signal
 from typing import Any
 
 import pytest
@@ -51,8 +53,16 @@ def test_sum_above_the_maximum_is_a_signed_failure(cluster: Cluster, bank: Bank)
     verify_job(job, bank.client.get_jwks())
 
 
+def reset_query_budget(bank: Bank) -> None:
+    """Restarts the agent without the reserved queries that an earlier test's crash has charged."""
+    bank.stop_agent()
+    shutil.rmtree(bank.data_directory / "query-budget")
+    bank.start_agent()
+
+
 def test_default_query_budget_survives_a_crash_and_is_audited(cluster: Cluster, bank: Bank) -> None:
     contributor, borrower_id = cluster.banks[4], generate_id()
+    reset_query_budget(contributor)
     keys = [generate_id() for _ in range(20)]
     for key in keys + keys:
         job = run_check(bank.client, contributor.id, borrower_id=borrower_id, idempotency_key=key)
@@ -76,6 +86,25 @@ def test_default_query_budget_survives_a_crash_and_is_audited(cluster: Cluster, 
     }
     for path in contributor.data_directory.rglob("*"):
         assert path.is_dir() or borrower_id.encode() not in path.read_bytes()
+
+
+def test_crash_charges_the_reserved_queries_and_a_graceful_stop_does_not(
+    cluster: Cluster, bank: Bank
+) -> None:
+    contributor = cluster.banks[5]
+
+    def assert_budget(expected_count: int) -> None:
+        borrower_id = generate_id()
+        for _ in range(expected_count):
+            submit_check(bank.client, contributor.id, borrower_id=borrower_id)
+        assert_refused(bank, contributor, "query budget", borrower_id=borrower_id)
+
+    with contributor.stop_with_settings(query_budget={"max_query_count": 5}):
+        reset_query_budget(contributor)
+        for signal_number, expected_count in [(signal.SIGTERM, 5), (signal.SIGKILL, 4)]:
+            contributor.stop_agent(signal_number)
+            contributor.start_agent()
+            assert_budget(expected_count)
 
 
 def test_second_policy_runs_once_the_contributor_has_approved_it(
