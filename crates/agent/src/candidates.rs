@@ -23,6 +23,8 @@ pub struct CandidateQuery<'a> {
 struct Choice {
     group: GroupId,
     is_draining: bool,
+    /// Whether the ledger has the group's key.
+    is_started: bool,
     is_available: bool,
     is_operated: bool,
     /// Jobs for which the group has stock, less its queue.
@@ -42,7 +44,8 @@ impl Choice {
 /// Returns up to two groups of the shard, the preferred one first.
 ///
 /// Unavailable and draining groups come last, but are not excluded: only the ledger refuses a job,
-/// since only it knows whether the request repeats a saved one.
+/// since only it knows whether the request repeats a saved one. A group that has not started is never
+/// the second candidate, since a contributor that has not installed its revision would refuse.
 pub fn choose_candidates(query: &CandidateQuery, rng: &mut impl Rng) -> Vec<GroupId> {
     let choices = list_choices(query);
     // The submitter's own groups are used once most others have no spare stock.
@@ -53,6 +56,7 @@ pub fn choose_candidates(query: &CandidateQuery, rng: &mut impl Rng) -> Vec<Grou
         .map(|choice| {
             let tier = (
                 choice.is_draining,
+                !choice.is_started,
                 !choice.is_available,
                 avoids_operated && choice.is_operated,
             );
@@ -63,7 +67,7 @@ pub fn choose_candidates(query: &CandidateQuery, rng: &mut impl Rng) -> Vec<Grou
         .collect();
     ranked.sort_unstable_by_key(|&(tier, variate_bits, _)| (tier, variate_bits));
     (ranked.iter().take(MAX_CANDIDATE_COUNT).enumerate())
-        .filter(|(rank, (_, _, choice))| *rank == 0 || !choice.is_draining)
+        .filter(|(rank, (_, _, choice))| *rank == 0 || (choice.is_started && !choice.is_draining))
         .map(|(_, (_, _, choice))| choice.group)
         .collect()
 }
@@ -75,6 +79,7 @@ fn list_choices(query: &CandidateQuery) -> Vec<Choice> {
             Choice {
                 group,
                 is_draining: entry.is_draining,
+                is_started: status.is_some(),
                 is_available: status.is_some_and(|status| status.is_available),
                 is_operated: (entry.members.iter())
                     .any(|member| member.operator == query.submitter),
@@ -144,6 +149,15 @@ mod tests {
                 .for_each(|status| status.stock_block_count = 0);
         });
         assert!(counts[0] > 2000, "{counts:?}");
+    }
+
+    #[test]
+    fn group_that_has_not_started_is_no_candidate() {
+        let counts = count_choices(20, |_, statuses| {
+            statuses[0].is_available = false;
+            (statuses[1..].iter_mut()).for_each(|status| status.group = GroupId(9));
+        });
+        assert_eq!(counts, [4000, 0, 0, 0]);
     }
 
     #[test]

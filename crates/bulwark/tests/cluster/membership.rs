@@ -2,8 +2,11 @@
 
 use std::{fs, path::Path};
 
-use bulwark_deploy::{LocalCluster, PARENT_PID_VARIABLE, Plan, ProcessPlan};
-use bulwark_protocol::ids::{BankId, GroupId, NodeId};
+use bulwark_deploy::{ClusterOptions, LocalCluster, PARENT_PID_VARIABLE, Plan, ProcessPlan};
+use bulwark_protocol::{
+    document::ClusterStatus,
+    ids::{BankId, GroupId, NodeId},
+};
 
 use crate::support::{
     TIMEOUT, Workspace, build_command, build_small_options, connect_desk,
@@ -123,6 +126,52 @@ async fn replace_process(
     assert_eq!(fetch_readiness(&former_admin_url).await, Some(false));
 }
 
+/// Adds `group` to shard 0, with new operators, and starts its members.
+async fn add_group(cluster: &LocalCluster, group: GroupId) {
+    let members: [NodeId; 5] =
+        std::array::from_fn(|member| parse_node(&format!("worker:{group}:{member}")));
+    let plans = (20..).zip(members).map(|(operator, node)| ProcessPlan {
+        operator: Some(BankId(operator)),
+        ..cluster.plan_process(node).unwrap()
+    });
+    let requests = generate_keys(cluster, plans.collect(), "").await;
+    revise_topology(cluster, &format!("add {requests}")).await;
+    for node in members {
+        cluster.spawn_process(node).unwrap();
+    }
+}
+
+/// Only the reloaded topology tells the running workers that the guest exists and who operates it.
+#[tokio::test]
+async fn running_workers_borrow_a_guest_from_a_group_that_was_added() {
+    let workspace = Workspace::acquire().await;
+    let options = ClusterOptions {
+        group_count: 1,
+        ..build_small_options()
+    };
+    let cluster = workspace.start_cluster(options).await;
+    let desk = connect_desk(&cluster);
+    let load = Load::start(desk.clone());
+    add_group(&cluster, GroupId(1)).await;
+    load.wait_for_group(GroupId(1)).await;
+
+    cluster.kill_process(parse_node("worker:0:4")).unwrap();
+    wait_until("group 0 has a guest from group 1", async || {
+        let status: ClusterStatus = desk.fetch_json("/v1/cluster").await;
+        let groups = status
+            .shards
+            .values()
+            .flatten()
+            .flat_map(|shard| &shard.groups);
+        (groups.filter(|status| status.group == GroupId(0)))
+            .flat_map(|status| &status.health.guests)
+            .any(|guest| guest.group == GroupId(1))
+    })
+    .await;
+    load.wait_for_group(GroupId(0)).await;
+    load.finish().await;
+}
+
 #[tokio::test]
 async fn a_group_is_added_and_another_drained() {
     let workspace = Workspace::acquire().await;
@@ -130,17 +179,7 @@ async fn a_group_is_added_and_another_drained() {
     let load = Load::start(connect_desk(&cluster));
     load.wait_for_group(GroupId(1)).await;
 
-    let members: [NodeId; 5] =
-        std::array::from_fn(|member| parse_node(&format!("worker:2:{member}")));
-    let plans = (20..).zip(members).map(|(operator, node)| ProcessPlan {
-        operator: Some(BankId(operator)),
-        ..cluster.plan_process(node).unwrap()
-    });
-    let requests = generate_keys(&cluster, plans.collect(), "").await;
-    revise_topology(&cluster, &format!("add {requests}")).await;
-    for node in members {
-        cluster.spawn_process(node).unwrap();
-    }
+    add_group(&cluster, GroupId(2)).await;
     load.wait_for_group(GroupId(2)).await;
 
     revise_topology(&cluster, "drain 1").await;
