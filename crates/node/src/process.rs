@@ -52,7 +52,7 @@ fn install_logger() -> Result<()> {
 fn build_runtime(node: NodeId) -> std::io::Result<Runtime> {
     let max_thread_count = match node {
         NodeId::Worker(_) => 1,
-        NodeId::Bank(_) => 2,
+        NodeId::Bank(_) => 1,
         NodeId::Ledger(_) => 2,
     };
     match std::thread::available_parallelism()?
