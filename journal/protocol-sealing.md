@@ -22,6 +22,7 @@ were 94% of opening. Certifying the temporary key moves a member's authenticatio
 The last row fails the threat model. A submitter may send anything, and may also operate a member, whose sealing key it then
 holds. With only symmetric authentication it could replace another bank's share for that member, and with three members up the
 shifted share defines the input. So one member still checks the signatures. A semi-honest king does that even at the submitter.
+(That conclusion was too strong, and the signatures are gone: see [protocol-input-macs.md](protocol-input-macs.md).)
 
 ## Details that mattered
 

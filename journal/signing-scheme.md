@@ -29,7 +29,8 @@ therefore travel as bytes, a relay never decodes them, a signer reuses its own, 
 decoded session. That is 6 decoded commitments per job instead of 12 (three for each signer and three for the aggregator): 0.6 ms.
 
 Not done: a custom ciphersuite with a precomputed base point table and cofactor clearing instead of the order check. It might
-halve the rest, but it replaces reviewed cryptographic code with ours to gain under a tenth of a job.
+halve the rest, but it replaces reviewed cryptographic code with ours to gain under a tenth of a job. (Later done without a custom
+ciphersuite: see [signing-cpu.md](signing-cpu.md).)
 
 ## Key generation: the ledger decides
 
