@@ -20,7 +20,7 @@ use crate::{agent::Agent, ledger::LedgerError, log_limit::LogLimit, shard::Shard
 const POLL_WAIT_MS: u32 = 10_000;
 const LEDGER_RETRY_DELAY: Duration = Duration::from_millis(50);
 /// Each acknowledgement is a ledger write. After a crash, the callbacks of this interval repeat.
-const ACKNOWLEDGEMENT_DELAY: Duration = Duration::from_secs(1);
+const ACKNOWLEDGEMENT_DELAY: Duration = Duration::from_secs(5);
 const MAX_ACKNOWLEDGEMENT_COUNT: usize = 1024;
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(1);
 
