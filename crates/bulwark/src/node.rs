@@ -71,6 +71,11 @@ pub fn run_ledger_command(command: LedgerCommand) -> anyhow::Result<()> {
                 accept_data_loss,
                 "{RECOVERY_RISK}\nTo proceed, add --accept-data-loss."
             );
+            ensure!(
+                directory.is_dir(),
+                "the data directory {} does not exist; if the replica runs with --data-directory, pass it here too",
+                directory.display()
+            );
             bulwark_consensus::force_recovery(&directory)
                 .context(directory.display().to_string())?;
             println!(

@@ -99,6 +99,12 @@ async fn a_shard_with_missing_replicas_resumes_only_when_forced() {
         )
         .await;
     }
+    assert_refused(
+        &workspace,
+        "ledger force-recovery --config cluster/ledger-0-0/node.toml --data-directory missing --accept-data-loss",
+        &["missing does not exist", "--data-directory"],
+    )
+    .await;
     for index in 0..3 {
         let command = format!(
             "ledger force-recovery --config cluster/ledger-0-{index}/node.toml --accept-data-loss"
