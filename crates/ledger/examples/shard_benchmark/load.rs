@@ -14,6 +14,7 @@ use bulwark_deploy::LocalCluster;
 use bulwark_ledger::testing::{apply_default_policy, build_job, build_job_id, build_report};
 use bulwark_node::{ConfigFile, NodeContext};
 use bulwark_protocol::{
+    REPLICA_COUNT,
     ids::{BankId, FencingToken, GroupId, JobId, NodeId, ShardId, WorkerId},
     job::Job,
     ledger_api::{
@@ -184,6 +185,12 @@ impl Load {
             .for_each(|bank| spawn_checked(load.clone().deliver_callbacks(BankId(bank))));
         sleep(Duration::from_millis(2 * REPORT_INTERVAL_MS)).await;
         Ok(load)
+    }
+
+    /// Returns the Raft term, which each election raises.
+    pub fn get_term(&self) -> u64 {
+        let leader = *self.banks[0].watch_leader().borrow();
+        leader.map_or(0, |leader| leader.term / REPLICA_COUNT as u64)
     }
 
     pub fn count_jobs(&self) -> u64 {

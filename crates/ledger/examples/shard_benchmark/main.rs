@@ -9,6 +9,7 @@ mod prefill;
 mod signer;
 
 use std::{
+    path::PathBuf,
     sync::Arc,
     time::{Duration, Instant},
 };
@@ -19,7 +20,7 @@ use clap::Parser;
 
 use crate::{
     load::{BANK_COUNT, GROUP_COUNT, Load, Phase},
-    measure::{list_replicas, measure_operations, print_memory},
+    measure::{list_replicas, measure_operations, print_idle_cost, print_memory},
 };
 
 #[derive(Parser)]
@@ -39,6 +40,9 @@ struct Arguments {
     /// Terminal jobs that the shard has at the start.
     #[arg(long, default_value_t = 0)]
     retained: u64,
+    /// Keeps the store of `--retained` jobs for later runs. It must be on the file system of `TMPDIR`.
+    #[arg(long)]
+    history_directory: Option<PathBuf>,
     /// Also measures long polls, status reads, a callback backlog and a restart.
     #[arg(long)]
     all: bool,
@@ -55,7 +59,9 @@ async fn main() -> Result<()> {
     };
     let cluster = LocalCluster::create(directory.path(), &options)?;
     let processes = list_replicas().map(|node| Ok(cluster.get_process(node)?.data_directory));
-    prefill::prefill_shard(&processes.collect::<Result<Vec<_>>>()?, arguments.retained).await?;
+    let data_directories = processes.collect::<Result<Vec<_>>>()?;
+    let history_directory = (arguments.history_directory.as_deref()).unwrap_or(directory.path());
+    prefill::prefill_shard(&data_directories, history_directory, arguments.retained).await?;
     start_replicas(&cluster).await?;
     let load = Load::start(&cluster, arguments.retained).await?;
     let phase = Phase {
@@ -74,7 +80,9 @@ async fn main() -> Result<()> {
     for _ in 0..3 {
         measure_operations(&cluster, "life cycle", load.run_jobs(phase)).await?;
     }
+    println!("Raft term: {}", load.get_term());
     print_memory(&cluster)?;
+    print_idle_cost(&cluster).await?;
     if arguments.all {
         measure_other_operations(&cluster, &load, phase).await?;
     }

@@ -11,10 +11,12 @@ use bulwark_protocol::{
     REPLICA_COUNT,
     ids::{NodeId, ReplicaId, ShardId},
 };
+use tokio::time::sleep;
 
 /// The unit of CPU times in `/proc`.
 const TICK_MS: f64 = 10.0;
 const PAGE_BYTES: u64 = 4096;
+const IDLE_DURATION: Duration = Duration::from_secs(2);
 
 pub fn list_replicas() -> impl Iterator<Item = NodeId> {
     (0..REPLICA_COUNT as u8).map(|replica| {
@@ -46,6 +48,17 @@ pub fn print_memory(cluster: &LocalCluster) -> Result<()> {
         .map(|count| (count * PAGE_BYTES) >> 20)
         .collect();
     println!("resident MiB: {sizes:?}");
+    Ok(())
+}
+
+/// Prints the CPU time of all replicas while the groups only report.
+pub async fn print_idle_cost(cluster: &LocalCluster) -> Result<()> {
+    let sum_ticks = || anyhow::Ok(read_statistics(cluster, &[14, 15])?.iter().sum::<u64>());
+    sleep(IDLE_DURATION / 2).await;
+    let start_ticks = sum_ticks()?;
+    sleep(IDLE_DURATION).await;
+    let cpu_ms = (sum_ticks()? - start_ticks) as f64 * TICK_MS;
+    println!("idle: {:.0} CPU-ms/s", cpu_ms / IDLE_DURATION.as_secs_f64());
     Ok(())
 }
 

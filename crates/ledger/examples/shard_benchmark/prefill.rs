@@ -1,13 +1,13 @@
 //! Gives a new shard a history without replicating it, which would take ten times the CPU.
 
 use std::{
+    fs,
     path::{Path, PathBuf},
-    process,
     sync::{Arc, OnceLock},
     time::Duration,
 };
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result};
 use bulwark_consensus::{
     AppliedEntry, Config, Environment, Network, NetworkError, Replica, RestoreSource,
     SnapshotFuture, StateMachine, StateMachineError,
@@ -93,18 +93,42 @@ async fn write_history(directory: &Path, job_count: u64) -> Result<Bytes> {
     Ok(log.state.encode_snapshot())
 }
 
-/// Gives each initialized replica in `directories` the same `job_count` terminal jobs.
-pub async fn prefill_shard(directories: &[PathBuf], job_count: u64) -> Result<()> {
-    let snapshot = write_history(&directories[0], job_count).await?;
-    for directory in &directories[1..] {
-        let mut copy = process::Command::new("cp");
-        ensure!(
-            copy.arg("-r")
-                .arg(directories[0].join("terminal"))
-                .arg(directory)
-                .status()?
-                .success()
-        );
+/// Copies a store. Its tables are immutable and become hard links, since writing them back would
+/// compete with the measured fsyncs.
+fn copy_store(source: &Path, target: &Path) -> Result<()> {
+    fs::create_dir(target)?;
+    for entry in fs::read_dir(source)? {
+        let entry = entry?;
+        let (path, target_path) = (entry.path(), target.join(entry.file_name()));
+        if path.is_dir() {
+            copy_store(&path, &target_path)?;
+        } else if source.ends_with("tables") {
+            fs::hard_link(path, target_path)?;
+        } else {
+            fs::copy(path, &target_path)?;
+            fs::File::open(target_path)?.sync_all()?;
+        }
+    }
+    Ok(())
+}
+
+/// Gives each initialized replica in `directories` the same `job_count` terminal jobs. They are
+/// written once, to a subdirectory of `history_directory`.
+pub async fn prefill_shard(
+    directories: &[PathBuf],
+    history_directory: &Path,
+    job_count: u64,
+) -> Result<()> {
+    let history = history_directory.join(format!("history-{job_count}"));
+    let snapshot_file = history.join("snapshot");
+    if !snapshot_file.exists() {
+        fs::create_dir_all(history_directory)?;
+        fs::create_dir(&history).with_context(|| format!("cannot create {}", history.display()))?;
+        fs::write(&snapshot_file, write_history(&history, job_count).await?)?;
+    }
+    let snapshot = Bytes::from(fs::read(snapshot_file)?);
+    for directory in directories {
+        copy_store(&history.join("terminal"), &directory.join("terminal"))?;
     }
     let (peers, mut replicas) = (Arc::new(OnceLock::new()), Vec::new());
     for (index, directory) in (0..).zip(directories) {
