@@ -8,6 +8,7 @@ use parking_lot::Mutex;
 use tokio::{
     io::AsyncRead,
     net::{TcpListener, TcpStream},
+    runtime::Handle,
     sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot, watch},
     task::JoinSet,
 };
@@ -17,7 +18,7 @@ use crate::{
     connection::Connection,
     frame::{Frame, FrameKind, reject_frame},
     link::{Link, MAX_CALL_COUNT},
-    tls::Peer,
+    tls::{Peer, Stream, move_stream},
 };
 
 /// Most unauthenticated connections. Further ones wait in the listen backlog.
@@ -115,6 +116,8 @@ pub(crate) struct Server {
     pub(crate) identity: Identity,
     pub(crate) topology: watch::Receiver<Arc<Topology>>,
     inbox: mpsc::UnboundedSender<InboxEntry>,
+    /// The channels that have a runtime and an inbox of their own.
+    routes: Mutex<HashMap<Channel, (Handle, mpsc::UnboundedSender<InboxEntry>)>>,
     intakes: Mutex<HashMap<(NodeId, Channel), Intake>>,
     connections: Mutex<HashMap<(NodeId, Channel), ClientConnection>>,
 }
@@ -130,11 +133,18 @@ impl Server {
                 identity,
                 topology,
                 inbox,
+                routes: Mutex::default(),
                 intakes: Mutex::default(),
                 connections: Mutex::default(),
             }),
             Inbox(receiver),
         )
+    }
+
+    pub(crate) fn add_route(&self, channel: Channel, runtime: Handle) -> Inbox {
+        let (inbox, receiver) = mpsc::unbounded_channel();
+        self.routes.lock().insert(channel, (runtime, inbox));
+        Inbox(receiver)
     }
 
     /// Accepts connections until the future is dropped, which also closes them.
@@ -159,7 +169,8 @@ impl Server {
         handshake_permit: OwnedSemaphorePermit,
     ) {
         let address = socket.peer_addr().ok();
-        let (stream, peer) = match Box::pin(self.identity.accept(&self.topology, socket)).await {
+        let (mut stream, peer) = match Box::pin(self.identity.accept(&self.topology, socket)).await
+        {
             Ok(accepted) => accepted,
             Err(error) => {
                 metrics::counter!("bulwark_transport_failed_handshakes_total").increment(1);
@@ -168,6 +179,19 @@ impl Server {
         };
         drop(handshake_permit);
 
+        let route = self.routes.lock().get(&peer.channel).cloned();
+        let Some((runtime, _)) = route else {
+            return self.serve_connection(stream, peer).await;
+        };
+        if let Err(error) = move_stream(&mut stream, &runtime) {
+            return tracing::warn!(%error, "cannot move a connection to its runtime");
+        }
+        let mut task = JoinSet::new();
+        task.spawn_on(self.serve_connection(stream, peer), &runtime);
+        task.join_next().await;
+    }
+
+    async fn serve_connection(self: Arc<Self>, stream: Stream, peer: Peer) {
         let link = Link::new(peer.channel.get_max_response_length());
         let replaced = self.register_connection(peer, &link);
         let connection = Connection {
@@ -210,7 +234,9 @@ impl Server {
             .or_insert_with(|| Intake {
                 from: peer.node,
                 channel: peer.channel,
-                inbox: self.inbox.clone(),
+                inbox: (self.routes.lock().get(&peer.channel))
+                    .map_or(&self.inbox, |(_, inbox)| inbox)
+                    .clone(),
                 inbox_bytes: Semaphore::new(2 * peer.channel.get_max_request_length()).into(),
                 open_calls: Semaphore::new(2 * MAX_CALL_COUNT).into(),
             });

@@ -56,6 +56,12 @@ impl Network {
         (Self(Arc::new(shared)), inbox)
     }
 
+    /// Makes `runtime` serve the connections that peers open on `channel`, and returns the inbox of
+    /// their frames. A peer that has connected before this call keeps the first inbox.
+    pub fn route_channel(&self, channel: Channel, runtime: Handle) -> Inbox {
+        self.0.server.add_route(channel, runtime)
+    }
+
     /// Returns this process's name.
     pub fn get_node(&self) -> NodeId {
         self.0.server.identity.get_node()

@@ -3,7 +3,7 @@
 //! After the TLS handshake the client names itself, and the server sends one byte once it has
 //! authorized the client. No frame leaves before that byte, so a refused request is "not sent".
 
-use std::{fs, io, path::Path, sync::Arc, time::Duration};
+use std::{fs, io, os::fd::AsFd, path::Path, sync::Arc, time::Duration};
 
 use bulwark_protocol::{
     config::{CA_CERTIFICATE_FILE, CERTIFICATE_FILE, TLS_KEY_FILE, get_tls_name},
@@ -23,6 +23,7 @@ use socket2::{SockRef, TcpKeepalive};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt, BufReader},
     net::TcpStream,
+    runtime::Handle,
     sync::watch,
     time::timeout,
 };
@@ -238,6 +239,14 @@ impl Identity {
 
 /// A client that only waits for long polls sends nothing, so only keepalive probes tell it that the
 /// server dropped the connection during a partition.
+/// Registers the socket of `stream` with the I/O driver of `runtime` instead of its present one.
+pub(crate) fn move_stream(stream: &mut Stream, runtime: &Handle) -> io::Result<()> {
+    let _context = runtime.enter();
+    let socket = stream.get_mut().0.get_mut();
+    *socket = TcpStream::from_std(socket.as_fd().try_clone_to_owned()?.into())?;
+    Ok(())
+}
+
 fn configure_socket(socket: &TcpStream, has_long_polls: bool) -> io::Result<()> {
     let idle_time = Duration::from_secs(if has_long_polls { 4 } else { 15 });
     let socket = SockRef::from(socket);
