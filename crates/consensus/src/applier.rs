@@ -236,7 +236,7 @@ impl Applier {
         self.shared.bytes_since_snapshot.store(0, Ordering::Relaxed);
         let (applied, application_state) = (machine.applied, machine.application.build_snapshot());
         let (snapshots, config) = (self.snapshots.clone(), self.shared.config.clone());
-        SnapshotBuilder(parking_lot::Mutex::new(Box::pin(async move {
+        let build = async move {
             let application_state = application_state.await.map_err(io::Error::other)?;
             let snapshot = Snapshot {
                 applied,
@@ -244,7 +244,11 @@ impl Applier {
             };
             snapshots.save_snapshot(&snapshot).await?;
             Ok(wrap_snapshot(snapshot, &config))
-        })))
+        };
+        // Encoding the state takes long enough to delay heartbeats.
+        let tasks = self.shared.tasks.clone();
+        let build = async move { tasks.run_long_task(build).await };
+        SnapshotBuilder(parking_lot::Mutex::new(Box::pin(build)))
     }
 }
 

@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
+use openraft::LogIdOptionExt;
 use openraft::errors::Fatal;
 use tokio::time::{Instant, sleep};
 
@@ -12,8 +13,9 @@ use crate::types::{Raft, Types};
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(100);
 
-/// Purges up to the previous snapshot when the next is due, so that a follower that is less than
-/// one snapshot behind catches up from the log.
+/// Purges up to the previous snapshot when the next is due, and meanwhile whatever that snapshot
+/// covers beyond the newest `snapshot_threshold_bytes`. So a follower that is less than one snapshot
+/// behind catches up from the log, and new entries reuse the memory of old ones at a steady rate.
 pub(crate) async fn run_compaction(shared: Arc<Shared>, raft: Raft) -> Result<(), Fatal<Types>> {
     let config = &shared.config;
     // The log may be one interval old already, and the process may not live for another.
@@ -24,17 +26,19 @@ pub(crate) async fn run_compaction(shared: Arc<Shared>, raft: Raft) -> Result<()
         let is_due = new_bytes >= config.snapshot_threshold_bytes
             || Instant::now() >= due_at
             || shared.is_log_full();
+        let mut purge_index = shared.get_snapshot_log_id().index();
         if !is_due {
-            continue;
+            let log = shared.log.lock();
+            purge_index = purge_index.min(log.find_last_surplus(config.snapshot_threshold_bytes));
         }
-        due_at = Instant::now() + config.snapshot_interval;
-        if let Some(covered) = shared.get_snapshot_log_id() {
-            shared
-                .retained_index
-                .store(covered.index + 1, Ordering::Relaxed);
-            raft.trigger().purge_log(covered.index).await?;
+        if let Some(index) = purge_index {
+            (shared.retained_index).fetch_max(index + 1, Ordering::Relaxed);
+            raft.trigger().purge_log(index).await?;
         }
-        if new_bytes > 0 {
+        if is_due {
+            due_at = Instant::now() + config.snapshot_interval;
+        }
+        if is_due && new_bytes > 0 {
             raft.trigger().snapshot().await?;
         }
     }

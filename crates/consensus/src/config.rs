@@ -78,6 +78,26 @@ impl Config {
         self.election_timeout / 6
     }
 
+    /// Returns the interval at which a task checks again for a condition that has no notification.
+    pub(crate) fn get_retry_interval(&self) -> Duration {
+        self.get_heartbeat_interval() / 4
+    }
+
+    /// Returns how long a leader continues without a majority, or without its own disk.
+    pub(crate) fn get_stall_timeout(&self) -> Duration {
+        self.election_timeout * 3
+    }
+
+    /// Returns the timeout of a request that waits for the peer's disk.
+    pub(crate) fn get_disk_timeout(&self) -> Duration {
+        self.election_timeout * 8
+    }
+
+    /// Returns the longest delay of an entry for a follower that the majority does not need.
+    pub(crate) fn get_deferral(&self) -> Duration {
+        self.election_timeout / 8
+    }
+
     /// Returns the spacing after an entry, or a read round, that served `request_count` requests.
     pub(crate) fn compute_entry_interval(&self, request_count: usize) -> Duration {
         let interval = INTERVAL_PER_REQUEST * request_count as u32;

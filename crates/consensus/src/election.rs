@@ -4,24 +4,25 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use openraft::async_runtime::WatchReceiver;
 use openraft::errors::Fatal;
 use openraft::{Instant as _, SnapshotPolicy};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 
 use crate::shared::Shared;
 use crate::types::{Ballot, Raft, Types, Vote};
-use crate::{Config, Role, StartError};
+use crate::{Config, ReplicaIndex, StartError};
 
 /// Each election without a winner doubles the timeout, at most this often, in case of slow disks.
 const MAX_BACKOFF_EXPONENT: u32 = 3;
+/// The retry intervals that a late timer adds: a little more than one heartbeat interval.
+const GRACE_SLEEP_COUNT: u32 = 5;
 
 pub(crate) fn build_raft_config(config: &Config) -> Result<openraft::Config, StartError> {
     let timeout_ms = config.election_timeout.as_millis() as u64;
     let heartbeat_ms = config.get_heartbeat_interval().as_millis() as u64;
     let raft_config = openraft::Config {
         heartbeat_interval: heartbeat_ms,
-        heartbeat_min_interval: Some(heartbeat_ms / 2),
+        heartbeat_min_interval: Some(heartbeat_ms * 9 / 10),
         // With `enable_elect` off, the maximum only sets how long a follower refuses to vote
         // after it has heard from the leader.
         election_timeout_min: timeout_ms - 1,
@@ -29,8 +30,9 @@ pub(crate) fn build_raft_config(config: &Config) -> Result<openraft::Config, Sta
         enable_elect: false,
         enable_pre_vote: Some(true),
         enable_leader_restore: Some(false),
-        // A leader that can send but not receive falls silent, so that the others elect.
-        quorum_loss_probe_interval: Some(2 * timeout_ms),
+        // It would keep a leader silent for two timeouts after any delay of one, which forces an
+        // election. `Client::wait_for_majority` does its job.
+        quorum_loss_probe_interval: None,
         allow_log_reversion: Some(true),
         snapshot_policy: SnapshotPolicy::Never,
         max_in_snapshot_log_to_keep: u64::MAX,
@@ -48,39 +50,64 @@ pub(crate) fn build_raft_config(config: &Config) -> Result<openraft::Config, Sta
 pub(crate) async fn run_elections(shared: Arc<Shared>, raft: Raft) -> Result<(), Fatal<Types>> {
     let config = &shared.config;
     let mut backoff = Backoff::default();
+    let (mut wake_time, mut grace_granted_for) = (Instant::now(), None);
     loop {
         let (vote, modified_at) = raft
             .with_raft_state(|state| (*state.vote_ref(), state.vote_last_modified()))
             .await?;
         let mut silence = modified_at.map_or(Duration::MAX, |instant| instant.elapsed());
+        let factor = backoff.compute_factor(vote.leader_id, vote.committed);
+        let mut limit =
+            config.election_timeout * factor.max(shared.contacts.lock().compute_timeout_factor());
         let is_leader = vote.committed && vote.leader_id.node_id == config.replica_index;
-        if is_leader && let Some(acked_at) = raft.data_metrics().borrow_watched().last_quorum_acked
-        {
-            silence = acked_at.elapsed();
+        if is_leader {
+            // Clients learn of a successor from the other replicas, so this need not be early.
+            limit = config.get_stall_timeout();
+            silence = shared.measure_lease_age().unwrap_or(silence);
+            (shared.contacts.lock()).record_tick(config, silence < config.election_timeout);
         }
-        let limit =
-            config.election_timeout * backoff.compute_factor(vote.leader_id, vote.committed);
+        // After a stall, heartbeats may be unread, or the leader may share the host. Each silence gets
+        // one grace period, of several sleeps so that a further stall cannot use it up.
+        let is_late = wake_time.elapsed() > config.get_retry_interval();
+        if silence > limit && is_late && !is_leader && grace_granted_for != modified_at {
+            grace_granted_for = modified_at;
+            for _ in 0..GRACE_SLEEP_COUNT {
+                wake_time = Instant::now() + config.get_retry_interval();
+                sleep_until(wake_time).await;
+            }
+            continue;
+        }
         let is_contact_lost = silence > limit && config.replica_count > 1;
         shared.update_leadership(|leadership| leadership.is_contact_lost = is_contact_lost);
 
-        let is_recovered = shared.leadership.lock().is_recovered;
-        if silence > limit && !is_leader && is_recovered && !shared.rivals.lock().has_rival(config)
-        {
+        if silence > limit && !is_leader && can_campaign(&shared) {
             raft.trigger().elect(true).await?;
         }
         // The random part makes one candidate start first, and spaces repeated pre-votes.
         let jitter = config
             .get_heartbeat_interval()
             .mul_f64(shared.draw_random());
-        let retry_interval = config.get_heartbeat_interval() / 4;
-        let delay = limit.checked_sub(silence).unwrap_or(retry_interval) + jitter;
-        if timeout(delay, shared.lost_duel.notified()).await.is_ok() {
+        let delay = match limit.checked_sub(silence) {
+            _ if is_leader => config.get_heartbeat_interval(),
+            Some(remaining) => remaining.min(config.election_timeout),
+            None => config.get_retry_interval(),
+        };
+        wake_time = Instant::now() + delay + jitter;
+        if (timeout_at(wake_time, shared.lost_duel.notified()).await).is_ok() {
             // The late candidate may still win. If so, the pre-vote fails.
             sleep(config.election_timeout / 5).await;
             *shared.rivals.lock() = Rivals::default();
             raft.trigger().elect(true).await?;
         }
     }
+}
+
+/// A candidate with a stalled disk could not store its vote, and would only delay the others.
+fn can_campaign(shared: &Shared) -> bool {
+    let is_recovered = shared.leadership.lock().is_recovered;
+    is_recovered
+        && !shared.is_disk_stalled(shared.config.get_stall_timeout())
+        && !shared.rivals.lock().has_rival(&shared.config)
 }
 
 /// The candidates that this replica has granted a pre-vote. It lets them finish, because a second
@@ -90,6 +117,8 @@ pub(crate) struct Rivals {
     first_granted_at: Option<Instant>,
     /// One of them has a longer log, or the same log and a higher index.
     is_outranked: bool,
+    /// The candidate of this replica's last vote, and the time of that vote.
+    last_vote: Option<(ReplicaIndex, Instant)>,
 }
 
 impl Rivals {
@@ -99,12 +128,20 @@ impl Rivals {
             .first_granted_at
             .is_none_or(|instant| instant.elapsed() > config.election_timeout)
         {
-            *self = Self {
-                first_granted_at: Some(Instant::now()),
-                is_outranked: false,
-            };
+            (self.first_granted_at, self.is_outranked) = (Some(Instant::now()), false);
         }
         self.is_outranked |= is_outranking;
+    }
+
+    pub fn record_vote(&mut self, candidate: ReplicaIndex) {
+        self.last_vote = Some((candidate, Instant::now()));
+    }
+
+    /// Whether this replica has just voted for another than `candidate`, which may be winning now.
+    pub fn has_voted_against(&self, config: &Config, candidate: ReplicaIndex) -> bool {
+        self.last_vote.is_some_and(|(index, instant)| {
+            index != candidate && instant.elapsed() < config.get_heartbeat_interval()
+        })
     }
 
     /// Whether this replica must not start a pre-vote.
@@ -141,33 +178,5 @@ impl Backoff {
         });
         self.failed = (!has_leader).then_some((ballot, exponent));
         self.failed.map_or(1, |_| 1 << exponent)
-    }
-}
-
-/// Hands leadership to the recovered follower with the longest log, and waits for it to take over.
-pub(crate) async fn transfer_leadership(shared: &Shared, raft: &Raft) {
-    let progress = raft
-        .data_metrics()
-        .borrow_watched()
-        .replication
-        .clone()
-        .unwrap_or_default();
-    let successor = {
-        let epochs = shared.epochs.lock();
-        let candidates = shared
-            .config
-            .list_peers()
-            .filter(|index| epochs.is_recovered(*index));
-        candidates.max_by_key(|index| progress.get(index).copied().flatten())
-    };
-    if let Some(successor) = successor
-        && raft.trigger().transfer_leader(successor).await.is_ok()
-    {
-        let mut status = shared.status.subscribe();
-        let has_successor =
-            status.wait_for(|status| status.role != Role::Leader && status.leader.is_some());
-        timeout(shared.config.election_timeout, has_successor)
-            .await
-            .ok();
     }
 }

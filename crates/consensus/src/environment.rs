@@ -72,6 +72,11 @@ pub trait Disk: Send + Sync + 'static {
 pub trait Executor: Send + Sync + 'static {
     /// Starts `task`.
     fn spawn_task(&self, task: BoxFuture<'static, ()>);
+
+    /// Starts `task`, which computes for long between its waits and must not delay the others.
+    fn spawn_long_task(&self, task: BoxFuture<'static, ()>) {
+        self.spawn_task(task);
+    }
 }
 
 /// Runs tasks on the current Tokio runtime.
@@ -81,6 +86,10 @@ pub struct TokioExecutor;
 impl Executor for TokioExecutor {
     fn spawn_task(&self, task: BoxFuture<'static, ()>) {
         tokio::spawn(task);
+    }
+
+    fn spawn_long_task(&self, task: BoxFuture<'static, ()>) {
+        tokio::task::spawn_blocking(|| tokio::runtime::Handle::current().block_on(task));
     }
 }
 

@@ -4,9 +4,11 @@
 mod applier;
 mod compaction;
 mod config;
+mod contact;
 mod election;
 mod environment;
 mod error;
+mod handover;
 mod leadership;
 mod ledger_clock;
 mod peer;
@@ -26,6 +28,7 @@ pub use environment::{
     Clock, Disk, Environment, Executor, Network, NetworkError, SystemClock, TokioExecutor,
 };
 pub use error::{NotLeader, ProposeError, StartError};
+pub use proposer::Urgency;
 pub use replica::Replica;
 pub use state_machine::{
     AppliedEntry, Certification, RestoreSource, SnapshotFuture, StateMachine, StateMachineError,

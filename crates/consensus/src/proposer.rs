@@ -9,7 +9,7 @@ use openraft::errors::ClientWriteError;
 use openraft::raft::ClientWriteResult;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, oneshot};
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::time::{Instant, sleep, timeout_at};
 
 use crate::shared::Shared;
 use crate::types::{Ballot, Batch, Raft, Types, WriteCallback, measure_command};
@@ -21,6 +21,15 @@ const MAX_QUEUED_BYTES: usize = 64 << 20;
 const MAX_QUEUED_COMMANDS: usize = 1 << 17;
 const MAX_APPENDED_BATCHES: usize = 32;
 
+/// How soon a command needs an entry.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Urgency {
+    /// As soon as the entry interval permits.
+    Immediate,
+    /// With the next entry, and at the latest after a sixth of `election_timeout`.
+    Deferrable,
+}
+
 type Responder<R> = oneshot::Sender<Result<R, ProposeError>>;
 
 /// Dropping a responder reports [`ProposeError::OutcomeUnknown`].
@@ -28,15 +37,22 @@ struct Queue<R> {
     commands: VecDeque<(Bytes, Responder<R>)>,
     byte_count: usize,
     is_tick_requested: bool,
-    /// Set before a leadership transfer.
-    is_closed: bool,
+    /// Set while every queued command is deferrable, to the time at which the oldest is due.
+    deferred_until: Option<Instant>,
+    /// The ballot whose leadership is being handed over.
+    closed_ballot: Option<Ballot>,
     /// The batches passed to Raft and not yet applied, each with its seed.
     appended: VecDeque<([u8; 32], Vec<Responder<R>>)>,
 }
 
 impl<R> Queue<R> {
-    fn has_work(&self) -> bool {
-        self.is_tick_requested || !self.commands.is_empty()
+    /// Returns when the queue needs an entry, or `None` if it is empty or the window is full.
+    fn get_due_time(&self) -> Option<Instant> {
+        let has_work = self.is_tick_requested || !self.commands.is_empty();
+        let is_urgent = self.is_tick_requested || self.byte_count >= MAX_BATCH_BYTES;
+        let deferred_until = self.deferred_until.filter(|_| !is_urgent);
+        (has_work && self.appended.len() < MAX_APPENDED_BATCHES)
+            .then(|| deferred_until.unwrap_or_else(Instant::now))
     }
 
     fn take_batch(&mut self, seed: [u8; 32]) -> Vec<Bytes> {
@@ -50,6 +66,7 @@ impl<R> Queue<R> {
         }
         self.byte_count -= batch_bytes;
         self.is_tick_requested = false;
+        self.deferred_until = None;
         self.appended.push_back((seed, responders));
         commands
     }
@@ -59,6 +76,8 @@ pub(crate) struct Proposer<R> {
     shared: Arc<Shared>,
     queue: Mutex<Queue<R>>,
     wake_up: Notify,
+    /// Ends the entry interval early.
+    batch_filled: Notify,
 }
 
 impl<R: Send + 'static> Proposer<R> {
@@ -67,27 +86,29 @@ impl<R: Send + 'static> Proposer<R> {
             commands: VecDeque::new(),
             byte_count: 0,
             is_tick_requested: false,
-            is_closed: false,
+            deferred_until: None,
+            closed_ballot: None,
             appended: VecDeque::new(),
         };
         Self {
             shared,
             queue: Mutex::new(queue),
             wake_up: Notify::new(),
+            batch_filled: Notify::new(),
         }
     }
 
     pub fn enqueue_command(
         &self,
         command: Bytes,
+        urgency: Urgency,
     ) -> Result<oneshot::Receiver<Result<R, ProposeError>>, ProposeError> {
         if command.len() > MAX_COMMAND_BYTES {
             return Err(ProposeError::TooLarge(command.len()));
         }
         let mut queue = self.queue.lock();
         // Checked under the lock, so that `fail_pending` sees every command that passes.
-        self.shared.get_serving_ballot()?;
-        if queue.is_closed {
+        if queue.closed_ballot == Some(self.shared.get_serving_ballot()?) {
             return Err(crate::NotLeader { leader_hint: None }.into());
         }
         if queue.byte_count >= MAX_QUEUED_BYTES || queue.commands.len() >= MAX_QUEUED_COMMANDS {
@@ -95,11 +116,24 @@ impl<R: Send + 'static> Proposer<R> {
         }
         let (responder, receiver) = oneshot::channel();
         queue.byte_count += measure_command(&command);
+        let is_first = queue.commands.is_empty();
         queue.commands.push_back((command, responder));
-        let should_wake = queue.commands.len() == 1 || queue.byte_count >= MAX_BATCH_BYTES;
+        let is_full = queue.byte_count >= MAX_BATCH_BYTES;
+        let mut should_wake = is_first || is_full;
+        match urgency {
+            Urgency::Immediate => should_wake |= queue.deferred_until.take().is_some(),
+            Urgency::Deferrable if is_first => {
+                queue.deferred_until =
+                    Some(Instant::now() + self.shared.config.get_heartbeat_interval());
+            }
+            Urgency::Deferrable => {}
+        }
         drop(queue);
         if should_wake {
             self.wake_up.notify_one();
+        }
+        if is_full {
+            self.batch_filled.notify_one();
         }
         Ok(receiver)
     }
@@ -110,10 +144,10 @@ impl<R: Send + 'static> Proposer<R> {
         }
     }
 
-    /// Refuses further commands, and returns whether all earlier ones have been answered.
-    pub fn close_queue(&self) -> bool {
+    /// Refuses further commands under `ballot`, and returns whether all earlier ones have been answered.
+    pub fn close_queue(&self, ballot: Ballot) -> bool {
         let mut queue = self.queue.lock();
-        queue.is_closed = true;
+        queue.closed_ballot = Some(ballot);
         queue.commands.is_empty() && queue.appended.iter().all(|(_, waiting)| waiting.is_empty())
     }
 
@@ -165,6 +199,7 @@ impl<R: Send + 'static> Proposer<R> {
         let mut queue = self.queue.lock();
         queue.appended.clear();
         queue.byte_count = 0;
+        queue.deferred_until = None;
         for (_, responder) in queue.commands.drain(..) {
             responder
                 .send(Err(self.shared.build_not_leader().into()))
@@ -197,30 +232,36 @@ impl<R: Send + 'static> Proposer<R> {
         }
     }
 
+    /// Until `earliest`, only a full batch wakes this task. Commands arrive on another thread, so
+    /// each wake-up costs a context switch.
     async fn wait_for_batch(&self, earliest: Instant) {
+        while self.queue.lock().byte_count < MAX_BATCH_BYTES
+            && timeout_at(earliest, self.batch_filled.notified())
+                .await
+                .is_ok()
+        {}
         loop {
-            let (is_ready, is_full) = {
-                let queue = self.queue.lock();
-                let has_window = queue.appended.len() < MAX_APPENDED_BATCHES;
-                (
-                    queue.has_work() && has_window,
-                    queue.byte_count >= MAX_BATCH_BYTES,
-                )
-            };
-            if !is_ready {
-                self.wake_up.notified().await;
-            } else if self.shared.is_log_full() {
-                sleep(self.shared.config.get_heartbeat_interval()).await;
-            } else if is_full || Instant::now() >= earliest {
-                return;
-            } else {
-                tokio::select! {
-                    biased;
-                    () = sleep_until(earliest) => {}
-                    () = self.wake_up.notified() => {}
+            let due_at = self.queue.lock().get_due_time();
+            match due_at {
+                None => self.wake_up.notified().await,
+                Some(_) if !self.can_append() => {
+                    sleep(self.shared.config.get_retry_interval()).await;
                 }
+                Some(due_at) if due_at <= Instant::now() => return,
+                Some(due_at) => drop(timeout_at(due_at, self.wake_up.notified()).await),
             }
         }
+    }
+
+    /// Raft refuses a write without a lease. Its commands wait instead, since their clients would
+    /// only send them again to a leader that is already late.
+    fn can_append(&self) -> bool {
+        let lease = self.shared.config.election_timeout;
+        !self.shared.is_log_full()
+            && self
+                .shared
+                .measure_lease_age()
+                .is_none_or(|age| age < lease)
     }
 
     /// The order matters: the commands, then the commit index, then the time.

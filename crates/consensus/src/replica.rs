@@ -2,7 +2,6 @@
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
-use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::BoxFuture;
@@ -10,14 +9,15 @@ use parking_lot::Mutex;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha12Rng;
 use tokio::sync::{mpsc, watch};
-use tokio::time::{Instant, sleep};
+use tokio::time::Instant;
 
 use crate::applier::{Applier, Machine};
-use crate::election::{build_raft_config, transfer_leadership};
+use crate::election::build_raft_config;
+use crate::handover::{hand_over_leadership, watch_disk};
 use crate::leadership::Leadership;
 use crate::ledger_clock::LedgerClock;
-use crate::peer::{Epochs, Server, build_report};
-use crate::proposer::Proposer;
+use crate::peer::{Epochs, Pacing, Server, build_report};
+use crate::proposer::{Proposer, Urgency};
 use crate::reader::Reader;
 use crate::recovery::Recovery;
 use crate::runtime::TaskGroup;
@@ -71,6 +71,7 @@ impl<R: Send + 'static> Replica<R> {
 
         let proposer = Arc::new(Proposer::new(shared.clone()));
         shared.tasks.spawn_task(proposer.clone().run());
+        (shared.tasks).spawn_task(watch_disk(shared.clone(), proposer.clone()));
         let machine = Machine::new(state_machine, proposer.clone(), shared.clone());
         let machine = Arc::new(tokio::sync::Mutex::new(machine));
         let server = Arc::new(Server {
@@ -106,7 +107,16 @@ impl<R: Send + 'static> Replica<R> {
         &self,
         command: Bytes,
     ) -> impl Future<Output = Result<R, ProposeError>> + Send + use<R> {
-        let receiver = self.0.proposer.enqueue_command(command);
+        self.propose_with_urgency(command, Urgency::Immediate)
+    }
+
+    /// Like [`Replica::propose`]. An `urgency` delays entries, and never reorders commands.
+    pub fn propose_with_urgency(
+        &self,
+        command: Bytes,
+        urgency: Urgency,
+    ) -> impl Future<Output = Result<R, ProposeError>> + Send + use<R> {
+        let receiver = self.0.proposer.enqueue_command(command, urgency);
         async move { receiver?.await.unwrap_or(Err(ProposeError::OutcomeUnknown)) }
     }
 
@@ -167,13 +177,7 @@ impl<R: Send + 'static> Replica<R> {
     /// commands that it has accepted, and hands leadership to a follower.
     pub async fn shutdown(&self) {
         let shared = &self.0.shared;
-        let deadline = Instant::now() + shared.config.election_timeout;
-        while !self.0.proposer.close_queue() && Instant::now() < deadline {
-            sleep(Duration::from_millis(1)).await;
-        }
-        if let (Ok(_), Some(raft)) = (shared.get_serving_ballot(), shared.raft.get()) {
-            transfer_leadership(shared, raft).await;
-        }
+        hand_over_leadership(shared, &self.0.proposer).await;
         shared.stop_replica(None);
         shared.tasks.wait_for_tasks().await;
     }
@@ -244,9 +248,11 @@ fn start_storage(
         is_intact: Mutex::new(loaded.is_intact),
         epochs: Mutex::new(Epochs::new(random.random())),
         random: Mutex::new(random),
+        contacts: Default::default(),
         rivals: Default::default(),
         probe_request: Default::default(),
         lost_duel: Default::default(),
+        pacing: Pacing::new(&config),
         log: Mutex::new(Log::new(loaded.ballot, covered, loaded.entries)),
         write_queue,
         snapshot: Mutex::new(loaded.snapshot),

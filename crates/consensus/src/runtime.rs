@@ -1,8 +1,10 @@
 //! The tasks of one replica, openraft's included, as a group that stops together.
 
+use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::BoxFuture;
 use openraft::{AsyncRuntime, TokioRuntime};
 use tokio::sync::oneshot;
 use tokio_util::sync::CancellationToken;
@@ -34,12 +36,26 @@ impl TaskGroup {
 
     /// Starts `task`. Tasks that openraft starts from it join this group.
     pub fn spawn_task(&self, task: impl Future<Output = ()> + Send + 'static) {
+        self.executor.spawn_task(self.wrap_task(task));
+    }
+
+    /// Runs `task` with [`Executor::spawn_long_task`]. It fails only if the group is cancelled.
+    pub async fn run_long_task<T: Send + 'static>(
+        &self,
+        task: impl Future<Output = io::Result<T>> + Send + 'static,
+    ) -> io::Result<T> {
+        let (sender, receiver) = oneshot::channel();
+        let task = self.wrap_task(async { drop(sender.send(task.await)) });
+        self.executor.spawn_long_task(task);
+        receiver.await.map_err(io::Error::other)?
+    }
+
+    fn wrap_task(&self, task: impl Future<Output = ()> + Send + 'static) -> BoxFuture<'static, ()> {
         let cancellation = self.cancellation.clone();
         let task = Box::pin(CURRENT_GROUP.scope(self.clone(), task));
-        self.executor
-            .spawn_task(Box::pin(self.tracker.track_future(async move {
-                cancellation.run_until_cancelled(task).await;
-            })));
+        Box::pin(self.tracker.track_future(async move {
+            cancellation.run_until_cancelled(task).await;
+        }))
     }
 
     pub fn cancel_tasks(&self) {

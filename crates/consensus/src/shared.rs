@@ -3,17 +3,21 @@
 use std::fmt::Display;
 use std::sync::atomic::AtomicU64;
 use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 
+use openraft::Instant as _;
+use openraft::async_runtime::WatchReceiver;
 use parking_lot::Mutex;
 use rand::Rng;
 use rand::distr::{Distribution, StandardUniform};
 use rand_chacha::ChaCha12Rng;
 use tokio::sync::{Notify, watch};
 
+use crate::contact::Contacts;
 use crate::election::Rivals;
 use crate::leadership::Leadership;
 use crate::ledger_clock::LedgerClock;
-use crate::peer::{Epochs, IncomingSnapshot};
+use crate::peer::{Epochs, IncomingSnapshot, Pacing};
 use crate::runtime::TaskGroup;
 use crate::storage::{Log, WriteQueue};
 use crate::types::{Ballot, LogId, Raft, Snapshot};
@@ -33,12 +37,14 @@ pub(crate) struct Shared {
     /// Whether [`crate::INTACT_MARKER`] existed at boot, or has been created since.
     pub is_intact: Mutex<bool>,
     pub epochs: Mutex<Epochs>,
+    pub contacts: Mutex<Contacts>,
     pub rivals: Mutex<Rivals>,
     /// Makes a recovered replica probe its peers now.
     pub probe_request: Notify,
     /// See [`crate::election::is_lost_duel`].
     pub lost_duel: Notify,
 
+    pub pacing: Pacing,
     pub log: Mutex<Log>,
     pub write_queue: WriteQueue,
     /// The snapshot on the disk.
@@ -89,6 +95,18 @@ impl Shared {
             .lock()
             .as_ref()
             .and_then(|snapshot| snapshot.applied.last_log_id)
+    }
+
+    /// Returns how long ago this leader sent the newest request that a majority acknowledged.
+    pub fn measure_lease_age(&self) -> Option<Duration> {
+        let metrics = self.raft.get()?.data_metrics();
+        let acknowledged_at = metrics.borrow_watched().last_quorum_acked?;
+        Some(acknowledged_at.elapsed())
+    }
+
+    /// Returns whether a log write has been in progress for longer than `limit`.
+    pub fn is_disk_stalled(&self, limit: Duration) -> bool {
+        (self.write_queue.get_write_start()).is_some_and(|started_at| started_at.elapsed() > limit)
     }
 
     pub fn is_log_full(&self) -> bool {

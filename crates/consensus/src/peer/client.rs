@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use futures::future::{BoxFuture, ready};
-use futures::stream::BoxStream;
+use futures::stream::{BoxStream, unfold};
 use futures::{Stream, StreamExt};
 use openraft::alias::SnapshotOf;
 use openraft::errors::{RPCError, ReplicationClosed, StreamingError, Unreachable};
@@ -16,8 +16,10 @@ use openraft::raft::{
 };
 use openraft::{EmptyNode, LogIdOptionExt, RaftNetworkFactory, RaftNetworkV2};
 use serde::de::DeserializeOwned;
+use tokio::time::{Instant, sleep};
 
 use super::message::{AppendReply, Refusal, Request, VoteReply, decode_message, encode_message};
+use super::pacing::wait_for_next_request;
 use super::snapshot_transfer::send_snapshot;
 use crate::shared::Shared;
 use crate::types::{Snapshot, Types, Vote};
@@ -25,8 +27,6 @@ use crate::{NetworkError, ReplicaIndex};
 
 /// The number of replication requests in flight to one follower.
 const PIPELINE_DEPTH: usize = 16;
-/// The timeout of a request that waits for the peer's disk, in election timeouts.
-const DISK_TIMEOUT_FACTOR: u32 = 8;
 
 type RpcResult<T> = Result<T, RPCError<Types>>;
 
@@ -37,7 +37,9 @@ pub(super) async fn call_peer<T: DeserializeOwned>(
     timeout: Duration,
 ) -> Result<T, NetworkError> {
     let request = encode_message(&shared.config, request);
+    shared.contacts.lock().record_call(index);
     let response = shared.network.call(index, request, timeout).await?;
+    shared.contacts.lock().record_response(index);
     Ok(decode_message::<Result<T, Refusal>>(
         &shared.config,
         &response,
@@ -56,7 +58,7 @@ impl RaftNetworkFactory<Types> for ClientFactory {
     type Network = Client;
 
     async fn new_client(&mut self, target: ReplicaIndex, _: &EmptyNode) -> Client {
-        let timeout = self.0.config.election_timeout * DISK_TIMEOUT_FACTOR;
+        let timeout = self.0.config.get_disk_timeout();
         Client {
             shared: self.0.clone(),
             target,
@@ -84,10 +86,26 @@ impl Client {
         Ok(call_peer(&self.shared, self.target, &request, self.timeout).await?)
     }
 
+    /// A leader that can send but not receive falls silent, so that the others elect. It sends only
+    /// probes, which renew no lease, and continues as soon as a majority answers anything.
+    async fn wait_for_majority(&self) -> Result<(), NetworkError> {
+        let (shared, config) = (&self.shared, &self.shared.config);
+        let deadline = Instant::now() + config.election_timeout;
+        while shared.contacts.lock().must_be_silent(config) {
+            if Instant::now() >= deadline {
+                return Err(NetworkError("no majority answers this leader".into()));
+            }
+            shared.probe_request.notify_one();
+            sleep(config.get_retry_interval()).await;
+        }
+        Ok(())
+    }
+
     async fn send_entries(
         &self,
         request: AppendEntriesRequest<Types>,
     ) -> RpcResult<AppendResult<Types>> {
+        self.wait_for_majority().await?;
         // Raft purges no entry that a stream still has to send, so a slow follower would fill the
         // leader's log. Ending its stream makes Raft send a snapshot instead.
         let retained_index = self.shared.retained_index.load(Ordering::Relaxed);
@@ -122,6 +140,40 @@ impl Client {
     }
 }
 
+impl Client {
+    /// Raft builds a request when it is polled, so a late poll gets all entries since the last.
+    fn pace_requests(
+        &self,
+        requests: impl Stream<Item = AppendEntriesRequest<Types>> + Unpin,
+    ) -> impl Stream<Item = AppendEntriesRequest<Types>> {
+        let (shared, target) = (&*self.shared, self.target);
+        unfold(
+            (requests, false),
+            move |(mut requests, has_sent_log)| async move {
+                if has_sent_log {
+                    wait_for_next_request(shared, target, shared.config.get_deferral()).await;
+                }
+                let request = requests.next().await?;
+                let has_sent_log = !request.entries.is_empty()
+                    && request.last_log_id() >= shared.log.lock().get_last_log_id();
+                Some((request, (requests, has_sent_log)))
+            },
+        )
+    }
+
+    async fn replicate_entries(
+        &self,
+        request: AppendEntriesRequest<Types>,
+    ) -> RpcResult<AppendResult<Types>> {
+        let has_entries = !request.entries.is_empty();
+        let result = self.send_entries(request).await?;
+        if has_entries && let Ok(matched) = result {
+            self.shared.pacing.record_match(self.target, matched);
+        }
+        Ok(result)
+    }
+}
+
 impl RaftNetworkV2<Types> for Client {
     type SnapshotData = Snapshot;
 
@@ -144,10 +196,12 @@ impl RaftNetworkV2<Types> for Client {
         S: Stream<Item = AppendEntriesRequest<Types>> + Send + Unpin + 'static,
     {
         let client = &*self;
-        let results = requests
+        let requests = requests
             .enumerate()
             .filter(|(position, request)| ready(*position == 0 || !request.entries.is_empty()))
-            .map(move |(_, request)| client.send_entries(request))
+            .map(|(_, request)| request);
+        let results = (client.pace_requests(requests))
+            .map(move |request| client.replicate_entries(request))
             .buffered(PIPELINE_DEPTH);
         Box::pin(ready(Ok(results.boxed())))
     }

@@ -46,6 +46,8 @@ pub(super) enum Refusal {
     RestoreFailed,
     #[error("the replica has stopped")]
     Stopped,
+    #[error("a write to the replica's log has stalled")]
+    DiskStalled,
 }
 
 /// A replica's answer to a probe.

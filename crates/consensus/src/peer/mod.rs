@@ -3,6 +3,7 @@
 mod client;
 mod epochs;
 mod message;
+mod pacing;
 mod probe;
 mod server;
 mod snapshot_transfer;
@@ -10,6 +11,7 @@ mod snapshot_transfer;
 pub(crate) use client::ClientFactory;
 pub(crate) use epochs::Epochs;
 pub(crate) use message::Report;
+pub(crate) use pacing::Pacing;
 pub(crate) use probe::{build_report, probe_peers};
 pub(crate) use server::Server;
 pub(crate) use snapshot_transfer::IncomingSnapshot;

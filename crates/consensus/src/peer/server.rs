@@ -107,6 +107,12 @@ impl Server {
         {
             return Err(Refusal::Malformed);
         }
+        let config = &self.shared.config;
+        (self.shared.contacts.lock()).record_request(config, request.vote);
+        // The leader has given up on the earlier requests, which still hold their entries here.
+        if !request.entries.is_empty() && self.shared.is_disk_stalled(config.get_disk_timeout()) {
+            return Err(Refusal::DiskStalled);
+        }
         // A full log can be compacted only once the leader has committed in its own term.
         let can_compact =
             request.leader_commit.map(|log_id| log_id.leader_id) == Some(request.vote.leader_id);
@@ -129,6 +135,7 @@ impl Server {
             return Err(Refusal::Recovering);
         }
         let rank = (request.last_log_id, request.vote.leader_id.node_id);
+        let config = &self.shared.config;
         let result = if is_pre_vote {
             raft.pre_vote(request).await
         } else {
@@ -138,15 +145,14 @@ impl Server {
         // A leader that campaigns has stepped down. Raft knows that for votes, not for pre-votes.
         let is_own_leader = response.vote.committed && response.vote.leader_id.node_id == rank.1;
         response.vote_granted |= is_pre_vote && is_own_leader;
+        let mut rivals = self.shared.rivals.lock();
+        response.vote_granted &= !(is_pre_vote && rivals.has_voted_against(config, rank.1));
         tracing::debug!(candidate = rank.1, is_pre_vote, %response, "answered a vote request");
         if is_pre_vote && response.vote_granted {
-            let config = &self.shared.config;
             let is_outranking = rank > (response.last_log_id, config.replica_index);
-            self.shared
-                .rivals
-                .lock()
-                .record_grant(config, is_outranking);
+            rivals.record_grant(config, is_outranking);
         }
+        drop(rivals);
         Ok(VoteReply {
             response,
             epoch: self.shared.epochs.lock().own,

@@ -40,7 +40,7 @@ pub(super) async fn send_snapshot(
                 start..state.len().min(start + CHUNK_BYTES)
             }
             SnapshotReply::Restoring => {
-                sleep(client.shared.config.get_heartbeat_interval() / 4).await;
+                sleep(client.shared.config.get_retry_interval()).await;
                 0..0
             }
         };

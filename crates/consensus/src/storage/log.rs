@@ -42,6 +42,16 @@ impl Log {
             .or(self.last_purged)
     }
 
+    /// Returns the index of the last entry that can go while `retained_bytes` remain.
+    pub fn find_last_surplus(&self, retained_bytes: u64) -> Option<u64> {
+        let mut surplus_bytes = self.byte_count.checked_sub(retained_bytes)?;
+        let surplus = self.entries.iter().map_while(|entry| {
+            surplus_bytes = surplus_bytes.checked_sub(measure_entry(entry))?;
+            Some(entry.log_id.index)
+        });
+        surplus.last()
+    }
+
     /// Returns the position of `index` in `entries`, clamped to their range.
     fn locate_index(&self, index: u64) -> usize {
         self.entries
@@ -125,6 +135,7 @@ impl RaftLogStorage<Types> for LogStore {
         if previous.map(|previous| previous.leader_id) == Some(vote.leader_id) {
             return Ok(());
         }
+        self.0.rivals.lock().record_vote(vote.leader_id.node_id);
         self.0
             .write_queue
             .write_records(vec![Record::Ballot(vote.leader_id)], IOFlushed::noop());

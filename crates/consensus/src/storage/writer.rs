@@ -5,7 +5,9 @@ use std::io;
 use std::sync::Arc;
 
 use openraft::storage::IOFlushed;
+use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot};
+use tokio::time::Instant;
 
 use super::frame::encode_frame;
 use super::segment::{Record, Segment};
@@ -27,9 +29,12 @@ enum Request {
     Compact(u64),
 }
 
+/// The start of the write in progress.
+type WriteStart = Arc<Mutex<Option<Instant>>>;
+
 /// The sending side of a [`LogWriter`]. Its backlog is bounded by `Config::max_log_bytes`.
 #[derive(Clone)]
-pub(crate) struct WriteQueue(mpsc::UnboundedSender<Request>);
+pub(crate) struct WriteQueue(mpsc::UnboundedSender<Request>, WriteStart);
 
 impl WriteQueue {
     pub(super) fn write_records(&self, records: Vec<Record>, callback: IOFlushed<Types>) {
@@ -38,6 +43,11 @@ impl WriteQueue {
 
     pub(super) fn compact_below(&self, index: u64) {
         self.0.send(Request::Compact(index)).ok();
+    }
+
+    /// Returns the start of the write in progress.
+    pub fn get_write_start(&self) -> Option<Instant> {
+        *self.1.lock()
     }
 
     pub async fn flush_records(&self) -> io::Result<()> {
@@ -57,6 +67,7 @@ pub(crate) struct LogWriter {
     is_segment_closed: bool,
     ballot: Option<Ballot>,
     salt: u32,
+    write_start: WriteStart,
 }
 
 impl LogWriter {
@@ -74,8 +85,10 @@ impl LogWriter {
             is_segment_closed: false,
             ballot,
             salt,
+            write_start: WriteStart::default(),
         };
-        (writer, WriteQueue(sender))
+        let queue = WriteQueue(sender, writer.write_start.clone());
+        (writer, queue)
     }
 
     /// Serves requests until the first error, after which nothing is acknowledged. Unlinking a
@@ -141,9 +154,12 @@ impl LogWriter {
             data.resize(frame_bytes + padding_bytes, 0);
         }
         segment.file_bytes = segment.file_bytes.max(offset + data.len() as u64);
+        *self.write_start.lock() = Some(Instant::now());
         self.disk
             .write_file(&segment.format_name(), offset, data.into())
-            .await
+            .await?;
+        *self.write_start.lock() = None;
+        Ok(())
     }
 
     fn pop_covered(&mut self, compaction_index: u64) -> Option<Segment> {

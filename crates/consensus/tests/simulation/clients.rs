@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use bulwark_consensus::{ProposeError, ReplicaIndex, Role};
 use futures::FutureExt;
+use tokio::sync::oneshot;
 
 use bulwark_simulation_runtime::sleep_ms;
 
@@ -19,13 +20,17 @@ impl World {
         let id = self.checker.lock().record_proposal(self.get_time_ms());
         let mut command = id.to_le_bytes().to_vec();
         command.resize(self.random.draw_in(8..=200) as usize, 0);
-        let result = self
-            .scheduler
-            .run_on(index, async move { replica.propose(command.into()).await })
-            .await;
+        let (delivery, mut is_delivered) = oneshot::channel();
+        let propose = async move {
+            delivery.send(()).ok();
+            replica.propose(command.into()).await
+        };
+        let result = self.scheduler.run_on(index, propose).await;
         let mut checker = self.checker.lock();
         match result {
             Some(Ok(position)) => checker.check_acknowledgement(id, position, self.get_time_ms()),
+            // The replica crashed before it saw the command.
+            None if is_delivered.try_recv().is_err() => checker.check_refusal(id),
             None | Some(Err(ProposeError::OutcomeUnknown)) => checker.unknown_count += 1,
             Some(Err(_)) => checker.check_refusal(id),
         }

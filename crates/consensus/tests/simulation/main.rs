@@ -5,6 +5,7 @@
 
 mod checker;
 mod clients;
+mod leadership;
 mod machine;
 mod network;
 mod random_faults;

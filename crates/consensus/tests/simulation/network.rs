@@ -19,6 +19,7 @@ pub enum Kind {
     PreVote,
     Vote,
     Response,
+    Transfer,
 }
 
 impl Kind {
@@ -28,6 +29,7 @@ impl Kind {
             [_, _, 0, ..] => Self::Probe,
             [_, _, 2, .., 1] => Self::PreVote,
             [_, _, 2, ..] => Self::Vote,
+            [_, _, 4, ..] => Self::Transfer,
             _ => Self::Replication,
         }
     }

@@ -160,7 +160,7 @@ impl Injector {
     }
 
     fn hold_random_messages(&self) {
-        let masks = [(); 5].map(|()| self.draw_link_mask());
+        let masks = [(); 6].map(|()| self.draw_link_mask());
         self.world.set_filter(move |from, to, kind| {
             let is_held =
                 kind != Kind::Response && masks[kind as usize] >> (from * 5 + to) & 1 == 1;

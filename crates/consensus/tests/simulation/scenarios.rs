@@ -9,7 +9,7 @@ use bulwark_simulation_runtime::{Files, sleep_ms};
 use crate::world::{ALL, World, simulate};
 
 /// Returns the longest time without an acknowledgement since `start_ms`.
-fn measure_outage_ms(world: &World, start_ms: u64) -> u64 {
+pub fn measure_outage_ms(world: &World, start_ms: u64) -> u64 {
     let mut times_ms = world.checker.lock().acknowledgement_times_ms.clone();
     times_ms.retain(|time_ms| *time_ms >= start_ms);
     times_ms.extend([start_ms, world.get_time_ms()]);
@@ -21,12 +21,12 @@ fn measure_outage_ms(world: &World, start_ms: u64) -> u64 {
         .unwrap_or(0)
 }
 
-fn set_round_trip(world: &World, round_trip_ms: u64) {
+pub fn set_round_trip(world: &World, round_trip_ms: u64) {
     let mut conditions = world.conditions.lock();
     (conditions.min_delay_ms, conditions.max_delay_ms) = (round_trip_ms / 2, round_trip_ms / 2 + 1);
 }
 
-async fn start_loaded_shard(world: &Arc<World>) -> (ReplicaIndex, [ReplicaIndex; 4]) {
+pub async fn start_loaded_shard(world: &Arc<World>) -> (ReplicaIndex, [ReplicaIndex; 4]) {
     let roles = world.converge_shard().await;
     world.start_load(6);
     sleep_ms(200).await;

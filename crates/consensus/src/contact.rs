@@ -1,0 +1,90 @@
+//! When this replica last heard from its peers. It tells a slow host from a failed leader, and a
+//! leader that cannot receive from one that is merely late. See `journal/consensus-failover.md`.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use tokio::time::Instant;
+
+use crate::types::Vote;
+use crate::{Config, ReplicaIndex};
+
+/// How long a late request of the leader counts.
+const LATE_REQUEST_LIFETIME: Duration = Duration::from_secs(10);
+/// This many late requests add one `election_timeout` to a follower's timeout.
+const LATE_REQUESTS_PER_STEP: usize = 3;
+const MAX_STEP_COUNT: usize = 3;
+
+#[derive(Default)]
+pub(crate) struct Contacts {
+    /// For each peer, the time of the first call since its last response.
+    unanswered_since: BTreeMap<ReplicaIndex, Instant>,
+    /// When this leader was last known to be running.
+    running_at: Option<Instant>,
+    /// Since when this leader has been running without a lease.
+    lease_lost_at: Option<Instant>,
+    /// The sender and the arrival time of the last replication request.
+    last_request: Option<(Vote, Instant)>,
+    /// The arrival times of the newest requests that followed half an `election_timeout` of silence.
+    late_requests: VecDeque<Instant>,
+}
+
+impl Contacts {
+    pub fn record_call(&mut self, index: ReplicaIndex) {
+        (self.unanswered_since.entry(index)).or_insert_with(Instant::now);
+    }
+
+    pub fn record_response(&mut self, index: ReplicaIndex) {
+        self.unanswered_since.remove(&index);
+    }
+
+    /// A leader calls this more often than every half `election_timeout`. A longer gap is a stall of
+    /// its own, during which it could read no response.
+    pub fn record_tick(&mut self, config: &Config, has_lease: bool) {
+        if self.has_stalled(config) {
+            self.unanswered_since.clear();
+            self.lease_lost_at = None;
+        }
+        self.lease_lost_at = (!has_lease).then(|| self.lease_lost_at.unwrap_or_else(Instant::now));
+        self.running_at = Some(Instant::now());
+    }
+
+    fn has_stalled(&self, config: &Config) -> bool {
+        (self.running_at).is_none_or(|time| time.elapsed() > config.election_timeout / 2)
+    }
+
+    /// Returns whether this leader must let its followers' leases expire: if no majority has answered
+    /// anything for half an `election_timeout`, and in every second stall timeout without a lease.
+    pub fn must_be_silent(&self, config: &Config) -> bool {
+        let silent_count = (self.unanswered_since.values())
+            .filter(|since| since.elapsed() > config.election_timeout / 2)
+            .count();
+        let has_majority =
+            usize::from(config.replica_count) - silent_count >= config.get_majority();
+        let period_count = self.lease_lost_at.map_or(0, |time| {
+            time.elapsed().as_millis() / config.get_stall_timeout().as_millis()
+        });
+        (!has_majority || period_count % 2 == 1) && !self.has_stalled(config)
+    }
+
+    /// Records a replication request of the leader with `vote`.
+    pub fn record_request(&mut self, config: &Config, vote: Vote) {
+        let now = Instant::now();
+        if let Some((previous_vote, previous_time)) = self.last_request.replace((vote, now))
+            && previous_vote == vote
+            && now - previous_time > config.election_timeout / 2
+        {
+            self.late_requests.push_front(now);
+            (self.late_requests).truncate(LATE_REQUESTS_PER_STEP * MAX_STEP_COUNT);
+        }
+    }
+
+    /// Returns the multiple of `election_timeout` that a follower waits for a silent leader. It is
+    /// above 1 only while leaders are often late and then turn out to be alive.
+    pub fn compute_timeout_factor(&self) -> u32 {
+        let late_count = (self.late_requests.iter())
+            .filter(|time| time.elapsed() < LATE_REQUEST_LIFETIME)
+            .count();
+        1 + (late_count / LATE_REQUESTS_PER_STEP) as u32
+    }
+}

@@ -1,0 +1,75 @@
+//! Moves leadership to a follower: at shutdown, and when the leader's disk stalls.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use openraft::LogIdOptionExt;
+use openraft::async_runtime::WatchReceiver;
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::proposer::Proposer;
+use crate::shared::Shared;
+use crate::types::Raft;
+use crate::{ReplicaIndex, Role};
+
+/// Returns the recovered follower with the longest log.
+fn select_successor(shared: &Shared, raft: &Raft) -> Option<ReplicaIndex> {
+    let progress = raft.data_metrics().borrow_watched().replication.clone()?;
+    let epochs = shared.epochs.lock();
+    (shared.config.list_peers())
+        .filter(|index| epochs.is_recovered(*index))
+        .max_by_key(|index| progress.get(index).copied().flatten())
+}
+
+/// If this replica leads, answers the commands that it has accepted, hands leadership to a follower
+/// and waits for that one to take over. Raft sends no heartbeat after that, so the followers elect
+/// a leader even if the transfer fails.
+pub(crate) async fn hand_over_leadership<R: Send + 'static>(
+    shared: &Shared,
+    proposer: &Proposer<R>,
+) -> Option<()> {
+    let (ballot, raft) = (shared.get_serving_ballot().ok()?, shared.raft.get()?);
+    let first_choice = select_successor(shared, raft)?;
+    let deadline = Instant::now() + shared.config.election_timeout;
+    while !proposer.close_queue(ballot) && Instant::now() < deadline {
+        sleep(Duration::from_millis(1)).await;
+    }
+    let successor = select_successor(shared, raft).unwrap_or(first_choice);
+    raft.trigger().transfer_leader(successor).await.ok()?;
+    let mut status = shared.status.subscribe();
+    let has_successor =
+        status.wait_for(|status| status.role != Role::Leader && status.leader.is_some());
+    (timeout(shared.config.election_timeout, has_successor).await)
+        .ok()
+        .map(drop)
+}
+
+/// Returns the start of the log write in progress, if a majority of followers has already committed
+/// entries that this leader has not written.
+fn find_overtaken_write(shared: &Shared) -> Option<Instant> {
+    shared.get_serving_ballot().ok()?;
+    let started_at = shared.write_queue.get_write_start()?;
+    let metrics = shared.raft.get()?.data_metrics();
+    let own_index = shared.config.replica_index;
+    let written = *(metrics.borrow_watched().replication.as_ref()?).get(&own_index)?;
+    (written.index() < Some(shared.applied_index.load(Ordering::SeqCst))).then_some(started_at)
+}
+
+/// Hands leadership over when the followers have been ahead of one write for the stall timeout.
+/// Disks that are all slow, or a starved host, delay the followers too and cause no handover.
+pub(crate) async fn watch_disk<R: Send + 'static>(shared: Arc<Shared>, proposer: Arc<Proposer<R>>) {
+    let mut status = shared.status.subscribe();
+    while (status.wait_for(|status| status.role == Role::Leader).await).is_ok() {
+        sleep(shared.config.election_timeout / 2).await;
+        let Some(started_at) = find_overtaken_write(&shared) else {
+            continue;
+        };
+        sleep(shared.config.get_stall_timeout()).await;
+        if find_overtaken_write(&shared) == Some(started_at) {
+            let stall_ms = started_at.elapsed().as_millis();
+            tracing::warn!(stall_ms, "a log write has stalled; handing leadership over");
+            hand_over_leadership(&shared, &proposer).await;
+        }
+    }
+}
