@@ -5,6 +5,7 @@
 
 use std::sync::Arc;
 
+use bulwark_consensus::AppliedEntry;
 use bulwark_protocol::{
     ids::{BankId, FencingToken, GroupId, WorkerId},
     job::Job,
@@ -105,5 +106,12 @@ impl Command {
     /// Decodes the output of [`Command::encode`].
     pub fn decode(bytes: &[u8]) -> Result<Self, FormatError> {
         decode_versioned(bytes)
+    }
+
+    /// Decodes the commands of `entry`.
+    pub fn decode_entry(entry: &AppliedEntry) -> Result<Vec<Self>, FormatError> {
+        (entry.commands.iter())
+            .map(|bytes| Self::decode(bytes))
+            .collect()
     }
 }

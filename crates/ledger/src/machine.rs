@@ -12,7 +12,7 @@ use tokio::sync::{Notify, watch};
 
 use crate::{
     admission::Admission,
-    command::CommandResult,
+    command::{Command, CommandResult},
     format::FormatError,
     peer::fetch_entries,
     state::{Event, JobKey, LedgerState},
@@ -137,9 +137,10 @@ impl StateMachine for Machine {
     ) -> Result<Vec<CommandResult>, StateMachineError> {
         let mut events = Vec::new();
         let mut senders = Vec::new();
+        let commands = Command::decode_entry(&entry)?;
         let mut guard = self.shared.core.lock();
         let core = &mut *guard;
-        let results = core.state.apply_entry(&entry, &mut events)?;
+        let results = (core.state).apply_decoded_entry(&entry, commands, &mut events);
         core.admission.observe_events(&core.state, &events);
         for event in events {
             let mut take_topic = |topic| senders.extend(core.topics.remove(&topic));

@@ -2,9 +2,7 @@
 
 use std::{ops::Range, sync::Arc, time::Duration};
 
-use bulwark_consensus::{Network, NetworkError, ReplicaIndex};
-use bytes::Bytes;
-use futures::future::BoxFuture;
+use bulwark_consensus::{Network, ReplicaIndex};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -12,8 +10,8 @@ use crate::{
     store::TerminalEntry,
 };
 
-/// Starts a replication message. A [`PeerRequest`] starts with its format version, which is not 0.
-pub(crate) const REPLICATION_TAG: u8 = 0;
+/// Starts a [`PeerRequest`]. A replication message starts with its wire version, which is not 0.
+pub(crate) const PEER_REQUEST_TAG: u8 = 0;
 /// The most entries in one response: at most 2 MB.
 pub(crate) const MAX_FETCH_COUNT: usize = 4096;
 const FETCH_TIMEOUT: Duration = Duration::from_secs(10);
@@ -33,21 +31,6 @@ pub(crate) enum PeerResponse {
     Failed(String),
 }
 
-/// The replication messages' share of a network.
-pub(crate) struct ReplicationNetwork(pub Arc<dyn Network>);
-
-impl Network for ReplicationNetwork {
-    fn call(
-        &self,
-        replica_index: ReplicaIndex,
-        request: Bytes,
-        timeout: Duration,
-    ) -> BoxFuture<'static, Result<Bytes, NetworkError>> {
-        let request = [&[REPLICATION_TAG], &request[..]].concat();
-        self.0.call(replica_index, request.into(), timeout)
-    }
-}
-
 /// Sends `request`, and converts any failure to [`PeerResponse::Failed`].
 pub(crate) async fn call_peer(
     network: &dyn Network,
@@ -55,7 +38,8 @@ pub(crate) async fn call_peer(
     request: PeerRequest,
     timeout: Duration,
 ) -> PeerResponse {
-    let response = network.call(replica_index, encode_versioned(&request), timeout);
+    let request = [&[PEER_REQUEST_TAG], &encode_versioned(&request)[..]].concat();
+    let response = network.call(replica_index, request.into(), timeout);
     (response.await.map_err(|error| error.to_string()))
         .and_then(|bytes| decode_versioned(&bytes).map_err(|error| error.to_string()))
         .unwrap_or_else(PeerResponse::Failed)

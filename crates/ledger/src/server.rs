@@ -14,10 +14,16 @@ use bulwark_protocol::{
 use bulwark_transport::{Channel, Inbox, Incoming, Network};
 use bytes::Bytes;
 use futures::{FutureExt, TryFutureExt, future::BoxFuture};
-use tokio::{runtime::Handle, sync::Semaphore, task::JoinSet};
+use tokio::{
+    runtime::{Builder, Handle, Runtime},
+    sync::Semaphore,
+    task::JoinSet,
+};
 
 use crate::{ClusterView, Ledger, LedgerOptions, store::DiskStore};
 
+/// One thread serves about 17,000 jobs/s. See `journal/ledger-throughput.md`.
+const CLIENT_THREAD_COUNT: usize = 2;
 /// The most request bytes of one caller in progress. A further request is not answered.
 const MAX_CALLER_BYTES: usize = 32 << 20;
 /// Signatures are a third of the leader's work. A report with this many is verified on a thread of
@@ -56,8 +62,28 @@ pub fn initialize(data_directory: &Path) -> Result<()> {
 }
 
 /// Runs a replica until `context.shutdown` is cancelled or its storage fails.
-pub async fn run(mut context: NodeContext) -> Result<()> {
+///
+/// Replication runs on the current runtime. Clients get another, so that their requests never queue
+/// ahead of a heartbeat, and replication wakes no thread that would only look for work to steal.
+pub async fn run(context: NodeContext) -> Result<()> {
+    let client_runtime = Builder::new_multi_thread()
+        .worker_threads(CLIENT_THREAD_COUNT)
+        .thread_name("ledger-clients")
+        .enable_all()
+        .build()?;
+    // Dropping a runtime blocks, which a task must not do.
+    let client_runtime = scopeguard::guard(client_runtime, Runtime::shutdown_background);
+    serve_replica(context, client_runtime.handle()).await
+}
+
+async fn serve_replica(mut context: NodeContext, client_runtime: &Handle) -> Result<()> {
+    let mut client_inbox = (context.network).route_channel(Channel::Ledger, client_runtime.clone());
     let ledger = start_ledger(&context).await?;
+    let (mut clients, client_ledger) = (JoinSet::new(), ledger.clone());
+    clients.spawn_on(
+        async move { serve_inbox(&client_ledger, &mut client_inbox, &mut JoinSet::new()).await },
+        client_runtime,
+    );
     let mut requests = JoinSet::new();
     let stop = async {
         let result = tokio::select! {
@@ -73,6 +99,7 @@ pub async fn run(mut context: NodeContext) -> Result<()> {
         result = stop => result,
         () = serve_inbox(&ledger, &mut context.inbox, &mut requests) => Err(anyhow!("the inbox closed")),
     };
+    clients.shutdown().await;
     requests.shutdown().await;
     result
 }

@@ -3,9 +3,8 @@
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow};
-use bulwark_protocol::ids::NodeId;
 use tokio::{
-    runtime::{Builder, Runtime},
+    runtime::Builder,
     signal::unix::{SignalKind, signal},
 };
 use tracing_subscriber::EnvFilter;
@@ -26,7 +25,8 @@ where
     F: Future<Output = Result<()>> + Send + 'static,
 {
     install_logger()?;
-    let runtime = build_runtime(file.config.node)?;
+    // A second thread costs more in wake-ups than it gains. A ledger replica adds some for its clients.
+    let runtime = Builder::new_current_thread().enable_all().build()?;
     let result = runtime.block_on(supervise_role(file, run_role));
     runtime.shutdown_timeout(Duration::from_secs(1));
     result.inspect_err(|error| tracing::error!(error = format!("{error:#}"), "stopped"))
@@ -47,24 +47,6 @@ fn install_logger() -> Result<()> {
         .log_internal_errors(false)
         .try_init()
         .map_err(|error| anyhow!(error))
-}
-
-fn build_runtime(node: NodeId) -> std::io::Result<Runtime> {
-    let max_thread_count = match node {
-        NodeId::Worker(_) => 1,
-        NodeId::Bank(_) => 1,
-        NodeId::Ledger(_) => 2,
-    };
-    match std::thread::available_parallelism()?
-        .get()
-        .min(max_thread_count)
-    {
-        1 => Builder::new_current_thread().enable_all().build(),
-        thread_count => Builder::new_multi_thread()
-            .worker_threads(thread_count)
-            .enable_all()
-            .build(),
-    }
 }
 
 async fn supervise_role<F>(file: ConfigFile, run_role: impl FnOnce(NodeContext) -> F) -> Result<()>

@@ -14,7 +14,7 @@ use std::{
 
 use bulwark_consensus::{
     Config, Environment, Network, NotLeader, ProposeError, Replica, ReplicaIndex, Role, StartError,
-    Status,
+    Status, Urgency,
 };
 use bulwark_protocol::{
     ids::{NodeId, ShardId},
@@ -34,12 +34,14 @@ use crate::{
     command::{Command, CommandResult},
     format::{decode_versioned, encode_versioned},
     machine::{Core, Machine, Shared},
-    peer::{PeerRequest, PeerResponse, REPLICATION_TAG, ReplicationNetwork},
+    peer::{PEER_REQUEST_TAG, PeerRequest, PeerResponse},
     store::{StoreError, TerminalStore},
 };
 
 /// A longer `wait_ms` is shortened to this.
 const MAX_WAIT_MS: u32 = 65_000;
+/// A larger acknowledgement is a page of a backlog, whose next page waits for it.
+const MAX_DEFERRED_CALLBACK_COUNT: usize = 64;
 
 /// The configuration that a replica's operator can replace while it runs.
 #[derive(Debug, Clone)]
@@ -132,11 +134,10 @@ impl Ledger {
             network: options.network.clone(),
             fetched_sequence: 0,
         };
-        let network = Arc::new(ReplicationNetwork(options.network.clone()));
         let replica = Replica::start(
             options.config.clone(),
             options.environment,
-            network,
+            options.network.clone(),
             machine,
         )
         .await?;
@@ -212,12 +213,12 @@ impl Ledger {
         from_index: ReplicaIndex,
         request: Bytes,
     ) -> BoxFuture<'static, Bytes> {
-        if request.first() == Some(&REPLICATION_TAG) {
-            return (self.replica).handle_peer_request(from_index, request.slice(1..));
+        if request.first() != Some(&PEER_REQUEST_TAG) {
+            return (self.replica).handle_peer_request(from_index, request);
         }
         let ledger = self.clone();
         let respond = async move {
-            let response = match decode_versioned(&request) {
+            let response = match decode_versioned(&request[1..]) {
                 Ok(PeerRequest::GetVoterStatus) => PeerResponse::VoterStatus(ledger.is_voter()),
                 Ok(PeerRequest::FetchEntries(sequences)) => ledger.serve_fetch(sequences).await,
                 Err(error) => PeerResponse::Failed(error.to_string()),
@@ -260,8 +261,29 @@ impl Ledger {
         time.map(Timestamp).ok_or(RequestError::NotLeader)
     }
 
+    /// No job waits for a few acknowledgements, or for the report of a group without jobs.
+    fn select_urgency(&self, command: &Command) -> Urgency {
+        let is_deferrable = match command {
+            Command::AcknowledgeCallbacks { sequences, .. } => {
+                sequences.len() <= MAX_DEFERRED_CALLBACK_COUNT
+            }
+            Command::Report { worker, report } => {
+                report.completions.is_empty()
+                    && report.releases.is_empty()
+                    && !self.shared.core.lock().state.has_jobs(worker.group)
+            }
+            _ => false,
+        };
+        if is_deferrable {
+            Urgency::Deferrable
+        } else {
+            Urgency::Immediate
+        }
+    }
+
     async fn propose_command(&self, command: Command) -> Result<CommandResult, RequestError> {
-        let proposal = self.replica.propose(command.encode());
+        let urgency = self.select_urgency(&command);
+        let proposal = (self.replica).propose_with_urgency(command.encode(), urgency);
         drop(command);
         Ok(proposal.await?)
     }

@@ -110,9 +110,16 @@ impl LedgerState {
         entry: &AppliedEntry,
         events: &mut Vec<Event>,
     ) -> Result<Vec<CommandResult>, FormatError> {
-        let commands = (entry.commands.iter())
-            .map(|bytes| Command::decode(bytes))
-            .collect::<Result<Vec<_>, _>>()?;
+        Ok(self.apply_decoded_entry(entry, Command::decode_entry(entry)?, events))
+    }
+
+    /// Like [`LedgerState::apply_entry`], for a caller that has decoded the entry's `commands`.
+    pub fn apply_decoded_entry(
+        &mut self,
+        entry: &AppliedEntry,
+        commands: Vec<Command>,
+        events: &mut Vec<Event>,
+    ) -> Vec<CommandResult> {
         self.index = entry.index;
         self.time = Timestamp(entry.time_ms);
         self.seed = entry.seed;
@@ -127,10 +134,9 @@ impl LedgerState {
         self.certify_results(commit_index, events);
         self.expire_jobs(events);
         self.expire_leases(events);
-        Ok(commands
-            .into_iter()
+        (commands.into_iter())
             .map(|command| self.apply_command(command, events))
-            .collect())
+            .collect()
     }
 
     /// Records the current entry, and returns the time of the newest entry up to `commit_index`.

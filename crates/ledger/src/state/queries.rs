@@ -171,6 +171,12 @@ impl LedgerState {
         Some((self.jobs[&key].job.clone(), group_key))
     }
 
+    /// Returns whether `group` has a live lease or a queued job.
+    pub fn has_jobs(&self, group: GroupId) -> bool {
+        (self.groups.get(&group))
+            .is_some_and(|group| !group.leases.is_empty() || !group.queue.is_empty())
+    }
+
     /// Returns the offer and the queue of `group`.
     pub fn measure_group_load(&self, group: GroupId) -> GroupLoad {
         (self.groups.get(&group)).map_or_else(GroupLoad::default, |group| group.measure_load())

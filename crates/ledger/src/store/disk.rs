@@ -6,16 +6,16 @@
 use std::{
     fs, io, mem,
     path::{Path, PathBuf},
-    sync::{Arc, Weak, mpsc},
-    thread,
+    sync::Arc,
 };
 
 use futures::future::ready;
 use parking_lot::{Mutex, RwLock};
-use tokio::sync::{Semaphore, oneshot};
+use tokio::sync::Semaphore;
 
 use super::{
     EntryKey, StoreError, StoreFuture, TerminalEntry, TerminalStore,
+    lookups::LookupQueue,
     memory::{EntryIndex, index_entry},
     trees::Trees,
 };
@@ -29,22 +29,6 @@ const MAX_DELETED_COUNT: usize = 100_000;
 /// Leaves the blocking thread pool to the log.
 const MAX_BULK_READER_COUNT: usize = 4;
 
-type Lookup = (
-    Weak<Trees>,
-    EntryKey,
-    oneshot::Sender<Result<Option<Arc<TerminalEntry>>, StoreError>>,
-);
-
-/// A read waits for the fsync of any change to a tree's manifest, so none runs on a runtime thread,
-/// where it would delay heartbeats.
-fn serve_lookups(queue: &mpsc::Receiver<Lookup>) {
-    for (trees, key, responder) in queue {
-        if let Some(result) = trees.upgrade().map(|trees| trees.get_entry(key)) {
-            responder.send(result).ok();
-        }
-    }
-}
-
 /// A [`TerminalStore`] in `data_directory/terminal`.
 pub struct DiskStore {
     data_directory: PathBuf,
@@ -53,8 +37,7 @@ pub struct DiskStore {
     trees: RwLock<Result<Arc<Trees>, StoreError>>,
     /// Serializes writers. No entry below this sequence number is indexed.
     first_stored_sequence: Mutex<u64>,
-    /// Holds at most one lookup for each request in progress.
-    lookups: mpsc::Sender<Lookup>,
+    lookups: LookupQueue,
     bulk_readers: Semaphore,
 }
 
@@ -76,11 +59,8 @@ impl DiskStore {
         if let Err(error @ StoreError::Failed(_)) = trees {
             return Err(error);
         }
-        let (lookups, queue) = mpsc::channel();
-        let reader = thread::Builder::new().name("terminal-lookup".into());
-        (reader.spawn(move || serve_lookups(&queue))).map_err(StoreError::wrap_failure)?;
         Ok(Self {
-            lookups,
+            lookups: LookupQueue::start().map_err(StoreError::wrap_failure)?,
             bulk_readers: Semaphore::new(MAX_BULK_READER_COUNT),
             data_directory: data_directory.to_owned(),
             buffers: RwLock::default(),
@@ -180,13 +160,10 @@ impl TerminalStore for DiskStore {
         if let Some(entry) = self.get_buffered_entry(key) {
             return Box::pin(ready(Ok(Some(entry))));
         }
-        let (responder, response) = oneshot::channel();
-        let trees = self.get_trees().map(|trees| Arc::downgrade(&trees));
-        let request = trees.map(|trees| self.lookups.send((trees, key, responder)).ok());
-        Box::pin(async move {
-            request?;
-            response.await.map_err(StoreError::wrap_failure)?
-        })
+        let lookup = self
+            .get_trees()
+            .map(|trees| self.lookups.start_lookup(&trees, key));
+        Box::pin(async move { lookup?.await })
     }
 
     fn read_entries(

@@ -1,6 +1,7 @@
 //! Terminal jobs: a numbered sequence of entries, indexed by job and by bank.
 
 mod disk;
+mod lookups;
 mod memory;
 mod trees;
 
