@@ -24,7 +24,8 @@ use futures::future::{BoxFuture, ready};
 
 use crate::load::select_bank;
 
-const BATCH_COUNT: usize = 100_000;
+/// The jobs between two snapshots, so that the trees get the shape of a real history.
+const BATCH_COUNT: usize = 13_000;
 
 /// Has the same snapshot after every entry.
 struct FixedState(Bytes);

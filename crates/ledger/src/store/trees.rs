@@ -18,6 +18,9 @@ const CACHE_BYTES: u64 = 32 << 20;
 const INDEX_TABLE_BYTES: u64 = 2 << 20;
 const ENTRY_TABLE_BYTES: u64 = 8 << 20;
 const LEVEL_RATIO: f32 = 6.0;
+/// Level 0 is due at four tables, and waits while a deeper level is further above its size.
+const MAX_LEVEL_0_TABLE_COUNT: usize = 5;
+const MAX_EXTRA_STEP_COUNT: usize = 16;
 /// The last key of every tree. Its value, the sequence number after the tree's newest entry, reveals
 /// a tree that lost its manifest and opened empty. It also makes successive tables overlap, so that
 /// compaction merges them; ascending keys would otherwise leave one file for each snapshot.
@@ -78,6 +81,14 @@ fn encode_key(key: EntryKey) -> Vec<u8> {
 
 fn read_end(tree: &Keyspace) -> fjall::Result<u64> {
     Ok(tree.get(END_KEY)?.map_or(0, |value| (&value[..]).get_u64()))
+}
+
+/// The library runs one compaction step for each ingestion, and a deep tree or a large ingestion
+/// needs more. Level 0 then grows, and with it every lookup. So the writer runs the missing steps.
+fn limit_backlog(tree: &Keyspace) -> fjall::Result<()> {
+    (0..MAX_EXTRA_STEP_COUNT)
+        .take_while(|_| tree.l0_table_count() > MAX_LEVEL_0_TABLE_COUNT)
+        .try_for_each(|_| tree.compact())
 }
 
 impl Trees {
@@ -170,6 +181,7 @@ impl Trees {
                 }
             }
             ingestion.finish()?;
+            limit_backlog(tree)?;
         }
         Ok(())
     }
