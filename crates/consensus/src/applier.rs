@@ -22,6 +22,10 @@ use crate::{
     StateMachineError,
 };
 
+/// Entries of this size in all are applied beside replication. That pays for two thread switches,
+/// and a replica that replays its log still sends and answers heartbeats.
+const MIN_LONG_TASK_BYTES: u64 = 128 << 10;
+
 type Result<T> = std::result::Result<T, StateMachineError>;
 
 /// A [`StateMachine`] and its proposer without their type parameters.
@@ -190,19 +194,28 @@ impl RaftStateMachine<Types> for Applier {
         Ok((self.last_log_id, build_membership(&self.shared.config)))
     }
 
-    async fn apply<S>(&mut self, mut entries: S) -> io::Result<()>
+    async fn apply<S>(&mut self, entries: S) -> io::Result<()>
     where
         S: Stream<Item = io::Result<EntryResponder<Types>>> + Unpin + Send,
     {
-        let mut machine = self.machine.lock().await;
-        while let Some((entry, responder)) = entries.try_next().await? {
-            self.last_log_id = Some(entry.log_id);
-            machine.apply_entry(entry).await.map_err(io::Error::other)?;
-            if let Some(responder) = responder {
-                responder.send(());
+        let entries: Vec<_> = entries.try_collect().await?;
+        let byte_count: u64 = entries.iter().map(|(entry, _)| measure_entry(entry)).sum();
+        self.last_log_id = (entries.last().map(|(entry, _)| entry.log_id)).or(self.last_log_id);
+        let mut machine = self.machine.clone().lock_owned().await;
+        let apply_entries = async move {
+            for (entry, responder) in entries {
+                machine.apply_entry(entry).await.map_err(io::Error::other)?;
+                if let Some(responder) = responder {
+                    responder.send(());
+                }
             }
+            Ok(())
+        };
+        if byte_count < MIN_LONG_TASK_BYTES {
+            apply_entries.await
+        } else {
+            self.shared.tasks.run_long_task(apply_entries).await
         }
-        Ok(())
     }
 
     async fn try_create_snapshot_builder(&mut self, _force: bool) -> Option<SnapshotBuilder> {

@@ -49,13 +49,17 @@ pub(crate) fn build_raft_config(config: &Config) -> Result<openraft::Config, Sta
 
 pub(crate) async fn run_elections(shared: Arc<Shared>, raft: Raft) -> Result<(), Fatal<Types>> {
     let config = &shared.config;
-    let mut backoff = Backoff::default();
+    let (mut backoff, mut first_modified_at) = (Backoff::default(), None);
     let (mut wake_time, mut grace_granted_for) = (Instant::now(), None);
     loop {
         let (vote, modified_at) = raft
             .with_raft_state(|state| (*state.vote_ref(), state.vote_last_modified()))
             .await?;
         let mut silence = modified_at.map_or(Duration::MAX, |instant| instant.elapsed());
+        if *first_modified_at.get_or_insert(modified_at) == modified_at && !vote.committed {
+            // Opening the storage takes longer with more history, and overlaps this wait.
+            silence = shared.booted_at.elapsed();
+        }
         let factor = backoff.compute_factor(vote.leader_id, vote.committed);
         let mut limit =
             config.election_timeout * factor.max(shared.contacts.lock().compute_timeout_factor());

@@ -7,6 +7,7 @@ use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
 use futures::future::BoxFuture;
+use tokio::time::Instant;
 
 use crate::{FileDisk, ReplicaIndex};
 
@@ -95,6 +96,8 @@ impl Executor for TokioExecutor {
 
 /// Everything nondeterministic that a replica uses, except the network.
 pub struct Environment {
+    /// When the process began to open its storage. Its first election timeout runs from then.
+    pub booted_at: Instant,
     /// Holds the log and the snapshot.
     pub disk: Arc<dyn Disk>,
     /// The wall clock.
@@ -109,6 +112,7 @@ impl Environment {
     /// Returns the production environment, with storage in `data_directory/raft`.
     pub fn open(data_directory: &Path) -> io::Result<Self> {
         Ok(Self {
+            booted_at: Instant::now(),
             disk: Arc::new(FileDisk::open(data_directory)?),
             clock: Arc::new(SystemClock),
             executor: Arc::new(TokioExecutor),

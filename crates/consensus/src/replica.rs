@@ -222,6 +222,7 @@ fn start_storage(
     loaded: Loaded,
 ) -> Arc<Shared> {
     let Environment {
+        booted_at,
         disk,
         clock,
         executor,
@@ -240,6 +241,7 @@ fn start_storage(
         .and_then(|snapshot| snapshot.applied.last_log_id);
     let leadership = Leadership::default();
     let shared = Arc::new(Shared {
+        booted_at,
         network,
         clock,
         tasks: TaskGroup::new(executor),

@@ -12,6 +12,7 @@ use rand::Rng;
 use rand::distr::{Distribution, StandardUniform};
 use rand_chacha::ChaCha12Rng;
 use tokio::sync::{Notify, watch};
+use tokio::time::Instant;
 
 use crate::contact::Contacts;
 use crate::election::Rivals;
@@ -25,6 +26,7 @@ use crate::{Clock, Config, Network, NotLeader, Status};
 
 pub(crate) struct Shared {
     pub config: Config,
+    pub booted_at: Instant,
     pub network: Arc<dyn Network>,
     pub clock: Arc<dyn Clock>,
     pub tasks: TaskGroup,

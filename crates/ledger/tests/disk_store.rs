@@ -40,8 +40,11 @@ async fn persist_range(store: &Arc<DiskStore>, sequences: Range<u64>, first_sequ
         .expect("a writable store");
 }
 
+/// Waits on another thread, since a lookup yields to the runtime that this call blocks.
 fn get_entry(store: &DiskStore, key: EntryKey) -> Result<Option<Arc<TerminalEntry>>, StoreError> {
-    futures::executor::block_on(tokio::task::unconstrained(store.read_entry(key)))
+    let lookup = store.read_entry(key);
+    let thread = std::thread::spawn(|| futures::executor::block_on(lookup));
+    thread.join().expect("a lookup without a panic")
 }
 
 /// Returns the number of the keys of `entry` under which `store` has it.

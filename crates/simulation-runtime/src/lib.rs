@@ -1,6 +1,7 @@
 //! What deterministic simulations share: a seeded scheduler, virtual time, randomness and a disk.
 
 mod disk;
+mod mutation;
 mod scheduler;
 
 use std::{ops::RangeInclusive, sync::Arc, time::Duration};
@@ -16,6 +17,7 @@ use tracing_subscriber::{
 };
 
 pub use disk::{DiskState, Files, SimulatedDisk, is_on_majority};
+pub use mutation::corrupt_bytes;
 pub use scheduler::{Owner, ProcessExecutor, ProcessIndex, Scheduler};
 
 /// A seeded generator. Clones share the state.

@@ -17,5 +17,5 @@ mod workers;
 mod workload;
 mod world;
 
-pub use corruption::{corrupt_bytes, fuzz_seed};
+pub use corruption::fuzz_seed;
 pub use scenario::{Summary, run_seed};

@@ -143,6 +143,7 @@ impl World {
                 ..Config::new(replica, REPLICA_COUNT as u8)
             },
             environment: Environment {
+                booted_at: tokio::time::Instant::now(),
                 disk: Arc::new(self.disks[usize::from(replica)].clone()),
                 clock: environment.clone(),
                 executor: Arc::new(ProcessExecutor(self.scheduler.clone(), replica)),

@@ -8,8 +8,8 @@ use bulwark_protocol::{
     time::Timestamp,
     wire,
 };
-use bulwark_simulation_runtime::Random;
-use bulwark_simulator::{corrupt_bytes, fuzz_seed};
+use bulwark_simulation_runtime::{Random, corrupt_bytes};
+use bulwark_simulator::fuzz_seed;
 use bulwark_transport::frame::{Frame, FrameKind};
 use bulwark_worker::Message;
 use futures::FutureExt;

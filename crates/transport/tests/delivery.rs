@@ -174,3 +174,22 @@ async fn send_until_received(network: &Network, to: NodeId, inbox: &mut Inbox) {
     };
     assert_eq!(timeout(TIMEOUT, attempts).await, Ok(network.get_node()));
 }
+
+#[tokio::test]
+async fn a_routed_channel_is_served_while_the_first_runtime_is_blocked() {
+    let cluster = build_network();
+    let (client, server) = (parse_node("bank:bank-00"), parse_node("bank:bank-01"));
+    let mut builder = tokio::runtime::Builder::new_multi_thread();
+    let runtime = builder.worker_threads(1).enable_all().build().unwrap();
+    let (server_network, _inbox) = cluster.start_node(server);
+    let network = {
+        let _context = runtime.enter();
+        spawn_name_server(server_network.route_channel(Channel::Agent, runtime.handle().clone()));
+        cluster.start_node(client).0
+    };
+    let expected = Ok(Bytes::from(client.to_string()));
+    assert_eq!(call_peer(&network, server, Channel::Agent).await, expected);
+    let call = runtime.spawn(async move { call_peer(&network, server, Channel::Agent).await });
+    let thread = std::thread::spawn(move || runtime.block_on(call).unwrap());
+    assert_eq!(thread.join().unwrap(), expected);
+}

@@ -15,12 +15,12 @@ use openraft::raft::{
     TransferLeaderResponse, VoteRequest, VoteResponse,
 };
 use openraft::{EmptyNode, LogIdOptionExt, RaftNetworkFactory, RaftNetworkV2};
-use serde::de::DeserializeOwned;
 use tokio::time::{Instant, sleep};
 
 use super::message::{AppendReply, Refusal, Request, VoteReply, decode_message, encode_message};
 use super::pacing::wait_for_next_request;
 use super::snapshot_transfer::send_snapshot;
+use super::validation::Reply;
 use crate::shared::Shared;
 use crate::types::{Snapshot, Types, Vote};
 use crate::{NetworkError, ReplicaIndex};
@@ -30,20 +30,23 @@ const PIPELINE_DEPTH: usize = 16;
 
 type RpcResult<T> = Result<T, RPCError<Types>>;
 
-pub(super) async fn call_peer<T: DeserializeOwned>(
+pub(super) async fn call_peer<T: Reply>(
     shared: &Shared,
     index: ReplicaIndex,
     request: &Request,
     timeout: Duration,
 ) -> Result<T, NetworkError> {
-    let request = encode_message(&shared.config, request);
+    let payload = encode_message(&shared.config, request);
     shared.contacts.lock().record_call(index);
-    let response = shared.network.call(index, request, timeout).await?;
+    let response = shared.network.call(index, payload, timeout).await?;
     shared.contacts.lock().record_response(index);
-    Ok(decode_message::<Result<T, Refusal>>(
-        &shared.config,
-        &response,
-    )??)
+    let reply = decode_message::<Result<T, Refusal>>(&shared.config, &response)??;
+    if !reply.is_valid(&shared.config, request) {
+        return Err(NetworkError(format!(
+            "the response of replica {index} does not fit its request"
+        )));
+    }
+    Ok(reply)
 }
 
 impl From<NetworkError> for RPCError<Types> {
@@ -82,7 +85,7 @@ pub(crate) struct Client {
 }
 
 impl Client {
-    pub(super) async fn call_target<T: DeserializeOwned>(&self, request: Request) -> RpcResult<T> {
+    pub(super) async fn call_target<T: Reply>(&self, request: Request) -> RpcResult<T> {
         Ok(call_peer(&self.shared, self.target, &request, self.timeout).await?)
     }
 
@@ -114,10 +117,23 @@ impl Client {
                 NetworkError(format!("the follower is behind index {retained_index}")).into(),
             );
         }
-        Ok(self
-            .call_target::<AppendReply>(Request::Append(request))
-            .await?
-            .into())
+        let mut reply = self.call_target(Request::Append(request)).await?;
+        if let AppendReply::HigherVote(vote) = &mut reply {
+            *vote = self.disown_vote(*vote);
+        }
+        Ok(reply.into())
+    }
+
+    /// A peer can report a campaign of this replica's earlier boot, which a rolled-back disk forgot.
+    /// Raft must not take that for its own vote, so it gets a higher one, which is always safe.
+    fn disown_vote(&self, vote: Vote) -> Vote {
+        let is_forgotten = vote.leader_id.node_id == self.shared.config.replica_index
+            && Some(vote.leader_id) > self.shared.log.lock().vote.map(|own| own.leader_id);
+        if is_forgotten {
+            Vote::new(vote.leader_id.term + 1, self.target)
+        } else {
+            vote
+        }
     }
 
     async fn request_vote(
@@ -125,7 +141,7 @@ impl Client {
         request: VoteRequest<Types>,
         is_pre_vote: bool,
     ) -> RpcResult<VoteReply> {
-        let reply: VoteReply = self
+        let mut reply: VoteReply = self
             .call_target(Request::Vote {
                 request,
                 is_pre_vote,
@@ -136,6 +152,7 @@ impl Client {
             .lock()
             .known
             .insert(self.target, reply.epoch);
+        reply.response.vote = self.disown_vote(reply.response.vote);
         Ok(reply)
     }
 }
@@ -252,7 +269,7 @@ impl RaftNetworkV2<Types> for Client {
         tokio::select! {
             biased;
             closed = cancel => Err(closed.into()),
-            result = send_snapshot(self, vote, snapshot.snapshot) => Ok(SnapshotResponse::new(result?)),
+            result = send_snapshot(self, vote, snapshot.snapshot) => Ok(SnapshotResponse::new(self.disown_vote(result?))),
         }
     }
 

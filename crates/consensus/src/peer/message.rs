@@ -14,7 +14,7 @@ use super::epochs::Epoch;
 use crate::types::{AppliedState, Ballot, LogId, Types, Vote, encode_after};
 use crate::{Config, NetworkError, ReplicaIndex};
 
-const WIRE_VERSION: u8 = 1;
+const WIRE_VERSION: u8 = 2;
 
 #[derive(Serialize, Deserialize)]
 pub(super) enum Request {
@@ -48,6 +48,8 @@ pub(super) enum Refusal {
     Stopped,
     #[error("a write to the replica's log has stalled")]
     DiskStalled,
+    #[error("the request contradicts an entry that the replica knows as committed")]
+    Diverged,
 }
 
 /// A replica's answer to a probe.
@@ -111,6 +113,8 @@ impl From<AppendReply> for AppendResult<Types> {
 pub(super) struct SnapshotChunk {
     pub vote: Vote,
     pub applied: AppliedState,
+    /// Covers the whole snapshot, including `applied`.
+    pub checksum: u32,
     pub total_bytes: u64,
     pub offset: u64,
     pub data: Bytes,

@@ -7,6 +7,7 @@ mod pacing;
 mod probe;
 mod server;
 mod snapshot_transfer;
+mod validation;
 
 pub(crate) use client::ClientFactory;
 pub(crate) use epochs::Epochs;

@@ -14,6 +14,7 @@ use super::message::{
     AppendReply, Refusal, Report, Request, VoteReply, decode_message, encode_message,
 };
 use super::probe::build_report;
+use super::validation::merge_commits;
 use crate::ReplicaIndex;
 use crate::applier::Machine;
 use crate::shared::Shared;
@@ -72,7 +73,11 @@ impl Server {
         {
             return Err(Refusal::Malformed);
         }
-        decode_message(&self.shared.config, &request)
+        let request: Request = decode_message(&self.shared.config, &request)?;
+        if !request.is_valid(&self.shared.config, from_index) {
+            return Err(Refusal::Malformed);
+        }
+        Ok(request)
     }
 
     fn encode_response<T: Serialize>(&self, response: Result<T, Refusal>) -> Bytes {
@@ -98,16 +103,12 @@ impl Server {
 
     async fn handle_append(
         &self,
-        request: AppendEntriesRequest<Types>,
+        mut request: AppendEntriesRequest<Types>,
     ) -> Result<AppendReply, Refusal> {
-        let indexes = request.entries.iter().map(|entry| entry.log_id.index);
-        if !indexes
-            .zip(request.prev_log_id.next_index()..)
-            .all(|(actual, expected)| actual == expected)
-        {
-            return Err(Refusal::Malformed);
+        let (raft, config) = (self.get_raft()?, &self.shared.config);
+        if !merge_commits(&request, &mut self.shared.log.lock()) {
+            return Err(Refusal::Diverged);
         }
-        let config = &self.shared.config;
         (self.shared.contacts.lock()).record_request(config, request.vote);
         // The leader has given up on the earlier requests, which still hold their entries here.
         if !request.entries.is_empty() && self.shared.is_disk_stalled(config.get_disk_timeout()) {
@@ -121,7 +122,9 @@ impl Server {
         if grows_log && can_compact && self.shared.is_log_full() {
             return Err(Refusal::LogFull);
         }
-        let result = self.get_raft()?.append_entries(request).await;
+        // Raft remembers a commit beyond its log, and would apply a wrong one up to its index.
+        request.leader_commit = request.leader_commit.min(request.last_log_id());
+        let result = raft.append_entries(request).await;
         Ok(result.map_err(|_| Refusal::Stopped)?.into())
     }
 

@@ -11,11 +11,18 @@ use super::message::{Refusal, Request, SnapshotChunk, SnapshotReply};
 use super::server::Server;
 use crate::applier::{Machine, wrap_snapshot};
 use crate::shared::Shared;
-use crate::types::{LogId, Raft, Snapshot, Types, Vote};
+use crate::types::{LogId, Raft, Snapshot, Types, Vote, encode_after};
 use crate::{ReplicaIndex, StateMachineError};
 
 const CHUNK_BYTES: usize = 1 << 20;
 const MAX_SNAPSHOT_BYTES: u64 = 16 << 30;
+
+fn compute_checksum(snapshot: &Snapshot) -> u32 {
+    let mut hasher = crc32fast::Hasher::new();
+    hasher.update(&encode_after(&[], &snapshot.applied));
+    hasher.update(&snapshot.application_state);
+    hasher.finalize()
+}
 
 /// Returns the receiver's vote. The first request is empty, in case the receiver is down.
 pub(super) async fn send_snapshot(
@@ -23,12 +30,14 @@ pub(super) async fn send_snapshot(
     vote: Vote,
     snapshot: Snapshot,
 ) -> Result<Vote, RPCError<Types>> {
+    let checksum = compute_checksum(&snapshot);
     let state = snapshot.application_state;
     let mut range = 0..0;
     loop {
         let chunk = SnapshotChunk {
             vote,
             applied: snapshot.applied,
+            checksum,
             total_bytes: state.len() as u64,
             offset: range.start as u64,
             data: state.slice(range),
@@ -118,6 +127,14 @@ impl Server {
             applied: chunk.applied,
             application_state: received.into(),
         };
+        if compute_checksum(&snapshot) != chunk.checksum {
+            *incoming = IncomingSnapshot::default();
+            return Err(Refusal::Malformed);
+        }
+        drop(incoming);
+        let mut log = self.shared.log.lock();
+        log.committed = log.committed.max(snapshot.applied.last_log_id);
+        drop(log);
         self.shared.spawn_essential(installation.run(snapshot));
         Ok(SnapshotReply::Restoring)
     }

@@ -20,6 +20,8 @@ const MAX_REQUEST_BYTES: u64 = 1 << 20;
 pub(crate) struct Log {
     /// It is committed only if this boot has led or followed its ballot.
     pub vote: Option<Vote>,
+    /// The newest entry that a leader has called committed during this boot. The log may lack it.
+    pub committed: Option<LogId>,
     last_purged: Option<LogId>,
     entries: VecDeque<Entry>,
     pub byte_count: u64,
@@ -29,6 +31,7 @@ impl Log {
     pub fn new(ballot: Option<Ballot>, covered: Option<LogId>, entries: VecDeque<Entry>) -> Self {
         Self {
             vote: ballot.map(|ballot| Vote::new(ballot.term, ballot.node_id)),
+            committed: covered,
             last_purged: covered,
             byte_count: entries.iter().map(measure_entry).sum(),
             entries,
@@ -140,6 +143,12 @@ impl RaftLogStorage<Types> for LogStore {
             .write_queue
             .write_records(vec![Record::Ballot(vote.leader_id)], IOFlushed::noop());
         self.0.write_queue.flush_records().await
+    }
+
+    async fn save_committed(&mut self, committed: Option<LogId>) -> io::Result<()> {
+        let mut log = self.0.log.lock();
+        log.committed = log.committed.max(committed);
+        Ok(())
     }
 
     async fn append<I>(&mut self, entries: I, callback: IOFlushed<Types>) -> io::Result<()>

@@ -153,14 +153,15 @@ fn stalls_of_the_whole_host_cause_no_election() {
 }
 
 #[test]
-fn a_saturated_host_keeps_its_leader() {
+fn a_host_saturated_for_three_seconds_has_no_further_election() {
     let worst_count = measure_worst("elections", |world| async move {
         start_loaded_shard(&world).await;
+        saturate_host(&world, 3000).await;
         let term_count = count_terms(&world);
-        saturate_host(&world, 30_000).await;
+        saturate_host(&world, 20_000).await;
         count_terms(&world) - term_count
     });
-    assert!(worst_count <= 2);
+    assert_eq!(worst_count, 0);
 }
 
 #[test]

@@ -33,6 +33,9 @@ impl StateMachine for Machine {
     type Response = u64;
 
     async fn apply(&mut self, entry: AppliedEntry) -> Result<Vec<u64>, StateMachineError> {
+        if self.0.conditions.lock().is_fuzzing() {
+            return Ok(vec![0; entry.commands.len()]);
+        }
         let previous = self.0.lock_node(self.1).state;
         let is_new = entry.index > self.0.checker.lock().get_last_state().index;
         assert!(
@@ -63,6 +66,9 @@ impl StateMachine for Machine {
     }
 
     async fn restore(&mut self, source: RestoreSource) -> Result<(), StateMachineError> {
+        if self.0.conditions.lock().is_fuzzing() {
+            return Ok(());
+        }
         let conditions = self.get_conditions();
         if matches!(source, RestoreSource::Peer { .. }) {
             sleep_ms(conditions.restore_ms).await;

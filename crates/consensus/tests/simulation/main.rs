@@ -1,10 +1,11 @@
 //! A seeded deterministic simulation of one shard, over the production code.
 //!
-//! `SIMULATION_SEEDS=FIRST..END` selects the seeds of `random_faults`, and `RUST_LOG` shows a
-//! replayed seed's events.
+//! `SIMULATION_SEEDS=FIRST..END` selects the seeds of `random_faults` and `fuzzing`, and `RUST_LOG`
+//! shows a replayed seed's events.
 
 mod checker;
 mod clients;
+mod fuzzing;
 mod leadership;
 mod machine;
 mod network;

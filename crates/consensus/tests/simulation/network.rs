@@ -8,7 +8,7 @@ use bytes::Bytes;
 use futures::future::BoxFuture;
 use tokio::sync::oneshot;
 
-use bulwark_simulation_runtime::sleep_ms;
+use bulwark_simulation_runtime::{corrupt_bytes, sleep_ms};
 
 use crate::world::World;
 
@@ -53,8 +53,17 @@ pub struct Conditions {
     pub fault_probability: f64,
     /// Lets a vote request stay in flight for any time.
     pub is_vote_timeout_disabled: bool,
+    /// The chance that a message is replaced by a corrupted copy. Above 0, no history is checked.
+    pub corruption_probability: f64,
+    pub corrupted_count: u64,
     pub filter: Option<Filter>,
     pub message_count: u64,
+}
+
+impl Conditions {
+    pub fn is_fuzzing(&self) -> bool {
+        self.corruption_probability > 0.0
+    }
 }
 
 pub struct SimulatedNetwork(pub Arc<World>, pub ReplicaIndex);
@@ -91,6 +100,15 @@ async fn transmit_message(world: &World, from: ReplicaIndex, to: ReplicaIndex, k
     }
 }
 
+fn corrupt_message(world: &World, message: Bytes) -> Bytes {
+    let mut conditions = world.conditions.lock();
+    if !conditions.is_fuzzing() || !world.random.draw_bool(conditions.corruption_probability) {
+        return message;
+    }
+    conditions.corrupted_count += 1;
+    corrupt_bytes(&world.random, &message).into()
+}
+
 /// The request reaches whichever boot of the target runs when it arrives.
 async fn exchange_messages(
     world: &World,
@@ -101,7 +119,7 @@ async fn exchange_messages(
     transmit_message(world, from, to, Kind::classify_request(&request))
         .await
         .then_some(())?;
-    let replica = world.get_replica(to)?;
+    let (replica, request) = (world.get_replica(to)?, corrupt_message(world, request));
     let response = world
         .scheduler
         .run_on(to, async move {
@@ -110,7 +128,7 @@ async fn exchange_messages(
         .await?;
     transmit_message(world, to, from, Kind::Response)
         .await
-        .then_some(response)
+        .then(|| corrupt_message(world, response))
 }
 
 impl SimulatedNetwork {

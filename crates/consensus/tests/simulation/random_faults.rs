@@ -271,7 +271,7 @@ async fn run_random_faults(world: Arc<World>) -> Summary {
     }
 }
 
-fn read_seed_range() -> Range<u64> {
+pub fn read_seed_range() -> Range<u64> {
     let Ok(text) = std::env::var("SIMULATION_SEEDS") else {
         return DEFAULT_SEEDS;
     };

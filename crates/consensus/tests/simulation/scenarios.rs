@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use bulwark_consensus::{ReplicaIndex, Role};
+use bulwark_consensus::{ReplicaIndex, Role, Urgency};
 
 use bulwark_simulation_runtime::{Files, sleep_ms};
 
@@ -252,5 +252,46 @@ fn a_restore_of_two_minutes_does_not_disturb_the_shard() {
             ),
             (term, 2)
         );
+    });
+}
+
+#[test]
+fn followers_beyond_the_majority_get_few_requests() {
+    simulate(0, |world| async move {
+        let (leader, _) = world.converge_shard().await;
+        let get_counts = || {
+            let statistics = world.get_replica(leader).unwrap().get_statistics();
+            (
+                statistics.last_log_index,
+                world.conditions.lock().message_count,
+            )
+        };
+        let (first_index, first_message_count) = get_counts();
+        for _ in 0..500 {
+            world.write_to(leader).await;
+        }
+        let (last_index, message_count) = get_counts();
+        // A request and a response for each of four followers would be 8.
+        let messages_per_entry =
+            (message_count - first_message_count) as f64 / (last_index - first_index) as f64;
+        assert!(messages_per_entry < 6.0, "{messages_per_entry}");
+    });
+}
+
+#[test]
+fn a_deferrable_command_waits_for_the_next_entry_or_42_ms() {
+    simulate(0, |world| async move {
+        let (leader, _) = world.converge_shard().await;
+        let replica = world.get_replica(leader).unwrap();
+        for (has_successor, expected_ms) in [(false, 41..55), (true, 10..24)] {
+            let start_ms = world.get_time_ms();
+            let id = world.checker.lock().record_proposal(start_ms);
+            let command = id.to_le_bytes().to_vec().into();
+            let proposal = replica.propose_with_urgency(command, Urgency::Deferrable);
+            sleep_ms(10).await;
+            assert!(!has_successor || world.write_to(leader).await);
+            proposal.await.unwrap();
+            assert!(expected_ms.contains(&(world.get_time_ms() - start_ms)));
+        }
     });
 }

@@ -140,6 +140,7 @@ impl World {
             ..self.config.lock().clone()
         };
         let environment = Environment {
+            booted_at: Instant::now(),
             disk: Arc::new(self.get_disk(index).clone()),
             clock: Arc::new(NodeClock(self.clone(), index)),
             executor: Arc::new(ProcessExecutor(self.scheduler.clone(), index)),
