@@ -162,6 +162,19 @@ def test_api_is_served_over_tls(cluster: Cluster, tmp_path: Path) -> None:
             assert run_check(client, "bank-01").state == "succeeded"
 
 
+def test_agent_takes_its_thread_count_from_the_environment(
+    cluster: Cluster, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    bank = cluster.banks[5]
+    with bank.stop_with_settings(), monkeypatch.context() as patch:
+        patch.setenv("BULWARK_AGENT_THREAD_COUNT", "0")
+        result = subprocess.run(bank.process["command"], capture_output=True, text=True, timeout=60)
+        assert 'BULWARK_AGENT_THREAD_COUNT is "0"' in result.stderr
+        patch.setenv("BULWARK_AGENT_THREAD_COUNT", "2")
+        bank.start_agent()
+        assert run_check(bank.client, "bank-01").state == "succeeded"
+
+
 def test_agent_does_not_start_with_a_missing_positions_file(cluster: Cluster) -> None:
     bank = cluster.banks[5]
     with bank.stop_with_settings(positions={"source": "csv", "path": "missing.csv"}):

@@ -1,10 +1,11 @@
 //! The life of a process: logs, runtime, signals and shutdown.
 
-use std::time::Duration;
+use std::{num::NonZeroUsize, time::Duration};
 
 use anyhow::{Context, Result, anyhow};
+use bulwark_protocol::ids::NodeId;
 use tokio::{
-    runtime::Builder,
+    runtime::{Builder, Runtime},
     signal::unix::{SignalKind, signal},
 };
 use tracing_subscriber::EnvFilter;
@@ -15,6 +16,10 @@ use crate::{ConfigFile, NodeContext, admin, context::bind_listener};
 const LOG_FILTER_VARIABLE: &str = "BULWARK_LOG";
 /// The storage libraries log a dozen routine lines at each start.
 const DEFAULT_LOG_FILTER: &str = "info,fjall=warn,lsm_tree=error";
+/// The environment variable with an agent's thread count. The default is 1, since a second thread adds
+/// 13 to 20% CPU per job. Set 2 for a bank that submits bursts above about 2,000 jobs/s, whose tail
+/// latency it shortens (journal/agent-cpu.md).
+const AGENT_THREAD_COUNT_VARIABLE: &str = "BULWARK_AGENT_THREAD_COUNT";
 /// How long a role may take to return after SIGINT or SIGTERM.
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(10);
 
@@ -25,11 +30,27 @@ where
     F: Future<Output = Result<()>> + Send + 'static,
 {
     install_logger()?;
-    // A second thread costs more in wake-ups than it gains. A ledger replica adds some for its clients.
-    let runtime = Builder::new_current_thread().enable_all().build()?;
+    let runtime = build_runtime(file.config.node)?;
     let result = runtime.block_on(supervise_role(file, run_role));
     runtime.shutdown_timeout(Duration::from_secs(1));
     result.inspect_err(|error| tracing::error!(error = format!("{error:#}"), "stopped"))
+}
+
+fn build_runtime(node: NodeId) -> Result<Runtime> {
+    let thread_count = match (node, std::env::var(AGENT_THREAD_COUNT_VARIABLE)) {
+        (NodeId::Bank(_), Ok(text)) => {
+            (text.parse().map(NonZeroUsize::get)).with_context(|| {
+                format!("{AGENT_THREAD_COUNT_VARIABLE} is {text:?}, expected a positive integer")
+            })?
+        }
+        // A second thread costs more in wake-ups than it gains. A ledger replica adds some for its clients.
+        _ => 1,
+    };
+    let mut builder = match thread_count {
+        1 => Builder::new_current_thread(),
+        _ => Builder::new_multi_thread(),
+    };
+    Ok(builder.worker_threads(thread_count).enable_all().build()?)
 }
 
 fn install_logger() -> Result<()> {
