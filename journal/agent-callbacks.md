@@ -36,5 +36,8 @@ On a real cluster at 40 jobs/s, a 3 s outage of the busiest bank's endpoint made
 
 ## Acknowledgements
 
-Each acknowledgement is a Raft write, and there are 240 streams with 60 banks and 4 shards. They are batched for 1 s or 1,024 callbacks, so
-a crash repeats about one second of callbacks. A graceful shutdown sends the batch first.
+Each acknowledgement is a Raft write, and there are 240 streams with 60 banks and 4 shards. They are batched for 5 s or 1,024 callbacks, so
+a crash repeats about five seconds of callbacks. A graceful shutdown sends the batch first.
+
+The delay was 1 s until `01d2e93`. Side by side on 4 shards at 300 jobs/s, in one run, 5 s took the ledger from 12.66 to 12.00 CPU-ms per job and
+the agents from 3.24 to 3.21. A busier shard shares its log entries anyway, and gains less.

@@ -18,7 +18,8 @@ One read and one write of a 16-byte key with a 48-byte value, on a busy 32-core 
 | fjall, unsynced journal (kept) | process crash | 3.1 | 3.1 | 0.1 |
 
 An fsync per contribution would add 0.6 CPU-ms per job, and put five more disks on the critical path. A submitter cannot cause a power loss
-at another bank, and gains only the last seconds' queries from one. The ledger already links fjall.
+at another bank, and gains only the last seconds' queries from one. The ledger already links fjall. (Losing those queries was later
+judged unacceptable: see [agent-power-loss.md](agent-power-loss.md).)
 
 That table has at most 50,000 keys, which all fit in the memtable, and it misled me. With 8 MB of cache and random new keys:
 

@@ -56,3 +56,14 @@ The topology of that cluster is 368 kB. A copy in each directory would be 408 MB
 
 The manual said to back up a bank's root secret, but no command could use the backup: `keygen` always drew a new one. `keygen --root-secret`
 closes that. Likewise the retention could be set in the first plan and never changed, which `authority configure` fixes.
+
+## A deployment from the manual alone
+
+The example plan was deployed on loopback with one directory for each of its ten operators. systemd itself could not be started, so each
+process ran as an unprivileged user with read-only configuration, and one of each role under `strace`. Their 76 system calls are all in
+`@system-service`, and none mapped writable code. Addresses were numeric, so name resolution under the unit is untested.
+
+- The documented `force-recovery` failed, because the unit overrides the data directory. It now says so.
+- A test for something else found a bug in adding a group. A submitter with the new revision named the new, not yet started group as its
+  second candidate whenever it had no better one, and contributors without the revision refused. The first test of adding a group never saw
+  it: it began with two available groups. A group without a key in the ledger is no longer a second candidate.

@@ -33,3 +33,9 @@ Not measured: 10,000 *successful* jobs/s through one generator, since one machin
 
 The burst scenario first took the capacity as an argument. The same 4 groups gave 707 jobs/s in one run and about 400 four minutes
 later, which made the scenario miss its goodput target at 0.57. It now measures the capacity right before the burst.
+
+## Its own CPU, again
+
+At 80 groups on a saturated machine, a job costs the generator 0.22 to 0.31 CPU-ms, and 0.4 to 1.0 at lower rates. The
+profile is flat: TCP and wake-ups 35%, the HTTP libraries 18%, the allocator 10%, Tokio 10%. Side by side at 200 jobs/s, 16, 2 and 1 threads
+took 0.49, 0.44 and 0.43 ms; at 300 jobs/s, 16 and 4 took 0.74 and 0.73. That is too little to give up the 16 threads, so nothing changed.
