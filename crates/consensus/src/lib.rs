@@ -2,6 +2,7 @@
 //! an application [`StateMachine`]. `docs/replication.md` describes the protocols.
 
 mod applier;
+mod commit_delay;
 mod compaction;
 mod config;
 mod contact;

@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
+use std::time::Duration;
 
 use bytes::Bytes;
 use openraft::errors::ClientWriteError;
@@ -11,6 +12,7 @@ use parking_lot::Mutex;
 use tokio::sync::{Notify, oneshot};
 use tokio::time::{Instant, sleep, timeout_at};
 
+use crate::commit_delay::CommitDelay;
 use crate::shared::Shared;
 use crate::types::{Ballot, Batch, Raft, Types, WriteCallback, measure_command};
 use crate::{MAX_COMMAND_BYTES, ProposeError};
@@ -78,6 +80,7 @@ pub(crate) struct Proposer<R> {
     wake_up: Notify,
     /// Ends the entry interval early.
     batch_filled: Notify,
+    commit_delay: Mutex<CommitDelay>,
 }
 
 impl<R: Send + 'static> Proposer<R> {
@@ -95,6 +98,7 @@ impl<R: Send + 'static> Proposer<R> {
             queue: Mutex::new(queue),
             wake_up: Notify::new(),
             batch_filled: Notify::new(),
+            commit_delay: Mutex::default(),
         }
     }
 
@@ -212,14 +216,16 @@ impl<R: Send + 'static> Proposer<R> {
         let mut earliest = Instant::now();
         loop {
             self.wait_for_batch(earliest).await;
-            let command_count = self.queue.lock().commands.len();
-            earliest = Instant::now() + self.shared.config.compute_entry_interval(command_count);
+            let created_at = Instant::now();
+            earliest = created_at + self.compute_interval();
             let Some(batch) = self.build_batch() else {
                 return;
             };
             let (proposer, seed) = (self.clone(), batch.seed);
-            let callback =
-                WriteCallback(Box::new(move |result| proposer.handle_result(seed, result)));
+            let callback = WriteCallback(Box::new(move |result| {
+                (proposer.commit_delay.lock()).record_latency(created_at.elapsed());
+                proposer.handle_result(seed, result);
+            }));
             if raft
                 .write(batch)
                 .with_leader(ballot)
@@ -230,6 +236,14 @@ impl<R: Send + 'static> Proposer<R> {
                 return;
             }
         }
+    }
+
+    /// While entries queue for a CPU or a disk, more of them would only lengthen that queue.
+    fn compute_interval(&self) -> Duration {
+        let (config, command_count) = (&self.shared.config, self.queue.lock().commands.len());
+        let queueing_delay = self.commit_delay.lock().get_queueing_delay();
+        (config.compute_entry_interval(command_count))
+            .max(queueing_delay.min(config.get_deferral()))
     }
 
     /// Until `earliest`, only a full batch wakes this task. Commands arrive on another thread, so

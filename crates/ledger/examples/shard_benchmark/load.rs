@@ -39,7 +39,7 @@ pub const GROUP_COUNT: u16 = 20;
 const BACKLOG_BANK: BankId = BankId(BANK_COUNT - 1);
 const WAIT_MS: u32 = 10_000;
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(120);
-/// The agent's interval.
+/// Shorter than the agent's, so that each phase includes its acknowledgements.
 const ACKNOWLEDGEMENT_INTERVAL: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy)]
