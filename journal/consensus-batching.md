@@ -30,3 +30,45 @@ machines each message adds about 130 µs, which the last column computes.
 - Four runtime threads instead of one cost 2.25 against 1.67 CPU-ms per job (one run each), in wake-ups across threads.
   A replica should get no more threads than its load needs.
 - At 20,000 jobs/s, no spacing gave 694 entries/s and the same CPU per job.
+
+## Fewer fsyncs and wake-ups
+
+In a cluster, a shard at 250 to 500 jobs/s cost 1.4 to 2.5 CPU-ms per job, and five idle replicas 500 to 600 CPU-ms/s. A profile at 500 jobs/s had
+57% of its samples in the kernel, a third of all in context switches and wake-ups. The idle cost was not heartbeats, as I first assumed: 20 groups
+report five times a second, and each report was an entry.
+
+One 12 KB write and fsync after 3 ms of sleep costs 260 to 400 µs of CPU on this virtual machine, and three context switches, whichever way it is
+done: reopened or open file, over zeros or appended, `O_DIRECT` with `O_DSYNC` or `fdatasync`. Direct I/O was 10 to 20% cheaper and was not worth aligned
+frames. At 330 entries/s, even three fsyncs per entry are 0.6 ms per job. So only fewer fsyncs and wake-ups help.
+
+`shard_benchmark --rate 500`, three phases each, one variant after the other on a host that was also compiling. Each row adds to the one above.
+
+| Change | CPU-ms per job | Median, ms | Idle, CPU-ms/s |
+|---|---|---|---|
+| None | 5.15, 5.07, 5.05 | 16 | 620 |
+| One thread replicates, one serves clients (`ledger-throughput.md`) | 4.04, 3.91, 3.85 | 15 | 320 |
+| **Two followers get a request every 31 ms** | 2.87, 2.75, 2.62 | 14 | 290 |
+| **Reports of idle groups and acknowledgements wait for another entry** | 2.96, 2.59, 2.67 | 13 | 130 |
+| `min_entry_interval` of 4 ms (not kept) | 2.37, 2.35, 2.35 | 17 | 120 |
+
+Deferring followers did not raise latency, although a commit now waits for all three of its writes: the five replicas share one disk here. In the
+simulator, pausing two followers delays writes by at most 36 ms, with and without it. The median failover at a 20 ms round trip rose from 349 to 360 ms,
+since only followers with the whole log can win.
+
+### The interval on a saturated host
+
+There, all four followers used the same CPU again: commits take longer than the 8 ms after which deferred followers are served, and entries still left
+every 8 ms.
+
+| Interval | Setting | Ledger CPU-ms per job | Median to the callback, ms | p99, ms |
+|---|---|---|---|---|
+| Twice the commit latency, at most 8 ms | Shard alone, 500 jobs/s, side by side | 2.14 to 1.81 | 12 to 16 | 30 to 32 |
+| The same, at most 12 ms | 60 groups, 1,500 jobs/s, one run each | 1.46 to 1.28 | 421 to 638 | 1,703 to 2,125 |
+| **Mean less minimum commit latency, at most 31 ms** | Two clusters side by side, 25 groups, 650 jobs/s each | 2.02 to 1.60 (all processes: 18.1 to 17.3) | 458 to 578 | 1,647 to 1,609 |
+| The same | The same, 40 groups and 900 jobs/s each: overloaded | 2.09 to 1.59 | 1,634 to 2,153 | 3,523 to 4,240 |
+
+The first rule costs latency on an idle host and over long round trips, and existed only as an experiment. The second leaves both alone, and was kept
+(commit e657959; its parent is the other side). It is a real trade-off: under saturation the median rose by a quarter or more in every comparison, by more than
+three longer intervals explain, and I did not find out why. Side by side, both clusters share the CPU that one saves, which hides that part of the gain.
+
+The aim of 0.8 ms per job at 500 jobs/s was missed. What remains is flat: the leader has half of it, for about four client requests per job on cold caches.

@@ -45,3 +45,47 @@ failed command.
 One run of `bulwark bench --groups 2 --rate 50` with real processes killed, paused, isolated, wiped, rolled back and
 skewed the leader in turn, at a load average above 120. The longest write outage that a client saw was 478 ms, with no
 violation and no late job.
+
+## Elections on a saturated host
+
+With 60 busy loops on the shard's two cores, real processes had 23 new leaders in 25 s. There were four causes.
+
+1. openraft's `quorum_loss_probe_interval` silences a leader for two timeouts as soon as its lease has lapsed once, even if the followers stalled
+   with it. That forces an election. Now the leader is silent only while no majority has answered anything for 125 ms, and probes meanwhile.
+2. After a stall of the whole host, followers campaigned before they had read their sockets.
+3. A lapsed lease failed every command, and the clients sent their 5 KB again to the same late leader. Now commands wait, for up to 750 ms.
+4. 250 ms is too short when the leader often waits that long for a core. A longer fixed timeout would break the failover bound, so a follower lengthens
+   its own only after three late requests in 10 s. Gaps that end in an election do not count, or repeated leader pauses would slow their own failovers.
+
+Simulator, 20 seeds each:
+
+| Scenario | Before | After |
+|---|---|---|
+| The whole host stalls for up to 1.5 s at a time, for 10 s: elections | 5 to 12 | 0 |
+| Independent pauses of 80 ms on average, from 3 s after their start, for 20 s: elections | 5 to 14 | 0 |
+| The same in 30 s from their start | not run | 0 in 17 seeds; 1, 2 and 3 in the others |
+| A leader that cannot receive, 2 ms round trip: write outage | 521 to 615 ms | 363 to 431 ms |
+| The same at 20 ms | not run | 447 to 560 ms |
+
+The real processes, beside the old ones and under the same busy loops, then kept one leader. It refused clients four times, after 750 ms without a majority.
+
+What failed on the way:
+
+- One extra sleep after a late timer left up to 4 elections per seed, and so did five short sleeps: the next stall ended inside them, just after a
+  heartbeat had arrived. The grace period now belongs to one silence, and the leader discounts its own stall too. Those two were not measured apart.
+- I first required at most two elections in 30 s from the start of saturation, a guess that one seed exceeded. Nothing can be known before the first late
+  requests, so the test now requires none after 3 s.
+- Probes alone kept a leader talking whose entries reached no majority, and a directed recovery test timed out. A leader without a lease is now also silent
+  in every second period of 750 ms.
+- With replication on one thread, each new leader replayed its log without yielding, and was deposed before its second heartbeat. Only a starved run of real
+  processes showed it. Large applications now run on another thread.
+- Of 600 failovers at a 20 ms round trip, five took 465 to 494 ms (four without deferred followers): replicas that had just voted still granted pre-votes to a
+  rival with a longer log. They now refuse for 42 ms, and the worst is 419 ms.
+- The rolling restart reported one unknown outcome. The simulated client had counted a command that was spawned in the instant of the crash, 1 ms after
+  `shutdown`, and never reached `propose`. It now counts as refused, which the checker verifies.
+
+## A stalled disk
+
+Such a leader still commits through its followers, but cannot snapshot, and its lookups may hang. A fixed limit on a write's duration would move
+leadership in circles when all disks are slow, or the host is starved. So the test is relative: three followers have committed past one write for 750 ms.
+The handover takes 766 to 970 ms from the stall, with no unknown outcome. If the transfer request is lost, an election follows, and writes stop for at most 304 ms.

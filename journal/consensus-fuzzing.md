@@ -1,0 +1,30 @@
+# Fuzzing the peer protocol
+
+## Problem
+
+Replicas are trusted, so their messages had one check: consecutive indexes. A release build aborts on a panic, and openraft asserts on what peers tell it.
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| Fuzz only the decoder | Not built. postcard is fuzzed elsewhere, and the risk is in values that decode. |
+| A checksum on every message | Not built. TLS has one, and the fuzzer would never get past it. |
+| Turn off openraft's debug assertions in the test | Not built. They are what detects a damaged state. |
+| **Corrupt live traffic in the simulator, and refuse what no correct replica sends** | Chosen |
+
+## Findings
+
+The checks that need no state (ranges, order, the sender's own ballot, a reply that fits its request) were written before the first run.
+
+| After | Failing seeds | Cause | Fix |
+|---|---|---|---|
+| Stateless checks | 6 of 60 | A reply with a higher ballot of the receiver itself, which openraft adopts while it still leads or campaigns | It is replaced by a higher ballot of the peer. This needs no corruption: a rolled-back disk can forget a campaign that only an unpolled peer saw. |
+| | | A wrong `prev_log_id` truncates committed entries | Refused, as `Diverged` |
+| Those two | 6 of 300 | A snapshot with a wrong last entry; and the next row | A checksum over the whole snapshot |
+| The checksum | 12 or more of 600 | openraft remembers a `leader_commit` beyond its log, and applies up to that index in the next term | It is limited to the request's last entry |
+| All | 0 of 3,000 (675,410 messages) | | |
+
+I took five of the six failures in the third row for false snapshots, and the checksum did not remove them. No run allocated much or looped.
+
+The fuzzer shows that replicas survive, not that the history stays right: a plausible lie is outside Raft's model.
