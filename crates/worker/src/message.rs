@@ -243,7 +243,7 @@ pub enum Abstention {
     Unsupported,
     /// It cannot decrypt its shares.
     Unreadable,
-    /// An input's signature, commitment or sharing is wrong.
+    /// An input's MAC, key certificate, commitment or sharing is wrong.
     InvalidInput,
     /// It has no key share, or the deadline has passed by its clock.
     CannotSign,

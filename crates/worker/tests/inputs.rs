@@ -4,6 +4,7 @@ mod support;
 
 use bulwark_mpc::{field::Fp, shamir};
 use bulwark_protocol::{
+    GROUP_SIZE,
     ids::{BankId, Digest, GroupId},
     job::{FailureReason, Job, Outcome},
     keys::RootSecret,
@@ -14,6 +15,10 @@ use support::{World, to_duration};
 
 /// The round that opens the masked verdict.
 const VERDICT_ROUND: u8 = 6;
+/// The nonce's length. A step of this size visits every field of a sealed input.
+const SHORTEST_FIELD_LENGTH: usize = 12;
+/// A sealed input ends with one MAC for each member.
+const MAC_LENGTH: usize = 16;
 
 /// Returns a job whose first position is `value`, with an error in the shares of `wrong_member`.
 fn build_job_with_shares(world: &mut World, value: Fp, wrong_member: Option<u8>) -> Job {
@@ -136,6 +141,53 @@ fn altered_input_is_invalid() {
     bytes[job.application.0.len() / 2] ^= 1;
     job.application.0 = bytes.into();
     assert_failure(&mut world, job, FailureReason::InputInvalid);
+}
+
+/// Returns a job in whose first contribution one bit of the byte at `index` is flipped.
+fn build_job_with_altered_byte(world: &mut World, index: usize) -> Job {
+    let mut job = world.build_job();
+    let mut bytes = job.contributions[0].0.to_vec();
+    bytes[index] ^= 1;
+    job.contributions[0].0 = bytes.into();
+    job
+}
+
+#[test]
+fn any_altered_byte_of_a_contribution_is_invalid() {
+    let mut world = World::start(10, 1);
+    let length = world.build_job().contributions[0].0.len();
+    for index in (0..length).step_by(SHORTEST_FIELD_LENGTH) {
+        let job = build_job_with_altered_byte(&mut world, index);
+        assert_failure(&mut world, job, FailureReason::InputInvalid);
+    }
+}
+
+/// Three shares always pass the consistency check, so only the MACs protect the input.
+#[test]
+fn three_members_evaluate_only_an_unaltered_contribution() {
+    let mut world = World::start(11, 1);
+    let dead_members = [1, 3].map(|offset| world.get_follower(offset));
+    for worker in dead_members {
+        world.kill_worker(worker);
+    }
+    world.run_for(to_duration(1000));
+    let length = world.build_job().contributions[0].0.len();
+    let body_length = length - GROUP_SIZE * MAC_LENGTH;
+    for index in (0..length).step_by(SHORTEST_FIELD_LENGTH) {
+        let mac_member = (index.checked_sub(body_length)).map(|offset| offset / MAC_LENGTH);
+        let is_mac_of_dead_member =
+            (dead_members.iter()).any(|worker| mac_member == Some(worker.member.into()));
+        world.jobs.clear();
+        let job = build_job_with_altered_byte(&mut world, index);
+        if is_mac_of_dead_member {
+            // Removes the assertion that no verdict is opened.
+            world.filter = Box::new(|_, _, _| true);
+            world.submit_job(job);
+            world.check_verdicts();
+        } else {
+            assert_failure(&mut world, job, FailureReason::InputInvalid);
+        }
+    }
 }
 
 #[test]
