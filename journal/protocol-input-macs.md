@@ -65,3 +65,34 @@ The guess was that serde's byte-by-byte arrays, JSON and policy digests would ma
 
 Inputs and signatures are `Bytes`, which postcard copies whole. A policy's digest is computed once, when it loads, and its block
 count is a closed formula. These steps were left as they are.
+
+## Review
+
+The change was model-reviewed by a model that did not write it. It found no way for two operators, one of them the submitter, to
+have an input evaluated that its bank did not seal, so the MACs stay.
+
+| Attempt | Why it fails |
+|---|---|
+| Replay in another job, or under other candidates, contributors, policy or deadline | The whole header is in every tag and MAC |
+| Use one bank's input as another's, or certify another bank's sender key as one's own | The bank's ID is in the key derivation |
+| Use a bank's application as its position | The kinds have different bindings |
+| Combine ciphertexts of two contributions to one header, which a free retry provides | The MAC covers the nonce and all ciphertexts |
+| Drop a contribution | The header fixes their number |
+| Repeat a key and nonce | Each worker has its own key, repeated candidates are refused, and a key seals at most 2^16 random nonces |
+| Use failures as an oracle | No check depends on a value that the submitter does not know, and only the true input is ever evaluated |
+| Alter the body so that the job neither fails nor runs | Every member is then `Invalid` or `Unreadable`; among three, one is `Invalid` or all are `Unreadable`, and both reject |
+
+"No property is lost" above overstates it in two ways. A temporary key with its certificate now suffices to forge the bank's
+inputs, where it took the signing key; and so do the sealing keys of three members. Neither helps an attacker: the first shares a
+process with the root secret, and the second already reads every input. The review also found an older limit that was not
+documented: nothing binds the borrower ID that a contributor receives to the request digest. The threat model now states it.
+
+The tests that flipped a bit of the signature now flip one of a ciphertext. They are as strict: with the MAC comparison disabled
+(`tests/mutations/unchecked-input-mac.patch`), one member cannot read its share, the other four succeed, and both the worker's test
+and the simulator fail. But that relies on the middle byte lying in a ciphertext, and no worker test had only three members up,
+when the MACs are the only defense. Two new tests alter every field of a contribution, with five members and with three.
+
+The upgrade was run on a `bulwark up` cluster of 0.1.0 with two groups, which had four finished jobs in its snapshot and terminal
+store, two only in its log, and one queued job. Afterwards the six job documents, their repeated submissions and the JWKS were
+byte-identical, 0.1.0 verified a new receipt, and the query budget had kept its count. The queued job ended as `input_invalid`, or
+as expired when the restart came after its deadline, and was refunded.

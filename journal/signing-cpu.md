@@ -87,3 +87,14 @@ Not built, or no gain:
 Two byte-identical copies of one benchmark binary verified a signature in 34 to 46 µs and in 68 to 92 µs, each reproducibly and on
 any core tried. Only AWS-LC's verification was affected. We suspect the physical placement of the code pages, and did not confirm
 it. The slow copy would have overstated the gain by 200 µs, so the table uses the fast one.
+
+## Review
+
+The composition was model-reviewed by a model that did not write it, with no finding.
+
+- Signing takes the nonces by value, and a member removes them from its session before it builds the signing session. So a
+  failure consumes them too. They come from a generator seeded at each start, hashed with the key share.
+- The binding factors cover the group key, the message and every multiplied commitment. One map orders both the factors and the
+  points. A signer refuses a list that lacks its own commitment or does not have three distinct members.
+- The eight encodings of a commitment cannot get a second share from one pair of nonces: the first use consumes the pair.
+- Only public values enter the variable-time multiplication.
