@@ -54,3 +54,8 @@ The second row contains a gain. The reservation also covers a crash of the proce
 
 The unit tests copy an open store, which lacks the buffered charges, and compare the copy's budgets with the original's. They cannot tell a
 `write` from an `fsync`; `strace` of a real agent showed both `fdatasync` calls before the answer. No real power loss was tried.
+
+The design is model-reviewed. The review found that the floor, and every bucket that was charged, took the current time even if it was
+earlier than their own. A clock that was behind at boot then drained them when it was corrected. Dates now never decrease, and the
+reservation is dated again every six hours, so such a clock costs at most that much of the floor. A bucket that is *first* charged
+under the wrong clock still drains. The audit log's change of date syncs on the runtime's thread, once a day.

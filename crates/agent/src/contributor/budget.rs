@@ -176,14 +176,17 @@ impl QueryBudget {
         Ok(charge)
     }
 
-    /// Removes the buckets in which no query counts any more, until `is_cancelled`. Reads the whole
-    /// store, and must run outside the runtime's thread.
+    /// Removes the buckets in which no query counts any more, until `is_cancelled`, and dates the
+    /// reservation `now`. Reads the whole store, and must run outside the runtime's thread.
     pub fn remove_empty_buckets(
         &self,
         now: Timestamp,
         is_cancelled: impl Fn() -> bool,
     ) -> Result<(), BudgetError> {
-        let keys = (self.state.blocking_lock()).access_store(|store| Ok(store.list_keys()))?;
+        let keys = (self.state.blocking_lock()).access_store(|store| {
+            store.renew_reservation(now)?;
+            Ok(store.list_keys())
+        })?;
         for key in keys.take_while(|_| !is_cancelled()) {
             let key = key?;
             (self.state.blocking_lock()).access_store(|store| store.remove_if_empty(&key, now))?;

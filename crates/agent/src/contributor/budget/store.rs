@@ -75,28 +75,33 @@ impl Store {
             config,
             floor: Bucket::default(),
         };
+        store.charge_unreleased_reservation(now)?;
         store.renew_reservation(now)?;
         Ok(store)
     }
 
-    fn renew_reservation(&mut self, now: Timestamp) -> Result<(), BudgetError> {
-        let build_bucket = |level| Bucket {
-            level,
-            updated_at: now,
-            recent_jobs: Vec::new(),
-        };
+    fn charge_unreleased_reservation(&mut self, now: Timestamp) -> Result<(), BudgetError> {
         self.floor = self.read_bucket(FLOOR_KEY)?;
-        let unreleased_level = self.read_bucket(RESERVATION_KEY)?.level;
-        if unreleased_level > self.floor.get_level(self.config, now) {
+        let mut reservation = self.read_bucket(RESERVATION_KEY)?;
+        // After a power loss the wall clock can be behind, and its correction must not drain the floor.
+        reservation.updated_at = reservation.updated_at.max(now);
+        if reservation.level > self.floor.get_level(self.config, reservation.updated_at) {
             tracing::warn!(
-                reserved_query_count = unreleased_level,
+                reserved_query_count = reservation.level,
                 "the query budget was not closed, so every budget counts at least reserved_query_count queries"
             );
-            self.floor = build_bucket(unreleased_level);
+            self.floor = reservation;
             self.write_bucket(FLOOR_KEY, &self.floor)?;
         }
-        let reserved_level = self.config.get_reserved_query_count().into();
-        self.write_bucket(RESERVATION_KEY, &build_bucket(reserved_level))?;
+        Ok(())
+    }
+
+    /// Syncs the reservation, dated `now` unless it has a later date.
+    pub fn renew_reservation(&self, now: Timestamp) -> Result<(), BudgetError> {
+        let mut reservation = self.read_bucket(RESERVATION_KEY)?;
+        reservation.level = self.config.get_reserved_query_count().into();
+        reservation.updated_at = reservation.updated_at.max(now);
+        self.write_bucket(RESERVATION_KEY, &reservation)?;
         self.sync_to_disk()
     }
 
@@ -139,7 +144,7 @@ impl Store {
             if bucket.level > f64::from(self.config.max_query_count) {
                 return Ok(Charge::Exhausted);
             }
-            bucket.updated_at = now;
+            bucket.updated_at = bucket.updated_at.max(now);
             bucket.recent_jobs.truncate(MAX_RECENT_JOB_COUNT - 1);
             bucket.recent_jobs.insert(0, (job_id, deadline));
             self.write_bucket(key, &bucket)?;

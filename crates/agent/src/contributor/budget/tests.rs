@@ -146,6 +146,24 @@ async fn power_loss_never_leaves_more_budget_than_the_answered_queries_do() {
 }
 
 #[tokio::test]
+async fn clock_that_is_behind_after_a_power_loss_restores_no_query() {
+    let directory = tempdir().unwrap();
+    let past = START.subtract_ms(100 * QUERY_LIFETIME_MS);
+    let budget = Arc::new(QueryBudget::open(directory.path(), CONFIG, past).await);
+    let cleaner = budget.clone();
+    let cleanup = spawn_blocking(move || cleaner.remove_empty_buckets(START, || false));
+    cleanup.await.unwrap().unwrap();
+    for (borrower, job) in [(1, 1), (1, 2), (2, 3)] {
+        charge_job(&budget, borrower, job, START).await;
+    }
+    let copy = copy_store(&directory);
+    let budget = QueryBudget::open(copy.path(), CONFIG, past).await;
+    charge_job(&budget, 1, 4, past).await;
+    assert_eq!(exhaust_budget(&budget, 1, START).await, 2);
+    assert_eq!(exhaust_budget(&budget, 2, START).await, 4);
+}
+
+#[tokio::test]
 async fn store_without_a_reservation_opens_with_its_counts() {
     let directory = tempdir().unwrap();
     let database = fjall::Database::builder(directory.path()).open().unwrap();
