@@ -37,11 +37,7 @@ fn run_decoders(bytes: &[u8]) -> [bool; 7] {
 fn decoders_allocate_little_for_any_input() {
     let random = Random::new(1);
     let job = build_job(1, BankId(0), &[GroupId(0)], Timestamp(1), 4);
-    let frame = Frame {
-        kind: FrameKind::Message,
-        call_id: 0,
-        payload: wire::encode(&job),
-    };
+    let frame = Frame::new(FrameKind::Message, 0, wire::encode(&job));
     let mut corpus = vec![
         [&frame.encode_header()[..], &frame.payload].concat(),
         wire::encode(&LedgerRequest::Bank(BankRequest::Submit(job.into()))).into(),

@@ -119,7 +119,7 @@ async fn write_frames(
         sent_bytes.increment(
             batch
                 .drain(..)
-                .map(|frame| (HEADER_LENGTH + frame.payload.len()) as u64)
+                .map(|frame| (HEADER_LENGTH + frame.get_length()) as u64)
                 .sum(),
         );
     }
@@ -129,7 +129,7 @@ async fn write_frames(
 async fn write_batch(writer: &mut (impl AsyncWrite + Unpin), batch: &[Frame]) -> io::Result<()> {
     let headers: Vec<_> = batch.iter().map(Frame::encode_header).collect();
     let mut slices: Vec<_> = (headers.iter().zip(batch))
-        .flat_map(|(header, frame)| [IoSlice::new(header), IoSlice::new(&frame.payload)])
+        .flat_map(|(header, frame)| [&header[..], &frame.prefix, &frame.payload].map(IoSlice::new))
         .collect();
     let mut remaining = &mut slices[..];
     while !remaining.is_empty() {

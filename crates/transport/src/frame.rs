@@ -29,16 +29,34 @@ pub struct Frame {
     pub kind: FrameKind,
     /// Pairs a request with its response; 0 in a message.
     pub call_id: u32,
-    /// The content.
+    /// The start of the content, which saves a sender from copying a large `payload` behind it.
+    /// Empty in a frame that was read.
+    pub prefix: Bytes,
+    /// The content after `prefix`.
     pub payload: Bytes,
 }
 
 impl Frame {
-    /// Returns the bytes that precede the payload.
+    /// Creates a frame whose content is `payload`.
+    pub fn new(kind: FrameKind, call_id: u32, payload: Bytes) -> Self {
+        Self {
+            kind,
+            call_id,
+            prefix: Bytes::new(),
+            payload,
+        }
+    }
+
+    /// Returns the length of the content, in bytes.
+    pub(crate) fn get_length(&self) -> usize {
+        self.prefix.len() + self.payload.len()
+    }
+
+    /// Returns the bytes that precede the content.
     pub fn encode_header(&self) -> [u8; HEADER_LENGTH] {
         let mut header = [0; HEADER_LENGTH];
         let mut cursor = &mut header[..];
-        cursor.put_u32_le(self.payload.len() as u32);
+        cursor.put_u32_le(self.get_length() as u32);
         cursor.put_u8(self.kind as u8);
         cursor.put_u32_le(self.call_id);
         header
@@ -78,16 +96,12 @@ impl Frame {
                 return Err(io::ErrorKind::UnexpectedEof.into());
             }
         }
-        Ok(Self {
-            kind,
-            call_id,
-            payload: payload.into(),
-        })
+        Ok(Self::new(kind, call_id, payload.into()))
     }
 
     /// Returns the frame's charge against a queue's limit, which also bounds the count of empty frames.
     pub(crate) fn get_memory_cost(&self) -> usize {
-        self.payload.len() + 128
+        self.get_length() + 128
     }
 }
 

@@ -50,11 +50,10 @@ impl Responder {
     /// Queues the response, without blocking. Delivery is best effort.
     pub fn respond(mut self, payload: Bytes) {
         let Some(call) = &self.0 else { return };
-        match call.link.push_frame(Frame {
-            kind: FrameKind::Response,
-            call_id: call.call_id,
-            payload,
-        }) {
+        match call
+            .link
+            .push_frame(Frame::new(FrameKind::Response, call.call_id, payload))
+        {
             Ok(()) => self.0 = None,
             Err(error @ crate::SendError::TooLarge { .. }) => {
                 tracing::error!(%error, "response dropped")
@@ -67,11 +66,11 @@ impl Responder {
 impl Drop for Responder {
     fn drop(&mut self) {
         if let Some(call) = &self.0 {
-            let _ = call.link.push_frame(Frame {
-                kind: FrameKind::Unanswered,
-                call_id: call.call_id,
-                payload: Bytes::new(),
-            });
+            let _ = call.link.push_frame(Frame::new(
+                FrameKind::Unanswered,
+                call.call_id,
+                Bytes::new(),
+            ));
         }
     }
 }

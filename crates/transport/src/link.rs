@@ -66,9 +66,9 @@ impl Link {
     }
 
     fn push_locked(&self, state: &mut State, frame: Frame) -> Result<(), SendError> {
-        if frame.payload.len() > self.max_length {
+        if frame.get_length() > self.max_length {
             return Err(SendError::TooLarge {
-                length: frame.payload.len(),
+                length: frame.get_length(),
                 limit: self.max_length,
             });
         }
@@ -94,14 +94,7 @@ impl Link {
         }
         let call_id = state.next_call_id;
         state.next_call_id = call_id.wrapping_add(1);
-        self.push_locked(
-            &mut state,
-            Frame {
-                kind: FrameKind::Request,
-                call_id,
-                payload,
-            },
-        )?;
+        self.push_locked(&mut state, Frame::new(FrameKind::Request, call_id, payload))?;
         state.calls.insert(
             call_id,
             PendingCall {

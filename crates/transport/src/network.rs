@@ -72,10 +72,19 @@ impl Network {
     /// Delivery is at most once. Messages are lost only when a connection fails or cannot be opened.
     /// They arrive in order, except on [`Channel::Worker`] just after the peer has connected.
     pub fn send(&self, to: NodeId, channel: Channel, payload: Bytes) -> Result<(), SendError> {
+        self.send_parts(to, channel, [Bytes::new(), payload])
+    }
+
+    /// Like [`Self::send`], for a message that is the concatenation of two parts. It copies neither.
+    pub fn send_parts(
+        &self,
+        to: NodeId,
+        channel: Channel,
+        [prefix, payload]: [Bytes; 2],
+    ) -> Result<(), SendError> {
         let frame = Frame {
-            kind: FrameKind::Message,
-            call_id: 0,
-            payload,
+            prefix,
+            ..Frame::new(FrameKind::Message, 0, payload)
         };
         if channel.is_shared()
             && to < self.get_node()

@@ -1,5 +1,5 @@
-//! The frames of worker messages. A generator's payload follows its header raw, so that the
-//! recipient need not copy it.
+//! The frames of worker messages. A generator's payload follows its header raw, so that neither
+//! the sender nor the recipient copies it.
 
 use bulwark_protocol::wire::{self, DecodeError};
 use bulwark_transport::Channel;
@@ -7,7 +7,8 @@ use bytes::Bytes;
 
 use crate::{Message, message::Generation};
 
-pub(super) fn encode_message(message: &Message) -> (Channel, Bytes) {
+/// Returns the frame in two parts.
+pub(super) fn encode_message(message: &Message) -> (Channel, [Bytes; 2]) {
     match message {
         Message::Generation(Generation {
             plan,
@@ -15,11 +16,9 @@ pub(super) fn encode_message(message: &Message) -> (Channel, Bytes) {
             payload,
         }) => (
             Channel::WorkerBulk,
-            [&wire::encode(&(plan, batch_count))[..], payload]
-                .concat()
-                .into(),
+            [wire::encode(&(plan, batch_count)), payload.clone()],
         ),
-        _ => (Channel::Worker, wire::encode(message)),
+        _ => (Channel::Worker, [Bytes::new(), wire::encode(message)]),
     }
 }
 

@@ -179,11 +179,11 @@ impl Runtime {
         while let Some(output) = self.worker.poll_output() {
             match output {
                 Output::Send(recipient, message) => {
-                    let (channel, payload) = codec::encode_message(&message);
+                    let (channel, parts) = codec::encode_message(&message);
                     if let Err(error) =
                         self.node
                             .network
-                            .send(NodeId::Worker(recipient), channel, payload)
+                            .send_parts(NodeId::Worker(recipient), channel, parts)
                     {
                         tracing::debug!(?recipient, %error, "dropped a message");
                     }
