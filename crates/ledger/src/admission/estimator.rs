@@ -11,6 +11,8 @@ const INITIAL_BLOCKS_PER_SECOND: u64 = 15_000;
 const INITIAL_SERVICE_MS: f64 = 20.0;
 /// The weight of one sample in the mean service time.
 const SERVICE_GAIN: f64 = 1.0 / 16.0;
+/// How fast the shortest service time is forgotten, so that it follows a network that became slower.
+const UNLOADED_DRIFT_MS_PER_MS: f64 = 0.005;
 /// The time constant of the measured drain rate.
 const DRAIN_WINDOW_MS: f64 = 1000.0;
 /// The backlogged time that the measured drain rate needs.
@@ -30,6 +32,8 @@ pub(super) struct GroupEstimator {
     pub reserved_count: u64,
     pub reserved_block_count: u64,
     service_ms: Option<f64>,
+    /// The shortest recent service time, and the time of its last update.
+    unloaded: Option<(f64, Timestamp)>,
     /// The newest positive production rate, and the time of its report.
     production: Option<(u64, Timestamp)>,
     previous_load: GroupLoad,
@@ -46,10 +50,20 @@ impl GroupEstimator {
     }
 
     /// A sample counts as at most twice the mean, so the jobs of one pause move the mean little.
-    pub fn observe_result(&mut self, duration_ms: u64) {
+    pub fn observe_result(&mut self, duration_ms: f64) {
         let mean_ms = self.service_ms.get_or_insert(INITIAL_SERVICE_MS);
-        let sample_ms = (duration_ms as f64).min(2.0 * *mean_ms + INITIAL_SERVICE_MS);
+        let sample_ms = duration_ms.min(2.0 * *mean_ms + INITIAL_SERVICE_MS);
         *mean_ms += SERVICE_GAIN * (sample_ms - *mean_ms);
+    }
+
+    /// Returns the service time without queueing, which is the shortest recent `duration_ms`.
+    pub fn update_unloaded_ms(&mut self, duration_ms: f64, now: Timestamp) -> f64 {
+        let (previous_ms, updated_at) = self.unloaded.unwrap_or((duration_ms, now));
+        let drift_ms = UNLOADED_DRIFT_MS_PER_MS * now.get_ms_since(updated_at) as f64;
+        (self
+            .unloaded
+            .insert((duration_ms.min(previous_ms + drift_ms), now)))
+        .0
     }
 
     pub fn observe_offer(&mut self, load: &GroupLoad) {

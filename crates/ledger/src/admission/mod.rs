@@ -6,6 +6,7 @@
 mod congestion;
 mod estimator;
 mod fairness;
+mod saturation;
 #[cfg(test)]
 mod tests;
 
@@ -17,6 +18,7 @@ use self::{
     congestion::{CongestionDetector, TARGET_WAIT_MS},
     estimator::{Forecast, GroupEstimator},
     fairness::FairShares,
+    saturation::SaturationEstimator,
 };
 use crate::state::{Event, LedgerState};
 
@@ -71,6 +73,8 @@ pub(crate) struct Admission {
     groups: BTreeMap<GroupId, GroupEstimator>,
     shares: FairShares,
     congestion: CongestionDetector,
+    saturation: SaturationEstimator,
+    reserved_count: usize,
     reserved_bytes: u64,
     pub refused_count: u64,
 }
@@ -89,7 +93,11 @@ impl Admission {
                 Event::Evaluated { group, duration_ms }
                     if !state.has_resumed_within(duration_ms) =>
                 {
-                    (self.groups.entry(group).or_default()).observe_result(duration_ms);
+                    let (duration_ms, now) = (duration_ms as f64, state.get_time());
+                    let estimator = self.groups.entry(group).or_default();
+                    estimator.observe_result(duration_ms);
+                    let unloaded_ms = estimator.update_unloaded_ms(duration_ms, now);
+                    (self.saturation).observe_result(duration_ms, unloaded_ms, now);
                 }
                 Event::Offered(group) => (self.groups.entry(group).or_default())
                     .observe_offer(&state.measure_group_load(group)),
@@ -131,6 +139,7 @@ impl Admission {
         let estimator = self.groups.entry(group).or_default();
         estimator.reserved_count += 1;
         estimator.reserved_block_count += block_count;
+        self.reserved_count += 1;
         self.reserved_bytes += byte_count;
         Reservation {
             group,
@@ -143,6 +152,7 @@ impl Admission {
         let estimator = self.groups.entry(reservation.group).or_default();
         estimator.reserved_count -= 1;
         estimator.reserved_block_count -= reservation.block_count;
+        self.reserved_count -= 1;
         self.reserved_bytes -= reservation.byte_count;
     }
 
@@ -168,6 +178,8 @@ impl Admission {
             service_ms,
             is_idle,
         } = forecast;
+        let running_count = state.count_leases() + self.reserved_count;
+        let wait_ms = wait_ms.max(self.saturation.predict_wait_ms(running_count, now));
         let is_congested = self.congestion.observe_wait(wait_ms, now);
         // An idle group is never refused work, so an outdated service time gets a new sample.
         if is_idle && wait_ms == 0.0 {

@@ -58,6 +58,11 @@ impl LedgerState {
         (self.live_bytes, bank_bytes)
     }
 
+    /// Returns the number of running leases.
+    pub fn count_leases(&self) -> usize {
+        self.groups.values().map(|group| group.leases.len()).sum()
+    }
+
     /// Returns whether job `key` is admitted and not terminal.
     pub fn is_live(&self, key: JobKey) -> bool {
         self.jobs.contains_key(&key)

@@ -104,3 +104,32 @@ fn shard_without_production_admits_only_its_stock() {
     assert!(outcome.ordinary_count - outcome.ordinary_refused_count >= 250);
     assert_eq!(outcome.expired_count, 0);
 }
+
+#[test]
+fn overload_is_refused_when_groups_slow_down_instead_of_queueing() {
+    // The slots hold 5 s of work, as those of many groups on one saturated host do.
+    let outcome = run_scenario(&Scenario {
+        ordinary_rate: 1.5 * CAPACITY,
+        production_rate: 4000.0,
+        evaluation_rate: CAPACITY,
+        slot_count: 500,
+        ..Scenario::default()
+    });
+    assert_eq!(outcome.expired_count, 0);
+    assert!(outcome.goodput >= 0.95 * CAPACITY);
+    assert!(outcome.median_latency_ms < 700);
+}
+
+#[test]
+fn slow_network_is_not_taken_for_saturation() {
+    let outcome = run_scenario(&Scenario {
+        ordinary_rate: 0.85 * CAPACITY,
+        min_service_ms: 900.0,
+        slot_count: 500,
+        ..Scenario::default()
+    });
+    assert_eq!(
+        (outcome.ordinary_refused_count, outcome.expired_count),
+        (0, 0)
+    );
+}

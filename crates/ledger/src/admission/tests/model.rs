@@ -21,7 +21,6 @@ use crate::{
 const GROUP_COUNT: u16 = 4;
 const STEP_MS: u64 = 2;
 const POOL_JOB_COUNT: f64 = 65.0;
-const SLOT_COUNT: u32 = 32;
 /// The banks below this number send the ordinary traffic, with Zipf weights.
 pub const FIRST_BURST_BANK: u16 = 60;
 
@@ -38,6 +37,8 @@ pub struct Scenario {
     pub report_factor: f64,
     pub evaluation_rate: f64,
     pub min_service_ms: f64,
+    /// The most leases of one group.
+    pub slot_count: u32,
     pub is_pool_full: bool,
     pub ledger_outage_ms: Range<u64>,
     pub group_pause_ms: Range<u64>,
@@ -54,6 +55,7 @@ impl Default for Scenario {
             report_factor: 1.0,
             evaluation_rate: 4000.0,
             min_service_ms: 20.0,
+            slot_count: 32,
             is_pool_full: true,
             ledger_outage_ms: 0..0,
             group_pause_ms: 0..0,
@@ -118,7 +120,12 @@ impl ModelGroup {
             return None;
         }
         (self.reported_at_ms, self.reported_jobs) = (now_ms, self.produced_jobs as u64);
-        let mut report = build_report(1, now_ms, self.reported_jobs * JOB_BLOCK_COUNT, SLOT_COUNT);
+        let mut report = build_report(
+            1,
+            now_ms,
+            self.reported_jobs * JOB_BLOCK_COUNT,
+            scenario.slot_count,
+        );
         report.health.production_blocks_per_second =
             (scenario.report_factor * scenario.production_rate) as u64 * JOB_BLOCK_COUNT
                 / u64::from(GROUP_COUNT);

@@ -1,0 +1,51 @@
+//! Predicts the delay that all groups suffer together, as they do when they share saturated hosts.
+//!
+//! Such groups have free slots and stock, so nothing queues at the ledger: the queue is the hosts'
+//! run queue. By Little's law a new job takes the running leases over the rate of results.
+
+use bulwark_protocol::time::Timestamp;
+
+/// The time constant of the sums.
+const WINDOW_MS: f64 = 500.0;
+/// A result is slow if it took this much longer than its group's unloaded time.
+const SLOW_EXCESS_MS: f64 = 100.0;
+/// The excess that a busy host may add without counting as a wait.
+const TOLERATED_EXCESS_MS: f64 = 250.0;
+/// Fewer results do not give a rate.
+const MIN_RESULT_COUNT: f64 = 16.0;
+
+/// Exponentially decayed sums over the shard's results.
+#[derive(Default)]
+pub(super) struct SaturationEstimator {
+    updated_at: Timestamp,
+    result_count: f64,
+    slow_count: f64,
+    unloaded_ms: f64,
+}
+
+impl SaturationEstimator {
+    pub fn observe_result(&mut self, duration_ms: f64, unloaded_ms: f64, now: Timestamp) {
+        let decay = self.get_decay(now);
+        let is_slow = duration_ms > unloaded_ms + SLOW_EXCESS_MS;
+        *self = Self {
+            updated_at: now,
+            result_count: self.result_count * decay + 1.0,
+            slow_count: self.slow_count * decay + f64::from(u8::from(is_slow)),
+            unloaded_ms: self.unloaded_ms * decay + unloaded_ms,
+        };
+    }
+
+    /// Returns 0 unless most results are slow: a burst or one paused group also adds running leases.
+    pub fn predict_wait_ms(&self, running_count: usize, now: Timestamp) -> f64 {
+        if self.result_count < MIN_RESULT_COUNT || self.slow_count < self.result_count / 2.0 {
+            return 0.0;
+        }
+        let result_count = (self.result_count * self.get_decay(now)).max(MIN_RESULT_COUNT);
+        let duration_ms = running_count as f64 * WINDOW_MS / result_count;
+        (duration_ms - self.unloaded_ms / self.result_count - TOLERATED_EXCESS_MS).max(0.0)
+    }
+
+    fn get_decay(&self, now: Timestamp) -> f64 {
+        (-(now.get_ms_since(self.updated_at) as f64) / WINDOW_MS).exp()
+    }
+}
