@@ -15,6 +15,7 @@ pub(crate) struct RunningClock {
     now: Duration,
     /// The running time at which the worker asked to be woken.
     wake_time: Duration,
+    stall: Duration,
 }
 
 impl RunningClock {
@@ -23,6 +24,7 @@ impl RunningClock {
             offset: monotonic,
             now: Duration::ZERO,
             wake_time: Duration::ZERO,
+            stall: Duration::ZERO,
         }
     }
 
@@ -34,6 +36,12 @@ impl RunningClock {
         let unadjusted = monotonic.saturating_sub(self.offset).max(self.now);
         self.now = unadjusted.min(self.now.max(self.wake_time) + TOLERATED_LATENESS);
         self.offset += unadjusted - self.now;
+        self.stall += unadjusted - self.now;
+    }
+
+    /// Returns the time for which the process did not run since the previous call.
+    pub(crate) fn take_stall(&mut self) -> Duration {
+        std::mem::take(&mut self.stall)
     }
 
     /// Replaces the wake-up time.

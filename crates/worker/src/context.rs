@@ -41,6 +41,14 @@ impl Context {
         self.send(WorkerId { member, ..self.id }, message);
     }
 
+    /// Returns whether a message that a heartbeat can share a write with is queued for `member`.
+    pub(crate) fn has_message_for(&self, member: u8) -> bool {
+        let worker = WorkerId { member, ..self.id };
+        self.outputs.iter().any(|output| {
+            matches!(output, Output::Send(recipient, message) if *recipient == worker && !message.is_bulk())
+        })
+    }
+
     /// Returns what the next [`Self::call_ledger`] will return.
     pub(crate) fn get_next_call(&self) -> LedgerCall {
         LedgerCall(self.call_count)

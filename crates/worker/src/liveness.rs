@@ -12,9 +12,9 @@ use crate::{
 
 /// A peer is suspected no sooner than this many of its announced intervals.
 const MISSED_HEARTBEAT_COUNT: u32 = 3;
-/// The most that false suspicions add to the timeout. A takeover must still fit into a lease.
+/// The most that false suspicions and stalls add to the timeout. A takeover must still fit into a lease.
 const MAX_EXTRA_TIMEOUT: Duration = Duration::from_millis(300);
-/// What one false suspicion adds, and how long the addition lasts.
+/// What one of them adds, and how long the addition lasts.
 const EXTRA_TIMEOUT_STEP: Duration = Duration::from_millis(100);
 const EXTRA_TIMEOUT_LIFETIME: Duration = Duration::from_secs(10);
 
@@ -103,6 +103,11 @@ impl Liveness {
         context.config.suspicion_timeout + self.extra_timeout
     }
 
+    /// Returns what false suspicions and stalls of this process currently add to timeouts.
+    pub(crate) fn get_extra_timeout(&self) -> Duration {
+        self.extra_timeout
+    }
+
     /// Returns false if `heartbeat` is older than one that was recorded before.
     pub(crate) fn record_heartbeat(
         &mut self,
@@ -119,12 +124,17 @@ impl Liveness {
         } else if peer.heard_since.is_none()
             && now < peer.heard_time + context.config.suspicion_timeout + MAX_EXTRA_TIMEOUT
         {
-            self.extra_timeout = (self.extra_timeout + EXTRA_TIMEOUT_STEP).min(MAX_EXTRA_TIMEOUT);
-            self.extra_timeout_end = now + EXTRA_TIMEOUT_LIFETIME;
+            self.raise_timeout(now);
         }
+        let peer = &mut self.peers[usize::from(member)];
         peer.heard_since.get_or_insert(now);
         (peer.heartbeat, peer.heard_time) = (heartbeat, now);
         true
+    }
+
+    fn raise_timeout(&mut self, now: Duration) {
+        self.extra_timeout = (self.extra_timeout + EXTRA_TIMEOUT_STEP).min(MAX_EXTRA_TIMEOUT);
+        self.extra_timeout_end = now + EXTRA_TIMEOUT_LIFETIME;
     }
 
     /// Counts any other message as a sign of life.
@@ -139,6 +149,10 @@ impl Liveness {
     pub(crate) fn update_suspicions(&mut self, context: &mut Context) {
         if context.get_now() >= self.extra_timeout_end {
             self.extra_timeout = Duration::ZERO;
+        }
+        // Peers may share the host that starves this process.
+        if !context.clock.take_stall().is_zero() {
+            self.raise_timeout(context.get_now());
         }
         let own_member = context.id.member;
         let min_timeout = self.get_timeout(context);
@@ -206,10 +220,11 @@ impl Liveness {
                 context.config.slow_heartbeat_interval
             };
             let next_send_time = &mut self.peers[usize::from(member)].next_send_time;
-            // A slow heartbeat leaves early with a fast one, which saves a wake-up.
+            let remaining = next_send_time.saturating_sub(context.get_now());
+            // Leaving early with a fast heartbeat saves a wake-up, and with another message a write too.
             if has_changed
-                || (!is_fast
-                    && *next_send_time < context.get_now() + context.config.heartbeat_interval)
+                || (!is_fast && remaining < context.config.heartbeat_interval)
+                || (remaining < interval * 3 / 4 && context.has_message_for(member))
             {
                 *next_send_time = Duration::ZERO;
             }

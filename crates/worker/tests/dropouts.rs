@@ -336,3 +336,22 @@ fn jobs_finish_despite_loss_and_reordering() {
         assert!(world.check_verdicts() < to_duration(3000));
     }
 }
+
+#[test]
+fn members_that_are_starved_themselves_tolerate_a_longer_silence() {
+    for (is_starved, expected_epoch_count) in [(true, 1), (false, 2)] {
+        let mut world = World::start(1, 2);
+        if is_starved {
+            for member in 0..5 {
+                world.pause_worker(get_member(member), to_duration(90));
+            }
+        }
+        world.run_for(to_duration(200));
+        world.pause_worker(world.get_follower(1), to_duration(230));
+        world.run_load(to_duration(600));
+
+        let counters = world.get_status(world.get_coordinator()).counters;
+        assert_eq!(counters.epoch_count, expected_epoch_count);
+        world.assert_no_double_work(400);
+    }
+}

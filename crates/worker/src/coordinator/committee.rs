@@ -153,8 +153,8 @@ impl Committee {
                 return Some("a member has returned");
             }
         }
-        let timeout =
-            context.config.batch_timeout * (1 << self.stall_count.min(MAX_STALL_DOUBLING_COUNT));
+        let timeout = liveness.get_extra_timeout()
+            + context.config.batch_timeout * (1 << self.stall_count.min(MAX_STALL_DOUBLING_COUNT));
         if epoch.finished_count < epoch.started_count
             && context
                 .clock

@@ -70,10 +70,9 @@ impl Coordinator {
 
     /// Returns whether the coordinator reaches the ledger and two other members.
     pub(crate) fn is_healthy(&self, context: &mut Context, liveness: &Liveness) -> bool {
+        let timeout = context.config.ledger_timeout + liveness.get_extra_timeout();
         liveness.get_live_members().is_quorum()
-            && !context
-                .clock
-                .check_timer(self.ledger_response_time + context.config.ledger_timeout)
+            && !(context.clock).check_timer(self.ledger_response_time + timeout)
     }
 
     pub(crate) fn check_topology(&mut self, context: &Context) {
