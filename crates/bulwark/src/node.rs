@@ -8,6 +8,10 @@ use bulwark_node::ConfigFile;
 use bulwark_protocol::ids::NodeId;
 use rustix::process::{Pid, Signal, getppid, set_parent_process_death_signal};
 
+/// How long the allocator keeps freed memory. With its default of 1 s a worker faults the buffers of
+/// each batch in again. See `journal/one-machine.md`.
+const PURGE_DELAY_MS: std::ffi::c_long = 30_000;
+
 const RECOVERY_RISK: &str = "\
 Forced recovery lets this replica resume with any majority of its shard, without hearing from the \
 other replicas. If an acknowledged write exists only on a replica outside that majority, or on a \
@@ -46,6 +50,7 @@ pub enum LedgerCommand {
 
 pub fn run_node(arguments: &NodeArguments) -> anyhow::Result<()> {
     end_with_parent()?;
+    mimalloc::option_set(mimalloc::sys::mi_option_purge_delay, PURGE_DELAY_MS);
     bulwark_node::run_node(arguments.load_config()?, |context| async move {
         match context.config.node {
             NodeId::Bank(_) => bulwark_agent::run(context).await,
