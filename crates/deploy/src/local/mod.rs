@@ -5,6 +5,7 @@ mod options;
 mod ports;
 mod processes;
 mod readiness;
+mod scheduling;
 
 use std::{
     collections::BTreeMap,

@@ -12,7 +12,7 @@ use bulwark_protocol::ids::NodeId;
 use rustix::process::{Pid, kill_process};
 use tokio::time::{Instant, sleep};
 
-use super::{Launcher, LocalCluster, Signal, State};
+use super::{Launcher, LocalCluster, Signal, State, scheduling::set_scheduling};
 use crate::{DeployError, error::WithPath};
 
 /// The least number of processes that start together: several whole groups.
@@ -180,7 +180,14 @@ impl State {
         }
         let child = self.launcher.spawn(self.manifest.get_process(node)?)?;
         let pid = child.id();
+        let result = set_scheduling(Pid::from_child(&child), node, self.topology.groups.len());
         self.children.insert(node, child);
+        result.map_err(|error| {
+            DeployError::Process(
+                node,
+                format!("cannot set its priority or affinity: {error}"),
+            )
+        })?;
         Ok(pid)
     }
 
