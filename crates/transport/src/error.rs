@@ -52,7 +52,7 @@ impl CallError {
 #[derive(Debug, thiserror::Error)]
 pub enum IdentityError {
     /// A file cannot be read.
-    #[error("cannot read {0}: {1}")]
+    #[error("cannot read {0}: {1}; `bulwark init` or `bulwark install` writes the identity files")]
     Read(PathBuf, io::Error),
     /// The text is not the expected PEM object.
     #[error("invalid PEM in the {0}: {1}")]

@@ -1,5 +1,5 @@
 //! Tells the kernel how to share one machine's cores among more workers than it has cores.
-//! `journal/one-machine.md` has the measurements.
+//! `journal/host-saturation.md` has the measurements.
 
 use std::io;
 

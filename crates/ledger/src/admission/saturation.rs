@@ -2,6 +2,7 @@
 //!
 //! Such groups have free slots and stock, so nothing queues at the ledger: the queue is the hosts'
 //! run queue. By Little's law a new job takes the running leases over the rate of results.
+//! See `journal/host-saturation.md`.
 
 use bulwark_protocol::time::Timestamp;
 

@@ -1,0 +1,64 @@
+# Overload of a shared host
+
+## The problem
+
+With 400 workers on 32 cores at 2,000 jobs/s, 20 to 49% of the *admitted* jobs were late or expired ([figures](one-machine.md)). That breaks
+P8, which says that overload is refused at submission. Logs and profiles showed three causes, each of which feeds the others.
+
+1. **Admission saw no queue.** It predicts a wait from a group's slots, stock and queue. On a saturated host all groups slow down together and
+   keep free slots and stock: the queue is the kernel's run queue. 80 groups of 32 slots take 2,560 jobs, or 2 s of work, before any waits at the ledger.
+2. **Starved workers suspected each other.** One 20 s run logged 721 suspicions, 76 new coordinators and 402 ended epochs. Each discards batches
+   in progress and starts new ones, so bytes per job rose from 3.2 to as much as 5.2 MB.
+3. **The processes that refuse were starved too.** The kernel gives each of 300 runnable processes a tenth of a core. The busiest agent and each
+   leader need more than that, so submissions waited for seconds before admission saw them, and contributions timed out as 424s.
+
+## Admission
+
+| Option | Result |
+|---|---|
+| A fixed limit on the mean service time | Not built: a 50 ms round trip gives 600 ms without any load |
+| The mean service time against each group's own minimum | Not built: it lags by one service time, in which the host takes another second of work |
+| **Running leases over the rate of results (Little's law), less the groups' minimum and a tolerance** | Reacts to each admission at once |
+
+A burst from idle, or one paused group, also raises that quotient. So it counts only while most results are more than 100 ms slower than their
+group's recent minimum. The prediction enters the existing rules as a wait, which keeps the fair shares.
+
+With this change alone (and cheaper cryptography), one run on a machine with other work had 100 of 23,185 admitted jobs late or expired.
+
+## Suspicion
+
+A worker already knows when it woke late. It now treats that as it treats a false suspicion: it adds 100 ms, up to 300, to its timeouts for peers,
+batches and the ledger, for 10 s. Suspicions fell from 721 in 20 s to between 0 and 65 in 30 s, though on another machine. The price is a slower
+takeover by a worker that was itself paused in the last 10 s.
+
+## Priority and tolerance
+
+An idle 32-core VM, `bulwark bench --groups 80 --rate 2000 --duration 30 --seed 1`, 60,131 jobs, one run each, without affinity. The machine
+became faster during the series (the wait for its host fell from 51 to 4 s per run), so the on-time column is not a ranking.
+
+| Workers' niceness | Tolerance | On time | 424s | Admitted but late or expired | p99 |
+|---|---|---|---|---|---|
+| 0 | 200 ms | 53% | 6,918 | 2,059 | 4,371 ms |
+| 5 | 200 ms | 62% | 0 | 4 | 1,948 ms |
+| 5 | 500 ms | 65% | 4,428 | 847 | 3,117 ms |
+| 0 | 500 ms | 72% | 194 | 509 | 3,037 ms |
+| 10 | 350 ms | 59% | 0 | 120 | 2,312 ms |
+| 5, with 2 batches in flight instead of 5 | 350 ms | 76%, but the stock ran out | 21 | 139 | 2,607 ms |
+
+The default is niceness 5 and 250 ms. An earlier attempt with niceness 10 alone had shown no gain: without the admission rule it only moves the
+starvation to the workers. Niceness 19 beside a compiler finished 25% of the jobs. `SCHED_BATCH` for all processes was worse than nothing
+(53% on time against 85%, at 1,500 jobs/s).
+
+## Affinity
+
+With 300 runnable processes the machine was still 11% idle. Alternating 20 s runs on another idle VM, 39,713 jobs each:
+
+| A group's five workers run on | On time | Admitted but late or expired | Idle | CPU-ms per job | Workers' part |
+|---|---|---|---|---|---|
+| Any core | 59, 61, 70% | 144, 54, 4 | 11% | 23.7, 22.6, 20.3 | 18.5, 17.7, 16.1 |
+| One of 27 cores, leaving 5 to the others | 68, 75% | 0, 0 | 5% | 21.7, 20.2 | 17.2, 16.1 |
+| **One of all 32 cores** | 71, 76, 80% | 6, 1, 2 | 1% | 22.2, 21.1, 19.9 | 18.4, 17.6, 16.6 |
+
+I expected a shared cache to make the workers cheaper, and one noisy run suggested 22%. It does not: the gain is the idle time. Affinity limits
+a group to one core, so a local cluster uses it only from two groups per core. Both settings belong to `up` and `bench`; a worker on its own
+machine needs neither.
