@@ -33,7 +33,8 @@ gain there; the runs were not alternated. Where CPU matters more than 10 ms, rai
 ## Open
 
 With 4,096 jobs in flight and the machine at a load average near 250, the shard changed leader about every two seconds for a minute. Each change makes
-every client send its 5 KB again. Whether CPU starvation alone kept this going, or the retries did, was not separated.
+every client send its 5 KB again. Whether CPU starvation alone kept this going, or the retries did, was not separated. It has since been
+reproduced and fixed: see `consensus-failover.md`.
 
 ## On quieter machines
 
@@ -51,3 +52,56 @@ The earlier runs, at a load average of 120 to 550, with the stores on tmpfs:
 | CPU-ms per job | 0.37, 0.30, 0.35 | 0.68, 0.38, 0.42 |
 | Jobs/s | 2,829 to 4,680 | 1,376 to 2,129 |
 | Restart | 0.66, 0.52, 0.49 s | 2.72, 0.80, 0.79 s |
+
+## Threads
+
+A work-stealing runtime wakes a second thread whenever two tasks are runnable, which a replica's chain of small tasks does several times for each entry.
+One thread is cheaper at low load, and too slow at high load. All runs below shared the host with other work, so only rows measured together compare.
+
+| Option | CPU-ms per job at 500 jobs/s | Jobs/s, closed loop |
+|---|---|---|
+| Two threads for everything (4893e76) | 4.50, 4.02, 3.85 | |
+| One | 2.96, 2.94, 3.11 | 8,245, 9,745, 8,455 |
+| Four | | 11,258, 13,904, 13,190 |
+| Blocking the spare threads of one runtime while load is low | Not built: a blocked thread can hold deferred tasks | |
+
+Later, with deferred followers, one thread for replication and a second runtime for the clients' connections:
+
+| Client threads | CPU-ms per job at 500 jobs/s, side by side | Jobs/s with 2,048 in flight |
+|---|---|---|
+| The old code | 3.92, 4.03, 3.80 | |
+| One | 2.10, 2.19, 2.13 | 14,411, 15,284, 14,858 |
+| **Two** | 2.32, 2.44, 2.31 | 17,600, 19,811, 19,007 |
+| Three | | 19,194, 18,620, 19,136 |
+
+The second client thread costs 0.2 ms per job at 500 jobs/s, on the leader only. `CLIENT_THREAD_COUNT` selects the others.
+
+| Further change | Effect |
+|---|---|
+| Lookups go to their thread in batches | Wake-ups fell from 17% to 8% of the client thread's samples |
+| The log in memory slides instead of halving at each snapshot | Page faults were 11% of the leader's replication thread and 20% of a follower's; they left the leader's profile. A follower has 40 MiB less. |
+| No copy to prepend a tag; commands are decoded outside the lock | Not measured alone |
+| Large entries are applied on another thread | The replication thread went from 78% to 55% busy. With 4,096 in flight: 19,149 to 21,815 jobs/s before, 21,858 to 24,145 after, in one run that later ones did not repeat. |
+| Snapshots every 128 MiB | No gain above the noise, and 100 MiB more. Not kept. |
+| Files on tmpfs | 18,493, 20,102, 21,170 against 18,190, 21,427, 20,671. I had blamed the disk, which takes 600 to 900 MB/s; it is not the bound. |
+
+On an idle host, alternately: 15,506, 20,658, 19,910; the old code 14,900, 16,740, 17,059; then 21,489, 20,019, 19,889. On a busy one: 14,346 to 15,457
+for the old code and 16,994 to 17,645 for the new. That is 19% more, and 20,000 jobs/s without a margin. No thread is saturated. Each client thread runs 62% of the time,
+and waits 22% for the state's lock, which one entry's application holds throughout. Shortening that is the next step; encoding a request once for all followers is another.
+
+## Ten million retained jobs
+
+A profile at 10 million had 34% of its samples in compaction, against 11% at 1 million. A job cost 0.48 against 0.39 CPU-ms. About half of that gap came from the benchmark's history.
+
+- **The library runs one compaction step for each ingestion.** The prefill ingested 100,000 jobs at a time, which needs several, so the job index ended with 40, 72
+  and 25 tables in its three levels instead of 3, 25 and 115. The measured phases paid that debt. A replica that fetches a peer's history ingests the same way, so the store
+  now runs the missing steps when level 0 exceeds five tables: 9, 41 and 84. With a snapshot's 13,000 jobs there is no debt up to 10 million, and the rule changes nothing.
+  The prefill now uses that size.
+- The benchmark copied 14 GB just before its first phase. The tables are now hard links. This was not measured alone.
+- What remains is inherent in a deeper tree: 18 µs per job and replica over the first million, 28 to 30 over the next two, 33 to 36 from the seventh on. A level ratio of 4
+  gave 31 to 33 there, with one more level to search; not kept.
+- Opening the store takes about 20 ms longer at 10 million. The first election timeout used to start after that and after reading the log; it now runs from the start of the
+  process. A restart takes 0.3 s at both sizes, where it took 0.47 and 0.60 s on the 8-core VM. On a busy host the difference still shows: 0.34 against 0.46 s.
+
+Over three alternating runs, the medians are 18,593 and 17,881 jobs/s, 0.38 and 0.43 CPU-ms per job, and 0.33 and 0.32 s. This was the 32-core machine, where
+compaction has cores of its own; the 8-core VM was not measured again, and would feel the 12% more CPU.

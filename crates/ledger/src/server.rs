@@ -22,7 +22,7 @@ use tokio::{
 
 use crate::{ClusterView, Ledger, LedgerOptions, store::DiskStore};
 
-/// One thread serves about 17,000 jobs/s. See `journal/ledger-throughput.md`.
+/// One thread serves about 15,000 jobs/s. See `journal/ledger-throughput.md`.
 const CLIENT_THREAD_COUNT: usize = 2;
 /// The most request bytes of one caller in progress. A further request is not answered.
 const MAX_CALLER_BYTES: usize = 32 << 20;
