@@ -85,4 +85,14 @@ One bank submits 3,000 jobs/s to 2 groups, and four in five are refused. The p99
 
 They are equal when nothing disturbs them. In the one slow run that was examined, the delay arose in the burst's first second, when every request still
 collects its contributions and one thread has no reserve. Growing the descriptor table in advance did not help (20, 52 and 157 ms). The
-busiest bank's peak is 420 jobs/s, so one thread is the default, and `BULWARK_AGENT_THREAD_COUNT` raises it.
+busiest bank's peak is 420 jobs/s, so one thread became the default (61ebafc).
+
+That was wrong. On an idle machine four groups finish 1,736 jobs/s, so the `burst` scenario sends 5,208 submissions/s to one agent. One run each:
+
+| Threads | Refusal p99 (target 100 ms) | Agents' CPU-ms per job |
+|---|---|---|
+| 1 | 491 ms | 1.37 |
+| 2 | 86 ms | 1.83 |
+| **4** | 27 ms | 2.04 |
+
+The default is now one thread per core, up to four. A local cluster with more workers than cores sets `BULWARK_AGENT_THREAD_COUNT=1`.

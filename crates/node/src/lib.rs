@@ -10,4 +10,4 @@ mod reload;
 pub use admin::Readiness;
 pub use config_file::ConfigFile;
 pub use context::{NodeContext, bind_listener};
-pub use process::run_node;
+pub use process::{AGENT_THREAD_COUNT_VARIABLE, run_node};

@@ -16,10 +16,10 @@ use crate::{ConfigFile, NodeContext, admin, context::bind_listener};
 const LOG_FILTER_VARIABLE: &str = "BULWARK_LOG";
 /// The storage libraries log a dozen routine lines at each start.
 const DEFAULT_LOG_FILTER: &str = "info,fjall=warn,lsm_tree=error";
-/// The environment variable with an agent's thread count. The default is 1, since a second thread adds
-/// 13 to 20% CPU per job. Set 2 for a bank that submits bursts above about 2,000 jobs/s, whose tail
-/// latency it shortens (journal/agent-cpu.md).
-const AGENT_THREAD_COUNT_VARIABLE: &str = "BULWARK_AGENT_THREAD_COUNT";
+/// The environment variable that overrides an agent's thread count.
+pub const AGENT_THREAD_COUNT_VARIABLE: &str = "BULWARK_AGENT_THREAD_COUNT";
+/// Further threads cost CPU time, but keep refusals fast during a burst. See `journal/agent-cpu.md`.
+const MAX_DEFAULT_AGENT_THREAD_COUNT: usize = 4;
 /// How long a role may take to return after SIGINT or SIGTERM.
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(10);
 
@@ -42,6 +42,9 @@ fn build_runtime(node: NodeId) -> Result<Runtime> {
             (text.parse().map(NonZeroUsize::get)).with_context(|| {
                 format!("{AGENT_THREAD_COUNT_VARIABLE} is {text:?}, expected a positive integer")
             })?
+        }
+        (NodeId::Bank(_), Err(_)) => {
+            (std::thread::available_parallelism()?.get()).min(MAX_DEFAULT_AGENT_THREAD_COUNT)
         }
         // A second thread costs more in wake-ups than it gains. A ledger replica adds some for its clients.
         _ => 1,

@@ -14,6 +14,7 @@ use std::{
 
 use bulwark_protocol::ids::NodeId;
 
+use super::scheduling::Scheduling;
 use crate::{DeployError, ProcessManifest, error::WithPath};
 
 /// Tells `bulwark node` to have the kernel kill it when the process with this ID ends.
@@ -53,7 +54,11 @@ impl Launcher {
         }
     }
 
-    pub(super) fn spawn(&self, process: &ProcessManifest) -> Result<Child, DeployError> {
+    pub(super) fn spawn(
+        &self,
+        process: &ProcessManifest,
+        scheduling: &Scheduling,
+    ) -> Result<Child, DeployError> {
         let log_path = &process.log_file;
         let log = File::options()
             .create(true)
@@ -61,6 +66,7 @@ impl Launcher {
             .open(log_path)
             .with_path(log_path)?;
         let mut command = Command::new(&self.binary);
+        scheduling.configure_command(&mut command);
         command
             .args(&process.command[1..])
             .env(PARENT_PID_VARIABLE, std::process::id().to_string())

@@ -12,7 +12,7 @@ use bulwark_protocol::ids::NodeId;
 use rustix::process::{Pid, kill_process};
 use tokio::time::{Instant, sleep};
 
-use super::{Launcher, LocalCluster, Signal, State, scheduling::set_scheduling};
+use super::{Launcher, LocalCluster, Signal, State, scheduling::Scheduling};
 use crate::{DeployError, error::WithPath};
 
 /// The least number of processes that start together: several whole groups.
@@ -178,16 +178,14 @@ impl State {
         if self.children.get_mut(&node).is_some_and(is_running) {
             return Err(DeployError::Process(node, "already running".into()));
         }
-        let child = self.launcher.spawn(self.manifest.get_process(node)?)?;
+        let wrap_error =
+            |error| DeployError::Process(node, format!("cannot set priority or affinity: {error}"));
+        let scheduling = Scheduling::new(self.topology.groups.len()).map_err(wrap_error)?;
+        let child = (self.launcher).spawn(self.manifest.get_process(node)?, &scheduling)?;
         let pid = child.id();
-        let result = set_scheduling(Pid::from_child(&child), node, self.topology.groups.len());
+        let result = scheduling.configure_process(Pid::from_child(&child), node);
         self.children.insert(node, child);
-        result.map_err(|error| {
-            DeployError::Process(
-                node,
-                format!("cannot set its priority or affinity: {error}"),
-            )
-        })?;
+        result.map_err(wrap_error)?;
         Ok(pid)
     }
 

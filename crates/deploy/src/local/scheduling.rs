@@ -1,8 +1,9 @@
-//! Tells the kernel how to share one machine's cores among more workers than it has cores.
+//! How a local cluster's processes share one machine that has fewer cores than workers.
 //! `journal/host-saturation.md` has the measurements.
 
-use std::io;
+use std::{io, process::Command};
 
+use bulwark_node::AGENT_THREAD_COUNT_VARIABLE;
 use bulwark_protocol::{GROUP_SIZE, ids::NodeId};
 use rustix::{
     process::{Pid, getpriority_process, setpriority_process},
@@ -16,22 +17,46 @@ const WORKER_NICENESS: i32 = 5;
 /// leaves a tenth of the machine idle while hundreds of them wait.
 const MIN_GROUPS_PER_CORE: usize = 2;
 
-/// Sets the priority and the affinity of the process `pid` of `node`, in a cluster of `group_count` groups.
-pub(super) fn set_scheduling(pid: Pid, node: NodeId, group_count: usize) -> io::Result<()> {
-    let NodeId::Worker(worker) = node else {
-        return Ok(());
-    };
-    let allowed_cores = sched_getaffinity(None)?;
-    let cores: Vec<_> = (0..CpuSet::MAX_CPU)
-        .filter(|&core| allowed_cores.is_set(core))
-        .collect();
-    if group_count * GROUP_SIZE > cores.len() {
-        setpriority_process(Some(pid), getpriority_process(None)? + WORKER_NICENESS)?;
+pub(super) struct Scheduling {
+    /// The cores that this process may use.
+    cores: Vec<usize>,
+    group_count: usize,
+}
+
+impl Scheduling {
+    pub fn new(group_count: usize) -> io::Result<Self> {
+        let affinity = sched_getaffinity(None)?;
+        let cores = (0..CpuSet::MAX_CPU).filter(|&core| affinity.is_set(core));
+        Ok(Self {
+            cores: cores.collect(),
+            group_count,
+        })
     }
-    if group_count >= MIN_GROUPS_PER_CORE * cores.len() {
-        let mut affinity = CpuSet::new();
-        affinity.set(cores[usize::from(worker.group.0) % cores.len()]);
-        sched_setaffinity(Some(pid), &affinity)?;
+
+    fn is_oversubscribed(&self) -> bool {
+        self.group_count * GROUP_SIZE > self.cores.len()
     }
-    Ok(())
+
+    /// Limits an agent to one thread if further ones would find no idle core.
+    pub fn configure_command(&self, command: &mut Command) {
+        if self.is_oversubscribed() && std::env::var_os(AGENT_THREAD_COUNT_VARIABLE).is_none() {
+            command.env(AGENT_THREAD_COUNT_VARIABLE, "1");
+        }
+    }
+
+    /// Sets the priority and the affinity of the process `pid` of `node`.
+    pub fn configure_process(&self, pid: Pid, node: NodeId) -> io::Result<()> {
+        let NodeId::Worker(worker) = node else {
+            return Ok(());
+        };
+        if self.is_oversubscribed() {
+            setpriority_process(Some(pid), getpriority_process(None)? + WORKER_NICENESS)?;
+        }
+        if self.group_count >= MIN_GROUPS_PER_CORE * self.cores.len() {
+            let mut affinity = CpuSet::new();
+            affinity.set(self.cores[usize::from(worker.group.0) % self.cores.len()]);
+            sched_setaffinity(Some(pid), &affinity)?;
+        }
+        Ok(())
+    }
 }
