@@ -74,7 +74,7 @@ What failed on the way:
 - One extra sleep after a late timer left up to 4 elections per seed, and so did five short sleeps: the next stall ended inside them, just after a
   heartbeat had arrived. The grace period now belongs to one silence, and the leader discounts its own stall too. Those two were not measured apart.
 - I first required at most two elections in 30 s from the start of saturation, a guess that one seed exceeded. Nothing can be known before the first late
-  requests, so the test now requires none after 3 s.
+  requests, so the test required none after 3 s instead. That left the first 3 s unchecked, and it now has both limits ([the promise check](promise-check.md#third-reading)).
 - Probes alone kept a leader talking whose entries reached no majority, and a directed recovery test timed out. A leader without a lease is now also silent
   in every second period of 750 ms.
 - With replication on one thread, each new leader replayed its log without yielding, and was deposed before its second heartbeat. Only a starved run of real

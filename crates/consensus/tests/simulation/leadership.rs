@@ -153,15 +153,19 @@ fn stalls_of_the_whole_host_cause_no_election() {
 }
 
 #[test]
-fn a_host_saturated_for_three_seconds_has_no_further_election() {
+fn a_saturated_host_has_at_most_two_elections_and_none_after_three_seconds() {
     let worst_count = measure_worst("elections", |world| async move {
         start_loaded_shard(&world).await;
-        saturate_host(&world, 3000).await;
-        let term_count = count_terms(&world);
-        saturate_host(&world, 20_000).await;
-        count_terms(&world) - term_count
+        let initial_count = count_terms(&world);
+        let sample_terms = async {
+            sleep_ms(3000).await;
+            count_terms(&world)
+        };
+        let ((), early_count) = futures::join!(saturate_host(&world, 30_000), sample_terms);
+        assert_eq!(count_terms(&world), early_count, "an election after 3 s");
+        early_count - initial_count
     });
-    assert_eq!(worst_count, 0);
+    assert!(worst_count <= 2);
 }
 
 #[test]
