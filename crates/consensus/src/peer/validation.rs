@@ -58,6 +58,7 @@ pub(super) fn merge_commits(request: &AppendEntriesRequest<Types>, log: &mut Log
     if log.vote > Some(request.vote) {
         return true;
     }
+    log.forget_missing_commit(request.vote.leader_id);
     let is_consistent = (request.entries.iter().map(|entry| Some(entry.log_id)))
         .chain([request.prev_log_id, request.leader_commit])
         .all(|log_id| is_same_log(log_id, log.committed));

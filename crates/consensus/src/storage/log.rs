@@ -22,6 +22,8 @@ pub(crate) struct Log {
     pub vote: Option<Vote>,
     /// The newest entry that a leader has called committed during this boot. The log may lack it.
     pub committed: Option<LogId>,
+    /// The newest entry that Raft has committed. The log or the snapshot has it.
+    locally_committed: Option<LogId>,
     last_purged: Option<LogId>,
     entries: VecDeque<Entry>,
     pub byte_count: u64,
@@ -32,6 +34,7 @@ impl Log {
         Self {
             vote: ballot.map(|ballot| Vote::new(ballot.term, ballot.node_id)),
             committed: covered,
+            locally_committed: covered,
             last_purged: covered,
             byte_count: entries.iter().map(measure_entry).sum(),
             entries,
@@ -43,6 +46,16 @@ impl Log {
             .back()
             .map(|entry| entry.log_id)
             .or(self.last_purged)
+    }
+
+    /// Forgets a commit from before `ballot` that this log lacks. A forced recovery may have lost
+    /// that entry, and the leader of `ballot` then replaces it.
+    pub fn forget_missing_commit(&mut self, ballot: Ballot) {
+        if let Some(log_id) = self.committed.filter(|log_id| log_id.leader_id < ballot)
+            && !(self.select_range(log_id.index..=log_id.index)).any(|entry| entry.log_id == log_id)
+        {
+            self.committed = self.locally_committed.max(self.last_purged);
+        }
     }
 
     /// Returns the index of the last entry that can go while `retained_bytes` remain.
@@ -148,6 +161,7 @@ impl RaftLogStorage<Types> for LogStore {
     async fn save_committed(&mut self, committed: Option<LogId>) -> io::Result<()> {
         let mut log = self.0.log.lock();
         log.committed = log.committed.max(committed);
+        log.locally_committed = log.locally_committed.max(committed);
         Ok(())
     }
 

@@ -26,10 +26,10 @@ impl World {
             replica.propose(command.into()).await
         };
         let result = self.scheduler.run_on(index, propose).await;
-        let is_fuzzing = self.conditions.lock().is_fuzzing();
+        let is_history_unchecked = self.conditions.lock().is_history_unchecked();
         let mut checker = self.checker.lock();
         match result {
-            _ if is_fuzzing => {}
+            _ if is_history_unchecked => {}
             Some(Ok(position)) => checker.check_acknowledgement(id, position, self.get_time_ms()),
             // The replica crashed before it saw the command.
             None if is_delivered.try_recv().is_err() => checker.check_refusal(id),
@@ -45,7 +45,7 @@ impl World {
         };
         let (world, expected_minimum) = (self.clone(), self.checker.lock().observed_position);
         let read = async move {
-            if world.conditions.lock().is_fuzzing() {
+            if world.conditions.lock().is_history_unchecked() {
                 return replica.wait_for_linearizable_read().await.unwrap_or(());
             }
             if let Some(time_ms) = replica.get_ledger_time() {

@@ -33,7 +33,7 @@ impl StateMachine for Machine {
     type Response = u64;
 
     async fn apply(&mut self, entry: AppliedEntry) -> Result<Vec<u64>, StateMachineError> {
-        if self.0.conditions.lock().is_fuzzing() {
+        if self.0.conditions.lock().is_history_unchecked() {
             return Ok(vec![0; entry.commands.len()]);
         }
         let previous = self.0.lock_node(self.1).state;
@@ -66,7 +66,7 @@ impl StateMachine for Machine {
     }
 
     async fn restore(&mut self, source: RestoreSource) -> Result<(), StateMachineError> {
-        if self.0.conditions.lock().is_fuzzing() {
+        if self.0.conditions.lock().is_history_unchecked() {
             return Ok(());
         }
         let conditions = self.get_conditions();

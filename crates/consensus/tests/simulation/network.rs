@@ -56,6 +56,8 @@ pub struct Conditions {
     /// The chance that a message is replaced by a corrupted copy. Above 0, no history is checked.
     pub corruption_probability: f64,
     pub corrupted_count: u64,
+    /// Set for a forced recovery that loses writes. No history is checked after that.
+    pub is_data_loss_accepted: bool,
     pub filter: Option<Filter>,
     pub message_count: u64,
 }
@@ -63,6 +65,10 @@ pub struct Conditions {
 impl Conditions {
     pub fn is_fuzzing(&self) -> bool {
         self.corruption_probability > 0.0
+    }
+
+    pub fn is_history_unchecked(&self) -> bool {
+        self.is_fuzzing() || self.is_data_loss_accepted
     }
 }
 

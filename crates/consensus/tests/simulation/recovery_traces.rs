@@ -279,6 +279,33 @@ fn three_empty_disks_wait_for_the_operator() {
     });
 }
 
+/// D learns that a write is committed, but never receives it. Every holder then loses its disk, and
+/// the forced shard needs D for its majority.
+#[test]
+fn a_forced_recovery_replaces_a_commit_that_a_survivor_lacks() {
+    for seed in 0..5 {
+        simulate(seed, |world| async move {
+            let (l, [a, b, c, d]) = world.converge_shard().await;
+            world.cut_links(move |_, to| to == c || to == d);
+            for _ in 0..5 {
+                assert!(world.write_to(l).await);
+            }
+            sleep_ms(50).await;
+            world.cut_links(move |from, to| to == c || from == d);
+            assert!(world.write_to(l).await);
+            sleep_ms(50).await;
+
+            [l, b]
+                .into_iter()
+                .for_each(|index| world.crash_replica(index));
+            world.conditions.lock().is_data_loss_accepted = true;
+            world.restart_with_files(a, Files::from([(FORCE_MARKER.into(), Vec::new())]));
+            world.heal_links();
+            world.write_until_acknowledged().await;
+        });
+    }
+}
+
 #[test]
 fn empty_directories_never_create_a_shard() {
     simulate(0, |world| async move {
