@@ -10,12 +10,18 @@ import tempfile
 from collections import Counter
 from pathlib import Path
 
-from .checks import CHECKS, MAX_LOAD_PER_CORE, find_violations, measure_timeliness
+from .checks import CHECKS, MAX_LOAD_PER_CORE, find_violations, measure_outage, measure_timeliness
 from .history import History
-from .record import Record
-from .run import Options, Run, record_run
+from .record import UNLIMITED_QUERY_BUDGET, Record
+from .run import DEFAULT_QUERY_BUDGET, Options, Run, record_run
 
 MAX_PRINTED_COUNT = 5
+# Maps a scenario's name to its phases and the agents' query budget.
+SCENARIOS = {
+    "faults": (Run.run_all_phases, UNLIMITED_QUERY_BUDGET),
+    "failover": (Run.run_failovers, UNLIMITED_QUERY_BUDGET),
+    "budget": (Run.run_budget_probes, DEFAULT_QUERY_BUDGET),
+}
 
 
 def print_summary(history: History) -> None:
@@ -30,6 +36,10 @@ def print_summary(history: History) -> None:
         if (counts := measure_timeliness(history, phase)).offered_count:
             note = ", too high to judge timing" * (load > MAX_LOAD_PER_CORE)
             print(f"{phase}: {counts}, load average per core {load:.2f}{note}")
+    if outage := measure_outage(history):
+        print(f"longest wait for an acknowledgement: {outage:.3f} s")
+    if refusal_count := sum(exchange.is_over_budget for exchange in record.exchanges):
+        print(f"{refusal_count} refusals for an exhausted query budget")
 
 
 def report_violations(record: Record) -> bool:
@@ -47,6 +57,7 @@ def report_violations(record: Record) -> bool:
 
 def main() -> int:
     parser = argparse.ArgumentParser(prog="python -m tests.promises", description=__doc__)
+    parser.add_argument("--scenario", choices=SCENARIOS, default="faults", help="(default faults)")
     parser.add_argument("--seed", type=int, default=1, help="selects the workload and the faults")
     parser.add_argument("--duration", type=float, default=90, help="seconds of load (default 90)")
     parser.add_argument("--rate", type=float, default=20, help="checks per second (default 20)")
@@ -63,9 +74,12 @@ def main() -> int:
     directory = Path(tempfile.mkdtemp(prefix=f"bulwark-promises-{arguments.seed}-"))
     # The copy keeps a rebuild from changing what a restart runs.
     binary = Path(shutil.copy(binary, directory))
-    options = Options(binary, directory, arguments.seed, arguments.duration, arguments.rate)
+    scenario, query_budget = SCENARIOS[arguments.scenario]
+    options = Options(
+        binary, directory, arguments.seed, arguments.duration, arguments.rate, query_budget
+    )
     signal.signal(signal.SIGTERM, signal.default_int_handler)
-    record = asyncio.run(record_run(options, Run.run_all_phases))
+    record = asyncio.run(record_run(options, scenario))
     binary.unlink()
     record.save(directory / "record.json")
     if report_violations(record):

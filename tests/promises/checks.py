@@ -4,7 +4,7 @@ import base64
 import hmac
 import json
 from bisect import bisect_left
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 
@@ -19,12 +19,15 @@ from .history import (
     parse_time,
 )
 from .oracle import MODULUS, compute_verdict, derive_mask, encode_verdict
-from .record import Json, Record
+from .record import Exchange, Json, Record
 
 CLOCK_SKEW_SECONDS = 0.1
 MIN_ON_TIME_FRACTION = 0.99
 # Above this load average per core, the machine and not the service decides what is on time.
 MAX_LOAD_PER_CORE = 1.0
+MAX_FAILOVER_SECONDS = 0.5
+# A crash may charge this fraction of a budget.
+RESERVED_BUDGET_FRACTION = 0.2
 FEES = {"succeeded": "charged", "failed": "refunded", "expired": "refunded"}
 EXPECTED_STATUSES = {
     "submit": (202, 422, 424, 429),
@@ -249,6 +252,42 @@ def check_idempotency(history: History) -> Iterator[str]:
         yield f"job {job_id} exists, and every request under its key was refused"
 
 
+def check_query_budgets(history: History) -> Iterator[str]:
+    """A run is far shorter than a budget's window, so no query is restored during it."""
+    budget = history.record.query_budget
+    min_budget = budget - int(budget * RESERVED_BUDGET_FRACTION)
+    queries: dict[tuple[str, str, str], list[Exchange]] = defaultdict(list)
+    for exchange in history.list_exchanges("submit"):
+        request = exchange.request or {}
+        for contributor in request["contributors"]:
+            queries[exchange.bank, contributor, request["borrower_id"]].append(exchange)
+    for (bank, contributor, borrower_id), exchanges in queries.items():
+        prefix = f"{contributor} gave {bank}, for {borrower_id},"
+        job_count = len({item.subject for item in exchanges if item.status == 202})
+        if job_count > budget and contributor != bank:
+            yield f"{prefix} {job_count} contributions, expected at most {budget}"
+        for refusal in exchanges:
+            if refusal.is_over_budget and refusal.response["bank"] == contributor:
+                keys = {item.subject for item in exchanges if item.started_at < refusal.ended_at}
+                if len(keys) <= min_budget or contributor == bank:
+                    yield f"{prefix} a refusal for its budget after {len(keys) - 1} other checks"
+
+
+def measure_outage(history: History) -> float:
+    """Returns the longest time from a submission in phase `failover` to the next 202 of any key."""
+    submissions = [item for item in history.list_exchanges("submit") if item.phase == "failover"]
+    end_times = sorted(item.ended_at for item in submissions if item.status == 202)
+    end_times.append(max((item.ended_at for item in submissions), default=0))
+    waits = (end_times[bisect_left(end_times, x.started_at)] - x.started_at for x in submissions)
+    return max(waits, default=0)
+
+
+def check_failover(history: History) -> Iterator[str]:
+    is_judged = history.record.load_per_core.get("failover", 0) <= MAX_LOAD_PER_CORE
+    if is_judged and (outage := measure_outage(history)) > MAX_FAILOVER_SECONDS:
+        yield f"no submission was acknowledged for {outage:.3f} s"
+
+
 def check_recovery(history: History) -> Iterator[str]:
     record = history.record
     yield from (event.detail for event in record.events if event.kind in ("exit", "not_ready"))
@@ -307,6 +346,8 @@ CHECKS: dict[str, Callable[[History], Iterator[str]]] = {
     "P10": check_single_use,
     "verdicts": check_verdicts,
     "idempotency": check_idempotency,
+    "budget": check_query_budgets,
+    "failover": check_failover,
     "recovery": check_recovery,
 }
 

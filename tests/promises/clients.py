@@ -8,7 +8,7 @@ from random import Random
 
 from .record import Exchange, Json, Route
 from .recorder import Recorder
-from .workload import Workload
+from .workload import BORROWER_PREFIX, Workload
 
 RETRY_INTERVAL_SECONDS = 0.3
 RESOLUTION_TIMEOUT_SECONDS = 60
@@ -41,6 +41,24 @@ class Clients:
                 run_check = self._run_varied_check if is_varied else self._run_plain_check
                 tasks.create_task(run_check(Random(random.random())))
 
+    async def probe_budgets(self, rate: float, duration: float) -> None:
+        """Starts about `rate` checks per second, in series that ask about one borrower each."""
+        random, probe_count = Random(self._random.random()), 2 * self.recorder.record.query_budget
+
+        async def probe_borrower(random: Random, borrower_id: str) -> None:
+            bank, _, body = self._draw_submission(random)
+            # The refusal of a second contributor would hide that the first has lost its count.
+            body |= {"borrower_id": borrower_id, "contributors": body["contributors"][:1]}
+            for _ in range(probe_count):
+                await self._submit(bank, self._draw_key(), body)
+                await asyncio.sleep(random.choice(POLL_DELAYS_SECONDS))
+
+        async with asyncio.TaskGroup() as tasks:
+            for index in range(round(rate * duration / probe_count)):
+                borrower_id = f"{BORROWER_PREFIX}{index}"
+                tasks.create_task(probe_borrower(Random(random.random()), borrower_id))
+                await asyncio.sleep(probe_count / rate)
+
     async def send_burst(self, count: int) -> None:
         """Submits `count` checks at once from one bank."""
         random = Random(self._random.random())
@@ -49,7 +67,10 @@ class Clients:
         await asyncio.gather(*(self._submit(bank, self._draw_key(), body) for _ in range(count)))
 
     async def resolve_unanswered(self) -> None:
-        """Retries each submission with an unknown outcome until it has a job or a conflict."""
+        """Retries each submission with an unknown outcome until it has a job or a conflict.
+
+        A contributor whose budget is exhausted refuses a key without a job for good.
+        """
         answered_keys = {exchange.subject for exchange in self._acknowledged}
         semaphore = asyncio.Semaphore(4)
 
@@ -76,7 +97,7 @@ class Clients:
         while True:
             exchange = await self.recorder.send_request(route, bank, subject, body)
             self._remember_job(exchange)
-            if exchange.status in statuses:
+            if exchange.status in statuses or exchange.is_over_budget:
                 return
             if exchange.ended_at > deadline:
                 raise TimeoutError(f"{route} at {bank} still returns {exchange.response}")

@@ -107,6 +107,27 @@ class FaultInjector:
                 await self._inject_fault("pause", targets, [], random, random.uniform(0.2, 0.6))
             await asyncio.sleep(random.uniform(0, 0.3))
 
+    async def fail_leaders(self, random: Random, duration: float) -> None:
+        """Stops one leader at a time, for longer than a failover, for `duration` seconds."""
+        end_time = self._recorder.get_time() + duration
+        for action in itertools.cycle(["kill", "pause", "terminate"]):
+            await asyncio.sleep(random.uniform(1, 2))
+            if self._recorder.get_time() > end_time:
+                return
+            if leader := await self._cluster.find_leader():
+                await self._inject_fault(action, [leader], [], random, 1.5)
+                await self.wait_for_recovery([leader])
+
+    async def restart_agents(self, random: Random, duration: float) -> None:
+        """Kills or terminates one agent at a time, for `duration` seconds."""
+        end_time = self._recorder.get_time() + duration
+        while self._recorder.get_time() < end_time:
+            await asyncio.sleep(random.uniform(0, 0.5))
+            agent = random.choice(self._cluster.list_processes("bank:"))
+            action = random.choice(["kill", "kill", "terminate"])
+            await self._inject_fault(action, [agent], [], random, 0.05)
+            await self.wait_for_recovery([agent])
+
     async def restart_exited_forever(self) -> None:
         """Acts as the service manager. Only a process with a corrupt file may exit by itself."""
         while True:

@@ -12,6 +12,7 @@ Route = Literal["submit", "read", "redeliver", "account", "export", "statement",
 EventKind = Literal["fault", "exit", "not_ready", "leak", "leader"]
 
 FORMAT_VERSION = 1
+UNLIMITED_QUERY_BUDGET = 2**32 - 1
 
 
 @dataclass
@@ -28,6 +29,10 @@ class Exchange:
     status: int | None
     response: Any
     phase: str
+
+    @property
+    def is_over_budget(self) -> bool:
+        return self.status == 424 and "budget for this borrower" in self.response.get("detail", "")
 
 
 @dataclass
@@ -62,6 +67,7 @@ class Record:
     events: list[Event] = field(default_factory=list)
     # The highest one-minute load average in each phase, divided by the number of cores.
     load_per_core: dict[str, float] = field(default_factory=dict)
+    query_budget: int = UNLIMITED_QUERY_BUDGET
 
     def save(self, path: Path) -> None:
         path.write_text(json.dumps({"format_version": FORMAT_VERSION, **asdict(self)}))

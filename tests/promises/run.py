@@ -16,7 +16,7 @@ from .clients import Clients
 from .cluster import Cluster, Process, count_restarts, start_cluster, stop_processes
 from .faults import FaultInjector
 from .leaks import build_patterns
-from .record import Record
+from .record import UNLIMITED_QUERY_BUDGET, Record
 from .recorder import Recorder
 from .workload import BORROWER_PREFIX, Workload
 
@@ -26,6 +26,7 @@ BURST_COUNT = 400
 CALLBACK_TIMEOUT_SECONDS = 60
 MAX_AUDIT_ROUND_COUNT = 8
 AUDITED_JOB_COUNT = 100
+DEFAULT_QUERY_BUDGET = 5
 
 
 @dataclass
@@ -35,6 +36,7 @@ class Options:
     seed: int
     duration: float
     rate: float
+    query_budget: int = UNLIMITED_QUERY_BUDGET
 
 
 async def record_run(options: Options, scenario: Callable[["Run"], Awaitable[None]]) -> Record:
@@ -42,7 +44,7 @@ async def record_run(options: Options, scenario: Callable[["Run"], Awaitable[Non
     random = Random(options.seed)
     workload = Workload(random, BANK_COUNT)
     workload.write_books(options.directory / "positions")
-    record = Record(workload.books)
+    record = Record(workload.books, query_budget=options.query_budget)
     async with aiohttp.ClientSession(connector=aiohttp.TCPConnector(limit=0)) as session:
         recorder = Recorder(record, session)
         application = web.Application()
@@ -56,7 +58,7 @@ async def record_run(options: Options, scenario: Callable[["Run"], Awaitable[Non
             f"--banks={BANK_COUNT}",
             f"--positions={options.directory / 'positions'}",
             f"--callback-url=http://127.0.0.1:{listener.getsockname()[1]}/{{bank}}",
-            f"--query-budget={2**32 - 1}",
+            f"--query-budget={options.query_budget}",
         ]
         async with start_cluster(options.binary, options.directory, arguments, session) as cluster:
             await recorder.register_banks(cluster.banks)
@@ -106,6 +108,25 @@ class Run:
         await self._run_with_faults("elections", self._faults.pause_leaders, 0.15)
         await self._run_with_faults("random_faults", self._faults.inject_faults, 0.55)
         await self._run_without_faults()
+
+    async def run_failovers(self) -> None:
+        """Kills, pauses and terminates leaders under plain load."""
+        await self._faults.wait_for_recovery(self._cluster.processes)
+        self._start_phase("failover")
+        random = Random(self._random.random())
+        async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(self._faults.fail_leaders(random, self._options.duration))
+            await self._generate_plain_load(1)
+        await self._drain()
+
+    async def run_budget_probes(self) -> None:
+        """Exceeds one query budget after another while agents restart with intact disks."""
+        self._start_phase("query_budget")
+        random, duration = Random(self._random.random()), self._options.duration
+        async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(self._faults.restart_agents(random, duration))
+            await self._clients.probe_budgets(self._options.rate, duration)
+        await self._drain()
 
     async def delete_after_snapshot(self, pattern: str) -> None:
         """Deletes the files that match `pattern` on two replicas, once they have snapshots.
@@ -176,6 +197,9 @@ class Run:
         await self._generate_plain_load(0.05)
         self._start_phase("burst")
         await self._clients.send_burst(BURST_COUNT)
+        await self._drain()
+
+    async def _drain(self) -> None:
         self._start_phase("drain")
         await self._clients.resolve_unanswered()
         await self._wait_for_callbacks()

@@ -142,6 +142,33 @@ def add_second_job() -> Record:
     return add_exchange("submit", 102, 202, build_success(job_id="other"), subject="other-key")
 
 
+def exceed_budget() -> Record:
+    """Two jobs ask another bank about one borrower, with a budget of one."""
+    request = {**REQUEST, "contributors": ["bank-01"]}
+    submissions = [
+        build_exchange("submit", 102, 202, QUEUED, subject=key, request=request) for key in "ab"
+    ]
+    return extend_record(*submissions, record=replace(build_record(), query_budget=1))
+
+
+def refuse_for_budget(earlier_count: int) -> Record:
+    """Another bank refuses after `earlier_count` of 5 queries, whose outcomes are unknown."""
+    request = {**REQUEST, "contributors": ["bank-01"]}
+    problem = {"bank": "bank-01", "detail": "the query budget for this borrower is exhausted"}
+    responses = [(503, {})] * earlier_count + [(424, problem)]
+    submissions = [
+        build_exchange("submit", 101 + index, *response, subject=str(index), request=request)
+        for index, response in enumerate(responses)
+    ]
+    return extend_record(*submissions, record=replace(build_record(), query_budget=5))
+
+
+def delay_acknowledgement(outage: float) -> Record:
+    return add_exchange(
+        "submit", 102, 202, build_success(), phase="failover", ended_at=102 + outage
+    )
+
+
 OTHER_REQUEST = {**REQUEST, "borrower_id": "c"}
 APPROVAL = dict.fromkeys(VERDICT, True)
 OTHER_KEY = Ed25519PrivateKey.from_private_bytes(bytes([1] * 32))
@@ -185,6 +212,9 @@ WRONG_RECORDS: dict[str, Callable[[], Record]] = {
     "idempotency refused but saved": lambda: extend_record(
         build_callback({**EXPIRED, "job_id": "refused"}, 104)
     ),
+    "budget exceeded": exceed_budget,
+    "budget exhausted early": lambda: refuse_for_budget(3),
+    "failover too long": lambda: delay_acknowledgement(0.51),
     "recovery crash": lambda: extend_record(Event(101, "exit", "worker:0:0 exited")),
     "recovery internal error": lambda: add_exchange("read", 102, 500, {}),
 }
@@ -201,6 +231,11 @@ def test_correct_record_passes_after_saving(tmp_path: Path) -> None:
     )
     record.save(tmp_path / "record.json")
     assert find_violations(History(Record.load(tmp_path / "record.json"))) == {}
+
+
+def test_records_at_the_limits_pass() -> None:
+    assert "budget" not in find_violations(History(refuse_for_budget(4)))
+    assert "failover" not in find_violations(History(delay_acknowledgement(0.49)))
 
 
 @pytest.mark.parametrize("name", WRONG_RECORDS)

@@ -6,7 +6,7 @@ from pathlib import Path
 
 from .checks import find_violations
 from .history import History
-from .run import Options, Run, record_run
+from .run import DEFAULT_QUERY_BUDGET, Options, Run, record_run
 
 
 def test_short_run_with_random_faults_keeps_promises(tmp_path: Path) -> None:
@@ -15,6 +15,14 @@ def test_short_run_with_random_faults_keeps_promises(tmp_path: Path) -> None:
     # P8 measures speed, which depends on the machine. The full-length command checks it.
     assert find_violations(history).keys() <= {"P8"}, find_violations(history)
     assert any(result.document["state"] == "succeeded" for _, result in history.list_results())
+
+
+def test_query_budgets_hold_while_agents_restart(tmp_path: Path) -> None:
+    binary = Path(os.environ["BULWARK_BINARY"])
+    options = Options(binary, tmp_path, 1, duration=8, rate=10, query_budget=DEFAULT_QUERY_BUDGET)
+    record = asyncio.run(record_run(options, Run.run_budget_probes))
+    assert find_violations(History(record)) == {}
+    assert any(exchange.is_over_budget for exchange in record.exchanges)
 
 
 def test_replica_that_lost_its_job_index_denies_no_job(tmp_path: Path) -> None:
