@@ -1,7 +1,8 @@
 # The whole cluster on one machine
 
 Can the consortium's peak, 2,000 jobs/s on 400 workers, run on 32 cores? That needs at most 15 CPU-ms per job over all cluster processes.
-**It cannot.** The machine carries 1,000 jobs/s, at 26 CPU-ms per job, and degrades badly at 2,000. No run had a violation.
+At first it could not: it carried 1,000 jobs/s at 26 CPU-ms per job, and degraded badly at 2,000. After [a second pass](#second-pass-from-26-to-15-cpu-ms), the
+faster of our machines does and the slower ones do not. No run had a violation.
 
 Hardware: an otherwise idle virtual machine with 32 AMD EPYC vCPUs, 125 GiB and ext4, on a shared host. Release builds. The load generator runs
 on it too (up to half a core) and is not counted. Each of the three series below had a fresh machine, so only rows of one series are paired.
@@ -51,7 +52,7 @@ On 4 groups the median CPU fell by 10% (the workers' by 17%), and the ranges do 
 | baseline | 80, 500 | 3 | 100% | 0 | 0 | 0 | 26, 76 | 39.3 | 27.6, 2.9, 8.9 | 1 | 0 |
 | f23d7a3 | 80, 500 | 2 | 100% | 0 | 0 | 0 | 24, 58 | 35.0 | 23.3, 2.8, 8.9 | 1 | 1 |
 
-### Open: a saturated host admits too much
+### A saturated host admitted too much ([since fixed](host-saturation.md))
 
 At 2,000 jobs/s, 20 to 49% of the jobs that 84251f8 admitted were late or expired, and many were leased again. Its goodput was
 645 to 1,040 jobs/s, mostly below the 1,000 that it carries without overload. f23d7a3 did better (939 to 1,371). Between them lie the
@@ -121,3 +122,35 @@ f23d7a3 had looked better than 84251f8, but on another machine. Alternating on o
 
 The later commit's median is 13% lower, and inside the earlier one's range, so this does not settle it. It does show that renewing on the monotonic
 clock (f26c0fc) did not cure the repeated leases. Bytes per job rise faster than leases (4.0 to 5.1 MB, from 3.2), so stock is being discarded too.
+
+## Second pass: from 26 to 15 CPU-ms
+
+The overload is the subject of [its own entry](host-saturation.md). This is the CPU time. A call-graph profile of the workers at 80 groups
+and 1,500 jobs/s (4893e76 with frame pointers) gave: generation 29%, writing to TLS 18%, reading 15%, signatures 12%, evaluation 7%, encoding 4%,
+page faults 4%, the event loop 4%.
+
+One machine's speed varies by 30% from minute to minute, so small changes were compared as separate clusters running at the same time.
+
+| Change | Gain by itself | Kept |
+|---|---|---|
+| [Cheaper FROST](signing-cpu.md) and [MACs on inputs](protocol-input-macs.md) | 1.1 to 1.4 ms in a microbenchmark | Yes |
+| A generation payload is no longer copied behind its header (174fa5d) | The 4.3% of the workers' profile is gone | Yes |
+| The allocator keeps freed memory for 30 s, not 1 s (b33d279) | Workers 16.9 to 15.5 ms in one comparison; the other was spoiled by repeated leases | Yes |
+| Heartbeats leave early with other messages (0ae109b) | Not isolated; at most 8 of a job's 65 worker messages | Yes |
+| [One thread per agent](agent-cpu.md) on a shared host | 12 to 17% of the agents | Yes |
+| [The ledger's threads and batching](ledger-throughput.md) | 40% of the ledger at moderate load | Yes |
+| Fat LTO with one code generation unit | 15.18 to 14.63 ms, and the median from 372 to 167 ms (one 60 s run each); linking takes 5 minutes | Yes |
+| Batches of 352 or 704 blocks, to fit the cache | Workers 17.7 and 15.6 ms, against 13.8 at 1,408 | No |
+| Batches of 2,816 (3 in flight) or 4,048 (2 in flight) | Workers 16.7 and 20.1 ms, against 16.9 | No |
+| The same three active members for all of a king's leases, so that their messages share writes | Workers 12.76 and 13.08 ms, against 12.92 and 12.98 | No |
+| One core for each group | None in CPU time, but it removes 10% of idle time | Yes |
+
+I had blamed memory bandwidth. Smaller batches and a shared core should both have helped then, and neither did. Generation alone, with warm
+caches, takes 4.0 ms per job on a busy machine and 2.0 to 2.7 on an idle one, which is most of its 5 ms in the cluster. The likelier cause is that
+the virtual cores are hyperthreads. That would also explain why equal machines differ so much: their neighbours on the host differ.
+
+### The first five seconds
+
+A cold cluster that gets 2,000 jobs/s at once refuses about 1,000 of them in the first five seconds, and then none. In those seconds page faults
+take 11 to 34% of the machine, as 400 workers grow their buffers, and TLS handshakes between agents 4 to 7%. Touching that memory at start-up was
+not built: the allocator would return it after two idle minutes, so it would help a benchmark and no operator.
