@@ -24,6 +24,7 @@ The checks that need no state (ranges, order, the sender's own ballot, a reply t
 | Those two | 6 of 300 | A snapshot with a wrong last entry; and the next row | A checksum over the whole snapshot |
 | The checksum | 12 or more of 600 | openraft remembers a `leader_commit` beyond its log, and applies up to that index in the next term | It is limited to the request's last entry |
 | All | 0 of 3,000 (675,410 messages) | | |
+| Later changes, with debug assertions | 1 of 600 (seed 580) | A wrong `prev_log_id` truncates an acknowledged entry of the current leader, which that leader then commits | Refused, as `Diverged`; then 0 of 2,000 |
 
 I took five of the six failures in the third row for false snapshots, and the checksum did not remove them. No run allocated much or looped.
 

@@ -59,9 +59,11 @@ pub(super) fn merge_commits(request: &AppendEntriesRequest<Types>, log: &mut Log
         return true;
     }
     log.forget_missing_commit(request.vote.leader_id);
+    // A leader never withdraws an entry of its own ballot either.
+    let own_entry = (log.get_last_log_id()).filter(|id| id.leader_id == request.vote.leader_id);
     let is_consistent = (request.entries.iter().map(|entry| Some(entry.log_id)))
         .chain([request.prev_log_id, request.leader_commit])
-        .all(|log_id| is_same_log(log_id, log.committed));
+        .all(|log_id| is_same_log(log_id, log.committed) && is_same_log(log_id, own_entry));
     if is_consistent {
         log.committed = (log.committed).max(request.leader_commit.min(request.last_log_id()));
     }
