@@ -59,7 +59,7 @@ None of the 84 runs had a violation.
 | Batched signing | 390, 376, 386 | 492, 493, 525 | 57, 53, 70 | 174, 181, 276 |
 | Commitment round | 401, 384, 404 | 534, 516, 591 | 61, 64, 57 | 159, 203, 195 |
 | Generic Beaver | 1012, 1024, 963 | 2230, 2433, 2105 | 180, 382, 200 | 680, 1098, 909 |
-| Ripple | 2 of 3509 jobs on time |  | 1226, 1294, 705 | 2384, 2905, 2904 |
+| Ripple | 2 of 3,509 jobs on time |  | 1226, 1294, 705 | 2384, 2905, 2904 |
 
 At 100 jobs/s every job was on time, with these exceptions: ripple had 89 to 100% at 2 ms and 85 to 96% under pauses, and generic Beaver 92 to 100% at 20 ms.
 
