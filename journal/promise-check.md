@@ -118,3 +118,44 @@ for 90 s at 20 checks per second. The load average stayed below 4 on 32 cores, s
 
 The code changed between the two sets of runs too, so they do not isolate the effect of the load. The burst was admitted in full,
 so on an idle machine it does not test refusal under overload; the `burst` scenario of `benchmarks/scenarios.py` does.
+
+## Third reading
+
+A model that had written none of the code read the changes from `4893e76` to `19880b7`.
+
+| New or changed promise | Checked from the outside |
+|---|---|
+| No crash gives a query back, and crashes take at most one of five | `--scenario budget`. SIGKILL keeps the page cache, so a power loss is left to the agent's own tests. |
+| A failed leader stops writes for at most 500 ms, now with adaptive timeouts | `--scenario failover`. It had only been measured, in the simulator and by `bulwark bench`. |
+| A leader with a stalled disk, or one that cannot receive, is replaced | No: signals cannot cause either. The simulator has both. |
+| A saturated host refuses jobs instead of expiring them | No: it takes hundreds of workers. P8's text no longer asks for spare CPU, but this check still judges it only with some. |
+| Stored data of 0.1.0 opens after a full stop | No: it needs a second binary. |
+
+The budget scenario names one contributor in each check. With several, the refusal of one would hide that another has lost its count.
+
+### Findings
+
+| Finding | Evidence | Fix |
+|---|---|---|
+| A running replica remembered commits that it had only heard of. If `force-recovery` then lost one, it refused the new leader as `Diverged`, and a shard of three replicas stayed down. No further data was lost. | By reading. `a_forced_recovery_replaces_a_commit_that_a_survivor_lacks` timed out; no earlier simulation lost a write on purpose. | `e740dc7` |
+| A corrupted `prev_log_id` could still truncate an acknowledged entry | [Fuzzing](consensus-fuzzing.md) seed 580. I blamed the fix above, but it failed without that too. | `8c8a04a` |
+
+The other changes to consensus keep the recovery proof, by reading:
+
+- `disown_vote` only raises a ballot, and openraft counts a vote by its `vote_granted`, not by the ballot alone. The invented ballot is like a floor's.
+- Deferred followers and the earlier first election change timing only. A campaign still needs a recovered replica, and no read relies on a lease.
+- A handover uses the transfer that `shutdown` used, and the voters' epochs are checked as in any election.
+- Compaction purges no further than the snapshot.
+
+### Changed tests
+
+| Change | Judgement |
+|---|---|
+| A simulated command that never reached `propose` counts as refused, not unknown | As strict. The old count was the client's error: the replica had stopped and never saw the command. A refusal is also checked never to be applied, and any command that reached `propose` counts as before. |
+| Saturation: from at most 2 elections in 30 s to none from 3 s to 23 s | Stricter after 3 s, but weaker in all: the start had no limit, and 7 s were gone. `47f0e3e` requires both limits over 30 s, and the 20 seeds pass. |
+| `random_faults` draws a sixth link mask | Needed for the new message kind. It shifts every seed's later draws, and removes no fault. |
+| The Python budget test first resets the contributor's store | Needed, since an earlier test's crash now charges the reservation. Its assertions are unchanged. |
+| Forged signatures became altered ciphertexts | The signatures are gone. New tests alter every field, and try all ten members. |
+
+Two elections are not a bound of the system. Of 100 seeds, 87 had none, 10 had one, 2 had two, and seed 71 had three. The last came at 2.6 s, and
+in those 13 seeds the longest write outage was 1,047 ms. The documents promise no number.
