@@ -155,7 +155,7 @@ def refuse_for_budget(earlier_count: int) -> Record:
     """Another bank refuses after `earlier_count` of 5 queries, whose outcomes are unknown."""
     request = {**REQUEST, "contributors": ["bank-01"]}
     problem = {"bank": "bank-01", "detail": "the query budget for this borrower is exhausted"}
-    responses = [(503, {})] * earlier_count + [(424, problem)]
+    responses: list[tuple[int, Json]] = [(503, {})] * earlier_count + [(424, problem)]
     submissions = [
         build_exchange("submit", 101 + index, *response, subject=str(index), request=request)
         for index, response in enumerate(responses)
