@@ -154,3 +154,21 @@ the virtual cores are hyperthreads. That would also explain why equal machines d
 A cold cluster that gets 2,000 jobs/s at once refuses about 1,000 of them in the first five seconds, and then none. In those seconds page faults
 take 11 to 34% of the machine, as 400 workers grow their buffers, and TLS handshakes between agents 4 to 7%. Touching that memory at start-up was
 not built: the allocator would return it after two idle minutes, so it would help a benchmark and no operator.
+
+### Result
+
+`bulwark bench --groups 80 --rate 2000`. The target of 15 CPU-ms was met in one run of four with fat LTO on the faster machine, and never on the slower ones.
+
+| Machine | Commit | Seconds | On time | Admitted but late or expired | CPU-ms per job |
+|---|---|---|---|---|---|
+| Faster | 19880b7 | 60 | 99.06% | 25 | 15.18 |
+| Faster | 19880b7 with fat LTO | 60 | 99.15% | 5 | 14.63 |
+| Faster, 20 minutes later | bff575b | 60 | 96.9, 96.9, 97.7% | 60, 56, 33 | 15.87, 15.79, 15.71 |
+| Slower, alternately | `baseline` | 30 | 33, 40, 47% | 11,415, 8,352, 6,855 | 42.1, 36.6, 31.7 |
+| Slower, alternately | bff575b | 30 | 74, 80, 80% | 1, 0, 4 | 21.3, 19.6, 19.6 |
+
+The workers' code is the same in the second and third rows, so their 11% is the machine's drift. That is more than the 4% credited to fat LTO above; the side-by-side
+runs in [agent-cpu.md](agent-cpu.md) are the better evidence for it. A saturated machine also hides gains: with slack, the ledger writes more, smaller entries.
+
+What remains in the workers, with one core per group: generation 31%, writing to TLS 20%, reading 17%, evaluation about 9%, signing 5%, the event loop 4%.
+Not built: multiplying by the small public weights with half the limbs (estimated 1 to 2%), and rustls's unbuffered interface (two copies, about 2%).
