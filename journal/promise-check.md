@@ -159,3 +159,25 @@ The other changes to consensus keep the recovery proof, by reading:
 
 Two elections are not a bound of the system. Of 100 seeds, 87 had none, 10 had one, 2 had two, and seed 71 had three. The last came at 2.6 s, and
 in those 13 seeds the longest write outage was 1,047 ms. The documents promise no number.
+
+### Runs
+
+Release builds, 20 checks per second, 32 cores. Each seed ran each scenario once, and every run passed every check. `19880b7` has neither fix above,
+`bff575b` the first, and `124a8a9` both. Seed 11 ran at a load average of up to 48, so its failover time and most of P8 were not judged.
+The others ran at 11 or less, so **both were judged**.
+
+| | Seed 11 | Seed 12 | Seed 13 | Seed 14 | Seed 15 |
+|---|---|---|---|---|---|
+| Commit | `19880b7` | `bff575b` | `bff575b` | `124a8a9` | `124a8a9` |
+| `faults`, 90 s: requests, fault events | 9,005, 109 | 8,623, 103 | 8,510, 109 | 8,414, 114 | 9,037, 114 |
+| Jobs: succeeded, failed, expired | 2,127, 28, 32 | 1,981, 31, 45 | 2,099, 24, 52 | 2,087, 22, 23 | 2,128, 25, 20 |
+| On time of offered, `one_down` | 364 of 364 | 349 of 349 | 339 of 339 | 369 of 369 | 365 of 365 |
+| The same, `two_down`, `recovered` and `burst` | 590 of 590 | 568 of 568 | 609 of 609 | 571 of 571 | 562 of 562 |
+| On time of admitted, `elections` (not judged) | 248 of 252 | 231 of 238 | 236 of 244 | 244 of 251 | 237 of 240 |
+| The same, `random_faults` (not judged) | 725 of 740 | 717 of 744 | 859 of 874 | 826 of 840 | 813 of 825 |
+| `failover`, 30 s: jobs (all on time), failed leaders | 632, 10 | 568, 9 | 591, 9 | 604, 9 | 601, 9 |
+| Longest wait for a 202 | 284 ms | 305 ms | 256 ms | 305 ms | 278 ms |
+| `budget`, 30 s: jobs, agent restarts | 295, 63 | 306, 61 | 310, 64 | 334, 60 | 271, 61 |
+| Refusals for the budget | 305 | 294 | 290 | 266 | 329 |
+
+In `elections`, 97.7% of admitted jobs were on time, against 98.8% in the two runs at `84251f8`. The seeds differ, so this does not show a regression, nor exclude one.
