@@ -180,4 +180,4 @@ The others ran at 11 or less, so **both were judged**.
 | `budget`, 30 s: jobs, agent restarts | 295, 63 | 306, 61 | 310, 64 | 334, 60 | 271, 61 |
 | Refusals for the budget | 305 | 294 | 290 | 266 | 329 |
 
-In `elections`, 97.7% of admitted jobs were on time, against 98.8% in the two runs at `84251f8`. The seeds differ, so this does not show a regression, nor exclude one.
+In `elections`, 97.6% of admitted jobs were on time, against 98.8% in the two runs at `84251f8`. The seeds differ, so this does not show a regression, nor exclude one.
