@@ -157,7 +157,7 @@ not built: the allocator would return it after two idle minutes, so it would hel
 
 ### Result
 
-`bulwark bench --groups 80 --rate 2000`. The target of 15 CPU-ms was met in one run of four with fat LTO on the faster machine, and never on the slower ones.
+`bulwark bench --groups 80 --rate 2000`. The target of 15 CPU-ms was met in one run of five with fat LTO on the faster machine, and never on the slower ones.
 
 | Machine | Commit | Seconds | On time | Admitted but late or expired | CPU-ms per job |
 |---|---|---|---|---|---|
@@ -166,6 +166,9 @@ not built: the allocator would return it after two idle minutes, so it would hel
 | Faster, 20 minutes later | bff575b | 60 | 96.9, 96.9, 97.7% | 60, 56, 33 | 15.87, 15.79, 15.71 |
 | Slower, alternately | `baseline` | 30 | 33, 40, 47% | 11,415, 8,352, 6,855 | 42.1, 36.6, 31.7 |
 | Slower, alternately | bff575b | 30 | 74, 80, 80% | 1, 0, 4 | 21.3, 19.6, 19.6 |
+| Faster, 20 minutes later again | 124a8a9 | 60 | 98.4% | 11 | 15.24 |
+| Contended (steal 149 to 862 s per run), alternately | `baseline` | 30 | 2, 7, 25% | 16,341, 22,149, 15,297 | 93.0, 54.0, 45.1 |
+| Contended (steal 75 to 190 s per run), alternately | 729a4ff | 30 | 62, 68, 69% | 209, 0, 0 | 22.3, 22.1, 21.6 |
 
 The workers' code is the same in the second and third rows, so their 11% is the machine's drift. That is more than the 4% credited to fat LTO above; the side-by-side
 runs in [agent-cpu.md](agent-cpu.md) are the better evidence for it. A saturated machine also hides gains: with slack, the ledger writes more, smaller entries.
