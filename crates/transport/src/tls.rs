@@ -237,8 +237,6 @@ impl Identity {
     }
 }
 
-/// A client that only waits for long polls sends nothing, so only keepalive probes tell it that the
-/// server dropped the connection during a partition.
 /// Registers the socket of `stream` with the I/O driver of `runtime` instead of its present one.
 pub(crate) fn move_stream(stream: &mut Stream, runtime: &Handle) -> io::Result<()> {
     let _context = runtime.enter();
@@ -247,6 +245,8 @@ pub(crate) fn move_stream(stream: &mut Stream, runtime: &Handle) -> io::Result<(
     Ok(())
 }
 
+/// A client that only waits for long polls sends nothing, so only keepalive probes tell it that the
+/// server dropped the connection during a partition.
 fn configure_socket(socket: &TcpStream, has_long_polls: bool) -> io::Result<()> {
     let idle_time = Duration::from_secs(if has_long_polls { 4 } else { 15 });
     let socket = SockRef::from(socket);
