@@ -15,6 +15,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::json_lines::{MAX_TIME_MS, TimedRecord, read_records};
 
+const MIN_MBIT_PER_SECOND: f64 = 0.001;
+const MAX_MBIT_PER_SECOND: f64 = 1e6;
+
 /// What a fault does to its target.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -31,6 +34,10 @@ pub(crate) enum Action {
     Rollback,
     /// No bytes pass between the target and any other process of the cluster.
     Isolate,
+    /// Everything that the target sends arrives `delay_ms` later.
+    NetworkDelay,
+    /// The target's total traffic is limited to `mbit_per_second` in each direction.
+    NetworkLimit,
     /// The target's wall clock is shifted by `offset_ms`.
     ClockSkew,
     /// The target's writes to files fail with `ENOSPC`.
@@ -58,7 +65,13 @@ impl Action {
     pub fn needs_shim(self) -> bool {
         matches!(
             self,
-            Self::Isolate | Self::ClockSkew | Self::DiskFull | Self::DiskStall | Self::DiskDelay
+            Self::Isolate
+                | Self::NetworkDelay
+                | Self::NetworkLimit
+                | Self::ClockSkew
+                | Self::DiskFull
+                | Self::DiskStall
+                | Self::DiskDelay
         )
     }
 }
@@ -124,6 +137,7 @@ pub(crate) struct Fault {
     pub duration_ms: Option<f64>,
     pub offset_ms: Option<i32>,
     pub delay_ms: Option<u16>,
+    pub mbit_per_second: Option<f64>,
 }
 
 impl TimedRecord for Fault {
@@ -159,9 +173,20 @@ impl Fault {
             "clock_skew needs offset_ms, and no other action takes it"
         );
         ensure!(
-            self.delay_ms.is_some() == (self.action == Action::DiskDelay),
-            "disk_delay needs delay_ms, and no other action takes it"
+            self.delay_ms.is_some()
+                == matches!(self.action, Action::DiskDelay | Action::NetworkDelay),
+            "disk_delay or network_delay needs delay_ms, and no other action takes it"
         );
+        ensure!(
+            self.mbit_per_second.is_some() == (self.action == Action::NetworkLimit),
+            "network_limit needs mbit_per_second, and no other action takes it"
+        );
+        if let Some(rate) = self.mbit_per_second {
+            ensure!(
+                (MIN_MBIT_PER_SECOND..=MAX_MBIT_PER_SECOND).contains(&rate),
+                "mbit_per_second is {rate}, but must be {MIN_MBIT_PER_SECOND} to {MAX_MBIT_PER_SECOND}"
+            );
+        }
         let is_callback_fault =
             matches!(self.action, Action::CallbackOutage | Action::CallbackStall);
         ensure!(
@@ -205,6 +230,7 @@ pub(crate) fn generate_pauses(
             duration_ms: Some(rng.random_range(min_log..=max_log).exp().round()),
             offset_ms: None,
             delay_ms: None,
+            mbit_per_second: None,
         })
     })
     .take_while(|fault| fault.at_ms < plan.run_duration_ms)
@@ -256,6 +282,18 @@ mod tests {
             (
                 r#""action": "clock_skew", "target": "ledger:0:1""#,
                 "needs offset_ms",
+            ),
+            (
+                r#""action": "network_delay", "target": "ledger:0:1""#,
+                "needs delay_ms",
+            ),
+            (
+                r#""action": "network_limit", "target": "ledger:0:1""#,
+                "needs mbit_per_second",
+            ),
+            (
+                r#""action": "network_limit", "target": "ledger:0:1", "mbit_per_second": 0"#,
+                "mbit_per_second is 0",
             ),
             (
                 r#""action": "callback_outage", "target": "ledger:0:1""#,

@@ -20,12 +20,14 @@ pub(super) struct ShimState {
     pub is_disk_stalled: bool,
     pub clock_offset_ms: i64,
     pub fsync_delay_ms: i64,
+    pub network_delay_ms: i64,
+    pub mbit_per_second: Option<f64>,
 }
 
 /// The control file of one process.
 pub(super) struct ShimControl {
     file: File,
-    /// The ports of the connections that isolation leaves open.
+    /// The admin port, which is exempt from all faults, and two ports that isolation leaves open.
     client_ports: [u16; 3],
     /// The environment variables that load the shim.
     pub environment: Vec<(OsString, OsString)>,
@@ -57,13 +59,24 @@ impl ShimControl {
     /// Applies `state` at once, in the layout of `struct control`.
     pub fn write_state(&self, state: &ShimState) -> io::Result<()> {
         let flags = [state.is_isolated, state.is_disk_full, state.is_disk_stalled];
+        let bytes_per_second = state
+            .mbit_per_second
+            .map_or(0, |rate| (rate * 1e6 / 8.0) as i64);
         let words = (flags.map(i64::from).into_iter())
-            .chain([state.clock_offset_ms, state.fsync_delay_ms])
+            .chain([
+                state.clock_offset_ms,
+                state.fsync_delay_ms,
+                state.network_delay_ms,
+                bytes_per_second,
+            ])
             .chain(self.client_ports.map(i64::from));
         self.file
             .write_all_at(&Vec::from_iter(words.flat_map(i64::to_ne_bytes)), 0)
     }
 }
+
+#[cfg(test)]
+mod network_tests;
 
 #[cfg(test)]
 mod tests {

@@ -126,14 +126,22 @@ impl FaultTarget {
 
     fn update_process(&mut self) -> Result<()> {
         let faults = || self.active_faults.values();
+        let sum_delays = |action| {
+            faults()
+                .filter(|fault| fault.action == action)
+                .filter_map(|fault| fault.delay_ms)
+                .map(i64::from)
+                .sum()
+        };
         if let Some(shim) = &self.shim {
             shim.write_state(&ShimState {
                 is_isolated: self.is_active(Action::Isolate),
                 is_disk_full: self.is_active(Action::DiskFull),
-                fsync_delay_ms: faults()
-                    .filter_map(|fault| fault.delay_ms)
-                    .map(i64::from)
-                    .sum(),
+                fsync_delay_ms: sum_delays(Action::DiskDelay),
+                network_delay_ms: sum_delays(Action::NetworkDelay),
+                mbit_per_second: faults()
+                    .filter_map(|fault| fault.mbit_per_second)
+                    .reduce(f64::min),
                 is_disk_stalled: self.is_active(Action::DiskStall),
                 clock_offset_ms: faults()
                     .filter_map(|fault| fault.offset_ms)
