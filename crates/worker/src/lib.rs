@@ -19,6 +19,7 @@ mod member_set;
 pub mod message;
 mod opening;
 mod participant;
+mod round_trip;
 mod runtime;
 mod seats;
 mod worker;

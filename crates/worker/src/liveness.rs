@@ -2,12 +2,13 @@
 
 use std::time::Duration;
 
-use bulwark_protocol::{GROUP_SIZE, ids::EpochId};
+use bulwark_protocol::{GROUP_QUORUM, GROUP_SIZE, ids::EpochId};
 
 use crate::{
     MemberSet, Message,
     context::Context,
     message::{Heartbeat, MemberState, Retention},
+    round_trip::{RoundTrip, encode_timestamp},
 };
 
 /// A peer is suspected no sooner than this many of its announced intervals.
@@ -26,6 +27,7 @@ struct Peer {
     /// Since when this incarnation has been heard without a suspicion.
     heard_since: Option<Duration>,
     next_send_time: Duration,
+    round_trip: RoundTrip,
 }
 
 /// This member's view of the other members.
@@ -67,6 +69,35 @@ impl Liveness {
     pub(crate) fn get_staying_members(&self) -> MemberSet {
         self.live_members
             .filter(|member| !self.get_heartbeat(member).state.is_leaving)
+    }
+
+    /// Returns the live members that hold the group back, and should have no role. The other live
+    /// members are a quorum, or else the set is empty.
+    pub(crate) fn get_slow_members(&self) -> MemberSet {
+        let slow_members = self.sent_state.slow_members & self.live_members;
+        match (self.live_members - slow_members).is_quorum() {
+            true => slow_members,
+            false => MemberSet::default(),
+        }
+    }
+
+    /// Returns the recent round trip to `member`, with both ends' queueing. It is zero for this
+    /// member, and until three heartbeats have been echoed.
+    pub(crate) fn get_round_trip(&self, member: u8) -> Duration {
+        self.peers[usize::from(member)].round_trip.get_median()
+    }
+
+    /// Returns the round trip within which this member reaches two other live members.
+    pub(crate) fn get_quorum_round_trip(&self) -> Duration {
+        let mut round_trips = [Duration::MAX; GROUP_SIZE];
+        for member in self.live_members.iter() {
+            round_trips[usize::from(member)] = self.get_round_trip(member);
+        }
+        round_trips.sort_unstable();
+        match self.live_members.is_quorum() {
+            true => round_trips[GROUP_QUORUM - 1],
+            false => Duration::ZERO,
+        }
     }
 
     /// Returns the newest heartbeat of `member`, which may be this member.
@@ -128,6 +159,7 @@ impl Liveness {
         }
         let peer = &mut self.peers[usize::from(member)];
         peer.heard_since.get_or_insert(now);
+        (peer.round_trip).record_heartbeat(now, heartbeat.time_us, heartbeat.echo_us);
         (peer.heartbeat, peer.heard_time) = (heartbeat, now);
         true
     }
@@ -233,6 +265,9 @@ impl Liveness {
                 let heartbeat = Heartbeat {
                     sequence: self.sequence,
                     interval_ms: u16::try_from(interval.as_millis()).unwrap_or(u16::MAX),
+                    time_us: encode_timestamp(context.get_now()),
+                    echo_us: (self.peers[usize::from(member)].round_trip)
+                        .build_echo(context.get_now()),
                     retention: build_retention(),
                     ..self.get_heartbeat(own_member).clone()
                 };

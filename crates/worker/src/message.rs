@@ -76,6 +76,25 @@ pub struct MemberState {
     pub has_key: bool,
     /// Whether the sender is shutting down.
     pub is_leaving: bool,
+    /// The members that the coordinator has found slow. The others repeat it, for its successor.
+    pub slow_members: MemberSet,
+    /// The unseated members whose throughput the coordinator tests. The others repeat it.
+    pub probed_members: MemberSet,
+    /// Whether the ledger has an offer of a full pool, or has granted leases, in this term.
+    pub is_stocked: bool,
+}
+
+/// What a member has measured, from which the coordinator finds the slow members and guests.
+#[derive(Debug, Clone, Copy, Default, Serialize, Deserialize)]
+pub struct Measurements {
+    /// The round trip to each member.
+    pub round_trips_ms: [u16; GROUP_SIZE],
+    /// The seats for which the batches that the sender leads spend most of their time waiting.
+    pub straggling_seats: MemberSet,
+    /// The probed members that do not keep up with the sender's probes.
+    pub lagging_members: MemberSet,
+    /// Whether the sender has too little idle time for more work.
+    pub is_saturated: bool,
 }
 
 /// The periodic message between the members of a group.
@@ -87,6 +106,12 @@ pub struct Heartbeat {
     pub sequence: u64,
     /// The time until the next heartbeat to this recipient.
     pub interval_ms: u16,
+    /// The sender's running time, modulo 2^32.
+    pub time_us: u32,
+    /// The recipient's newest `time_us`, plus the time since its arrival.
+    pub echo_us: Option<u32>,
+    /// What the sender has measured.
+    pub measurements: Measurements,
     /// The sender's view of the group.
     pub state: MemberState,
     /// For each epoch of which the sender is a holder, the index after its last consecutive block.

@@ -404,6 +404,7 @@ impl Worker {
             needs_coordinator: !has_coordinator,
             has_key: self.keys.get_key_share().is_some(),
             is_leaving,
+            ..MemberState::default()
         };
         self.liveness.set_own_state(&self.context, state);
     }
