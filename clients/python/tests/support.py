@@ -153,6 +153,13 @@ class Bank:
             return httpx.get(f"{self.process['admin_url']}/readyz", trust_env=False).status_code
         return None
 
+    def is_serving(self) -> bool:
+        """Returns whether the agent is ready, apart from its position source."""
+        with suppress(httpx.TransportError):
+            body = httpx.get(f"{self.process['admin_url']}/readyz", trust_env=False).text
+            return body.startswith(("ready", "not ready: degraded"))
+        return False
+
     def stop_agent(self, signal_number: int = signal.SIGKILL) -> int | None:
         """Returns the exit status, if this object started the agent."""
         if self.pid is not None:
@@ -165,7 +172,7 @@ class Bank:
         with open(self.process["log_file"], "ab") as log:
             self.child = subprocess.Popen(self.process["command"], stdout=log, stderr=log)
         self.pid = self.child.pid
-        wait_until(lambda: self.get_readiness_status() == 200, f"{self.id} is ready")
+        wait_until(self.is_serving, f"{self.id} is ready")
 
     def restart_agent(self) -> None:
         self.stop_agent()

@@ -12,6 +12,7 @@ use std::{
 
 use bulwark_protocol::{
     MAX_CONTRIBUTOR_COUNT,
+    borrower_id::{BorrowerId, BorrowerIdError},
     ids::{BankId, Digest},
     job::{JobHeader, SealedInput},
     sealing::SealError,
@@ -24,7 +25,7 @@ use self::{
 };
 use crate::{
     agent::Agent, agent_metrics::CONTRIBUTED_OUTCOME, config::AgentConfig, log_limit::LogLimit,
-    positions::PositionSource, validation::validate_borrower_id,
+    positions::PositionSource,
 };
 
 const BUDGET_DIRECTORY: &str = "query-budget";
@@ -38,6 +39,8 @@ const BUDGET_CLEANUP_INTERVAL: Duration = Duration::from_secs(6 * 3600);
 pub enum Refusal {
     #[error("the request is invalid: {0}")]
     InvalidRequest(&'static str),
+    #[error("the request is invalid: {0}")]
+    InvalidBorrowerId(#[from] BorrowerIdError),
     #[error("it has not approved the policy with digest {0}")]
     PolicyNotApproved(Digest),
     #[error(transparent)]
@@ -55,7 +58,7 @@ pub enum Refusal {
 impl Refusal {
     fn get_label(&self) -> &'static str {
         match self {
-            Self::InvalidRequest(_) => "invalid_request",
+            Self::InvalidRequest(_) | Self::InvalidBorrowerId(_) => "invalid_request",
             Self::PolicyNotApproved(_) => "policy_not_approved",
             Self::InvalidCandidates(_) => "invalid_candidates",
             Self::DeadlinePassed => "deadline_passed",
@@ -68,7 +71,7 @@ impl Refusal {
 
 /// The bank's positions, and the records of who asked for them.
 pub struct Contributor {
-    positions: PositionSource,
+    positions: Arc<PositionSource>,
     budget: QueryBudget,
     audit_log: AuditLog,
     error_log: LogLimit,
@@ -77,13 +80,13 @@ pub struct Contributor {
 impl Contributor {
     pub async fn open(
         config: &AgentConfig,
-        base_directory: &Path,
+        positions: Arc<PositionSource>,
         data_directory: &Path,
     ) -> anyhow::Result<Self> {
         config.query_budget.validate()?;
         let budget_directory = data_directory.join(BUDGET_DIRECTORY);
         Ok(Self {
-            positions: PositionSource::open(&config.positions, base_directory).await?,
+            positions,
             budget: QueryBudget::open(
                 &budget_directory,
                 config.query_budget,
@@ -133,7 +136,10 @@ pub async fn contribute_position(
 ) -> Result<SealedInput, Refusal> {
     let borrower_digest = agent.derive_borrower_digest(borrower_id);
     let result = async {
-        check_request(agent, sender, header, borrower_id)?;
+        check_request(agent, sender, header)?;
+        let topology = agent.get_topology();
+        let borrower_id =
+            &BorrowerId::parse(borrower_id, topology.settings.borrower_id_format.as_ref())?;
         // Requests that waited out a pause of this agent must not use up the budget.
         if agent.get_job_shard(header.job_id).is_past(header.deadline) {
             return Err(Refusal::DeadlinePassed);
@@ -167,12 +173,7 @@ pub async fn contribute_position(
     Ok(contribution)
 }
 
-fn check_request(
-    agent: &Agent,
-    sender: BankId,
-    header: &JobHeader,
-    borrower_id: &str,
-) -> Result<(), Refusal> {
+fn check_request(agent: &Agent, sender: BankId, header: &JobHeader) -> Result<(), Refusal> {
     let contributors = &header.contributors;
     let cause = if header.submitter != sender {
         "the sender is not the job's submitter"
@@ -182,7 +183,6 @@ fn check_request(
     } else if !contributors.contains(&agent.bank) {
         "the bank is not one of the job's contributors"
     } else {
-        validate_borrower_id(borrower_id).map_err(Refusal::InvalidRequest)?;
         return match agent.get_policies().get_by_digest(&header.policy_digest) {
             Some(_) => Ok(()),
             None => Err(Refusal::PolicyNotApproved(header.policy_digest)),
@@ -194,7 +194,7 @@ fn check_request(
 async fn seal_position(
     agent: &Agent,
     header: &JobHeader,
-    borrower_id: &str,
+    borrower_id: &BorrowerId,
 ) -> Result<SealedInput, Refusal> {
     let contributor = &agent.contributor;
     let position = (contributor.positions.get_position(borrower_id).await)

@@ -5,9 +5,10 @@ mod csv_book;
 mod csv_file;
 mod postgresql;
 
-use std::path::Path;
+use std::{sync::Arc, time::Duration};
 
-use bulwark_protocol::{MAX_AMOUNT_CENTS, sealing::VALUE_COUNT};
+use bulwark_node::{NodeContext, Readiness};
+use bulwark_protocol::{MAX_AMOUNT_CENTS, borrower_id::BorrowerId, sealing::VALUE_COUNT};
 use zeroize::ZeroizeOnDrop;
 
 pub use self::{
@@ -24,15 +25,36 @@ pub const AMOUNT_COLUMNS: [&str; VALUE_COUNT] = [
     "monthly_payment_cents",
 ];
 
+const HEALTH_CHECK_INTERVAL: Duration = Duration::from_secs(1);
+
 /// The sums of a borrower's rows.
 #[derive(Clone, Default, ZeroizeOnDrop)]
 pub struct Position([u64; VALUE_COUNT]);
 
 impl Position {
-    /// Adds one row. A sum above the maximum stays one cent above it, so that it cannot wrap around
+    /// The position of a borrower whose rows cannot be used, such as one with a malformed amount.
+    /// It is sealed and charged like any other, so only the signed failure `input_out_of_range`
+    /// shows it, and that names no bank.
+    pub const UNUSABLE: Self = Self([MAX_AMOUNT_CENTS + 1; VALUE_COUNT]);
+
+    /// Returns whether the circuit accepts the amounts.
+    pub fn is_usable(&self) -> bool {
+        self.0.iter().all(|&cents| cents <= MAX_AMOUNT_CENTS)
+    }
+
+    /// Returns the position of one row. A credit balance is zero debt, so that it offsets no other
+    /// row. A negative payment without a credit balance has no such meaning, and is unusable.
+    fn from_row(amounts: [i64; VALUE_COUNT]) -> Self {
+        match amounts {
+            [balance, _, payment] if balance >= 0 && payment < 0 => Self::UNUSABLE,
+            _ => Self(amounts.map(|cents| (cents.max(0) as u64).min(MAX_AMOUNT_CENTS + 1))),
+        }
+    }
+
+    /// Adds `other`. A sum above the maximum stays one cent above it, so that it cannot wrap around
     /// the field and the circuit reports `input_out_of_range`.
-    fn add_row(&mut self, amounts: [u64; VALUE_COUNT]) {
-        for (sum, amount) in self.0.iter_mut().zip(amounts) {
+    fn add_position(&mut self, other: &Self) {
+        for (sum, amount) in self.0.iter_mut().zip(other.0) {
             *sum = sum.saturating_add(amount).min(MAX_AMOUNT_CENTS + 1);
         }
     }
@@ -43,7 +65,8 @@ impl Position {
     }
 }
 
-/// A position source cannot be read. The message has no amount and no borrower ID.
+/// A position source cannot be read, whoever the borrower is: the submitter learns of this error at
+/// no cost. The message has no amount and no borrower ID.
 #[derive(Debug, thiserror::Error)]
 pub enum PositionError {
     /// The CSV file is missing or malformed.
@@ -64,12 +87,13 @@ enum Backend {
 pub struct PositionSource(Backend);
 
 impl PositionSource {
-    /// Opens the source, resolving relative paths against `base_directory`. A CSV file is read at
-    /// once; a PostgreSQL server is not contacted before the first lookup.
+    /// Opens the source, resolving relative paths against the configuration directory. A CSV file is
+    /// read at once; a PostgreSQL server is not contacted before the first lookup.
     pub async fn open(
         config: &PositionSourceConfig,
-        base_directory: &Path,
+        context: &NodeContext,
     ) -> Result<Self, PositionError> {
+        let base_directory = &context.config_directory;
         Ok(Self(match config {
             PositionSourceConfig::None => Backend::Empty,
             PositionSourceConfig::Csv { path } => {
@@ -87,12 +111,35 @@ impl PositionSource {
         }))
     }
 
-    /// Returns the position of `borrower_id`, which is zero if the bank has no record.
-    pub async fn get_position(&self, borrower_id: &str) -> Result<Position, PositionError> {
+    /// Returns the position of `borrower_id`, which is zero if the bank has no record, and
+    /// [`Position::UNUSABLE`] after any fault that depends on the borrower.
+    pub async fn get_position(&self, borrower_id: &BorrowerId) -> Result<Position, PositionError> {
         Ok(match &self.0 {
             Backend::Empty => Position::default(),
-            Backend::Csv(file) => file.get_book().await?.get_position(borrower_id),
+            Backend::Csv(file) => file
+                .get_book()
+                .await?
+                .get_position(borrower_id.as_submitted()),
             Backend::Postgresql(source) => source.get_position(borrower_id).await?,
         })
+    }
+
+    /// Returns the error that a lookup would get now, if any.
+    async fn check_health(&self) -> Result<(), PositionError> {
+        match &self.0 {
+            Backend::Empty => {}
+            Backend::Csv(file) => drop(file.get_book().await?),
+            Backend::Postgresql(source) => source.check_health().await?,
+        }
+        Ok(())
+    }
+
+    /// Keeps `/readyz` failing, with the cause, for as long as lookups fail.
+    pub async fn report_health_forever(self: Arc<Self>, readiness: Readiness) {
+        loop {
+            let result = self.check_health().await;
+            readiness.set_fault("positions", result.err().map(|error| error.to_string()));
+            tokio::time::sleep(HEALTH_CHECK_INTERVAL).await;
+        }
     }
 }

@@ -18,6 +18,7 @@ use crate::{
     config::AgentConfig,
     contributor::{Contributor, clean_budget_forever, contribute_position, sync_audit_log_forever},
     http::{Server, build_router},
+    positions::PositionSource,
     shard::Shard,
 };
 
@@ -33,8 +34,9 @@ pub async fn run(mut context: NodeContext) -> anyhow::Result<()> {
     let config: AgentConfig = table.try_into().context("invalid [agent] table")?;
     let base_directory = &context.config_directory;
     let webhook = Arc::new(Webhook::new(&config, base_directory)?);
+    let positions = Arc::new(PositionSource::open(&config.positions, &context).await?);
     let contributor =
-        Contributor::open(&config, base_directory, &context.config.data_directory).await?;
+        Contributor::open(&config, positions.clone(), &context.config.data_directory).await?;
     let agent = Arc::new(Agent::new(bank, &context, contributor));
     let router = build_router(agent.clone(), &config.api_token)?;
     let server = Server::bind(&config, base_directory)?;
@@ -44,6 +46,7 @@ pub async fn run(mut context: NodeContext) -> anyhow::Result<()> {
     background_tasks.spawn(serve_contributions(agent.clone(), context.inbox));
     background_tasks.spawn(clean_budget_forever(agent.clone()));
     background_tasks.spawn(sync_audit_log_forever(agent.clone()));
+    background_tasks.spawn(positions.report_health_forever(context.readiness.clone()));
     for &shard_id in agent.shards.keys() {
         let (poller, readiness) = (agent.clone(), context.readiness.clone());
         background_tasks.spawn(async move {

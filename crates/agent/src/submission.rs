@@ -231,8 +231,12 @@ impl Submission {
     async fn build_job(&self, header: JobHeader, block_count: u64) -> Result<Job, SubmitError> {
         let timeout = Duration::from_millis(self.check.timeout_ms.into());
         let deadline = self.arrived_at + (timeout * 2 / 3).min(MAX_COLLECTION_TIME);
-        let contributions =
-            collect_contributions(&self.agent, &header, &self.check.borrower_id, deadline);
+        let contributions = collect_contributions(
+            &self.agent,
+            &header,
+            self.check.borrower_id.as_submitted(),
+            deadline,
+        );
         let application = async {
             (self
                 .agent

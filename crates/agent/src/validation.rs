@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use bulwark_protocol::{
     MAX_AMOUNT_CENTS, MAX_CONTRIBUTOR_COUNT, TIMEOUT_RANGE_MS,
+    borrower_id::BorrowerId,
     document::{CheckRequest, DEFAULT_TIMEOUT_MS},
     ids::BankId,
     policy::{DEFAULT_POLICY_NAME, Policy, PolicySet},
@@ -13,7 +14,6 @@ use bulwark_protocol::{
 };
 use zeroize::Zeroizing;
 
-const MAX_BORROWER_ID_LENGTH: usize = 128;
 const APPLICATION_FIELDS: [&str; VALUE_COUNT] = [
     "application.monthly_income_cents",
     "application.requested_amount_cents",
@@ -37,20 +37,15 @@ impl FieldError {
     }
 }
 
-/// Refuses an ID that looks like another but would match no book's row.
-pub fn validate_borrower_id(borrower_id: &str) -> Result<(), &'static str> {
-    if !(1..=MAX_BORROWER_ID_LENGTH).contains(&borrower_id.chars().count()) {
-        Err("the ID must have 1 to 128 characters")
-    } else if borrower_id.trim() != borrower_id || borrower_id.contains(char::is_control) {
-        Err("the ID must have no control character and no leading or trailing whitespace")
-    } else {
-        Ok(())
-    }
+/// Parses the `borrower_id` of a request, in the format that `topology` declares.
+pub fn parse_borrower_id(text: &str, topology: &Topology) -> Result<BorrowerId, FieldError> {
+    BorrowerId::parse(text, topology.settings.borrower_id_format.as_ref())
+        .map_err(|error| FieldError::new("borrower_id", error.to_string()))
 }
 
 /// A request whose every field is valid.
 pub struct Check {
-    pub borrower_id: Zeroizing<String>,
+    pub borrower_id: BorrowerId,
     /// In ascending order.
     pub contributors: Vec<BankId>,
     pub timeout_ms: u32,
@@ -64,8 +59,7 @@ impl Check {
         topology: &Topology,
         policies: &PolicySet,
     ) -> Result<Self, FieldError> {
-        validate_borrower_id(&request.borrower_id)
-            .map_err(|cause| FieldError::new("borrower_id", cause))?;
+        let borrower_id = parse_borrower_id(&Zeroizing::new(request.borrower_id), topology)?;
         let timeout_ms = request.timeout_ms.unwrap_or(DEFAULT_TIMEOUT_MS);
         if !TIMEOUT_RANGE_MS.contains(&timeout_ms) {
             let (minimum, maximum) = TIMEOUT_RANGE_MS.into_inner();
@@ -90,7 +84,7 @@ impl Check {
             FieldError::new("policy", "this bank has approved no policy of that name")
         })?;
         Ok(Self {
-            borrower_id: request.borrower_id.into(),
+            borrower_id,
             contributors: sort_contributors(request.contributors, topology)
                 .map_err(|cause| FieldError::new("contributors", cause))?,
             timeout_ms,
@@ -103,7 +97,7 @@ impl Check {
     /// version are not part of it.
     pub fn encode_canonically(&self) -> Zeroizing<Vec<u8>> {
         let fields = (
-            &*self.borrower_id,
+            self.borrower_id.as_submitted(),
             &self.contributors,
             &self.policy.name,
             &*self.application,

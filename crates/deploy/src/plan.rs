@@ -69,8 +69,24 @@ impl Plan {
         }
     }
 
-    /// Checks that `requests` are those of this plan's processes.
+    /// Checks that the plan declares the form in which PostgreSQL queries get a borrower ID.
+    fn check_id_format(&self) -> Result<(), DeployError> {
+        let has_postgresql_source = |process: &&ProcessPlan| {
+            let positions = (process.agent.as_ref()).and_then(|agent| agent.get("positions"));
+            positions.and_then(|table| table.get("source")?.as_str()) == Some("postgresql")
+        };
+        match self.processes.iter().find(has_postgresql_source) {
+            Some(process) if self.settings.borrower_id_format.is_none() => Err(process.build_error(
+                "a PostgreSQL source needs [settings.borrower_id_format], since its query finds no \
+                 debt for another spelling of an ID (see docs/borrower-ids.md)",
+            )),
+            _ => Ok(()),
+        }
+    }
+
+    /// Checks that a new cluster can be created from this plan and its processes' `requests`.
     pub(crate) fn check_requests(&self, requests: &[JoinRequest]) -> Result<(), DeployError> {
+        self.check_id_format()?;
         let mut requests =
             BTreeMap::from_iter(requests.iter().map(|request| (request.name, request)));
         for process in &self.processes {

@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 pub use self::validation::{TopologyError, split_address};
 use crate::{
     GROUP_SIZE, REPLICA_COUNT,
+    borrower_id::BorrowerIdFormat,
     ids::{BankId, Digest, GroupId, JobId, NodeId, PublicKey, ReplicaId, ShardId, WorkerId},
     keys::RootSecret,
 };
@@ -46,6 +47,9 @@ pub struct ClusterSettings {
     pub fee_cents: u64,
     /// How long terminal jobs are kept. `None` keeps them indefinitely.
     pub retention_seconds: Option<u64>,
+    /// The form of borrower IDs. Requests must have it, and database queries get IDs in it.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub borrower_id_format: Option<BorrowerIdFormat>,
 }
 
 impl Default for ClusterSettings {
@@ -54,6 +58,7 @@ impl Default for ClusterSettings {
             clock_skew_bound_ms: 100,
             fee_cents: 25,
             retention_seconds: None,
+            borrower_id_format: None,
         }
     }
 }

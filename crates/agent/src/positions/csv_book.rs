@@ -14,7 +14,6 @@ use super::{
     AMOUNT_COLUMNS, Position,
     amount::{AmountError, Grouping, parse_grouped_digits},
 };
-use crate::validation::validate_borrower_id;
 
 const BORROWER_COLUMN: &str = "borrower_id";
 const DELIMITERS: [u8; 4] = [b',', b';', b'\t', b'|'];
@@ -76,7 +75,7 @@ impl Book {
             if record.iter().any(|field| !field.trim().is_empty()) {
                 let (borrower_id, amounts) = parser.parse_row(&record)?;
                 let position = positions.entry(borrower_id.into()).or_default();
-                position.add_row(amounts);
+                position.add_position(&Position::from_row(amounts.map(|cents| cents as i64)));
             }
         }
         parser.check_separators()?;
@@ -202,7 +201,8 @@ fn check_borrower_cell(borrower_id: &str) -> Result<(), &'static str> {
     {
         Err("the ID is a number in scientific notation; format the column as text")
     } else {
-        validate_borrower_id(borrower_id)
+        (bulwark_protocol::borrower_id::canonicalize_id(borrower_id).map(drop))
+            .map_err(|_| "the ID is invalid")
     }
 }
 

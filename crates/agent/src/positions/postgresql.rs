@@ -2,6 +2,7 @@
 
 use std::{path::Path, time::Duration};
 
+use bulwark_protocol::borrower_id::BorrowerId;
 use deadpool_postgres::{Manager, Object, Pool};
 use tokio::time::{Instant, timeout_at};
 use tokio_postgres::{
@@ -56,7 +57,19 @@ impl PostgresqlSource {
         Ok(Self { pool, statement })
     }
 
-    pub async fn get_position(&self, borrower_id: &str) -> Result<Position, PostgresqlError> {
+    pub async fn get_position(
+        &self,
+        borrower_id: &BorrowerId,
+    ) -> Result<Position, PostgresqlError> {
+        self.query_position(borrower_id.as_formatted()).await
+    }
+
+    /// Runs the query for an ID that no borrower has.
+    pub async fn check_health(&self) -> Result<(), PostgresqlError> {
+        self.query_position("0").await.map(drop)
+    }
+
+    async fn query_position(&self, borrower_id: &str) -> Result<Position, PostgresqlError> {
         let deadline = Instant::now() + LOOKUP_TIMEOUT;
         let client = (timeout_at(deadline, self.pool.get()).await)
             .map_err(|error| describe_error("no connection", error))?
@@ -117,7 +130,9 @@ fn sum_rows(rows: &[Row]) -> Result<Position, PostgresqlError> {
             }
             .map_err(|cause| PostgresqlError(format!("column {column}: {cause}")))
         });
-        position.add_row([balance?, variable_rate_balance?, payment?]);
+        position.add_position(&Position::from_row(
+            [balance?, variable_rate_balance?, payment?].map(|cents| cents as i64),
+        ));
     }
     Ok(position)
 }

@@ -1,0 +1,162 @@
+//! Maps every spelling of an ID to one text.
+//!
+//! Query budgets and audit logs store hashes of the result, so a change here is a change of a stored
+//! format. A plain lowercase ID such as `b-123` is its own canonical form.
+
+use std::borrow::Cow;
+
+use icu_casemap::CaseMapper;
+use icu_normalizer::ComposingNormalizer;
+use icu_properties::{
+    CodePointMapData, CodePointSetData,
+    props::{Dash, DefaultIgnorableCodePoint, GeneralCategory, QuotationMark},
+};
+
+use super::{BorrowerIdError, MAX_BORROWER_ID_LENGTH};
+
+/// From this many digits on, punctuation in a number only groups digits, as in `123-45-6789`.
+/// In a shorter one it can separate fields, as in `1-23` and `12-3`.
+const MIN_PUNCTUATED_DIGIT_COUNT: usize = 8;
+const UUID_GROUP_LENGTHS: [usize; 5] = [8, 4, 4, 4, 12];
+
+/// Returns the canonical form of `text`, which is an ID from a request or from a book.
+pub fn canonicalize_id(text: &str) -> Result<Cow<'_, str>, BorrowerIdError> {
+    if text.len() > MAX_BORROWER_ID_LENGTH && text.chars().count() > MAX_BORROWER_ID_LENGTH {
+        return Err(BorrowerIdError::Length);
+    }
+    // A book has millions of IDs, and almost all take one of the first two branches.
+    let has_only = |is_allowed: fn(u8) -> bool| (text.bytes()).fold(true, |a, b| a & is_allowed(b));
+    let folded = if has_only(|byte| matches!(byte, b'a'..=b'z' | b'0'..=b'9' | b'-')) {
+        Cow::Borrowed(text)
+    } else if has_only(|byte| byte.is_ascii_alphanumeric() | (byte == b'-')) {
+        Cow::Owned(text.to_ascii_lowercase())
+    } else {
+        Cow::Owned(fold_text(text)?)
+    };
+    if folded.is_empty() {
+        return Err(BorrowerIdError::Length);
+    }
+    Ok(match folded {
+        Cow::Borrowed(text) => canonicalize_number(text).unwrap_or(folded),
+        Cow::Owned(text) => {
+            let number = canonicalize_number(&text).map(Cow::into_owned);
+            Cow::Owned(number.unwrap_or(text))
+        }
+    })
+}
+
+pub(super) fn is_invisible(character: char) -> bool {
+    CodePointSetData::new::<DefaultIgnorableCodePoint>().contains(character)
+}
+
+/// Removes invisible characters and enclosing quotes, and applies NFKC. Keeps the letter case.
+pub(super) fn clean_text(text: &str) -> Cow<'_, str> {
+    if text.is_ascii() {
+        return Cow::Borrowed(trim_quotes(text));
+    }
+    let visible = text.chars().filter(|&character| !is_invisible(character));
+    let normalized = ComposingNormalizer::new_nfkc().normalize_iter(visible);
+    let text: String = normalized.map(map_to_ascii).collect();
+    Cow::Owned(trim_quotes(&text).to_owned())
+}
+
+/// Removes what keeps a spreadsheet from reading an ID as a number, as in `="007"` and `'007`.
+fn trim_quotes(text: &str) -> &str {
+    let is_enclosing = |c: char| c.is_whitespace() || matches!(c, '"' | '\'' | '{' | '}');
+    let text = text.trim_start_matches(|c| c == '=' || is_enclosing(c));
+    text.trim_end_matches(is_enclosing)
+}
+
+/// Maps the dashes, quotation marks and decimal digits of all scripts to ASCII.
+fn map_to_ascii(character: char) -> char {
+    let categories = CodePointMapData::<GeneralCategory>::new();
+    let is_digit = |&code: &u32| categories.get32(code) == GeneralCategory::DecimalNumber;
+    if character.is_ascii() {
+        character
+    } else if CodePointSetData::new::<Dash>().contains(character) {
+        '-'
+    } else if CodePointSetData::new::<QuotationMark>().contains(character) {
+        '\''
+    } else if is_digit(&character.into()) {
+        // Unicode encodes decimal digits in contiguous runs from 0 to 9.
+        let value = (0..character.into()).rev().take_while(is_digit).count() % 10;
+        char::from(b'0' + value as u8)
+    } else {
+        character
+    }
+}
+
+fn fold_text(text: &str) -> Result<String, BorrowerIdError> {
+    let text = clean_text(text);
+    if text.contains(char::REPLACEMENT_CHARACTER) {
+        return Err(BorrowerIdError::Encoding);
+    }
+    if text.contains(char::is_control) {
+        return Err(BorrowerIdError::ControlCharacter);
+    }
+    let mut folded = text.replace(char::is_whitespace, "").replace('"', "'");
+    if folded.is_ascii() {
+        folded.make_ascii_lowercase();
+    } else {
+        let lowercase = CaseMapper::new().fold_string(&folded);
+        folded = (ComposingNormalizer::new_nfkc().normalize(&lowercase)).into_owned();
+    }
+    match folded.split_once("e+") {
+        Some((mantissa, exponent))
+            if is_digits(exponent) && is_digits(&mantissa.replacen(['.', ','], "", 1)) =>
+        {
+            Err(BorrowerIdError::ScientificNotation)
+        }
+        _ => Ok(folded),
+    }
+}
+
+pub(super) fn is_digits(text: &str) -> bool {
+    !text.is_empty() && text.bytes().all(|byte| byte.is_ascii_digit())
+}
+
+fn trim_leading_zeros(digits: &str) -> &str {
+    let zero_count = digits.len() - digits.trim_start_matches('0').len();
+    &digits[zero_count.min(digits.len() - 1)..]
+}
+
+/// Returns the canonical form of a decimal number or of a UUID without hyphens, otherwise `None`.
+fn canonicalize_number(text: &str) -> Option<Cow<'_, str>> {
+    if is_digits(text) {
+        return Some(trim_leading_zeros(text).into());
+    }
+    if text.len() == 32 && text.bytes().all(|byte| byte.is_ascii_hexdigit()) {
+        let mut rest = text;
+        let groups = UUID_GROUP_LENGTHS.map(|length| {
+            let group;
+            (group, rest) = rest.split_at(length);
+            group
+        });
+        return Some(groups.join("-").into());
+    }
+    if !(text.bytes()).all(|byte| byte.is_ascii_digit() || byte.is_ascii_punctuation()) {
+        return None;
+    }
+    let integer = match text.rsplit_once(['.', ',']) {
+        _ if is_grouped_by_thousands(text) => text,
+        Some((integer, fraction)) if is_digits(fraction) && trim_leading_zeros(fraction) == "0" => {
+            let is_integer = is_digits(integer) || is_grouped_by_thousands(integer);
+            if is_integer { integer } else { text }
+        }
+        _ => text,
+    };
+    let digits = integer.replace(|c: char| c.is_ascii_punctuation(), "");
+    let is_number = is_digits(integer)
+        || is_grouped_by_thousands(integer)
+        || digits.len() >= MIN_PUNCTUATED_DIGIT_COUNT;
+    is_number.then(|| trim_leading_zeros(&digits).to_owned().into())
+}
+
+fn is_grouped_by_thousands(text: &str) -> bool {
+    [',', '.', '\''].into_iter().any(|separator| {
+        text.split_once(separator).is_some_and(|(first, rest)| {
+            let is_group = |group: &str| group.len() == 3 && is_digits(group);
+            first.len() <= 3 && is_digits(first) && rest.split(separator).all(is_group)
+        })
+    })
+}

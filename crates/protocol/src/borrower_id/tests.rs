@@ -1,0 +1,185 @@
+use serde_json::{Value, json};
+
+use super::{BorrowerIdError::*, *};
+
+const UUID: &str = "6f1c2a9e-3b4d-4e5f-8a7b-0c1d2e3f4a5b";
+
+/// Stored budgets and audit digests depend on the expected values.
+#[test]
+fn spellings_of_one_id_have_one_canonical_form() {
+    let cases: [(&str, &[&str]); 9] = [
+        (
+            "b-2",
+            &[
+                "B-2",
+                "b-2\u{200b}",
+                "\u{200e}b\u{2011}2",
+                "\u{ff42}\u{2013}\u{ff12}",
+                " \"b-2\" ",
+                "b - 2",
+                "“B-2”",
+            ],
+        ),
+        (
+            "1002",
+            &[
+                "001002",
+                "=\"001002\"",
+                "'001002",
+                "1002.0",
+                "1002,00",
+                "1002.000",
+                "1,002",
+                "1.002,00",
+                "1 002",
+                "١٠٠٢",
+            ],
+        ),
+        (
+            "1002003",
+            &[
+                "1,002,003",
+                "1.002.003",
+                "1'002'003",
+                "1’002’003",
+                "1\u{202f}002\u{202f}003",
+            ],
+        ),
+        ("12000", &["12.000", "12,000.00"]),
+        (
+            "12345678",
+            &["012345678", "012-34-5678", "012.345.67-8", "+12345678"],
+        ),
+        ("0", &["000", "0.0"]),
+        ("mühle-2", &["mu\u{308}hle-2", "MÜHLE-2"]),
+        ("strasse", &["Straße", "STRAẞE"]),
+        (
+            UUID,
+            &[
+                "{6F1C2A9E-3B4D-4E5F-8A7B-0C1D2E3F4A5B}",
+                "6F1C2A9E3B4D4E5F8A7B0C1D2E3F4A5B",
+            ],
+        ),
+    ];
+    for (expected, spellings) in cases {
+        for spelling in spellings.iter().chain([&expected]) {
+            assert_eq!(canonicalize_id(spelling).unwrap(), expected, "{spelling}");
+        }
+    }
+}
+
+#[test]
+fn distinct_plain_ids_are_their_own_canonical_forms() {
+    for id in [
+        "1-23",
+        "12-3",
+        "b-02",
+        "b-1-11",
+        "b-11-1",
+        "10.5",
+        "12e3",
+        "a.b@c.example",
+        "-",
+    ] {
+        assert_eq!(canonicalize_id(id).unwrap(), id);
+    }
+}
+
+#[test]
+fn request_ids_that_a_database_would_not_find_are_refused() {
+    for (id, expected) in [
+        ("", Length),
+        ("\"\"", Length),
+        (&"é".repeat(129), Length),
+        (" b-2", ControlCharacter),
+        ("b\n2", ControlCharacter),
+        ("b-2\u{200b}", InvisibleCharacter),
+        ("\u{202a}b-2\u{202c}", InvisibleCharacter),
+        ("m\u{fffd}hle", Encoding),
+        ("1.23457E+11", ScientificNotation),
+        ("1E+11", ScientificNotation),
+    ] {
+        assert_eq!(BorrowerId::parse(id, None).unwrap_err(), expected, "{id}");
+    }
+}
+
+#[test]
+fn id_without_a_format_is_queried_as_submitted() {
+    let id = BorrowerId::parse("B-2", None).unwrap();
+    assert_eq!(
+        (id.as_submitted(), id.as_canonical(), id.as_formatted()),
+        ("B-2", "b-2", "B-2")
+    );
+    assert_eq!(format!("{id:?}"), "BorrowerId(..)");
+}
+
+fn assert_formatted(format: Value, cases: &[(&str, Result<&str, BorrowerIdError>)]) {
+    let format: BorrowerIdFormat = serde_json::from_value(format).unwrap();
+    for (text, expected) in cases {
+        let id = BorrowerId::parse(text, Some(&format));
+        let formatted = id.as_ref().map(BorrowerId::as_formatted);
+        assert_eq!(formatted.map_err(|error| *error), *expected, "{text}");
+    }
+}
+
+#[test]
+fn format_converts_case_and_width_or_names_the_violated_rule() {
+    assert_formatted(
+        json!({"pattern": "[0-9]+", "width": 9}),
+        &[
+            ("12345678", Ok("012345678")),
+            ("012-34-5678", Ok("012345678")),
+            ("0000000001002.0", Ok("000001002")),
+            ("1234567890", Err(Width(9))),
+            ("12-345", Err(Pattern)),
+        ],
+    );
+    assert_formatted(
+        json!({"pattern": "[A-Za-z]-[0-9]+", "case": "upper"}),
+        &[
+            ("b\u{2013}2", Ok("B-2")),
+            ("b2", Err(Pattern)),
+            ("b-2x", Err(Pattern)),
+        ],
+    );
+    assert_formatted(
+        json!({"pattern": "b-[0-9]|[C-Dc-d]-[0-9]|[0-9]+"}),
+        &[
+            ("B-2", Ok("b-2")),
+            ("c-2", Err(AmbiguousFormat)),
+            ("12", Ok("12")),
+            ("012", Err(AmbiguousFormat)),
+        ],
+    );
+    assert_formatted(
+        json!({"pattern": "[0-9]{4}"}),
+        &[("0012", Ok("0012")), ("12", Err(Pattern))],
+    );
+}
+
+#[test]
+fn check_digits_detect_a_mistyped_character() {
+    for (scheme, valid, mistyped) in [
+        ("luhn", "79927398713", "79927398813"),
+        ("mod_11_2", "11010519491231002X", "11010519491231003X"),
+        ("mod_97_10", "5493001KJTIIGC8Y1R12", "5493001KJTIIGC8Y1S12"),
+    ] {
+        assert_formatted(
+            json!({"pattern": "[0-9A-Z]+", "check_digit": scheme}),
+            &[
+                (valid, Ok(valid)),
+                (mistyped, Err(BorrowerIdError::CheckDigit)),
+            ],
+        );
+    }
+}
+
+#[test]
+fn invalid_pattern_is_refused() {
+    for pattern in ["[0-9", "a)|(b"] {
+        assert!(
+            IdPattern::try_from(pattern.to_owned()).is_err(),
+            "{pattern}"
+        );
+    }
+}
