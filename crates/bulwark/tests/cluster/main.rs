@@ -6,6 +6,7 @@ mod leaks;
 mod membership;
 mod provisioning;
 mod recovery;
+mod released;
 mod shell;
 mod support;
 mod up;

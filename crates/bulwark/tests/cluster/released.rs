@@ -1,0 +1,271 @@
+//! The cluster directory that commit a3fc69a wrote, under this build. See `tests/released/README.md`.
+
+use std::{
+    collections::BTreeMap,
+    fs,
+    net::TcpListener,
+    path::Path,
+    process::Command,
+    sync::{Arc, Mutex},
+};
+
+use axum::{Router, extract, routing::post};
+use bulwark_deploy::{ClusterManifest, Signal};
+use bulwark_protocol::{
+    document::{DocumentState, JobDocument},
+    ids::{BankId, JobId},
+    receipt::Jwks,
+    topology::split_address,
+};
+use serde::Deserialize;
+use serde_json::{Value, json};
+
+use crate::support::{
+    Workspace, build_client,
+    desk::{Desk, assert_approved, build_request},
+    run_successfully,
+    up::Up,
+    wait_until,
+};
+
+const FIXTURE_DIRECTORY: &str =
+    concat!(env!("CARGO_MANIFEST_DIR"), "/../../tests/released/a3fc69a");
+
+/// What the released binary answered.
+#[derive(Deserialize)]
+struct Answers {
+    jobs: Vec<ReleasedJob>,
+    jwks: Jwks,
+    accounts: BTreeMap<BankId, Value>,
+    budgets: Vec<ReleasedBudget>,
+}
+
+#[derive(Deserialize)]
+struct ReleasedJob {
+    bank: BankId,
+    idempotency_key: String,
+    request: Value,
+    document: Value,
+    /// `None` for a job that was live when the cluster stopped.
+    callback_body: Option<String>,
+    is_delivered: bool,
+}
+
+/// The budget of `bank-00` for one borrower, who has debt at `bank-01`.
+#[derive(Deserialize)]
+struct ReleasedBudget {
+    borrower_id: String,
+    borrower_digest: String,
+    used_query_count: usize,
+    remaining_query_count: usize,
+}
+
+impl ReleasedJob {
+    fn get_id(&self) -> JobId {
+        serde_json::from_value(self.document["job_id"].clone()).unwrap()
+    }
+}
+
+/// The bank and the body of each callback.
+type Callbacks = Arc<Mutex<Vec<(BankId, String)>>>;
+
+/// Unpacks the fixture. Its files get the current time, so that no book is too old.
+async fn extract_fixture() -> (Workspace, Answers) {
+    let workspace = Workspace::acquire().await;
+    let fixture = Path::new(FIXTURE_DIRECTORY);
+    let mut command = Command::new("tar");
+    command.args(["--touch", "--no-same-owner", "-xzf"]);
+    (command.arg(fixture.join("cluster.tar.gz"))).current_dir(&*workspace);
+    assert!(command.status().unwrap().success());
+    let answers = fs::read(fixture.join("answers.json")).unwrap();
+    (workspace, serde_json::from_slice(&answers).unwrap())
+}
+
+/// Starts the cluster on free ports, with a webhook of this test.
+async fn start_fixture(workspace: &Workspace) -> (Up, Callbacks) {
+    let callbacks = Callbacks::default();
+    let received = callbacks.clone();
+    let record_callback = async move |extract::Path(bank): extract::Path<BankId>, body: String| {
+        received.lock().unwrap().push((bank, body));
+    };
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let address = listener.local_addr().unwrap();
+    let router = Router::new().route("/{bank}", post(record_callback));
+    tokio::spawn(axum::serve(listener, router).into_future());
+
+    // A cluster moves to other ports if the port before its first one is taken.
+    let manifest = ClusterManifest::load(&workspace.join("cluster/cluster.json")).unwrap();
+    let (host, first_port) = split_address(&manifest.processes[0].address).unwrap();
+    let _port_guard = TcpListener::bind((host, first_port - 1));
+    let arguments = format!("--callback-url http://{address}/{{bank}}");
+    (Up::start(workspace, &arguments).await, callbacks)
+}
+
+fn connect_bank(up: &Up, bank: BankId) -> Desk {
+    Desk::new(up.manifest.get_bank(bank).unwrap())
+}
+
+/// Checks that `actual` has every member of `released`. It can have more.
+fn assert_extends(actual: &Value, released: &Value) {
+    match released.as_object() {
+        Some(members) => (members.iter()).for_each(|(name, value)| match actual.get(name) {
+            Some(member) => assert_extends(member, value),
+            None => panic!("{actual} has no member {name:?}"),
+        }),
+        None => assert_eq!(actual, released),
+    }
+}
+
+async fn check_job(up: &Up, job: &ReleasedJob, jwks: &Jwks) {
+    let desk = connect_bank(up, job.bank);
+    let document = desk.wait_until_terminal(job.get_id()).await;
+    match job.callback_body {
+        Some(_) => {
+            let path = format!("/v1/checks/{}", job.get_id());
+            assert_extends(&desk.fetch_json(&path).await, &job.document);
+        }
+        None => assert_eq!(document.state, DocumentState::Expired),
+    }
+    if document.state != DocumentState::Expired {
+        document.verify(jwks).unwrap();
+    }
+    let retried = desk.submit_check(&job.idempotency_key, &job.request).await;
+    assert_eq!(retried, document);
+    let mut other_request = job.request.clone();
+    other_request["application"]["monthly_payment_cents"] = json!(1);
+    let conflict = desk.build_submission(&job.idempotency_key, &other_request);
+    assert_eq!(conflict.send().await.unwrap().status(), 422);
+}
+
+async fn check_callbacks(jobs: &[ReleasedJob], callbacks: &Callbacks) {
+    let list_callbacks = |job: &ReleasedJob| {
+        let mut received = callbacks.lock().unwrap().clone();
+        received.retain(|(_, body)| body.contains(&job.get_id().to_string()));
+        received
+    };
+    wait_until("every undelivered callback has arrived", async || {
+        (jobs.iter()).all(|job| job.is_delivered || !list_callbacks(job).is_empty())
+    })
+    .await;
+    for job in jobs {
+        for (bank, body) in list_callbacks(job) {
+            assert!(!job.is_delivered, "{} repeats", job.idempotency_key);
+            assert_eq!(bank, job.bank);
+            match &job.callback_body {
+                Some(released_body) => assert_eq!(body, *released_body),
+                None => {
+                    let document: JobDocument = serde_json::from_str(&body).unwrap();
+                    assert_eq!(document.state, DocumentState::Expired);
+                }
+            }
+        }
+    }
+}
+
+async fn check_history(up: &Up, answers: &Answers) {
+    for (&bank, released) in &answers.accounts {
+        let desk = connect_bank(up, bank);
+        let account: Value = desk.fetch_json("/v1/account").await;
+        for unit in ["count", "cents"] {
+            let list_totals = |account: &Value| {
+                ["held", "charged", "refunded"]
+                    .map(|state| account[format!("{state}_{unit}")].as_u64().unwrap())
+            };
+            let [held, charged, refunded] = list_totals(released);
+            assert_eq!(list_totals(&account), [0, charged, refunded + held]);
+        }
+        let page: Value = desk.fetch_json("/v1/checks?limit=500").await;
+        let jobs = answers.jobs.iter().filter(|job| job.bank == bank);
+        assert_eq!(page["jobs"].as_array().unwrap().len(), jobs.count());
+    }
+}
+
+#[tokio::test]
+async fn released_jobs_are_read_retried_and_delivered() {
+    let (workspace, answers) = extract_fixture().await;
+    let (mut up, callbacks) = start_fixture(&workspace).await;
+    check_callbacks(&answers.jobs, &callbacks).await;
+    check_history(&up, &answers).await;
+    assert_eq!(up.desk.fetch_jwks().await, answers.jwks);
+    for job in &answers.jobs {
+        check_job(&up, job, &answers.jwks).await;
+    }
+    let new_document = up.desk.run_check("new", &build_request("b-new")).await;
+    assert_approved(&new_document, &answers.jwks);
+
+    // An empty replica gets the released entries from a peer, and the others read both versions.
+    assert!(up.end_with(Signal::TERM).await.success());
+    fs::remove_dir_all(workspace.join("cluster/ledger-0-0/data")).unwrap();
+    (up, _) = start_fixture(&workspace).await;
+    for job in &answers.jobs {
+        check_job(&up, job, &answers.jwks).await;
+    }
+    let document = up.desk.wait_until_terminal(new_document.job_id).await;
+    assert_eq!(document, new_document);
+}
+
+/// Counts the contributions in the audit log of `bank-01` whose digest is in `digests`.
+fn count_contributions(workspace: &Workspace, digests: &str) -> usize {
+    let files = fs::read_dir(workspace.join("cluster/bank-01/data/audit")).unwrap();
+    let text =
+        String::from_iter(files.map(|file| fs::read_to_string(file.unwrap().path()).unwrap()));
+    (text.lines())
+        .map(|line| serde_json::from_str::<Value>(line).unwrap())
+        .filter(|record| record["outcome"] == "contributed")
+        .filter(|record| digests.contains(record["borrower_digest"].as_str().unwrap()))
+        .count()
+}
+
+#[tokio::test]
+async fn released_budgets_and_audit_digests_match() {
+    let (workspace, answers) = extract_fixture().await;
+    let (up, _) = start_fixture(&workspace).await;
+    let contributor = up.manifest.get_bank(BankId(1)).unwrap();
+    for budget in &answers.budgets {
+        let borrower_id = &budget.borrower_id;
+        let request = build_request(borrower_id);
+        for index in 0..budget.remaining_query_count {
+            let key = format!("new {borrower_id} {index}");
+            let document = up.desk.run_check(&key, &request).await;
+            document.verify(&answers.jwks).unwrap();
+            assert!(!document.verdict.unwrap().exposure_ok, "{borrower_id}");
+        }
+        let excess = (up.desk).build_submission(&format!("excess {borrower_id}"), &request);
+        let refusal = excess.send().await.unwrap();
+        assert_eq!(refusal.status(), 424, "{borrower_id}");
+        assert!(refusal.text().await.unwrap().contains("budget"));
+
+        let query = (build_client().post(format!("{}/v1/borrower-digest", contributor.url)))
+            .bearer_auth(contributor.api_token.expose())
+            .json(&json!({ "borrower_id": borrower_id }));
+        let digests = query.send().await.unwrap().text().await.unwrap();
+        assert!(digests.contains(&budget.borrower_digest), "{borrower_id}");
+        assert_eq!(
+            count_contributions(&workspace, &digests),
+            budget.used_query_count + budget.remaining_query_count,
+            "{borrower_id}"
+        );
+    }
+}
+
+#[tokio::test]
+async fn released_documents_verify_offline() {
+    let (workspace, answers) = extract_fixture().await;
+    let jwks = serde_json::to_vec(&answers.jwks).unwrap();
+    fs::write(workspace.join("jwks.json"), jwks).unwrap();
+    for job in (answers.jobs.iter()).filter(|job| job.document.get("receipt").is_some()) {
+        fs::write(workspace.join("job.json"), job.document.to_string()).unwrap();
+        run_successfully(&workspace, "verify --jwks jwks.json job.json").await;
+    }
+}
+
+#[tokio::test]
+async fn released_authority_accepts_a_released_join_request() {
+    let (workspace, _) = extract_fixture().await;
+    for arguments in [
+        "authority replace --directory cluster/authority replacement/requests/worker-1-0.json",
+        "install --bundle cluster/authority/public replacement/worker-1-0 cluster/bank-00",
+    ] {
+        run_successfully(&workspace, arguments).await;
+    }
+}
