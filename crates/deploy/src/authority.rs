@@ -5,6 +5,7 @@ use std::{collections::BTreeMap, path::Path};
 use bulwark_protocol::{
     config::CA_CERTIFICATE_FILE,
     ids::{GroupId, NodeId},
+    policy::PolicyFile,
     topology::{ClusterSettings, Endpoint, TOPOLOGY_FORMAT_VERSION, Topology},
 };
 use bulwark_transport::certificates::{self, compute_key_digest};
@@ -67,6 +68,9 @@ impl Authority {
             &authority.issuer.certificate_pem,
             Access::Public,
         )?;
+        authority
+            .bundle
+            .publish_initial_policy(&PolicyFile::default())?;
         authority.bundle.publish(&topology, certificates)?;
         Ok(authority)
     }

@@ -6,6 +6,7 @@ use bulwark_protocol::{
     config::{CA_CERTIFICATE_FILE, CERTIFICATE_FILE, NodeConfig, ROOT_SECRET_FILE, TLS_KEY_FILE},
     ids::{Digest, NodeId},
     keys::compute_sha256,
+    policy::PolicyFile,
     topology::Topology,
 };
 use rayon::prelude::*;
@@ -20,8 +21,14 @@ use crate::{
 };
 
 const CERTIFICATE_DIRECTORY: &str = "certificates";
+const INITIAL_POLICY_FILE: &str = "initial-policy.json";
+/// The name of the initial policy in a process's policy directory.
+const INSTALLED_POLICY_FILE: &str = "default.json";
+/// The initial policy of a consortium whose bundle has none, since release 0.1 created it.
+const VERSION_1_POLICY: &str = include_str!("../../../deploy/policies/default-v1.json");
 
-/// A directory with the CA certificate, the topology and every process's certificate. It holds no secret.
+/// A directory with the CA certificate, the topology, every process's certificate and the
+/// consortium's initial policy. It holds no secret.
 #[derive(Debug, Clone)]
 pub struct PublicBundle {
     /// The directory.
@@ -41,7 +48,8 @@ impl PublicBundle {
         ))
     }
 
-    /// Copies the topology and the process's certificates into `directory`.
+    /// Copies the topology and the process's certificates into `directory`, and the first time also
+    /// the initial policy.
     ///
     /// Refuses a topology that lists other keys for the process, and one that cannot follow the
     /// installed one.
@@ -62,6 +70,7 @@ impl PublicBundle {
             }
             installed.validate_successor(&topology)?;
         }
+        self.install_initial_policy(&config, directory)?;
         for (source, destination) in self.list_files(&config, directory) {
             files::write_file(&destination, &files::read_text(&source)?, Access::Public)?;
         }
@@ -71,10 +80,36 @@ impl PublicBundle {
     /// Like [`Self::install_into`], without checks and with hard links, which save a cluster in
     /// one directory tree a copy of the topology for each process.
     pub(crate) fn link_into(&self, directory: &ProcessDirectory) -> Result<(), DeployError> {
-        for (source, destination) in self.list_files(&directory.read_config()?.node, directory) {
+        let config = directory.read_config()?.node;
+        self.install_initial_policy(&config, directory)?;
+        for (source, destination) in self.list_files(&config, directory) {
             files::link_file(&source, &destination)?;
         }
         Ok(())
+    }
+
+    /// Does nothing once a topology is installed, since the operator then manages the policies.
+    fn install_initial_policy(
+        &self,
+        config: &NodeConfig,
+        directory: &ProcessDirectory,
+    ) -> Result<(), DeployError> {
+        let destination =
+            (directory.path.join(&config.policy_directory)).join(INSTALLED_POLICY_FILE);
+        if directory.path.join(&config.topology_file).exists() || destination.exists() {
+            return Ok(());
+        }
+        let source = self.path.join(INITIAL_POLICY_FILE);
+        let text = if source.try_exists().with_path(&source)? {
+            files::read_text(&source)?
+        } else {
+            VERSION_1_POLICY.to_owned()
+        };
+        files::write_file(&destination, &text, Access::Public)
+    }
+
+    pub(crate) fn publish_initial_policy(&self, policy: &PolicyFile) -> Result<(), DeployError> {
+        files::write_json(&self.path.join(INITIAL_POLICY_FILE), policy, Access::Public)
     }
 
     pub(crate) fn publish(

@@ -7,7 +7,6 @@ use bulwark_protocol::{
     config::{CONFIG_FORMAT_VERSION, NodeConfig, ROOT_SECRET_FILE, TLS_KEY_FILE},
     ids::NodeId,
     keys::RootSecret,
-    policy::PolicyFile,
 };
 use bulwark_transport::certificates::generate_key_and_request;
 use serde::Serialize;
@@ -97,8 +96,8 @@ impl ProcessDirectory {
             &tls_key.key_pem,
             Access::Private,
         )?;
-        let policy_file = self.path.join(POLICY_DIRECTORY).join("default.json");
-        files::write_json(&policy_file, &PolicyFile::default(), Access::Public)?;
+        // The first installation of a bundle adds the consortium's initial policy.
+        files::create_empty_directory(&self.path.join(POLICY_DIRECTORY))?;
         self.write_config(&config)?;
         Ok(JoinRequest {
             format_version: JOIN_REQUEST_FORMAT_VERSION,

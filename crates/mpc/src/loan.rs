@@ -102,16 +102,16 @@ fn check_limit(field: impl ToString, value: u32, maximum: u32) -> Result<(), Pol
     })
 }
 
-/// Builds the `default` policy: rate shocks of 25 to 425 basis points against debt-to-income limits
-/// of 36% to 52%, of which a majority must pass.
+/// Builds the `default` policy, of whose 289 scenarios a majority must pass. Rate shocks rise from
+/// 12 to 588 basis points, and their debt-to-income limits from 35% to 47.93%, ever more slowly.
+///
+/// Both rise strictly, so each scenario is the median at some ratio of variable-rate debt to income.
+/// The curvature keeps those ratios apart: on a straight line the middle scenario would decide alone.
 pub fn build_default_policy() -> LoanPolicy {
-    let scenarios: Vec<Scenario> = (25..=425)
-        .step_by(25)
-        .flat_map(|rate_shock_bps| {
-            (3600..=5200).step_by(100).map(move |max_dti_bps| Scenario {
-                rate_shock_bps,
-                max_dti_bps,
-            })
+    let scenarios: Vec<Scenario> = (0..289)
+        .map(|index| Scenario {
+            rate_shock_bps: 12 + 2 * index,
+            max_dti_bps: 3500 + 8 * index - index * index / 82,
         })
         .collect();
     LoanPolicy {

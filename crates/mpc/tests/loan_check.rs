@@ -240,7 +240,9 @@ fn thresholds_of_none_and_all_scenarios_work() {
 fn random_applications_give_every_verdict() {
     let (policy, mut rng) = (loan::build_default_policy(), ChaCha8Rng::seed_from_u64(5));
     let mut verdicts = HashSet::new();
-    for _ in 0..200 {
+    for index in 0..200 {
+        // Only a borrower with little variable-rate debt passes `stress_ok` without `dti_ok`.
+        let variable_rate_divisor = [2, 50][index % 2];
         let (income, count) = (
             rng.random_range(200_000..2_000_000),
             rng.random_range(1..=8),
@@ -250,7 +252,7 @@ fn random_applications_give_every_verdict() {
             let balance = rng.random_range(0..100 * income / count);
             amounts.push([
                 balance,
-                rng.random_range(0..=balance / 2),
+                rng.random_range(0..=balance / variable_rate_divisor),
                 rng.random_range(0..income / 16 / count),
             ]);
         }

@@ -38,7 +38,7 @@ impl Default for PolicyFile {
         Self {
             format_version: POLICY_FORMAT_VERSION,
             name: DEFAULT_POLICY_NAME.to_owned(),
-            version: 1,
+            version: 2,
             rules: loan::build_default_policy(),
         }
     }
