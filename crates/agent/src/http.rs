@@ -5,6 +5,7 @@ mod consortium;
 mod extract;
 mod history;
 mod problem;
+mod query_parameters;
 mod server;
 
 use std::sync::Arc;
@@ -25,8 +26,11 @@ use utoipa::openapi::{
 };
 use utoipa_axum::{router::OpenApiRouter, routes};
 
-use self::problem::{PROBLEM_CONTENT_TYPE, Problem, ProblemCode};
 pub use self::server::Server;
+use self::{
+    problem::{PROBLEM_CONTENT_TYPE, Problem, ProblemCode},
+    query_parameters::{DeclaredParameters, refuse_unknown_parameters},
+};
 use crate::{agent::Agent, config::SecretString};
 
 const MIN_TOKEN_LENGTH: usize = 16;
@@ -80,6 +84,7 @@ pub fn build_openapi() -> OpenApi {
 fn add_problem_responses(operation: &mut openapi::path::Operation) {
     let responses = &mut operation.responses.responses;
     for (status, description) in [
+        ("400", "A query parameter is unknown."),
         ("401", "The bearer token is missing or wrong."),
         ("503", "The ledger did not answer in time. Retry."),
     ] {
@@ -94,18 +99,33 @@ fn add_problem_responses(operation: &mut openapi::path::Operation) {
     }
 }
 
+/// Returns whether an `Authorization` header can carry `token` unchanged.
+pub fn is_valid_token(token: &SecretString) -> bool {
+    let token = token.expose();
+    !token.is_empty() && token == token.trim() && token.chars().all(|c| matches!(c, ' '..='~'))
+}
+
 pub fn build_router(agent: Arc<Agent>, api_token: &SecretString) -> anyhow::Result<Router> {
     anyhow::ensure!(
         api_token.expose().len() >= MIN_TOKEN_LENGTH,
         "agent.api_token must have at least {MIN_TOKEN_LENGTH} characters"
     );
+    anyhow::ensure!(
+        is_valid_token(api_token),
+        "agent.api_token must be printable ASCII, with no line break and no space at either end"
+    );
     let token_digest = compute_sha256(api_token.expose().as_bytes());
     let reject_method =
         async || Problem::new(ProblemCode::MethodNotAllowed, "see the Allow header");
-    Ok(Router::from(build_private_routes())
-        .route_layer(middleware::from_fn_with_state(token_digest, authenticate))
-        .merge(Router::from(build_public_routes()))
+    let parameters = Arc::new(DeclaredParameters::new(build_openapi()));
+    let parameter_check = middleware::from_fn_with_state(parameters, refuse_unknown_parameters);
+    let public_routes = Router::from(build_public_routes())
         .route("/openapi.json", get(async || Json(build_openapi())))
+        .route_layer(parameter_check.clone());
+    Ok(Router::from(build_private_routes())
+        .route_layer(parameter_check)
+        .route_layer(middleware::from_fn_with_state(token_digest, authenticate))
+        .merge(public_routes)
         .method_not_allowed_fallback(reject_method)
         .fallback(async || Problem::new(ProblemCode::NotFound, "/openapi.json lists the routes"))
         .with_state(agent))

@@ -24,6 +24,6 @@ mod validation;
 
 pub use callbacks::parse_callback_url;
 pub use config::{AgentConfig, PositionSourceConfig, QueryBudgetConfig, SecretString, TlsConfig};
-pub use http::build_openapi;
+pub use http::{build_openapi, is_valid_token};
 pub use positions::{Book, CsvError, Position};
 pub use runtime::run;
