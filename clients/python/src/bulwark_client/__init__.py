@@ -1,7 +1,13 @@
 """A client of a Bulwark agent's HTTP API."""
 
 from .client import Client
-from .errors import ApiError, BulwarkError, OutcomeUnknownError, VerificationError
+from .errors import (
+    ApiError,
+    BulwarkError,
+    InvalidArgumentError,
+    OutcomeUnknownError,
+    VerificationError,
+)
 from .models import Account, Application, Job, Verdict
 from .verification import verify_job, verify_webhook
 
@@ -11,6 +17,7 @@ __all__ = [
     "Application",
     "BulwarkError",
     "Client",
+    "InvalidArgumentError",
     "Job",
     "OutcomeUnknownError",
     "Verdict",

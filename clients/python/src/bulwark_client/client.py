@@ -1,8 +1,10 @@
 """The HTTP client."""
 
+import re
 import ssl
 import time
 from collections.abc import Iterator, Sequence
+from contextlib import suppress
 from dataclasses import asdict
 from datetime import datetime
 from typing import Any, Self
@@ -10,13 +12,14 @@ from urllib.parse import quote
 
 import httpx
 
-from .errors import ApiError, BulwarkError, OutcomeUnknownError
+from .errors import ApiError, BulwarkError, InvalidArgumentError, OutcomeUnknownError
 from .models import Account, Application, Job, select_fields
 
 _WAIT_MS = 10_000
 _REQUEST_TIMEOUT_SECONDS = 30.0
 _FIRST_RETRY_DELAY_SECONDS = 0.1
 _PAGE_SIZE = 500
+_HEADER_VALUE = re.compile(r"[^\x00-\x20\x7f]+([ \t]+[^\x00-\x20\x7f]+)*")
 
 
 class Client:
@@ -34,14 +37,18 @@ class Client:
         max_attempt_count: int = 6,
         ssl_context: ssl.SSLContext | None = None,
     ) -> None:
+        base_url = _parse_base_url(url)
+        _validate_header_value("api_token", api_token)
+        if not api_token.isascii():
+            raise InvalidArgumentError("api_token has a character that is not ASCII")
         self._max_attempt_count = max_attempt_count
         self._http = httpx.Client(
-            base_url=url,
+            base_url=base_url,
             headers={"Authorization": f"Bearer {api_token}"},
             timeout=_REQUEST_TIMEOUT_SECONDS,
             verify=ssl_context or True,
             # A proxy from the environment would see plain HTTP requests, with their amounts.
-            trust_env=httpx.URL(url).scheme == "https",
+            trust_env=base_url.scheme == "https",
         )
 
     def __enter__(self) -> Self:
@@ -65,6 +72,7 @@ class Client:
         policy: str | None = None,
     ) -> Job:
         """Submits a loan check. The same `idempotency_key` and arguments return the same job."""
+        _validate_header_value("idempotency_key", idempotency_key)
         body = {
             "borrower_id": borrower_id,
             "contributors": list(contributors),
@@ -140,6 +148,24 @@ class Client:
                 continue
             raise ApiError(response.status_code, problem)
         raise OutcomeUnknownError(f"{method} {path} has an unknown outcome: {cause}") from cause
+
+
+def _parse_base_url(url: str) -> httpx.URL:
+    # The parser's exception quotes the URL, which can be a secret in the wrong argument.
+    with suppress(httpx.InvalidURL):
+        parsed = httpx.URL(url)
+        if parsed.scheme in ("http", "https") and parsed.host and not parsed.userinfo:
+            return parsed
+    raise InvalidArgumentError("url must be an http or https URL without credentials")
+
+
+def _validate_header_value(name: str, value: object) -> None:
+    """The HTTP library would quote an invalid header, in an error that looks like a network's."""
+    if not isinstance(value, str) or not _HEADER_VALUE.fullmatch(value):
+        raise InvalidArgumentError(
+            f"{name} must be a non-empty str, with no line break or other control character"
+            " and no space at either end"
+        )
 
 
 def _get_job_path(job_id: str) -> str:

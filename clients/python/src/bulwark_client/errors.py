@@ -20,6 +20,10 @@ class ApiError(BulwarkError):
         self.retry_after_ms: int | None = problem.get("retry_after_ms")
 
 
+class InvalidArgumentError(BulwarkError, ValueError):
+    """An argument is unusable, so nothing was sent. The message never has its value."""
+
+
 class OutcomeUnknownError(BulwarkError):
     """The request may have taken effect. Repeat it later with the same idempotency key."""
 

@@ -3,13 +3,14 @@
 import hashlib
 import hmac
 from collections.abc import Mapping
+from contextlib import suppress
 from datetime import datetime
 from typing import Any
 
 import jwt
 from standardwebhooks.webhooks import Webhook, WebhookVerificationError
 
-from .errors import VerificationError
+from .errors import InvalidArgumentError, VerificationError
 from .models import Job, Verdict
 
 _RECEIPT_VERSION = 1
@@ -46,12 +47,19 @@ def verify_webhook(body: bytes, headers: Mapping[str, str], webhook_secret: str)
 
     `body` must be the bytes as received. Raises `VerificationError` on any mismatch.
     """
-    webhook = Webhook(webhook_secret)
+    webhook = _build_webhook(webhook_secret)
     try:
         document = webhook.verify(body, dict(headers))
     except (WebhookVerificationError, ValueError) as error:
         raise VerificationError(f"the webhook does not verify: {error}") from error
     return Job.from_document(document)
+
+
+def _build_webhook(webhook_secret: str) -> Webhook:
+    # The decoder's exceptions hold the secret, so none is kept as a context.
+    with suppress(Exception):
+        return Webhook(webhook_secret)
+    raise InvalidArgumentError("webhook_secret must be whsec_ followed by base64")
 
 
 def _decode_receipt(receipt: str, jwks: Mapping[str, Any]) -> dict[str, Any]:
