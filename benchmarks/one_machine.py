@@ -110,7 +110,10 @@ def read_cpu_seconds(pid: int) -> float:
 
 
 def count_connections(pids: list[int]) -> list[int]:
-    """Returns the number of established TCP connections of each process in `pids`."""
+    """Returns the number of established TCP connections of each process in `pids`.
+
+    Requires root, since the processes are non-dumpable.
+    """
     rows = (line.split() for line in Path("/proc/net/tcp").read_text().splitlines())
     sockets = {f"socket:[{row[9]}]" for row in rows if row[3] == TCP_ESTABLISHED}
     return [

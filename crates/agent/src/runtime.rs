@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use anyhow::{Context, bail};
-use bulwark_node::NodeContext;
+use bulwark_node::{NodeContext, convert_toml};
 use bulwark_protocol::{
     agent_api::{ContributionRequest, ContributionResponse},
     ids::NodeId,
@@ -31,7 +31,7 @@ pub async fn run(mut context: NodeContext) -> anyhow::Result<()> {
         bail!("{} is not a bank", context.config.node);
     };
     let table = (context.agent_table.take()).context("the configuration has no [agent] table")?;
-    let config: AgentConfig = table.try_into().context("invalid [agent] table")?;
+    let config: AgentConfig = convert_toml(table).context("invalid [agent] table")?;
     let base_directory = &context.config_directory;
     let webhook = Arc::new(Webhook::new(&config, base_directory)?);
     let positions = Arc::new(PositionSource::open(&config.positions, &context).await?);

@@ -3,7 +3,7 @@
 use std::{net::IpAddr, path::PathBuf, time::Duration};
 
 use anyhow::{Context, bail, ensure};
-use bulwark_agent::SecretString;
+use bulwark_agent::{SecretString, is_valid_token};
 use bulwark_deploy::{BankManifest, ClusterManifest, MANIFEST_FILE, build_http_client, files};
 use bulwark_protocol::{
     document::JobDocument,
@@ -30,8 +30,8 @@ pub struct AgentArguments {
     #[arg(long, default_value = "bank-00")]
     bank: BankId,
     /// The agent's base URL. The token comes from BULWARK_API_TOKEN.
-    #[arg(long, env = "BULWARK_URL")]
-    url: Option<Url>,
+    #[arg(long, env = "BULWARK_URL", hide_env_values = true)]
+    url: Option<String>,
     /// The CA certificates (PEM) that verify the agent, instead of the system's.
     #[arg(long, value_name = "FILE")]
     ca_file: Option<PathBuf>,
@@ -56,12 +56,24 @@ impl AgentArguments {
                 AgentClient::new(&bank.url.parse()?, bank.api_token.clone(), roots)
             }
             (None, Some(url)) => {
-                let token = std::env::var(TOKEN_VARIABLE).context(TOKEN_VARIABLE)?;
-                AgentClient::new(url, token.into(), roots)
+                // The errors of clap and of `std::env::var` quote the value.
+                let url = url.parse().context("--url is malformed")?;
+                AgentClient::new(&url, read_token_variable()?, roots)
             }
             (None, None) => bail!("pass --directory or --url"),
         }
     }
+}
+
+fn read_token_variable() -> anyhow::Result<SecretString> {
+    let value =
+        std::env::var_os(TOKEN_VARIABLE).with_context(|| format!("{TOKEN_VARIABLE} is not set"))?;
+    let token = SecretString::from(value.to_string_lossy().into_owned());
+    ensure!(
+        is_valid_token(&token),
+        "{TOKEN_VARIABLE} must be printable ASCII, with no line break and no space at either end"
+    );
+    Ok(token)
 }
 
 /// Returns whether `host`, as in a URL, is this machine.
@@ -80,6 +92,13 @@ impl AgentClient {
         api_token: SecretString,
         roots: Option<Vec<Certificate>>,
     ) -> anyhow::Result<Self> {
+        ensure!(
+            url.username().is_empty()
+                && url.password().is_none()
+                && url.query().is_none()
+                && url.has_host(),
+            "--url must be a base URL without credentials or a query; the token comes from {TOKEN_VARIABLE}"
+        );
         let is_tls = url.scheme() == "https";
         ensure!(
             is_tls || url.host_str().is_some_and(is_loopback_host),

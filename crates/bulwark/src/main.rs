@@ -12,7 +12,11 @@ mod up;
 
 use std::process::ExitCode;
 
+use anyhow::Context;
 use clap::Parser;
+use rustix::process::{
+    DumpableBehavior, Resource, Rlimit, getrlimit, set_dumpable_behavior, setrlimit,
+};
 
 /// glibc's allocator returns large messages to the kernel and faults them in again.
 #[global_allocator]
@@ -59,7 +63,26 @@ fn main() -> ExitCode {
     })
 }
 
+/// Disables core dumps, and raises the soft limit on open files to the hard limit.
+///
+/// Every command can hold keys, shares or amounts, and the kernel ignores `RLIMIT_CORE` when
+/// `core_pattern` is a pipe.
+fn configure_process() -> anyhow::Result<()> {
+    set_dumpable_behavior(DumpableBehavior::NotDumpable).context("cannot disable core dumps")?;
+    let maximum = getrlimit(Resource::Nofile).maximum;
+    let limit = Rlimit {
+        current: maximum,
+        maximum,
+    };
+    // The listeners adapt to the limit that is in force.
+    if let Err(error) = setrlimit(Resource::Nofile, limit) {
+        eprintln!("warning: cannot raise the limit on open files: {error}");
+    }
+    Ok(())
+}
+
 fn run_command(command: Command) -> anyhow::Result<ExitCode> {
+    configure_process()?;
     match command {
         Command::Demo => runtime::block_on(demo::run_demo())?,
         Command::Up(arguments) => runtime::block_on(up::run_cluster(arguments))?,

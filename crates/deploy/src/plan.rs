@@ -7,6 +7,7 @@ use std::{
 };
 
 use bulwark_agent::{AgentConfig, PositionSourceConfig};
+use bulwark_node::{convert_toml, parse_toml};
 use bulwark_protocol::{
     ids::{BankId, NodeId, ShardId},
     topology::{ClusterSettings, TopologyError, split_address},
@@ -57,7 +58,7 @@ pub(crate) fn expand_callback_url(url: &str, bank: BankId) -> String {
 impl Plan {
     /// Reads the plan file at `path`.
     pub fn load(path: &Path) -> Result<Self, DeployError> {
-        let plan: Self = toml::from_str(&files::read_text(path)?).with_path(path)?;
+        let plan: Self = parse_toml(&files::read_text(path)?).with_path(path)?;
         let mut names = BTreeSet::new();
         match plan
             .processes
@@ -169,7 +170,7 @@ impl ProcessPlan {
         if let Some(toml::Value::String(url)) = table.get_mut("callback_url") {
             *url = expand_callback_url(url, bank);
         }
-        let config = table.try_into();
+        let config = convert_toml(table);
         config
             .map(Some)
             .map_err(|error| self.build_error(format_args!("agent: {error}")))

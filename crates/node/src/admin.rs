@@ -7,7 +7,7 @@ use metrics_exporter_prometheus::{PrometheusBuilder, PrometheusHandle};
 use parking_lot::Mutex;
 use tokio::net::TcpListener;
 
-use crate::NodeContext;
+use crate::{NodeContext, serve_status_routes};
 
 const HISTOGRAM_BUCKETS: [f64; 13] = [
     0.001, 0.0025, 0.005, 0.01, 0.025, 0.05, 0.1, 0.25, 0.5, 1.0, 2.5, 5.0, 10.0,
@@ -112,5 +112,5 @@ pub(crate) fn spawn_server(
         .route("/metrics", get(render_metrics))
         .route("/healthz", get(async || "ok\n"))
         .route("/readyz", get(get_readiness));
-    tokio::spawn(axum::serve(listener, router).into_future());
+    tokio::spawn(serve_status_routes(listener, router));
 }

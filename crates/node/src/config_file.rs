@@ -11,6 +11,8 @@ use bulwark_protocol::{
     ids::NodeId,
 };
 
+use crate::{convert_toml, parse_toml};
+
 /// A parsed configuration file.
 #[derive(Debug, Clone)]
 pub struct ConfigFile {
@@ -30,10 +32,10 @@ impl ConfigFile {
     }
 
     fn parse_file(path: &Path) -> Result<Self> {
-        let mut table: toml::Table = fs::read_to_string(path)?.parse()?;
+        let mut table: toml::Table = parse_toml(&fs::read_to_string(path)?)?;
         let agent_table = table
             .remove("agent")
-            .map(toml::Value::try_into)
+            .map(convert_toml)
             .transpose()
             .context("agent must be a table")?;
         let mut config: NodeConfig = table.try_into()?;

@@ -4,10 +4,14 @@
 mod admin;
 mod config_file;
 mod context;
+mod http;
 mod process;
 mod reload;
+mod toml_file;
 
 pub use admin::Readiness;
 pub use config_file::ConfigFile;
 pub use context::{NodeContext, bind_listener};
+pub use http::{serve_routes, serve_status_routes};
 pub use process::{AGENT_THREAD_COUNT_VARIABLE, run_node};
+pub use toml_file::{convert_toml, parse_toml};

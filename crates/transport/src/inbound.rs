@@ -1,6 +1,6 @@
 //! The server end: accepts connections, and passes their frames to the inbox.
 
-use std::{collections::HashMap, convert::Infallible, io, sync::Arc, time::Duration};
+use std::{collections::HashMap, convert::Infallible, io, sync::Arc};
 
 use bulwark_protocol::{ids::NodeId, topology::Topology};
 use bytes::Bytes;
@@ -15,15 +15,18 @@ use tokio::{
 
 use crate::{
     Channel, Identity,
+    acceptor::{Acceptor, ConnectionLimit, ConnectionSlot},
     connection::Connection,
     frame::{Frame, FrameKind, reject_frame},
     link::{Link, MAX_CALL_COUNT},
     tls::{Peer, Stream, move_stream},
 };
 
-/// Most unauthenticated connections. Further ones wait in the listen backlog.
-const MAX_HANDSHAKE_COUNT: usize = 1024;
-const ACCEPT_RETRY_INTERVAL: Duration = Duration::from_millis(100);
+/// The unauthenticated connections.
+const HANDSHAKE_LIMIT: ConnectionLimit = ConnectionLimit {
+    max_count: 4096,
+    file_limit_percent: 15,
+};
 
 /// A message or request from an authenticated peer whose role may use `channel`.
 pub struct Incoming {
@@ -148,35 +151,27 @@ impl Server {
 
     /// Accepts connections until the future is dropped, which also closes them.
     pub(crate) async fn run(self: Arc<Self>, listener: TcpListener) {
-        let handshakes = Arc::new(Semaphore::new(MAX_HANDSHAKE_COUNT));
+        let mut acceptor = Acceptor::new(listener, HANDSHAKE_LIMIT);
         let mut tasks = JoinSet::new();
-        while let Ok(permit) = handshakes.clone().acquire_owned().await {
-            match listener.accept().await {
-                Ok((socket, _)) => drop(tasks.spawn(self.clone().serve_client(socket, permit))),
-                Err(error) => {
-                    tracing::warn!(%error, "cannot accept a connection");
-                    tokio::time::sleep(ACCEPT_RETRY_INTERVAL).await;
-                }
-            }
+        loop {
+            let (socket, slot) = acceptor.accept_connection().await;
+            tasks.spawn(self.clone().serve_client(socket, slot));
             while tasks.try_join_next().is_some() {}
         }
     }
 
-    async fn serve_client(
-        self: Arc<Self>,
-        socket: TcpStream,
-        handshake_permit: OwnedSemaphorePermit,
-    ) {
+    async fn serve_client(self: Arc<Self>, socket: TcpStream, handshake_slot: Arc<ConnectionSlot>) {
         let address = socket.peer_addr().ok();
-        let (mut stream, peer) = match Box::pin(self.identity.accept(&self.topology, socket)).await
-        {
+        let handshake = Box::pin(self.identity.accept(&self.topology, socket));
+        let result = handshake_slot.run_until_evicted(handshake).await;
+        let (mut stream, peer) = match result.unwrap_or(Err(io::ErrorKind::TimedOut.into())) {
             Ok(accepted) => accepted,
             Err(error) => {
                 metrics::counter!("bulwark_transport_failed_handshakes_total").increment(1);
                 return tracing::debug!(?address, %error, "inbound handshake failed");
             }
         };
-        drop(handshake_permit);
+        drop(handshake_slot);
 
         let route = self.routes.lock().get(&peer.channel).cloned();
         let Some((runtime, _)) = route else {

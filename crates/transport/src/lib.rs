@@ -4,6 +4,7 @@
 //! A peer must chain to the CA, carry its process's TLS name and present the key that the current
 //! topology pins. Each [`Channel`] is a separate connection per peer, opened on first use.
 
+pub mod acceptor;
 pub mod certificates;
 mod channel;
 mod connection;

@@ -52,14 +52,12 @@ pub async fn run_dashboard(arguments: DashboardArguments) -> anyhow::Result<()> 
         .await
         .with_context(|| format!("--listen {address}"))?;
     println!("dashboard: http://{}/", listener.local_addr()?);
-    Ok(serve_dashboard(listener, vec![client]).await?)
+    serve_dashboard(listener, vec![client]).await;
+    Ok(())
 }
 
 /// Serves the page, with the status from one of `clients`, which must not be empty.
-pub async fn serve_dashboard(
-    listener: TcpListener,
-    clients: Vec<AgentClient>,
-) -> std::io::Result<()> {
+pub async fn serve_dashboard(listener: TcpListener, clients: Vec<AgentClient>) {
     let router = Router::new()
         .route(
             "/",
@@ -79,7 +77,7 @@ pub async fn serve_dashboard(
             clients,
             failure_count: AtomicUsize::new(0),
         }));
-    axum::serve(listener, router).await
+    bulwark_node::serve_status_routes(listener, router).await;
 }
 
 fn serve_asset(content_type: &'static str, body: &'static str) -> MethodRouter<Arc<StatusSource>> {

@@ -3,10 +3,12 @@
 #![allow(clippy::unwrap_used)]
 
 mod leaks;
+mod listeners;
 mod membership;
 mod provisioning;
 mod recovery;
 mod released;
+mod secrets;
 mod shell;
 mod support;
 mod up;

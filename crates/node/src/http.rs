@@ -1,0 +1,113 @@
+//! Serves HTTP/1.1, with bounds on the number of connections and on their idle time.
+
+use std::{sync::Arc, time::Duration};
+
+use axum::Router;
+use bulwark_transport::acceptor::{Acceptor, ConnectionLimit, ConnectionSlot};
+use http_body_util::BodyExt;
+use hyper::{
+    server::conn::http1,
+    service::{Service, service_fn},
+};
+use hyper_util::{
+    rt::{TokioIo, TokioTimer},
+    server::graceful::{GracefulShutdown, Watcher},
+    service::TowerToHyperService,
+};
+use tokio::{
+    io::{AsyncRead, AsyncWrite},
+    net::{TcpListener, TcpStream},
+    time::timeout,
+};
+use tokio_rustls::TlsAcceptor;
+
+const STATUS_CONNECTION_LIMIT: ConnectionLimit = ConnectionLimit {
+    max_count: 1024,
+    file_limit_percent: 10,
+};
+const MAX_HEADER_BYTES: usize = 32 * 1024;
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
+/// Longer than the idle timeout of common clients' pools, so that the client closes first.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
+const DRAIN_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// Serves `router` without TLS to the few clients of an admin server or a dashboard. Never returns.
+pub async fn serve_status_routes(listener: TcpListener, router: Router) {
+    let acceptor = Acceptor::new(listener, STATUS_CONNECTION_LIMIT);
+    serve_routes(acceptor, None, router, std::future::pending()).await;
+}
+
+/// Serves `router` until `shutdown` completes, then lets the requests in progress finish.
+pub async fn serve_routes(
+    mut acceptor: Acceptor,
+    tls: Option<TlsAcceptor>,
+    router: Router,
+    shutdown: impl Future<Output = ()>,
+) {
+    let graceful = GracefulShutdown::new();
+    let accept_connections = async {
+        loop {
+            let (stream, slot) = acceptor.accept_connection().await;
+            let connection = Connection {
+                router: router.clone(),
+                watcher: graceful.watcher(),
+                slot: slot.clone(),
+            };
+            let task = connection.serve_stream(stream, tls.clone());
+            tokio::spawn(async move {
+                if let Some(Err(error)) = slot.run_until_evicted(task).await {
+                    tracing::debug!(%error, "HTTP connection failed");
+                }
+            });
+        }
+    };
+    tokio::select! {
+        () = shutdown => {}
+        () = accept_connections => {}
+    }
+    drop(acceptor);
+    if timeout(DRAIN_TIMEOUT, graceful.shutdown()).await.is_err() {
+        tracing::warn!("HTTP requests are still in progress after {DRAIN_TIMEOUT:?}");
+    }
+}
+
+struct Connection {
+    router: Router,
+    watcher: Watcher,
+    slot: Arc<ConnectionSlot>,
+}
+
+impl Connection {
+    async fn serve_stream(self, stream: TcpStream, tls: Option<TlsAcceptor>) -> anyhow::Result<()> {
+        stream.set_nodelay(true)?;
+        match tls {
+            Some(tls) => {
+                let stream = timeout(HANDSHAKE_TIMEOUT, tls.accept(stream)).await??;
+                Box::pin(self.serve_requests(stream)).await
+            }
+            None => Box::pin(self.serve_requests(stream)).await,
+        }
+    }
+
+    async fn serve_requests(
+        self,
+        stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
+    ) -> anyhow::Result<()> {
+        let router = TowerToHyperService::new(self.router);
+        // A connection is busy from a request's last header to the end of its response's body.
+        let service = service_fn(move |request| {
+            let (guard, response) = (self.slot.mark_busy(), router.call(request));
+            let hold_guard = move |error| {
+                let _guard = &guard;
+                error
+            };
+            async move { (response.await).map(|response| response.map(|body| body.map_err(hold_guard))) }
+        });
+        let connection = http1::Builder::new()
+            .timer(TokioTimer::new())
+            .header_read_timeout(IDLE_TIMEOUT)
+            .max_buf_size(MAX_HEADER_BYTES)
+            .serve_connection(TokioIo::new(stream), service);
+        Ok(self.watcher.watch(connection).await?)
+    }
+}
