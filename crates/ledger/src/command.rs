@@ -12,13 +12,11 @@ use bulwark_protocol::{
     ledger_api::{GroupKey, GroupRecord, GroupReport, JobRecord},
     time::Timestamp,
 };
-use bytes::Bytes;
-use serde::{Deserialize, Serialize};
 
-use crate::format::{FormatError, decode_versioned, encode_versioned};
+use crate::{format::FormatError, state::Parameters};
 
 /// One change of a [`crate::state::LedgerState`].
-#[derive(Debug, Clone, Serialize, Deserialize)]
+#[derive(Debug, Clone)]
 pub enum Command {
     /// Admits a job and holds its fee.
     Submit(Submission),
@@ -61,10 +59,12 @@ pub enum Command {
         /// The first entry to keep of each bank, by bank sequence number.
         first_bank_sequences: Vec<(BankId, u64)>,
     },
+    /// Replaces the parameters with which later commands and entries are applied.
+    SetParameters(Parameters),
 }
 
 /// A job, with the settings at its admission.
-#[derive(Debug, Clone, Serialize, Deserialize)]
+#[derive(Debug, Clone)]
 pub struct Submission {
     /// The job.
     pub job: Arc<Job>,
@@ -98,16 +98,6 @@ pub enum CommandResult {
 }
 
 impl Command {
-    /// Returns the bytes to propose.
-    pub fn encode(&self) -> Bytes {
-        encode_versioned(self)
-    }
-
-    /// Decodes the output of [`Command::encode`].
-    pub fn decode(bytes: &[u8]) -> Result<Self, FormatError> {
-        decode_versioned(bytes)
-    }
-
     /// Decodes the commands of `entry`.
     pub fn decode_entry(entry: &AppliedEntry) -> Result<Vec<Self>, FormatError> {
         (entry.commands.iter())

@@ -171,7 +171,7 @@ impl StateMachine for Machine {
         let shared = self.shared.clone();
         Box::pin(async move {
             (shared.persist_entries(state.get_retained_sequences().start)).await?;
-            Ok(state.encode_snapshot())
+            Ok(state.encode())
         })
     }
 
@@ -182,7 +182,7 @@ impl StateMachine for Machine {
                 LedgerState::default()
             }
             RestoreSource::Local { snapshot } => {
-                let state = LedgerState::decode_snapshot(&snapshot)?;
+                let state = LedgerState::decode(&snapshot)?;
                 self.check_store(state.get_retained_sequences())?;
                 state
             }
@@ -190,7 +190,7 @@ impl StateMachine for Machine {
                 snapshot,
                 replica_index,
             } => {
-                let state = LedgerState::decode_snapshot(&snapshot)?;
+                let state = LedgerState::decode(&snapshot)?;
                 (self.fetch_missing_entries(state.get_retained_sequences(), replica_index)).await?;
                 state
             }

@@ -3,14 +3,13 @@
 use std::{ops::Range, sync::Arc, time::Duration};
 
 use bulwark_consensus::{Network, ReplicaIndex};
+use bulwark_protocol::wire;
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{
-    format::{decode_versioned, encode_versioned},
-    store::TerminalEntry,
-};
+use crate::store::TerminalEntry;
 
-/// Starts a [`PeerRequest`]. A replication message starts with its wire version, which is not 0.
+/// Starts a [`PeerRequest`]. A replication message never starts with it.
 pub(crate) const PEER_REQUEST_TAG: u8 = 0;
 /// The most entries in one response: at most 2 MB.
 pub(crate) const MAX_FETCH_COUNT: usize = 4096;
@@ -26,7 +25,8 @@ pub(crate) enum PeerRequest {
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum PeerResponse {
-    Entries(Vec<Arc<TerminalEntry>>),
+    /// Each entry is in its stored form.
+    Entries(Vec<Bytes>),
     VoterStatus(bool),
     Failed(String),
 }
@@ -38,10 +38,10 @@ pub(crate) async fn call_peer(
     request: PeerRequest,
     timeout: Duration,
 ) -> PeerResponse {
-    let request = [&[PEER_REQUEST_TAG], &encode_versioned(&request)[..]].concat();
+    let request = [&[PEER_REQUEST_TAG], &wire::encode(&request)[..]].concat();
     let response = network.call(replica_index, request.into(), timeout);
     (response.await.map_err(|error| error.to_string()))
-        .and_then(|bytes| decode_versioned(&bytes).map_err(|error| error.to_string()))
+        .and_then(|bytes| wire::decode(&bytes).map_err(|error| error.to_string()))
         .unwrap_or_else(PeerResponse::Failed)
 }
 
@@ -53,7 +53,10 @@ pub(crate) async fn fetch_entries(
 ) -> Result<Vec<Arc<TerminalEntry>>, String> {
     let request = PeerRequest::FetchEntries(sequences.clone());
     match call_peer(network, replica_index, request, FETCH_TIMEOUT).await {
-        PeerResponse::Entries(entries) if !entries.is_empty() => Ok(entries),
+        PeerResponse::Entries(entries) if !entries.is_empty() => (entries.iter())
+            .map(|bytes| TerminalEntry::decode(bytes).map(Arc::new))
+            .collect::<Result<_, _>>()
+            .map_err(|error| error.to_string()),
         PeerResponse::Failed(reason) => Err(reason),
         _ => Err(format!(
             "replica {replica_index} has no entry in {sequences:?}"

@@ -129,8 +129,7 @@ impl Simulation {
         };
         let delay_ms = self.rng.random_range(0..max_delay_ms);
         let restored = self.rng.random_ratio(1, 20).then(|| TestLog {
-            state: LedgerState::decode_snapshot(&self.log.state.encode_snapshot())
-                .expect("a valid snapshot"),
+            state: LedgerState::decode(&self.log.state.encode()).expect("a valid snapshot"),
             ..self.log.clone()
         });
         let results = self.log.append_entry(delay_ms, &commands);

@@ -277,7 +277,7 @@ fn undelivered_callbacks_do_not_grow_the_state() {
             .collect();
         scenario.0.append_entry(0, &commands);
         scenario.append_tick(100);
-        sizes.push(scenario.0.state.encode_snapshot().len());
+        sizes.push(scenario.0.state.encode().len());
     }
     assert_eq!(scenario.0.state.count_callbacks(), 40_000);
     assert!(sizes[1] < sizes[0] + 64, "snapshot sizes {sizes:?}");

@@ -91,7 +91,7 @@ async fn write_history(directory: &Path, job_count: u64) -> Result<Bytes> {
         }
         store.clone().persist_entries(0).await?;
     }
-    Ok(log.state.encode_snapshot())
+    Ok(log.state.encode())
 }
 
 /// Copies a store. Its tables are immutable and become hard links, since writing them back would

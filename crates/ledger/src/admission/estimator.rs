@@ -2,9 +2,11 @@
 
 use bulwark_protocol::{ledger_api::REPORT_INTERVAL_MS, time::Timestamp};
 
-use crate::state::{GroupLoad, OFFER_LIFETIME_MS};
+use crate::state::GroupLoad;
 
-/// How long a group that is silent, or that reports no production, is expected to resume.
+/// How long after its offer has expired a group is expected to resume.
+const MAX_OVERDUE_MS: u64 = 1000;
+/// How long a group that reports no production is expected to resume.
 const GRACE_PERIOD_MS: u64 = 1500;
 /// The production assumed of a group that has not measured its own yet: about 50 default jobs.
 const INITIAL_BLOCKS_PER_SECOND: u64 = 15_000;
@@ -88,10 +90,10 @@ impl GroupEstimator {
     pub fn forecast_job(
         &self,
         load: &GroupLoad,
-        silence_ms: u64,
+        overdue_ms: u64,
         block_count: u64,
     ) -> Option<Forecast> {
-        if silence_ms > GRACE_PERIOD_MS || !load.has_quorum || load.max_lease_count == 0 {
+        if overdue_ms > MAX_OVERDUE_MS || !load.has_quorum || load.max_lease_count == 0 {
             return None;
         }
         let service_ms = self.service_ms.unwrap_or(INITIAL_SERVICE_MS);
@@ -115,9 +117,8 @@ impl GroupEstimator {
         } else {
             0.0
         };
-        let overdue_ms = silence_ms.saturating_sub(OFFER_LIFETIME_MS) as f64;
         Some(Forecast {
-            wait_ms: slot_wait_ms.max(stock_wait_ms).max(measured_wait_ms) + overdue_ms,
+            wait_ms: slot_wait_ms.max(stock_wait_ms).max(measured_wait_ms) + overdue_ms as f64,
             service_ms,
             is_idle: load.leased_count == 0 && waiting_count == 0.0,
         })

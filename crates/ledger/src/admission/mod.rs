@@ -216,11 +216,12 @@ impl Admission {
         (applicant.header.candidates.iter())
             .filter_map(|&group| {
                 let load = state.measure_group_load(group);
-                let silence_ms = state.measure_silence_ms(&load, now);
+                let overdue_ms = (state.measure_silence_ms(&load, now))
+                    .saturating_sub(state.get_parameters().offer_lifetime_ms);
                 let estimator = self.groups.entry(group).or_default();
                 Some((
                     group,
-                    estimator.forecast_job(&load, silence_ms, applicant.block_count)?,
+                    estimator.forecast_job(&load, overdue_ms, applicant.block_count)?,
                 ))
             })
             .min_by(|(_, left), (_, right)| {

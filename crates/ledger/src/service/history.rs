@@ -194,7 +194,9 @@ impl Ledger {
         let available = sequences.start.max(retained.start)..sequences.end.min(retained.end);
         let keys = available.take(MAX_FETCH_COUNT).map(EntryKey::Sequence);
         match self.read_entries(keys.collect()).await {
-            Ok(entries) => PeerResponse::Entries(entries),
+            Ok(entries) => {
+                PeerResponse::Entries(entries.iter().map(|entry| entry.encode()).collect())
+            }
             Err(error) => {
                 self.report_store_failure(error.clone());
                 PeerResponse::Failed(error.to_string())

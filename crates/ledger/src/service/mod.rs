@@ -22,6 +22,7 @@ use bulwark_protocol::{
     policy::PolicySet,
     time::Timestamp,
     topology::Topology,
+    wire,
 };
 use bytes::Bytes;
 use futures::{FutureExt, future::BoxFuture};
@@ -32,7 +33,6 @@ use tokio::{
 
 use crate::{
     command::{Command, CommandResult},
-    format::{decode_versioned, encode_versioned},
     machine::{Core, Machine, Shared},
     peer::{PEER_REQUEST_TAG, PeerRequest, PeerResponse},
     store::{StoreError, TerminalStore},
@@ -218,12 +218,12 @@ impl Ledger {
         }
         let ledger = self.clone();
         let respond = async move {
-            let response = match decode_versioned(&request[1..]) {
+            let response = match wire::decode(&request[1..]) {
                 Ok(PeerRequest::GetVoterStatus) => PeerResponse::VoterStatus(ledger.is_voter()),
                 Ok(PeerRequest::FetchEntries(sequences)) => ledger.serve_fetch(sequences).await,
                 Err(error) => PeerResponse::Failed(error.to_string()),
             };
-            encode_versioned(&response)
+            wire::encode(&response)
         };
         respond.boxed()
     }

@@ -1,13 +1,12 @@
 //! One bank's fee totals and outbox.
 
 use bulwark_protocol::ledger_api::Account;
-use serde::{Deserialize, Serialize};
 
-use super::range_set::RangeSet;
+use super::{Parameters, range_set::RangeSet};
 
 /// A bank's terminal entries are numbered from 1. The outbox holds only their numbers.
-#[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
-pub(super) struct Bank {
+#[derive(Debug, Clone, Default, PartialEq)]
+pub(crate) struct Bank {
     pub account: Account,
     pub live_bytes: u64,
     pub pruned_count: u64,
@@ -35,16 +34,18 @@ impl Bank {
     }
 
     /// Returns the bank sequence number of the new callback.
-    pub fn enqueue_callback(&mut self) -> u64 {
+    pub fn enqueue_callback(&mut self, parameters: &Parameters) -> u64 {
         self.entry_count += 1;
-        self.outbox.push_value(self.entry_count);
+        self.outbox
+            .push_value(self.entry_count, parameters.max_outbox_range_count);
         self.entry_count
     }
 
-    pub fn acknowledge_callbacks(&mut self, mut sequences: Vec<u64>) {
+    pub fn acknowledge_callbacks(&mut self, mut sequences: Vec<u64>, parameters: &Parameters) {
         sequences.sort_unstable();
         for sequence in sequences {
-            self.outbox.remove_value(sequence);
+            self.outbox
+                .remove_value(sequence, parameters.max_outbox_range_count);
         }
     }
 

@@ -6,18 +6,14 @@ use bulwark_protocol::{
     GROUP_QUORUM, MAX_CANDIDATE_COUNT,
     ids::{Digest, EpochId, FencingToken},
     job::BlockRange,
-    ledger_api::{GroupHealth, GroupKey, LEASE_DURATION_MS, Offer},
+    ledger_api::{GroupHealth, GroupKey, Offer},
     time::Timestamp,
 };
-use serde::{Deserialize, Serialize};
 
-use super::{JobKey, OFFER_LIFETIME_MS};
+use super::{JobKey, Parameters};
 
-/// The most epochs whose leased end is recorded. Older epochs are never leased again.
-const MAX_EPOCH_COUNT: usize = 64;
-
-#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
-pub(super) struct LiveLease {
+#[derive(Debug, Clone, PartialEq)]
+pub(crate) struct LiveLease {
     pub key: JobKey,
     pub attempt: u8,
     pub blocks: BlockRange,
@@ -25,15 +21,15 @@ pub(super) struct LiveLease {
     pub expires_at: Timestamp,
 }
 
-#[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize)]
-pub(super) struct QueuedJob {
+#[derive(Debug, Clone, Copy, PartialEq)]
+pub(crate) struct QueuedJob {
     pub block_count: u64,
     /// The group's expected part of the job, in units of 1 / [`MAX_CANDIDATE_COUNT`].
     pub share: u64,
 }
 
-#[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
-pub(super) struct Group {
+#[derive(Debug, Clone, Default, PartialEq)]
+pub(crate) struct Group {
     pub key: Option<GroupKey>,
     pub term: u64,
     pub coordinator: u8,
@@ -44,17 +40,17 @@ pub(super) struct Group {
     /// The queued jobs that this group can lease, by cut-off.
     pub queue: BTreeMap<(Timestamp, JobKey), QueuedJob>,
     /// The sums of `share` and of `share * block_count` over `queue`.
-    queued_shares: u64,
-    queued_block_shares: u64,
+    pub queued_shares: u64,
+    pub queued_block_shares: u64,
     /// The newest offer, which is withdrawn while `report_sequence` is `None`.
-    offer: Offer,
-    report_sequence: Option<u64>,
-    reported_at: Timestamp,
+    pub offer: Offer,
+    pub report_sequence: Option<u64>,
+    pub reported_at: Timestamp,
     /// The largest range that the group has offered.
     pub peak_block_count: u64,
-    health: GroupHealth,
+    pub health: GroupHealth,
     /// The blocks that earlier coordinators discarded.
-    earlier_discarded_block_count: u64,
+    pub earlier_discarded_block_count: u64,
 }
 
 /// What admission control needs to know of a group.
@@ -79,14 +75,14 @@ pub struct GroupLoad {
 }
 
 impl Group {
-    pub fn start_term(&mut self, coordinator: u8, incarnation: u64, now: Timestamp) {
+    pub fn start_term(&mut self, coordinator: u8, incarnation: u64, leases_expire_at: Timestamp) {
         self.term += 1;
         self.coordinator = coordinator;
         self.incarnation = incarnation;
         self.report_sequence = None;
         self.earlier_discarded_block_count = self.build_health().discarded_block_count;
         self.health.discarded_block_count = 0;
-        self.extend_leases(now);
+        self.extend_leases(leases_expire_at);
     }
 
     pub fn enqueue_job(&mut self, position: (Timestamp, JobKey), job: QueuedJob) {
@@ -102,9 +98,9 @@ impl Group {
         }
     }
 
-    pub fn extend_leases(&mut self, now: Timestamp) {
+    pub fn extend_leases(&mut self, expires_at: Timestamp) {
         for lease in self.leases.values_mut() {
-            lease.expires_at = now.add_ms(LEASE_DURATION_MS);
+            lease.expires_at = expires_at;
         }
     }
 
@@ -126,12 +122,14 @@ impl Group {
         true
     }
 
-    pub fn is_offer_fresh(&self, now: Timestamp) -> bool {
-        self.report_sequence.is_some() && now.get_ms_since(self.reported_at) < OFFER_LIFETIME_MS
+    pub fn is_offer_fresh(&self, now: Timestamp, parameters: &Parameters) -> bool {
+        self.report_sequence.is_some()
+            && now.get_ms_since(self.reported_at) < parameters.offer_lifetime_ms
     }
 
-    pub fn has_free_slot(&self, now: Timestamp) -> bool {
-        self.is_offer_fresh(now) && self.leases.len() < self.offer.max_lease_count as usize
+    pub fn has_free_slot(&self, now: Timestamp, parameters: &Parameters) -> bool {
+        self.is_offer_fresh(now, parameters)
+            && self.leases.len() < self.offer.max_lease_count as usize
     }
 
     /// Iterates over the nonempty parts of the offer that no lease has overlapped.
@@ -146,20 +144,25 @@ impl Group {
     }
 
     /// Returns the range that a lease of `block_count` blocks would take now.
-    pub fn find_blocks(&self, block_count: u64, now: Timestamp) -> Option<BlockRange> {
+    pub fn find_blocks(
+        &self,
+        block_count: u64,
+        now: Timestamp,
+        parameters: &Parameters,
+    ) -> Option<BlockRange> {
         self.list_unleased()
             .find(|range| range.end - range.start >= block_count)
-            .filter(|_| self.has_free_slot(now))
+            .filter(|_| self.has_free_slot(now, parameters))
             .map(|range| BlockRange {
                 end: range.start + block_count,
                 ..range
             })
     }
 
-    pub fn insert_lease(&mut self, token: FencingToken, lease: LiveLease) {
+    pub fn insert_lease(&mut self, token: FencingToken, lease: LiveLease, parameters: &Parameters) {
         self.leased_ends
             .insert(lease.blocks.epoch, lease.blocks.end);
-        if self.leased_ends.len() > MAX_EPOCH_COUNT {
+        while self.leased_ends.len() > parameters.max_epoch_count as usize {
             self.leased_ends.pop_first();
             self.oldest_epoch = *self.leased_ends.keys().next().expect("epochs remain");
         }

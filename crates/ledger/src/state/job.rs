@@ -3,20 +3,20 @@
 use std::sync::Arc;
 
 use bulwark_protocol::{
-    MAX_ATTEMPT_COUNT, MAX_CANDIDATE_COUNT,
+    MAX_CANDIDATE_COUNT,
     ids::{BankId, FencingToken, GroupId, JobId},
     job::{Job, JobHeader, SignedResult},
     ledger_api::{JobRecord, JobState},
     time::Timestamp,
 };
-use serde::{Deserialize, Serialize};
 
-/// Approximates the memory of a live job without its sealed inputs.
+/// Approximates the memory of a live job without its sealed inputs. Snapshots hold sums of it,
+/// so it is part of the stored format.
 const JOB_OVERHEAD_BYTES: usize = 1024;
 
 /// Identifies a job. It includes the submitter, because a contributor learns a job's ID before the
 /// ledger does and could otherwise take it.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct JobKey {
     /// The submitter.
     pub bank: BankId,
@@ -40,16 +40,16 @@ pub fn measure_job_bytes(job: &Job) -> u64 {
 }
 
 /// A job's newest lease, live or not.
-#[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize)]
-pub(super) struct Grant {
+#[derive(Debug, Clone, Copy, PartialEq)]
+pub(crate) struct Grant {
     pub token: FencingToken,
     pub group: GroupId,
     pub attempt: u8,
     pub granted_at: Timestamp,
 }
 
-#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
-pub(super) struct LiveJob {
+#[derive(Debug, Clone, PartialEq)]
+pub(crate) struct LiveJob {
     pub job: Arc<Job>,
     pub fee_cents: u64,
     pub admitted_at: Timestamp,
@@ -63,9 +63,9 @@ pub(super) struct LiveJob {
 
 impl LiveJob {
     /// Iterates over the candidates that have an attempt left, the preferred one first.
-    pub fn list_open_candidates(&self) -> impl Iterator<Item = GroupId> {
+    pub fn list_open_candidates(&self, max_attempt_count: u8) -> impl Iterator<Item = GroupId> {
         (self.job.header.candidates.iter().zip(self.attempt_counts))
-            .filter(|&(_, count)| usize::from(count) < MAX_ATTEMPT_COUNT)
+            .filter(move |&(_, count)| count < max_attempt_count)
             .map(|(&group, _)| group)
     }
 

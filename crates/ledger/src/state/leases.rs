@@ -1,10 +1,11 @@
 //! Queues, grants, renewals, releases, completions and the expiry of leases.
 
 use bulwark_protocol::{
-    MAX_ATTEMPT_COUNT, MAX_CANDIDATE_COUNT,
+    MAX_CANDIDATE_COUNT,
     ids::{Digest, FencingToken, GroupId, WorkerId},
     job::{BlockRange, SignedResult},
-    ledger_api::{GroupReport, LEASE_DURATION_MS, ReleaseReason},
+    ledger_api::{GroupReport, ReleaseReason},
+    time::Timestamp,
 };
 
 use super::{
@@ -14,12 +15,12 @@ use super::{
 };
 use crate::command::CommandResult;
 
-/// The preferred candidate gets a job unless it has more than this many leases above the other.
-const PREFERENCE_MARGIN: usize = 1;
-/// The most jobs at the head of a queue that are passed over for being larger than any offer.
-const MAX_SKIPPED_COUNT: usize = 64;
-
 impl LedgerState {
+    /// Returns the expiry of a lease that the current entry grants or renews.
+    pub(super) fn compute_lease_expiry(&self) -> Timestamp {
+        self.time.add_ms(self.parameters.lease_duration_ms)
+    }
+
     /// Queues job `key` at its candidates and grants what they can take, `avoided_group` last.
     pub(super) fn schedule_job(
         &mut self,
@@ -27,19 +28,25 @@ impl LedgerState {
         avoided_group: Option<GroupId>,
         events: &mut Vec<Event>,
     ) {
-        let job = &self.jobs[&key];
-        let reporting_count = (job.list_open_candidates())
-            .filter(|id| (self.groups.get(id)).is_some_and(|group| group.is_offer_fresh(self.time)))
+        let (job, parameters) = (&self.jobs[&key], &self.parameters);
+        let reporting_count = (job.list_open_candidates(parameters.max_attempt_count))
+            .filter(|id| {
+                (self.groups.get(id))
+                    .is_some_and(|group| group.is_offer_fresh(self.time, parameters))
+            })
             .count();
         let mut ranked = Vec::new();
-        for (position, group_id) in job.list_open_candidates().enumerate() {
+        for (position, group_id) in job
+            .list_open_candidates(parameters.max_attempt_count)
+            .enumerate()
+        {
             let group = self.groups.entry(group_id).or_default();
             let queued_job = QueuedJob {
                 block_count: job.job.block_count,
                 share: (MAX_CANDIDATE_COUNT / reporting_count.max(1)) as u64,
             };
             group.enqueue_job((job.cutoff, key), queued_job);
-            let load = group.leases.len() + position * PREFERENCE_MARGIN;
+            let load = group.leases.len() + position * parameters.preference_margin as usize;
             ranked.push((Some(group_id) == avoided_group, load, position, group_id));
         }
         ranked.sort_unstable();
@@ -67,11 +74,14 @@ impl LedgerState {
     /// has never offered a range of its size.
     fn dispatch_queue(&mut self, group_id: GroupId, events: &mut Vec<Event>) {
         loop {
-            let group = &self.groups[&group_id];
-            let next_grant = (group.queue.iter().take(MAX_SKIPPED_COUNT))
-                .map(|(&(_, key), job)| (key, job.block_count))
-                .find(|&(_, block_count)| block_count <= group.peak_block_count)
-                .and_then(|(key, count)| Some((key, group.find_blocks(count, self.time)?)));
+            let (group, parameters) = (&self.groups[&group_id], &self.parameters);
+            let next_grant = (group
+                .queue
+                .iter()
+                .take(parameters.max_skipped_count as usize))
+            .map(|(&(_, key), job)| (key, job.block_count))
+            .find(|&(_, block_count)| block_count <= group.peak_block_count)
+            .and_then(|(key, count)| Some((key, group.find_blocks(count, self.time, parameters)?)));
             let Some((key, blocks)) = next_grant else {
                 return;
             };
@@ -105,9 +115,9 @@ impl LedgerState {
             attempt,
             blocks,
             challenge: Digest(blake3::keyed_hash(&self.seed, &token.0.to_le_bytes()).into()),
-            expires_at: self.time.add_ms(LEASE_DURATION_MS),
+            expires_at: self.compute_lease_expiry(),
         };
-        (self.groups.entry(group).or_default()).insert_lease(token, lease);
+        (self.groups.entry(group).or_default()).insert_lease(token, lease, &self.parameters);
         events.push(Event::Leased {
             group,
             token,
@@ -138,6 +148,7 @@ impl LedgerState {
         events: &mut Vec<Event>,
     ) -> CommandResult {
         let (group_id, now) = (worker.group, self.time);
+        let expires_at = self.compute_lease_expiry();
         for (token, result) in report.completions {
             self.complete_job(group_id, token, result, events);
         }
@@ -152,7 +163,7 @@ impl LedgerState {
         let mut lost_tokens = Vec::new();
         for token in report.renewals {
             match group.leases.get_mut(&token) {
-                Some(lease) => lease.expires_at = now.add_ms(LEASE_DURATION_MS),
+                Some(lease) => lease.expires_at = expires_at,
                 None => lost_tokens.push(token),
             }
         }
@@ -162,7 +173,7 @@ impl LedgerState {
         // After the offer is replaced, so that a released job does not get lost triples again.
         for (key, reason) in released {
             if let (ReleaseReason::Unsupported, Some(job)) = (reason, self.jobs.get_mut(&key)) {
-                job.use_attempts(group_id, MAX_ATTEMPT_COUNT as u8);
+                job.use_attempts(group_id, self.parameters.max_attempt_count);
             }
             self.schedule_job(key, None, events);
         }

@@ -7,7 +7,7 @@ use bulwark_protocol::{
     ledger_api::{JobRecord, JobState},
 };
 
-use super::{Event, JobKey, LedgerState, RECENT_KEY_COUNT, job::LiveJob, measure_job_bytes};
+use super::{Event, JobKey, LedgerState, job::LiveJob, measure_job_bytes};
 use crate::{
     command::{CommandResult, Submission},
     store::TerminalEntry,
@@ -118,15 +118,19 @@ impl LedgerState {
         let key = JobKey::from(&record.header);
         events.push(Event::Terminal(Arc::new(TerminalEntry {
             sequence: self.next_sequence,
-            bank_sequence: self.banks.entry(key.bank).or_default().enqueue_callback(),
+            bank_sequence: self
+                .banks
+                .entry(key.bank)
+                .or_default()
+                .enqueue_callback(&self.parameters),
             appended_at: self.time,
             is_redelivery,
             record,
         })));
         self.next_sequence += 1;
-        if self.recent_keys.len() == RECENT_KEY_COUNT {
+        self.recent_keys.push_back(key);
+        while self.recent_keys.len() > self.parameters.recent_key_count as usize {
             self.recent_keys.pop_front();
         }
-        self.recent_keys.push_back(key);
     }
 }

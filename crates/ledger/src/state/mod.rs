@@ -3,13 +3,14 @@
 //! The state holds live jobs only. It emits each terminal job as a numbered [`TerminalEntry`] and
 //! never reads one back, so applying an entry needs no I/O.
 
-mod bank;
-mod group;
-mod job;
+pub(crate) mod bank;
+pub(crate) mod group;
+pub(crate) mod job;
 mod leases;
 mod life_cycle;
+mod parameters;
 mod queries;
-mod range_set;
+pub(crate) mod range_set;
 
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
@@ -22,56 +23,48 @@ use bulwark_protocol::{
     ledger_api::ShardTotals,
     time::Timestamp,
 };
-use bytes::Bytes;
-use serde::{Deserialize, Serialize};
 
 use self::{bank::Bank, group::Group, job::LiveJob};
-pub use self::{group::GroupLoad, job::JobKey, job::measure_job_bytes};
+pub use self::{group::GroupLoad, job::JobKey, job::measure_job_bytes, parameters::Parameters};
 use crate::{
     command::{Command, CommandResult},
-    format::{FormatError, decode_versioned, encode_versioned},
+    format::FormatError,
     store::TerminalEntry,
 };
 
-/// How long after its report an offer is used.
-pub const OFFER_LIFETIME_MS: u64 = 500;
 /// The longest interval between entries while a lease is live. The leader appends ticks to keep it.
 pub const LEASE_TICK_INTERVAL_MS: u64 = 100;
-/// An entry stamped this long after the newest entry that it certifies follows an outage of the
-/// ledger, during which no group could renew.
-const OUTAGE_THRESHOLD_MS: u64 = 400;
-/// The number of terminal jobs whose keys stay in memory, to cover a submission's time in the log.
-const RECENT_KEY_COUNT: usize = 1 << 14;
 
 /// The replicated state of one shard.
-#[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Default, PartialEq)]
 pub struct LedgerState {
     /// The index, time and seed of the newest entry.
-    index: u64,
-    time: Timestamp,
-    seed: [u8; 32],
+    pub(crate) index: u64,
+    pub(crate) time: Timestamp,
+    pub(crate) seed: [u8; 32],
     /// The index and time of the newest certified entry, and of all later entries.
-    entry_times: VecDeque<(u64, Timestamp)>,
+    pub(crate) entry_times: VecDeque<(u64, Timestamp)>,
     /// The start and the end of the newest outage or change of leader.
-    suspended_at: Timestamp,
-    resumed_at: Timestamp,
-    jobs: BTreeMap<JobKey, LiveJob>,
-    cutoffs: BTreeSet<(Timestamp, JobKey)>,
+    pub(crate) suspended_at: Timestamp,
+    pub(crate) resumed_at: Timestamp,
+    pub(crate) jobs: BTreeMap<JobKey, LiveJob>,
+    pub(crate) cutoffs: BTreeSet<(Timestamp, JobKey)>,
     /// The newest token of each job that has been leased and has no result.
-    newest_tokens: BTreeMap<FencingToken, JobKey>,
+    pub(crate) newest_tokens: BTreeMap<FencingToken, JobKey>,
     /// Jobs with an uncertified result, and the index of the entry that holds it.
-    provisional: VecDeque<(u64, JobKey)>,
-    groups: BTreeMap<GroupId, Group>,
-    banks: BTreeMap<BankId, Bank>,
-    live_bytes: u64,
+    pub(crate) provisional: VecDeque<(u64, JobKey)>,
+    pub(crate) groups: BTreeMap<GroupId, Group>,
+    pub(crate) banks: BTreeMap<BankId, Bank>,
+    pub(crate) live_bytes: u64,
     /// The longest time from any job's admission to its deadline.
-    max_timeout_ms: u64,
+    pub(crate) max_timeout_ms: u64,
     /// The retained terminal entries are `first_sequence..next_sequence`.
-    first_sequence: u64,
-    next_sequence: u64,
+    pub(crate) first_sequence: u64,
+    pub(crate) next_sequence: u64,
     /// The keys of the newest terminal entries.
-    recent_keys: VecDeque<JobKey>,
-    totals: ShardTotals,
+    pub(crate) recent_keys: VecDeque<JobKey>,
+    pub(crate) totals: ShardTotals,
+    pub(crate) parameters: Parameters,
 }
 
 /// A change that the state's owner acts on.
@@ -125,10 +118,13 @@ impl LedgerState {
         self.seed = entry.seed;
         let commit_index = entry.certification.commit_index;
         let certified_time = self.record_entry_time(commit_index);
-        if entry.is_first_of_term || self.time.get_ms_since(certified_time) > OUTAGE_THRESHOLD_MS {
+        let is_outage =
+            self.time.get_ms_since(certified_time) > self.parameters.outage_threshold_ms;
+        if entry.is_first_of_term || is_outage {
             (self.suspended_at, self.resumed_at) = (certified_time, self.time);
+            let expires_at = self.compute_lease_expiry();
             for group in self.groups.values_mut() {
-                group.extend_leases(self.time);
+                group.extend_leases(expires_at);
             }
         }
         self.certify_results(commit_index, events);
@@ -154,7 +150,7 @@ impl LedgerState {
             Command::Submit(submission) => self.submit_job(submission, events),
             Command::AcknowledgeCallbacks { bank, sequences } => {
                 if let Some(bank) = self.banks.get_mut(&bank) {
-                    bank.acknowledge_callbacks(sequences);
+                    bank.acknowledge_callbacks(sequences, &self.parameters);
                 }
                 CommandResult::Done
             }
@@ -171,9 +167,10 @@ impl LedgerState {
                 previous_term,
                 incarnation,
             } => {
+                let expires_at = self.compute_lease_expiry();
                 let group = self.groups.entry(worker.group).or_default();
                 if group.term == previous_term {
-                    group.start_term(worker.member, incarnation, self.time);
+                    group.start_term(worker.member, incarnation, expires_at);
                     events.push(Event::CoordinatorChanged(worker.group));
                 }
                 CommandResult::Group(self.build_group_record(worker.group).into())
@@ -189,16 +186,10 @@ impl LedgerState {
                 }
                 CommandResult::Done
             }
+            Command::SetParameters(parameters) => {
+                self.parameters = parameters;
+                CommandResult::Done
+            }
         }
-    }
-
-    /// Returns the snapshot of this state.
-    pub fn encode_snapshot(&self) -> Bytes {
-        encode_versioned(self)
-    }
-
-    /// Decodes the output of [`LedgerState::encode_snapshot`].
-    pub fn decode_snapshot(bytes: &[u8]) -> Result<Self, FormatError> {
-        decode_versioned(bytes)
     }
 }

@@ -12,12 +12,17 @@ use bulwark_protocol::{
     time::Timestamp,
 };
 
-use super::{GroupLoad, JobKey, LEASE_TICK_INTERVAL_MS, LedgerState, OFFER_LIFETIME_MS};
+use super::{GroupLoad, JobKey, LEASE_TICK_INTERVAL_MS, LedgerState, Parameters};
 
 impl LedgerState {
     /// Returns the ledger time of the newest entry.
     pub fn get_time(&self) -> Timestamp {
         self.time
+    }
+
+    /// Returns the parameters with which the next entry is applied.
+    pub fn get_parameters(&self) -> Parameters {
+        self.parameters
     }
 
     /// Returns whether an outage of the ledger or a change of its leader ended in the last `duration_ms`.
@@ -195,7 +200,7 @@ impl LedgerState {
             GroupStatus {
                 group: id,
                 is_available: load.has_quorum
-                    && self.measure_silence_ms(&load, now) < OFFER_LIFETIME_MS,
+                    && self.measure_silence_ms(&load, now) < self.parameters.offer_lifetime_ms,
                 coordinator: group.coordinator,
                 stock_block_count: load.stock_block_count,
                 leased_count: load.leased_count,
@@ -208,7 +213,7 @@ impl LedgerState {
     /// Returns the time since a group's newest offer, or since the ledger resumed if the group was
     /// reporting before the outage.
     pub fn measure_silence_ms(&self, load: &GroupLoad, now: Timestamp) -> u64 {
-        if self.suspended_at.get_ms_since(load.reported_at) < OFFER_LIFETIME_MS {
+        if self.suspended_at.get_ms_since(load.reported_at) < self.parameters.offer_lifetime_ms {
             now.get_ms_since(load.reported_at.max(self.resumed_at))
         } else {
             now.get_ms_since(load.reported_at)

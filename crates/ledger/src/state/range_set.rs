@@ -2,33 +2,28 @@
 
 use std::collections::BTreeMap;
 
-use serde::{Deserialize, Serialize};
-
-/// The most ranges that one set holds.
-const MAX_RANGE_COUNT: usize = 4096;
-
 /// Disjoint ranges `start..end`, keyed by `start`.
-#[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
-pub(super) struct RangeSet(BTreeMap<u64, u64>);
+#[derive(Debug, Clone, Default, PartialEq)]
+pub(crate) struct RangeSet(pub BTreeMap<u64, u64>);
 
 impl RangeSet {
     /// Adds `value`, which is above every member.
-    pub fn push_value(&mut self, value: u64) {
+    pub fn push_value(&mut self, value: u64, max_range_count: u32) {
         // At the limit, the last gap is closed. That repeats callbacks, and loses none.
-        let is_full = self.0.len() >= MAX_RANGE_COUNT;
+        let is_full = self.0.len() >= max_range_count as usize;
         match self.0.values_mut().next_back() {
             Some(end) if *end == value || is_full => *end = value + 1,
             _ => _ = self.0.insert(value, value + 1),
         }
     }
 
-    /// Removes `value`, unless that needs more than [`MAX_RANGE_COUNT`] ranges.
-    pub fn remove_value(&mut self, value: u64) {
+    /// Removes `value`, unless that needs more than `max_range_count` ranges.
+    pub fn remove_value(&mut self, value: u64, max_range_count: u32) {
         let Some((&start, &end)) = self.0.range(..=value).next_back() else {
             return;
         };
         let is_split = start < value && value < end - 1;
-        if value >= end || (is_split && self.0.len() >= MAX_RANGE_COUNT) {
+        if value >= end || (is_split && self.0.len() >= max_range_count as usize) {
             return;
         }
         self.0.remove(&start);
@@ -64,16 +59,18 @@ impl RangeSet {
 mod tests {
     use super::*;
 
+    const MAX_RANGE_COUNT: u32 = 4096;
+
     #[test]
     fn range_count_is_bounded_and_no_unremoved_value_is_lost() {
         let mut set = RangeSet::default();
         for value in 1..=20_000 {
-            set.push_value(value);
+            set.push_value(value, MAX_RANGE_COUNT);
             if value % 2 == 0 {
-                set.remove_value(value);
+                set.remove_value(value, MAX_RANGE_COUNT);
             }
         }
-        assert_eq!(set.0.len(), MAX_RANGE_COUNT);
+        assert_eq!(set.0.len(), MAX_RANGE_COUNT as usize);
         assert_eq!(
             set.list_above(0).filter(|value| value % 2 == 1).count(),
             10_000
@@ -81,7 +78,7 @@ mod tests {
         assert_eq!(set.list_above(4).take(2).collect::<Vec<_>>(), [5, 7]);
         set.remove_below(19_999);
         assert_eq!(set.list_above(0).collect::<Vec<_>>(), [19_999]);
-        set.remove_value(u64::MAX);
+        set.remove_value(u64::MAX, MAX_RANGE_COUNT);
         assert_eq!(set.list_above(u64::MAX).count(), 0);
         assert_eq!(set.count_values(), 1);
     }

@@ -9,13 +9,12 @@ use std::{fmt::Display, sync::Arc};
 
 use bulwark_protocol::{ids::BankId, ledger_api::JobRecord, time::Timestamp};
 use futures::future::BoxFuture;
-use serde::{Deserialize, Serialize};
 
 pub use self::{disk::DiskStore, memory::MemoryStore};
 use crate::state::JobKey;
 
 /// A terminal job, or a repeat of one for redelivery. All replicas number entries alike.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Eq)]
 pub struct TerminalEntry {
     /// The index among the shard's entries, from 0.
     pub sequence: u64,

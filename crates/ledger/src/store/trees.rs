@@ -10,7 +10,7 @@ use fjall::{
 };
 
 use super::{EntryKey, StoreError, TerminalEntry, memory::EntryIndex};
-use crate::format::{FormatError, decode_versioned, encode_versioned};
+use crate::format::FormatError;
 
 const CACHE_BYTES: u64 = 32 << 20;
 /// Level 1 holds four tables, and is rewritten after every four ingestions. So tables are sized
@@ -156,7 +156,9 @@ impl Trees {
         if let (EntryKey::Bank(..) | EntryKey::Job(_), Some(sequence)) = (key, &value) {
             value = self.entries.get(sequence)?;
         }
-        Ok(value.map(|value| decode_versioned(&value)).transpose()?)
+        Ok(value
+            .map(|value| TerminalEntry::decode(&value).map(Arc::new))
+            .transpose()?)
     }
 
     /// Writes each value, or a tombstone for `None`. It raises each tree's end to `end`.
@@ -188,7 +190,7 @@ impl Trees {
 
     pub fn write_entries(&self, index: &EntryIndex) -> fjall::Result<()> {
         let changes = index.iter().map(|(&key, entry)| match key {
-            EntryKey::Sequence(_) => (key, Some(encode_versioned(entry)[..].into())),
+            EntryKey::Sequence(_) => (key, Some(entry.encode()[..].into())),
             _ => (key, Some(entry.sequence.to_be_bytes().into())),
         });
         let end = index.values().map(|entry| entry.sequence + 1).max();
@@ -207,7 +209,7 @@ impl Trees {
         let mut new_start = start;
         for item in (self.entries.range(start.to_be_bytes()..end.to_be_bytes())).take(max_count) {
             let (sequence, value) = item.into_inner()?;
-            let entry: TerminalEntry = decode_versioned(&value)?;
+            let entry = TerminalEntry::decode(&value)?;
             for key in entry.list_keys() {
                 // A later job may have reused the ID of a pruned one.
                 let is_reused = matches!(key, EntryKey::Job(_))

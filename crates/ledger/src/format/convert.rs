@@ -1,0 +1,203 @@
+//! Conversions between domain types and stored types, and the macro that declares the latter.
+
+use std::{
+    collections::{BTreeMap, BTreeSet, VecDeque},
+    sync::Arc,
+};
+
+use bulwark_protocol::{
+    ids::{BankId, Digest, FencingToken, GroupId, JobId, PublicKey},
+    job::SealedInput,
+    time::Timestamp,
+};
+use bytes::Bytes;
+
+use crate::state::range_set::RangeSet;
+
+/// Builds a domain value from its stored form `S`.
+pub(super) trait FromStored<S> {
+    fn from_stored(stored: S) -> Self;
+}
+
+/// Builds the stored form `S` of a domain value.
+pub(super) trait ToStored<S> {
+    fn to_stored(&self) -> S;
+}
+
+/// Declares stored types, each with its conversion from and, for `read_write`, to a domain type.
+///
+/// `struct Name = domain::Type { field: StoredType }` lists the stored fields in their order on
+/// disk. `defaults { field: value }` after a struct, or after the fields of a variant, gives the
+/// domain type's other fields. Every conversion names every field, so a missing one does not compile.
+macro_rules! define_stored_types {
+    ($access:ident; $($kind:ident $name:ident = $domain:path { $($body:tt)* }
+        $(defaults { $($default:ident: $value:expr),* $(,)? })?;)*) => {
+        $(define_stored_types!(@$kind $access $name $domain { $($body)* } { $($($default: $value),*)? });)*
+    };
+    (@struct $access:ident $name:ident $domain:path { $($field:ident: $type:ty),* $(,)? }
+        { $($default:ident: $value:expr),* }) => {
+        #[derive(serde::Serialize, serde::Deserialize)]
+        pub(super) struct $name { $($field: $type),* }
+
+        impl FromStored<$name> for $domain {
+            fn from_stored(stored: $name) -> Self {
+                Self { $($field: FromStored::from_stored(stored.$field),)* $($default: $value),* }
+            }
+        }
+
+        define_stored_types!(@$access impl ToStored<$name> for $domain {
+            fn to_stored(&self) -> $name {
+                let Self { $($field),* } = self;
+                $name { $($field: $field.to_stored()),* }
+            }
+        });
+    };
+    (@enum $access:ident $name:ident $domain:path { $($variant:ident
+        $(($item:ident: $item_type:ty))?
+        $({ $($field:ident: $type:ty),* $(,)? } $(defaults { $($default:ident: $value:expr),* })?)?
+    ),* $(,)? } {}) => {
+        #[derive(serde::Serialize, serde::Deserialize)]
+        pub(super) enum $name { $($variant $(($item_type))? $({ $($field: $type),* })?),* }
+
+        impl FromStored<$name> for $domain {
+            fn from_stored(stored: $name) -> Self {
+                match stored {$(
+                    $name::$variant $(($item))? $({ $($field),* })? => Self::$variant
+                        $((FromStored::from_stored($item)))?
+                        $({ $($field: FromStored::from_stored($field),)* $($($default: $value),*)? })?,
+                )*}
+            }
+        }
+
+        define_stored_types!(@$access impl ToStored<$name> for $domain {
+            fn to_stored(&self) -> $name {
+                match self {$(
+                    Self::$variant $(($item))? $({ $($field),* })? => $name::$variant
+                        $(($item.to_stored()))? $({ $($field: $field.to_stored()),* })?,
+                )*}
+            }
+        });
+    };
+    (@read_only $implementation:item) => {};
+    (@read_write $implementation:item) => { $implementation };
+}
+pub(super) use define_stored_types;
+
+/// Stores each domain type as a primitive, through two expressions of `$value`.
+macro_rules! convert_scalars {
+    ($($domain:ty as $stored:ty: |$value:ident| $read:expr, $write:expr;)*) => {$(
+        impl FromStored<$stored> for $domain {
+            fn from_stored($value: $stored) -> Self {
+                $read
+            }
+        }
+
+        impl ToStored<$stored> for $domain {
+            fn to_stored(&self) -> $stored {
+                let $value = self;
+                $write
+            }
+        }
+    )*};
+}
+
+convert_scalars! {
+    bool as bool: |value| value, *value;
+    u8 as u8: |value| value, *value;
+    u32 as u32: |value| value, *value;
+    u64 as u64: |value| value, *value;
+    String as String: |value| value, value.clone();
+    Bytes as Bytes: |value| value, value.clone();
+    SealedInput as Bytes: |value| Self(value), value.0.clone();
+    BankId as u16: |value| Self(value), value.0;
+    GroupId as u16: |value| Self(value), value.0;
+    FencingToken as u64: |value| Self(value), value.0;
+    Timestamp as u64: |value| Self(value), value.0;
+    JobId as [u8; 16]: |value| Self(value), value.0;
+    Digest as [u8; 32]: |value| Self(value), value.0;
+    PublicKey as [u8; 32]: |value| Self(value), value.0;
+    RangeSet as Vec<(u64, u64)>: |value| Self(FromStored::from_stored(value)), value.0.to_stored();
+}
+
+/// Stores each collection as a list.
+macro_rules! convert_collections {
+    ($($collection:ident $(: $bound:ident)?),*) => {$(
+        impl<S, T: FromStored<S> $(+ $bound)?> FromStored<Vec<S>> for $collection<T> {
+            fn from_stored(stored: Vec<S>) -> Self {
+                stored.into_iter().map(T::from_stored).collect()
+            }
+        }
+
+        impl<S, T: ToStored<S>> ToStored<Vec<S>> for $collection<T> {
+            fn to_stored(&self) -> Vec<S> {
+                self.iter().map(T::to_stored).collect()
+            }
+        }
+    )*};
+}
+
+convert_collections!(Vec, VecDeque, BTreeSet: Ord);
+
+impl<SK, SV, K: FromStored<SK> + Ord, V: FromStored<SV>> FromStored<Vec<(SK, SV)>>
+    for BTreeMap<K, V>
+{
+    fn from_stored(stored: Vec<(SK, SV)>) -> Self {
+        stored.into_iter().map(<(K, V)>::from_stored).collect()
+    }
+}
+
+impl<SK, SV, K: ToStored<SK>, V: ToStored<SV>> ToStored<Vec<(SK, SV)>> for BTreeMap<K, V> {
+    fn to_stored(&self) -> Vec<(SK, SV)> {
+        (self.iter())
+            .map(|(key, value)| (key.to_stored(), value.to_stored()))
+            .collect()
+    }
+}
+
+impl<SA, SB, A: FromStored<SA>, B: FromStored<SB>> FromStored<(SA, SB)> for (A, B) {
+    fn from_stored((first, second): (SA, SB)) -> Self {
+        (A::from_stored(first), B::from_stored(second))
+    }
+}
+
+impl<SA, SB, A: ToStored<SA>, B: ToStored<SB>> ToStored<(SA, SB)> for (A, B) {
+    fn to_stored(&self) -> (SA, SB) {
+        (self.0.to_stored(), self.1.to_stored())
+    }
+}
+
+impl<S, T: FromStored<S>, const N: usize> FromStored<[S; N]> for [T; N] {
+    fn from_stored(stored: [S; N]) -> Self {
+        stored.map(T::from_stored)
+    }
+}
+
+impl<S, T: ToStored<S>, const N: usize> ToStored<[S; N]> for [T; N] {
+    fn to_stored(&self) -> [S; N] {
+        self.each_ref().map(T::to_stored)
+    }
+}
+
+impl<S, T: FromStored<S>> FromStored<Option<S>> for Option<T> {
+    fn from_stored(stored: Option<S>) -> Self {
+        stored.map(T::from_stored)
+    }
+}
+
+impl<S, T: ToStored<S>> ToStored<Option<S>> for Option<T> {
+    fn to_stored(&self) -> Option<S> {
+        self.as_ref().map(T::to_stored)
+    }
+}
+
+impl<S, T: FromStored<S>> FromStored<S> for Arc<T> {
+    fn from_stored(stored: S) -> Self {
+        Self::new(T::from_stored(stored))
+    }
+}
+
+impl<S, T: ToStored<S>> ToStored<S> for Arc<T> {
+    fn to_stored(&self) -> S {
+        T::to_stored(self)
+    }
+}

@@ -1,0 +1,150 @@
+//! Golden files of commands, snapshots and terminal entries. See `docs/formats.md`.
+#![allow(clippy::unwrap_used)]
+
+use std::{collections::BTreeMap, env, fs};
+
+use bulwark_consensus::{AppliedEntry, Certification};
+use bulwark_ledger::{
+    FormatError,
+    command::Command,
+    state::{Event, LedgerState, Parameters},
+    store::TerminalEntry,
+    testing::{TestLog, build_job, build_terminal_entry},
+};
+use bulwark_protocol::{
+    ids::{BankId, GroupId},
+    wire,
+};
+use bytes::Bytes;
+
+const RELEASED_LOG: &[u8] = include_bytes!("../../../tests/released/a3fc69a/ledger-log.bin");
+const RELEASED_SNAPSHOTS: &[u8] =
+    include_bytes!("../../../tests/released/a3fc69a/ledger-snapshots.bin");
+const RELEASED_TERMINAL_ENTRIES: &[u8] =
+    include_bytes!("../../../tests/released/a3fc69a/ledger-terminal-entries.bin");
+const GOLDEN_FILE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/format-v2.golden");
+
+fn read_released_log() -> Vec<AppliedEntry> {
+    let rows: Vec<(u64, bool, u64, [u8; 32], u64, Bytes)> = wire::decode(RELEASED_LOG).unwrap();
+    let entries = rows.into_iter().map(
+        |(index, is_first_of_term, time_ms, seed, commit_index, command)| AppliedEntry {
+            index,
+            term: 1,
+            is_first_of_term,
+            time_ms,
+            seed,
+            certification: Certification {
+                commit_index,
+                time_ms,
+            },
+            commands: vec![command],
+        },
+    );
+    entries.collect()
+}
+
+/// Returns each snapshot by the index of its last entry.
+fn read_released_snapshots() -> BTreeMap<u64, LedgerState> {
+    let snapshots: Vec<(u64, Bytes)> = wire::decode(RELEASED_SNAPSHOTS).unwrap();
+    (snapshots.iter())
+        .map(|(index, bytes)| (*index, LedgerState::decode(bytes).unwrap()))
+        .collect()
+}
+
+fn read_released_terminal_entries() -> Vec<TerminalEntry> {
+    let entries: Vec<Bytes> = wire::decode(RELEASED_TERMINAL_ENTRIES).unwrap();
+    (entries.iter())
+        .map(|bytes| TerminalEntry::decode(bytes).unwrap())
+        .collect()
+}
+
+/// A replica that replays the log must agree with one that starts from a snapshot.
+#[test]
+fn released_log_gives_the_released_snapshots_and_terminal_entries() {
+    let (mut state, mut events) = (LedgerState::default(), Vec::new());
+    let mut snapshots = read_released_snapshots();
+    for entry in read_released_log() {
+        state.apply_entry(&entry, &mut events).unwrap();
+        if let Some(snapshot) = snapshots.remove(&entry.index) {
+            assert!(state == snapshot, "snapshot {} differs", entry.index);
+        }
+    }
+    assert!(snapshots.is_empty());
+    let entries = Vec::from_iter(events.iter().filter_map(|event| match event {
+        Event::Terminal(entry) => Some(&**entry),
+        _ => None,
+    }));
+    let released_entries = read_released_terminal_entries();
+    assert_eq!(entries.len(), released_entries.len());
+    for (entry, released_entry) in entries.into_iter().zip(&released_entries) {
+        assert_eq!(entry, released_entry);
+    }
+}
+
+/// Returns one line for each kind of value, with the hash of its encodings. The values are the
+/// released ones, and others with what only the newest version can hold.
+fn describe_newest_format() -> String {
+    let mut log = TestLog::default();
+    let job = build_job(1, BankId(2), &[GroupId(3)], log.now.add_ms(3000), 4);
+    let mut commands = vec![
+        Command::Submit(log.build_submission(job)),
+        Command::SetParameters(Parameters {
+            lease_duration_ms: 1000,
+            ..Parameters::INITIAL
+        }),
+    ];
+    log.append_entry(0, &commands);
+    for entry in read_released_log() {
+        commands.extend(Command::decode_entry(&entry).unwrap());
+    }
+
+    let mut encodings = BTreeMap::<String, Vec<u8>>::new();
+    let mut record = |name: &str, bytes: Bytes| {
+        assert_eq!(bytes[0], 2);
+        encodings.entry(name.into()).or_default().extend(bytes);
+    };
+    for command in commands {
+        let (text, bytes) = (format!("{command:?}"), command.encode());
+        assert_eq!(format!("{:?}", Command::decode(&bytes).unwrap()), text);
+        let variant = text.split([' ', '(']).next().unwrap();
+        record(&format!("Command::{variant}"), bytes);
+    }
+    for state in read_released_snapshots().into_values().chain([log.state]) {
+        assert!(LedgerState::decode(&state.encode()).unwrap() == state);
+        record("LedgerState", state.encode());
+    }
+    for entry in (read_released_terminal_entries().into_iter()).chain([build_terminal_entry(1)]) {
+        assert_eq!(TerminalEntry::decode(&entry.encode()).unwrap(), entry);
+        record("TerminalEntry", entry.encode());
+    }
+    (encodings.iter())
+        .map(|(name, bytes)| format!("{name} {} {}\n", bytes.len(), blake3::hash(bytes)))
+        .collect()
+}
+
+#[test]
+fn newest_format_is_unchanged() {
+    let description = describe_newest_format();
+    if env::var_os("BULWARK_UPDATE_GOLDEN").is_some() {
+        fs::write(GOLDEN_FILE, &description).unwrap();
+    }
+    assert_eq!(
+        description,
+        fs::read_to_string(GOLDEN_FILE).unwrap(),
+        "format version 2 has changed; if no release has written it, run this test with BULWARK_UPDATE_GOLDEN=1"
+    );
+}
+
+#[test]
+fn unknown_versions_are_not_taken_for_damage() {
+    let mut bytes = build_terminal_entry(1).encode().to_vec();
+    bytes[0] = 3;
+    assert!(matches!(
+        TerminalEntry::decode(&bytes),
+        Err(FormatError::UnsupportedVersion(3))
+    ));
+    assert!(matches!(
+        TerminalEntry::decode(&[]),
+        Err(FormatError::Malformed(_))
+    ));
+}
