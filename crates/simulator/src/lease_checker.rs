@@ -13,7 +13,7 @@ use bulwark_protocol::{
     ledger_api::{GroupRequest, GroupResponse},
     wire,
 };
-use bulwark_worker::message::{Answer, Message, Opening, Transcript};
+use bulwark_worker::message::{Answer, Message, Opening, Signers, Transcript};
 use bytes::Bytes;
 
 /// Every valid input is below this.
@@ -173,7 +173,7 @@ impl LeaseChecker {
             "P6: {sender:?} sent {message:?} outside its group"
         );
         match message {
-            Message::Start(lease) => {
+            Message::Start(lease) | Message::PlannedStart(lease, _) => {
                 assert!(
                     self.leases.get(&lease.token) == Some(lease),
                     "P10: the ledger did not grant lease {}",
@@ -186,6 +186,10 @@ impl LeaseChecker {
                 .for_each(|transcript| self.record_openings(*token, transcript)),
             Message::Answer(token, answer) => self.record_answer(sender, recipient, *token, answer),
             Message::PeerShares(token, shares) => {
+                if let Some(commitment) = &shares.commitment {
+                    let key = (sender, recipient, *token, Signers::PLANNED_ATTEMPT);
+                    self.requested_nonces.insert(key, wire::encode(commitment));
+                }
                 self.record_answer(sender, recipient, *token, &Answer::Shares(shares.clone()))
             }
             _ => {}

@@ -19,16 +19,21 @@ pub struct WorkerConfig {
     pub ledger_timeout: Duration,
     /// The interval of lease renewals.
     pub renewal_interval: Duration,
-    /// The bounds of the adaptive time for which a round waits before the standbys are asked too.
+    /// The round trip from which a king names the active members in advance. That saves two hops, and
+    /// is off on faster networks for its extra messages: see `journal/job-hops.md`.
+    pub min_planned_round_trip: Duration,
+    /// The bounds of the adaptive time, beyond the network's delay, for which a round waits before
+    /// the standbys are asked too.
     pub round_timeout_bounds: RangeInclusive<Duration>,
-    /// The bounds of the adaptive time after which the coordinator takes a lease over from its king.
+    /// The bounds of the adaptive time, beyond the network's delay, after which the coordinator takes
+    /// a lease over from its king.
     pub king_timeout_bounds: RangeInclusive<Duration>,
     /// The leases per second above which all members are kings, instead of the coordinator alone.
     /// That adds capacity and a round trip: see `journal/worker-king.md`.
     pub king_rotation_rate: f64,
-    /// How long after its start a lease waits for the consistency shares of all live members.
+    /// How long, beyond a round trip, a lease waits for the consistency shares of all live members.
     pub consistency_timeout: Duration,
-    /// The most leases that the group evaluates at once.
+    /// The most leases that the group evaluates at once, besides those that wait for the network.
     pub max_lease_count: u32,
     /// The blocks in one generated batch.
     pub batch_block_count: u32,
@@ -53,6 +58,7 @@ impl Default for WorkerConfig {
             claim_stagger: Duration::from_millis(60),
             ledger_timeout: Duration::from_millis(500),
             renewal_interval: Duration::from_millis(150),
+            min_planned_round_trip: Duration::from_millis(8),
             round_timeout_bounds: Duration::from_millis(20)..=Duration::from_millis(150),
             king_timeout_bounds: Duration::from_millis(150)..=Duration::from_millis(1500),
             king_rotation_rate: 40.0,

@@ -76,6 +76,8 @@ pub struct Counters {
     pub replaced_king_count: u64,
     /// Rounds that timed out while it was king.
     pub round_timeout_count: u64,
+    /// Steps that it refused for contradicting its transcript or shares.
+    pub contradictory_transcript_count: u64,
 }
 
 /// A snapshot of a worker's state.

@@ -28,6 +28,8 @@ pub enum Message {
     Conclusion(FencingToken, Conclusion),
     /// From a king to a member: unseal the inputs, bind the blocks and answer with the consistency share.
     Start(Arc<Lease>),
+    /// Like `Start`, but the answer also goes to the plan's peers.
+    PlannedStart(Arc<Lease>, Plan),
     /// From a king to a member: take the next step of a lease.
     Step(FencingToken, Step),
     /// From a member to the king, in response to `Start` or `Step`.
@@ -147,20 +149,31 @@ pub enum Conclusion {
     Released(ReleaseReason),
 }
 
+/// The active members that a king expects to choose. They take the first step and sign without
+/// waiting for the king, unless it chooses others.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Plan {
+    /// Three members, the king among them.
+    pub peers: MemberSet,
+    /// Whether all five members are expected to send consistency shares.
+    pub has_all_holders: bool,
+}
+
 /// A request to continue a lease.
-#[derive(Debug, Clone, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Step {
     /// The openings to apply. `None` asks to sign the failure `input_invalid`.
     pub transcript: Option<Transcript>,
     /// Present once the king has chosen the signers.
     pub signers: Option<Signers>,
     /// The three members, the king among them, that exchange their shares of the following rounds.
-    /// The shares of the last round go to the king, as all shares do if this is `None`.
+    /// Unless they are those of the [`Plan`], the shares of the last round go to the king, as all
+    /// shares do if this is `None`.
     pub peers: Option<MemberSet>,
 }
 
 /// The openings that a member has not acknowledged.
-#[derive(Debug, Clone, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Transcript {
     /// The opened polynomial of the consistency round. It is shorter than its hash would be.
     pub polynomial: Polynomial,
@@ -171,7 +184,7 @@ pub struct Transcript {
 }
 
 /// The result of one round.
-#[derive(Debug, Clone, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Opening {
     /// The encoded values of a round that opens masked values only.
     Values(Bytes),
@@ -180,12 +193,17 @@ pub enum Opening {
 }
 
 /// One attempt to sign.
-#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Signers {
     /// Counts the king's attempts for this lease.
     pub attempt: u32,
     /// Each signer with its commitment.
     pub commitments: [(u8, Commitment); GROUP_QUORUM],
+}
+
+impl Signers {
+    /// The attempt that planned peers start by themselves. The king's own attempts follow it.
+    pub const PLANNED_ATTEMPT: u32 = 0;
 }
 
 /// A member's response to the king.
@@ -195,8 +213,8 @@ pub enum Answer {
     Consistency(FirstShares),
     /// The shares of an evaluation round.
     Shares(RoundShares),
-    /// The round that the king's own member has opened with its peers.
-    Opened(Transcript),
+    /// The step that the king's own member takes, after it has opened a round with its peers.
+    Opened(Step),
     /// Nothing is left to open, and the member is ready to sign.
     Commitment {
         /// The length of the transcript; `None` if the step had none.
@@ -262,8 +280,10 @@ impl fmt::Debug for RoundShares {
 pub enum Abstention {
     /// It has no state for the token, so it needs `Start` again.
     UnknownLease,
-    /// It lacks the blocks, or has bound them to another lease or transcript.
+    /// It lacks the blocks, or has bound them to another lease.
     NoBlocks,
+    /// The step contradicts the transcript that it has accepted, or its own shares.
+    ContradictoryTranscript,
     /// It has not approved the policy, or the lease's block count does not fit the policy.
     Unsupported,
     /// It cannot decrypt its shares.

@@ -5,6 +5,7 @@ use std::{collections::VecDeque, sync::Arc, time::Duration};
 use bulwark_protocol::{
     GROUP_SIZE,
     ids::WorkerId,
+    job::Lease,
     ledger_api::{GroupRecord, GroupRequest, GroupResponse},
     policy::PolicySet,
     sealing::Unsealer,
@@ -23,7 +24,7 @@ use crate::{
     election::Election,
     king::King,
     liveness::Liveness,
-    message::{Heartbeat, Leadership, MemberState, Retention},
+    message::{Answer, Heartbeat, Leadership, MemberState, Plan, Retention},
     participant::Participant,
     seats::Seats,
 };
@@ -265,13 +266,8 @@ impl Worker {
                     tracing::warn!(member, %error, "a key message failed");
                 }
             }
-            Message::Start(lease) if lease.group == context.id.group => {
-                let token = lease.token;
-                let answer = self
-                    .participant
-                    .handle_start(context, &mut self.store, lease);
-                context.send_to_member(member, Message::Answer(token, answer));
-            }
+            Message::Start(lease) => self.start_lease(member, lease, None),
+            Message::PlannedStart(lease, plan) => self.start_lease(member, lease, Some(plan)),
             Message::Step(token, step) => self.participant.handle_step(
                 context,
                 self.keys.get_key_share(),
@@ -286,6 +282,10 @@ impl Worker {
                 token,
                 shares,
             ),
+            Message::Answer(token, Answer::Consistency(shares)) if !self.king.has_run(token) => {
+                let key = self.keys.get_key_share();
+                (self.participant).handle_first_shares(context, key, member, token, shares)
+            }
             Message::Answer(token, answer) => self.king.handle_answer(member, token, answer),
             Message::Assignment(lease) => self.king.handle_assignment(context, member, lease),
             Message::Conclusion(token, conclusion) => {
@@ -294,6 +294,13 @@ impl Worker {
                 }
             }
             _ => tracing::warn!(member, "ignored a message that a member may not send"),
+        }
+    }
+
+    fn start_lease(&mut self, king: u8, lease: Arc<Lease>, plan: Option<Plan>) {
+        let (context, key) = (&mut self.context, self.keys.get_key_share());
+        if lease.group == context.id.group {
+            (self.participant).handle_start(context, &mut self.store, key, king, lease, plan);
         }
     }
 

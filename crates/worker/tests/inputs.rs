@@ -2,7 +2,7 @@
 
 mod support;
 
-use bulwark_mpc::{field::Fp, shamir};
+use bulwark_mpc::field::Fp;
 use bulwark_protocol::{
     GROUP_SIZE,
     ids::{BankId, Digest, GroupId},
@@ -19,31 +19,6 @@ const VERDICT_ROUND: u8 = 6;
 const SHORTEST_FIELD_LENGTH: usize = 12;
 /// A sealed input ends with one MAC for each member.
 const MAC_LENGTH: usize = 16;
-
-/// Returns a job whose first position is `value`, with an error in the shares of `wrong_member`.
-fn build_job_with_shares(world: &mut World, value: Fp, wrong_member: Option<u8>) -> Job {
-    let mut job = world.build_job();
-    let sealer = world
-        .cluster
-        .sealers
-        .get_mut(&BankId(0))
-        .expect("bank 0 exists");
-    let sealed = sealer.seal_shares(
-        &world.cluster.topology,
-        &job.header,
-        None,
-        &mut world.rng,
-        |rng| {
-            let mut shares = shamir::share(value, [Fp::random(rng), Fp::random(rng)]);
-            if let Some(member) = wrong_member {
-                shares[usize::from(member)] += Fp::ONE;
-            }
-            [shares; 3]
-        },
-    );
-    job.contributions[0] = sealed.expect("the header is valid");
-    job
-}
 
 #[track_caller]
 fn assert_failure(world: &mut World, job: Job, expected: FailureReason) {
@@ -78,7 +53,7 @@ fn build_job_with_unreadable_shares(world: &mut World, member_count: usize) -> J
 fn wrong_share_of_any_member_is_detected() {
     let mut world = World::start(1, 1);
     for member in 0..5 {
-        let job = build_job_with_shares(&mut world, Fp::ONE, Some(member));
+        let job = world.build_job_with_shares(Fp::ONE, Some(member));
         assert_failure(&mut world, job, FailureReason::InputInvalid);
     }
 }
@@ -87,7 +62,7 @@ fn wrong_share_of_any_member_is_detected() {
 fn wrong_share_of_a_slow_member_is_detected() {
     let mut world = World::start(2, 1);
     let slow_member = world.get_follower(3);
-    let job = build_job_with_shares(&mut world, Fp::ONE, Some(slow_member.member));
+    let job = world.build_job_with_shares(Fp::ONE, Some(slow_member.member));
     world.pause_worker(slow_member, to_duration(70));
     assert_failure(&mut world, job, FailureReason::InputInvalid);
 }
@@ -96,7 +71,7 @@ fn wrong_share_of_a_slow_member_is_detected() {
 fn round_0_is_not_opened_before_the_polynomial_is_unique() {
     let mut world = World::start(8, 1);
     let slow_member = world.get_follower(3);
-    let job = build_job_with_shares(&mut world, Fp::ONE, Some(slow_member.member));
+    let job = world.build_job_with_shares(Fp::ONE, Some(slow_member.member));
     world.pause_worker(slow_member, to_duration(70));
     // The king accepts its own polynomial without a message.
     let mut acceptor_count = 1;
@@ -121,7 +96,7 @@ fn round_0_is_not_opened_before_the_polynomial_is_unique() {
 #[test]
 fn negative_amount_is_out_of_range() {
     let mut world = World::start(3, 1);
-    let job = build_job_with_shares(&mut world, -Fp::ONE, None);
+    let job = world.build_job_with_shares(-Fp::ONE, None);
     assert_failure(&mut world, job, FailureReason::InputOutOfRange);
 }
 

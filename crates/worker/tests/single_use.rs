@@ -179,8 +179,10 @@ fn second_transcript_is_refused() {
     });
     assert!(matches!(
         answer,
-        Some(Answer::Abstention(Abstention::NoBlocks))
+        Some(Answer::Abstention(Abstention::ContradictoryTranscript))
     ));
+    let counters = fixture.world.get_status(fixture.signer).counters;
+    assert_eq!(counters.contradictory_transcript_count, 1);
 }
 
 #[test]
@@ -219,7 +221,10 @@ fn peer_shares_under_another_polynomial_open_nothing() {
         peers.map(|peer| fixture.ask_from(peer, Message::PeerShares(token, shares.clone())));
     assert!(matches!(
         answers,
-        [None, Some(Answer::Abstention(Abstention::NoBlocks))]
+        [
+            None,
+            Some(Answer::Abstention(Abstention::ContradictoryTranscript))
+        ]
     ));
 }
 
@@ -234,7 +239,7 @@ fn output_must_match_the_signers_own_share() {
     });
     assert!(matches!(
         answer,
-        Some(Answer::Abstention(Abstention::NoBlocks))
+        Some(Answer::Abstention(Abstention::ContradictoryTranscript))
     ));
 }
 

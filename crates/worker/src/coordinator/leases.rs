@@ -11,7 +11,7 @@ use bulwark_protocol::{
 
 use crate::{
     LedgerCall, MemberSet, Message, WorkerConfig, adaptive_timeout::AdaptiveTimeout,
-    context::Context, message::Conclusion,
+    context::Context, liveness::Liveness, message::Conclusion,
 };
 
 /// The most reports whose acknowledgement of one conclusion is remembered.
@@ -22,6 +22,17 @@ const RATE_WINDOW: Duration = Duration::from_millis(500);
 
 /// Assignments older than this are repeated at this interval, in case a message was lost.
 const REPETITION_INTERVAL: Duration = Duration::from_millis(250);
+
+/// From an assignment to its conclusion, with a member down.
+const ROUND_TRIPS_PER_LEASE: u32 = 7;
+/// The most leases per second for which slots are added on a slow network.
+const MAX_LEASES_PER_SECOND: f64 = 100.0;
+
+/// Returns the lease slots that keep a group busy when its members are `round_trip` apart.
+pub(super) fn count_lease_slots(config: &WorkerConfig, round_trip: Duration) -> u32 {
+    let network_time = round_trip * ROUND_TRIPS_PER_LEASE;
+    config.max_lease_count + (network_time.as_secs_f64() * MAX_LEASES_PER_SECOND) as u32
+}
 
 enum State {
     Unassigned,
@@ -41,8 +52,10 @@ enum State {
 
 pub(super) struct Leases {
     states: BTreeMap<FencingToken, (Arc<Lease>, State)>,
-    /// For the time from an assignment to another member until its conclusion.
+    /// For the time from an assignment to another member until its conclusion, less `network_time`.
     king_timeout: AdaptiveTimeout,
+    /// What the current round trip adds to a lease.
+    network_time: Duration,
     /// The leases per second, as of `rate_time`, with exponential decay.
     lease_rate: f64,
     rate_time: Duration,
@@ -53,6 +66,7 @@ impl Leases {
     pub(super) fn new(config: &WorkerConfig) -> Self {
         Self {
             states: BTreeMap::new(),
+            network_time: Duration::ZERO,
             lease_rate: 0.0,
             rate_time: Duration::ZERO,
             next_repetition_time: Duration::ZERO,
@@ -60,10 +74,15 @@ impl Leases {
         }
     }
 
+    /// Returns the recent leases per second.
+    pub(super) fn get_rate(&self, now: Duration) -> f64 {
+        self.lease_rate * (-(now - self.rate_time).div_duration_f64(RATE_WINDOW)).exp()
+    }
+
     pub(super) fn insert(&mut self, now: Duration, lease: Lease) {
-        let elapsed = now - std::mem::replace(&mut self.rate_time, now);
-        self.lease_rate = self.lease_rate * (-elapsed.div_duration_f64(RATE_WINDOW)).exp()
-            + 1.0 / RATE_WINDOW.as_secs_f64();
+        tracing::debug!(target: "timeline", job = %lease.job.header.job_id, "lease received");
+        self.lease_rate = self.get_rate(now) + 1.0 / RATE_WINDOW.as_secs_f64();
+        self.rate_time = now;
         self.states
             .insert(lease.token, (Arc::new(lease), State::Unassigned));
     }
@@ -79,9 +98,12 @@ impl Leases {
     pub(super) fn assign_kings(
         &mut self,
         context: &mut Context,
-        live_members: MemberSet,
+        liveness: &Liveness,
         candidates: MemberSet,
     ) {
+        let fast_members = liveness.get_live_members() - liveness.get_slow_members();
+        let candidates = candidates & fast_members;
+        self.network_time = liveness.get_quorum_round_trip() * ROUND_TRIPS_PER_LEASE;
         let own_member = context.id.member;
         let now = context.get_now();
         let repeats = now >= self.next_repetition_time;
@@ -112,10 +134,10 @@ impl Leases {
                 State::Unassigned => own_member,
                 State::Assigned { king, time }
                     if king != own_member
-                        && (!live_members.contains(king)
-                            || context
-                                .clock
-                                .check_timer(time + self.king_timeout.get_timeout(0))) =>
+                        && (!fast_members.contains(king)
+                            || context.clock.check_timer(
+                                time + self.network_time + self.king_timeout.get_timeout(0),
+                            )) =>
                 {
                     context.counters.replaced_king_count += 1;
                     *state = State::Reassigned {
@@ -162,7 +184,9 @@ impl Leases {
             ) => {
                 context.counters.completed_lease_count += 1;
                 if member == king {
-                    self.king_timeout.record_duration(context.get_now() - time);
+                    self.king_timeout.record_duration(
+                        (context.get_now() - time).saturating_sub(self.network_time),
+                    );
                 }
             }
             // Another member's view of the group may be partial, so this member tries for itself.
@@ -183,6 +207,7 @@ impl Leases {
             }
             _ => return,
         }
+        tracing::debug!(target: "timeline", job = %lease.job.header.job_id, "lease concluded");
         *state = State::Concluded(conclusion, Vec::new());
     }
 

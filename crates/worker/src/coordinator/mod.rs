@@ -3,6 +3,7 @@
 mod committee;
 mod guests;
 mod leases;
+mod polls;
 mod stock;
 
 use std::time::Duration;
@@ -13,7 +14,12 @@ use bulwark_protocol::{
     ledger_api::{GroupHealth, GroupRecord, GroupReport, GroupRequest, Offer},
 };
 
-use self::{committee::Committee, leases::Leases, stock::Stock};
+use self::{
+    committee::Committee,
+    leases::{Leases, count_lease_slots},
+    polls::Polls,
+    stock::Stock,
+};
 use crate::{
     LedgerCall,
     context::Context,
@@ -21,9 +27,6 @@ use crate::{
     message::{Conclusion, GuestStatus, Retention},
 };
 
-const POLL_WAIT_MS: u32 = 300;
-/// A poll without a response is repeated after this time.
-const POLL_TIMEOUT: Duration = Duration::from_millis(400);
 /// The interval of reading the group's record, which shows leases that ended before they were polled.
 const RECORD_INTERVAL: Duration = Duration::from_secs(2);
 
@@ -34,9 +37,7 @@ pub(crate) struct Coordinator {
     last_token: FencingToken,
     /// Live leases of the newest group record that no poll has returned yet.
     unpolled_leases: Vec<(FencingToken, BlockRange)>,
-    /// The first and the newest poll of this term.
-    polls: Option<(LedgerCall, LedgerCall)>,
-    next_poll_time: Duration,
+    polls: Polls,
     /// In monotonic time, since leases expire while this process is starved.
     next_renewal_time: Duration,
     next_record_time: Duration,
@@ -55,8 +56,7 @@ impl Coordinator {
             leases: Leases::new(&context.config),
             last_token: FencingToken::default(),
             unpolled_leases: Vec::new(),
-            polls: None,
-            next_poll_time: now,
+            polls: Polls::default(),
             next_renewal_time: Duration::ZERO,
             next_record_time: now + RECORD_INTERVAL,
             ledger_response_time: now,
@@ -117,15 +117,10 @@ impl Coordinator {
         call: LedgerCall,
         leases: Vec<Lease>,
     ) {
-        // The poll of an earlier term had its own `after_token`, so its response may skip live leases.
-        let Some((_, newest_poll)) = self.polls.filter(|(first_poll, _)| call >= *first_poll)
-        else {
+        if !self.polls.record_response(call) {
             return;
-        };
-        self.ledger_response_time = context.get_now();
-        if call == newest_poll {
-            self.next_poll_time = Duration::ZERO;
         }
+        self.ledger_response_time = context.get_now();
         for lease in leases {
             if lease.token > self.last_token {
                 self.last_token = lease.token;
@@ -169,22 +164,11 @@ impl Coordinator {
             .get_epoch()
             .map(|epoch| epoch.1)
             .unwrap_or_default();
-        self.leases.assign_kings(
-            context,
-            liveness.get_live_members(),
-            signers & seated_members,
-        );
-        if context
-            .clock
-            .check_interval(&mut self.next_poll_time, POLL_TIMEOUT)
-        {
-            let call = context.call_ledger(GroupRequest::PollLeases {
-                term: self.term,
-                after_token: self.last_token,
-                wait_ms: POLL_WAIT_MS,
-            });
-            self.polls.get_or_insert((call, call)).1 = call;
-        }
+        self.leases
+            .assign_kings(context, liveness, signers & seated_members);
+        let round_trip = liveness.get_quorum_round_trip();
+        let lease_rate = self.leases.get_rate(context.get_now());
+        (self.polls).send_polls(context, self.term, self.last_token, lease_rate, round_trip);
         if context
             .clock
             .check_interval(&mut self.next_record_time, RECORD_INTERVAL)
@@ -201,7 +185,7 @@ impl Coordinator {
         let offer = match signers.is_quorum() {
             true => Offer {
                 ranges: assessment.ranges,
-                max_lease_count: context.config.max_lease_count,
+                max_lease_count: count_lease_slots(&context.config, round_trip),
             },
             false => Offer::default(),
         };

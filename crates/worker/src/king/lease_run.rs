@@ -1,8 +1,8 @@
 //! The king's side of one lease.
 //!
-//! The king chooses three members, normally itself and the first two to answer, which then open the
-//! rounds among themselves. After a timeout it asks all members that are left, opens that round
-//! from the first three answers and continues with their senders. It opens the last round itself.
+//! The king chooses three members, those of its plan or else the first three to answer, which then
+//! open the rounds among themselves. After a timeout it asks all members that are left, opens that
+//! round from the first three answers and continues with their senders.
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
@@ -16,11 +16,16 @@ use crate::{
     adaptive_timeout::AdaptiveTimeout,
     context::Context,
     message::{
-        Abstention, Answer, Conclusion, FirstShares, Opening, RoundShares, Signers, Step,
+        Abstention, Answer, Conclusion, FirstShares, Opening, Plan, RoundShares, Signers, Step,
         Transcript,
     },
     participant::Participant,
 };
+
+/// A step and its answer take one round trip, and a lost segment or a small congestion window another.
+const ROUND_TRIPS_PER_TIMEOUT: u32 = 2;
+/// The timeouts of one step after which slow members are asked too.
+const SLOW_MEMBER_TIMEOUT_COUNT: u32 = 2;
 
 /// What the king knows of one member.
 #[derive(Clone, Copy, Default)]
@@ -59,6 +64,7 @@ impl Answers {
 
 pub(super) struct LeaseRun {
     lease: Arc<Lease>,
+    plan: Option<Plan>,
     start_time: Duration,
     members: [Member; GROUP_SIZE],
     phase: Phase,
@@ -86,14 +92,23 @@ pub(super) struct Environment<'a> {
     pub(super) live_members: MemberSet,
     /// The live members whose consistency shares are awaited.
     pub(super) responsive_members: MemberSet,
+    /// The members that are asked only if the others do not suffice.
+    pub(super) slow_members: MemberSet,
+    /// To the second nearest member.
+    pub(super) round_trip: Duration,
 }
 
 impl LeaseRun {
     /// Sends `lease` to the live members.
-    pub(super) fn start(environment: &mut Environment, lease: Arc<Lease>) -> Self {
+    pub(super) fn start(
+        environment: &mut Environment,
+        lease: Arc<Lease>,
+        plan: Option<Plan>,
+    ) -> Self {
         let now = environment.context.get_now();
         let mut run = Self {
             lease,
+            plan,
             start_time: now,
             members: Default::default(),
             phase: Phase::Starting,
@@ -157,11 +172,21 @@ impl LeaseRun {
                 outcome,
                 share,
             } => self.signing.record_share(member, attempt, outcome, share),
-            Answer::Opened(transcript)
-                if self.phase == Phase::Evaluating(transcript.polynomial)
-                    && transcript.first_round == round_count =>
+            Answer::Opened(Step {
+                transcript: Some(transcript),
+                signers,
+                peers: Some(peers),
+            }) if self.phase == Phase::Evaluating(transcript.polynomial)
+                && transcript.first_round == round_count =>
             {
                 self.openings.extend(transcript.openings);
+                // A peer that has sent shares of a round has the openings before it.
+                for peer in peers.iter() {
+                    self.members[usize::from(peer)].round_count = round_count;
+                }
+                if let Some(signers) = signers {
+                    self.signing.record_planned_attempt(signers);
+                }
                 (self.answers, self.has_progressed) = (Answers::default(), true);
                 for (member, answer) in std::mem::take(&mut self.early_answers) {
                     self.handle_answer(member, answer);
@@ -207,6 +232,7 @@ impl LeaseRun {
             return Some(Conclusion::Completed(result));
         }
         if std::mem::take(&mut self.has_progressed) {
+            tracing::debug!(target: "timeline", job = %self.lease.job.header.job_id, round = self.openings.len() - 1, "round opened");
             self.timeout_count = 0;
             self.restart_timer(environment);
         }
@@ -235,6 +261,7 @@ impl LeaseRun {
             return Some(Conclusion::Released(reason));
         }
         if environment.context.clock.check_timer(self.retry_time) {
+            tracing::debug!(target: "timeline", job = %self.lease.job.header.job_id, "round timed out");
             self.timeout_count += 1;
             self.signing.record_timeout();
             environment.context.counters.round_timeout_count += 1;
@@ -314,18 +341,24 @@ impl LeaseRun {
     /// round 1 under both would reveal a mask. So three members must first accept this polynomial.
     fn start_evaluation(&mut self, environment: &mut Environment, polynomial: Polynomial) {
         let capable_members = self.select_capable();
-        let can_get_all = (self.select_pending() & environment.responsive_members)
-            | capable_members
-            == MemberSet::ALL
+        let awaited_members = self.select_pending() & environment.responsive_members;
+        let now = environment.context.get_now();
+        if !awaited_members.is_empty()
+            && (self.plan.is_some() || awaited_members | capable_members == MemberSet::ALL)
             && self.timeout_count == 0
-            && environment.context.get_now() < self.retry_time;
-        if capable_members != MemberSet::ALL && can_get_all {
+            && now < self.retry_time
+        {
             return;
         }
         self.phase = Phase::Evaluating(polynomial);
-        environment
-            .round_timeout
-            .record_duration(environment.context.get_now() - self.start_time);
+        (environment.round_timeout)
+            .record_duration((now - self.start_time).saturating_sub(environment.round_trip));
+        if let Some(plan) = self
+            .plan
+            .filter(|plan| (plan.peers - capable_members).is_empty())
+        {
+            (self.answers.shares).sort_by_key(|entry| !plan.peers.contains(entry.0));
+        }
         if capable_members != MemberSet::ALL {
             let first_members = self
                 .answers
@@ -343,6 +376,7 @@ impl LeaseRun {
         let Environment {
             context,
             responsive_members,
+            round_trip,
             ..
         } = environment;
         self.answers.shares[0].1.is_output
@@ -350,25 +384,26 @@ impl LeaseRun {
             && !(self.select_pending() & *responsive_members).is_empty()
             && !context
                 .clock
-                .check_timer(self.start_time + context.config.consistency_timeout)
+                .check_timer(self.start_time + *round_trip + context.config.consistency_timeout)
     }
 
     fn open_round(&mut self, environment: &mut Environment) {
         let answers = std::mem::take(&mut self.answers).shares;
         let answers: [_; GROUP_QUORUM] =
             std::array::from_fn(|index| (answers[index].0, &answers[index].1));
-        let Some(opening) = Opening::from_shares(answers) else {
+        let is_output = answers[0].1.is_output;
+        let columns = answers.map(|(member, shares)| (member, &shares.shares));
+        let Some(opening) = Opening::from_shares(columns, is_output) else {
             tracing::error!(token = %self.lease.token, "the members' shares are malformed");
             return;
         };
 
-        self.are_inputs_final |= answers[0].1.is_output;
+        self.are_inputs_final |= is_output;
+        tracing::debug!(target: "timeline", job = %self.lease.job.header.job_id, round = self.openings.len(), "round opened");
         self.openings.push(opening);
-        match answers.map(|(member, shares)| Some((member, shares.commitment?))) {
-            [Some(first), Some(second), Some(third)] => {
-                self.start_signing(environment, [first, second, third])
-            }
-            _ => self.start_step(
+        match RoundShares::list_commitments(answers) {
+            Some(commitments) => self.start_signing(environment, commitments),
+            None => self.start_step(
                 environment,
                 answers.iter().map(|answer| answer.0).collect(),
                 None,
@@ -443,6 +478,7 @@ impl LeaseRun {
 
     fn restart_timer(&mut self, environment: &mut Environment) {
         self.retry_time = environment.context.get_now()
+            + environment.round_trip * ROUND_TRIPS_PER_TIMEOUT
             + environment.round_timeout.get_timeout(self.timeout_count);
         environment.context.clock.check_timer(self.retry_time);
     }
@@ -450,10 +486,19 @@ impl LeaseRun {
     /// Sends the lease to the members that lack it, and the current step to those that have not
     /// answered it. During signing this collects commitments for a new set of signers.
     fn ask_all_members(&mut self, environment: &mut Environment) {
-        for member in (self.select_pending() & environment.live_members).iter() {
-            environment
-                .context
-                .send_to_member(member, Message::Start(self.lease.clone()));
+        let mut pending_members = self.select_pending() & environment.live_members;
+        let usable_members = (self.select_capable() | pending_members) & environment.live_members;
+        if (usable_members - environment.slow_members).is_quorum()
+            && self.timeout_count < SLOW_MEMBER_TIMEOUT_COUNT
+        {
+            pending_members = pending_members - environment.slow_members;
+        }
+        for member in pending_members.iter() {
+            let message = match self.plan {
+                Some(plan) => Message::PlannedStart(self.lease.clone(), plan),
+                None => Message::Start(self.lease.clone()),
+            };
+            environment.context.send_to_member(member, message);
         }
         let members = (self.select_capable() & environment.live_members) - self.answers.members;
         self.send_step(environment, members, None, None);

@@ -1,6 +1,7 @@
 //! A member's role as king, which leads the rounds of the leases that the coordinator assigns to it.
 
 mod lease_run;
+mod plan;
 mod signing;
 
 use std::{collections::BTreeMap, sync::Arc};
@@ -8,7 +9,10 @@ use std::{collections::BTreeMap, sync::Arc};
 use bulwark_protocol::{ids::FencingToken, job::Lease};
 use bulwark_signing::KeyShare;
 
-use self::lease_run::{Environment, LeaseRun};
+use self::{
+    lease_run::{Environment, LeaseRun},
+    plan::plan_lease,
+};
 use crate::{
     Message, WorkerConfig,
     adaptive_timeout::AdaptiveTimeout,
@@ -61,6 +65,10 @@ impl King {
         }
     }
 
+    pub(crate) fn has_run(&self, token: FencingToken) -> bool {
+        self.runs.contains_key(&token)
+    }
+
     /// Abandons the leases that have ended.
     pub(crate) fn drop_runs(&mut self, retention: &Retention) {
         self.new_leases
@@ -93,11 +101,15 @@ impl King {
             round_timeout: &mut self.round_timeout,
             key,
             live_members: liveness.get_live_members(),
+            slow_members: liveness.get_slow_members(),
+            round_trip: liveness.get_quorum_round_trip(),
         };
         for lease in self.new_leases.drain(..) {
-            self.runs
-                .entry(lease.token)
-                .or_insert_with(|| LeaseRun::start(&mut environment, lease));
+            self.runs.entry(lease.token).or_insert_with(|| {
+                let members = environment.responsive_members;
+                let plan = plan_lease(environment.context, liveness, members, lease.blocks);
+                LeaseRun::start(&mut environment, lease, plan)
+            });
         }
         self.runs.retain(|&token, run| {
             let Some(conclusion) = run.advance(&mut environment) else {

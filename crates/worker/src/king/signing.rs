@@ -23,7 +23,8 @@ impl Signing {
         &mut self,
         commitments: [(u8, Commitment); GROUP_QUORUM],
     ) -> Signers {
-        let attempt = self.signers.map_or(0, |signers| signers.attempt + 1);
+        let attempt =
+            (self.signers).map_or(Signers::PLANNED_ATTEMPT, |signers| signers.attempt) + 1;
         self.shares.clear();
         *self.signers.insert(Signers {
             attempt,
@@ -31,6 +32,12 @@ impl Signing {
         })
     }
 
+    /// Records the attempt that the planned peers have started, unless the king has started its own.
+    pub(super) fn record_planned_attempt(&mut self, signers: Signers) {
+        self.signers.get_or_insert(signers);
+    }
+
+    /// A share of the planned attempt can arrive before the king's own member has opened the last round.
     pub(super) fn record_share(
         &mut self,
         member: u8,
@@ -38,9 +45,8 @@ impl Signing {
         outcome: Outcome,
         share: SignatureShare,
     ) {
-        let is_current = self
-            .signers
-            .is_some_and(|signers| signers.attempt == attempt);
+        let is_current =
+            attempt == (self.signers).map_or(Signers::PLANNED_ATTEMPT, |signers| signers.attempt);
         if is_current && self.shares.iter().all(|entry| entry.0 != member) {
             self.shares.push((member, outcome, share));
         }

@@ -40,7 +40,7 @@ impl Evaluation {
                     round,
                     "refused an opening that contradicts this member's transcript or shares"
                 );
-                Abstention::NoBlocks
+                Abstention::ContradictoryTranscript
             })?;
             round += 1;
         }

@@ -5,45 +5,30 @@
 
 mod evaluation;
 mod exchange;
+mod session;
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, sync::Arc};
 
 use bulwark_mpc::{Evaluator, circuit::Circuit, field, loan};
 use bulwark_protocol::{
     MAX_CONTRIBUTOR_COUNT,
     ids::{Digest, FencingToken},
-    job::{FailureReason, Lease, Outcome},
+    job::{Lease, Outcome},
     policy::PolicySet,
-    receipt::build_signing_input,
     sealing::{UnsealError, Unsealer},
 };
-use bulwark_signing::{Commitment, KeyShare, Nonces, SigningSession};
+use bulwark_signing::{KeyShare, SigningSession};
 
-use self::{
-    evaluation::Evaluation,
-    exchange::{Exchange, OpenRound},
-};
+use self::{evaluation::Evaluation, exchange::Exchange, session::Session};
 use crate::{
-    MemberSet, Message,
+    Message,
     block_store::BlockStore,
     context::Context,
-    message::{Abstention, Answer, FirstShares, Retention, RoundShares, Signers, Step},
+    message::{Abstention, Answer, FirstShares, Plan, Retention, RoundShares, Signers, Step},
 };
 
 /// The session with the lowest token is dropped beyond this count.
 pub(crate) const MAX_SESSION_COUNT: usize = 1024;
-/// Longer than the longest job timeout.
-const SESSION_LIFETIME: Duration = Duration::from_secs(65);
-
-struct Session {
-    lease: Arc<Lease>,
-    end_time: Duration,
-    evaluation: Result<Evaluation, Abstention>,
-    exchange: Exchange,
-    nonces: Option<Nonces>,
-    /// What this member signed last, with the decoded commitments.
-    signed: Option<(Outcome, Signers, SigningSession)>,
-}
 
 pub(crate) struct Participant {
     unsealer: Unsealer,
@@ -51,6 +36,8 @@ pub(crate) struct Participant {
     /// By policy digest and contributor count.
     circuits: BTreeMap<(Digest, usize), Arc<Circuit>>,
     sessions: BTreeMap<FencingToken, Session>,
+    /// The shares that have overtaken their lease.
+    early_exchanges: BTreeMap<FencingToken, Exchange>,
 }
 
 impl Participant {
@@ -60,6 +47,7 @@ impl Participant {
             policies,
             circuits: BTreeMap::new(),
             sessions: BTreeMap::new(),
+            early_exchanges: BTreeMap::new(),
         }
     }
 
@@ -74,6 +62,8 @@ impl Participant {
 
     /// Drops the inputs and blocks of the leases that have ended.
     pub(crate) fn drop_sessions(&mut self, context: &Context, retention: &Retention) {
+        self.early_exchanges
+            .retain(|token, _| retention.is_live(*token));
         self.sessions.retain(|token, session| {
             retention.is_live(*token) && session.end_time > context.get_now()
         });
@@ -81,31 +71,25 @@ impl Participant {
 
     pub(crate) fn handle_start(
         &mut self,
-        context: &Context,
+        context: &mut Context,
         store: &mut BlockStore,
+        key: Option<&KeyShare>,
+        king: u8,
         lease: Arc<Lease>,
-    ) -> Answer {
+        plan: Option<Plan>,
+    ) {
         let token = lease.token;
         if !self.sessions.contains_key(&token) {
             if self.sessions.len() >= MAX_SESSION_COUNT {
                 self.sessions.pop_first();
             }
             let evaluation = self.start_evaluation(context, store, &lease);
-            self.sessions.insert(
-                token,
-                Session {
-                    lease,
-                    end_time: context.get_now() + SESSION_LIFETIME,
-                    evaluation,
-                    exchange: Exchange::default(),
-                    nonces: None,
-                    signed: None,
-                },
-            );
+            let exchange = self.early_exchanges.remove(&token).unwrap_or_default();
+            (self.sessions).insert(token, Session::new(context, lease, evaluation, exchange));
         }
-        match &self.sessions[&token].evaluation {
-            Ok(evaluation) => Answer::Consistency(evaluation.first_shares.clone()),
-            Err(reason) => Answer::Abstention(*reason),
+        if let Some(session) = self.sessions.get_mut(&token) {
+            session.answer_start(context, king, plan);
+            session.open_rounds(context, key);
         }
     }
 
@@ -121,7 +105,7 @@ impl Participant {
             let answer = Answer::Abstention(Abstention::UnknownLease);
             return context.send_to_member(king, Message::Answer(token, answer));
         };
-        session.answer_step(context, key, king, step);
+        session.handle_step(context, key, king, step);
         session.open_rounds(context, key);
     }
 
@@ -133,9 +117,38 @@ impl Participant {
         token: FencingToken,
         shares: RoundShares,
     ) {
+        self.update_exchange(context, key, token, |exchange| {
+            exchange.insert_shares(member, shares)
+        });
+    }
+
+    pub(crate) fn handle_first_shares(
+        &mut self,
+        context: &mut Context,
+        key: Option<&KeyShare>,
+        member: u8,
+        token: FencingToken,
+        shares: FirstShares,
+    ) {
+        self.update_exchange(context, key, token, |exchange| {
+            exchange.insert_first_shares(member, shares)
+        });
+    }
+
+    fn update_exchange(
+        &mut self,
+        context: &mut Context,
+        key: Option<&KeyShare>,
+        token: FencingToken,
+        update: impl FnOnce(&mut Exchange),
+    ) {
         if let Some(session) = self.sessions.get_mut(&token) {
-            session.exchange.insert_shares(member, shares);
-            session.open_rounds(context, key);
+            update(&mut session.exchange);
+            return session.open_rounds(context, key);
+        }
+        update(self.early_exchanges.entry(token).or_default());
+        if self.early_exchanges.len() > MAX_SESSION_COUNT {
+            self.early_exchanges.pop_first();
         }
     }
 
@@ -199,146 +212,5 @@ impl Participant {
             .or_insert_with(|| Arc::new(loan::build_circuit(&policy.rules, contributor_count)));
         (lease.blocks.end.checked_sub(lease.blocks.start) == Some(circuit.get_block_count()))
             .then(|| circuit.clone())
-    }
-}
-
-impl Session {
-    /// Takes `step`, and sends the answer to the king or the shares to the peers.
-    fn answer_step(&mut self, context: &mut Context, key: Option<&KeyShare>, king: u8, step: Step) {
-        let (token, peers) = (self.lease.token, step.peers);
-        self.exchange.round = None;
-        let answer = self
-            .take_step(context, key, step)
-            .unwrap_or_else(|reason| Some(Answer::Abstention(reason)));
-        match (answer, peers) {
-            (Some(Answer::Shares(own_shares)), Some(peers))
-                if !self
-                    .evaluation
-                    .as_ref()
-                    .is_ok_and(|evaluation| evaluation.is_last_round(own_shares.round.into())) =>
-            {
-                for member in (peers - MemberSet::from_member(context.id.member)).iter() {
-                    context.send_to_member(member, Message::PeerShares(token, own_shares.clone()));
-                }
-                self.exchange.round = Some(OpenRound {
-                    king,
-                    peers,
-                    own_shares,
-                });
-            }
-            (Some(answer), _) => context.send_to_member(king, Message::Answer(token, answer)),
-            (None, _) => {}
-        }
-    }
-
-    /// Continues for as long as the peers' shares are there.
-    fn open_rounds(&mut self, context: &mut Context, key: Option<&KeyShare>) {
-        while let Some((king, step)) = self.exchange.open_round(context.id.member) {
-            if let Some(transcript) = step
-                .transcript
-                .as_ref()
-                .filter(|_| king == context.id.member)
-            {
-                context.send(
-                    context.id,
-                    Message::Answer(self.lease.token, Answer::Opened(transcript.clone())),
-                );
-            }
-            self.answer_step(context, key, king, step);
-        }
-    }
-
-    fn take_step(
-        &mut self,
-        context: &mut Context,
-        key: Option<&KeyShare>,
-        step: Step,
-    ) -> Result<Option<Answer>, Abstention> {
-        let Some(transcript) = step.transcript else {
-            return self.sign_outcome(
-                context,
-                key,
-                Outcome::Failed(FailureReason::InputInvalid),
-                None,
-                step.signers,
-            );
-        };
-        let evaluation = self.evaluation.as_mut().map_err(|reason| *reason)?;
-        let polynomial = transcript.polynomial;
-        let round = evaluation.apply_transcript(context.id.member, transcript)?;
-        if let Some(outcome) = evaluation
-            .get_outcome()
-            .filter(|_| round == evaluation.evaluator.get_round())
-        {
-            return self.sign_outcome(context, key, outcome, Some(round as u8), step.signers);
-        }
-        let shares = evaluation
-            .evaluator
-            .get_shares(round)
-            .map_err(|_| Abstention::NoBlocks)?;
-        let is_output = evaluation.evaluator.is_output_round(round);
-        let is_last = evaluation.is_last_round(round);
-        let commitment = key
-            .filter(|_| is_last)
-            .map(|key| self.get_commitment(context, key));
-        Ok(Some(Answer::Shares(RoundShares {
-            polynomial,
-            round: round as u8,
-            is_output,
-            shares: field::encode_elements(&shares),
-            commitment,
-        })))
-    }
-
-    /// Returns the commitment of the unused nonces, which it draws if there are none.
-    fn get_commitment(&mut self, context: &mut Context, key: &KeyShare) -> Commitment {
-        self.nonces
-            .get_or_insert_with(|| key.generate_nonces(&mut context.rng))
-            .get_commitment()
-    }
-
-    /// Answers with a commitment, or with a signature share if there are `signers`.
-    fn sign_outcome(
-        &mut self,
-        context: &mut Context,
-        key: Option<&KeyShare>,
-        outcome: Outcome,
-        round_count: Option<u8>,
-        signers: Option<Signers>,
-    ) -> Result<Option<Answer>, Abstention> {
-        let header = &self.lease.job.header;
-        let is_late =
-            matches!(outcome, Outcome::Succeeded { .. }) && context.wall_time > header.deadline;
-        let key = key.filter(|_| !is_late).ok_or(Abstention::CannotSign)?;
-        let Some(
-            signers @ Signers {
-                attempt,
-                commitments,
-            },
-        ) = signers
-        else {
-            return Ok(Some(Answer::Commitment {
-                round_count,
-                commitment: self.get_commitment(context, key),
-            }));
-        };
-        let Some(nonces) = self
-            .nonces
-            .take_if(|nonces| commitments.contains(&(context.id.member, nonces.get_commitment())))
-        else {
-            return Ok(None);
-        };
-        let message = build_signing_input(header, context.id.group, self.lease.attempt, &outcome);
-        let session = SigningSession::new(key, message.as_bytes(), &commitments, Some(&nonces))
-            .map_err(|_| Abstention::CannotSign)?;
-        let share = session
-            .sign(key, nonces)
-            .map_err(|_| Abstention::CannotSign)?;
-        self.signed = Some((outcome, signers, session));
-        Ok(Some(Answer::Signature {
-            attempt,
-            outcome,
-            share,
-        }))
     }
 }

@@ -12,6 +12,7 @@ use std::{
     time::Duration,
 };
 
+use bulwark_mpc::{field::Fp, shamir};
 use bulwark_protocol::{
     ids::{BankId, FencingToken, GroupId, JobId, NodeId, WorkerId},
     job::{Job, JobHeader, Outcome},
@@ -210,6 +211,31 @@ impl World {
                 &mut self.rng,
             )
             .unwrap()
+    }
+
+    /// Returns a job whose first position is `value`, with an error in the shares of `wrong_member`.
+    pub fn build_job_with_shares(&mut self, value: Fp, wrong_member: Option<u8>) -> Job {
+        let mut job = self.build_job();
+        let sealer = self
+            .cluster
+            .sealers
+            .get_mut(&BankId(0))
+            .expect("bank 0 exists");
+        let sealed = sealer.seal_shares(
+            &self.cluster.topology,
+            &job.header,
+            None,
+            &mut self.rng,
+            |rng| {
+                let mut shares = shamir::share(value, [Fp::random(rng), Fp::random(rng)]);
+                if let Some(member) = wrong_member {
+                    shares[usize::from(member)] += Fp::ONE;
+                }
+                [shares; 3]
+            },
+        );
+        job.contributions[0] = sealed.expect("the header is valid");
+        job
     }
 
     pub fn submit_job(&mut self, job: Job) {

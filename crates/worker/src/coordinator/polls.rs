@@ -1,0 +1,57 @@
+//! The coordinator's long polls for leases.
+//!
+//! A lease that is granted while the next poll is on its way would wait for up to a round trip. So
+//! several polls wait at a distant ledger, which answers one of them for each new lease.
+
+use std::time::Duration;
+
+use bulwark_protocol::{ids::FencingToken, ledger_api::GroupRequest};
+
+use crate::{LedgerCall, context::Context};
+
+const POLL_WAIT_MS: u32 = 300;
+/// A poll without a response is replaced after this time and a round trip.
+const POLL_TIMEOUT: Duration = Duration::from_millis(400);
+/// The extra polls for each lease that is expected within one round trip.
+const POLLS_PER_EXPECTED_LEASE: f64 = 4.0;
+const MAX_POLL_COUNT: usize = 8;
+
+#[derive(Default)]
+pub(super) struct Polls {
+    first_call: Option<LedgerCall>,
+    /// Each unanswered poll with the time at which it is replaced.
+    pending: Vec<(LedgerCall, Duration)>,
+}
+
+impl Polls {
+    /// Returns false for the poll of an earlier term. That had its own `after_token`, so its response
+    /// may skip live leases.
+    pub(super) fn record_response(&mut self, call: LedgerCall) -> bool {
+        self.pending.retain(|entry| entry.0 != call);
+        self.first_call.is_some_and(|first_call| call >= first_call)
+    }
+
+    /// Sends as many polls as `leases_per_second` needs at `round_trip`.
+    pub(super) fn send_polls(
+        &mut self,
+        context: &mut Context,
+        term: u64,
+        after_token: FencingToken,
+        leases_per_second: f64,
+        round_trip: Duration,
+    ) {
+        (self.pending).retain(|&(_, end_time)| !context.clock.check_timer(end_time));
+        let extra_count = leases_per_second * round_trip.as_secs_f64() * POLLS_PER_EXPECTED_LEASE;
+        while self.pending.len() < (1 + extra_count as usize).min(MAX_POLL_COUNT) {
+            let call = context.call_ledger(GroupRequest::PollLeases {
+                term,
+                after_token,
+                wait_ms: POLL_WAIT_MS,
+            });
+            let end_time = context.get_now() + POLL_TIMEOUT + round_trip;
+            context.clock.check_timer(end_time);
+            self.first_call.get_or_insert(call);
+            self.pending.push((call, end_time));
+        }
+    }
+}
