@@ -101,6 +101,7 @@ impl<'a> Dispatcher<'a> {
         let (agent, webhook, ledger) = (self.agent, self.webhook, &self.shard.ledger);
         while let Some(callback) = self.schedule.poll_attempt(now) {
             let attempt = async move {
+                tracing::debug!(target: "timeline", job = %callback.payload.header.job_id, "callback started");
                 let result = deliver_callback(agent, webhook, &callback.payload).await;
                 Event::Attempted(callback.into(), result)
             };

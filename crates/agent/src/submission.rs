@@ -151,6 +151,7 @@ impl Submission {
     }
 
     async fn save_job(&self) -> SubmitResult {
+        tracing::debug!(target: "timeline", job = %self.job_id, "request received");
         let shard = self.agent.get_job_shard(self.job_id);
         let block_count = (self.check.policy).count_blocks(self.check.contributors.len());
         let header = self.build_header(shard, block_count).await?;
@@ -192,6 +193,7 @@ impl Submission {
         };
         match job {
             Ok(job) => {
+                tracing::debug!(target: "timeline", job = %self.job_id, "contributions collected");
                 let admission = shard.ledger.submit_job(job).await?;
                 if matches!(admission, Admission::Overloaded { .. }) {
                     self.agent.metrics.discarded_collections.increment(1);

@@ -6,7 +6,7 @@ use bulwark_consensus::{
     AppliedEntry, Network, ReplicaIndex, RestoreSource, SnapshotFuture, StateMachine,
     StateMachineError,
 };
-use bulwark_protocol::ids::{BankId, GroupId};
+use bulwark_protocol::ids::{BankId, FencingToken, GroupId};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
 
@@ -35,6 +35,8 @@ pub(crate) enum Topic {
 pub(crate) struct Core {
     pub state: LedgerState,
     pub admission: Admission,
+    /// For each group, the coordinator term and the last lease of the newest response to its polls.
+    pub polled_leases: BTreeMap<GroupId, (u64, FencingToken)>,
     /// Dropping a sender wakes its subscribers.
     topics: BTreeMap<Topic, watch::Sender<()>>,
 }
@@ -147,6 +149,7 @@ impl StateMachine for Machine {
             match event {
                 Event::Terminal(entry) => {
                     let key = JobKey::from(&entry.record.header);
+                    tracing::debug!(target: "timeline", job = %entry.record.header.job_id, "decided");
                     take_topic(Topic::TerminalState(key));
                     take_topic(Topic::Callback(key.bank));
                     self.shared.store.append_entry(entry);

@@ -104,6 +104,7 @@ impl Ledger {
             let Some((job, group_key)) = found else {
                 continue;
             };
+            tracing::debug!(target: "timeline", job = %job.header.job_id, "result received");
             if result.is_valid(&job.header, &group_key) {
                 verified.push((token, result));
             } else {
@@ -115,6 +116,8 @@ impl Ledger {
         verified
     }
 
+    /// Of several waiting polls, one returns for each new lease. It repeats all leases above its
+    /// `after_token`, as does a poll whose time is up, so a lost or overtaken response skips none.
     async fn poll_leases(
         &self,
         group: GroupId,
@@ -130,7 +133,11 @@ impl Ledger {
                     break;
                 }
                 let leases = collect_leases(&core.state, group, after_token);
-                if !leases.is_empty() || Instant::now() >= deadline {
+                let is_new = leases.last().is_some_and(|lease| {
+                    core.polled_leases.insert(group, (term, lease.token))
+                        != Some((term, lease.token))
+                });
+                if is_new || Instant::now() >= deadline {
                     return Ok(GroupResponse::Leases(leases));
                 }
                 core.subscribe_topic(Topic::Lease(group))

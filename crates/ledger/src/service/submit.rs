@@ -86,6 +86,7 @@ impl Ledger {
     ) -> Result<BankResponse, RequestError> {
         let view = (self.get_view)();
         check_ownership(&view, self.shard, bank, &job.header)?;
+        tracing::debug!(target: "timeline", job = %job.header.job_id, "submission received");
         for _ in 0..MAX_PROPOSAL_COUNT {
             let outcome = match self.look_up_job(JobKey::from(&job.header)).await? {
                 Lookup::Absent { checked_sequence } => {

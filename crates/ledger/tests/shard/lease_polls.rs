@@ -1,0 +1,26 @@
+//! A coordinator keeps several polls waiting.
+
+use bulwark_protocol::{
+    ids::FencingToken,
+    ledger_api::{GroupRequest, GroupResponse},
+};
+use futures::{StreamExt, stream::FuturesUnordered};
+
+use crate::support::client::{Client, expect_variant};
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn each_lease_answers_one_of_the_waiting_polls() {
+    let client = Client::create().await;
+    let request = GroupRequest::PollLeases {
+        term: 1,
+        after_token: FencingToken(0),
+        wait_ms: 60_000,
+    };
+    let mut polls =
+        FuturesUnordered::from_iter((0..3).map(|_| client.call_as_worker(request.clone())));
+    for number in 0..3 {
+        let (response, record) = tokio::join!(polls.next(), client.submit_job(number, 60_000));
+        let leases = expect_variant!(response.expect("a poll is left"), GroupResponse::Leases);
+        assert!(leases.iter().any(|lease| lease.job.header == record.header));
+    }
+}
