@@ -210,6 +210,7 @@ def start_cluster(directory: Path, positions_directory: Path, port: int) -> Iter
         "--groups": 2,
         "--shards": 2,
         "--banks": 6,
+        "--query-budget": 20,
         "--positions": positions_directory,
         "--callback-url": f"http://127.0.0.1:{port}/callbacks",
     }

@@ -60,7 +60,7 @@ def reset_query_budget(bank: Bank) -> None:
     bank.start_agent()
 
 
-def test_default_query_budget_survives_a_crash_and_is_audited(cluster: Cluster, bank: Bank) -> None:
+def test_query_budget_survives_a_crash_and_is_audited(cluster: Cluster, bank: Bank) -> None:
     contributor, borrower_id = cluster.banks[4], generate_id()
     reset_query_budget(contributor)
     keys = [generate_id() for _ in range(20)]

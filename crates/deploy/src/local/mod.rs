@@ -33,9 +33,6 @@ use crate::{
     initialize_cluster,
 };
 
-/// Above the agent's default query budget, since trials repeat their borrowers.
-const TRIAL_QUERY_COUNT: u32 = 20;
-
 /// A cluster directory and the processes started from it. Dropping it kills them.
 pub struct LocalCluster {
     directory: PathBuf,
@@ -65,10 +62,7 @@ impl LocalCluster {
             }
         }
         let cluster = Self::load(directory, ports)?;
-        cluster.configure_agents(&ClusterOptions {
-            max_query_count: options.max_query_count.or(Some(TRIAL_QUERY_COUNT)),
-            ..options.clone()
-        })?;
+        cluster.configure_agents(options)?;
         Ok(cluster)
     }
 
