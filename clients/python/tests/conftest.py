@@ -2,6 +2,7 @@ import shutil
 from collections.abc import Iterator
 
 import pytest
+from postgresql import Server, Source, start_server
 from support import CSV_HEADER, PROJECT_DIRECTORY, Bank, Cluster, WebhookReceiver, start_cluster
 
 
@@ -33,3 +34,14 @@ def cluster(
 @pytest.fixture
 def bank(cluster: Cluster) -> Bank:
     return cluster.banks[0]
+
+
+@pytest.fixture(scope="module")
+def server() -> Iterator[Server]:
+    with start_server() as server:
+        yield server
+
+
+@pytest.fixture
+def source(cluster: Cluster) -> Source:
+    return Source(submitter=cluster.banks[0], contributor=cluster.banks[5])

@@ -7,6 +7,8 @@ use rand::CryptoRng;
 use serde::{Deserialize, Serialize};
 use zeroize::ZeroizeOnDrop;
 
+use crate::positions::PostgresqlConfig;
+
 pub(crate) const WEBHOOK_SECRET_PREFIX: &str = "whsec_";
 
 /// The settings of one bank's agent. Relative paths are relative to the configuration file.
@@ -83,16 +85,7 @@ pub enum PositionSourceConfig {
         path: PathBuf,
     },
     /// A query against the bank's PostgreSQL server.
-    Postgresql {
-        /// A libpq connection string or URL.
-        connection: SecretString,
-        /// Takes the borrower ID as `$1`, and returns any number of rows with the columns
-        /// `balance_cents`, `variable_rate_balance_cents` and `monthly_payment_cents`.
-        query: String,
-        /// The CA certificates (PEM) that verify the server, instead of the system's.
-        #[serde(default, skip_serializing_if = "Option::is_none")]
-        ca_file: Option<PathBuf>,
-    },
+    Postgresql(PostgresqlConfig),
 }
 
 /// How many contributions one submitter gets for one borrower.

@@ -25,5 +25,5 @@ mod validation;
 pub use callbacks::parse_callback_url;
 pub use config::{AgentConfig, PositionSourceConfig, QueryBudgetConfig, SecretString, TlsConfig};
 pub use http::{build_openapi, is_valid_token};
-pub use positions::{Book, CsvError, Position};
+pub use positions::{Book, CsvError, Position, PostgresqlConfig, ProbeConfig};
 pub use runtime::run;

@@ -13,7 +13,7 @@ use zeroize::ZeroizeOnDrop;
 
 pub use self::{
     csv_book::{Book, CsvError},
-    postgresql::PostgresqlError,
+    postgresql::{PostgresqlConfig, PostgresqlError, ProbeConfig},
 };
 use self::{csv_file::CsvFile, postgresql::PostgresqlSource};
 use crate::config::PositionSourceConfig;
@@ -99,14 +99,10 @@ impl PositionSource {
             PositionSourceConfig::Csv { path } => {
                 Backend::Csv(CsvFile::open(base_directory.join(path)).await?)
             }
-            PositionSourceConfig::Postgresql {
-                connection,
-                query,
-                ca_file,
-            } => {
-                let ca_file = ca_file.as_ref().map(|path| base_directory.join(path));
-                let source = PostgresqlSource::new(connection.expose(), query, ca_file.as_deref());
-                Backend::Postgresql(source?)
+            PositionSourceConfig::Postgresql(config) => {
+                let topology = context.topology.borrow().clone();
+                let id_format = topology.settings.borrower_id_format.as_ref();
+                Backend::Postgresql(PostgresqlSource::new(config, base_directory, id_format)?)
             }
         }))
     }

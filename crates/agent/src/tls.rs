@@ -17,7 +17,7 @@ pub fn is_loopback_host(host: &str) -> bool {
     host == "localhost" || address.is_ok_and(|address| address.is_loopback())
 }
 
-fn read_certificates(path: &Path) -> anyhow::Result<Vec<CertificateDer<'static>>> {
+pub fn read_certificates(path: &Path) -> anyhow::Result<Vec<CertificateDer<'static>>> {
     let certificates: Vec<_> = CertificateDer::pem_file_iter(path)
         .and_then(Iterator::collect)
         .with_context(|| format!("cannot read certificates from {}", path.display()))?;
@@ -27,6 +27,21 @@ fn read_certificates(path: &Path) -> anyhow::Result<Vec<CertificateDer<'static>>
         path.display()
     );
     Ok(certificates)
+}
+
+/// Returns the certificates in `ca_file`, or else the system's.
+pub fn read_trusted_certificates(
+    ca_file: Option<&Path>,
+) -> anyhow::Result<Vec<CertificateDer<'static>>> {
+    match ca_file {
+        Some(path) => read_certificates(path),
+        None => Ok(rustls_native_certs::load_native_certs().certs),
+    }
+}
+
+pub fn read_private_key(path: &Path) -> anyhow::Result<PrivateKeyDer<'static>> {
+    PrivateKeyDer::from_pem_file(path)
+        .with_context(|| format!("cannot read a private key from {}", path.display()))
 }
 
 /// Builds a client that trusts `roots`.
@@ -42,10 +57,7 @@ pub fn build_client_config_with_roots(roots: RootCertStore) -> anyhow::Result<Cl
 /// Builds a client that trusts the certificates in `ca_file`, or else the system's.
 pub fn build_client_config(ca_file: Option<&Path>) -> anyhow::Result<ClientConfig> {
     let mut roots = RootCertStore::empty();
-    roots.add_parsable_certificates(match ca_file {
-        Some(path) => read_certificates(path)?,
-        None => rustls_native_certs::load_native_certs().certs,
-    });
+    roots.add_parsable_certificates(read_trusted_certificates(ca_file)?);
     build_client_config_with_roots(roots)
 }
 
@@ -54,9 +66,7 @@ pub fn build_server_config(
     config: &TlsConfig,
     base_directory: &Path,
 ) -> anyhow::Result<Arc<ServerConfig>> {
-    let key_file = base_directory.join(&config.key_file);
-    let key = PrivateKeyDer::from_pem_file(&key_file)
-        .with_context(|| format!("cannot read a private key from {}", key_file.display()))?;
+    let key = read_private_key(&base_directory.join(&config.key_file))?;
     let certificates = read_certificates(&base_directory.join(&config.certificate_file))?;
     let server = ServerConfig::builder_with_provider(default_provider().into())
         .with_safe_default_protocol_versions()?

@@ -1,0 +1,205 @@
+"""Real PostgreSQL servers and PgBouncer on loopback, and an agent that reads from them."""
+
+import os
+import shutil
+import socket
+import subprocess
+import tempfile
+from collections.abc import Iterator
+from contextlib import contextmanager
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any
+
+import httpx
+import pytest
+from certificates import write_certificate
+from support import Bank, run_check, submit_check, wait_until
+
+from bulwark_client import ApiError
+
+PASSWORD = "test-password"
+COLUMNS = "balance balance_cents, 0 variable_rate_balance_cents, payment monthly_payment_cents"
+QUERY = f"SELECT {COLUMNS} FROM loans WHERE borrower = $1;\n"
+# 43% of the income is 279,500 cents, of which the new loan takes 48,000.
+SCHEMA = f"""
+    CREATE ROLE bulwark LOGIN PASSWORD '{PASSWORD}';
+    ALTER DEFAULT PRIVILEGES GRANT SELECT ON TABLES TO bulwark;
+    CREATE TABLE loans (borrower varchar(200), balance bigint, payment numeric);
+    INSERT INTO loans VALUES ('indebted', 40000000, 300000),
+        ('at-limit', 5, 200000), ('at-limit', 5, 31500),
+        ('above''limit', 5, 200000), ('above''limit', 5, 31501);
+"""
+# Neither PostgreSQL nor PgBouncer runs as root.
+USER = "nobody" if os.geteuid() == 0 else None
+
+
+def find_free_port() -> int:
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        port: int = listener.getsockname()[1]
+        return port
+
+
+def find_program(name: str) -> str:
+    paths = sorted(Path("/usr/lib/postgresql").glob(f"*/bin/{name}"))
+    return str(paths[-1]) if paths else shutil.which(name) or f"/usr/sbin/{name}"
+
+
+def grant_access(path: Path) -> None:
+    path.chmod(0o700)
+    if USER:
+        shutil.chown(path, USER)
+
+
+class Server:
+    """Accepts TCP connections with TLS and a password, or with TLS and a client certificate."""
+
+    certificate_file: Path
+    key_file: Path
+
+    def __init__(self, directory: Path, primary: "Server | None") -> None:
+        self.directory = directory
+        self.port = find_free_port()
+        grant_access(directory)
+        if primary:
+            self.certificate_file = primary.certificate_file
+            self.key_file = primary.key_file
+            source = f"--dbname={primary.get_owner_connection()}"
+            self.run_program("pg_basebackup", source, "-RN", "--checkpoint=fast", "--pgdata=data")
+        else:
+            self.certificate_file, self.key_file = write_certificate(directory, "server")
+            grant_access(self.key_file)
+            self.run_program("initdb", "--username=owner", "--no-sync", "data")
+        (directory / "data/pg_hba.conf").write_text(
+            "local all all trust\nlocal replication all trust\n"
+            "hostssl all certified 127.0.0.1/32 cert\nhostssl all all 127.0.0.1/32 scram-sha-256\n"
+        )
+        with open(directory / "data/postgresql.conf", "a") as file:
+            file.write(
+                f"listen_addresses='127.0.0.1'\nport={self.port}\nfsync=off\nlog_connections=on\n"
+                f"unix_socket_directories='{directory}'\nssl=on\n"
+                f"ssl_cert_file='{self.certificate_file}'\nssl_key_file='{self.key_file}'\n"
+            )
+
+    def run_program(self, name: str, *arguments: str) -> str:
+        command = [find_program(name), *arguments]
+        environment = os.environ | {"HOME": str(self.directory)}
+        output = subprocess.check_output(command, cwd=self.directory, env=environment, user=USER)
+        return output.decode().strip()
+
+    def run_pg_ctl(self, action: str) -> None:
+        self.run_program("pg_ctl", "--pgdata=data", "--log=server.log", action)
+
+    def get_owner_connection(self) -> str:
+        return f"host={self.directory} port={self.port} user=owner dbname=postgres"
+
+    def run_sql(self, statements: str) -> str:
+        return self.run_program("psql", "-XqAtc", statements, self.get_owner_connection())
+
+    def count_backends(self, condition: str = "true") -> int:
+        query = f"SELECT count(*) FROM pg_stat_activity WHERE usename = 'bulwark' AND {condition}"
+        return int(self.run_sql(query))
+
+    @contextmanager
+    def hold_transaction(self, statements: str) -> Iterator[None]:
+        """Runs `statements` in a transaction that commits at the end."""
+        command = [find_program("psql"), "-XqAt", "-vON_ERROR_STOP=1", self.get_owner_connection()]
+        pipe = subprocess.PIPE
+        with subprocess.Popen(command, stdin=pipe, stdout=pipe, text=True) as process:
+            assert process.stdin and process.stdout
+            print(f"BEGIN; {statements}; SELECT 'started';", file=process.stdin, flush=True)
+            assert process.stdout.readline() == "started\n"
+            yield
+            process.communicate("COMMIT;")
+
+    def build_connection(self, *ports: int, options: str = "") -> str:
+        """Returns a connection string with one host for each of `ports`, by default this server."""
+        ports = ports or (self.port,)
+        return (
+            f"host={','.join('127.0.0.1' for _ in ports)} port={','.join(map(str, ports))} "
+            f"user=bulwark password={PASSWORD} dbname=postgres "
+            f"sslmode=verify-full sslrootcert={self.certificate_file} {options}"
+        )
+
+
+@contextmanager
+def start_server(primary: Server | None = None) -> Iterator[Server]:
+    """Starts a server with `SCHEMA`, or a streaming standby of `primary`."""
+    with tempfile.TemporaryDirectory() as directory:
+        server = Server(Path(directory), primary)
+        server.run_pg_ctl("start")
+        try:
+            if not primary:
+                server.run_sql(SCHEMA)
+            yield server
+        finally:
+            server.run_pg_ctl("stop")
+
+
+@contextmanager
+def start_pgbouncer(server: Server, pool_size: int) -> Iterator[int]:
+    """Starts PgBouncer in transaction mode, and returns its port."""
+    port = find_free_port()
+    (server.directory / "users.txt").write_text(f'"bulwark" "{PASSWORD}"\n')
+    (server.directory / "pgbouncer.ini").write_text(
+        f"[databases]\npostgres = host={server.directory} port={server.port}\n[pgbouncer]\n"
+        f"listen_addr=127.0.0.1\nlisten_port={port}\nunix_socket_dir=\n"
+        f"pool_mode=transaction\ndefault_pool_size={pool_size}\nserver_round_robin=1\n"
+        "auth_type=scram-sha-256\nauth_file=users.txt\nclient_tls_sslmode=require\n"
+        f"client_tls_cert_file={server.certificate_file}\nclient_tls_key_file={server.key_file}\n"
+    )
+
+    def is_listening() -> bool:
+        with socket.socket() as client:
+            return client.connect_ex(("127.0.0.1", port)) == 0
+
+    command = [find_program("pgbouncer"), "--quiet", "pgbouncer.ini"]
+    with subprocess.Popen(command, cwd=server.directory, user=USER) as process:
+        try:
+            wait_until(is_listening, "PgBouncer listens")
+            yield port
+        finally:
+            process.terminate()
+
+
+@dataclass
+class Source:
+    """A contributor whose positions are in PostgreSQL, and a bank that asks it."""
+
+    submitter: Bank
+    contributor: Bank
+
+    @contextmanager
+    def start_agent(self, connection: str, query: str = QUERY, **settings: Any) -> Iterator[None]:
+        positions = {"source": "postgresql", "connection": connection, "query": query} | settings
+        budget = {"max_query_count": 100_000, "reserved_query_count": 0}
+        with self.contributor.stop_with_settings(positions=positions, query_budget=budget):
+            self.contributor.start_agent()
+            yield
+
+    def get_outcome(self, borrower_id: str = "indebted") -> str | None:
+        """Returns `approved`, `declined`, `refused`, or the error of a failed job."""
+        try:
+            job = run_check(self.submitter.client, self.contributor.id, borrower_id=borrower_id)
+        except ApiError as error:
+            assert (error.status, error.bank) == (424, self.contributor.id)
+            return "refused"
+        if job.verdict:
+            return "approved" if job.verdict.approved else "declined"
+        return job.error
+
+    def get_readiness(self) -> str:
+        return httpx.get(f"{self.contributor.process['admin_url']}/readyz", trust_env=False).text
+
+    def assert_working(self) -> None:
+        wait_until(lambda: self.contributor.get_readiness_status() == 200, "the source is ready")
+        assert (self.get_outcome(), self.get_outcome("unknown")) == ("declined", "approved")
+
+    def assert_unavailable(self, cause: str) -> None:
+        """Asserts that readiness has `cause`, and that customers and others are refused alike."""
+        wait_until(lambda: cause in self.get_readiness(), f"readiness has {cause!r}")
+        assert self.contributor.get_readiness_status() == 503
+        for borrower_id in ["indebted", "unknown"]:
+            with pytest.raises(ApiError, match="position source is unavailable") as raised:
+                submit_check(self.submitter.client, self.contributor.id, borrower_id=borrower_id)
+            assert (raised.value.status, raised.value.bank) == (424, self.contributor.id)

@@ -1,0 +1,113 @@
+//! One read-only transaction on a pooled connection.
+//!
+//! A pooler in transaction mode gives each transaction another backend, so every setting is local
+//! to the transaction and no statement has a name.
+
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use deadpool_postgres::Object;
+use tokio::time::timeout;
+use tokio_postgres::{Client, SimpleQueryMessage, SimpleQueryRow};
+use tokio_postgres_rustls::MakeRustlsConnect;
+
+/// The server ends a statement after this time.
+pub const STATEMENT_TIMEOUT: Duration = Duration::from_millis(1500);
+/// Shorter than [`STATEMENT_TIMEOUT`], so that a locked table has an SQLSTATE of its own.
+const LOCK_TIMEOUT: Duration = Duration::from_millis(1400);
+/// A server that is silent for this long has not applied [`STATEMENT_TIMEOUT`].
+pub const RESPONSE_TIMEOUT: Duration = Duration::from_millis(2000);
+/// How long a connection whose backend ignores a cancel request keeps its slot in the pool.
+const UNRESPONSIVE_TIMEOUT: Duration = Duration::from_secs(60);
+
+/// What a transaction has found out about its server.
+#[derive(Debug, Clone, Copy)]
+pub struct ServerState {
+    pub is_standby: bool,
+    pub is_read_only: bool,
+}
+
+/// Dropping it, at any await point, rolls back in the background.
+pub struct Transaction(Option<(Object, MakeRustlsConnect)>);
+
+impl Transaction {
+    /// Starts a transaction on `connection`. `connector` sends the cancel request, if one is needed.
+    pub async fn begin(
+        connection: Object,
+        connector: MakeRustlsConnect,
+    ) -> Result<(Self, ServerState)> {
+        // With a stricter isolation level, a table that is truncated and refilled while the query
+        // waits for its lock appears empty. With `row_security` off, a query that a policy would
+        // filter fails.
+        let statements = format!(
+            "BEGIN ISOLATION LEVEL READ COMMITTED, READ ONLY; SET LOCAL row_security = off; \
+             SET LOCAL statement_timeout = {}; SET LOCAL lock_timeout = {}; \
+             SELECT pg_is_in_recovery(), current_setting('default_transaction_read_only')::bool",
+            STATEMENT_TIMEOUT.as_millis(),
+            LOCK_TIMEOUT.as_millis()
+        );
+        let transaction = Self(Some((connection, connector)));
+        let row =
+            (transaction.query_row(&statements).await).context("cannot start a transaction")?;
+        let [is_standby, is_read_only] = [0, 1].map(|index| row.get(index) == Some("t"));
+        let state = ServerState {
+            is_standby,
+            is_read_only: is_standby || is_read_only,
+        };
+        Ok((transaction, state))
+    }
+
+    pub fn get_client(&self) -> &Client {
+        let (connection, _) = self.0.as_ref().expect("only drop takes the connection");
+        connection
+    }
+
+    pub async fn set_statement_timeout(&self, duration: Duration) -> Result<()> {
+        let command = format!("SET LOCAL statement_timeout = {}", duration.as_millis());
+        self.run_commands(&command).await.map(drop)
+    }
+
+    pub async fn run_commands(&self, commands: &str) -> Result<Vec<SimpleQueryMessage>> {
+        let response = timeout(RESPONSE_TIMEOUT, self.get_client().simple_query(commands)).await;
+        Ok(response.with_context(|| format!("no response within {RESPONSE_TIMEOUT:?}"))??)
+    }
+
+    /// Runs `statements`, and returns the first row.
+    pub async fn query_row(&self, statements: &str) -> Result<SimpleQueryRow> {
+        let messages = self.run_commands(statements).await?;
+        let find_row = |message| match message {
+            SimpleQueryMessage::Row(row) => Some(row),
+            _ => None,
+        };
+        (messages.into_iter().find_map(find_row)).context("the server returned no row")
+    }
+}
+
+impl Drop for Transaction {
+    fn drop(&mut self) {
+        if let Some((connection, connector)) = self.0.take() {
+            tokio::spawn(release_connection(connection, connector));
+        }
+    }
+}
+
+/// Frees the connection's slot only when its backend is idle. A backend that waits does not notice
+/// a closed socket, so replacing its connection at once would add a backend for every timeout.
+async fn release_connection(connection: Object, connector: MakeRustlsConnect) {
+    let is_reusable = {
+        let mut rollback = std::pin::pin!(connection.batch_execute("ROLLBACK"));
+        match timeout(RESPONSE_TIMEOUT, &mut rollback).await {
+            Ok(result) => result.is_ok(),
+            Err(_) => {
+                let token = connection.cancel_token();
+                let cancel_request = timeout(RESPONSE_TIMEOUT, token.cancel_query(connector));
+                _ = tokio::join!(cancel_request, timeout(UNRESPONSIVE_TIMEOUT, rollback));
+                // A delayed cancel request would end another borrower's query.
+                false
+            }
+        }
+    };
+    if !is_reusable {
+        drop(Object::take(connection));
+    }
+}
