@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use bulwark_node::NodeContext;
 use bulwark_protocol::{
-    document::JobDocument,
+    document::{Application, JobDocument},
     ids::{BankId, Digest, JobId, ShardId},
     job::{JobHeader, SealedInput},
     keys::RootSecret,
@@ -84,16 +84,16 @@ impl Agent {
     }
 
     pub fn build_document(&self, record: &JobRecord) -> Result<JobDocument, UnmaskError> {
-        JobDocument::build(record, self.secret.derive_verdict_key(&record.header))
+        JobDocument::build(record, &self.secret)
     }
 
     pub fn seal_application(
         &self,
         header: &JobHeader,
-        amounts: [u64; VALUE_COUNT],
+        application: &Application,
     ) -> Result<SealedInput, SealError> {
-        let (topology, key) = (self.get_topology(), self.secret.derive_verdict_key(header));
-        (self.sealer.lock()).seal_application(&topology, header, amounts, &key, &mut rand::rng())
+        let (topology, rng) = (self.get_topology(), &mut rand::rng());
+        (self.sealer.lock()).seal_application(&topology, header, application, &self.secret, rng)
     }
 
     pub fn seal_position(

@@ -12,10 +12,12 @@ use std::{
 
 use bulwark_protocol::{
     MAX_CONTRIBUTOR_COUNT,
+    agent_api::ContributionRequest,
     borrower_id::{BorrowerId, BorrowerIdError},
     ids::{BankId, Digest},
     job::{JobHeader, SealedInput},
     sealing::SealError,
+    subject::SubjectError,
 };
 
 pub use self::audit::format_date;
@@ -41,6 +43,8 @@ pub enum Refusal {
     InvalidRequest(&'static str),
     #[error("the request is invalid: {0}")]
     InvalidBorrowerId(#[from] BorrowerIdError),
+    #[error("the request is invalid: {0}")]
+    InvalidSubject(#[from] SubjectError),
     #[error("it has not approved the policy with digest {0}")]
     PolicyNotApproved(Digest),
     #[error(transparent)]
@@ -58,7 +62,9 @@ pub enum Refusal {
 impl Refusal {
     fn get_label(&self) -> &'static str {
         match self {
-            Self::InvalidRequest(_) | Self::InvalidBorrowerId(_) => "invalid_request",
+            Self::InvalidRequest(_) | Self::InvalidBorrowerId(_) | Self::InvalidSubject(_) => {
+                "invalid_request"
+            }
             Self::PolicyNotApproved(_) => "policy_not_approved",
             Self::InvalidCandidates(_) => "invalid_candidates",
             Self::DeadlinePassed => "deadline_passed",
@@ -127,16 +133,16 @@ impl Contributor {
     }
 }
 
-/// Seals this bank's position for the job of `header`, which the authenticated `sender` requests.
+/// Seals this bank's position for the `request` of the authenticated `sender`.
 pub async fn contribute_position(
     agent: &Agent,
     sender: BankId,
-    header: &JobHeader,
-    borrower_id: &str,
+    request: &ContributionRequest,
 ) -> Result<SealedInput, Refusal> {
+    let (header, borrower_id) = (&request.header, &request.borrower_id);
     let borrower_digest = agent.derive_borrower_digest(borrower_id);
     let result = async {
-        check_request(agent, sender, header)?;
+        check_request(agent, sender, request)?;
         let topology = agent.get_topology();
         let borrower_id =
             &BorrowerId::parse(borrower_id, topology.settings.borrower_id_format.as_ref())?;
@@ -173,7 +179,14 @@ pub async fn contribute_position(
     Ok(contribution)
 }
 
-fn check_request(agent: &Agent, sender: BankId, header: &JobHeader) -> Result<(), Refusal> {
+fn check_request(
+    agent: &Agent,
+    sender: BankId,
+    request: &ContributionRequest,
+) -> Result<(), Refusal> {
+    let header = &request.header;
+    let subject = header.get_valid_subject()?;
+    let borrower_commitment = (request.borrower_salt).commit_to_borrower(&request.borrower_id);
     let contributors = &header.contributors;
     let cause = if header.submitter != sender {
         "the sender is not the job's submitter"
@@ -182,8 +195,10 @@ fn check_request(agent: &Agent, sender: BankId, header: &JobHeader) -> Result<()
         "the contributors are too many, repeated or not in ascending order"
     } else if !contributors.contains(&agent.bank) {
         "the bank is not one of the job's contributors"
+    } else if borrower_commitment != subject.borrower_commitment {
+        "the borrower ID contradicts the header's borrower_commitment"
     } else {
-        return match agent.get_policies().get_by_digest(&header.policy_digest) {
+        return match agent.get_policies().get_for_job(header) {
             Some(_) => Ok(()),
             None => Err(Refusal::PolicyNotApproved(header.policy_digest)),
         };

@@ -92,7 +92,7 @@ async fn serve_contributions(agent: Arc<Agent>, mut inbox: Inbox) {
         };
         let agent = agent.clone();
         tokio::spawn(async move {
-            let result = contribute_position(&agent, sender, &request.header, &request.borrower_id);
+            let result = contribute_position(&agent, sender, &request);
             responder.respond(wire::encode(&match result.await {
                 Ok(contribution) => ContributionResponse::Sealed(contribution),
                 Err(refusal) => ContributionResponse::Refused(refusal.to_string()),

@@ -218,7 +218,7 @@ impl Submission {
             submitter: self.agent.bank,
             block_count,
         };
-        Ok(JobHeader {
+        let mut header = JobHeader {
             job_id: self.job_id,
             submitter: self.agent.bank,
             request_digest: self.request_digest,
@@ -227,7 +227,15 @@ impl Submission {
                 .add_ms(self.check.timeout_ms.into()),
             contributors: self.check.contributors.clone(),
             candidates: choose_candidates(&query, &mut rand::rng()),
-        })
+            subject: None,
+        };
+        header.subject = Some(self.agent.secret.derive_request_key(&header).build_subject(
+            self.check.policy.get_id(),
+            self.check.borrower_id.as_submitted(),
+            &self.check.application,
+            &header.candidates,
+        ));
+        Ok(header)
     }
 
     async fn build_job(&self, header: JobHeader, block_count: u64) -> Result<Job, SubmitError> {
@@ -242,7 +250,7 @@ impl Submission {
         let application = async {
             (self
                 .agent
-                .seal_application(&header, *self.check.application))
+                .seal_application(&header, &self.check.application))
             .map_err(|error| SubmitError::Unknown(error.to_string()))
         };
         let (contributions, application) = tokio::try_join!(biased; contributions, application)?;

@@ -3,22 +3,15 @@
 use std::sync::Arc;
 
 use bulwark_protocol::{
-    MAX_AMOUNT_CENTS, MAX_CONTRIBUTOR_COUNT, TIMEOUT_RANGE_MS,
+    MAX_CONTRIBUTOR_COUNT, TIMEOUT_RANGE_MS,
     borrower_id::BorrowerId,
-    document::{CheckRequest, DEFAULT_TIMEOUT_MS},
+    document::{Application, CheckRequest, DEFAULT_TIMEOUT_MS},
     ids::BankId,
     policy::{DEFAULT_POLICY_NAME, Policy, PolicySet},
-    sealing::VALUE_COUNT,
     topology::Topology,
     wire,
 };
 use zeroize::Zeroizing;
-
-const APPLICATION_FIELDS: [&str; VALUE_COUNT] = [
-    "application.monthly_income_cents",
-    "application.requested_amount_cents",
-    "application.monthly_payment_cents",
-];
 
 /// A field of a request is invalid.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
@@ -50,7 +43,7 @@ pub struct Check {
     pub contributors: Vec<BankId>,
     pub timeout_ms: u32,
     pub policy: Arc<Policy>,
-    pub application: Zeroizing<[u64; VALUE_COUNT]>,
+    pub application: Zeroizing<Application>,
 }
 
 impl Check {
@@ -66,18 +59,9 @@ impl Check {
             let cause = format!("must be from {minimum} to {maximum}");
             return Err(FieldError::new("timeout_ms", cause));
         }
-        let application = Zeroizing::new([
-            request.application.monthly_income_cents,
-            request.application.requested_amount_cents,
-            request.application.monthly_payment_cents,
-        ]);
-        if let Some(index) = application
-            .iter()
-            .position(|&cents| cents > MAX_AMOUNT_CENTS)
-        {
-            let cause = format!("must be from 0 to {MAX_AMOUNT_CENTS}");
-            return Err(FieldError::new(APPLICATION_FIELDS[index], cause));
-        }
+        let application = Zeroizing::new(request.application);
+        (application.validate())
+            .map_err(|error| FieldError::new(error.get_field(), error.to_string()))?;
         let policy = (policies
             .get_by_name(request.policy.as_deref().unwrap_or(DEFAULT_POLICY_NAME)))
         .ok_or_else(|| {
@@ -94,15 +78,21 @@ impl Check {
     }
 
     /// Encodes what a retry must repeat. The timeout, the contributors' order and the policy's
-    /// version are not part of it.
+    /// version are not part of it. Nor is a variable-rate amount of 0, so that a retry matches the
+    /// request digest of a job that release 0.1 stored.
     pub fn encode_canonically(&self) -> Zeroizing<Vec<u8>> {
+        let [income, requested, payment, variable_rate] = self.application.list_amounts();
         let fields = (
             self.borrower_id.as_submitted(),
             &self.contributors,
             &self.policy.name,
-            &*self.application,
+            [income, requested, payment],
         );
-        Zeroizing::new(wire::encode(&fields).into())
+        let bytes = match variable_rate {
+            0 => wire::encode(&fields),
+            _ => wire::encode(&(fields, variable_rate)),
+        };
+        Zeroizing::new(bytes.into())
     }
 }
 

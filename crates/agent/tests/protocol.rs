@@ -7,6 +7,8 @@ use bulwark_protocol::{
     ids::{BankId, Digest, GroupId, JobId},
     job::{JobHeader, MAX_SEALED_INPUT_BYTES, SealedInput},
     ledger_api::{BankRequest, BankResponse, JobRecord, JobState},
+    subject::BorrowerSalt,
+    testing::BORROWER_ID,
     wire,
 };
 use futures::future::join_all;
@@ -141,17 +143,35 @@ async fn contributor_refuses_every_invalid_header() {
             2,
         )
     };
-    let request_position = |header| {
-        let borrower_id = "b-1".to_owned();
+    let request_position = |header, borrower_id: &str| {
         world.call_agent(wire::encode(&ContributionRequest {
             header,
-            borrower_id,
+            borrower_id: borrower_id.to_owned(),
+            borrower_salt: BorrowerSalt::default(),
         }))
     };
-    let response = request_position(valid_header.clone()).await;
+    let assert_refused = |response: ContributionResponse, expected: &str| {
+        let is_refused =
+            matches!(&response, ContributionResponse::Refused(reason) if reason.contains(expected));
+        assert!(is_refused, "{expected}: {response:?}");
+    };
+    let response = request_position(valid_header.clone(), BORROWER_ID).await;
     assert!(matches!(response, ContributionResponse::Sealed(_)));
+    for other_id in ["b-2", &BORROWER_ID.to_uppercase()] {
+        let response = request_position(valid_header.clone(), other_id).await;
+        assert_refused(response, "borrower_commitment");
+    }
     type Edit = fn(&mut JobHeader);
-    let cases: [(Edit, &str); 8] = [
+    let cases: [(Edit, &str); 11] = [
+        (|header| header.subject = None, "no commitments"),
+        (
+            |header| header.subject.as_mut().unwrap().policy.version += 1,
+            "not approved",
+        ),
+        (
+            |header| header.subject.as_mut().unwrap().missing_contributors = vec![BankId(3)],
+            "missing_contributors",
+        ),
         (
             |header| header.deadline = LEDGER_START_TIME.subtract_ms(1),
             "deadline has passed",
@@ -185,10 +205,7 @@ async fn contributor_refuses_every_invalid_header() {
     for (edit, expected) in cases {
         let mut header = valid_header.clone();
         edit(&mut header);
-        let response = request_position(header).await;
-        let is_refused =
-            matches!(&response, ContributionResponse::Refused(reason) if reason.contains(expected));
-        assert!(is_refused, "{expected}: {response:?}");
+        assert_refused(request_position(header, BORROWER_ID).await, expected);
     }
     let response = world.call_agent(vec![0xff; 100_000].into()).await;
     assert!(matches!(response, ContributionResponse::Refused(_)));

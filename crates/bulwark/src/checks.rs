@@ -12,7 +12,7 @@ use bulwark_protocol::{
     ids::JobId,
     verdict::Verdict,
 };
-use serde::de::DeserializeOwned;
+use serde::{Deserialize, de::DeserializeOwned};
 
 use crate::agent_client::AgentArguments;
 
@@ -52,6 +52,9 @@ pub struct VerifyArguments {
     /// The groups' public keys, from GET /.well-known/jwks.json.
     #[arg(long, value_name = "FILE")]
     jwks: PathBuf,
+    /// The body of POST /v1/checks. Also verifies its borrower, application, contributors and policy.
+    #[arg(long, value_name = "REQUEST.json")]
+    request: Option<PathBuf>,
     /// A terminal job document, or - for standard input.
     #[arg(value_name = "RESULT.json")]
     result_file: PathBuf,
@@ -82,8 +85,14 @@ pub async fn print_status(arguments: StatusArguments) -> anyhow::Result<ExitCode
 }
 
 pub fn verify_document(arguments: &VerifyArguments) -> anyhow::Result<()> {
-    let document: JobDocument = read_input(&arguments.result_file)?;
-    let payload = document.verify(&files::read_json(&arguments.jwks)?)?;
+    let members: serde_json::Map<_, _> = read_input(&arguments.result_file)?;
+    let document = JobDocument::deserialize(&members)
+        .with_context(|| arguments.result_file.display().to_string())?;
+    let jwks = files::read_json(&arguments.jwks)?;
+    let payload = match &arguments.request {
+        Some(path) => document.verify_with_request(&jwks, &read_input(path)?)?,
+        None => document.verify(&jwks)?,
+    };
     let outcome = match &document.verdict {
         Some(verdict) => describe_verdict(verdict),
         None => format!("failed with {}", serde_json::to_string(&document.error)?),
@@ -92,17 +101,39 @@ pub fn verify_document(arguments: &VerifyArguments) -> anyhow::Result<()> {
         "valid: group {} signed job {} of {}: {outcome}",
         payload.group, payload.job_id, payload.submitter
     );
+    let has_request = arguments.request.is_some();
+    if let Some(binding) = &payload.binding {
+        println!("policy: {}", binding.subject.policy);
+    }
+    let request_status = match (&payload.binding, has_request) {
+        (Some(_), true) => "verified",
+        (Some(_), false) => "not verified without --request",
+        (None, _) => "not bound by a receipt of release 0.1",
+    };
+    println!("borrower and application: {request_status}");
+    let is_verified = |name: &str| {
+        JobDocument::SIGNED_MEMBERS.contains(&name) || (has_request && name == "request_key")
+    };
+    // A member's name comes from the file, and must not add a line of its own.
+    let unsigned_names = (members.keys().filter(|name| !is_verified(name)))
+        .map(|name| name.escape_debug().to_string());
+    println!("unsigned: {}", Vec::from_iter(unsigned_names).join(", "));
     Ok(())
 }
 
 pub fn describe_verdict(verdict: &Verdict) -> String {
     let Verdict {
         approved,
+        complete,
         dti_ok,
         exposure_ok,
         stress_ok,
     } = verdict;
-    let decision = if *approved { "approved" } else { "declined" };
+    let decision = match (approved, complete) {
+        (true, _) => "approved",
+        (false, Some(false)) => "incomplete",
+        (false, _) => "declined",
+    };
     format!("{decision} (dti_ok={dti_ok}, exposure_ok={exposure_ok}, stress_ok={stress_ok})")
 }
 

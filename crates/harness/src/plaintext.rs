@@ -33,7 +33,8 @@ pub(crate) fn compute_verdict(policy: &PolicyLimits, entry: &TraceEntry) -> Verd
         + sum_positions(|position| position.monthly_payment_cents);
     let balance = u128::from(application.requested_amount_cents)
         + sum_positions(|position| position.balance_cents);
-    let variable_balance = sum_positions(|position| position.variable_rate_balance_cents);
+    let variable_balance = u128::from(application.variable_rate_amount_cents)
+        + sum_positions(|position| position.variable_rate_balance_cents);
 
     let dti_ok = 10_000 * payment <= policy.max_dti_bps * income;
     let exposure_ok = balance <= policy.max_exposure_months * income;
@@ -44,6 +45,7 @@ pub(crate) fn compute_verdict(policy: &PolicyLimits, entry: &TraceEntry) -> Verd
     let stress_ok = passed_scenarios.count() >= policy.min_passed_scenarios;
     Verdict {
         approved: dti_ok && exposure_ok && stress_ok,
+        complete: Some(true),
         dti_ok,
         exposure_ok,
         stress_ok,
@@ -58,14 +60,15 @@ mod tests {
     #[test]
     fn each_limit_is_inclusive() {
         let policy = build_policy();
-        let get_bits = |payment: u64, balance: u64, variable_balance| {
+        let get_bits = |payment: u64, balance: u64, variable_balance: u64| {
             let mut entry = build_entry();
             entry.application.monthly_income_cents = 10_000;
             entry.application.monthly_payment_cents = 1;
             entry.application.requested_amount_cents = 1;
+            entry.application.variable_rate_amount_cents = 1;
             *entry.positions.values_mut().next().unwrap() = Position {
                 balance_cents: balance - 1,
-                variable_rate_balance_cents: variable_balance,
+                variable_rate_balance_cents: variable_balance - 1,
                 monthly_payment_cents: payment - 1,
             };
             let verdict = compute_verdict(&policy, &entry);
@@ -78,7 +81,7 @@ mod tests {
         };
         // The scenario allows 12 * 5000 * 10000 = 120000 * 4300 + 200 * 420000.
         assert_eq!(get_bits(4300, 600_000, 420_000), [true; 4]);
-        assert_eq!(get_bits(4301, 600_000, 0), [false, true, true, false]);
+        assert_eq!(get_bits(4301, 600_000, 1), [false, true, true, false]);
         assert_eq!(get_bits(4300, 600_001, 420_000), [true, false, true, false]);
         assert_eq!(get_bits(4300, 600_000, 420_001), [true, true, false, false]);
     }

@@ -30,6 +30,7 @@ pub(crate) fn build_entry() -> TraceEntry {
             monthly_income_cents: 650_000,
             requested_amount_cents: 2_500_000,
             monthly_payment_cents: 48_000,
+            variable_rate_amount_cents: 0,
         },
         positions: [(BankId(0), Position::default())].into(),
         repeat: 0,

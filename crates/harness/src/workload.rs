@@ -1,8 +1,8 @@
 //! Generation of traces: Poisson arrivals, Zipf banks and borrowers, and mixed verdicts.
 
-use std::{collections::BTreeMap, ops::RangeInclusive};
+use std::{collections::BTreeMap, ops::RangeInclusive, sync::LazyLock};
 
-use bulwark_protocol::{document::Application, ids::BankId};
+use bulwark_protocol::{document::Application, ids::BankId, policy::PolicyFile};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use rand_distr::{Distribution, Exp1, Zipf};
@@ -64,24 +64,46 @@ fn draw_position(rng: &mut impl Rng) -> Position {
     }
 }
 
-/// Draws an application near the default limits: one in ten is within a cent of a limit.
+/// Returns the lowest income with which the default policy's `stress_ok` holds.
+fn compute_min_stress_income(payment_cents: u64, variable_rate_cents: u64) -> u64 {
+    static POLICY: LazyLock<PolicyFile> = LazyLock::new(PolicyFile::default);
+    let mut incomes = Vec::from_iter(POLICY.rules.scenarios.iter().map(|scenario| {
+        (120_000 * payment_cents + u64::from(scenario.rate_shock_bps) * variable_rate_cents)
+            .div_ceil(12 * u64::from(scenario.max_dti_bps))
+    }));
+    *incomes
+        .select_nth_unstable(POLICY.rules.min_passed_scenarios as usize - 1)
+        .1
+}
+
+/// Draws an application near the default limits: three in twenty are within a cent of a limit.
+/// A quarter of the loans have a variable rate, and another quarter have one in part.
 fn draw_application(positions: &BTreeMap<BankId, Position>, rng: &mut impl Rng) -> Application {
     let requested_amount_cents = rng.random_range(100_000..5_000_000);
     let monthly_payment_cents = scale_randomly(requested_amount_cents, 0.005..=0.03, rng);
+    let variable_rate_amount_cents = match requested_amount_cents % 4 {
+        0 => requested_amount_cents,
+        1 => requested_amount_cents / 2,
+        _ => 0,
+    };
     let (mut balance, mut payment) = (requested_amount_cents, monthly_payment_cents);
+    let mut variable_rate_balance = variable_rate_amount_cents;
     for position in positions.values() {
         balance += position.balance_cents;
+        variable_rate_balance += position.variable_rate_balance_cents;
         payment += position.monthly_payment_cents;
     }
     let monthly_income_cents = match rng.random_range(0..20) {
         0 => payment * 10_000 / 4300 + rng.random_range(0..=1),
         1 => balance / 60 + rng.random_range(0..=1),
+        2 => compute_min_stress_income(payment, variable_rate_balance) - rng.random_range(0..=1),
         _ => scale_randomly(payment, 1.8..=3.6, rng),
     };
     Application {
         monthly_income_cents,
         requested_amount_cents,
         monthly_payment_cents,
+        variable_rate_amount_cents,
     }
 }
 
@@ -190,8 +212,6 @@ impl Population {
 mod tests {
     use std::collections::BTreeSet;
 
-    use bulwark_protocol::policy::PolicyFile;
-
     use super::*;
     use crate::plaintext::compute_verdict;
 
@@ -208,22 +228,36 @@ mod tests {
     }
 
     #[test]
-    fn trace_has_the_rate_constant_positions_and_mixed_verdicts() {
+    fn trace_has_the_rate_constant_positions_every_verdict_and_every_limit() {
         let population = Population::generate(1, 60);
         let entries = population.generate_trace(&build_workload(), 0, |_| true);
         assert!((9600..10_400).contains(&entries.len()));
         let mut books = population.build_books();
         let rules = serde_json::to_value(PolicyFile::default().rules).unwrap();
         let policy = serde_json::from_value(rules).unwrap();
-        let mut verdicts = BTreeSet::new();
+        let (mut verdicts, mut reached_limits) = (BTreeSet::new(), BTreeSet::new());
+        let get_bits = |entry: &TraceEntry| {
+            let verdict = compute_verdict(&policy, entry);
+            [verdict.dti_ok, verdict.exposure_ok, verdict.stress_ok]
+        };
         for entry in &entries {
             assert!(CONTRIBUTOR_COUNT_RANGE.contains(&entry.positions.len()));
             for (&bank, &position) in &entry.positions {
                 assert!(books.insert(bank, &entry.borrower_id, position));
             }
-            let verdict = compute_verdict(&policy, entry);
-            verdicts.insert((verdict.dti_ok, verdict.exposure_ok, verdict.stress_ok));
+            let bits = get_bits(entry);
+            verdicts.insert(bits);
+            for change_cents in [-1, 1] {
+                let mut neighbor = entry.clone();
+                let income = &mut neighbor.application.monthly_income_cents;
+                *income = income.strict_add_signed(change_cents);
+                let neighbor_bits = get_bits(&neighbor);
+                let changed_indexes = (0..3).filter(|&index| bits[index] != neighbor_bits[index]);
+                reached_limits.extend(changed_indexes.map(|index| (index, change_cents)));
+            }
         }
+        // Each of the three limits is reached from both sides.
+        assert_eq!(reached_limits.len(), 6);
         assert_eq!(verdicts.len(), 8);
     }
 

@@ -8,7 +8,8 @@ use bulwark_protocol::{
     ids::{BankId, Digest, EpochId, FencingToken, GroupId, JobId, WorkerId},
     job::{BlockRange, Job, JobHeader, Lease, Outcome, SealedInput, SignedResult},
     ledger_api::{GroupHealth, GroupReport, JobRecord, JobState, Offer},
-    policy::{Policy, PolicyFile},
+    policy::{DEFAULT_POLICY_NAME, Policy, PolicyFile, PolicyId},
+    subject::JobSubject,
     time::Timestamp,
 };
 use bytes::Bytes;
@@ -51,6 +52,15 @@ pub fn build_job(
             deadline,
             contributors: (0..5).map(BankId).collect(),
             candidates: candidates.to_vec(),
+            subject: Some(JobSubject {
+                policy: PolicyId {
+                    name: DEFAULT_POLICY_NAME.to_owned(),
+                    version: 1,
+                },
+                borrower_commitment: Digest(blake3::hash(&number.to_le_bytes()).into()),
+                application_commitment: Digest(blake3::hash(&(!number).to_le_bytes()).into()),
+                missing_contributors: Vec::new(),
+            }),
         },
         block_count: JOB_BLOCK_COUNT,
         contributions: vec![input.clone(); 5],
@@ -63,6 +73,9 @@ pub fn apply_default_policy(mut job: Job) -> Job {
     static POLICY: LazyLock<Policy> =
         LazyLock::new(|| Policy::new(PolicyFile::default()).expect("the default policy is valid"));
     job.header.policy_digest = POLICY.digest;
+    if let Some(subject) = &mut job.header.subject {
+        subject.policy = POLICY.get_id();
+    }
     job.block_count = POLICY.count_blocks(job.header.contributors.len());
     job
 }

@@ -37,7 +37,7 @@ fn main() -> Result<(), Box<dyn Error>> {
     }
     let circuit = Arc::new(loan::build_circuit(&policy, 1));
     let block_count = circuit.get_block_count() as usize;
-    let inputs = [650_000, 2_500_000, 48_000, 1000, 18_000_000, 0, 120_000].map(Fp::new);
+    let inputs = [650_000, 2_500_000, 48_000, 0, 1000, 18_000_000, 0, 120_000].map(Fp::new);
 
     let mut committee = LocalCommittee::new(1, batch_block_count);
     let (mut batches, mut offset) = (Vec::new(), 0);

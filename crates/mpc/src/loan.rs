@@ -14,8 +14,11 @@ pub const MAX_SCENARIO_COUNT: usize = 2048;
 pub const MAX_BASIS_POINTS: u32 = 100_000;
 /// The largest `max_exposure_months`.
 pub const MAX_EXPOSURE_MONTHS: u32 = 12_000;
-/// The submitter's inputs: monthly income, requested amount, monthly payment and verdict mask.
-pub const APPLICATION_INPUT_COUNT: usize = 4;
+/// An application's amounts: monthly income, requested amount, monthly payment and the part of the
+/// requested amount that has a variable rate.
+pub const APPLICATION_AMOUNT_COUNT: usize = 4;
+/// The index of the verdict mask among the inputs. It follows the application's amounts.
+pub const VERDICT_MASK_INDEX: usize = APPLICATION_AMOUNT_COUNT;
 /// Each contributor's inputs: balance, variable-rate balance and monthly payment.
 pub const POSITION_INPUT_COUNT: usize = 3;
 
@@ -124,7 +127,7 @@ pub fn build_default_policy() -> LoanPolicy {
 
 /// Returns the number of inputs of a check with `contributor_count` contributors.
 pub const fn count_inputs(contributor_count: usize) -> usize {
-    APPLICATION_INPUT_COUNT + POSITION_INPUT_COUNT * contributor_count
+    APPLICATION_AMOUNT_COUNT + 1 + POSITION_INPUT_COUNT * contributor_count
 }
 
 /// Returns the number of blocks that a check consumes, without building its circuit.
@@ -138,17 +141,23 @@ pub fn count_blocks(policy: &LoanPolicy, contributor_count: usize) -> u64 {
 /// Builds the circuit of a check under a `policy` that passes [`LoanPolicy::validate`], with at
 /// most [`MAX_CONTRIBUTOR_COUNT`] contributors.
 ///
-/// The inputs are the monthly income, the requested amount, the monthly payment and the verdict
-/// mask, then each contributor's balance, variable-rate balance and monthly payment. The only
-/// output is `mask + dti_ok + 2 * exposure_ok + 4 * stress_ok`. It is opened only if every input
-/// but the mask is at most [`MAX_AMOUNT`].
+/// The inputs are the application's amounts and the verdict mask, then each contributor's balance,
+/// variable-rate balance and monthly payment. The only output is
+/// `mask + dti_ok + 2 * exposure_ok + 4 * stress_ok`. It is opened only if every input but the mask
+/// is at most [`MAX_AMOUNT`], and the variable-rate amount is at most the requested amount.
 pub fn build_circuit(policy: &LoanPolicy, contributor_count: usize) -> Circuit {
     let mut builder = CircuitBuilder::new();
     let income = add_amount_input(&mut builder);
-    let mut balances = vec![add_amount_input(&mut builder)];
+    let requested_amount = add_amount_input(&mut builder);
+    let mut balances = vec![requested_amount];
     let mut payments = vec![add_amount_input(&mut builder)];
+    let variable_rate_amount = builder.add_input();
+    // The first test leaves `0..2^60`. There, an excess over `requested_amount` wraps the
+    // difference to at least `p - (2^60 - 1) = 2^60`, which fails the second.
+    builder.require_nonnegative(&[(1, variable_rate_amount)], 0);
+    builder.require_nonnegative(&[(1, requested_amount), (-1, variable_rate_amount)], 0);
+    let mut variable_rate_balances = vec![variable_rate_amount];
     let mask = builder.add_input();
-    let mut variable_rate_balances = Vec::new();
     for _ in 0..contributor_count {
         balances.push(add_amount_input(&mut builder));
         variable_rate_balances.push(add_amount_input(&mut builder));

@@ -14,7 +14,7 @@ use rand_chacha::ChaCha8Rng;
 use crate::Outcome;
 use crate::circuit::{Circuit, CircuitBuilder, Part};
 use crate::field::{Fp, raise_to_mersenne_power};
-use crate::loan::{self, LoanPolicy};
+use crate::loan::{self, LoanPolicy, VERDICT_MASK_INDEX};
 use crate::preprocessing::BlockBatch;
 use crate::preprocessing::layout::{
     FACTOR_COUNT, MASK, STORED_COLUMN_COUNT, TRIPLE_A, TRIPLE_B, TRIPLE_PRODUCT,
@@ -22,8 +22,6 @@ use crate::preprocessing::layout::{
 use crate::rank::{Span, list_pairs, share_hidden_one, subtract_vectors};
 use crate::shamir::{Polynomial, get_member_point};
 use crate::testing::{finish_evaluation, generate_batches, share_inputs, start_evaluators};
-
-const VERDICT_MASK_INPUT: usize = 3;
 
 /// A shared value that no pair knows.
 #[derive(Clone, Copy)]
@@ -74,8 +72,8 @@ impl Run {
             ..loan::build_default_policy()
         };
         policy.scenarios.truncate(2);
-        let mut inputs = [650_000, 2_500_000, 48_000, 99, 0, 5000, 120_000].map(Fp::new);
-        inputs[4] = balance;
+        let mut inputs = [650_000, 2_500_000, 48_000, 7000, 99, 0, 5000, 120_000].map(Fp::new);
+        inputs[VERDICT_MASK_INDEX + 1] = balance;
         Self::new(loan::build_circuit(&policy, 1), &inputs)
     }
 
@@ -114,7 +112,7 @@ impl Run {
     fn list_masks(&self) -> Vec<(MaskKind, Change)> {
         let mut masks = vec![(
             MaskKind::Verdict,
-            vec![(Hidden::Input(VERDICT_MASK_INPUT), Fp::ONE)],
+            vec![(Hidden::Input(VERDICT_MASK_INDEX), Fp::ONE)],
         )];
         for block in 0..self.circuit.get_block_count() as usize {
             let locate = |column| Hidden::Block { block, column };
@@ -218,7 +216,7 @@ fn multiplications_reveal_nothing() {
     let product = (0..12).fold(inputs[0], |product, index| {
         builder.multiply(product, inputs[index % 3])
     });
-    let output = builder.sum(&[product, inputs[VERDICT_MASK_INPUT]]);
+    let output = builder.sum(&[product, inputs[VERDICT_MASK_INDEX]]);
     let run = Run::new(builder.build(&[output]), &[3, 5, 7, 11].map(Fp::new));
     for pair in list_pairs(5) {
         assert_eq!(run.find_leaks(pair, None), [], "pair {pair:?}");

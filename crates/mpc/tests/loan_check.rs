@@ -57,10 +57,11 @@ fn evaluate_plaintext(policy: &LoanPolicy, amounts: &Amounts) -> Option<u64> {
     Some(u64::from(dti_ok) + 2 * u64::from(exposure_ok) + 4 * u64::from(stress_ok))
 }
 
+/// Returns the inputs of an application without a variable-rate amount.
 fn get_inputs(amounts: &Amounts) -> Vec<Fp> {
     amounts[0]
         .iter()
-        .chain(&[MASK])
+        .chain(&[0, MASK])
         .chain(amounts[1..].as_flattened())
         .map(|amount| Fp::new(*amount))
         .collect()
@@ -82,6 +83,21 @@ fn start_check(policy: &LoanPolicy, amounts: &Amounts, rng: &mut ChaCha8Rng) -> 
         &batches,
         offset,
     )
+}
+
+/// Returns the verdict of `application` and one `position`.
+fn evaluate_application(application: [u64; 4], position: [u64; 3]) -> Option<u64> {
+    let circuit = Arc::new(loan::build_circuit(&build_small_policy(), 1));
+    let batches = [generate_batches(10, circuit.get_block_count() as usize)];
+    let inputs = Vec::from_iter(
+        [&application[..], &[MASK], &position]
+            .concat()
+            .into_iter()
+            .map(Fp::new),
+    );
+    let input_shares = share_inputs(&inputs, &mut ChaCha8Rng::seed_from_u64(10));
+    let mut evaluators = start_evaluators(&circuit, &input_shares, &batches, 0);
+    unmask_verdict(finish_evaluation(&mut evaluators, [0, 2, 4]))
 }
 
 fn unmask_verdict(outcome: Outcome) -> Option<u64> {
@@ -128,7 +144,7 @@ fn default_policy_consumes_just_over_50_000_triples() {
     );
     // The block that supplies only two masks does not count toward the workload.
     let sign_test_triple_count = (loan::count_blocks(&policy, 1) - 1) * BLOCK_TRIPLE_COUNT;
-    assert!((50_000..50_000 + BLOCK_TRIPLE_COUNT).contains(&sign_test_triple_count));
+    assert_eq!(sign_test_triple_count, 50_490);
     for contributor_count in [0, 1, 2, 60] {
         let circuit = loan::build_circuit(&policy, contributor_count);
         assert_eq!(
@@ -170,6 +186,42 @@ fn each_limit_passes_exactly_and_fails_one_cent_above() {
             assert_eq!(
                 assert_verdict(&policy, &amounts, &mut rng).map(|verdict| verdict & bit != 0),
                 Some(is_ok)
+            );
+        }
+    }
+}
+
+#[test]
+fn variable_rate_amount_is_stressed_like_booked_debt() {
+    // The second scenario allows 60,000,000 cents in all.
+    for (applied_cents, booked_cents) in
+        [(60_000_000, 0), (25_000_000, 35_000_000), (0, 60_000_000)]
+    {
+        for (excess_cents, is_ok) in [(0, true), (1, false)] {
+            let application = [1_000_000, 61_000_000, 400_000, applied_cents + excess_cents];
+            let verdict = evaluate_application(application, [booked_cents, booked_cents, 0]);
+            assert_eq!(verdict.map(|verdict| verdict & 4 != 0), Some(is_ok));
+        }
+    }
+}
+
+#[test]
+fn variable_rate_amount_is_valid_only_from_zero_to_the_requested_amount() {
+    let half = Fp::MODULUS / 2;
+    for requested in [0, 5, MAX_AMOUNT] {
+        let is_valid = |amount| evaluate_application([5, requested, 5, amount], [5; 3]).is_some();
+        assert!(is_valid(0) && is_valid(requested));
+        for amount in [
+            requested + 1,
+            half,
+            half + 1,
+            half + requested + 1,
+            half + requested + 2,
+            Fp::MODULUS - 1,
+        ] {
+            assert!(
+                !is_valid(amount),
+                "requested {requested}, variable-rate {amount}"
             );
         }
     }
@@ -365,12 +417,12 @@ fn consistency_check_detects_any_share_off_the_polynomial() {
     };
     assert_eq!(count_consistent_quorums(&honest_shares), 10);
     for member in 0..5 {
-        for input in 0..7 {
+        for input in 0..8 {
             let mut input_shares = honest_shares.clone();
             input_shares[member][input] += Fp::ONE;
             assert_eq!(count_consistent_quorums(&input_shares), 0);
             // Errors that cancel in a plain sum are detected too.
-            input_shares[member][(input + 1) % 7] -= Fp::ONE;
+            input_shares[member][(input + 1) % 8] -= Fp::ONE;
             assert_eq!(count_consistent_quorums(&input_shares), 0);
         }
     }

@@ -2,7 +2,10 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::job::{JobHeader, SealedInput};
+use crate::{
+    job::{JobHeader, SealedInput},
+    subject::BorrowerSalt,
+};
 
 /// Asks a bank for its sealed position. The sender must be `header.submitter`.
 #[derive(Clone, Serialize, Deserialize)]
@@ -11,6 +14,8 @@ pub struct ContributionRequest {
     pub header: JobHeader,
     /// The borrower whose position is requested.
     pub borrower_id: String,
+    /// With `borrower_id`, opens the header's `borrower_commitment`.
+    pub borrower_salt: BorrowerSalt,
 }
 
 /// The answer to a [`ContributionRequest`].

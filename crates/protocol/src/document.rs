@@ -2,19 +2,26 @@
 
 #[cfg(feature = "openapi")]
 mod schemas;
+mod verification;
 
 use std::{collections::BTreeMap, fmt};
 
+use bulwark_mpc::loan::APPLICATION_AMOUNT_COUNT;
 use serde::{
     Deserialize, Deserializer, Serialize,
     de::{MapAccess, Visitor, value::MapAccessDeserializer},
 };
+use zeroize::Zeroize;
 
+pub use self::verification::VerifyError;
 use crate::{
+    MAX_AMOUNT_CENTS,
     ids::{BankId, JobId, ShardId},
     job::{FailureReason, Outcome},
+    keys::RootSecret,
     ledger_api::{Directory, JobRecord, JobState},
-    receipt::{Jwks, ReceiptError, ReceiptPayload, ReceiptState, verify_receipt},
+    policy::PolicyId,
+    subject::{JobSubject, RequestKey},
     time::Timestamp,
     verdict::{UnmaskError, Verdict, VerdictKey},
 };
@@ -71,7 +78,7 @@ fn deserialize_application<'de, D: Deserializer<'de>>(
 }
 
 /// The amounts of a loan application.
-#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, PartialEq, Eq, Zeroize, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 #[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 pub struct Application {
@@ -84,6 +91,73 @@ pub struct Application {
     /// The monthly payment of the new loan.
     #[cfg_attr(feature = "openapi", schema(maximum = 17179869183_u64))]
     pub monthly_payment_cents: u64,
+    /// The part of `requested_amount_cents` that has a variable rate. It is stress-tested like booked debt.
+    #[serde(default, skip_serializing_if = "is_zero")]
+    #[cfg_attr(feature = "openapi", schema(maximum = 17179869183_u64, default = 0))]
+    pub variable_rate_amount_cents: u64,
+}
+
+fn is_zero(cents: &u64) -> bool {
+    *cents == 0
+}
+
+/// An amount of an application is out of range. The message has no amount.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
+pub enum ApplicationError {
+    /// The named member exceeds [`MAX_AMOUNT_CENTS`].
+    #[error("must be from 0 to {MAX_AMOUNT_CENTS}")]
+    AboveMaximum(&'static str),
+    /// The variable-rate amount exceeds the requested amount.
+    #[error("must be at most requested_amount_cents")]
+    AboveRequestedAmount,
+}
+
+impl ApplicationError {
+    /// Returns the path of the invalid member in a request.
+    pub fn get_field(self) -> &'static str {
+        match self {
+            Self::AboveMaximum(field) => field,
+            Self::AboveRequestedAmount => "application.variable_rate_amount_cents",
+        }
+    }
+}
+
+impl Application {
+    /// Returns the amounts in the input order of the loan circuit.
+    pub fn list_amounts(&self) -> [u64; APPLICATION_AMOUNT_COUNT] {
+        [
+            self.monthly_income_cents,
+            self.requested_amount_cents,
+            self.monthly_payment_cents,
+            self.variable_rate_amount_cents,
+        ]
+    }
+
+    /// Checks the ranges that the loan circuit requires.
+    pub fn validate(&self) -> Result<(), ApplicationError> {
+        for (field, cents) in [
+            (
+                "application.monthly_income_cents",
+                self.monthly_income_cents,
+            ),
+            (
+                "application.requested_amount_cents",
+                self.requested_amount_cents,
+            ),
+            (
+                "application.monthly_payment_cents",
+                self.monthly_payment_cents,
+            ),
+        ] {
+            if cents > MAX_AMOUNT_CENTS {
+                return Err(ApplicationError::AboveMaximum(field));
+            }
+        }
+        if self.variable_rate_amount_cents > self.requested_amount_cents {
+            return Err(ApplicationError::AboveRequestedAmount);
+        }
+        Ok(())
+    }
 }
 
 /// The `state` of a job document.
@@ -124,6 +198,9 @@ pub enum FeeState {
 }
 
 /// A job as its submitter sees it, and the body of a callback.
+///
+/// A job that release 0.1 stored has no `policy`, `missing_contributors` or `request_key`, so that
+/// its callback repeats identically.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 #[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 pub struct JobDocument {
@@ -141,12 +218,21 @@ pub struct JobDocument {
     /// The fee.
     #[serde(default)]
     pub fee_cents: u64,
+    /// The policy by which the job is decided.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub policy: Option<PolicyId>,
+    /// The banks that were asked and whose positions do not count, in ascending order.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub missing_contributors: Option<Vec<BankId>>,
     /// The verdict of a success.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub verdict: Option<Verdict>,
     /// Opens the masked verdict in the receipt of a success.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub verdict_key: Option<VerdictKey>,
+    /// Opens the receipt's commitments to the borrower and the application.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub request_key: Option<RequestKey>,
     /// The reason for a failure.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub error: Option<FailureReason>,
@@ -155,26 +241,10 @@ pub struct JobDocument {
     pub receipt: Option<String>,
 }
 
-/// A job document does not follow from its receipt.
-#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
-pub enum VerifyError {
-    /// The document lacks the named member.
-    #[error("the job document has no {0}")]
-    Missing(&'static str),
-    /// The named member differs from what the group signed.
-    #[error("the job document's {0} contradicts its receipt")]
-    Mismatch(&'static str),
-    /// The receipt does not verify.
-    #[error(transparent)]
-    Receipt(#[from] ReceiptError),
-    /// The verdict does not open.
-    #[error(transparent)]
-    Unmask(#[from] UnmaskError),
-}
-
 impl JobDocument {
-    /// Builds the document of `record`, unmasking a verdict with the job's `verdict_key`.
-    pub fn build(record: &JobRecord, verdict_key: VerdictKey) -> Result<Self, UnmaskError> {
+    /// Builds the document of `record`, whose submitter has `secret`.
+    pub fn build(record: &JobRecord, secret: &RootSecret) -> Result<Self, UnmaskError> {
+        let subject = record.header.subject.as_ref();
         let mut document = Self {
             job_id: record.header.job_id,
             state: DocumentState::Queued,
@@ -182,8 +252,11 @@ impl JobDocument {
             decided_at: None,
             fee: FeeState::Held,
             fee_cents: record.fee_cents,
+            policy: subject.map(|subject| subject.policy.clone()),
+            missing_contributors: subject.map(|subject| subject.missing_contributors.clone()),
             verdict: None,
             verdict_key: None,
+            request_key: None,
             error: None,
             receipt: None,
         };
@@ -195,17 +268,20 @@ impl JobDocument {
             }
             JobState::Completed { decided_at, result } => {
                 document.receipt = Some(result.build_receipt(&record.header));
+                document.request_key = subject.map(|_| secret.derive_request_key(&record.header));
                 match result.outcome {
                     Outcome::Succeeded {
                         masked_verdict,
                         mask_commitment,
                     } => {
                         document.set_terminal_state(DocumentState::Succeeded, *decided_at);
+                        let verdict_key = secret.derive_verdict_key(&record.header);
                         document.verdict = Some(verdict_key.unmask_verdict(
                             result.group,
                             result.attempt,
                             masked_verdict,
                             mask_commitment,
+                            subject.map(JobSubject::is_complete),
                         )?);
                         document.verdict_key = Some(verdict_key);
                     }
@@ -227,55 +303,6 @@ impl JobDocument {
         } else {
             FeeState::Refunded
         };
-    }
-
-    /// Verifies the receipt, and that the ID, deadline, state, verdict, error and fee follow from it.
-    pub fn verify(&self, jwks: &Jwks) -> Result<ReceiptPayload, VerifyError> {
-        let payload = verify_receipt(
-            self.receipt
-                .as_ref()
-                .ok_or(VerifyError::Missing("receipt"))?,
-            jwks,
-        )?;
-        let (state, fee, verdict, error) = match payload.state {
-            ReceiptState::Succeeded {
-                masked_verdict,
-                mask_commitment,
-            } => {
-                let key = self
-                    .verdict_key
-                    .as_ref()
-                    .ok_or(VerifyError::Missing("verdict_key"))?;
-                let masked_verdict = u64::from_be_bytes(masked_verdict);
-                let verdict = key.unmask_verdict(
-                    payload.group,
-                    payload.attempt,
-                    masked_verdict,
-                    mask_commitment,
-                )?;
-                (
-                    DocumentState::Succeeded,
-                    FeeState::Charged,
-                    Some(verdict),
-                    None,
-                )
-            }
-            ReceiptState::Failed { error } => {
-                (DocumentState::Failed, FeeState::Refunded, None, Some(error))
-            }
-        };
-        let comparisons = [
-            ("job_id", self.job_id == payload.job_id),
-            ("deadline", self.deadline == payload.deadline),
-            ("state", self.state == state),
-            ("verdict", self.verdict == verdict),
-            ("error", self.error == error),
-            ("fee", self.fee == fee),
-        ];
-        match comparisons.into_iter().find(|(_, is_equal)| !is_equal) {
-            Some((member, _)) => Err(VerifyError::Mismatch(member)),
-            None => Ok(payload),
-        }
     }
 }
 

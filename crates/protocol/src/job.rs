@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     ids::{BankId, Digest, EpochId, FencingToken, GroupId, JobId},
+    subject::{JobSubject, SubjectError},
     time::Timestamp,
 };
 
@@ -27,9 +28,20 @@ pub struct JobHeader {
     pub contributors: Vec<BankId>,
     /// The one or two groups that can lease the job, the preferred one first.
     pub candidates: Vec<GroupId>,
+    /// What the job is about. Only a job that release 0.1 stored has none.
+    pub subject: Option<JobSubject>,
 }
 
 impl JobHeader {
+    /// Returns the subject, unless banks, the ledger and workers must refuse the job for it.
+    pub fn get_valid_subject(&self) -> Result<&JobSubject, SubjectError> {
+        match &self.subject {
+            Some(subject) if subject.is_complete() => Ok(subject),
+            Some(_) => Err(SubjectError::MissingContributors),
+            None => Err(SubjectError::Absent),
+        }
+    }
+
     /// Iterates over the banks that seal an input: the submitter, then each contributor.
     pub fn list_banks(&self) -> impl Iterator<Item = BankId> {
         std::iter::once(self.submitter).chain(self.contributors.iter().copied())
@@ -90,7 +102,8 @@ pub struct Lease {
 pub enum FailureReason {
     /// An input's authentication, encryption, commitment or sharing is wrong.
     InputInvalid,
-    /// An input is not an amount from 0 to 2^34 - 1.
+    /// An input is not an amount from 0 to 2^34 - 1, or the application's variable-rate amount
+    /// exceeds its requested amount.
     InputOutOfRange,
 }
 

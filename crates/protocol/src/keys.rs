@@ -13,6 +13,7 @@ use zeroize::{ZeroizeOnDrop, Zeroizing};
 use crate::{
     ids::{Digest, JobId, PublicKey},
     job::JobHeader,
+    subject::RequestKey,
     verdict::VerdictKey,
 };
 
@@ -81,13 +82,22 @@ impl RootSecret {
     /// It depends on the request and the deadline too, because a job ID can be used again once
     /// the ledger has pruned its job, and a mask must never be opened twice.
     pub fn derive_verdict_key(&self, header: &JobHeader) -> VerdictKey {
+        VerdictKey::from_bytes(*self.derive_job_bytes("bulwark v1 verdict key", header))
+    }
+
+    /// Returns the key that opens the subject of the bank's job `header`. It does not depend on
+    /// `header.subject`, which is built with it.
+    pub fn derive_request_key(&self, header: &JobHeader) -> RequestKey {
+        RequestKey(*self.derive_job_bytes("bulwark v2 request key", header))
+    }
+
+    fn derive_job_bytes(&self, purpose: &'static str, header: &JobHeader) -> Zeroizing<[u8; 32]> {
         let input = [
             &header.job_id.0[..],
             &header.request_digest.0,
             &header.deadline.0.to_be_bytes(),
-        ]
-        .concat();
-        VerdictKey::from_bytes(*self.derive_bytes("bulwark v1 verdict key", &input))
+        ];
+        self.derive_bytes(purpose, &input.concat())
     }
 
     /// Returns a bank's `verifying_key` for the topology.

@@ -2,7 +2,7 @@
 
 use std::{
     collections::BTreeMap,
-    fs, io,
+    fmt, fs, io,
     path::{Path, PathBuf},
     sync::Arc,
 };
@@ -10,7 +10,7 @@ use std::{
 use bulwark_mpc::loan::{self, LoanPolicy};
 use serde::{Deserialize, Serialize};
 
-use crate::{ids::Digest, keys::compute_sha256};
+use crate::{ids::Digest, job::JobHeader, keys::compute_sha256};
 
 /// Version of the policy file format.
 pub const POLICY_FORMAT_VERSION: u32 = 1;
@@ -70,6 +70,21 @@ pub enum PolicyError {
     InPath(PathBuf, Box<PolicyError>),
 }
 
+/// Names one version of a policy.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PolicyId {
+    /// The name that requests use.
+    pub name: String,
+    /// The version.
+    pub version: u32,
+}
+
+impl fmt::Display for PolicyId {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{:?} version {}", self.name, self.version)
+    }
+}
+
 /// A validated policy.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Policy {
@@ -102,6 +117,14 @@ impl Policy {
             rules: file.rules,
             digest,
         })
+    }
+
+    /// Returns the name and the version.
+    pub fn get_id(&self) -> PolicyId {
+        PolicyId {
+            name: self.name.clone(),
+            version: self.version,
+        }
     }
 
     /// Returns the `block_count` of a job with `contributor_count` contributors.
@@ -160,6 +183,13 @@ impl PolicySet {
     /// Returns the policy with `digest`.
     pub fn get_by_digest(&self, digest: &Digest) -> Option<&Arc<Policy>> {
         self.policies.get(digest)
+    }
+
+    /// Returns the policy with the digest, the name and the version in `header`, if its subject is valid.
+    pub fn get_for_job(&self, header: &JobHeader) -> Option<&Arc<Policy>> {
+        let id = &header.get_valid_subject().ok()?.policy;
+        (self.get_by_digest(&header.policy_digest))
+            .filter(|policy| policy.name == id.name && policy.version == id.version)
     }
 
     /// Returns the highest version of the policy `name`.

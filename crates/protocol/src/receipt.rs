@@ -7,11 +7,15 @@ use crate::{
     ids::{BankId, Digest, GroupId, JobId, PublicKey},
     job::{FailureReason, JobHeader, Outcome, SignedResult},
     keys::is_valid_signature,
+    subject::JobSubject,
     time::Timestamp,
 };
 
-/// Version of the receipt's payload.
+/// Version of the receipt's payload. Verifiers refuse any other, so it changes only if a member
+/// changes its meaning.
 pub const RECEIPT_VERSION: u32 = 1;
+/// Revision of a payload with a subject. A revision only adds members, which older verifiers ignore.
+pub const RECEIPT_REVISION: u32 = 2;
 
 const ALGORITHM: &str = "EdDSA";
 const KEY_ID_PREFIX: &str = "group-";
@@ -43,9 +47,24 @@ pub struct ReceiptPayload {
     pub group: GroupId,
     /// Selects the verdict mask.
     pub attempt: u8,
+    /// The members that [`RECEIPT_REVISION`] adds. The receipts of release 0.1 have none of them.
+    #[serde(flatten)]
+    pub binding: Option<ReceiptBinding>,
     /// The `state` member and the members that depend on it.
     #[serde(flatten)]
     pub state: ReceiptState,
+}
+
+/// The members that tie a receipt to one loan.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReceiptBinding {
+    /// At least [`RECEIPT_REVISION`].
+    pub revision: u32,
+    /// The groups whose shares `application_commitment` covers, in its order.
+    pub candidates: Vec<GroupId>,
+    /// The policy, the commitments and the missing contributors.
+    #[serde(flatten)]
+    pub subject: JobSubject,
 }
 
 /// The result in a receipt.
@@ -150,7 +169,7 @@ fn decode_part<T: DeserializeOwned>(part: &str) -> Option<T> {
 
 /// Returns the JWS signing input, which is the message that the group signs.
 ///
-/// The ledger stores only the signature, so this function's output for [`RECEIPT_VERSION`] 1 must never change.
+/// The ledger stores only the signature, so this function's output for a stored header must never change.
 pub fn build_signing_input(
     header: &JobHeader,
     group: GroupId,
@@ -167,6 +186,11 @@ pub fn build_signing_input(
         request_digest: header.request_digest,
         group,
         attempt,
+        binding: header.subject.clone().map(|subject| ReceiptBinding {
+            revision: RECEIPT_REVISION,
+            candidates: header.candidates.clone(),
+            subject,
+        }),
         state: match *outcome {
             Outcome::Succeeded {
                 masked_verdict,

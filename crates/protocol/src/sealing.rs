@@ -20,5 +20,5 @@ pub use self::{
     unsealer::{InputShares, UnsealError, Unsealer},
 };
 
-/// Amounts in an application or a position.
+/// Amounts in a position.
 pub const VALUE_COUNT: usize = 3;

@@ -6,17 +6,22 @@ use rand::CryptoRng;
 
 use crate::{
     GROUP_SIZE,
+    document::Application,
     ids::{BankId, Digest, GroupId, JobId, NodeId, ShardId, WorkerId},
     job::{Job, JobHeader},
     keys::RootSecret,
     policy::Policy,
     sealing::{SealError, Sealer, VALUE_COUNT},
+    subject::{BorrowerSalt, JobSubject},
     time::Timestamp,
     topology::{
         BankEntry, ClusterSettings, Endpoint, GroupEntry, TOPOLOGY_FORMAT_VERSION, Topology,
         WorkerEntry,
     },
 };
+
+/// The borrower of every test job.
+pub const BORROWER_ID: &str = "b-1";
 
 /// A topology of one shard, whose endpoints are placeholders.
 pub struct TestCluster {
@@ -32,6 +37,28 @@ fn build_endpoint() -> Endpoint {
     Endpoint {
         address: "127.0.0.1:1".to_owned(),
         tls_key_digest: Digest::default(),
+    }
+}
+
+/// Returns a subject under `policy` that commits to [`BORROWER_ID`] with the default salt, and to
+/// no application.
+pub fn build_subject(policy: &Policy) -> JobSubject {
+    JobSubject {
+        policy: policy.get_id(),
+        borrower_commitment: BorrowerSalt::default().commit_to_borrower(BORROWER_ID),
+        application_commitment: Digest::default(),
+        missing_contributors: Vec::new(),
+    }
+}
+
+/// Returns the application with `amounts` in circuit order. An omitted amount is 0.
+pub fn build_application(amounts: &[u64]) -> Application {
+    let get_amount = |index| amounts.get(index).copied().unwrap_or_default();
+    Application {
+        monthly_income_cents: get_amount(0),
+        requested_amount_cents: get_amount(1),
+        monthly_payment_cents: get_amount(2),
+        variable_rate_amount_cents: get_amount(3),
     }
 }
 
@@ -113,26 +140,34 @@ impl TestCluster {
             deadline,
             contributors: (0..contributor_count).map(BankId).collect(),
             candidates: self.topology.groups.keys().copied().take(2).collect(),
+            subject: Some(build_subject(policy)),
         }
     }
 
-    /// Seals `application` and one of `positions` for each of the header's contributors.
+    /// Commits `header` to `application`, and seals that and one of `positions` for each of the header's contributors.
     ///
     /// # Panics
     /// If the header names a bank that the cluster does not have.
     pub fn seal_job(
         &mut self,
-        header: JobHeader,
+        mut header: JobHeader,
         policy: &Policy,
-        application: [u64; VALUE_COUNT],
+        application: impl AsRef<[u64]>,
         positions: &[[u64; VALUE_COUNT]],
         rng: &mut impl CryptoRng,
     ) -> Result<Job, SealError> {
         const UNKNOWN_BANK: &str = "the header names banks of the cluster";
-        let verdict_key = self.secrets[&NodeId::Bank(header.submitter)].derive_verdict_key(&header);
+        let secret = &self.secrets[&NodeId::Bank(header.submitter)];
+        let application = build_application(application.as_ref());
+        header.subject = Some(secret.derive_request_key(&header).build_subject(
+            policy.get_id(),
+            BORROWER_ID,
+            &application,
+            &header.candidates,
+        ));
         let sealer = self.sealers.get_mut(&header.submitter).expect(UNKNOWN_BANK);
         let application =
-            sealer.seal_application(&self.topology, &header, application, &verdict_key, rng)?;
+            sealer.seal_application(&self.topology, &header, &application, secret, rng)?;
         let contributions = (header.contributors.iter().zip(positions))
             .map(|(bank, &position)| {
                 self.sealers

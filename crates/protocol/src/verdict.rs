@@ -3,24 +3,29 @@
 use std::fmt;
 
 use aws_lc_rs::hmac;
-use bulwark_mpc::{field::Fp, shamir};
+use bulwark_mpc::field::Fp;
 use serde::{Deserialize, Serialize};
-use zeroize::{Zeroize, ZeroizeOnDrop};
+use zeroize::ZeroizeOnDrop;
 
 use crate::{
-    GROUP_SIZE,
     ids::{Digest, GroupId},
-    keys::compute_sha256,
+    salted_shares::{
+        SaltedShares, SaltedSharing, combine_digests, read_elements, share_with_salts,
+    },
 };
 
 const MASK_LABEL: &[u8] = b"bulwark v1 verdict mask";
-const SALT_LENGTH: usize = 16;
+/// What a check with missing contributors adds to its three bits, so that it never reads as 7.
+pub const INCOMPLETE_OFFSET: u64 = 8;
 
 /// The answer to a loan check.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Verdict {
-    /// All three checks pass.
+    /// The check is complete, and all three tests pass.
     pub approved: bool,
+    /// Every bank that was asked contributed. The document of a job that release 0.1 stored omits it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub complete: Option<bool>,
     /// The debt-to-income ratio is within the limit.
     pub dti_ok: bool,
     /// The total balance is within the limit.
@@ -35,7 +40,7 @@ pub enum UnmaskError {
     /// The group used another mask than the key derives.
     #[error("verdict_key does not match the receipt's mask_commitment")]
     WrongKey,
-    /// The unmasked value is not three bits.
+    /// The unmasked value is not three bits, plus [`INCOMPLETE_OFFSET`] if the check is incomplete.
     #[error("the receipt's masked_verdict does not unmask to a verdict")]
     NotAVerdict,
 }
@@ -52,52 +57,11 @@ impl fmt::Debug for VerdictKey {
     }
 }
 
-/// One member's share of a mask, with the salt that hides it in the commitment.
-#[derive(Zeroize)]
-pub(crate) struct MaskShare {
-    salt: [u8; SALT_LENGTH],
-    pub(crate) share: Fp,
-}
-
-impl MaskShare {
-    pub(crate) const ENCODED_LENGTH: usize = SALT_LENGTH + size_of::<u64>();
-
-    /// Returns the salt, then the share in little-endian order.
-    pub(crate) fn encode(&self) -> [u8; Self::ENCODED_LENGTH] {
-        let mut bytes = [0; Self::ENCODED_LENGTH];
-        bytes[..SALT_LENGTH].copy_from_slice(&self.salt);
-        bytes[SALT_LENGTH..].copy_from_slice(&self.share.value().to_le_bytes());
-        bytes
-    }
-
-    pub(crate) fn decode(bytes: &[u8; Self::ENCODED_LENGTH]) -> Self {
-        let share = std::array::from_fn(|index| bytes[SALT_LENGTH + index]);
-        Self {
-            salt: std::array::from_fn(|index| bytes[index]),
-            share: Fp::new(u64::from_le_bytes(share)),
-        }
-    }
-
-    pub(crate) fn compute_digest(&self) -> Digest {
-        compute_sha256(&self.encode())
-    }
-}
-
 /// The mask of one lease.
 #[derive(ZeroizeOnDrop)]
 pub(crate) struct Mask {
     value: Fp,
-    pub(crate) shares: [MaskShare; GROUP_SIZE],
-}
-
-impl Mask {
-    pub(crate) fn compute_share_digests(&self) -> [Digest; GROUP_SIZE] {
-        self.shares.each_ref().map(MaskShare::compute_digest)
-    }
-}
-
-pub(crate) fn compute_mask_commitment(share_digests: &[Digest; GROUP_SIZE]) -> Digest {
-    compute_sha256(share_digests.map(|digest| digest.0).as_flattened())
+    pub(crate) sharing: SaltedSharing<1>,
 }
 
 impl VerdictKey {
@@ -106,46 +70,44 @@ impl VerdictKey {
     }
 
     /// Block `i` is HMAC-SHA256(key, label || group as u16 big-endian || attempt || i). Block 0
-    /// holds the mask and the two coefficients, each 8 bytes little-endian, cut to 61 bits and
-    /// reduced. The first 16 bytes of block `m + 1` are the salt of member `m`.
+    /// holds the mask and the two coefficients, and the others the members' salts.
     pub(crate) fn derive_mask(&self, group: GroupId, attempt: u8) -> Mask {
         let key = hmac::Key::new(hmac::HMAC_SHA256, &self.0);
-        let derive_block = |index: usize| {
+        let derive_block = |index: u8| {
             hmac::sign(
                 &key,
-                &[MASK_LABEL, &group.0.to_be_bytes(), &[attempt, index as u8]].concat(),
+                &[MASK_LABEL, &group.0.to_be_bytes(), &[attempt, index]].concat(),
             )
         };
-        let first_block = derive_block(0);
-        let (words, _) = first_block.as_ref().as_chunks::<8>();
-        let [value, linear, quadratic] =
-            std::array::from_fn(|index| Fp::new(u64::from_le_bytes(words[index]) & Fp::MODULUS));
-        let shares = shamir::share(value, [linear, quadratic]);
-        let shares = std::array::from_fn(|member| {
-            let block = derive_block(member + 1);
-            MaskShare {
-                salt: std::array::from_fn(|index| block.as_ref()[index]),
-                share: shares[member],
-            }
-        });
-        Mask { value, shares }
+        let polynomial = read_elements(derive_block(0).as_ref());
+        Mask {
+            value: polynomial[0],
+            sharing: share_with_salts(&[polynomial], derive_block),
+        }
     }
 
     /// Checks all five shares of the lease's mask against `mask_commitment`, and removes the mask.
+    ///
+    /// `is_complete` is whether the job's `missing_contributors` is empty, if it has that member.
     pub fn unmask_verdict(
         &self,
         group: GroupId,
         attempt: u8,
         masked_verdict: u64,
         mask_commitment: Digest,
+        is_complete: Option<bool>,
     ) -> Result<Verdict, UnmaskError> {
         let mask = self.derive_mask(group, attempt);
-        if compute_mask_commitment(&mask.compute_share_digests()) != mask_commitment {
+        if combine_digests(mask.sharing.iter().map(SaltedShares::compute_digest)) != mask_commitment
+        {
             return Err(UnmaskError::WrongKey);
         }
-        match (Fp::new(masked_verdict) - mask.value).value() {
-            bits @ 0..=7 => Ok(Verdict {
-                approved: bits == 7,
+        let offset = u64::from(is_complete == Some(false)) * INCOMPLETE_OFFSET;
+        let value = (Fp::new(masked_verdict) - mask.value).value();
+        match value.checked_sub(offset) {
+            Some(bits @ 0..=7) => Ok(Verdict {
+                approved: value == 7,
+                complete: is_complete,
                 dti_ok: bits & 1 != 0,
                 exposure_ok: bits & 2 != 0,
                 stress_ok: bits & 4 != 0,

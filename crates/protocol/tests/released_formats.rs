@@ -1,29 +1,32 @@
 //! Files that commit a3fc69a wrote. See `tests/released/README.md`.
 #![allow(clippy::unwrap_used)]
 
-use bulwark_mpc::{field::Fp, shamir};
 use bulwark_protocol::{
-    MAX_AMOUNT_CENTS, ids::WorkerId, job::Job, sealing::Unsealer, topology::Topology,
+    ids::WorkerId,
+    job::Job,
+    policy::{Policy, PolicySet},
+    sealing::{UnsealError, Unsealer},
+    topology::Topology,
 };
 
+const VERSION_1_POLICY: &str = include_str!("../../../deploy/policies/default-v1.json");
 const SEALED_JOB: &str = include_str!("../../../tests/released/a3fc69a/sealed-job.json");
 
+/// Its application has no commitment, so no receipt could bind it. It expires, and is refunded.
 #[test]
-fn released_sealed_inputs_open_to_their_amounts() {
+fn no_worker_evaluates_a_live_released_job() {
     let (topology, secrets, job): (Topology, [(WorkerId, String); 3], Job) =
         serde_json::from_str(SEALED_JOB).unwrap();
-    let inputs = secrets.map(|(worker, secret)| {
+    let policy = Policy::new(serde_json::from_str(VERSION_1_POLICY).unwrap()).unwrap();
+    assert_eq!(policy.digest, job.header.policy_digest);
+    let mut policies = PolicySet::default();
+    policies.insert(policy).unwrap();
+    assert_eq!(policies.get_for_job(&job.header), None);
+    for (worker, secret) in secrets {
         let mut unsealer = Unsealer::new(worker, &secret.parse().unwrap());
-        let input = unsealer.unseal_job(&topology, &job, 0).unwrap();
-        (usize::from(worker.member), input)
-    });
-    let shares = (inputs.each_ref()).map(|(member, input)| (*member, &input.shares[..]));
-    let values = Vec::from_iter(
-        shamir::reconstruct(shares)
-            .unwrap()
-            .into_iter()
-            .map(Fp::value),
-    );
-    assert_eq!(values[..3], [650_000, 2_500_000, 48_000]);
-    assert!(values.ends_with([[MAX_AMOUNT_CENTS; 3], [0; 3]].as_flattened()));
+        assert_eq!(
+            unsealer.unseal_job(&topology, &job, 0).err(),
+            Some(UnsealError::Invalid(job.header.submitter))
+        );
+    }
 }

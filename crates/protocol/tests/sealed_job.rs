@@ -2,25 +2,26 @@
 #![allow(clippy::unwrap_used)]
 
 use aws_lc_rs::signature::{Ed25519KeyPair, KeyPair};
-use bulwark_mpc::{field::Fp, shamir};
+use bulwark_mpc::{field::Fp, loan::VERDICT_MASK_INDEX, shamir};
 use bulwark_protocol::{
     MAX_AMOUNT_CENTS,
-    document::{JobDocument, VerifyError},
+    document::{CheckRequest, JobDocument, VerifyError},
     ids::{BankId, Digest, GroupId, JobId, NodeId, PublicKey, WorkerId},
-    job::{Job, JobHeader, MAX_SEALED_INPUT_BYTES, Outcome, SignedResult},
+    job::{FailureReason, Job, JobHeader, MAX_SEALED_INPUT_BYTES, Outcome, SignedResult},
     keys::RootSecret,
     ledger_api::{JobRecord, JobState},
     policy::{Policy, PolicyFile},
     receipt::{Jwks, ReceiptError, build_signing_input},
     sealing::{InputShares, SealError, Sealer, UnsealError, Unsealer},
-    testing::TestCluster,
+    subject::JobSubject,
+    testing::{BORROWER_ID, TestCluster, build_application},
     time::Timestamp,
     verdict::{UnmaskError, Verdict},
 };
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 
-const APPLICATION: [u64; 3] = [650_000, 2_500_000, 48_000];
+const APPLICATION: [u64; 4] = [650_000, 2_500_000, 48_000, 1_000_000];
 const POSITIONS: [[u64; 3]; 2] = [[MAX_AMOUNT_CENTS; 3], [0; 3]];
 
 fn create_job() -> (TestCluster, Job, ChaCha8Rng) {
@@ -52,6 +53,10 @@ fn unseal_job(
     )
 }
 
+fn get_subject(job: &mut Job) -> &mut JobSubject {
+    job.header.subject.as_mut().unwrap()
+}
+
 fn reconstruct_inputs(cluster: &TestCluster, job: &Job, group: u16, attempt: u8) -> Vec<u64> {
     let inputs = [0, 2, 4].map(|member| {
         (
@@ -73,9 +78,9 @@ fn every_lease_has_the_inputs_and_its_own_mask() {
     let mut masks = std::collections::BTreeSet::new();
     for (group, attempt) in [(0, 0), (0, 1), (0, 2), (1, 0), (1, 1), (1, 2)] {
         let inputs = reconstruct_inputs(&cluster, &job, group, attempt);
-        assert_eq!(inputs[..3], APPLICATION);
-        assert_eq!(&inputs[4..], POSITIONS.as_flattened());
-        assert!(masks.insert(inputs[3]));
+        assert_eq!(inputs[..4], APPLICATION);
+        assert_eq!(&inputs[5..], POSITIONS.as_flattened());
+        assert!(masks.insert(inputs[VERDICT_MASK_INDEX]));
     }
     assert_eq!(
         unseal_job(&cluster, &job, 0, 0, 3).err(),
@@ -95,7 +100,12 @@ fn length_is_independent_of_the_amounts() {
 #[test]
 fn contributions_cannot_be_replayed_or_altered() {
     let (cluster, job, _) = create_job();
-    let changes: [fn(&mut Job); 10] = [
+    let changes: [fn(&mut Job); 15] = [
+        |job| job.header.subject = None,
+        |job| get_subject(job).policy.version += 1,
+        |job| get_subject(job).borrower_commitment.0[0] ^= 1,
+        |job| get_subject(job).application_commitment.0[0] ^= 1,
+        |job| get_subject(job).missing_contributors.push(BankId(3)),
         |job| job.header.job_id.0[5] ^= 1,
         |job| job.header.submitter = BankId(1),
         |job| job.header.request_digest = Digest([1; 32]),
@@ -135,7 +145,7 @@ fn a_replaced_worker_reads_the_inputs_sealed_after_the_topology_change() {
     let job = cluster
         .seal_job(job.header, &policy, APPLICATION, &POSITIONS, &mut rng)
         .unwrap();
-    assert_eq!(reconstruct_inputs(&cluster, &job, 0, 0)[..3], APPLICATION);
+    assert_eq!(reconstruct_inputs(&cluster, &job, 0, 0)[..4], APPLICATION);
 }
 
 #[test]
@@ -188,71 +198,270 @@ fn contributor_refuses_unknown_or_repeated_candidates() {
 }
 
 #[test]
-fn document_verifies_only_as_signed() {
-    let (cluster, job, _) = create_job();
-    let (group, attempt) = (GroupId(1), 2);
-    let mask = reconstruct_inputs(&cluster, &job, 1, attempt)[3];
-    let outcome = Outcome::Succeeded {
-        masked_verdict: (Fp::new(mask) + Fp::new(0b101)).value(),
-        mask_commitment: unseal_job(&cluster, &job, 1, 3, attempt)
-            .unwrap()
-            .mask_commitment,
-    };
-    let key = Ed25519KeyPair::from_seed_unchecked(&[3; 32]).unwrap();
-    let public_key = PublicKey(key.public_key().as_ref().try_into().unwrap());
-    let signature = key.sign(build_signing_input(&job.header, group, attempt, &outcome).as_bytes());
-    let result = SignedResult {
-        group,
-        attempt,
-        outcome,
-        signature: signature.as_ref().to_vec().into(),
-    };
-    assert!(result.is_valid(&job.header, &public_key));
+fn application_other_than_the_committed_one_is_invalid_at_every_member() {
+    let (mut cluster, mut job, mut rng) = create_job();
+    for index in 0..APPLICATION.len() {
+        let mut amounts = APPLICATION;
+        amounts[index] += 1;
+        let secret = &cluster.secrets[&NodeId::Bank(BankId(0))];
+        let sealer = cluster.sealers.get_mut(&BankId(0)).unwrap();
+        job.application = sealer
+            .seal_application(
+                &cluster.topology,
+                &job.header,
+                &build_application(&amounts),
+                secret,
+                &mut rng,
+            )
+            .unwrap();
+        for (group, member) in (0..2).flat_map(|group| (0..5).map(move |member| (group, member))) {
+            let result = unseal_job(&cluster, &job, group, member, 0);
+            assert_eq!(result.err(), Some(UnsealError::Invalid(BankId(0))));
+        }
+    }
+}
 
-    let secret = &cluster.secrets[&NodeId::Bank(BankId(0))];
-    let state = JobState::Completed {
-        decided_at: Timestamp(4000),
-        result,
-    };
-    let record = JobRecord {
-        header: job.header,
-        fee_cents: 25,
-        state,
-    };
-    let document = JobDocument::build(&record, secret.derive_verdict_key(&record.header)).unwrap();
-    let document: JobDocument =
-        serde_json::from_str(&serde_json::to_string(&document).unwrap()).unwrap();
+#[test]
+fn equal_requests_have_unrelated_commitments() {
+    let (mut cluster, mut job, mut rng) = create_job();
+    let policy = Policy::new(PolicyFile::default()).unwrap();
+    let header = cluster.build_header(JobId([8; 16]), &policy, job.header.deadline, 2);
+    let mut other_job =
+        (cluster.seal_job(header, &policy, APPLICATION, &POSITIONS, &mut rng)).unwrap();
+    let (subject, other) = (get_subject(&mut job), get_subject(&mut other_job));
+    assert_ne!(subject.borrower_commitment, other.borrower_commitment);
+    assert_ne!(subject.application_commitment, other.application_commitment);
+}
+
+/// A job whose last attempt group 1 signs.
+struct SignedJob {
+    header: JobHeader,
+    secret: RootSecret,
+    mask: Fp,
+    mask_commitment: Digest,
+    key: Ed25519KeyPair,
+    jwks: Jwks,
+}
+
+impl SignedJob {
+    const GROUP: GroupId = GroupId(1);
+    const ATTEMPT: u8 = 2;
+
+    fn new() -> Self {
+        let (cluster, job, _) = create_job();
+        let key = Ed25519KeyPair::from_seed_unchecked(&[3; 32]).unwrap();
+        let public_key = PublicKey(key.public_key().as_ref().try_into().unwrap());
+        Self {
+            mask: Fp::new(reconstruct_inputs(&cluster, &job, 1, Self::ATTEMPT)[VERDICT_MASK_INDEX]),
+            mask_commitment: unseal_job(&cluster, &job, 1, 3, Self::ATTEMPT)
+                .unwrap()
+                .mask_commitment,
+            header: job.header,
+            secret: cluster.secrets[&NodeId::Bank(BankId(0))].clone(),
+            key,
+            jwks: Jwks::new([(Self::GROUP, public_key)]),
+        }
+    }
+
+    fn sign_value(&self, value: u64) -> Result<JobDocument, UnmaskError> {
+        self.sign_outcome(Outcome::Succeeded {
+            masked_verdict: (self.mask + Fp::new(value)).value(),
+            mask_commitment: self.mask_commitment,
+        })
+    }
+
+    /// Returns the document after a round trip through JSON.
+    fn sign_outcome(&self, outcome: Outcome) -> Result<JobDocument, UnmaskError> {
+        let input = build_signing_input(&self.header, Self::GROUP, Self::ATTEMPT, &outcome);
+        let result = SignedResult {
+            group: Self::GROUP,
+            attempt: Self::ATTEMPT,
+            outcome,
+            signature: self.key.sign(input.as_bytes()).as_ref().to_vec().into(),
+        };
+        let record = JobRecord {
+            header: self.header.clone(),
+            fee_cents: 25,
+            state: JobState::Completed {
+                decided_at: Timestamp(4000),
+                result,
+            },
+        };
+        let document = JobDocument::build(&record, &self.secret)?;
+        Ok(serde_json::from_str(&serde_json::to_string(&document).unwrap()).unwrap())
+    }
+}
+
+fn build_request() -> CheckRequest {
+    CheckRequest {
+        borrower_id: BORROWER_ID.to_owned(),
+        contributors: vec![BankId(1), BankId(0)],
+        timeout_ms: None,
+        policy: None,
+        application: build_application(&APPLICATION),
+    }
+}
+
+#[test]
+fn document_verifies_only_as_signed() {
+    let job = SignedJob::new();
+    let document = job.sign_value(0b101).unwrap();
     let verdict = Verdict {
         approved: false,
+        complete: Some(true),
         dti_ok: true,
         exposure_ok: false,
         stress_ok: true,
     };
     assert_eq!(document.verdict, Some(verdict));
-    let jwks = Jwks::new([(group, public_key)]);
-    assert_eq!(document.verify(&jwks).unwrap().attempt, attempt);
+    assert_eq!(
+        document.verify(&job.jwks).unwrap().attempt,
+        SignedJob::ATTEMPT
+    );
 
-    let changed = JobDocument {
-        verdict: Some(Verdict {
-            approved: true,
-            ..verdict
-        }),
-        ..document.clone()
+    type Edit = fn(&mut JobDocument);
+    let past_deadline = VerifyError::PastDeadline {
+        decided_at: Timestamp(5001),
+        deadline: Timestamp(5000),
     };
-    assert_eq!(changed.verify(&jwks), Err(VerifyError::Mismatch("verdict")));
+    let cases: [(Edit, VerifyError); 6] = [
+        (
+            |document| document.verdict.as_mut().unwrap().approved = true,
+            VerifyError::Mismatch("verdict"),
+        ),
+        (
+            |document| document.verdict.as_mut().unwrap().complete = Some(false),
+            VerifyError::Mismatch("verdict"),
+        ),
+        (
+            |document| document.policy.as_mut().unwrap().version += 1,
+            VerifyError::Mismatch("policy"),
+        ),
+        (
+            |document| document.missing_contributors = Some(vec![BankId(1)]),
+            VerifyError::Mismatch("missing_contributors"),
+        ),
+        (
+            |document| document.decided_at = None,
+            VerifyError::Missing("decided_at"),
+        ),
+        (
+            |document| document.decided_at = Some(Timestamp(5001)),
+            past_deadline,
+        ),
+    ];
+    for (edit, expected) in cases {
+        let mut changed = document.clone();
+        edit(&mut changed);
+        assert_eq!(changed.verify(&job.jwks), Err(expected));
+    }
     // A job that reuses a pruned job's ID has other masks.
     let later_header = JobHeader {
         deadline: Timestamp(9000),
-        ..record.header
+        ..job.header
     };
     let changed = JobDocument {
-        verdict_key: Some(secret.derive_verdict_key(&later_header)),
+        verdict_key: Some(job.secret.derive_verdict_key(&later_header)),
         ..document.clone()
     };
-    assert_eq!(changed.verify(&jwks), Err(UnmaskError::WrongKey.into()));
-    let other_jwks = Jwks::new([(group, secret.derive_verifying_key())]);
+    assert_eq!(changed.verify(&job.jwks), Err(UnmaskError::WrongKey.into()));
+    let other_jwks = Jwks::new([(SignedJob::GROUP, job.secret.derive_verifying_key())]);
     assert_eq!(
         document.verify(&other_jwks),
         Err(ReceiptError::WrongSignature("group-1".into()).into())
+    );
+}
+
+#[test]
+fn success_and_failure_verify_only_with_their_own_request() {
+    let job = SignedJob::new();
+    type Edit = fn(&mut CheckRequest);
+    let cases: [(Edit, &str); 9] = [
+        (|request| request.borrower_id = "b-2".into(), "borrower_id"),
+        (|request| request.borrower_id = "B-1".into(), "borrower_id"),
+        (
+            |request| request.application.monthly_income_cents += 1,
+            "application",
+        ),
+        (
+            |request| request.application.requested_amount_cents += 1,
+            "application",
+        ),
+        (
+            |request| request.application.monthly_payment_cents += 1,
+            "application",
+        ),
+        (
+            |request| request.application.variable_rate_amount_cents = 0,
+            "application",
+        ),
+        (
+            |request| request.application.monthly_income_cents += Fp::MODULUS,
+            "application.monthly_income_cents",
+        ),
+        (
+            |request| request.contributors.push(BankId(2)),
+            "contributors",
+        ),
+        (|request| request.policy = Some("strict".into()), "policy"),
+    ];
+    let failure = Outcome::Failed(FailureReason::InputOutOfRange);
+    for document in [job.sign_value(7), job.sign_outcome(failure)].map(Result::unwrap) {
+        document
+            .verify_with_request(&job.jwks, &build_request())
+            .unwrap();
+        for (edit, member) in cases {
+            let mut request = build_request();
+            edit(&mut request);
+            let error = document
+                .verify_with_request(&job.jwks, &request)
+                .unwrap_err();
+            assert!(
+                error
+                    .to_string()
+                    .starts_with(&format!("the request's {member} ")),
+                "{error}"
+            );
+        }
+    }
+}
+
+#[test]
+fn incomplete_check_adds_8_and_is_never_approved() {
+    let mut job = SignedJob::new();
+    assert_eq!(job.sign_value(15), Err(UnmaskError::NotAVerdict));
+    job.header.subject.as_mut().unwrap().missing_contributors = vec![BankId(4)];
+    assert_eq!(job.sign_value(7), Err(UnmaskError::NotAVerdict));
+    let mut document = job.sign_value(15).unwrap();
+    let expected = Verdict {
+        approved: false,
+        complete: Some(false),
+        dti_ok: true,
+        exposure_ok: true,
+        stress_ok: true,
+    };
+    assert_eq!(document.verdict, Some(expected));
+    document.verify(&job.jwks).unwrap();
+    document.missing_contributors = None;
+    assert_eq!(
+        document.verify(&job.jwks),
+        Err(VerifyError::Mismatch("missing_contributors"))
+    );
+}
+
+#[test]
+fn receipt_without_a_subject_proves_no_policy_and_no_request() {
+    let mut job = SignedJob::new();
+    let policy = job.header.subject.take().unwrap().policy;
+    let mut document = job.sign_value(7).unwrap();
+    assert_eq!(document.verify(&job.jwks).unwrap().binding, None);
+    assert_eq!(
+        document.verify_with_request(&job.jwks, &build_request()),
+        Err(VerifyError::Unbound)
+    );
+    document.policy = Some(policy);
+    assert_eq!(
+        document.verify(&job.jwks),
+        Err(VerifyError::Mismatch("policy"))
     );
 }

@@ -104,7 +104,7 @@ fn main() -> Result<(), Box<dyn Error>> {
     });
     // The commitment is wrong, which is detected after all the hashing.
     let _ = time_step("unmask the verdict", || {
-        verdict_key.unmask_verdict(GroupId(0), 0, 0, Digest::default())
+        verdict_key.unmask_verdict(GroupId(0), 0, 0, Digest::default(), Some(true))
     });
     Ok(())
 }

@@ -41,6 +41,7 @@ fn stored_key_shares_reproduce_the_stored_receipt() {
         deadline: Timestamp(1_799_000_000_000),
         contributors: vec![BankId(2), BankId(5)],
         candidates: vec![group],
+        subject: None,
     };
     let outcome = Outcome::Succeeded {
         masked_verdict: 7,

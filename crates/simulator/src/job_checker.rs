@@ -250,6 +250,7 @@ impl TrackedJob {
                     result.attempt,
                     masked_verdict,
                     mask_commitment,
+                    Some(true),
                 ) == Ok(*expected_verdict)
             }
             (Outcome::Failed(_), Some(InputDefect::InconsistentShare))

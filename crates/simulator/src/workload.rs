@@ -70,6 +70,7 @@ fn evaluate_plaintext(
     let stress_ok = passed_scenarios.count() >= policy.min_passed_scenarios as usize;
     Verdict {
         approved: dti_ok && exposure_ok && stress_ok,
+        complete: Some(true),
         dti_ok,
         exposure_ok,
         stress_ok,
@@ -131,7 +132,7 @@ impl World {
                     .sealers
                     .get_mut(&job.header.contributors[0])
                     .expect("the bank exists");
-                let input = sealer.seal_shares(&self.topology, &job.header, None, rng, |rng| {
+                let input = sealer.seal_shares(&self.topology, &job.header, rng, |rng| {
                     let mut shares = positions[0].map(|value| {
                         shamir::share(Fp::new(value), [Fp::random(rng), Fp::random(rng)])
                     });

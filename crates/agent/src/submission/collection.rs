@@ -26,20 +26,21 @@ pub async fn collect_contributions(
     borrower_id: &str,
     deadline: Instant,
 ) -> Result<Vec<SealedInput>, SubmitError> {
-    let request = wire::encode(&ContributionRequest {
+    let request = &ContributionRequest {
         header: header.clone(),
         borrower_id: borrower_id.to_owned(),
-    });
-    let request = &request;
+        borrower_salt: (agent.secret.derive_request_key(header)).derive_borrower_salt(),
+    };
+    let encoded_request = &wire::encode(request);
     let get_contribution = |&bank: &BankId| async move {
         let result = if bank == agent.bank {
-            let contribution = contribute_position(agent, bank, header, borrower_id);
+            let contribution = contribute_position(agent, bank, request);
             match timeout_at(deadline, contribution).await {
                 Ok(result) => result.map_err(|refusal| format!("refused: {refusal}")),
                 Err(_) => Err("did not read its position source in time".to_owned()),
             }
         } else {
-            request_contribution(agent, bank, request, deadline).await
+            request_contribution(agent, bank, encoded_request, deadline).await
         };
         result
             .map(|contribution| (bank, contribution))

@@ -91,7 +91,7 @@ impl LoanDesk {
             document.verdict,
             sample.expected_verdict
         );
-        let payload = document.verify(&self.jwks)?;
+        let payload = document.verify_with_request(&self.jwks, &sample.build_request())?;
         Ok(VerifiedCheck {
             document,
             payload,

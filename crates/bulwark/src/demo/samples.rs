@@ -19,6 +19,7 @@ pub const APPLICATION: Application = Application {
     monthly_income_cents: 650_000,
     requested_amount_cents: 2_500_000,
     monthly_payment_cents: 48_000,
+    variable_rate_amount_cents: 0,
 };
 
 pub struct Position {
@@ -51,6 +52,7 @@ const fn build_position(
 
 const APPROVED: Verdict = Verdict {
     approved: true,
+    complete: Some(true),
     dti_ok: true,
     exposure_ok: true,
     stress_ok: true,

@@ -344,14 +344,9 @@ impl JobChecker<'_> {
             return;
         }
         let entry = &self.job.entry;
-        match document.verify(&self.reference.jwks) {
-            Ok(payload)
-                if payload.submitter == entry.submitter
-                    && payload.contributors.iter().eq(entry.positions.keys()) => {}
-            Ok(_) => self.report(
-                Rule::ValidReceipt,
-                "the receipt names other banks than the request",
-            ),
+        match document.verify_with_request(&self.reference.jwks, &entry.build_request()) {
+            Ok(payload) if payload.submitter == entry.submitter => {}
+            Ok(_) => self.report(Rule::ValidReceipt, "the receipt names another submitter"),
             Err(error) => self.report(Rule::ValidReceipt, error),
         }
         let expected = compute_verdict(&self.reference.policy, entry);

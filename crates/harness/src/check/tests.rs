@@ -1,7 +1,7 @@
 //! Each rule fires on a history that breaks it, and on no correct one.
 
 use aws_lc_rs::signature::{Ed25519KeyPair, KeyPair};
-use bulwark_mpc::{field::Fp, shamir::Polynomial};
+use bulwark_mpc::{field::Fp, loan::VERDICT_MASK_INDEX, shamir::Polynomial};
 use bulwark_protocol::{
     document::{DocumentState, FeeState},
     ids::{GroupId, JobId, NodeId, PublicKey, WorkerId},
@@ -42,7 +42,15 @@ impl Fixture {
     fn new() -> Self {
         let cluster = TestCluster::new(5, 1, &mut ChaCha8Rng::seed_from_u64(1));
         let policy = Policy::new(PolicyFile::default()).unwrap();
-        let header = cluster.build_header(JobId([1; 16]), &policy, START_TIME.add_ms(3000), 1);
+        let mut header = cluster.build_header(JobId([1; 16]), &policy, START_TIME.add_ms(3000), 1);
+        let entry = build_entry();
+        let request_key = cluster.secrets[&NodeId::Bank(BANK)].derive_request_key(&header);
+        header.subject = Some(request_key.build_subject(
+            policy.get_id(),
+            &entry.borrower_id,
+            &entry.application,
+            &header.candidates,
+        ));
         let signing_key = Ed25519KeyPair::from_seed_unchecked(&[2; 32]).unwrap();
         let public_key = PublicKey(signing_key.public_key().as_ref().try_into().unwrap());
         let charged = Account {
@@ -54,7 +62,7 @@ impl Fixture {
             history: History {
                 start_time: START_TIME,
                 jobs: vec![JobHistory {
-                    entry: build_entry(),
+                    entry,
                     exchanges: Vec::new(),
                 }],
                 initial_accounts: [(BANK, Account::default())].into(),
@@ -86,13 +94,12 @@ impl Fixture {
     }
 
     fn build_document(&self, state: JobState) -> JobDocument {
-        let key = self.cluster.secrets[&NodeId::Bank(BANK)].derive_verdict_key(&self.record.header);
         JobDocument::build(
             &JobRecord {
                 state,
                 ..self.record.clone()
             },
-            key,
+            &self.cluster.secrets[&NodeId::Bank(BANK)],
         )
         .unwrap()
     }
@@ -131,7 +138,8 @@ impl Fixture {
             let mut unsealer = Unsealer::new(worker, &cluster.secrets[&NodeId::Worker(worker)]);
             unsealer.unseal_job(&cluster.topology, &job, 0).unwrap()
         });
-        let mask_shares = [0, 1, 2].map(|member| (member, inputs[member].shares[3]));
+        let mask_shares =
+            [0, 1, 2].map(|member| (member, inputs[member].shares[VERDICT_MASK_INDEX]));
         let mask = Polynomial::interpolate(mask_shares).unwrap().get_secret();
         let outcome = Outcome::Succeeded {
             masked_verdict: (mask + Fp::new(verdict_bits)).value(),

@@ -1,6 +1,6 @@
 //! Format version 2, which this build writes. It can change until a release has written it.
 
-use bulwark_protocol::{ids, job, ledger_api};
+use bulwark_protocol::{ids, job, ledger_api, policy, subject};
 use bytes::Bytes;
 
 use super::convert::{FromStored, ToStored, define_stored_types};
@@ -12,6 +12,13 @@ define_stored_types! {
     struct EpochId = ids::EpochId { term: u64, sequence: u32 };
     struct WorkerId = ids::WorkerId { group: u16, member: u8 };
 
+    struct PolicyId = policy::PolicyId { name: String, version: u32 };
+    struct JobSubject = subject::JobSubject {
+        policy: PolicyId,
+        borrower_commitment: [u8; 32],
+        application_commitment: [u8; 32],
+        missing_contributors: Vec<u16>,
+    };
     struct JobHeader = job::JobHeader {
         job_id: [u8; 16],
         submitter: u16,
@@ -20,6 +27,7 @@ define_stored_types! {
         deadline: u64,
         contributors: Vec<u16>,
         candidates: Vec<u16>,
+        subject: Option<JobSubject>,
     };
     struct Job = job::Job {
         header: JobHeader,

@@ -98,11 +98,13 @@ pub(super) fn check_header(
         );
     }
 
+    let subject =
+        (header.get_valid_subject()).map_err(|error| RequestError::Rejected(error.to_string()))?;
     // Without its policy, a job could claim any number of triples.
-    let Some(policy) = view.policies.get_by_digest(&header.policy_digest) else {
+    let Some(policy) = view.policies.get_for_job(header) else {
         return Err(RequestError::Rejected(format!(
-            "policy {} is not in the ledger replica's policy_directory",
-            header.policy_digest
+            "policy {} with digest {} is not in the ledger replica's policy_directory",
+            subject.policy, header.policy_digest
         )));
     };
     let expected_count = policy.count_blocks(contributors.len());

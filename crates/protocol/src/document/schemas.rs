@@ -8,7 +8,9 @@ use utoipa::{
 use crate::{
     ids::{BankId, Digest, JobId},
     job::FailureReason,
+    policy::PolicyId,
     receipt::Jwks,
+    subject::RequestKey,
     time::Timestamp,
     verdict::{Verdict, VerdictKey},
 };
@@ -44,10 +46,15 @@ implement_schemas! {
     JobId => build_hex_string(16),
     Digest => build_hex_string(32),
     VerdictKey => build_hex_string(32),
+    RequestKey => build_hex_string(32),
+    PolicyId => build_record(&["name"], Type::String)
+        .property("version", ObjectBuilder::new().schema_type(Type::Integer))
+        .required("version"),
     BankId => build_string().pattern(Some("^bank-[0-9]{2,5}$")).examples(["bank-01"]),
     Timestamp => build_string().format(Some(SchemaFormat::KnownFormat(KnownFormat::DateTime))),
     FailureReason => build_string().enum_values(Some(["input_invalid", "input_out_of_range"])),
-    Verdict => build_record(&["approved", "dti_ok", "exposure_ok", "stress_ok"], Type::Boolean),
+    Verdict => build_record(&["approved", "dti_ok", "exposure_ok", "stress_ok"], Type::Boolean)
+        .property("complete", ObjectBuilder::new().schema_type(Type::Boolean)),
     Jwks => ObjectBuilder::new().required("keys").property(
         "keys",
         ArrayBuilder::new().items(build_record(&["kty", "crv", "alg", "use", "kid", "x"], Type::String)),

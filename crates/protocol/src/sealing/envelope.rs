@@ -4,30 +4,32 @@
 //! | Part | Content |
 //! |---|---|
 //! | Preamble | Version, sender key, the bank's signature of that key, nonce |
-//! | One section for each candidate | Five digests for each mask, then a ciphertext for each member |
+//! | One section for each candidate | The digests of an application, then a ciphertext for each member |
 //! | MACs | For each candidate and member, a MAC of the preamble and all sections |
 //!
-//! A plaintext holds a share of each value, then a salt and a share for each mask. Shares are
-//! 8 bytes, little-endian.
+//! A position's plaintext holds a share of each amount. An application's holds a salt and a share of
+//! each amount, then a salt and a share for each mask; its section starts with five digests for the
+//! amounts and five for each mask. Shares are 8 bytes, little-endian.
+
+use std::slice::Chunks;
 
 use aws_lc_rs::aead::NONCE_LEN;
-use bulwark_mpc::field::Fp;
+use bulwark_mpc::loan::APPLICATION_AMOUNT_COUNT;
 
 use super::VALUE_COUNT;
 use crate::{
     GROUP_SIZE, MAX_ATTEMPT_COUNT,
     ids::{Digest, PublicKey},
     job::JobHeader,
-    verdict::MaskShare,
+    salted_shares::{SaltedShares, combine_digests},
     wire,
 };
 
-const ENVELOPE_VERSION: u8 = 2;
+const ENVELOPE_VERSION: u8 = 3;
 const SIGNATURE_LENGTH: usize = 64;
 const PREAMBLE_LENGTH: usize = 1 + size_of::<PublicKey>() + SIGNATURE_LENGTH + NONCE_LEN;
-const SHARE_LENGTH: usize = size_of::<u64>();
-const VALUES_LENGTH: usize = VALUE_COUNT * SHARE_LENGTH;
-const MASK_SHARE_LENGTH: usize = MaskShare::ENCODED_LENGTH;
+const AMOUNT_SHARES_LENGTH: usize = SaltedShares::<APPLICATION_AMOUNT_COUNT>::ENCODED_LENGTH;
+const MASK_SHARE_LENGTH: usize = SaltedShares::<1>::ENCODED_LENGTH;
 const GCM_TAG_LENGTH: usize = 16;
 pub(super) const MAC_LENGTH: usize = 16;
 pub(super) const MAX_CIPHERTEXT_LENGTH: usize = InputKind::Application.get_ciphertext_length();
@@ -54,23 +56,23 @@ impl InputKind {
         PREAMBLE_LENGTH + candidate_count * (self.get_section_length() + GROUP_SIZE * MAC_LENGTH)
     }
 
-    const fn count_masks(self) -> usize {
+    const fn get_ciphertext_length(self) -> usize {
+        let plaintext_length = match self {
+            Self::Application => locate_mask_share(MAX_ATTEMPT_COUNT),
+            Self::Position => VALUE_COUNT * size_of::<u64>(),
+        };
+        plaintext_length + GCM_TAG_LENGTH
+    }
+
+    fn get_digests_length(self) -> usize {
         match self {
-            Self::Application => MAX_ATTEMPT_COUNT,
+            Self::Application => (1 + MAX_ATTEMPT_COUNT) * GROUP_SIZE * size_of::<Digest>(),
             Self::Position => 0,
         }
     }
 
-    const fn get_ciphertext_length(self) -> usize {
-        VALUES_LENGTH + self.count_masks() * MASK_SHARE_LENGTH + GCM_TAG_LENGTH
-    }
-
-    fn get_mask_digests_length(self) -> usize {
-        self.count_masks() * GROUP_SIZE * size_of::<Digest>()
-    }
-
     fn get_section_length(self) -> usize {
-        self.get_mask_digests_length() + GROUP_SIZE * self.get_ciphertext_length()
+        self.get_digests_length() + GROUP_SIZE * self.get_ciphertext_length()
     }
 }
 
@@ -109,7 +111,9 @@ impl<'a> Preamble<'a> {
 /// The parts of an envelope that one member of one candidate reads.
 pub(super) struct MemberView<'a> {
     pub(super) preamble: Preamble<'a>,
-    mask_digests: &'a [u8],
+    /// The sections of all candidates.
+    sections: Chunks<'a, u8>,
+    section: &'a [u8],
     pub(super) ciphertext: &'a [u8],
     /// What `mac` covers: everything except the MACs.
     pub(super) body: &'a [u8],
@@ -131,44 +135,42 @@ impl<'a> MemberView<'a> {
         let (body, macs) =
             envelope.split_at(envelope.len() - candidate_count * GROUP_SIZE * MAC_LENGTH);
         let (preamble, sections) = Preamble::parse(body)?;
-        let section = (sections.chunks(kind.get_section_length())).nth(candidate_index)?;
-        let (mask_digests, ciphertexts) = section.split_at(kind.get_mask_digests_length());
+        let sections = sections.chunks(kind.get_section_length());
+        let section = sections.clone().nth(candidate_index)?;
+        let ciphertexts = &section[kind.get_digests_length()..];
         Some(Self {
             preamble,
-            mask_digests,
+            sections,
+            section,
             ciphertext: (ciphertexts.chunks(kind.get_ciphertext_length())).nth(member)?,
             body,
             mac: (macs.chunks(MAC_LENGTH)).nth(candidate_index * GROUP_SIZE + member)?,
         })
     }
 
+    /// Returns the digests of this candidate's shares of an application's amounts.
+    pub(super) fn get_amount_digests(&self) -> [Digest; GROUP_SIZE] {
+        read_digests(self.section, 0)
+    }
+
+    /// Returns the commitment to all candidates' shares of an application's amounts.
+    pub(super) fn compute_application_commitment(&self) -> Digest {
+        combine_digests((self.sections.clone()).flat_map(|section| read_digests(section, 0)))
+    }
+
     /// Returns the digests of the five salted shares of the mask of `attempt`.
-    pub(super) fn get_mask_digests(&self, attempt: u8) -> Option<[Digest; GROUP_SIZE]> {
-        let (digests, _) = self.mask_digests.as_chunks();
-        let (masks, _) = digests.as_chunks();
-        Some(masks.get(usize::from(attempt))?.map(Digest))
+    pub(super) fn get_mask_digests(&self, attempt: usize) -> Option<[Digest; GROUP_SIZE]> {
+        (attempt < MAX_ATTEMPT_COUNT).then(|| read_digests(self.section, 1 + attempt))
     }
 }
 
-pub(super) fn append_plaintext<'a>(
-    envelope: &mut Vec<u8>,
-    value_shares: [Fp; VALUE_COUNT],
-    mask_shares: impl Iterator<Item = &'a MaskShare>,
-) {
-    for share in value_shares {
-        envelope.extend_from_slice(&share.value().to_le_bytes());
-    }
-    for share in mask_shares {
-        envelope.extend_from_slice(&share.encode());
-    }
+/// Returns the digests of the sharing `sharing_index` in a `section` of an application.
+fn read_digests(section: &[u8], sharing_index: usize) -> [Digest; GROUP_SIZE] {
+    let (digests, _) = section.as_chunks();
+    std::array::from_fn(|member| Digest(digests[sharing_index * GROUP_SIZE + member]))
 }
 
-pub(super) fn read_value_shares(plaintext: &[u8]) -> impl Iterator<Item = Fp> {
-    let (shares, _) = plaintext.as_chunks::<SHARE_LENGTH>();
-    (shares.iter().take(VALUE_COUNT)).map(|&bytes| Fp::new(u64::from_le_bytes(bytes)))
-}
-
-pub(super) fn read_mask_share(plaintext: &[u8], attempt: u8) -> Option<MaskShare> {
-    let (shares, _) = plaintext.get(VALUES_LENGTH..)?.as_chunks();
-    shares.get(usize::from(attempt)).map(MaskShare::decode)
+/// Returns the offset of the mask share of `attempt` in an application's plaintext.
+pub(super) const fn locate_mask_share(attempt: usize) -> usize {
+    AMOUNT_SHARES_LENGTH + attempt * MASK_SHARE_LENGTH
 }

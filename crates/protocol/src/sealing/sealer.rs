@@ -9,16 +9,18 @@ use zeroize::Zeroizing;
 
 use super::{
     VALUE_COUNT,
-    envelope::{InputKind, Preamble, append_plaintext},
+    envelope::{InputKind, Preamble},
     share_keys::{KeyContext, ShareKeys, build_key_message},
 };
 use crate::{
     GROUP_SIZE, MAX_ATTEMPT_COUNT,
+    document::Application,
     ids::{BankId, GroupId, PublicKey, WorkerId},
     job::{JobHeader, SealedInput},
     keys::{AgreementKey, RootSecret, compute_sha256},
+    salted_shares::{SaltedShares, append_elements},
     topology::Topology,
-    verdict::{Mask, VerdictKey},
+    verdict::Mask,
 };
 
 /// Envelopes under one temporary key. Keeps the chance of a repeated random nonce below 2^-64.
@@ -118,18 +120,39 @@ impl Sealer {
         }
     }
 
-    /// Seals `[monthly_income, requested_amount, monthly_payment]` and the job's verdict masks.
+    /// Seals `application` and the job's verdict masks, both shared with keys that derive from the
+    /// bank's `secret`. Workers accept only the application to which `header` commits.
     pub fn seal_application(
         &mut self,
         topology: &Topology,
         header: &JobHeader,
-        values: [u64; VALUE_COUNT],
-        verdict_key: &VerdictKey,
+        application: &Application,
+        secret: &RootSecret,
         rng: &mut impl CryptoRng,
     ) -> Result<SealedInput, SealError> {
-        self.seal_shares(topology, header, Some(verdict_key), rng, |rng| {
-            share_values(values, rng)
-        })
+        let request_key = secret.derive_request_key(header);
+        let verdict_key = secret.derive_verdict_key(header);
+        self.seal_sections(
+            topology,
+            header,
+            InputKind::Application,
+            rng,
+            |group, envelope, _| {
+                let amounts = request_key.share_application(application, group);
+                let masks: [Mask; MAX_ATTEMPT_COUNT] =
+                    std::array::from_fn(|attempt| verdict_key.derive_mask(group, attempt as u8));
+                let mask_shares = masks.iter().flat_map(|mask| mask.sharing.iter());
+                let digests = (amounts.iter().map(SaltedShares::compute_digest))
+                    .chain(mask_shares.map(SaltedShares::compute_digest));
+                envelope.extend(digests.flat_map(|digest| digest.0));
+                move |member: usize, envelope: &mut Vec<u8>| {
+                    amounts[member].append_to(envelope);
+                    for mask in &masks {
+                        mask.sharing[member].append_to(envelope);
+                    }
+                }
+            },
+        )
     }
 
     /// Seals `[balance, variable_rate_balance, monthly_payment]`.
@@ -140,25 +163,40 @@ impl Sealer {
         values: [u64; VALUE_COUNT],
         rng: &mut impl CryptoRng,
     ) -> Result<SealedInput, SealError> {
-        self.seal_shares(topology, header, None, rng, |rng| share_values(values, rng))
+        self.seal_shares(topology, header, rng, |rng| share_values(values, rng))
     }
 
-    /// Seals the sharings that `draw_shares` returns, once for each candidate: an application if
-    /// there is a `verdict_key`, otherwise a position.
+    /// Seals as a position the sharings that `draw_shares` returns, once for each candidate.
     pub fn seal_shares<R: CryptoRng>(
         &mut self,
         topology: &Topology,
         header: &JobHeader,
-        verdict_key: Option<&VerdictKey>,
         rng: &mut R,
         mut draw_shares: impl FnMut(&mut R) -> [[Fp; GROUP_SIZE]; VALUE_COUNT],
     ) -> Result<SealedInput, SealError> {
+        self.seal_sections(topology, header, InputKind::Position, rng, |_, _, rng| {
+            let sharings = Zeroizing::new(draw_shares(rng));
+            move |member: usize, envelope: &mut Vec<u8>| {
+                append_elements(
+                    envelope,
+                    &sharings.each_ref().map(|sharing| sharing[member]),
+                );
+            }
+        })
+    }
+
+    /// For each candidate, `start_section` appends the section's digests to the envelope, and
+    /// returns the function that appends a member's plaintext.
+    fn seal_sections<R: CryptoRng, F: Fn(usize, &mut Vec<u8>)>(
+        &mut self,
+        topology: &Topology,
+        header: &JobHeader,
+        kind: InputKind,
+        rng: &mut R,
+        mut start_section: impl FnMut(GroupId, &mut Vec<u8>, &mut R) -> F,
+    ) -> Result<SealedInput, SealError> {
         self.prepare_keys(topology, header, rng)?;
         let sender = &self.sender;
-        let kind = match verdict_key {
-            Some(_) => InputKind::Application,
-            None => InputKind::Position,
-        };
         let binding = kind.compute_binding(header);
         let preamble = Preamble {
             sender_key: sender.key.public_key,
@@ -169,19 +207,10 @@ impl Sealer {
         let mut envelope = Vec::with_capacity(kind.get_envelope_length(header.candidates.len()));
         preamble.append_to(&mut envelope);
         for group in &header.candidates {
-            let shares = Zeroizing::new(draw_shares(rng));
-            let masks: Option<[Mask; MAX_ATTEMPT_COUNT]> = verdict_key
-                .map(|key| std::array::from_fn(|attempt| key.derive_mask(*group, attempt as u8)));
-            for digest in masks.iter().flatten().flat_map(Mask::compute_share_digests) {
-                envelope.extend_from_slice(&digest.0);
-            }
+            let append_plaintext = start_section(*group, &mut envelope, rng);
             for (member, keys) in sender.groups[group].share_keys.iter().enumerate() {
                 let start = envelope.len();
-                append_plaintext(
-                    &mut envelope,
-                    shares.each_ref().map(|sharing| sharing[member]),
-                    masks.iter().flatten().map(|mask| &mask.shares[member]),
-                );
+                append_plaintext(member, &mut envelope);
                 keys.encrypt_suffix(preamble.nonce, &binding, &mut envelope, start);
             }
         }

@@ -83,6 +83,36 @@ fn shares_replaced_under_two_members_keys_are_invalid_at_the_other_three() {
 }
 
 #[test]
+fn application_share_other_than_its_digest_is_invalid() {
+    let (cluster, job, mut unsealers) = create_job(&mut ChaCha8Rng::seed_from_u64(4));
+    let binding = InputKind::Application.compute_binding(&job.header);
+    let view = MemberView::parse(&job.application.0, InputKind::Application, 2, 0, 0).unwrap();
+    // The offset of each amount's share, after the salt. The submitter has the member's keys.
+    for (offset, change) in [(16, 0), (16, 1), (24, 1), (32, 1), (40, 1)] {
+        let keys = unsealers[0].get_share_keys(&cluster.topology, BankId(0), &view.preamble);
+        let (keys, nonce) = (keys.unwrap(), view.preamble.nonce);
+        let mut ciphertext = view.ciphertext.to_vec();
+        let mut buffer = keys
+            .decrypt_in_place(nonce, &binding, &mut ciphertext)
+            .unwrap()
+            .to_vec();
+        buffer[offset] ^= change;
+        keys.encrypt_suffix(nonce, &binding, &mut buffer, 0);
+        let mut envelope = job.application.0.to_vec();
+        replace_part(&mut envelope, view.ciphertext, &buffer);
+        let mac = keys.compute_mac(&binding, &compute_sha256(&envelope[..view.body.len()]));
+        replace_part(&mut envelope, view.mac, &mac);
+        let mut changed_job = job.clone();
+        changed_job.application.0 = envelope.into();
+        let result = unsealers[0].unseal_job(&cluster.topology, &changed_job, 0);
+        assert_eq!(
+            result.err(),
+            (change != 0).then_some(UnsealError::Invalid(BankId(0)))
+        );
+    }
+}
+
+#[test]
 fn a_member_refuses_a_change_to_any_byte_except_another_members_mac() {
     let (cluster, job, mut unsealers) = create_job(&mut ChaCha8Rng::seed_from_u64(2));
     let original = &job.application.0;

@@ -3,21 +3,23 @@
 use std::collections::{HashMap, hash_map::Entry};
 
 use aws_lc_rs::constant_time::verify_slices_are_equal;
-use bulwark_mpc::{field::Fp, loan};
+use bulwark_mpc::{
+    field::Fp,
+    loan::{self, APPLICATION_AMOUNT_COUNT},
+};
 use zeroize::Zeroizing;
 
 use super::{
-    envelope::{
-        InputKind, MAX_CIPHERTEXT_LENGTH, MemberView, Preamble, read_mask_share, read_value_shares,
-    },
+    VALUE_COUNT,
+    envelope::{InputKind, MAX_CIPHERTEXT_LENGTH, MemberView, Preamble, locate_mask_share},
     share_keys::{KeyContext, ShareKeys, build_key_message},
 };
 use crate::{
     ids::{BankId, Digest, PublicKey, WorkerId},
     job::{Job, SealedInput},
     keys::{AgreementKey, RootSecret, compute_sha256, is_valid_signature},
+    salted_shares::{SaltedShares, combine_digests, read_elements},
     topology::Topology,
-    verdict::compute_mask_commitment,
 };
 
 /// The cache of share keys is emptied at this size.
@@ -26,8 +28,8 @@ const MAX_CACHED_KEY_COUNT: usize = 1024;
 /// Why a worker has no shares of a job's inputs.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
 pub enum UnsealError {
-    /// The input is malformed, its key certificate or MAC is wrong, or a mask share contradicts its
-    /// commitment.
+    /// The input is malformed, its key certificate or MAC is wrong, or a share of the application
+    /// or of a mask contradicts its commitment.
     #[error("the input of {0} is invalid")]
     Invalid(BankId),
     /// This worker cannot read the input, though other members may: it was sealed to the key of a
@@ -89,26 +91,31 @@ impl Unsealer {
         let binding = InputKind::Application.compute_binding(header);
         let plaintext =
             self.open_input(topology, header.submitter, &binding, &view, &mut buffer)?;
-        let mask = Zeroizing::new(read_mask_share(plaintext, attempt).ok_or(invalid)?);
-        let mask_digests = view.get_mask_digests(attempt).ok_or(invalid)?;
-        if mask.compute_digest() != mask_digests[member] {
+        let subject = header.get_valid_subject().map_err(|_| invalid)?;
+        if view.compute_application_commitment() != subject.application_commitment {
             return Err(invalid);
         }
+        let amount_digest = view.get_amount_digests()[member];
+        let amounts = SaltedShares::<APPLICATION_AMOUNT_COUNT>::decode(plaintext, amount_digest)
+            .ok_or(invalid)?;
+        let mask_digests = view.get_mask_digests(attempt.into()).ok_or(invalid)?;
+        let mask_bytes = &plaintext[locate_mask_share(attempt.into())..];
+        let mask = SaltedShares::<1>::decode(mask_bytes, mask_digests[member]).ok_or(invalid)?;
         let mut shares = Zeroizing::new(Vec::with_capacity(loan::count_inputs(
             header.contributors.len(),
         )));
-        shares.extend(read_value_shares(plaintext));
-        shares.push(mask.share);
+        shares.extend(amounts.shares);
+        shares.extend(mask.shares);
 
         let binding = InputKind::Position.compute_binding(header);
         for (&bank, input) in header.contributors.iter().zip(&job.contributions) {
             let view = parse_input(input, InputKind::Position, bank)?;
             let plaintext = self.open_input(topology, bank, &binding, &view, &mut buffer)?;
-            shares.extend(read_value_shares(plaintext));
+            shares.extend(read_elements::<VALUE_COUNT>(plaintext));
         }
         Ok(InputShares {
             shares,
-            mask_commitment: compute_mask_commitment(&mask_digests),
+            mask_commitment: combine_digests(mask_digests),
         })
     }
 

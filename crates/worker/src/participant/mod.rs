@@ -203,7 +203,7 @@ impl Participant {
 
     fn get_circuit(&mut self, lease: &Lease) -> Option<Arc<Circuit>> {
         let header = &lease.job.header;
-        let policy = self.policies.get_by_digest(&header.policy_digest)?;
+        let policy = self.policies.get_for_job(header)?;
         let contributor_count = Some(header.contributors.len())
             .filter(|count| (1..=MAX_CONTRIBUTOR_COUNT).contains(count))?;
         let circuit = self

@@ -194,7 +194,6 @@ impl World {
             CONTRIBUTOR_COUNT,
         );
         let exposure_ok: bool = self.rng.random();
-        self.jobs.push((header.clone(), self.now, exposure_ok));
         let positions = [
             [1_000_000, 0, 100],
             [1_000_000, 0, 100],
@@ -202,7 +201,8 @@ impl World {
             [0, 0, 0],
             [2_000_000 + u64::from(!exposure_ok), 0, 100],
         ];
-        self.cluster
+        let job = self
+            .cluster
             .seal_job(
                 header,
                 &self.policy,
@@ -210,7 +210,9 @@ impl World {
                 &positions,
                 &mut self.rng,
             )
-            .unwrap()
+            .unwrap();
+        self.jobs.push((job.header.clone(), self.now, exposure_ok));
+        job
     }
 
     /// Returns a job whose first position is `value`, with an error in the shares of `wrong_member`.
@@ -221,19 +223,14 @@ impl World {
             .sealers
             .get_mut(&BankId(0))
             .expect("bank 0 exists");
-        let sealed = sealer.seal_shares(
-            &self.cluster.topology,
-            &job.header,
-            None,
-            &mut self.rng,
-            |rng| {
+        let sealed =
+            sealer.seal_shares(&self.cluster.topology, &job.header, &mut self.rng, |rng| {
                 let mut shares = shamir::share(value, [Fp::random(rng), Fp::random(rng)]);
                 if let Some(member) = wrong_member {
                     shares[usize::from(member)] += Fp::ONE;
                 }
                 [shares; 3]
-            },
-        );
+            });
         job.contributions[0] = sealed.expect("the header is valid");
         job
     }
@@ -306,6 +303,7 @@ impl World {
                     result.attempt,
                     masked_verdict,
                     mask_commitment,
+                    Some(true),
                 )
                 .unwrap();
             assert_eq!((verdict.exposure_ok, verdict.dti_ok), (*exposure_ok, true));
