@@ -18,7 +18,7 @@ from .history import (
     canonicalize_request,
     parse_time,
 )
-from .oracle import MODULUS, compute_verdict, derive_mask, encode_verdict
+from .oracle import MODULUS, compute_commitments, compute_verdict, derive_mask, encode_verdict
 from .record import Exchange, Json, Record
 
 CLOCK_SKEW_SECONDS = 0.1
@@ -136,11 +136,14 @@ def check_receipts(history: History) -> Iterator[str]:
 
 
 def _build_expected_payload(record: Record, job: Job, document: Json, payload: Json) -> Json:
-    expected = {name: document.get(name) for name in ("job_id", "state", "deadline", "error")} | {
+    request = job.acknowledgement.request or {}
+    names = ("job_id", "state", "deadline", "error", "policy", "missing_contributors")
+    expected = {name: document.get(name) for name in names} | {
         "submitter": job.bank,
-        "contributors": sorted((job.acknowledgement.request or {})["contributors"]),
+        "contributors": sorted(request["contributors"]),
         "policy_digest": record.policy["digest"],
         "masked_verdict": None,
+        **compute_commitments(document["request_key"], request, payload["candidates"]),
     }
     if "verdict" in document:
         mask, commitment = derive_mask(

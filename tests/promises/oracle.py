@@ -1,4 +1,4 @@
-"""The loan check in plaintext and the receipt's verdict mask, written from docs/api.md alone."""
+"""The loan check in plaintext and the receipt's verdict mask, written from docs/ alone."""
 
 import hashlib
 import hmac
@@ -27,6 +27,7 @@ def compute_verdict(policy: Json, books: Books, request: Json) -> Json | None:
     application = request["application"]
     income = application["monthly_income_cents"]
     balance += application["requested_amount_cents"]
+    variable_balance += application.get("variable_rate_amount_cents", 0)
     payment += application["monthly_payment_cents"]
     passed_count = sum(
         120000 * payment + scenario["rate_shock_bps"] * variable_balance
@@ -38,7 +39,7 @@ def compute_verdict(policy: Json, books: Books, request: Json) -> Json | None:
         "exposure_ok": balance <= policy["max_exposure_months"] * income,
         "stress_ok": passed_count >= policy["min_passed_scenarios"],
     }
-    return {"approved": all(verdict.values()), **verdict}
+    return {"approved": all(verdict.values()), "complete": True, **verdict}
 
 
 def encode_verdict(verdict: Json) -> int:
@@ -59,3 +60,25 @@ def derive_mask(verdict_key: str, group: int, attempt: int) -> tuple[int, str]:
         share = sum(value * x**power for power, value in enumerate(coefficients)) % MODULUS
         digests += hashlib.sha256(derive_block(x)[:16] + struct.pack("<Q", share)).digest()
     return coefficients[0], hashlib.sha256(digests).hexdigest()
+
+
+def compute_commitments(request_key: str, request: Json, candidates: list[int]) -> Json:
+    """Returns the `borrower_commitment` and `application_commitment` of `request`."""
+    key = bytes.fromhex(request_key)
+    salt = hmac.digest(key, b"bulwark v2 borrower salt", "sha256")
+    names = ("monthly_income", "requested_amount", "monthly_payment", "variable_rate_amount")
+    digests = b""
+    for group in candidates:
+        messages = [b"bulwark v2 application" + struct.pack(">HB", group, i) for i in range(10)]
+        blocks = [hmac.digest(key, message, "sha256") for message in messages]
+        for x in range(1, 6):
+            encoding = blocks[x][:16]
+            for name, block in zip(names, blocks[6:], strict=True):
+                a, b = (word % 2**61 for word in struct.unpack_from("<2Q", block))
+                amount = request["application"].get(f"{name}_cents", 0)
+                encoding += struct.pack("<Q", (amount + a * x + b * x * x) % MODULUS)
+            digests += hashlib.sha256(encoding).digest()
+    return {
+        "borrower_commitment": hashlib.sha256(salt + request["borrower_id"].encode()).hexdigest(),
+        "application_commitment": hashlib.sha256(digests).hexdigest(),
+    }

@@ -17,12 +17,13 @@ from standardwebhooks.webhooks import Webhook
 from .checks import find_violations
 from .history import History
 from .leaks import build_patterns, find_leaks
-from .oracle import MODULUS, derive_mask
+from .oracle import MODULUS, compute_commitments, derive_mask
 from .record import Callback, Event, Exchange, Json, Record, Route
 
 GROUP_KEY = Ed25519PrivateKey.from_private_bytes(bytes(32))
 WEBHOOK_SECRET = f"whsec_{base64.b64encode(bytes(24)).decode()}"
 VERDICT_KEY = "11" * 32
+REQUEST_KEY = "22" * 32
 BANK = "bank-00"
 POLICY = {
     "digest": "aa",
@@ -38,7 +39,13 @@ APPLICATION = {
     "monthly_payment_cents": 40_000,
 }
 REQUEST = {"borrower_id": "b", "contributors": [BANK], "application": APPLICATION}
-VERDICT = {"approved": False, "dti_ok": True, "exposure_ok": True, "stress_ok": False}
+VERDICT = {
+    "approved": False,
+    "complete": True,
+    "dti_ok": True,
+    "exposure_ok": True,
+    "stress_ok": False,
+}
 
 
 def format_time(seconds: float) -> str:
@@ -67,6 +74,8 @@ def build_success(key: Ed25519PrivateKey = GROUP_KEY, bits: int = 3, **changes: 
         "policy_digest": "aa",
         "group": 0,
         "attempt": 0,
+        "candidates": [0],
+        **compute_commitments(REQUEST_KEY, REQUEST, [0]),
         "mask_commitment": commitment,
         "masked_verdict": f"{(mask + bits) % MODULUS:016x}",
     }
@@ -77,6 +86,7 @@ def build_success(key: Ed25519PrivateKey = GROUP_KEY, bits: int = 3, **changes: 
         "decided_at": format_time(100.5),
         "verdict": VERDICT,
         "verdict_key": VERDICT_KEY,
+        "request_key": REQUEST_KEY,
         "receipt": jwt.encode(payload, signing_key, "EdDSA", headers={"kid": "group-0"}),
         **changes,
     }
@@ -190,6 +200,7 @@ WRONG_RECORDS: dict[str, Callable[[], Record]] = {
     "P4 no callback": lambda: replace(build_record(), callbacks=[]),
     "P4 wrong signature": lambda: replace(build_record(), webhook_secrets={BANK: "whsec_AAAB"}),
     "P5 wrong key": lambda: build_record(build_success(OTHER_KEY)),
+    "P5 other request signed": lambda: build_record(build_success(request_key=VERDICT_KEY)),
     "P5 other verdict signed": lambda: build_record(build_success(bits=7)),
     "P5 other policy signed": lambda: replace(build_record(), policy={**POLICY, "digest": "bb"}),
     "P6 stored input": lambda: extend_record(Event(105, "leak", "a file has an amount")),

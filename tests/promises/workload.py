@@ -54,6 +54,8 @@ class Workload:
         application = request["application"]
         application["requested_amount_cents"] = random.randrange(50_000_000)
         application["monthly_payment_cents"] = random.randrange(300_000)
+        if application["requested_amount_cents"] % 2:
+            application["variable_rate_amount_cents"] = application["requested_amount_cents"] // 2
         limit_name = random.choice(["dti_ok", "exposure_ok", "stress_ok", None])
         if limit_name is None:
             positions = sum_positions(self.books, request["borrower_id"], request["contributors"])

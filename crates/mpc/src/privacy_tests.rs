@@ -212,12 +212,12 @@ fn removing_a_mask_leaks_in_the_rounds_that_it_protects() {
 #[test]
 fn multiplications_reveal_nothing() {
     let mut builder = CircuitBuilder::new();
-    let inputs = [(); 4].map(|()| builder.add_input());
+    let inputs = [(); VERDICT_MASK_INDEX + 1].map(|()| builder.add_input());
     let product = (0..12).fold(inputs[0], |product, index| {
-        builder.multiply(product, inputs[index % 3])
+        builder.multiply(product, inputs[index % VERDICT_MASK_INDEX])
     });
     let output = builder.sum(&[product, inputs[VERDICT_MASK_INDEX]]);
-    let run = Run::new(builder.build(&[output]), &[3, 5, 7, 11].map(Fp::new));
+    let run = Run::new(builder.build(&[output]), &[3, 5, 7, 11, 13].map(Fp::new));
     for pair in list_pairs(5) {
         assert_eq!(run.find_leaks(pair, None), [], "pair {pair:?}");
     }

@@ -8,8 +8,8 @@ from .errors import (
     OutcomeUnknownError,
     VerificationError,
 )
-from .models import Account, Application, Job, Verdict
-from .verification import verify_job, verify_webhook
+from .models import Account, Application, Job, PolicyId, Verdict
+from .verification import VerifiedReceipt, verify_job, verify_webhook
 
 __all__ = [
     "Account",
@@ -20,8 +20,10 @@ __all__ = [
     "InvalidArgumentError",
     "Job",
     "OutcomeUnknownError",
+    "PolicyId",
     "Verdict",
     "VerificationError",
+    "VerifiedReceipt",
     "verify_job",
     "verify_webhook",
 ]

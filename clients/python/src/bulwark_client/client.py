@@ -5,7 +5,6 @@ import ssl
 import time
 from collections.abc import Iterator, Sequence
 from contextlib import suppress
-from dataclasses import asdict
 from datetime import datetime
 from typing import Any, Self
 from urllib.parse import quote
@@ -76,7 +75,7 @@ class Client:
         body = {
             "borrower_id": borrower_id,
             "contributors": list(contributors),
-            "application": asdict(application),
+            "application": application.to_document(),
             "timeout_ms": timeout_ms,
             "policy": policy,
         }

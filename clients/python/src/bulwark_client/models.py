@@ -1,7 +1,7 @@
 """The documents of the HTTP API. Amounts are integer cents."""
 
 from collections.abc import Mapping
-from dataclasses import dataclass, field, fields
+from dataclasses import asdict, dataclass, field, fields
 from datetime import datetime
 from typing import Any, Literal, Self
 
@@ -16,16 +16,33 @@ class Application:
     monthly_income_cents: int
     requested_amount_cents: int
     monthly_payment_cents: int
+    variable_rate_amount_cents: int = 0
+
+    def to_document(self) -> dict[str, int]:
+        """Returns the `application` of a request. It omits a variable-rate amount of 0."""
+        document = asdict(self)
+        if self.variable_rate_amount_cents == 0:
+            del document["variable_rate_amount_cents"]
+        return document
 
 
 @dataclass(frozen=True, kw_only=True)
 class Verdict:
-    """The answer to a loan check."""
+    """The answer to a loan check. It is `complete` if every bank that was asked contributed."""
 
     approved: bool
+    complete: bool = True
     dti_ok: bool
     exposure_ok: bool
     stress_ok: bool
+
+
+@dataclass(frozen=True, kw_only=True)
+class PolicyId:
+    """One version of a policy."""
+
+    name: str
+    version: int
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -40,14 +57,17 @@ class Account:
     refunded_cents: int
 
 
-def select_fields(model: type[Verdict | Account], document: Mapping[str, Any]) -> dict[str, Any]:
+def select_fields(
+    model: type[Verdict | PolicyId | Account], document: Mapping[str, Any]
+) -> dict[str, Any]:
     """Returns the members of `document` that `model` has. A newer agent may send more."""
-    return {member.name: document[member.name] for member in fields(model)}
+    names = {member.name for member in fields(model)}
+    return {name: value for name, value in document.items() if name in names}
 
 
 @dataclass(frozen=True, kw_only=True)
 class Job:
-    """A job document."""
+    """A job document. That of a job stored by release 0.1 has no `policy` or `request_key`."""
 
     job_id: str
     state: JobState
@@ -59,12 +79,16 @@ class Job:
     verdict_key: str | None = field(repr=False)
     error: str | None
     receipt: str | None = field(repr=False)
+    policy: PolicyId | None = None
+    missing_contributors: tuple[str, ...] = ()
+    request_key: str | None = field(default=None, repr=False)
 
     @classmethod
     def from_document(cls, document: Mapping[str, Any]) -> Self:
         """Converts the parsed JSON of a job document."""
         decided_at = document.get("decided_at")
         verdict = document.get("verdict")
+        policy = document.get("policy")
         return cls(
             job_id=document["job_id"],
             state=document["state"],
@@ -76,6 +100,9 @@ class Job:
             verdict_key=document.get("verdict_key"),
             error=document.get("error"),
             receipt=document.get("receipt"),
+            policy=PolicyId(**select_fields(PolicyId, policy)) if policy else None,
+            missing_contributors=tuple(document.get("missing_contributors", ())),
+            request_key=document.get("request_key"),
         )
 
     @property

@@ -1,32 +1,43 @@
 """Offline verification of receipts, verdicts and webhooks."""
 
-import hashlib
-import hmac
 from collections.abc import Mapping
 from contextlib import suppress
+from dataclasses import astuple
 from datetime import datetime
 from typing import Any
 
 import jwt
 from standardwebhooks.webhooks import Webhook, WebhookVerificationError
 
+from .commitments import MODULUS, commit_to_application, commit_to_borrower, derive_mask
 from .errors import InvalidArgumentError, VerificationError
-from .models import Job, Verdict
+from .models import Application, Job, PolicyId, Verdict, select_fields
 
 _RECEIPT_VERSION = 1
-_MODULUS = 2**61 - 1
-_GROUP_SIZE = 5
-_MASK_LABEL = b"bulwark v1 verdict mask"
+_KEY_LENGTH = 32
+_MAX_AMOUNT_CENTS = 2**34 - 1
+_INCOMPLETE_OFFSET = 8
 
 
-def verify_job(job: Job, jwks: Mapping[str, Any]) -> dict[str, Any]:
+class VerifiedReceipt(dict[str, Any]):
+    """A receipt's payload. `unsigned_members` names the job's members that it does not prove."""
+
+    unsigned_members: tuple[str, ...] = ("decided_at", "fee_cents")
+
+
+def verify_job(
+    job: Job, jwks: Mapping[str, Any], *, request: Mapping[str, Any] | None = None
+) -> VerifiedReceipt:
     """Verifies that `job` follows from its receipt, and returns the receipt's payload.
+
+    With `request`, the body of `POST /v1/checks`, also verifies that the receipt is about its
+    borrower, application, contributors and policy. Its `application` may be an `Application`.
 
     Raises `VerificationError` otherwise. An expired job has no receipt, so it does not verify.
     """
     if job.receipt is None:
         raise VerificationError(f"job {job.job_id} is {job.state}, and has no receipt")
-    payload = _decode_receipt(job.receipt, jwks)
+    payload = VerifiedReceipt(_decode_receipt(job.receipt, jwks))
     is_success = payload["state"] == "succeeded"
     signed_values = {
         "job_id": payload["job_id"],
@@ -34,11 +45,27 @@ def verify_job(job: Job, jwks: Mapping[str, Any]) -> dict[str, Any]:
         "deadline": datetime.fromisoformat(payload["deadline"]),
         "fee": "charged" if is_success else "refunded",
         "error": payload.get("error"),
+        "missing_contributors": tuple(payload.get("missing_contributors", ())),
         "verdict": _unmask_verdict(payload, job.verdict_key) if is_success else None,
+        "verdict_key": job.verdict_key if is_success else None,
     }
+    # Clients of release 0.1 save a job without its policy.
+    if job.policy is not None:
+        policy = payload.get("policy")
+        signed_values["policy"] = policy and PolicyId(**select_fields(PolicyId, policy))
     for name, signed_value in signed_values.items():
         if getattr(job, name) != signed_value:
             raise VerificationError(f"the job's {name} contradicts its receipt")
+    if job.decided_at is None or job.decided_at.tzinfo is None:
+        raise VerificationError("the job has no decided_at with a time zone")
+    if job.decided_at > job.deadline:
+        raise VerificationError(
+            f"the job's decided_at {job.decided_at} is past its deadline {job.deadline}"
+        )
+    if request is not None:
+        _verify_request(payload, job.request_key, request)
+    elif job.request_key is not None:
+        payload.unsigned_members += ("request_key",)
     return payload
 
 
@@ -74,29 +101,67 @@ def _decode_receipt(receipt: str, jwks: Mapping[str, Any]) -> dict[str, Any]:
     return payload
 
 
+def _decode_key(name: str, text: str | None) -> bytes:
+    with suppress(ValueError):
+        if len(key := bytes.fromhex(text or "")) == _KEY_LENGTH:
+            return key
+    raise VerificationError(f"the job has no {name} of {2 * _KEY_LENGTH} hexadecimal digits")
+
+
 def _unmask_verdict(payload: Mapping[str, Any], verdict_key: str | None) -> Verdict:
     """Derives the mask from `verdict_key`, checks it against the commitment, and removes it."""
-    try:
-        key = bytes.fromhex(verdict_key or "")
-    except ValueError as error:
-        raise VerificationError("verdict_key is not hexadecimal") from error
-    prefix = _MASK_LABEL + payload["group"].to_bytes(2, "big") + bytes([payload["attempt"]])
-    blocks = [hmac.digest(key, prefix + bytes([i]), "sha256") for i in range(_GROUP_SIZE + 1)]
-    mask, linear, quadratic = (
-        int.from_bytes(blocks[0][offset : offset + 8], "little") & _MODULUS for offset in (0, 8, 16)
-    )
-    commitment = hashlib.sha256()
-    for point in range(1, _GROUP_SIZE + 1):
-        share = (mask + linear * point + quadratic * point**2) % _MODULUS
-        commitment.update(hashlib.sha256(blocks[point][:16] + share.to_bytes(8, "little")).digest())
-    if commitment.hexdigest() != payload["mask_commitment"]:
+    key = _decode_key("verdict_key", verdict_key)
+    mask, commitment = derive_mask(key, payload["group"], payload["attempt"])
+    if commitment != payload["mask_commitment"]:
         raise VerificationError("verdict_key does not match the receipt's mask_commitment")
-    bits = (int(payload["masked_verdict"], 16) - mask) % _MODULUS
-    if bits > 0b111:
+    is_complete = not payload.get("missing_contributors")
+    value = (int(payload["masked_verdict"], 16) - mask) % MODULUS
+    bits = value if is_complete else value - _INCOMPLETE_OFFSET
+    if not 0 <= bits <= 0b111:
         raise VerificationError("the receipt's masked_verdict does not unmask to a verdict")
     return Verdict(
-        approved=bits == 0b111,
+        approved=value == 0b111,
+        complete=is_complete,
         dti_ok=bool(bits & 0b001),
         exposure_ok=bool(bits & 0b010),
         stress_ok=bool(bits & 0b100),
     )
+
+
+def _list_amounts(application: Application | Mapping[str, Any]) -> tuple[int, ...]:
+    if not isinstance(application, Application):
+        try:
+            application = Application(**application)
+        except TypeError as error:
+            raise VerificationError(f"the request's application is malformed: {error}") from None
+    amounts = astuple(application)
+    # Amounts that differ by the field's modulus have the same shares.
+    if not all(type(amount) is int and 0 <= amount <= _MAX_AMOUNT_CENTS for amount in amounts):
+        raise VerificationError(
+            f"the request's application must have integers from 0 to {_MAX_AMOUNT_CENTS}"
+        )
+    return amounts
+
+
+def _verify_request(
+    payload: Mapping[str, Any], request_key: str | None, request: Mapping[str, Any]
+) -> None:
+    if "revision" not in payload:
+        raise VerificationError(
+            "the receipt is from release 0.1, and binds no borrower or application"
+        )
+    key = _decode_key("request_key", request_key)
+    borrower_id = request.get("borrower_id")
+    amounts = _list_amounts(request.get("application", {}))
+    asked_banks = {*payload["contributors"], *payload["missing_contributors"]}
+    comparisons = {
+        "borrower_id": isinstance(borrower_id, str)
+        and commit_to_borrower(key, borrower_id) == payload["borrower_commitment"],
+        "application": commit_to_application(key, amounts, payload["candidates"])
+        == payload["application_commitment"],
+        "contributors": set(request.get("contributors") or ()) == asked_banks,
+        "policy": (request.get("policy") or "default") == payload["policy"]["name"],
+    }
+    for name, is_equal in comparisons.items():
+        if not is_equal:
+            raise VerificationError(f"the request's {name} contradicts the receipt")

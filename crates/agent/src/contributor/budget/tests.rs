@@ -26,6 +26,7 @@ fn build_header(submitter: u16, job: u32, deadline: Timestamp) -> JobHeader {
         deadline,
         contributors: Vec::new(),
         candidates: Vec::new(),
+        subject: None,
     }
 }
 
