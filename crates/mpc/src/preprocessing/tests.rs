@@ -144,7 +144,7 @@ fn list_levels() -> Vec<Level> {
 #[test]
 fn every_instruction_set_gives_the_same_transcript() {
     let circuit = Arc::new(loan::build_circuit(&loan::build_default_policy(), 1));
-    let inputs = [650_000, 2_500_000, 48_000, 1000, 18_000_000, 0, 120_000].map(Fp::new);
+    let inputs = [650_000, 2_500_000, 48_000, 0, 1000, 18_000_000, 0, 120_000].map(Fp::new);
     let input_shares = share_inputs(
         &inputs,
         &mut <rand_chacha::ChaCha8Rng as rand::SeedableRng>::seed_from_u64(1),

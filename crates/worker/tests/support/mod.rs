@@ -85,6 +85,11 @@ pub struct World {
 impl World {
     /// Starts `group_count` groups with a small policy, and runs until all workers are ready.
     pub fn start(seed: u64, group_count: u16) -> Self {
+        Self::start_with_pool(seed, group_count, 32)
+    }
+
+    /// Like [`Self::start`], with stock for `pool_job_count` jobs.
+    pub fn start_with_pool(seed: u64, group_count: u16, pool_job_count: u64) -> Self {
         let mut file = PolicyFile::default();
         file.rules.scenarios.truncate(2);
         file.rules.min_passed_scenarios = 1;
@@ -92,7 +97,7 @@ impl World {
         let job_block_count = policy.count_blocks(CONTRIBUTOR_COUNT.into());
         let config = WorkerConfig {
             batch_block_count: 88,
-            pool_block_count: 32 * job_block_count,
+            pool_block_count: pool_job_count * job_block_count,
             ..WorkerConfig::default()
         };
         Self::start_with(seed, group_count, policy, config)
