@@ -12,8 +12,9 @@ use zeroize::Zeroizing;
 
 use crate::{SigningError, get_identifier, list_peers};
 
-/// The key file is this byte, the encoded shares, and the BLAKE3 hash of both.
-const KEY_FILE_VERSION: u8 = 1;
+/// The key file is this byte, the encoded shares, and the BLAKE3 hash of both. Every version
+/// ends with that hash, which tells a newer file from a damaged one.
+pub(crate) const KEY_FILE_VERSION: u8 = 1;
 
 /// One member's share of a group key.
 #[derive(Clone)]
@@ -104,15 +105,37 @@ pub(crate) fn encode_key_file(shares: &[KeyShare]) -> Result<Zeroizing<Vec<u8>>,
     ))
 }
 
-pub(crate) fn decode_key_file(member: u8, file: &[u8]) -> Result<Vec<KeyShare>, SigningError> {
-    let entries = match file.split_last_chunk::<{ blake3::OUT_LEN }>() {
-        Some((body @ [KEY_FILE_VERSION, entries @ ..], checksum))
-            if blake3::hash(body) == *checksum =>
-        {
-            entries
-        }
-        _ => return Err(SigningError::CorruptKeyFile),
+/// Returns the encoded shares of `file`.
+fn open_key_file(file: &[u8]) -> Result<&[u8], SigningError> {
+    let Some(([version, entries @ ..], checksum)) = file.split_last_chunk::<{ blake3::OUT_LEN }>()
+    else {
+        return Err(SigningError::CorruptKeyFile);
     };
+    let is_intact = |version: u8| {
+        blake3::Hasher::new()
+            .update(&[version])
+            .update(entries)
+            .finalize()
+            == *checksum
+    };
+    // Shares that are intact are never given up for repair, even if only the version byte is wrong.
+    match (is_intact(*version) || is_intact(KEY_FILE_VERSION), *version) {
+        (false, _) => Err(SigningError::CorruptKeyFile),
+        (true, KEY_FILE_VERSION) => Ok(entries),
+        (true, version) => Err(SigningError::UnsupportedKeyFile(version)),
+    }
+}
+
+/// Fails if `file` has an unknown format version, in which case repair must not overwrite it.
+pub fn check_key_file_version(file: &[u8]) -> Result<(), SigningError> {
+    match open_key_file(file) {
+        Err(error @ SigningError::UnsupportedKeyFile(_)) => Err(error),
+        _ => Ok(()),
+    }
+}
+
+pub(crate) fn decode_key_file(member: u8, file: &[u8]) -> Result<Vec<KeyShare>, SigningError> {
+    let entries = open_key_file(file)?;
     Zeroizing::new(wire::decode::<Vec<(Vec<u8>, Vec<u8>)>>(entries)?)
         .iter()
         .map(|(secret, public)| {

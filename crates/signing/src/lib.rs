@@ -14,7 +14,7 @@ use frost_ed25519::{Identifier, rand_core};
 use rand::CryptoRng;
 
 pub use crate::{
-    key_share::KeyShare,
+    key_share::{KeyShare, check_key_file_version},
     manager::{KeyAction, KeyManager, KeyMessage},
     nonces::{Commitment, Nonces},
     signer::{SignatureShare, SigningSession},
@@ -32,9 +32,12 @@ pub enum SigningError {
     /// A stored key share or a message is malformed.
     #[error(transparent)]
     Decode(#[from] bulwark_protocol::wire::DecodeError),
-    /// The key file's checksum or format version is wrong.
-    #[error("the key file is corrupt or has an unknown format version")]
+    /// The key file's checksum is wrong.
+    #[error("the key file is corrupt")]
     CorruptKeyFile,
+    /// The key file is of a format that another build wrote.
+    #[error("the key file has format version {0}, expected {expected}", expected = key_share::KEY_FILE_VERSION)]
+    UnsupportedKeyFile(u8),
     /// A secret share is not the one that the group's public key package lists.
     #[error("the key share does not match the member's verifying share")]
     WrongShare,

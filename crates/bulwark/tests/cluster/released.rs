@@ -10,7 +10,7 @@ use std::{
 };
 
 use axum::{Router, extract, routing::post};
-use bulwark_deploy::{ClusterManifest, Signal};
+use bulwark_deploy::{ClusterManifest, LocalCluster, Signal};
 use bulwark_protocol::{
     document::{DocumentState, JobDocument},
     ids::{BankId, JobId},
@@ -21,7 +21,7 @@ use serde::Deserialize;
 use serde_json::{Value, json};
 
 use crate::support::{
-    Workspace, build_client,
+    Workspace, assert_refused, build_client,
     desk::{Desk, assert_approved, build_request},
     run_successfully,
     up::Up,
@@ -268,4 +268,18 @@ async fn released_authority_accepts_a_released_join_request() {
     ] {
         run_successfully(&workspace, arguments).await;
     }
+}
+
+#[tokio::test]
+async fn worker_stops_at_a_key_file_of_a_newer_release() {
+    let (workspace, _) = extract_fixture().await;
+    // Opening reserves the cluster's ports, and moves it if they are taken.
+    let _cluster = LocalCluster::open(&workspace.join("cluster")).unwrap();
+    let path = workspace.join("cluster/worker-0-0/data/key-share");
+    let body = b"\x02an encoding of version 2";
+    let newer_file = [&body[..], blake3::hash(body).as_bytes()].concat();
+    fs::write(&path, &newer_file).unwrap();
+    let arguments = "node --config cluster/worker-0-0/node.toml";
+    assert_refused(&workspace, arguments, &["key-share", "format version 2"]).await;
+    assert_eq!(fs::read(&path).unwrap(), newer_file);
 }

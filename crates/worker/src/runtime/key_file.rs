@@ -8,21 +8,28 @@ use std::{
 };
 
 use anyhow::{Context, Result};
+use bulwark_signing::check_key_file_version;
 use zeroize::Zeroizing;
 
 const FILE_NAME: &str = "key-share";
 
-/// Returns the file's content, or `None` if `data_directory` has no such file.
+/// Returns the file's content, or `None` if `data_directory` has no such file. A file of an
+/// unknown format version is an error.
 pub(super) fn load(data_directory: &Path) -> Result<Option<Zeroizing<Vec<u8>>>> {
     let path = data_directory.join(FILE_NAME);
-    match fs::read(&path) {
-        Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
-        result => Ok(Some(
-            result
-                .with_context(|| format!("cannot read {}", path.display()))?
-                .into(),
-        )),
-    }
+    let file = match fs::read(&path) {
+        Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
+        result => {
+            Zeroizing::new(result.with_context(|| format!("cannot read {}", path.display()))?)
+        }
+    };
+    check_key_file_version(&file).with_context(|| {
+        format!(
+            "cannot use {}; run the release that wrote it, or delete it to have the share repaired",
+            path.display()
+        )
+    })?;
+    Ok(Some(file))
 }
 
 /// Replaces the file atomically and durably. Only the owner can read it.
