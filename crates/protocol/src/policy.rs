@@ -1,11 +1,8 @@
 //! Named, versioned policies, and the set that an operator has approved.
 
-use std::{
-    collections::BTreeMap,
-    fmt, fs, io,
-    path::{Path, PathBuf},
-    sync::Arc,
-};
+mod directory;
+
+use std::{collections::BTreeMap, fmt, io, path::PathBuf, sync::Arc};
 
 use bulwark_mpc::loan::{self, LoanPolicy};
 use serde::{Deserialize, Serialize};
@@ -59,6 +56,11 @@ pub enum PolicyError {
     /// Two different policies have one name and version.
     #[error("two different policies are {0:?} version {1}")]
     Duplicate(String, u32),
+    /// A policy is in a file that would be ignored.
+    #[error(
+        "the file looks like a policy, but only *.json files are read; rename it to .json, or to .disabled"
+    )]
+    WrongExtension,
     /// The file is not the JSON of a [`PolicyFile`].
     #[error(transparent)]
     Json(#[from] serde_json::Error),
@@ -140,33 +142,6 @@ pub struct PolicySet {
 }
 
 impl PolicySet {
-    /// Reads every `*.json` file in `directory`.
-    pub fn load(directory: &Path) -> Result<Self, PolicyError> {
-        let name_path =
-            |path: &Path, error: PolicyError| PolicyError::InPath(path.to_owned(), error.into());
-        let mut set = Self::default();
-        for entry in fs::read_dir(directory).map_err(|error| name_path(directory, error.into()))? {
-            let path = entry
-                .map_err(|error| name_path(directory, error.into()))?
-                .path();
-            if path
-                .extension()
-                .is_some_and(|extension| extension == "json")
-            {
-                set.insert_file(&path)
-                    .map_err(|error| name_path(&path, error))?;
-            }
-        }
-        Ok(set)
-    }
-
-    fn insert_file(&mut self, path: &Path) -> Result<(), PolicyError> {
-        let text = fs::read_to_string(path)?;
-        self.insert(Policy::new(serde_json::from_str(
-            text.trim_start_matches('\u{feff}'),
-        )?)?)
-    }
-
     /// Approves `policy`.
     pub fn insert(&mut self, policy: Policy) -> Result<(), PolicyError> {
         let is_conflict = |other: &Arc<Policy>| {
