@@ -51,6 +51,7 @@ impl Authority {
             banks: BTreeMap::new(),
             shards: BTreeMap::new(),
             groups: BTreeMap::new(),
+            spares: BTreeMap::new(),
             shard_table: Vec::new(),
         };
         let certificates = authority.insert_processes(&mut topology, requests)?;
@@ -91,7 +92,7 @@ impl Authority {
         })
     }
 
-    /// Publishes a revision with the new processes of `requests`: whole groups, or banks.
+    /// Publishes a revision with the new processes of `requests`: whole groups, spares or banks.
     pub fn add_processes(&self, requests: &[JoinRequest]) -> Result<(), DeployError> {
         self.revise_topology(|topology| {
             match requests

@@ -78,6 +78,7 @@ pub(crate) struct Membership {
     banks: BTreeMap<BankId, BankEntry>,
     replicas: BTreeMap<ShardId, BTreeMap<u8, Endpoint>>,
     groups: BTreeMap<GroupId, (ShardId, BTreeMap<u8, WorkerEntry>)>,
+    spares: BTreeMap<WorkerId, WorkerEntry>,
 }
 
 impl Membership {
@@ -94,6 +95,10 @@ impl Membership {
             banks: topology.banks.clone(),
             replicas: replicas.collect(),
             groups: groups.collect(),
+            spares: (topology
+                .list_spares()
+                .map(|(id, entry)| (id, entry.clone())))
+            .collect(),
         }
     }
 
@@ -128,6 +133,21 @@ impl Membership {
                     sealing_key,
                 },
             ) => {
+                let entry = WorkerEntry {
+                    endpoint,
+                    operator,
+                    sealing_key,
+                };
+                if let Some(spare_shard) = id.get_spare_shard() {
+                    // Shard 0 is the default of a plan.
+                    if ![ShardId(0), spare_shard].contains(&shard) {
+                        return Err(DeployError::Invalid(format!(
+                            "{name} has shard {shard}, but its name has shard {spare_shard}"
+                        )));
+                    }
+                    self.spares.insert(id, entry);
+                    return Ok(());
+                }
                 let (group_shard, members) = self
                     .groups
                     .entry(id.group)
@@ -137,14 +157,7 @@ impl Membership {
                         "{name} has shard {shard}, but its group has shard {group_shard}"
                     )));
                 }
-                members.insert(
-                    id.member,
-                    WorkerEntry {
-                        endpoint,
-                        operator,
-                        sealing_key,
-                    },
-                );
+                members.insert(id.member, entry);
             }
             _ => {
                 return Err(DeployError::Invalid(format!(
@@ -163,6 +176,18 @@ impl Membership {
                 NodeId::Ledger(ReplicaId { shard, replica })
             })?;
             topology.shards.insert(shard, replicas);
+        }
+        topology.spares.clear();
+        for (id, entry) in self.spares {
+            let shard = id.get_spare_shard().unwrap_or_default();
+            let spares = topology.spares.entry(shard).or_default();
+            if spares.len() != usize::from(id.member) {
+                return Err(DeployError::Invalid(format!(
+                    "spare:{shard}:{} is missing: a shard's spares are numbered from 0",
+                    spares.len()
+                )));
+            }
+            spares.push(entry);
         }
         for (group, (shard, members)) in self.groups {
             let members =

@@ -42,7 +42,7 @@ pub struct ProcessPlan {
     pub admin_address: Option<SocketAddr>,
     /// The bank that hosts the process. Required for a worker.
     pub operator: Option<BankId>,
-    /// The shard of a worker's group.
+    /// The shard of a worker's group. A spare's shard is in its name.
     #[serde(default)]
     pub shard: ShardId,
     /// An agent's `[agent]` table. Secrets that it lacks are generated, and `http_address`

@@ -3,6 +3,7 @@
 use std::path::{Path, PathBuf};
 
 use bulwark_agent::AgentConfig;
+use bulwark_node::{convert_toml, parse_toml};
 use bulwark_protocol::{
     config::{CONFIG_FORMAT_VERSION, NodeConfig, ROOT_SECRET_FILE, TLS_KEY_FILE},
     ids::NodeId,
@@ -44,10 +45,8 @@ pub struct ProcessConfig {
 impl ProcessConfig {
     /// Reads the configuration file at `path`. Its relative paths stay relative.
     pub fn load(path: &Path) -> Result<Self, DeployError> {
-        let mut table = files::read_text(path)?
-            .parse::<toml::Table>()
-            .with_path(path)?;
-        let agent = table.remove("agent").map(toml::Value::try_into);
+        let mut table: toml::Table = parse_toml(&files::read_text(path)?).with_path(path)?;
+        let agent = table.remove("agent").map(convert_toml);
         Ok(Self {
             agent: agent.transpose().with_path(path)?,
             node: table.try_into().with_path(path)?,

@@ -167,6 +167,31 @@ pub struct WorkerId {
     pub member: u8,
 }
 
+/// The group numbers from here on name no group. Each stands for the spare workers of one shard, so
+/// that every check of group membership fails for a spare.
+const FIRST_SPARE_GROUP: u16 = 64_512;
+
+impl WorkerId {
+    /// Returns the ID of a spare worker, or `None` if `shard` is above 1023 or `index` above 4.
+    pub fn new_spare(shard: ShardId, index: u8) -> Option<Self> {
+        let group = GroupId(FIRST_SPARE_GROUP.checked_add(shard.0)?);
+        (usize::from(index) < GROUP_SIZE).then_some(Self {
+            group,
+            member: index,
+        })
+    }
+
+    /// Returns the shard of a spare worker, or `None` for a member of a group.
+    pub fn get_spare_shard(self) -> Option<ShardId> {
+        self.group.0.checked_sub(FIRST_SPARE_GROUP).map(ShardId)
+    }
+
+    /// Returns whether the worker belongs to no group, and only serves as a guest.
+    pub fn is_spare(self) -> bool {
+        self.get_spare_shard().is_some()
+    }
+}
+
 /// One replica of one ledger shard.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct ReplicaId {
@@ -176,7 +201,8 @@ pub struct ReplicaId {
     pub replica: u8,
 }
 
-/// A process. The text form is `worker:GROUP:MEMBER`, `ledger:SHARD:REPLICA` or `bank:BANK`.
+/// A process. The text form is `worker:GROUP:MEMBER`, `spare:SHARD:INDEX`, `ledger:SHARD:REPLICA`
+/// or `bank:BANK`.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum NodeId {
     /// A bank's agent.
@@ -214,7 +240,10 @@ impl fmt::Display for NodeId {
         match self {
             Self::Bank(bank) => write!(formatter, "bank:{bank}"),
             Self::Ledger(id) => write!(formatter, "ledger:{}:{}", id.shard, id.replica),
-            Self::Worker(id) => write!(formatter, "worker:{}:{}", id.group, id.member),
+            Self::Worker(id) => match id.get_spare_shard() {
+                Some(shard) => write!(formatter, "spare:{shard}:{}", id.member),
+                None => write!(formatter, "worker:{}:{}", id.group, id.member),
+            },
         }
     }
 }
@@ -239,18 +268,23 @@ impl FromStr for NodeId {
                     replica,
                 })
             }),
-            Some(("worker", pair)) => parse_pair(pair, GROUP_SIZE).map(|(group, member)| {
-                Self::Worker(WorkerId {
-                    group: GroupId(group),
-                    member,
-                })
-            }),
+            Some(("spare", pair)) => parse_pair(pair, GROUP_SIZE)
+                .and_then(|(shard, index)| WorkerId::new_spare(ShardId(shard), index))
+                .map(Self::Worker),
+            Some(("worker", pair)) => parse_pair(pair, GROUP_SIZE)
+                .filter(|&(group, _)| group < FIRST_SPARE_GROUP)
+                .map(|(group, member)| {
+                    Self::Worker(WorkerId {
+                        group: GroupId(group),
+                        member,
+                    })
+                }),
             _ => None,
         }
         .ok_or_else(|| {
             ParseIdError::new(
                 text,
-                "process name (worker:0:3, ledger:0:1 or bank:bank-07)",
+                "process name (worker:0:3, spare:0:0, ledger:0:1 or bank:bank-07)",
             )
         })
     }
@@ -262,7 +296,13 @@ mod tests {
 
     #[test]
     fn node_names_round_trip_as_text_and_binary() {
-        for name in ["worker:12:3", "ledger:0:4", "bank:bank-07", "bank:bank-123"] {
+        for name in [
+            "worker:12:3",
+            "spare:2:1",
+            "ledger:0:4",
+            "bank:bank-07",
+            "bank:bank-123",
+        ] {
             let node: NodeId = name.parse().unwrap();
             assert_eq!(node.to_string(), name);
             assert_eq!(
@@ -276,6 +316,9 @@ mod tests {
     fn malformed_node_names_are_rejected() {
         for name in [
             "worker:0:5",
+            "worker:64512:0",
+            "spare:0:5",
+            "spare:1024:0",
             "ledger:0",
             "bank:bank-7",
             "bank:bank-+07",

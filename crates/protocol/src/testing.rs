@@ -115,6 +115,7 @@ impl TestCluster {
             banks,
             shards: BTreeMap::from([(ShardId(0), std::array::from_fn(|_| build_endpoint()))]),
             groups,
+            spares: BTreeMap::new(),
             shard_table: vec![ShardId(0)],
         };
         Self {

@@ -1,12 +1,16 @@
 //! The public description of a cluster. Every process holds its own copy, as a JSON file.
 
+mod guests;
 mod validation;
 
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-pub use self::validation::{TopologyError, split_address};
+pub use self::{
+    guests::MAX_GUEST_DUTY_COUNT,
+    validation::{TopologyError, split_address},
+};
 use crate::{
     GROUP_SIZE, REPLICA_COUNT,
     borrower_id::BorrowerIdFormat,
@@ -33,6 +37,9 @@ pub struct Topology {
     pub shards: BTreeMap<ShardId, [Endpoint; REPLICA_COUNT]>,
     /// The worker groups.
     pub groups: BTreeMap<GroupId, GroupEntry>,
+    /// The workers of each shard that belong to no group, and only serve as guests.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub spares: BTreeMap<ShardId, Vec<WorkerEntry>>,
     /// Maps job IDs to shards. Fixed for the life of the cluster's retained jobs.
     pub shard_table: Vec<ShardId>,
 }
@@ -127,15 +134,18 @@ impl Topology {
                 .get_mut(&id.shard)?
                 .get_mut(usize::from(id.replica)),
             NodeId::Worker(id) => {
-                let members = &mut self.groups.get_mut(&id.group)?.members;
-                members
+                let workers: &mut [_] = match id.get_spare_shard() {
+                    Some(shard) => self.spares.get_mut(&shard)?,
+                    None => &mut self.groups.get_mut(&id.group)?.members,
+                };
+                workers
                     .get_mut(usize::from(id.member))
                     .map(|entry| &mut entry.endpoint)
             }
         }
     }
 
-    /// Iterates over all processes: replicas, then workers, then agents.
+    /// Iterates over all processes: replicas, then members, then spares, then agents.
     pub fn list_endpoints(&self) -> impl Iterator<Item = (NodeId, &Endpoint)> {
         let replicas = self.shards.iter().flat_map(|(&shard, endpoints)| {
             (0..).zip(endpoints).map(move |(replica, endpoint)| {
@@ -149,7 +159,8 @@ impl Topology {
         });
         let agents =
             (self.banks.iter()).map(|(&bank, entry)| (NodeId::Bank(bank), &entry.endpoint));
-        replicas.chain(workers).chain(agents)
+        let spares = (self.list_spares()).map(|(id, entry)| (NodeId::Worker(id), &entry.endpoint));
+        replicas.chain(workers).chain(spares).chain(agents)
     }
 
     /// Returns whether `node` is listed with this TLS key and the public key of `root_secret`.
@@ -173,10 +184,11 @@ impl Topology {
 
     /// Returns the entry of `worker`, or `None` if the cluster has no such worker.
     pub fn get_worker(&self, worker: WorkerId) -> Option<&WorkerEntry> {
-        self.groups
-            .get(&worker.group)?
-            .members
-            .get(usize::from(worker.member))
+        let workers: &[_] = match worker.get_spare_shard() {
+            Some(shard) => self.spares.get(&shard)?,
+            None => &self.groups.get(&worker.group)?.members,
+        };
+        workers.get(usize::from(worker.member))
     }
 
     /// Returns the shard that owns `job_id`.

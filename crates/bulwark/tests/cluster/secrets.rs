@@ -76,6 +76,7 @@ async fn an_error_in_a_configuration_file_does_not_quote_its_secrets() {
         fs::write(workspace.join("plan.toml"), plan).unwrap();
         for arguments in [
             node_command,
+            "up --directory cluster",
             "keygen --plan plan.toml --operator bank-00 --directory keys",
         ] {
             let mut command = build_command(&workspace, arguments);

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use super::{TOPOLOGY_FORMAT_VERSION, Topology};
 use crate::{
     TIMEOUT_RANGE_MS,
-    ids::{BankId, GroupId, NodeId, ShardId},
+    ids::{BankId, GroupId, NodeId, ShardId, WorkerId},
 };
 
 /// A topology is unusable.
@@ -26,6 +26,23 @@ pub enum TopologyError {
     /// One operator would hold two shares of each input.
     #[error("{1} operates two members of group {0}, but a group's operators must be distinct")]
     RepeatedOperator(GroupId, BankId),
+    /// A group's number is one that stands for spare workers.
+    #[error("the group number {0} is reserved for spare workers")]
+    ReservedGroup(GroupId),
+    /// A group would stop making triples after one failure in each group.
+    #[error(
+        "with worker:{group}:{member} and one worker of each other group down, group {group} may find no guest and \
+         stop making triples. Add spare workers (spare:{shard}:0 to spare:{shard}:4, one for every two groups) or \
+         another group to shard {shard}, operated by banks that have no worker in group {group}"
+    )]
+    NoGuest {
+        /// The group's shard.
+        shard: ShardId,
+        /// The group.
+        group: GroupId,
+        /// The member that nobody can replace.
+        member: u8,
+    },
     /// An address is malformed.
     #[error("the address of {0} is {1:?}, expected host:port")]
     InvalidAddress(NodeId, String),
@@ -90,7 +107,13 @@ impl Topology {
     }
 
     fn validate_groups(&self) -> Result<(), TopologyError> {
+        if let Some(&shard) = (self.spares.keys()).find(|shard| !self.shards.contains_key(shard)) {
+            return Err(TopologyError::UnknownShard("a spare".to_owned(), shard));
+        }
         for (&group, entry) in &self.groups {
+            if (WorkerId { group, member: 0 }).is_spare() {
+                return Err(TopologyError::ReservedGroup(group));
+            }
             if !self.shards.contains_key(&entry.shard) {
                 return Err(TopologyError::UnknownShard(
                     format!("group {group}"),
