@@ -37,13 +37,15 @@ pub struct WorkerConfig {
     pub max_lease_count: u32,
     /// The blocks in one generated batch.
     pub batch_block_count: u32,
-    /// The stock that the coordinator maintains. A member holds at most about twice as much.
+    /// The stock that the coordinator maintains at least. Slow batches make it up to three times as
+    /// much, and a member holds at most about twice the pool.
     pub pool_block_count: u64,
-    /// The most batches in generation at once.
-    pub max_running_batch_count: u64,
-    /// The silence of unfinished batches after which a new epoch starts.
+    /// The bounds of the window: the most batches in generation at once, which follows the demand
+    /// and the batches' latency.
+    pub running_batch_count_bounds: RangeInclusive<u64>,
+    /// The silence of unfinished batches after which a new epoch starts, beyond two batch latencies.
     pub batch_timeout: Duration,
-    /// How long a returning member must stay live before it replaces its guest.
+    /// The shortest test that an unseated member must pass before it replaces its guest.
     pub readmission_delay: Duration,
     /// The most groups that one worker serves as a guest.
     pub max_guest_duty_count: usize,
@@ -67,7 +69,7 @@ impl Default for WorkerConfig {
             batch_block_count: DEFAULT_BATCH_BLOCK_COUNT as u32,
             // 64 jobs of the default policy, or 28 MB per member.
             pool_block_count: 20_000,
-            max_running_batch_count: 5,
+            running_batch_count_bounds: 5..=16,
             batch_timeout: Duration::from_millis(400),
             readmission_delay: Duration::from_secs(1),
             max_guest_duty_count: 2,

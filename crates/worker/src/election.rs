@@ -66,8 +66,12 @@ impl Election {
             get_state(member).needs_coordinator
                 && get_state(member).leadership.term == self.leadership.term
         });
-        let candidates =
+        let capable_members =
             voters.filter(|member| get_state(member).has_key && !get_state(member).is_leaving);
+        let candidates = match capable_members - liveness.get_slow_members() {
+            fast_members if fast_members.is_empty() => capable_members,
+            fast_members => fast_members,
+        };
         let own_member = context.id.member;
         if !voters.is_quorum() || !candidates.contains(own_member) {
             self.next_claim_time = None;

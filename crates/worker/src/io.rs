@@ -62,6 +62,8 @@ pub struct Counters {
     pub epoch_count: u64,
     /// Epochs that it ended because a batch stalled.
     pub stalled_epoch_count: u64,
+    /// Members and guests that it found slow as coordinator, and failed tests of unseated members.
+    pub slow_verdict_count: u64,
     /// Blocks that it generated as a member.
     pub generated_block_count: u64,
     /// Blocks that it helped to generate as a guest.
@@ -91,6 +93,14 @@ pub struct WorkerStatus {
     pub is_coordinator: bool,
     /// The members with which it exchanges heartbeats, and itself.
     pub live_members: MemberSet,
+    /// The members that the coordinator has found slow.
+    pub slow_members: MemberSet,
+    /// The round trip within which it reaches two other members.
+    pub round_trip: Duration,
+    /// The recent fraction of the time for which it was not idle.
+    pub utilization: f64,
+    /// Whether, since its boot, the ledger has had the group's full pool on offer or has granted a lease.
+    pub was_stocked: bool,
     /// The groups that it serves as a guest.
     pub guest_duty_count: usize,
     /// The leases whose inputs it holds.
@@ -100,8 +110,8 @@ pub struct WorkerStatus {
 }
 
 impl WorkerStatus {
-    /// Returns whether the worker can take part in a job.
+    /// Returns whether the worker can take part in a job, and its group can serve its full rate.
     pub fn is_ready(&self) -> bool {
-        self.has_key && self.stock_block_count > 0
+        self.has_key && self.stock_block_count > 0 && self.was_stocked
     }
 }

@@ -19,9 +19,12 @@ mod member_set;
 pub mod message;
 mod opening;
 mod participant;
+mod probes;
 mod round_trip;
 mod runtime;
 mod seats;
+mod stragglers;
+mod utilization;
 mod worker;
 
 pub use crate::{

@@ -1,13 +1,13 @@
 //! Heartbeats, and the suspicion of silent members.
 
-use std::time::Duration;
+use std::{cmp::Reverse, time::Duration};
 
 use bulwark_protocol::{GROUP_QUORUM, GROUP_SIZE, ids::EpochId};
 
 use crate::{
     MemberSet, Message,
     context::Context,
-    message::{Heartbeat, MemberState, Retention},
+    message::{Heartbeat, Measurements, MemberState, Retention},
     round_trip::{RoundTrip, encode_timestamp},
 };
 
@@ -15,8 +15,10 @@ use crate::{
 const MISSED_HEARTBEAT_COUNT: u32 = 3;
 /// The most that false suspicions and stalls add to the timeout. A takeover must still fit into a lease.
 const MAX_EXTRA_TIMEOUT: Duration = Duration::from_millis(300);
-/// What one of them adds, and how long the addition lasts.
+/// What a false suspicion adds.
 const EXTRA_TIMEOUT_STEP: Duration = Duration::from_millis(100);
+/// The addition is at least this many times the longest recent stall of this process.
+const STALL_FACTOR: u32 = 4;
 const EXTRA_TIMEOUT_LIFETIME: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
@@ -24,8 +26,8 @@ struct Peer {
     /// The newest heartbeat. It stays while the peer is suspected.
     heartbeat: Heartbeat,
     heard_time: Duration,
-    /// Since when this incarnation has been heard without a suspicion.
-    heard_since: Option<Duration>,
+    /// Whether a heartbeat has arrived since the last suspicion.
+    is_heard: bool,
     next_send_time: Duration,
     round_trip: RoundTrip,
 }
@@ -53,10 +55,10 @@ impl Liveness {
         self.live_members
     }
 
-    /// Returns the live members that are worth waiting for: their next heartbeat is not already
-    /// overdue by the consistency timeout.
+    /// Returns the live members that are worth waiting for: they are not slow, and their next
+    /// heartbeat is not already overdue by the consistency timeout.
     pub(crate) fn get_responsive_members(&self, context: &Context) -> MemberSet {
-        self.live_members.filter(|member| {
+        (self.live_members - self.get_slow_members()).filter(|member| {
             let peer = &self.peers[usize::from(member)];
             let interval = Duration::from_millis(peer.heartbeat.interval_ms.into());
             member == context.id.member
@@ -105,27 +107,22 @@ impl Liveness {
         &self.peers[usize::from(member)].heartbeat
     }
 
-    /// Returns since when `member` has been heard without interruption.
-    pub(crate) fn get_heard_since(&self, member: u8) -> Option<Duration> {
-        self.peers[usize::from(member)].heard_since
+    /// Returns whether `members` are staying, and all hear each other.
+    pub(crate) fn is_clique(&self, members: MemberSet) -> bool {
+        (members - self.get_staying_members()).is_empty()
+            && (members.iter())
+                .all(|member| (members - self.get_heartbeat(member).state.heard_members).is_empty())
     }
 
-    /// Returns the largest set of staying members, with `own_member`, in which all hear each other.
-    pub(crate) fn find_clique(&self, own_member: u8) -> MemberSet {
-        let is_clique = |set: &MemberSet| {
-            set.contains(own_member)
-                && set.iter().all(|member| {
-                    (*set - self.get_heartbeat(member).state.heard_members).is_empty()
-                })
+    /// Returns the largest clique of `own_member` and any of `members`, and of two such the nearer.
+    pub(crate) fn find_clique(&self, own_member: u8, members: MemberSet) -> MemberSet {
+        let sum_round_trips = |set: MemberSet| -> Duration {
+            set.iter().map(|member| self.get_round_trip(member)).sum()
         };
-        let members = self.get_staying_members();
-        if is_clique(&members) {
-            return members;
-        }
-        members
-            .list_subsets()
-            .filter(is_clique)
-            .max_by_key(|set| set.len())
+        (members.list_subsets())
+            .map(|set| set | MemberSet::from_member(own_member))
+            .filter(|&set| self.is_clique(set))
+            .max_by_key(|&set| (set.len(), Reverse(sum_round_trips(set))))
             .unwrap_or_default()
     }
 
@@ -149,30 +146,34 @@ impl Liveness {
         let now = context.get_now();
         let peer = &mut self.peers[usize::from(member)];
         if heartbeat.incarnation != peer.heartbeat.incarnation {
-            (peer.heard_since, peer.next_send_time) = (None, now);
+            peer.next_send_time = now;
         } else if heartbeat.sequence <= peer.heartbeat.sequence {
             return false;
-        } else if peer.heard_since.is_none()
+        } else if !peer.is_heard
+            && !self.sent_state.slow_members.contains(member)
             && now < peer.heard_time + context.config.suspicion_timeout + MAX_EXTRA_TIMEOUT
         {
-            self.raise_timeout(now);
+            self.raise_timeout(now, self.extra_timeout + EXTRA_TIMEOUT_STEP);
         }
         let peer = &mut self.peers[usize::from(member)];
-        peer.heard_since.get_or_insert(now);
+        peer.is_heard = true;
         (peer.round_trip).record_heartbeat(now, heartbeat.time_us, heartbeat.echo_us);
         (peer.heartbeat, peer.heard_time) = (heartbeat, now);
         true
     }
 
-    fn raise_timeout(&mut self, now: Duration) {
-        self.extra_timeout = (self.extra_timeout + EXTRA_TIMEOUT_STEP).min(MAX_EXTRA_TIMEOUT);
-        self.extra_timeout_end = now + EXTRA_TIMEOUT_LIFETIME;
+    /// Makes the extra timeout at least `extra_timeout`. A short stall does not prolong a long one's effect.
+    fn raise_timeout(&mut self, now: Duration, extra_timeout: Duration) {
+        if extra_timeout * 2 >= self.extra_timeout {
+            self.extra_timeout = extra_timeout.max(self.extra_timeout).min(MAX_EXTRA_TIMEOUT);
+            self.extra_timeout_end = now + EXTRA_TIMEOUT_LIFETIME;
+        }
     }
 
     /// Counts any other message as a sign of life.
     pub(crate) fn record_activity(&mut self, context: &Context, member: u8) {
         let peer = &mut self.peers[usize::from(member)];
-        if peer.heard_since.is_some() {
+        if peer.is_heard {
             peer.heard_time = context.get_now();
         }
     }
@@ -183,24 +184,22 @@ impl Liveness {
             self.extra_timeout = Duration::ZERO;
         }
         // Peers may share the host that starves this process.
-        if !context.clock.take_stall().is_zero() {
-            self.raise_timeout(context.get_now());
+        let stall = context.clock.take_stall();
+        if !stall.is_zero() {
+            self.raise_timeout(context.get_now(), stall * STALL_FACTOR);
         }
         let own_member = context.id.member;
         let min_timeout = self.get_timeout(context);
         self.heard_members = MemberSet::from_member(own_member);
         self.live_members = self.heard_members;
-        for (member, peer) in (0..)
-            .zip(&mut self.peers)
-            .filter(|(_, peer)| peer.heard_since.is_some())
-        {
+        for (member, peer) in (0..).zip(&mut self.peers).filter(|(_, peer)| peer.is_heard) {
             let interval = Duration::from_millis(peer.heartbeat.interval_ms.into());
             if context
                 .clock
                 .check_timer(peer.heard_time + min_timeout.max(interval * MISSED_HEARTBEAT_COUNT))
             {
                 tracing::info!(member, "member is suspected");
-                peer.heard_since = None;
+                peer.is_heard = false;
                 context.counters.suspicion_count += 1;
                 continue;
             }
@@ -215,6 +214,38 @@ impl Liveness {
     pub(crate) fn set_own_state(&mut self, context: &Context, state: MemberState) {
         let heartbeat = &mut self.peers[usize::from(context.id.member)].heartbeat;
         (heartbeat.incarnation, heartbeat.state) = (context.incarnation, state);
+    }
+
+    /// Records what this member has measured, and adds the round trips.
+    pub(crate) fn set_own_measurements(&mut self, context: &Context, measurements: Measurements) {
+        let round_trips_ms = std::array::from_fn(|member| {
+            let round_trip_ms = self.get_round_trip(member as u8).as_micros().div_ceil(1000);
+            u16::try_from(round_trip_ms).unwrap_or(u16::MAX)
+        });
+        self.peers[usize::from(context.id.member)]
+            .heartbeat
+            .measurements = Measurements {
+            round_trips_ms,
+            ..measurements
+        };
+    }
+
+    /// Returns whether most of `witnesses`, other than `seat` itself, report it in `get_seats`.
+    ///
+    /// A saturated witness does not count: if all are busy, one of them is still the bottleneck, and
+    /// a guest would be a worse one.
+    pub(crate) fn is_reported(
+        &self,
+        witnesses: MemberSet,
+        seat: u8,
+        get_seats: impl Fn(&Measurements) -> MemberSet,
+    ) -> bool {
+        let witnesses = witnesses - MemberSet::from_member(seat);
+        let reporters = witnesses.filter(|member| {
+            let measurements = &self.get_heartbeat(member).measurements;
+            !measurements.is_saturated && get_seats(measurements).contains(seat)
+        });
+        reporters.len() > witnesses.len() / 2
     }
 
     /// Records this member's own stock. The coordinator learns of it at once if `is_urgent`.

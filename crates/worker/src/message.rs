@@ -45,12 +45,14 @@ pub enum Message {
     GuestStatus(GuestStatus),
     /// Between the seats of a committee.
     Generation(Generation),
+    /// Between a seated member and an unseated one whose throughput is tested.
+    Probe(Probe),
 }
 
 impl Message {
     /// Returns whether the message is preprocessing traffic, which yields to all other messages.
     pub fn is_bulk(&self) -> bool {
-        matches!(self, Self::Generation(_))
+        matches!(self, Self::Generation(_) | Self::Probe(_))
     }
 }
 
@@ -80,7 +82,7 @@ pub struct MemberState {
     pub is_leaving: bool,
     /// The members that the coordinator has found slow. The others repeat it, for its successor.
     pub slow_members: MemberSet,
-    /// The unseated members whose throughput the coordinator tests. The others repeat it.
+    /// The members whose throughput the coordinator has the others test.
     pub probed_members: MemberSet,
     /// Whether the ledger has an offer of a full pool, or has granted leases, in this term.
     pub is_stocked: bool,
@@ -97,6 +99,8 @@ pub struct Measurements {
     pub lagging_members: MemberSet,
     /// Whether the sender has too little idle time for more work.
     pub is_saturated: bool,
+    /// The coordinator's limit on the time within which a probe must be echoed.
+    pub max_probe_lag_ms: u16,
 }
 
 /// The periodic message between the members of a group.
@@ -301,6 +305,10 @@ pub struct GuestStatus {
     pub incarnation: u64,
     /// The other groups that it serves, plus 1 if it coordinates. `None` declines the invitation.
     pub load: Option<u8>,
+    /// Whether its own group has found it slow.
+    pub is_slow: bool,
+    /// Whether it is saturated, or its own group's batches wait for it.
+    pub is_busy: bool,
 }
 
 /// One seat of a committee.
@@ -347,5 +355,23 @@ impl fmt::Debug for Generation {
             self.batch_count,
             self.payload.len()
         )
+    }
+}
+
+/// Padding that the recipient sends back.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Probe {
+    /// Increases within an incarnation of the first sender.
+    pub sequence: u64,
+    /// Whether this is the response.
+    pub is_echo: bool,
+    /// Zeros.
+    pub padding: Bytes,
+}
+
+impl fmt::Debug for Probe {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let (sequence, byte_count) = (self.sequence, self.padding.len());
+        write!(formatter, "Probe({sequence}, {byte_count} bytes)")
     }
 }

@@ -2,6 +2,7 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    ops::Range,
     sync::Arc,
     time::Duration,
 };
@@ -17,10 +18,12 @@ use bulwark_protocol::{
 };
 
 use crate::{
-    Message,
+    MemberSet, Message,
     block_store::BlockStore,
     context::Context,
     message::{EpochPlan, Generation, GuestStatus},
+    probes::Probes,
+    stragglers::Stragglers,
 };
 
 /// A guest duty ends this long after the last invitation.
@@ -64,51 +67,58 @@ struct SeatState {
     /// `None` after an error.
     generator: Option<Generator>,
     batch_count: u64,
+    stragglers: Stragglers,
 }
 
 #[derive(Default)]
 pub(crate) struct Seats {
     /// An entry is only ever replaced by a newer epoch, so no epoch gets two sets of keys.
     states: BTreeMap<GroupId, SeatState>,
-    /// When each guest duty ends.
-    duty_end_times: BTreeMap<GroupId, Duration>,
+    /// From the first invitation of each guest duty until its end.
+    duties: BTreeMap<GroupId, Range<Duration>>,
+    pub(crate) probes: Probes,
 }
 
 impl Seats {
     pub(crate) fn count_duties(&self, context: &Context) -> usize {
-        self.duty_end_times
-            .values()
-            .filter(|&&end_time| end_time > context.get_now())
+        (self.duties.values())
+            .filter(|duty| duty.end > context.get_now())
             .count()
     }
 
+    /// Returns the seats for which this member's batches in its own group's newest epoch wait most.
+    pub(crate) fn find_straggling_seats(&mut self, context: &Context) -> MemberSet {
+        (self.states.get_mut(&context.id.group))
+            .map(|state| state.stragglers.find_seats(context.get_now()))
+            .unwrap_or_default()
+    }
+
+    /// Answers with `status`, whose load is that of this worker's roles in its own group.
     pub(crate) fn handle_invitation(
         &mut self,
         context: &mut Context,
         sender: WorkerId,
         is_seated: bool,
-        is_coordinator: bool,
-        is_leaving: bool,
+        status: GuestStatus,
     ) {
         let now = context.get_now();
-        self.duty_end_times.retain(|_, end_time| *end_time > now);
-        let other_count = self
-            .duty_end_times
-            .keys()
-            .filter(|&&group| group != sender.group)
+        self.duties.retain(|_, duty| duty.end > now);
+        // Of two groups that chose this worker at once, only the later one looks for another guest.
+        let start_time = self
+            .duties
+            .get(&sender.group)
+            .map_or(now, |duty| duty.start);
+        let earlier_count = (self.duties.iter())
+            .filter(|&(&group, duty)| group != sender.group && duty.start <= start_time)
             .count();
-        let is_accepted = other_count < context.config.max_guest_duty_count && !is_leaving;
-        if is_accepted && is_seated {
-            self.duty_end_times.insert(sender.group, now + DUTY_TIMEOUT);
+        let load = (status.load)
+            .filter(|_| earlier_count < context.config.max_guest_duty_count)
+            .map(|load| load + earlier_count as u8);
+        if load.is_some() && is_seated {
+            self.duties
+                .insert(sender.group, start_time..now + DUTY_TIMEOUT);
         }
-        let load = is_accepted.then_some(other_count as u8 + u8::from(is_coordinator));
-        context.send(
-            sender,
-            Message::GuestStatus(GuestStatus {
-                incarnation: context.incarnation,
-                load,
-            }),
-        );
+        context.send(sender, Message::GuestStatus(GuestStatus { load, ..status }));
     }
 
     /// Returns whether the group's own stock has changed.
@@ -149,6 +159,7 @@ impl Seats {
                     plan: plan.clone(),
                     generator,
                     batch_count: 0,
+                    stragglers: Stragglers::default(),
                 },
             );
         }
@@ -159,7 +170,7 @@ impl Seats {
         else {
             return false;
         };
-        match state.run_generator(context, store, sender_seat, message) {
+        match state.run_generator(context, store, &mut self.probes, sender_seat, message) {
             Ok(has_finished_batch) => is_member && has_finished_batch,
             Err(error) => {
                 tracing::warn!(group = %state.plan.group, %error, "left the epoch");
@@ -176,6 +187,7 @@ impl SeatState {
         &mut self,
         context: &mut Context,
         store: &mut BlockStore,
+        probes: &mut Probes,
         sender_seat: usize,
         message: Generation,
     ) -> Result<bool, GeneratorError> {
@@ -189,13 +201,19 @@ impl SeatState {
         if !message.payload.is_empty() {
             generator.handle_message(sender_seat, message.payload)?;
         }
+        self.stragglers
+            .observe_generator(context.get_now(), generator);
         while let Some((seat, payload)) = generator.poll_message() {
+            let (recipient, byte_count) = (self.plan.seats[seat].worker, payload.len());
             let message = Generation {
                 plan: self.plan.clone(),
                 batch_count: self.batch_count,
                 payload,
             };
-            context.send(self.plan.seats[seat].worker, Message::Generation(message));
+            context.send(recipient, Message::Generation(message));
+            if self.plan.group == context.id.group && recipient.group != context.id.group {
+                probes.mirror_message(context, seat as u8, byte_count);
+            }
         }
         let mut has_finished_batch = false;
         while let Some((index, batch)) = generator.poll_batch() {

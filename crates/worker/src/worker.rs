@@ -24,9 +24,12 @@ use crate::{
     election::Election,
     king::King,
     liveness::Liveness,
-    message::{Answer, Heartbeat, Leadership, MemberState, Plan, Retention},
+    message::{
+        Answer, GuestStatus, Heartbeat, Leadership, Measurements, MemberState, Plan, Retention,
+    },
     participant::Participant,
     seats::Seats,
+    utilization::Utilization,
 };
 
 /// How long a leaving member keeps answering, so that its running leases finish.
@@ -52,6 +55,8 @@ pub struct Worker {
     coordinated_term: u64,
     next_retention_time: Duration,
     shutdown_time: Option<Duration>,
+    utilization: Utilization,
+    was_stocked: bool,
     has_new_input: bool,
 }
 
@@ -98,6 +103,8 @@ impl Worker {
             coordinated_term: 0,
             next_retention_time: Duration::ZERO,
             shutdown_time: None,
+            utilization: Utilization::default(),
+            was_stocked: false,
             has_new_input: true,
         }
     }
@@ -155,6 +162,11 @@ impl Worker {
         }
     }
 
+    /// Takes the total time for which the worker has not been idle. Call it about every 100 ms.
+    pub fn record_busy_time(&mut self, now: Now, busy_time: Duration) {
+        self.utilization.record_busy_time(now.monotonic, busy_time);
+    }
+
     /// Replaces the topology.
     pub fn set_topology(&mut self, topology: Arc<Topology>) {
         self.context.topology = topology;
@@ -193,6 +205,10 @@ impl Worker {
             stock_block_count: self.store.count_blocks(),
             is_coordinator: self.coordinator.is_some(),
             live_members: self.liveness.get_live_members(),
+            slow_members: self.liveness.get_slow_members(),
+            round_trip: self.liveness.get_quorum_round_trip(),
+            utilization: self.utilization.get_mean(),
+            was_stocked: self.was_stocked,
             guest_duty_count: self.seats.count_duties(&self.context),
             session_count: self.participant.count_sessions(),
             counters: self.context.counters,
@@ -228,7 +244,7 @@ impl Worker {
                     .as_mut()
                     .filter(|_| message.plan.group == context.id.group)
                 {
-                    coordinator.record_generation(context, message.plan.epoch);
+                    coordinator.record_generation(context, sender, message.plan.epoch);
                 }
                 if self
                     .seats
@@ -240,13 +256,8 @@ impl Worker {
             }
             message if is_member => self.route_member_message(sender.member, message),
             Message::Invitation { is_seated } => {
-                self.seats.handle_invitation(
-                    context,
-                    sender,
-                    is_seated,
-                    self.coordinator.is_some(),
-                    self.shutdown_time.is_some(),
-                );
+                let status = self.build_guest_status();
+                (self.seats).handle_invitation(&mut self.context, sender, is_seated, status);
             }
             Message::GuestStatus(status) => {
                 if let Some(coordinator) = &mut self.coordinator {
@@ -257,10 +268,27 @@ impl Worker {
         }
     }
 
+    fn build_guest_status(&self) -> GuestStatus {
+        let own_member = self.context.id.member;
+        let (state, witnesses) = (
+            self.liveness.get_heartbeat(own_member).state,
+            self.liveness.get_live_members(),
+        );
+        GuestStatus {
+            incarnation: self.context.incarnation,
+            load: (self.shutdown_time.is_none()).then_some(self.coordinator.is_some().into()),
+            is_slow: state.slow_members.contains(own_member),
+            is_busy: self.utilization.is_saturated()
+                || (self.liveness)
+                    .is_reported(witnesses, own_member, |report| report.straggling_seats),
+        }
+    }
+
     fn route_member_message(&mut self, member: u8, message: Message) {
         let context = &mut self.context;
         match message {
             Message::Heartbeat(heartbeat) => self.handle_heartbeat(member, heartbeat),
+            Message::Probe(probe) => self.seats.probes.handle_probe(context, member, probe),
             Message::Key(message) => {
                 if let Err(error) = self.keys.handle_message(member, message, &mut context.rng) {
                     tracing::warn!(member, %error, "a key message failed");
@@ -353,7 +381,11 @@ impl Worker {
         {
             self.coordinated_term = record.term;
             self.context.counters.term_count += 1;
-            self.coordinator = Some(Coordinator::new(&self.context, record.term));
+            self.coordinator = Some(Coordinator::new(
+                &self.context,
+                record.term,
+                self.liveness.get_slow_members(),
+            ));
         }
         if let Some(coordinator) = &mut self.coordinator {
             coordinator.handle_record(record);
@@ -369,6 +401,7 @@ impl Worker {
         self.advance_keys();
         self.liveness.update_suspicions(&mut self.context);
         self.update_own_state();
+        self.update_own_measurements();
         self.election.advance(&mut self.context, &self.liveness);
         if let Some(key) = self.keys.get_key_share() {
             let coordinator = self.election.get_leadership().member;
@@ -405,15 +438,48 @@ impl Worker {
                 .election
                 .has_remote_coordinator(&self.context, &self.liveness),
         };
+        let leadership = self.election.get_leadership();
+        let coordinator_state = match &self.coordinator {
+            Some(coordinator) => coordinator.build_state(&self.context),
+            None => self.liveness.get_heartbeat(leadership.member).state,
+        };
+        self.was_stocked |= coordinator_state.is_stocked;
         let state = MemberState {
             heard_members: self.liveness.get_heard_members(),
-            leadership: self.election.get_leadership(),
+            leadership,
             needs_coordinator: !has_coordinator,
             has_key: self.keys.get_key_share().is_some(),
             is_leaving,
-            ..MemberState::default()
+            probed_members: coordinator_state.probed_members.filter(|_| has_coordinator),
+            ..coordinator_state
         };
         self.liveness.set_own_state(&self.context, state);
+    }
+
+    fn update_own_measurements(&mut self) {
+        let max_probe_lag_ms = match &self.coordinator {
+            Some(coordinator) => {
+                u16::try_from(coordinator.get_max_probe_lag().as_millis()).unwrap_or(u16::MAX)
+            }
+            None => {
+                let coordinator = self.election.get_leadership().member;
+                (self.liveness.get_heartbeat(coordinator).measurements).max_probe_lag_ms
+            }
+        };
+        let state = self.liveness.get_heartbeat(self.context.id.member).state;
+        let measurements = Measurements {
+            straggling_seats: self.seats.find_straggling_seats(&self.context),
+            lagging_members: self.seats.probes.update_members(
+                self.context.get_now(),
+                state.probed_members,
+                Duration::from_millis(max_probe_lag_ms.into()),
+            ),
+            is_saturated: self.utilization.is_saturated(),
+            max_probe_lag_ms,
+            ..Measurements::default()
+        };
+        self.liveness
+            .set_own_measurements(&self.context, measurements);
     }
 
     fn advance_keys(&mut self) {

@@ -116,6 +116,13 @@ impl Generator {
         self.finished_batches.pop_front()
     }
 
+    /// Returns, for each unfinished batch of which this seat is the king, the seats whose
+    /// contributions to the current level are missing.
+    pub fn list_awaited_seats(&self) -> impl Iterator<Item = [bool; SEAT_COUNT]> {
+        (self.started_indexes.iter())
+            .filter_map(|index| self.runs.get(index)?.list_awaited_seats(self.seat.index))
+    }
+
     fn handle_keys(&mut self, seat: usize, payload: &[u8]) -> Result<(), GeneratorError> {
         check_length(seat, payload, get_payload_length(seat, self.seat.index))?;
         self.seat.randomness.insert(seat, payload);

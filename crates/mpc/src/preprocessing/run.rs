@@ -70,6 +70,15 @@ impl BatchRun {
         }
     }
 
+    /// Returns the seats whose contributions to the current level are missing, if `seat` is the king.
+    pub fn list_awaited_seats(&self, seat: usize) -> Option<[bool; SEAT_COUNT]> {
+        (seat == get_king(self.batch_index)).then(|| {
+            std::array::from_fn(|other| {
+                other != seat && !self.inbox.contains_key(&(self.level, other))
+            })
+        })
+    }
+
     /// Runs every level whose messages have arrived, and returns the batch after the last.
     pub fn advance(
         &mut self,

@@ -1,6 +1,6 @@
 //! The coordinator's control of preprocessing: who has a seat, and when a batch starts.
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use bulwark_protocol::{
     GROUP_SIZE,
@@ -8,7 +8,12 @@ use bulwark_protocol::{
 };
 use bytes::Bytes;
 
-use super::{guests::Guests, stock::get_held_end};
+use super::{
+    guests::{Guests, Search},
+    pipeline::Pipeline,
+    slow_members::SlowMembers,
+    stock::get_held_end,
+};
 use crate::{
     MemberSet, Message,
     context::Context,
@@ -24,7 +29,9 @@ const INITIAL_BATCH_DURATION: Duration = Duration::from_millis(20);
 struct RunningEpoch {
     plan: Arc<EpochPlan>,
     members: MemberSet,
-    started_count: u64,
+    start_time: Duration,
+    /// When each unfinished batch was started.
+    batch_start_times: VecDeque<Duration>,
     /// The batches that every seated member has finished.
     finished_count: u64,
     /// When the last batch finished, or generation resumed.
@@ -37,17 +44,21 @@ pub(super) struct Committee {
     next_epoch: EpochId,
     running: Option<RunningEpoch>,
     pub(super) guests: Guests,
+    pub(super) pipeline: Pipeline,
+    pub(super) slow_members: SlowMembers,
     stall_count: u32,
     /// The mean time from one finished batch to the next while any is running.
     batch_duration: Duration,
 }
 
 impl Committee {
-    pub(super) fn new(term: u64) -> Self {
+    pub(super) fn new(term: u64, slow_members: SlowMembers) -> Self {
         Self {
             next_epoch: EpochId { term, sequence: 0 },
             running: None,
             guests: Guests::default(),
+            pipeline: Pipeline::default(),
+            slow_members,
             stall_count: 0,
             batch_duration: INITIAL_BATCH_DURATION,
         }
@@ -77,7 +88,8 @@ impl Committee {
         })
     }
 
-    pub(super) fn record_activity(&mut self, context: &Context, id: EpochId) {
+    pub(super) fn record_activity(&mut self, context: &Context, sender: WorkerId, id: EpochId) {
+        self.guests.record_activity(context, sender);
         if let Some(epoch) = self.running.as_mut().filter(|epoch| epoch.plan.epoch == id) {
             epoch.activity_time = context.get_now();
         }
@@ -89,103 +101,208 @@ impl Committee {
             .take_if(|epoch| !epoch.plan.is_valid(&context.topology));
     }
 
-    /// Ends an epoch that cannot continue, and starts one if there is none.
+    /// Ends an epoch that cannot continue, starts one if there is none, and replaces one whose
+    /// committee can be improved.
     pub(super) fn update_epoch(&mut self, context: &mut Context, liveness: &Liveness) {
-        let clique = liveness.find_clique(context.id.member);
-        self.record_progress(context, liveness);
-        if let Some(reason) = self.find_end_reason(context, liveness, clique) {
-            tracing::info!(reason, "ended the epoch");
-            self.running = None;
+        self.guests.update_timeouts(context, liveness);
+        let stragglers = self.find_stragglers(liveness);
+        self.record_progress(context, liveness, stragglers);
+        if let Some(reason) = self.find_absence(liveness) {
+            self.end_epoch(reason);
         }
-        if self.running.is_none() && clique.is_quorum() {
-            self.start_epoch(context, liveness, clique);
+        let is_stalled = self.check_stall(context, liveness);
+        let is_behind = is_stalled || self.is_behind(context);
+        self.judge_seats(context, liveness, stragglers.filter(|_| is_behind));
+        if is_stalled {
+            self.stall_count += 1;
+            context.counters.stalled_epoch_count += 1;
+            if stragglers.is_empty() {
+                for worker in self.list_guests() {
+                    self.guests.penalize_guest(context, worker);
+                }
+            }
+            self.end_epoch("a batch has stalled");
+        }
+        match self.get_epoch() {
+            Some((_, members)) => self.improve_committee(context, liveness, members),
+            None => self.form_committee(context, liveness),
         }
         self.guests.invite_seated(context);
     }
 
-    fn record_progress(&mut self, context: &Context, liveness: &Liveness) {
+    fn end_epoch(&mut self, reason: &str) {
+        tracing::info!(reason, "ended the epoch");
+        self.running = None;
+        self.guests.end_search();
+    }
+
+    /// Returns the seats for which most members wait.
+    fn find_stragglers(&self, liveness: &Liveness) -> MemberSet {
+        self.running.as_ref().map_or(MemberSet::default(), |epoch| {
+            MemberSet::ALL.filter(|seat| {
+                liveness.is_reported(epoch.members, seat, |report| report.straggling_seats)
+            })
+        })
+    }
+
+    fn record_progress(&mut self, context: &Context, liveness: &Liveness, stragglers: MemberSet) {
         let Some(epoch) = &mut self.running else {
             return;
         };
-        let end = epoch
-            .members
-            .iter()
+        let now = context.get_now();
+        let end = (epoch.members.iter())
             .map(|member| get_held_end(liveness, member, epoch.plan.epoch))
             .min()
             .unwrap_or(0);
-        let finished_count =
-            (end / u64::from(epoch.plan.batch_block_count)).min(epoch.started_count);
-        if finished_count > epoch.finished_count {
-            let duration = (context.get_now() - epoch.progress_time)
-                / (finished_count - epoch.finished_count) as u32;
-            self.batch_duration = (self.batch_duration * 15 + duration) / 16;
-            (epoch.finished_count, epoch.progress_time, self.stall_count) =
-                (finished_count, context.get_now(), 0);
+        let new_count = (end / u64::from(epoch.plan.batch_block_count))
+            .saturating_sub(epoch.finished_count)
+            .min(epoch.batch_start_times.len() as u64);
+        if new_count == 0 {
+            return;
+        }
+        // The window adapts to a straggler only after no guest has replaced it.
+        let is_queueing = liveness
+            .get_heartbeat(context.id.member)
+            .measurements
+            .is_saturated
+            || stragglers
+                .iter()
+                .any(|seat| match epoch.members.contains(seat) {
+                    true => !self.slow_members.get_members().contains(seat),
+                    false => {
+                        !(self.guests).is_penalized(epoch.plan.seats[usize::from(seat)].worker)
+                    }
+                });
+        for start_time in epoch.batch_start_times.drain(..new_count as usize) {
+            self.pipeline.record_latency(now - start_time, is_queueing);
+        }
+        let duration = (now - epoch.progress_time) / new_count as u32;
+        self.batch_duration = (self.batch_duration * 15 + duration) / 16;
+        epoch.finished_count += new_count;
+        (epoch.progress_time, self.stall_count) = (now, 0);
+    }
+
+    fn find_absence(&self, liveness: &Liveness) -> Option<&'static str> {
+        let epoch = self.running.as_ref()?;
+        let is_restarted = |member: u8| {
+            liveness.get_heartbeat(member).incarnation
+                != epoch.plan.seats[usize::from(member)].incarnation
+        };
+        if !liveness.is_clique(epoch.members) || epoch.members.iter().any(is_restarted) {
+            return Some("a member is absent");
+        }
+        (MemberSet::ALL - epoch.members)
+            .iter()
+            .any(|seat| !self.guests.is_present(&epoch.plan.seats[usize::from(seat)]))
+            .then_some("a guest is absent")
+    }
+
+    /// Returns whether the unfinished batches have fallen silent, as they do after a lost message.
+    fn check_stall(&self, context: &mut Context, liveness: &Liveness) -> bool {
+        let timeout = liveness.get_extra_timeout()
+            + self.pipeline.get_latency() * 2
+            + context.config.batch_timeout * (1 << self.stall_count.min(MAX_STALL_DOUBLING_COUNT));
+        self.running.as_ref().is_some_and(|epoch| {
+            !epoch.batch_start_times.is_empty()
+                && (context.clock)
+                    .check_timer(epoch.progress_time.max(epoch.activity_time) + timeout)
+        })
+    }
+
+    /// Returns whether the oldest unfinished batch shows that the production is below the demand.
+    fn is_behind(&self, context: &Context) -> bool {
+        self.running.as_ref().is_some_and(|epoch| {
+            let warm_time = epoch.start_time + self.pipeline.get_cold_start_duration();
+            epoch.batch_start_times.front().is_some_and(|&start_time| {
+                context.get_now()
+                    >= start_time.max(warm_time) + self.pipeline.get_max_batch_age(&context.config)
+            })
+        })
+    }
+
+    /// Updates the verdicts on members and guests. `slow_seats` keep the production below the demand.
+    fn judge_seats(&mut self, context: &mut Context, liveness: &Liveness, slow_seats: MemberSet) {
+        let members = self.get_epoch().map(|epoch| epoch.1).unwrap_or_default();
+        self.slow_members.update_verdicts(
+            context,
+            liveness,
+            members,
+            slow_seats & members,
+            self.pipeline.get_max_probe_lag(),
+        );
+        if let Some(epoch) = &self.running {
+            for seat in (slow_seats - members).iter() {
+                let worker = epoch.plan.seats[usize::from(seat)].worker;
+                if !self.guests.is_penalized(worker) {
+                    tracing::info!(?worker, "guest is slow");
+                    context.counters.slow_verdict_count += 1;
+                    self.guests.penalize_guest(context, worker);
+                }
+            }
         }
     }
 
-    fn find_end_reason(
+    /// Starts an epoch without the slow members, or with them if no guests are found.
+    fn form_committee(&mut self, context: &mut Context, liveness: &Liveness) {
+        let own_member = context.id.member;
+        let fast_members = MemberSet::ALL - self.slow_members.get_members();
+        let fast_clique = liveness.find_clique(own_member, fast_members);
+        if self
+            .start_epoch(context, liveness, fast_clique, Search::Fill)
+            .is_none()
+            && (!fast_clique.is_quorum() || self.guests.is_search_exhausted(context))
+        {
+            let clique = liveness.find_clique(own_member, MemberSet::ALL);
+            self.start_epoch(context, liveness, clique, Search::Fill);
+        }
+    }
+
+    /// Seats the members that have passed their test, or else replaces slow members and guests. The
+    /// epoch of `members` continues until the next one has its guests.
+    fn improve_committee(
         &mut self,
         context: &mut Context,
         liveness: &Liveness,
-        clique: MemberSet,
-    ) -> Option<&'static str> {
-        let epoch = self.running.as_ref()?;
-        let now = context.get_now();
-        for (member, seat) in (0..).zip(&epoch.plan.seats) {
-            if epoch.members.contains(member) {
-                if !clique.contains(member)
-                    || liveness.get_heartbeat(member).incarnation != seat.incarnation
-                {
-                    return Some("a member is absent");
-                }
-            } else if self
-                .guests
-                .get_acceptance(context, seat.worker, get_guest_timeout(context, liveness))
-                .is_none_or(|(incarnation, _)| incarnation != seat.incarnation)
-            {
-                return Some("a guest is absent");
-            } else if clique.contains(member)
-                && liveness
-                    .get_heard_since(member)
-                    .is_some_and(|time| now >= time + context.config.readmission_delay)
-            {
-                return Some("a member has returned");
-            }
+        members: MemberSet,
+    ) {
+        let returning_member = (self.slow_members.get_readmitted(context.get_now()) - members)
+            .iter()
+            .map(MemberSet::from_member)
+            .find(|&member| liveness.is_clique(members | member));
+        // A slow coordinator keeps its seat until its successor starts an epoch.
+        let fast_members =
+            (members - self.slow_members.get_members()) | MemberSet::from_member(context.id.member);
+        if let Some(member) = returning_member {
+            self.start_epoch(context, liveness, members | member, Search::Fill);
+        } else if fast_members != members && fast_members.is_quorum() {
+            self.start_epoch(context, liveness, fast_members, Search::Improve);
+        } else if self.guests.can_improve() {
+            self.start_epoch(context, liveness, members, Search::Improve);
+        } else {
+            self.guests.end_search();
         }
-        let timeout = liveness.get_extra_timeout()
-            + context.config.batch_timeout * (1 << self.stall_count.min(MAX_STALL_DOUBLING_COUNT));
-        if epoch.finished_count < epoch.started_count
-            && context
-                .clock
-                .check_timer(epoch.progress_time.max(epoch.activity_time) + timeout)
-        {
-            self.stall_count += 1;
-            context.counters.stalled_epoch_count += 1;
-            self.guests.penalize_seated(context);
-            return Some("a batch has stalled");
-        }
-        None
     }
 
+    /// Returns `None` if `members` are no quorum, or while the search for their guests continues.
     fn start_epoch(
         &mut self,
         context: &mut Context,
         liveness: &Liveness,
         members: MemberSet,
+        search: Search,
     ) -> Option<()> {
+        if !members.is_quorum() {
+            return None;
+        }
         let topology = context.topology.clone();
         let group = topology.groups.get(&context.id.group)?;
         let operators = members
             .iter()
             .map(|member| group.members[usize::from(member)].operator)
             .collect();
-        let mut guests = self.guests.find_guests(
-            context,
-            GROUP_SIZE - members.len(),
-            operators,
-            get_guest_timeout(context, liveness),
-        )?;
+        let mut guests =
+            self.guests
+                .find_guests(context, GROUP_SIZE - members.len(), operators, search)?;
         let seats = MemberSet::ALL.iter().map(|member| {
             let (worker, incarnation) = match members.contains(member) {
                 true => (
@@ -217,7 +334,8 @@ impl Committee {
         self.running = Some(RunningEpoch {
             plan: Arc::new(plan),
             members,
-            started_count: 0,
+            start_time: context.get_now(),
+            batch_start_times: VecDeque::new(),
             finished_count: 0,
             progress_time: context.get_now(),
             activity_time: context.get_now(),
@@ -232,15 +350,15 @@ impl Committee {
         };
         let running_count = missing_block_count
             .div_ceil(epoch.plan.batch_block_count.into())
-            .min(context.config.max_running_batch_count);
-        let batch_count = epoch.finished_count + running_count;
-        if batch_count <= epoch.started_count {
+            .min(self.pipeline.get_window(&context.config));
+        if running_count as usize <= epoch.batch_start_times.len() {
             return;
         }
-        if epoch.started_count == epoch.finished_count {
+        if epoch.batch_start_times.is_empty() {
             epoch.progress_time = context.get_now();
         }
-        epoch.started_count = batch_count;
+        (epoch.batch_start_times).resize(running_count as usize, context.get_now());
+        let batch_count = epoch.finished_count + running_count;
         for seat in epoch.plan.seats {
             context.send(
                 seat.worker,
@@ -252,9 +370,4 @@ impl Committee {
             );
         }
     }
-}
-
-/// A guest's status takes a round trip, where a member's heartbeat takes half of one.
-fn get_guest_timeout(context: &Context, liveness: &Liveness) -> Duration {
-    liveness.get_timeout(context) + context.config.heartbeat_interval
 }

@@ -5,16 +5,40 @@ use std::{collections::BTreeMap, time::Duration};
 use bulwark_protocol::ids::{BankId, WorkerId};
 use rand::seq::IteratorRandom;
 
-use crate::{Message, context::Context, message::GuestStatus};
+use crate::{
+    Message,
+    context::Context,
+    liveness::Liveness,
+    message::{GuestStatus, Seat},
+};
 
 /// The candidates that one round of the search asks.
 const PROBE_COUNT: usize = 4;
 /// How long a search waits for an idle candidate before it takes a loaded one.
 const IDLE_SEARCH_DURATION: Duration = Duration::from_millis(120);
-/// How long the guests of a stalled epoch count as loaded.
+/// The round trips that a candidate's first answer adds to that: its connections are new.
+const FIRST_ANSWER_ROUND_TRIP_COUNT: u32 = 6;
+/// A search for a better guest asks at this interval once it has lasted as long.
+const SLOW_PROBE_INTERVAL: Duration = Duration::from_millis(500);
+/// How long a guest that was slow, or sat in a stalled epoch, ranks last.
 const PENALTY_DURATION: Duration = Duration::from_secs(10);
-/// Higher than any real load.
-const PENALTY_LOAD: u8 = 100;
+
+/// What a search accepts.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Search {
+    /// Seats are empty: the seated guests stay, and any worker is better than none.
+    Fill,
+    /// The epoch can continue: only an idle worker replaces a slow member, or a slow or loaded guest.
+    Improve,
+}
+
+/// Orders the candidates, the best first.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+struct Rank {
+    is_slow: bool,
+    load: u8,
+    is_busy: bool,
+}
 
 #[derive(Default)]
 pub(super) struct Guests {
@@ -26,6 +50,7 @@ pub(super) struct Guests {
     search_start_time: Option<Duration>,
     next_probe_time: Duration,
     next_invitation_time: Duration,
+    idle_search_duration: Duration,
 }
 
 impl Guests {
@@ -38,35 +63,73 @@ impl Guests {
         self.statuses.insert(worker, (status, context.get_now()));
     }
 
-    /// Returns the incarnation and the load of `worker`, if it has accepted within `timeout`.
-    pub(super) fn get_acceptance(
-        &self,
-        context: &Context,
-        worker: WorkerId,
-        timeout: Duration,
-    ) -> Option<(u64, u8)> {
-        let (status, _) = self
-            .statuses
-            .get(&worker)
-            .filter(|(_, time)| context.get_now() < *time + timeout)?;
-        Some((status.incarnation, status.load?))
+    /// Counts a message of a seated guest's generator as a sign of life.
+    pub(super) fn record_activity(&mut self, context: &Context, worker: WorkerId) {
+        if let Some((_, time)) = self.statuses.get_mut(&worker) {
+            *time = context.get_now();
+        }
+    }
+
+    /// Follows the measured round trip, and drops the statuses and penalties that have expired.
+    pub(super) fn update_timeouts(&mut self, context: &Context, liveness: &Liveness) {
+        let (now, round_trip) = (context.get_now(), liveness.get_quorum_round_trip());
+        // A status depends on two messages, each of which may need a retransmission.
+        let timeout =
+            liveness.get_timeout(context) + context.config.heartbeat_interval + round_trip * 4;
+        self.idle_search_duration =
+            IDLE_SEARCH_DURATION + round_trip * FIRST_ANSWER_ROUND_TRIP_COUNT;
+        self.statuses.retain(|_, (_, time)| now < *time + timeout);
+        self.penalty_end_times.retain(|_, end_time| now < *end_time);
+    }
+
+    /// Returns the incarnation and the rank of `worker`, if it has recently accepted.
+    fn get_acceptance(&self, worker: WorkerId) -> Option<(u64, Rank)> {
+        let (status, _) = self.statuses.get(&worker)?;
+        let rank = Rank {
+            is_slow: status.is_slow || self.is_penalized(worker),
+            load: status.load?,
+            // A seated guest is busy with this group's work.
+            is_busy: status.is_busy && !self.seated.contains(&worker),
+        };
+        Some((status.incarnation, rank))
+    }
+
+    pub(super) fn is_present(&self, seat: &Seat) -> bool {
+        self.get_acceptance(seat.worker)
+            .is_some_and(|(incarnation, _)| incarnation == seat.incarnation)
+    }
+
+    pub(super) fn is_penalized(&self, worker: WorkerId) -> bool {
+        self.penalty_end_times.contains_key(&worker)
+    }
+
+    /// Returns whether an idle worker would be better than one of the seated guests.
+    pub(super) fn can_improve(&self) -> bool {
+        (self.seated.iter())
+            .filter_map(|&worker| self.get_acceptance(worker))
+            .any(|(_, rank)| rank != Rank::default())
+    }
+
+    /// Returns whether the running search has lasted long enough for every candidate to answer.
+    pub(super) fn is_search_exhausted(&self, context: &Context) -> bool {
+        self.search_start_time
+            .is_some_and(|time| context.get_now() >= time + self.idle_search_duration * 2)
+    }
+
+    pub(super) fn end_search(&mut self) {
+        (self.search_start_time, self.next_probe_time) = (None, Duration::ZERO);
     }
 
     /// Ends the search.
     pub(super) fn set_seated(&mut self, seated: Vec<WorkerId>) {
-        (
-            self.seated,
-            self.search_start_time,
-            self.next_invitation_time,
-        ) = (seated, None, Duration::ZERO);
+        (self.seated, self.next_invitation_time) = (seated, Duration::ZERO);
+        self.end_search();
     }
 
-    /// Makes the next search prefer other guests than the seated ones.
-    pub(super) fn penalize_seated(&mut self, context: &Context) {
-        for worker in self.seated.drain(..) {
-            self.penalty_end_times
-                .insert(worker, context.get_now() + PENALTY_DURATION);
-        }
+    /// Makes searches prefer other guests than `worker`.
+    pub(super) fn penalize_guest(&mut self, context: &Context, worker: WorkerId) {
+        self.penalty_end_times
+            .insert(worker, context.get_now() + PENALTY_DURATION);
     }
 
     /// Repeats the invitations of the seated guests, whose responses show that they are live.
@@ -90,53 +153,53 @@ impl Guests {
         context: &mut Context,
         count: usize,
         mut operators: Vec<BankId>,
-        timeout: Duration,
+        search: Search,
     ) -> Option<Vec<(WorkerId, u64)>> {
         if count == 0 {
             return Some(Vec::new());
         }
         let now = context.get_now();
-        let candidates = list_candidates(context, &operators);
-        if context
-            .clock
-            .check_interval(&mut self.next_probe_time, context.config.heartbeat_interval)
-        {
-            for (worker, _) in candidates
-                .iter()
+        let search_duration = now - *self.search_start_time.get_or_insert(now);
+        let interval = match search == Search::Improve && search_duration >= SLOW_PROBE_INTERVAL {
+            true => SLOW_PROBE_INTERVAL,
+            false => context.config.heartbeat_interval,
+        };
+        if (context.clock).check_interval(&mut self.next_probe_time, interval) {
+            for (worker, _) in list_candidates(context, &operators)
+                .into_iter()
                 .choose_multiple(&mut context.rng, PROBE_COUNT)
             {
-                context.send(*worker, Message::Invitation { is_seated: false });
+                context.send(worker, Message::Invitation { is_seated: false });
             }
         }
-        let accepts_loaded =
-            now >= *self.search_start_time.get_or_insert(now) + IDLE_SEARCH_DURATION;
-        let mut offers: Vec<_> = candidates
-            .into_iter()
-            .filter_map(|(worker, operator)| {
-                let (incarnation, load) = self.get_acceptance(context, worker, timeout)?;
-                let is_penalized = self
-                    .penalty_end_times
-                    .get(&worker)
-                    .is_some_and(|&end_time| now < end_time);
-                let load = if is_penalized {
-                    PENALTY_LOAD
-                } else if self.seated.contains(&worker) {
-                    0
-                } else {
-                    load
-                };
-                (load == 0 || accepts_loaded).then_some((load, worker, operator, incarnation))
+        let accepts_any = search == Search::Fill && search_duration >= self.idle_search_duration;
+        let mut offers: Vec<_> = (self.statuses.iter())
+            .filter_map(|(&worker, &(_, time))| {
+                let (incarnation, rank) = self.get_acceptance(worker)?;
+                let operator = context.topology.get_worker(worker)?.operator;
+                let is_new = !self.seated.contains(&worker);
+                let can_stay = !is_new && (search == Search::Improve || !rank.is_slow);
+                (rank == Rank::default() || can_stay || accepts_any).then_some((
+                    rank,
+                    is_new,
+                    time,
+                    worker,
+                    operator,
+                    incarnation,
+                ))
             })
             .collect();
         offers.sort_unstable();
         let mut guests = Vec::new();
-        for (_, worker, operator, incarnation) in offers {
+        for (.., worker, operator, incarnation) in offers {
             if guests.len() < count && !operators.contains(&operator) {
                 operators.push(operator);
                 guests.push((worker, incarnation));
             }
         }
-        (guests.len() == count).then_some(guests)
+        let is_useful = search == Search::Fill
+            || (guests.iter()).any(|(worker, _)| !self.seated.contains(worker));
+        (guests.len() == count && is_useful).then_some(guests)
     }
 }
 

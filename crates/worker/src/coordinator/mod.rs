@@ -3,7 +3,9 @@
 mod committee;
 mod guests;
 mod leases;
+mod pipeline;
 mod polls;
+mod slow_members;
 mod stock;
 
 use std::time::Duration;
@@ -18,13 +20,14 @@ use self::{
     committee::Committee,
     leases::{Leases, count_lease_slots},
     polls::Polls,
+    slow_members::SlowMembers,
     stock::Stock,
 };
 use crate::{
-    LedgerCall,
+    LedgerCall, MemberSet,
     context::Context,
     liveness::Liveness,
-    message::{Conclusion, GuestStatus, Retention},
+    message::{Conclusion, GuestStatus, MemberState, Retention},
 };
 
 /// The interval of reading the group's record, which shows leases that ended before they were polled.
@@ -44,12 +47,15 @@ pub(crate) struct Coordinator {
     ledger_response_time: Duration,
     report_sequence: u64,
     reported_offer: Offer,
+    /// The first report that offered a full pool, or any stock once leases were granted.
+    stocked_report: Option<LedgerCall>,
+    is_stocked: bool,
     stock: Stock,
     committee: Committee,
 }
 
 impl Coordinator {
-    pub(crate) fn new(context: &Context, term: u64) -> Self {
+    pub(crate) fn new(context: &Context, term: u64, slow_members: MemberSet) -> Self {
         let now = context.get_now();
         Self {
             term,
@@ -62,17 +68,34 @@ impl Coordinator {
             ledger_response_time: now,
             report_sequence: 0,
             reported_offer: Offer::default(),
-
+            stocked_report: None,
+            is_stocked: false,
             stock: Stock::default(),
-            committee: Committee::new(term),
+            committee: Committee::new(term, SlowMembers::new(now, slow_members)),
         }
     }
 
-    /// Returns whether the coordinator reaches the ledger and two other members.
+    /// Returns whether the coordinator reaches the ledger and two other members, and is not slow.
     pub(crate) fn is_healthy(&self, context: &mut Context, liveness: &Liveness) -> bool {
         let timeout = context.config.ledger_timeout + liveness.get_extra_timeout();
         liveness.get_live_members().is_quorum()
+            && !liveness.get_slow_members().contains(context.id.member)
             && !(context.clock).check_timer(self.ledger_response_time + timeout)
+    }
+
+    /// Returns a state with the parts that only the coordinator decides.
+    pub(crate) fn build_state(&self, context: &Context) -> MemberState {
+        let slow_members = &self.committee.slow_members;
+        MemberState {
+            slow_members: slow_members.get_members(),
+            probed_members: slow_members.get_probed(context.get_now()),
+            is_stocked: self.is_stocked,
+            ..MemberState::default()
+        }
+    }
+
+    pub(crate) fn get_max_probe_lag(&self) -> Duration {
+        self.committee.pipeline.get_max_probe_lag()
     }
 
     pub(crate) fn check_topology(&mut self, context: &Context) {
@@ -100,8 +123,13 @@ impl Coordinator {
     }
 
     /// Takes a message of the generator of `epoch` as a sign that its batches are moving.
-    pub(crate) fn record_generation(&mut self, context: &Context, epoch: EpochId) {
-        self.committee.record_activity(context, epoch);
+    pub(crate) fn record_generation(
+        &mut self,
+        context: &Context,
+        sender: WorkerId,
+        epoch: EpochId,
+    ) {
+        self.committee.record_activity(context, sender, epoch);
     }
 
     pub(crate) fn handle_record(&mut self, record: GroupRecord) {
@@ -125,6 +153,7 @@ impl Coordinator {
             if lease.token > self.last_token {
                 self.last_token = lease.token;
                 self.stock.record_lease(lease.blocks);
+                self.committee.pipeline.record_lease(lease.blocks);
                 self.leases.insert(context.get_now(), lease);
             }
         }
@@ -139,6 +168,7 @@ impl Coordinator {
         lost_tokens: &[FencingToken],
     ) {
         self.ledger_response_time = context.get_now();
+        self.is_stocked |= self.stocked_report.is_some_and(|report| call >= report);
         self.leases.remove_ended(call, lost_tokens);
     }
 
@@ -164,8 +194,11 @@ impl Coordinator {
             .get_epoch()
             .map(|epoch| epoch.1)
             .unwrap_or_default();
-        self.leases
-            .assign_kings(context, liveness, signers & seated_members);
+        self.leases.assign_kings(
+            context,
+            liveness,
+            (signers & seated_members) - liveness.get_slow_members(),
+        );
         let round_trip = liveness.get_quorum_round_trip();
         let lease_rate = self.leases.get_rate(context.get_now());
         (self.polls).send_polls(context, self.term, self.last_token, lease_rate, round_trip);
@@ -176,9 +209,14 @@ impl Coordinator {
             context.call_ledger(GroupRequest::GetGroup);
         }
         self.committee.update_epoch(context, liveness);
-        let assessment = self
-            .stock
-            .assess(context, liveness, self.committee.get_epoch());
+        let pool_size = (self.committee.pipeline).get_pool_block_count(&context.config);
+        let assessment =
+            (self.stock).assess(context, liveness, self.committee.get_epoch(), pool_size);
+        self.committee.pipeline.advance(
+            context.get_now(),
+            round_trip,
+            assessment.count_blocks() >= context.config.pool_block_count / 4,
+        );
         self.committee
             .start_batches(context, assessment.missing_block_count);
 
@@ -189,6 +227,12 @@ impl Coordinator {
             },
             false => Offer::default(),
         };
+        let is_stocked = !offer.ranges.is_empty()
+            && (assessment.missing_block_count == 0 || self.last_token > FencingToken::default());
+        if is_stocked && self.stocked_report.is_none() {
+            (self.stocked_report, self.next_renewal_time) =
+                (Some(context.get_next_call()), Duration::ZERO);
+        }
         self.send_report(context, liveness, offer);
     }
 

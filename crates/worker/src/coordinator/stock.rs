@@ -47,6 +47,14 @@ pub(super) struct Assessment {
     pub(super) missing_block_count: u64,
 }
 
+impl Assessment {
+    pub(super) fn count_blocks(&self) -> u64 {
+        (self.ranges.iter())
+            .map(|range| range.end - range.start)
+            .sum()
+    }
+}
+
 #[derive(Default)]
 pub(super) struct Stock {
     /// The epochs that any member has reported.
@@ -125,19 +133,23 @@ impl Stock {
 
     /// Ranks the stock, and withdraws what better stock has replaced.
     ///
-    /// `current` is the running epoch with the members in its committee.
+    /// `current` is the running epoch with the members in its committee. A slow member counts as no
+    /// holder, so that three others can finish every lease.
     pub(super) fn assess(
         &mut self,
         context: &mut Context,
         liveness: &Liveness,
         current: Option<(EpochId, MemberSet)>,
+        pool_size: u64,
     ) -> Assessment {
-        let members = liveness.get_staying_members();
+        let members = match liveness.get_staying_members() - liveness.get_slow_members() {
+            fast_members if fast_members.is_quorum() => fast_members,
+            _ => liveness.get_staying_members(),
+        };
         let mut remainders = self.list_remainders(liveness, members);
         let safe_count = SAFE_HOLDER_COUNT.min(members.len());
         remainders.sort_by_key(|remainder| Reverse(remainder.holders.len().min(safe_count)));
 
-        let pool_size = context.config.pool_block_count;
         let is_current = |remainder: &Remainder| {
             current.is_some_and(|(epoch, _)| epoch == remainder.range.epoch)
         };
@@ -148,7 +160,7 @@ impl Stock {
                 .map(Remainder::count_blocks)
                 .sum()
         };
-        let committee = current.map_or(members, |(_, committee)| committee);
+        let committee = current.map_or(members, |(_, committee)| committee & members);
         let safe_total =
             sum_blocks(&|remainder| remainder.holders.len() >= safe_count || is_current(remainder));
         let complete_total = sum_blocks(&|remainder| {

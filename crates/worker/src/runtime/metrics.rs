@@ -9,6 +9,9 @@ pub(super) fn record_status(status: &WorkerStatus) {
     gauge!("bulwark_worker_is_coordinator").set(u8::from(status.is_coordinator));
     gauge!("bulwark_worker_stock_blocks").set(status.stock_block_count as f64);
     gauge!("bulwark_worker_live_members").set(status.live_members.len() as f64);
+    gauge!("bulwark_worker_slow_members").set(status.slow_members.len() as f64);
+    gauge!("bulwark_worker_round_trip_seconds").set(status.round_trip);
+    gauge!("bulwark_worker_utilization").set(status.utilization);
     gauge!("bulwark_worker_guest_duties").set(status.guest_duty_count as f64);
     gauge!("bulwark_worker_sessions").set(status.session_count as f64);
     let counters = &status.counters;
@@ -16,6 +19,7 @@ pub(super) fn record_status(status: &WorkerStatus) {
     counter!("bulwark_worker_terms_total").absolute(counters.term_count);
     counter!("bulwark_worker_epochs_total").absolute(counters.epoch_count);
     counter!("bulwark_worker_stalled_epochs_total").absolute(counters.stalled_epoch_count);
+    counter!("bulwark_worker_slow_verdicts_total").absolute(counters.slow_verdict_count);
     counter!("bulwark_worker_generated_blocks_total").absolute(counters.generated_block_count);
     counter!("bulwark_worker_guest_blocks_total").absolute(counters.guest_block_count);
     counter!("bulwark_worker_discarded_blocks_total").absolute(counters.discarded_block_count);

@@ -211,6 +211,13 @@ impl Runtime {
             self.worker
                 .set_policies(self.node.policies.borrow_and_update().clone());
         }
+        let metrics = tokio::runtime::Handle::current().metrics();
+        let busy_time = (0..metrics.num_workers())
+            .map(|index| metrics.worker_total_busy_duration(index))
+            .sum::<Duration>()
+            / metrics.num_workers() as u32;
+        self.worker
+            .record_busy_time(read_clocks(self.origin), busy_time);
         let status = self.worker.get_status();
         self.node.readiness.set_ready(status.is_ready());
         metrics::record_status(&status);

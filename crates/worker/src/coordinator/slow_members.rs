@@ -1,0 +1,158 @@
+//! The coordinator's verdicts on slow members, and the readmission of unseated ones.
+//!
+//! Every verdict compares one member with the others, and needs most of them as witnesses. So a
+//! network that is slow everywhere, one bad link or one member's own slowness evicts nobody else.
+
+use std::time::Duration;
+
+use bulwark_protocol::GROUP_SIZE;
+
+use crate::{MemberSet, context::Context, liveness::Liveness};
+
+/// A member is distant if its round trips exceed twice those among the others by this margin.
+const DISTANCE_MARGIN_MS: u32 = 40;
+/// How long it must be distant without interruption.
+const MIN_DISTANT_DURATION: Duration = Duration::from_millis(300);
+/// The wait before a slow member's first test. Each further verdict doubles it, up to 16 s.
+const INITIAL_BACKOFF: Duration = Duration::from_secs(2);
+const MAX_BACKOFF_DOUBLING_COUNT: u32 = 3;
+/// A verdict this long after the previous one restarts the backoff.
+const BACKOFF_LIFETIME: Duration = Duration::from_secs(60);
+/// A test lasts this many times the allowed lag, so it fails at 3/4 of the probes' throughput.
+const PROBE_LAG_COUNT: u32 = 4;
+
+#[derive(Default)]
+struct Record {
+    distant_since: Option<Duration>,
+    verdict_count: u32,
+    verdict_time: Duration,
+    next_probe_time: Duration,
+    /// In the past once the member has passed its test, until it is seated.
+    probe_end_time: Option<Duration>,
+}
+
+pub(super) struct SlowMembers {
+    members: MemberSet,
+    records: [Record; GROUP_SIZE],
+}
+
+/// Returns whether most of `witnesses` are much further from `member` than from each other.
+fn is_distant(liveness: &Liveness, witnesses: MemberSet, member: u8) -> bool {
+    liveness.is_reported(witnesses, member, |measurements| {
+        let get_ms = |peer: u8| u32::from(measurements.round_trips_ms[usize::from(peer)]);
+        // The witness's own entry is zero, so this is the median of its links to the others.
+        let mut round_trips_ms = [u32::MAX; GROUP_SIZE];
+        for peer in witnesses.iter() {
+            round_trips_ms[usize::from(peer)] = get_ms(peer);
+        }
+        round_trips_ms.sort_unstable();
+        let typical_ms = round_trips_ms[witnesses.len() / 2];
+        // Zero means that the witness has not measured the others yet.
+        MemberSet::from_member(member)
+            .filter(|_| typical_ms > 0 && get_ms(member) > 2 * typical_ms + DISTANCE_MARGIN_MS)
+    })
+}
+
+impl SlowMembers {
+    /// Continues the verdicts of the previous coordinator on `members`.
+    pub(super) fn new(now: Duration, members: MemberSet) -> Self {
+        let mut slow_members = Self {
+            members: MemberSet::default(),
+            records: Default::default(),
+        };
+        for member in members.iter() {
+            slow_members.record_verdict(now, member);
+        }
+        slow_members
+    }
+
+    pub(super) fn get_members(&self) -> MemberSet {
+        self.members
+    }
+
+    /// Returns the members whose test is running.
+    pub(super) fn get_probed(&self, now: Duration) -> MemberSet {
+        self.select_tested(|end_time| now < end_time)
+    }
+
+    /// Returns the unseated members that have passed their test.
+    pub(super) fn get_readmitted(&self, now: Duration) -> MemberSet {
+        self.select_tested(|end_time| now >= end_time)
+    }
+
+    fn select_tested(&self, predicate: impl Fn(Duration) -> bool) -> MemberSet {
+        MemberSet::ALL.filter(|member| {
+            (self.records[usize::from(member)].probe_end_time).is_some_and(&predicate)
+        })
+    }
+
+    fn record_verdict(&mut self, now: Duration, member: u8) {
+        let record = &mut self.records[usize::from(member)];
+        if now >= record.verdict_time + BACKOFF_LIFETIME {
+            record.verdict_count = 0;
+        }
+        let doubling_count = record.verdict_count.min(MAX_BACKOFF_DOUBLING_COUNT);
+        record.next_probe_time = now + INITIAL_BACKOFF * (1 << doubling_count);
+        record.verdict_count += 1;
+        (record.verdict_time, record.probe_end_time) = (now, None);
+        self.members.insert(member);
+    }
+
+    /// Finds slow members, and tests the slow and the unseated ones.
+    ///
+    /// `stragglers` are the `seated_members` that keep the production below the demand.
+    pub(super) fn update_verdicts(
+        &mut self,
+        context: &mut Context,
+        liveness: &Liveness,
+        seated_members: MemberSet,
+        stragglers: MemberSet,
+        max_probe_lag: Duration,
+    ) {
+        let now = context.get_now();
+        let staying_members = liveness.get_staying_members();
+        for member in MemberSet::ALL.iter() {
+            let witnesses = staying_members - self.members - MemberSet::from_member(member);
+            let is_slow = self.members.contains(member);
+            let record = &mut self.records[usize::from(member)];
+            if !staying_members.contains(member) {
+                (record.distant_since, record.probe_end_time) = (None, None);
+                continue;
+            }
+            record.distant_since = is_distant(liveness, witnesses, member)
+                .then(|| record.distant_since.unwrap_or(now));
+            let is_probed = record.probe_end_time.is_some();
+            let reason = if stragglers.contains(member) {
+                Some("batches wait for it")
+            } else if (record.distant_since).is_some_and(|time| now >= time + MIN_DISTANT_DURATION)
+            {
+                Some("its round trips are long")
+            } else if is_probed
+                && liveness.is_reported(witnesses, member, |report| report.lagging_members)
+            {
+                Some("it lags behind its probes")
+            } else {
+                None
+            };
+            match reason {
+                Some(reason) if is_probed || (!is_slow && witnesses.is_quorum()) => {
+                    tracing::info!(member, reason, "member is slow");
+                    context.counters.slow_verdict_count += 1;
+                    self.record_verdict(now, member);
+                }
+                Some(_) => {}
+                None if !is_slow && seated_members.contains(member) => record.probe_end_time = None,
+                None if now >= record.next_probe_time => {
+                    let duration =
+                        (max_probe_lag * PROBE_LAG_COUNT).max(context.config.readmission_delay);
+                    let end_time = *record.probe_end_time.get_or_insert(now + duration);
+                    if context.clock.check_timer(end_time) && is_slow {
+                        tracing::info!(member, "member has recovered");
+                        self.members = self.members - MemberSet::from_member(member);
+                    }
+                }
+                None => {}
+            }
+        }
+    }
+}
