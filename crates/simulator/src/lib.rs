@@ -11,11 +11,15 @@ mod job_checker;
 mod lease_checker;
 mod ledger_client;
 mod network;
+mod performance;
 mod replicas;
 mod scenario;
+mod slow_scenario;
 mod workers;
 mod workload;
 mod world;
 
 pub use corruption::fuzz_seed;
+pub use performance::Impairment;
 pub use scenario::{Summary, run_seed};
+pub use slow_scenario::{SlowConditions, Target, run_slow_seed};

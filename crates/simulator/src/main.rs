@@ -6,7 +6,7 @@ use std::{
     time::Instant,
 };
 
-use bulwark_simulator::{Summary, fuzz_seed, run_seed};
+use bulwark_simulator::{SlowConditions, Summary, fuzz_seed, run_seed, run_slow_seed};
 use clap::Parser;
 use parking_lot::Mutex;
 
@@ -28,6 +28,9 @@ struct Arguments {
     /// Deliver corrupted messages and look for panics, instead of checking promises under faults.
     #[arg(long)]
     fuzz: bool,
+    /// Check P8 with slow links and slow members, instead of the promises under faults.
+    #[arg(long, conflicts_with = "fuzz")]
+    slow: bool,
 }
 
 #[derive(Default)]
@@ -58,6 +61,7 @@ fn main() -> ExitCode {
                         message_count: fuzz_seed(seed),
                         ..Summary::default()
                     },
+                    false if arguments.slow => run_slow_seed(seed, SlowConditions::select(seed)),
                     false => run_seed(seed),
                 });
             let result = thread.expect("a thread can be started").join();

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use bulwark_protocol::time::Timestamp;
 use bulwark_simulation_runtime::{ProcessIndex, Random, sleep_ms};
 
-use crate::world::World;
+use crate::{performance::PerformanceModel, world::World};
 
 /// The longest delay of a late message. It exceeds a lease's duration.
 const MAX_LATENESS_MS: u64 = 1500;
@@ -26,6 +26,8 @@ pub enum LinkFault {
 pub struct Conditions {
     min_delay_ms: u64,
     max_delay_ms: u64,
+    /// Replaces the random delay, and makes computation take time.
+    pub performance: Option<PerformanceModel>,
     pub link_faults: BTreeMap<(ProcessIndex, ProcessIndex), (LinkFault, Timestamp)>,
     /// Covers the time, ends and content of every message, to compare two runs of one seed.
     pub trace: blake3::Hasher,
@@ -55,7 +57,13 @@ impl World {
     }
 
     /// Returns the delay of each copy of `message` that arrives: none, one or two.
-    pub fn draw_delays_ms(&self, from: ProcessIndex, to: ProcessIndex, message: &[u8]) -> Vec<u64> {
+    pub fn draw_delays_ms(
+        &self,
+        from: ProcessIndex,
+        to: ProcessIndex,
+        message: &[u8],
+        is_bulk: bool,
+    ) -> Vec<u64> {
         let (now, random) = (self.get_true_time(), &self.random);
         let fault = self.get_link_fault(from, to);
         let mut conditions = self.conditions.lock();
@@ -69,7 +77,14 @@ impl World {
             .update(&now.0.to_le_bytes())
             .update(&[from, to])
             .update(&message[..message.len().min(256)]);
-        let delay_ms = random.draw_in(conditions.min_delay_ms..=conditions.max_delay_ms);
+        let delay_ms = match &mut conditions.performance {
+            Some(model) => {
+                let elapsed = self.started_at.elapsed();
+                (model.draw_delay(random, elapsed, (from, to), message.len(), is_bulk)).as_millis()
+                    as u64
+            }
+            None => random.draw_in(conditions.min_delay_ms..=conditions.max_delay_ms),
+        };
         match fault {
             None => vec![delay_ms],
             Some((LinkFault::Drop, _)) => vec![],
@@ -98,7 +113,7 @@ impl World {
         to: ProcessIndex,
         message: &[u8],
     ) -> Option<()> {
-        sleep_ms(*self.draw_delays_ms(from, to, message).first()?).await;
+        sleep_ms(*self.draw_delays_ms(from, to, message, false).first()?).await;
         Some(())
     }
 }

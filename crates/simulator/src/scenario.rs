@@ -13,7 +13,7 @@ use crate::{
 };
 
 const FAULT_PHASE_MS: u64 = 4000;
-const DEFAULT_TIMEOUT_MS: u64 = 3000;
+pub const DEFAULT_TIMEOUT_MS: u64 = 3000;
 /// The time after the last fault from which every job must be admitted and finish.
 const RECOVERY_TIME_MS: u64 = 4000;
 /// More than a full pool serves, so that they need triples made after the last fault.
@@ -65,18 +65,22 @@ pub fn run_seed(seed: u64) -> Summary {
     })
 }
 
+/// Returns the agents, which receive their callbacks from now on.
+pub fn start_agents(world: &Arc<World>) -> Vec<Agent> {
+    let agents: Vec<_> = (0..AGENT_COUNT)
+        .map(|index| Agent::new(world, index))
+        .collect();
+    for agent in &agents {
+        (world.scheduler).spawn_task(None, agent.clone().receive_callbacks());
+    }
+    agents
+}
+
 async fn run_phases(world: Arc<World>) -> Summary {
     let random = &world.random;
-    let agents: Vec<_> = (0..AGENT_COUNT)
-        .map(|index| Agent::new(&world, index))
-        .collect();
+    let agents = start_agents(&world);
     let injector = FaultInjector::new(world.clone());
     let is_recovered = || (0..world.count_servers()).all(|process| injector.is_recovered(process));
-    agents.iter().for_each(|agent| {
-        world
-            .scheduler
-            .spawn_task(None, agent.clone().receive_callbacks())
-    });
 
     let is_tolerated = random.draw_bool(0.25);
     tracing::info!(
@@ -157,7 +161,7 @@ async fn submit_final_jobs(world: &World, agents: &[Agent]) {
     join_all(jobs.into_iter().map(submit_later)).await;
 }
 
-async fn check_final_state(world: &World, agents: &[Agent]) -> Summary {
+pub async fn check_final_state(world: &World, agents: &[Agent]) -> Summary {
     world
         .wait_until("every saved job has its callback", || {
             world.jobs.lock().has_all_callbacks()

@@ -7,7 +7,7 @@ use bulwark_protocol::{
     ledger_api::{GroupRequest, GroupResponse, LedgerRequest, LedgerResponse},
     wire,
 };
-use bulwark_simulation_runtime::ProcessIndex;
+use bulwark_simulation_runtime::{ProcessIndex, sleep_ms};
 use bulwark_worker::{
     LedgerCall, Message, Now, Output, Worker, WorkerConfig, WorkerSetup, WorkerStatus,
 };
@@ -42,6 +42,8 @@ struct Memory {
     inputs: BTreeMap<(Instant, u64), Input>,
     input_count: u64,
     status: Option<WorkerStatus>,
+    /// The modelled computation since boot.
+    cpu_time: Duration,
 }
 
 pub struct WorkerHost {
@@ -94,10 +96,19 @@ impl WorkerHost {
         }
     }
 
-    fn pop_due_input(&self) -> Option<Input> {
+    fn get_cpu_time(&self) -> Duration {
+        (self.memory.lock().as_ref()).map_or(Duration::ZERO, |memory| memory.cpu_time)
+    }
+
+    /// Returns the oldest input that is due. If `has_priorities`, preprocessing yields to all others.
+    fn pop_due_input(&self, has_priorities: bool) -> Option<Input> {
         let mut memory = self.memory.lock();
-        let entry = memory.as_mut()?.inputs.first_entry()?;
-        (entry.key().0 <= Instant::now()).then(|| entry.remove())
+        let inputs = &mut memory.as_mut()?.inputs;
+        let (&key, _) =
+            (inputs.range(..=(Instant::now(), u64::MAX))).min_by_key(|(_, input)| {
+                has_priorities && matches!(input, Input::Message(_, message) if message.is_bulk())
+            })?;
+        inputs.remove(&key)
     }
 
     /// Waits until an input is due, or until `deadline`.
@@ -137,11 +148,11 @@ impl World {
         let job_block_count = self.policy.count_blocks(1);
         let setup = WorkerSetup {
             id: host.id,
-            config: WorkerConfig {
+            config: self.worker_config.clone().unwrap_or_else(|| WorkerConfig {
                 batch_block_count: (job_block_count * self.random.draw_in(5..=7) + 1) as u32,
                 pool_block_count: job_block_count * 32,
                 ..WorkerConfig::default()
-            },
+            }),
             topology: self.topology.clone(),
             policies: self.policies.clone(),
             secret: self.cluster.lock().secrets[&NodeId::Worker(host.id)].clone(),
@@ -159,6 +170,8 @@ impl World {
     async fn run_worker(self: Arc<Self>, process: ProcessIndex, mut worker: Worker) {
         let host = self.get_worker(process);
         let (mut instant, mut step_count) = (Duration::ZERO, 0);
+        let is_timed = self.conditions.lock().performance.is_some();
+        let mut busy_time = Duration::ZERO;
         while !worker.can_exit() {
             let now = self.read_clocks(process);
             step_count = if std::mem::replace(&mut instant, now.monotonic) == now.monotonic {
@@ -171,12 +184,18 @@ impl World {
                 "liveness: {:?} is in a busy loop",
                 host.id
             );
-            for _ in 0..self.random.draw_in(1..=8) {
-                match host.pop_due_input() {
+            let input_count = if is_timed {
+                1
+            } else {
+                self.random.draw_in(1..=8)
+            };
+            for _ in 0..input_count {
+                match host.pop_due_input(is_timed) {
                     Some(Input::Message(sender, message)) => {
                         self.check_leases(|checker| {
                             checker.observe_delivery(sender, host.id, &message)
                         });
+                        self.charge_cpu_time(process, &message);
                         worker.handle_message(now, sender, message);
                     }
                     Some(Input::Response(call, response)) => {
@@ -197,10 +216,26 @@ impl World {
             if let Some(memory) = &mut *host.memory.lock() {
                 memory.status = Some(worker.get_status());
             }
+            // Virtual time has whole milliseconds, so the remainder waits for the next step.
+            let busy_ms = (host.get_cpu_time() - busy_time).as_millis() as u64;
+            if busy_ms > 0 {
+                sleep_ms(busy_ms).await;
+                busy_time += Duration::from_millis(busy_ms);
+                worker.record_busy_time(self.read_clocks(process), busy_time);
+            }
             host.wait_for_input(self.started_at + worker.get_next_timeout())
                 .await;
         }
         host.discard_memory();
+    }
+
+    fn charge_cpu_time(&self, process: ProcessIndex, message: &Message) {
+        if let Some(model) = &self.conditions.lock().performance
+            && let Some(memory) = &mut *self.get_worker(process).memory.lock()
+        {
+            let byte_count = wire::encode(message).len();
+            memory.cpu_time += model.compute_cpu_time(process, byte_count, message.is_bulk());
+        }
     }
 
     /// Delivers late copies of completions at the worst time, just after their jobs were leased again.
@@ -229,11 +264,12 @@ impl World {
                 tracing::trace!(to = %NodeId::Worker(recipient), "{:.400}", format!("{message:?}"));
                 self.check_leases(|checker| checker.observe_message(host.id, recipient, &message));
                 let (to, bytes) = (get_worker_index(recipient), wire::encode(&message));
+                self.charge_cpu_time(process, &message);
                 if let Some(message) = self.corrupt_message(&bytes) {
                     self.get_worker(to)
                         .push_input(self.random.draw_in(0..=3), Input::Message(host.id, message));
                 }
-                for delay_ms in self.draw_delays_ms(process, to, &bytes) {
+                for delay_ms in self.draw_delays_ms(process, to, &bytes, message.is_bulk()) {
                     let message = wire::decode(&bytes).expect("a message decodes");
                     self.get_worker(to)
                         .push_input(delay_ms, Input::Message(host.id, message));

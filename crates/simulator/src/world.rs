@@ -11,6 +11,7 @@ use bulwark_protocol::{
     topology::Topology,
 };
 use bulwark_simulation_runtime::{ProcessIndex, Random, Scheduler, SimulatedDisk, sleep_ms};
+use bulwark_worker::WorkerConfig;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
@@ -33,6 +34,8 @@ pub struct World {
     pub topology: Arc<Topology>,
     pub policy: Policy,
     pub policies: Arc<PolicySet>,
+    /// Replaces the small pool and the random batch size.
+    pub worker_config: Option<WorkerConfig>,
     pub cluster: Mutex<TestCluster>,
     pub conditions: Mutex<Conditions>,
     pub clock_offsets_ms: Mutex<BTreeMap<ProcessIndex, i64>>,
@@ -73,6 +76,7 @@ impl World {
             topology: cluster.topology.clone().into(),
             policy,
             policies: policies.into(),
+            worker_config: None,
             cluster: cluster.into(),
             conditions: Conditions::draw(&random).into(),
             clock_offsets_ms: Mutex::default(),

@@ -1,0 +1,58 @@
+//! P8 with slow links and slow members. `bulwark-simulator --slow` runs more seeds and combinations.
+
+use bulwark_simulator::{Impairment, SlowConditions, Target, run_slow_seed};
+
+fn run_conditions(round_trip_ms: u64, loss: f64, fault: Option<(Target, Impairment)>) {
+    let conditions = SlowConditions {
+        round_trip_ms,
+        loss,
+        fault,
+    };
+    let summary = run_slow_seed(0, conditions);
+    assert_eq!((summary.expired_count, summary.refused_count), (0, 0));
+    assert!(summary.succeeded_count > 400, "{summary:?}");
+}
+
+#[test]
+fn lossy_network_changes_no_committee() {
+    run_conditions(20, 0.01, None);
+}
+
+#[test]
+fn distant_network_changes_no_committee() {
+    run_conditions(70, 0.0, None);
+}
+
+#[test]
+fn network_that_slows_down_everywhere_evicts_nobody() {
+    run_conditions(20, 0.0, Some((Target::Everyone, Impairment::Delay(25))));
+}
+
+#[test]
+fn capped_coordinators_are_replaced_and_return() {
+    run_conditions(20, 0.0, Some((Target::Coordinators, Impairment::Cap(60.0))));
+}
+
+#[test]
+fn delayed_coordinators_are_replaced_and_return() {
+    run_conditions(
+        20,
+        0.0,
+        Some((Target::Coordinators, Impairment::Delay(100))),
+    );
+}
+
+#[test]
+fn lossy_members_are_replaced_and_return() {
+    run_conditions(20, 0.0, Some((Target::Followers, Impairment::Loss(0.05))));
+}
+
+#[test]
+fn members_with_a_tenth_of_a_core_are_replaced_and_return() {
+    run_conditions(20, 0.0, Some((Target::Followers, Impairment::Cpu(0.1))));
+}
+
+#[test]
+fn capped_guest_is_replaced() {
+    run_conditions(20, 0.0, Some((Target::Guest, Impairment::Cap(60.0))));
+}
