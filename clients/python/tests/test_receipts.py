@@ -75,6 +75,9 @@ def test_receipt_verifies_only_with_its_own_request(bank: Bank, auditor: Auditor
     document, request = fetch_signed_document(bank)
     assert auditor.list_unsigned_members(document, request) == {"decided_at", "fee_cents"}
     assert auditor.list_unsigned_members(document) == {"decided_at", "fee_cents", "request_key"}
+    # The verifiers of release 0.1 refuse any other version.
+    receipt = verify_job(Job.from_document(document), auditor.jwks)
+    assert (receipt["version"], receipt["revision"]) == (1, 2)
     application = request["application"]
     changes = [
         ("borrower_id", "b-123"),
@@ -111,6 +114,7 @@ def test_incomplete_check_is_never_approved(bank: Bank, tmp_path: Path) -> None:
     document, _ = fetch_signed_document(bank)
     payload = jwt.decode(document["receipt"], options={"verify_signature": False})
     key, key_id = Ed25519PrivateKey.generate(), f"group-{payload['group']}"
+    signing_key = jwt.PyJWK(OKPAlgorithm.to_jwk(key, as_dict=True))
     public_key = OKPAlgorithm.to_jwk(key.public_key(), as_dict=True)
     public_key |= {"kid": key_id, "alg": "EdDSA", "use": "sig"}
     auditor = Auditor(tmp_path, {"keys": [public_key]})
@@ -121,7 +125,7 @@ def test_incomplete_check_is_never_approved(bank: Bank, tmp_path: Path) -> None:
         missing = {"missing_contributors": missing_banks}
         signed = payload | missing | {"masked_verdict": f"{(mask + value) % MODULUS:016x}"}
         verdict = document["verdict"] | {"approved": approved, "complete": not missing_banks}
-        receipt = jwt.encode(signed, key, "EdDSA", headers={"kid": key_id})
+        receipt = jwt.encode(signed, signing_key, "EdDSA", headers={"kid": key_id})
         return document | missing | {"verdict": verdict, "receipt": receipt}
 
     assert auditor.list_unsigned_members(sign_document(15, ["bank-03"], approved=False))
