@@ -21,9 +21,10 @@ impl CommitDelay {
         self.minimum = Some(minimum + (latency - minimum) / MINIMUM_DRIFT_DIVISOR);
     }
 
-    /// Returns the time that entries wait for a CPU or a disk. Distance does not count.
-    pub fn get_queueing_delay(&self) -> Duration {
-        self.mean.saturating_sub(self.minimum.unwrap_or_default())
+    /// Returns the time that entries wait for a CPU or a disk. Distance does not count, even if
+    /// `round_trip` has grown since the minimum was seen.
+    pub fn get_queueing_delay(&self, round_trip: Duration) -> Duration {
+        (self.mean).saturating_sub(self.minimum.unwrap_or_default().max(round_trip))
     }
 }
 
@@ -36,7 +37,7 @@ mod tests {
         for &latency_ms in latencies_ms {
             (0..100).for_each(|_| delay.record_latency(Duration::from_millis(latency_ms)));
         }
-        delay.get_queueing_delay().as_millis()
+        delay.get_queueing_delay(Duration::ZERO).as_millis()
     }
 
     #[test]

@@ -23,7 +23,8 @@ pub struct Config {
     pub snapshot_threshold_bytes: u64,
     /// The size of the log in memory at which a replica appends no more until it has compacted.
     pub max_log_bytes: u64,
-    /// How long a follower waits for a silent leader before it campaigns.
+    /// The scale of all timeouts. A follower campaigns after two fifths of it plus two round trips
+    /// of silence, and after all of it while requests arrive irregularly.
     pub election_timeout: Duration,
     /// The shortest time between two entries, unless the second is full. A command that arrives
     /// at an idle leader is not delayed. See `journal/consensus-batching.md`.
@@ -75,12 +76,22 @@ impl Config {
     }
 
     pub(crate) fn get_heartbeat_interval(&self) -> Duration {
+        self.election_timeout / 10
+    }
+
+    /// Returns how long a follower waits for a leader whose requests have arrived regularly.
+    pub(crate) fn compute_base_timeout(&self, round_trip: Duration) -> Duration {
+        self.election_timeout * 2 / 5 + round_trip * 2
+    }
+
+    /// Returns the longest wait of a deferrable command for another command's entry.
+    pub(crate) fn get_command_deferral(&self) -> Duration {
         self.election_timeout / 6
     }
 
     /// Returns the interval at which a task checks again for a condition that has no notification.
     pub(crate) fn get_retry_interval(&self) -> Duration {
-        self.get_heartbeat_interval() / 4
+        self.election_timeout / 24
     }
 
     /// Returns how long a leader continues without a majority, or without its own disk.

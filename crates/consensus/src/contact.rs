@@ -14,6 +14,10 @@ const LATE_REQUEST_LIFETIME: Duration = Duration::from_secs(10);
 /// This many late requests add one `election_timeout` to a follower's timeout.
 const LATE_REQUESTS_PER_STEP: usize = 3;
 const MAX_STEP_COUNT: usize = 3;
+/// A follower's timeout is at least this multiple of a recent request's lateness.
+const LATENESS_FACTOR: u32 = 4;
+/// A follower observes requests for this long before it relies on their regularity.
+const OBSERVATION_DURATION: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub(crate) struct Contacts {
@@ -23,10 +27,14 @@ pub(crate) struct Contacts {
     running_at: Option<Instant>,
     /// Since when this leader has been running without a lease.
     lease_lost_at: Option<Instant>,
+    /// The arrival time of this boot's first replication request.
+    first_request_at: Option<Instant>,
     /// The sender and the arrival time of the last replication request.
     last_request: Option<(Vote, Instant)>,
     /// The arrival times of the newest requests that followed half an `election_timeout` of silence.
     late_requests: VecDeque<Instant>,
+    /// The recent latenesses that no later one exceeds, with their times, oldest first.
+    peak_latenesses: VecDeque<(Instant, Duration)>,
 }
 
 impl Contacts {
@@ -54,10 +62,11 @@ impl Contacts {
     }
 
     /// Returns whether this leader must let its followers' leases expire: if no majority has answered
-    /// anything for half an `election_timeout`, and in every second stall timeout without a lease.
-    pub fn must_be_silent(&self, config: &Config) -> bool {
+    /// anything for half an `election_timeout` plus `round_trip`, and in every second stall timeout
+    /// without a lease.
+    pub fn must_be_silent(&self, config: &Config, round_trip: Duration) -> bool {
         let silent_count = (self.unanswered_since.values())
-            .filter(|since| since.elapsed() > config.election_timeout / 2)
+            .filter(|since| since.elapsed() > config.election_timeout / 2 + round_trip)
             .count();
         let has_majority =
             usize::from(config.replica_count) - silent_count >= config.get_majority();
@@ -70,18 +79,53 @@ impl Contacts {
     /// Records a replication request of the leader with `vote`.
     pub fn record_request(&mut self, config: &Config, vote: Vote) {
         let now = Instant::now();
-        if let Some((previous_vote, previous_time)) = self.last_request.replace((vote, now))
-            && previous_vote == vote
-            && now - previous_time > config.election_timeout / 2
-        {
+        self.first_request_at.get_or_insert(now);
+        let previous = self.last_request.replace((vote, now));
+        let Some((_, previous_time)) = previous.filter(|(previous, _)| *previous == vote) else {
+            return;
+        };
+        let gap = now - previous_time;
+        self.record_lateness(gap.saturating_sub(config.get_heartbeat_interval()));
+        if gap > config.election_timeout / 2 {
             self.late_requests.push_front(now);
             (self.late_requests).truncate(LATE_REQUESTS_PER_STEP * MAX_STEP_COUNT);
         }
     }
 
+    /// Records that a request of the leader, or a timer of this replica, came `lateness` after its time.
+    pub fn record_lateness(&mut self, lateness: Duration) {
+        (self.peak_latenesses)
+            .retain(|(time, peak)| *peak > lateness && time.elapsed() < LATE_REQUEST_LIFETIME);
+        self.peak_latenesses.push_back((Instant::now(), lateness));
+    }
+
+    /// Returns how long a follower waits for a silent leader.
+    pub fn compute_timeout(&self, config: &Config, base_timeout: Duration) -> Duration {
+        match self.compute_timeout_factor() {
+            1 => self.extend_timeout(config, base_timeout),
+            factor => base_timeout.max(config.election_timeout * factor),
+        }
+    }
+
+    /// Returns how long a follower refuses pre-votes after a request. It is below the timeout,
+    /// since the candidate may have had its last request earlier.
+    pub fn compute_lease(&self, config: &Config, base_timeout: Duration) -> Duration {
+        self.extend_timeout(config, base_timeout) - config.get_heartbeat_interval()
+    }
+
+    fn extend_timeout(&self, config: &Config, base_timeout: Duration) -> Duration {
+        if (self.first_request_at).is_none_or(|time| time.elapsed() < OBSERVATION_DURATION) {
+            return base_timeout.max(config.election_timeout);
+        }
+        let lateness = (self.peak_latenesses.iter())
+            .find(|(time, _)| time.elapsed() < LATE_REQUEST_LIFETIME)
+            .map_or(Duration::ZERO, |(_, lateness)| *lateness);
+        base_timeout.max(config.election_timeout.min(lateness * LATENESS_FACTOR))
+    }
+
     /// Returns the multiple of `election_timeout` that a follower waits for a silent leader. It is
     /// above 1 only while leaders are often late and then turn out to be alive.
-    pub fn compute_timeout_factor(&self) -> u32 {
+    fn compute_timeout_factor(&self) -> u32 {
         let late_count = (self.late_requests.iter())
             .filter(|time| time.elapsed() < LATE_REQUEST_LIFETIME)
             .count();

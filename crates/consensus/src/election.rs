@@ -4,31 +4,34 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use openraft::alias::InstantOf;
 use openraft::errors::Fatal;
 use openraft::{Instant as _, SnapshotPolicy};
-use tokio::time::{Instant, sleep, sleep_until, timeout_at};
+use tokio::time::{Instant, sleep, sleep_until};
 
+use crate::peer::collect_pre_votes;
 use crate::shared::Shared;
-use crate::types::{Ballot, Raft, Types, Vote};
+use crate::types::{Ballot, LogId, Raft, Types, Vote};
 use crate::{Config, ReplicaIndex, StartError};
 
 /// Each election without a winner doubles the timeout, at most this often, in case of slow disks.
 const MAX_BACKOFF_EXPONENT: u32 = 3;
-/// The retry intervals that a late timer adds: a little more than one heartbeat interval.
+/// The retry intervals that a late timer adds: about two heartbeat intervals.
 const GRACE_SLEEP_COUNT: u32 = 5;
 
 pub(crate) fn build_raft_config(config: &Config) -> Result<openraft::Config, StartError> {
-    let timeout_ms = config.election_timeout.as_millis() as u64;
+    let timeout_ms = config.get_stall_timeout().as_millis() as u64;
     let heartbeat_ms = config.get_heartbeat_interval().as_millis() as u64;
     let raft_config = openraft::Config {
         heartbeat_interval: heartbeat_ms,
         heartbeat_min_interval: Some(heartbeat_ms * 9 / 10),
-        // With `enable_elect` off, the maximum only sets how long a follower refuses to vote
-        // after it has heard from the leader.
+        // With `enable_elect` off, the maximum only sets how long a leader accepts writes, and
+        // lets reads wait, without an answer from a majority.
         election_timeout_min: timeout_ms - 1,
         election_timeout_max: timeout_ms,
         enable_elect: false,
-        enable_pre_vote: Some(true),
         enable_leader_restore: Some(false),
         // It would keep a leader silent for two timeouts after any delay of one, which forces an
         // election. `Client::wait_for_majority` does its job.
@@ -47,28 +50,68 @@ pub(crate) fn build_raft_config(config: &Config) -> Result<openraft::Config, Sta
         .map_err(|error| StartError::InvalidConfig(error.to_string()))
 }
 
+/// What Raft knows that decides about a campaign.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) struct ElectionState {
+    pub vote: Vote,
+    /// When `vote` last changed, or its leader's last request arrived.
+    pub modified_at: Option<InstantOf<Types>>,
+    pub last_log_id: Option<LogId>,
+}
+
+pub(crate) async fn read_election_state(raft: &Raft) -> Result<ElectionState, Fatal<Types>> {
+    raft.with_raft_state(|state| ElectionState {
+        vote: *state.vote_ref(),
+        modified_at: state.vote_last_modified(),
+        last_log_id: state.log_ids.last().copied(),
+    })
+    .await
+}
+
+/// Returns `state` if a majority grants a pre-vote.
+async fn run_pre_vote(shared: &Shared, state: ElectionState) -> Option<ElectionState> {
+    (collect_pre_votes(shared, state.vote, state.last_log_id).await).then_some(state)
+}
+
+/// Returns how long a replica that does not lead waits for a leader.
+fn compute_follower_timeout(shared: &Shared, vote: Vote, backoff_factor: u32) -> Duration {
+    let (config, base_timeout) = (&shared.config, shared.get_base_timeout());
+    let mut timeout = (shared.contacts.lock()).compute_timeout(config, base_timeout);
+    if !vote.committed {
+        // An election in progress waits for disks.
+        timeout = timeout.max(config.election_timeout * backoff_factor);
+    }
+    if shared.latencies.lock().is_slow() {
+        // The others go first, even with the longest timeout that one late request gives them.
+        timeout += config.election_timeout;
+    }
+    timeout
+}
+
 pub(crate) async fn run_elections(shared: Arc<Shared>, raft: Raft) -> Result<(), Fatal<Types>> {
     let config = &shared.config;
     let (mut backoff, mut first_modified_at) = (Backoff::default(), None);
     let (mut wake_time, mut grace_granted_for) = (Instant::now(), None);
+    let mut pre_votes = FuturesUnordered::new();
     loop {
-        let (vote, modified_at) = raft
-            .with_raft_state(|state| (*state.vote_ref(), state.vote_last_modified()))
-            .await?;
+        let lateness = wake_time.elapsed();
+        shared.contacts.lock().record_lateness(lateness);
+        let state = read_election_state(&raft).await?;
+        let (vote, modified_at) = (state.vote, state.modified_at);
         let mut silence = modified_at.map_or(Duration::MAX, |instant| instant.elapsed());
         if *first_modified_at.get_or_insert(modified_at) == modified_at && !vote.committed {
             // Opening the storage takes longer with more history, and overlaps this wait.
             silence = shared.booted_at.elapsed();
         }
         let factor = backoff.compute_factor(vote.leader_id, vote.committed);
-        let mut limit =
-            config.election_timeout * factor.max(shared.contacts.lock().compute_timeout_factor());
+        let mut limit = compute_follower_timeout(&shared, vote, factor);
         let is_leader = vote.committed && vote.leader_id.node_id == config.replica_index;
         if is_leader {
             // Clients learn of a successor from the other replicas, so this need not be early.
             limit = config.get_stall_timeout();
             silence = shared.measure_lease_age().unwrap_or(silence);
-            (shared.contacts.lock()).record_tick(config, silence < config.election_timeout);
+            let has_lease = silence < shared.get_request_timeout();
+            shared.contacts.lock().record_tick(config, has_lease);
         }
         // After a stall, heartbeats may be unread, or the leader may share the host. Each silence gets
         // one grace period, of several sleeps so that a further stall cannot use it up.
@@ -81,27 +124,40 @@ pub(crate) async fn run_elections(shared: Arc<Shared>, raft: Raft) -> Result<(),
             }
             continue;
         }
-        let is_contact_lost = silence > limit && config.replica_count > 1;
+        let is_contact_lost =
+            silence > limit.max(config.election_timeout) && config.replica_count > 1;
         shared.update_leadership(|leadership| leadership.is_contact_lost = is_contact_lost);
 
         if silence > limit && !is_leader && can_campaign(&shared) {
-            raft.trigger().elect(true).await?;
+            pre_votes.push(run_pre_vote(&shared, state));
         }
         // The random part makes one candidate start first, and spaces repeated pre-votes.
-        let jitter = config
-            .get_heartbeat_interval()
-            .mul_f64(shared.draw_random());
+        let jitter = (config.get_heartbeat_interval()).mul_f64(shared.draw_random());
         let delay = match limit.checked_sub(silence) {
             _ if is_leader => config.get_heartbeat_interval(),
             Some(remaining) => remaining.min(config.election_timeout),
             None => config.get_retry_interval(),
         };
         wake_time = Instant::now() + delay + jitter;
-        if (timeout_at(wake_time, shared.lost_duel.notified()).await).is_ok() {
-            // The late candidate may still win. If so, the pre-vote fails.
-            sleep(config.election_timeout / 5).await;
-            *shared.rivals.lock() = Rivals::default();
-            raft.trigger().elect(true).await?;
+        loop {
+            tokio::select! {
+                biased;
+                () = shared.lost_duel.notified() => {
+                    // The late candidate may still win. If so, the pre-vote fails.
+                    sleep(shared.get_base_timeout() / 2).await;
+                    *shared.rivals.lock() = Rivals::default();
+                    let state = read_election_state(&raft).await?;
+                    pre_votes.push(run_pre_vote(&shared, state));
+                    wake_time = wake_time.max(Instant::now());
+                }
+                () = sleep_until(wake_time) => break,
+                Some(granted) = pre_votes.next() => {
+                    // A leader or another candidate may have appeared meanwhile.
+                    if granted.is_some() && granted == Some(read_election_state(&raft).await?) {
+                        raft.trigger().elect(false).await?;
+                    }
+                }
+            }
         }
     }
 }
@@ -109,9 +165,10 @@ pub(crate) async fn run_elections(shared: Arc<Shared>, raft: Raft) -> Result<(),
 /// A candidate with a stalled disk could not store its vote, and would only delay the others.
 fn can_campaign(shared: &Shared) -> bool {
     let is_recovered = shared.leadership.lock().is_recovered;
+    let base_timeout = shared.get_base_timeout();
     is_recovered
         && !shared.is_disk_stalled(shared.config.get_stall_timeout())
-        && !shared.rivals.lock().has_rival(&shared.config)
+        && !shared.rivals.lock().has_rival(base_timeout)
 }
 
 /// The candidates that this replica has granted a pre-vote. It lets them finish, because a second
@@ -127,10 +184,10 @@ pub(crate) struct Rivals {
 
 impl Rivals {
     /// A rival that can send but not receive asks forever, so it starts a new wait only rarely.
-    pub fn record_grant(&mut self, config: &Config, is_outranking: bool) {
+    pub fn record_grant(&mut self, base_timeout: Duration, is_outranking: bool) {
         if self
             .first_granted_at
-            .is_none_or(|instant| instant.elapsed() > config.election_timeout)
+            .is_none_or(|instant| instant.elapsed() > base_timeout * 2)
         {
             (self.first_granted_at, self.is_outranked) = (Some(Instant::now()), false);
         }
@@ -142,26 +199,26 @@ impl Rivals {
     }
 
     /// Whether this replica has just voted for another than `candidate`, which may be winning now.
-    pub fn has_voted_against(&self, config: &Config, candidate: ReplicaIndex) -> bool {
+    pub fn has_voted_against(&self, base_timeout: Duration, candidate: ReplicaIndex) -> bool {
         self.last_vote.is_some_and(|(index, instant)| {
-            index != candidate && instant.elapsed() < config.get_heartbeat_interval()
+            index != candidate && instant.elapsed() < base_timeout / 3
         })
     }
 
     /// Whether this replica must not start a pre-vote.
-    fn has_rival(&self, config: &Config) -> bool {
+    fn has_rival(&self, base_timeout: Duration) -> bool {
         self.first_granted_at
-            .is_some_and(|instant| instant.elapsed() < config.election_timeout / 2)
+            .is_some_and(|instant| instant.elapsed() < base_timeout)
     }
 
     /// Whether this replica must abandon the pre-vote that it has started.
-    pub fn has_outranking_rival(&self, config: &Config) -> bool {
-        self.is_outranked && self.has_rival(config)
+    pub fn has_outranking_rival(&self, base_timeout: Duration) -> bool {
+        self.is_outranked && self.has_rival(base_timeout)
     }
 }
 
 /// Whether this replica won an election, and was then deposed by a late candidate of the same
-/// term. Its followers refuse everyone else for an election timeout, so it campaigns again early.
+/// term. Its followers refuse everyone else's pre-votes for a timeout, so it campaigns again early.
 pub(crate) fn is_lost_duel(config: &Config, previous: Vote, current: Vote) -> bool {
     previous.committed
         && previous.leader_id.node_id == config.replica_index

@@ -16,6 +16,15 @@ use crate::{FileDisk, ReplicaIndex};
 #[error("peer call failed: {0}")]
 pub struct NetworkError(pub String);
 
+/// The TCP segments with data that this replica has sent to one peer, since any fixed time.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct SegmentCounts {
+    /// All of them.
+    pub sent_count: u64,
+    /// Those that had to be sent again.
+    pub lost_count: u64,
+}
+
 /// Authenticated request-response calls to the other replicas of the shard.
 pub trait Network: Send + Sync + 'static {
     /// Passes `request` (at most 4 MiB) to `handle_peer_request` of replica `replica_index`, and
@@ -28,6 +37,11 @@ pub trait Network: Send + Sync + 'static {
         request: Bytes,
         timeout: Duration,
     ) -> BoxFuture<'static, Result<Bytes, NetworkError>>;
+
+    /// Returns the counts for the requests and responses sent to replica `replica_index`.
+    fn count_segments(&self, _replica_index: ReplicaIndex) -> SegmentCounts {
+        SegmentCounts::default()
+    }
 }
 
 /// The wall clock. Monotonic time is `tokio::time`, which a simulator pauses.

@@ -1,4 +1,4 @@
-//! Moves leadership to a follower: at shutdown, and when the leader's disk stalls.
+//! Moves leadership to a follower: at shutdown, and when the leader is slow or its disk stalls.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
@@ -13,13 +13,19 @@ use crate::shared::Shared;
 use crate::types::Raft;
 use crate::{ReplicaIndex, Role};
 
-/// Returns the recovered follower with the longest log.
-fn select_successor(shared: &Shared, raft: &Raft) -> Option<ReplicaIndex> {
+/// Returns the recovered follower with the longest log. Those that have `min_index` and are not slow
+/// go first.
+fn select_successor(shared: &Shared, raft: &Raft, min_index: u64) -> Option<ReplicaIndex> {
     let progress = raft.data_metrics().borrow_watched().replication.clone()?;
-    let epochs = shared.epochs.lock();
+    let (epochs, latencies) = (shared.epochs.lock(), shared.latencies.lock());
     (shared.config.list_peers())
         .filter(|index| epochs.is_recovered(*index))
-        .max_by_key(|index| progress.get(index).copied().flatten())
+        .max_by_key(|index| {
+            let matched = progress.get(index).copied().flatten();
+            let is_preferred =
+                matched.index() >= Some(min_index) && latencies.is_peer_healthy(*index);
+            (is_preferred, matched)
+        })
 }
 
 /// If this replica leads, answers the commands that it has accepted, hands leadership to a follower
@@ -30,17 +36,18 @@ pub(crate) async fn hand_over_leadership<R: Send + 'static>(
     proposer: &Proposer<R>,
 ) -> Option<()> {
     let (ballot, raft) = (shared.get_serving_ballot().ok()?, shared.raft.get()?);
-    let first_choice = select_successor(shared, raft)?;
+    let min_index = shared.applied_index.load(Ordering::SeqCst);
+    let first_choice = select_successor(shared, raft, min_index)?;
     let deadline = Instant::now() + shared.config.election_timeout;
     while !proposer.close_queue(ballot) && Instant::now() < deadline {
         sleep(Duration::from_millis(1)).await;
     }
-    let successor = select_successor(shared, raft).unwrap_or(first_choice);
+    let successor = select_successor(shared, raft, min_index).unwrap_or(first_choice);
     raft.trigger().transfer_leader(successor).await.ok()?;
     let mut status = shared.status.subscribe();
     let has_successor =
         status.wait_for(|status| status.role != Role::Leader && status.leader.is_some());
-    (timeout(shared.config.election_timeout, has_successor).await)
+    (timeout(shared.get_request_timeout(), has_successor).await)
         .ok()
         .map(drop)
 }

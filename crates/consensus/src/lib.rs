@@ -10,6 +10,7 @@ mod election;
 mod environment;
 mod error;
 mod handover;
+mod latency;
 mod leadership;
 mod ledger_clock;
 mod peer;
@@ -19,6 +20,7 @@ mod recovery;
 mod replica;
 mod runtime;
 mod shared;
+mod slow_leader;
 mod state_machine;
 mod status;
 mod storage;
@@ -26,7 +28,8 @@ mod types;
 
 pub use config::Config;
 pub use environment::{
-    Clock, Disk, Environment, Executor, Network, NetworkError, SystemClock, TokioExecutor,
+    Clock, Disk, Environment, Executor, Network, NetworkError, SegmentCounts, SystemClock,
+    TokioExecutor,
 };
 pub use error::{NotLeader, ProposeError, StartError};
 pub use proposer::Urgency;

@@ -21,7 +21,9 @@ use crate::{MAX_COMMAND_BYTES, ProposeError};
 const MAX_BATCH_BYTES: usize = 1 << 20;
 const MAX_QUEUED_BYTES: usize = 64 << 20;
 const MAX_QUEUED_COMMANDS: usize = 1 << 17;
-const MAX_APPENDED_BATCHES: usize = 32;
+/// With `min_entry_interval` between them, this many entries span a round trip of 500 ms.
+const MAX_APPENDED_BATCHES: usize = 256;
+const MAX_APPENDED_BYTES: usize = 32 << 20;
 
 /// How soon a command needs an entry.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -43,18 +45,28 @@ struct Queue<R> {
     deferred_until: Option<Instant>,
     /// The ballot whose leadership is being handed over.
     closed_ballot: Option<Ballot>,
-    /// The batches passed to Raft and not yet applied, each with its seed.
-    appended: VecDeque<([u8; 32], Vec<Responder<R>>)>,
+    /// The batches passed to Raft and not yet applied, oldest first.
+    appended: VecDeque<AppendedBatch<R>>,
+}
+
+struct AppendedBatch<R> {
+    seed: [u8; 32],
+    byte_count: usize,
+    responders: Vec<Responder<R>>,
 }
 
 impl<R> Queue<R> {
+    fn is_window_full(&self) -> bool {
+        let byte_count: usize = self.appended.iter().map(|batch| batch.byte_count).sum();
+        self.appended.len() >= MAX_APPENDED_BATCHES || byte_count >= MAX_APPENDED_BYTES
+    }
+
     /// Returns when the queue needs an entry, or `None` if it is empty or the window is full.
     fn get_due_time(&self) -> Option<Instant> {
         let has_work = self.is_tick_requested || !self.commands.is_empty();
         let is_urgent = self.is_tick_requested || self.byte_count >= MAX_BATCH_BYTES;
         let deferred_until = self.deferred_until.filter(|_| !is_urgent);
-        (has_work && self.appended.len() < MAX_APPENDED_BATCHES)
-            .then(|| deferred_until.unwrap_or_else(Instant::now))
+        (has_work && !self.is_window_full()).then(|| deferred_until.unwrap_or_else(Instant::now))
     }
 
     fn take_batch(&mut self, seed: [u8; 32]) -> Vec<Bytes> {
@@ -69,7 +81,11 @@ impl<R> Queue<R> {
         self.byte_count -= batch_bytes;
         self.is_tick_requested = false;
         self.deferred_until = None;
-        self.appended.push_back((seed, responders));
+        self.appended.push_back(AppendedBatch {
+            seed,
+            byte_count: batch_bytes,
+            responders,
+        });
         commands
     }
 }
@@ -128,7 +144,7 @@ impl<R: Send + 'static> Proposer<R> {
             Urgency::Immediate => should_wake |= queue.deferred_until.take().is_some(),
             Urgency::Deferrable if is_first => {
                 queue.deferred_until =
-                    Some(Instant::now() + self.shared.config.get_heartbeat_interval());
+                    Some(Instant::now() + self.shared.config.get_command_deferral());
             }
             Urgency::Deferrable => {}
         }
@@ -152,7 +168,11 @@ impl<R: Send + 'static> Proposer<R> {
     pub fn close_queue(&self, ballot: Ballot) -> bool {
         let mut queue = self.queue.lock();
         queue.closed_ballot = Some(ballot);
-        queue.commands.is_empty() && queue.appended.iter().all(|(_, waiting)| waiting.is_empty())
+        queue.commands.is_empty()
+            && queue
+                .appended
+                .iter()
+                .all(|batch| batch.responders.is_empty())
     }
 
     /// Answers the commands of the batch with `seed`, if this replica proposed it.
@@ -162,16 +182,13 @@ impl<R: Send + 'static> Proposer<R> {
         results: impl Iterator<Item = Result<R, ProposeError>>,
     ) {
         let mut queue = self.queue.lock();
-        let was_window_full = queue.appended.len() >= MAX_APPENDED_BATCHES;
-        let position = queue
-            .appended
-            .iter()
-            .position(|(candidate, _)| candidate == seed);
-        let Some((_, responders)) = position.and_then(|index| queue.appended.remove(index)) else {
+        let was_window_full = queue.is_window_full();
+        let position = queue.appended.iter().position(|batch| batch.seed == *seed);
+        let Some(batch) = position.and_then(|index| queue.appended.remove(index)) else {
             return;
         };
         drop(queue);
-        for (responder, result) in responders.into_iter().zip(results) {
+        for (responder, result) in batch.responders.into_iter().zip(results) {
             responder.send(result).ok();
         }
         if was_window_full {
@@ -241,7 +258,8 @@ impl<R: Send + 'static> Proposer<R> {
     /// While entries queue for a CPU or a disk, more of them would only lengthen that queue.
     fn compute_interval(&self) -> Duration {
         let (config, command_count) = (&self.shared.config, self.queue.lock().commands.len());
-        let queueing_delay = self.commit_delay.lock().get_queueing_delay();
+        let round_trip = self.shared.get_round_trip();
+        let queueing_delay = self.commit_delay.lock().get_queueing_delay(round_trip);
         (config.compute_entry_interval(command_count))
             .max(queueing_delay.min(config.get_deferral()))
     }
@@ -267,10 +285,10 @@ impl<R: Send + 'static> Proposer<R> {
         }
     }
 
-    /// Raft refuses a write without a lease. Its commands wait instead, since their clients would
-    /// only send them again to a leader that is already late.
+    /// Commands wait while no majority answers, since their clients would only send them again to
+    /// a leader that is already late.
     fn can_append(&self) -> bool {
-        let lease = self.shared.config.election_timeout;
+        let lease = (self.shared.get_request_timeout()).min(self.shared.config.get_stall_timeout());
         !self.shared.is_log_full()
             && self
                 .shared

@@ -39,14 +39,18 @@ impl Reader {
 }
 
 /// A round starts after all of its callers have arrived, so its read index covers their reads.
+/// Rounds overlap, so no caller waits for an earlier one.
 async fn serve_rounds(shared: Arc<Shared>, mut receiver: mpsc::Receiver<Waiter>) {
     let mut waiters = Vec::new();
     while receiver.recv_many(&mut waiters, MAX_WAITERS).await > 0 {
         let earliest = Instant::now() + shared.config.compute_entry_interval(waiters.len());
-        let result = confirm_leadership(&shared).await;
-        for waiter in waiters.drain(..) {
-            waiter.send(result).ok();
-        }
+        let (reader, waiters) = (shared.clone(), std::mem::take(&mut waiters));
+        shared.tasks.spawn_task(async move {
+            let result = confirm_leadership(&reader).await;
+            for waiter in waiters {
+                waiter.send(result).ok();
+            }
+        });
         sleep_until(earliest).await;
     }
 }

@@ -14,6 +14,7 @@ use tokio::time::Instant;
 use crate::applier::{Applier, Machine};
 use crate::election::build_raft_config;
 use crate::handover::{hand_over_leadership, watch_disk};
+use crate::latency::Latencies;
 use crate::leadership::Leadership;
 use crate::ledger_clock::LedgerClock;
 use crate::peer::{Epochs, Pacing, Server, build_report};
@@ -22,6 +23,7 @@ use crate::reader::Reader;
 use crate::recovery::Recovery;
 use crate::runtime::TaskGroup;
 use crate::shared::Shared;
+use crate::slow_leader::watch_latency;
 use crate::storage::{
     LoadError, Loaded, Log, LogWriter, SnapshotStore, load_storage, set_aside_storage,
 };
@@ -72,6 +74,7 @@ impl<R: Send + 'static> Replica<R> {
         let proposer = Arc::new(Proposer::new(shared.clone()));
         shared.tasks.spawn_task(proposer.clone().run());
         (shared.tasks).spawn_task(watch_disk(shared.clone(), proposer.clone()));
+        (shared.tasks).spawn_task(watch_latency(shared.clone(), proposer.clone()));
         let machine = Machine::new(state_machine, proposer.clone(), shared.clone());
         let machine = Arc::new(tokio::sync::Mutex::new(machine));
         let server = Arc::new(Server {
@@ -145,6 +148,12 @@ impl<R: Send + 'static> Replica<R> {
     /// Returns a receiver of this replica's role, leader and term.
     pub fn watch_status(&self) -> watch::Receiver<Status> {
         self.0.shared.status.subscribe()
+    }
+
+    /// Returns a random ID of this replica's last forced recovery, which may have lost acknowledged
+    /// writes. It is set before the replica votes, also in later boots.
+    pub fn get_forced_recovery_id(&self) -> Option<u64> {
+        *self.0.shared.forced_recovery_id.lock()
     }
 
     /// Returns this replica's progress.
@@ -248,9 +257,11 @@ fn start_storage(
         raft: Default::default(),
         log_floor: Default::default(),
         is_intact: Mutex::new(loaded.is_intact),
+        forced_recovery_id: Default::default(),
         epochs: Mutex::new(Epochs::new(random.random())),
         random: Mutex::new(random),
         contacts: Default::default(),
+        latencies: Mutex::new(Latencies::new(&config)),
         rivals: Default::default(),
         probe_request: Default::default(),
         lost_duel: Default::default(),

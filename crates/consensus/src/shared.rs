@@ -16,13 +16,14 @@ use tokio::time::Instant;
 
 use crate::contact::Contacts;
 use crate::election::Rivals;
+use crate::latency::{Health, Latencies};
 use crate::leadership::Leadership;
 use crate::ledger_clock::LedgerClock;
 use crate::peer::{Epochs, IncomingSnapshot, Pacing};
 use crate::runtime::TaskGroup;
 use crate::storage::{Log, WriteQueue};
 use crate::types::{Ballot, LogId, Raft, Snapshot};
-use crate::{Clock, Config, Network, NotLeader, Status};
+use crate::{Clock, Config, Network, NotLeader, ReplicaIndex, Status};
 
 pub(crate) struct Shared {
     pub config: Config,
@@ -38,8 +39,11 @@ pub(crate) struct Shared {
     pub log_floor: Mutex<Option<LogId>>,
     /// Whether [`crate::INTACT_MARKER`] existed at boot, or has been created since.
     pub is_intact: Mutex<bool>,
+    /// The contents of `FORCED_RECOVERY_FILE`.
+    pub forced_recovery_id: Mutex<Option<u64>>,
     pub epochs: Mutex<Epochs>,
     pub contacts: Mutex<Contacts>,
+    pub latencies: Mutex<Latencies>,
     pub rivals: Mutex<Rivals>,
     /// Makes a recovered replica probe its peers now.
     pub probe_request: Notify,
@@ -104,6 +108,26 @@ impl Shared {
         let metrics = self.raft.get()?.data_metrics();
         let acknowledged_at = metrics.borrow_watched().last_quorum_acked?;
         Some(acknowledged_at.elapsed())
+    }
+
+    /// Records that peer `index` has answered a probe or a ping from `sent_at` with `health`.
+    pub fn record_health(&self, index: ReplicaIndex, sent_at: Instant, health: Health) {
+        let segments = self.network.count_segments(index);
+        (self.latencies.lock()).record_response(index, sent_at, health, segments);
+    }
+
+    pub fn get_round_trip(&self) -> Duration {
+        self.latencies.lock().get_round_trip()
+    }
+
+    /// See [`Config::compute_base_timeout`].
+    pub fn get_base_timeout(&self) -> Duration {
+        self.config.compute_base_timeout(self.get_round_trip())
+    }
+
+    /// Returns the timeout of a request that waits for no disk.
+    pub fn get_request_timeout(&self) -> Duration {
+        self.config.election_timeout + self.get_round_trip() * 2
     }
 
     /// Returns whether a log write has been in progress for longer than `limit`.

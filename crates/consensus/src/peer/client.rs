@@ -15,6 +15,7 @@ use openraft::raft::{
     TransferLeaderResponse, VoteRequest, VoteResponse,
 };
 use openraft::{EmptyNode, LogIdOptionExt, RaftNetworkFactory, RaftNetworkV2};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::{Instant, sleep};
 
 use super::message::{AppendReply, Refusal, Request, VoteReply, decode_message, encode_message};
@@ -22,11 +23,13 @@ use super::pacing::wait_for_next_request;
 use super::snapshot_transfer::send_snapshot;
 use super::validation::Reply;
 use crate::shared::Shared;
-use crate::types::{Snapshot, Types, Vote};
+use crate::types::{Snapshot, Types, Vote, measure_entry};
 use crate::{NetworkError, ReplicaIndex};
 
-/// The number of replication requests in flight to one follower.
-const PIPELINE_DEPTH: usize = 16;
+/// The number of replication requests in flight to one follower: one for each entry of a round trip.
+const PIPELINE_DEPTH: usize = 256;
+/// The size of the entries in flight to one follower.
+const PIPELINE_BYTES: u32 = 16 << 20;
 
 type RpcResult<T> = Result<T, RPCError<Types>>;
 
@@ -61,11 +64,10 @@ impl RaftNetworkFactory<Types> for ClientFactory {
     type Network = Client;
 
     async fn new_client(&mut self, target: ReplicaIndex, _: &EmptyNode) -> Client {
-        let timeout = self.0.config.get_disk_timeout();
         Client {
             shared: self.0.clone(),
             target,
-            timeout,
+            is_for_heartbeats: false,
         }
     }
 
@@ -73,7 +75,7 @@ impl RaftNetworkFactory<Types> for ClientFactory {
         Client {
             shared: self.0.clone(),
             target,
-            timeout: self.0.config.election_timeout,
+            is_for_heartbeats: true,
         }
     }
 }
@@ -81,12 +83,17 @@ impl RaftNetworkFactory<Types> for ClientFactory {
 pub(crate) struct Client {
     pub(super) shared: Arc<Shared>,
     target: ReplicaIndex,
-    timeout: Duration,
+    is_for_heartbeats: bool,
 }
 
 impl Client {
     pub(super) async fn call_target<T: Reply>(&self, request: Request) -> RpcResult<T> {
-        Ok(call_peer(&self.shared, self.target, &request, self.timeout).await?)
+        let timeout = if self.is_for_heartbeats {
+            self.shared.get_request_timeout()
+        } else {
+            self.shared.config.get_disk_timeout()
+        };
+        Ok(call_peer(&self.shared, self.target, &request, timeout).await?)
     }
 
     /// A leader that can send but not receive falls silent, so that the others elect. It sends only
@@ -94,7 +101,8 @@ impl Client {
     async fn wait_for_majority(&self) -> Result<(), NetworkError> {
         let (shared, config) = (&self.shared, &self.shared.config);
         let deadline = Instant::now() + config.election_timeout;
-        while shared.contacts.lock().must_be_silent(config) {
+        let round_trip = shared.get_round_trip();
+        while shared.contacts.lock().must_be_silent(config, round_trip) {
             if Instant::now() >= deadline {
                 return Err(NetworkError("no majority answers this leader".into()));
             }
@@ -136,44 +144,26 @@ impl Client {
         }
     }
 
-    async fn request_vote(
-        &self,
-        request: VoteRequest<Types>,
-        is_pre_vote: bool,
-    ) -> RpcResult<VoteReply> {
-        let mut reply: VoteReply = self
-            .call_target(Request::Vote {
-                request,
-                is_pre_vote,
-            })
-            .await?;
-        self.shared
-            .epochs
-            .lock()
-            .known
-            .insert(self.target, reply.epoch);
-        reply.response.vote = self.disown_vote(reply.response.vote);
-        Ok(reply)
-    }
-}
-
-impl Client {
     /// Raft builds a request when it is polled, so a late poll gets all entries since the last.
+    /// Each request comes with its share of `PIPELINE_BYTES`.
     fn pace_requests(
         &self,
         requests: impl Stream<Item = AppendEntriesRequest<Types>> + Unpin,
-    ) -> impl Stream<Item = AppendEntriesRequest<Types>> {
+    ) -> impl Stream<Item = (AppendEntriesRequest<Types>, OwnedSemaphorePermit)> {
         let (shared, target) = (&*self.shared, self.target);
+        let window = Arc::new(Semaphore::new(PIPELINE_BYTES as usize));
         unfold(
-            (requests, false),
-            move |(mut requests, has_sent_log)| async move {
+            (requests, window, false),
+            move |(mut requests, window, has_sent_log)| async move {
                 if has_sent_log {
                     wait_for_next_request(shared, target, shared.config.get_deferral()).await;
                 }
                 let request = requests.next().await?;
                 let has_sent_log = !request.entries.is_empty()
                     && request.last_log_id() >= shared.log.lock().get_last_log_id();
-                Some((request, (requests, has_sent_log)))
+                let byte_count: u64 = request.entries.iter().map(measure_entry).sum();
+                let permit = (window.clone()).acquire_many_owned(byte_count as u32).await;
+                Some(((request, permit.ok()?), (requests, window, has_sent_log)))
             },
         )
     }
@@ -181,6 +171,7 @@ impl Client {
     async fn replicate_entries(
         &self,
         request: AppendEntriesRequest<Types>,
+        _permit: OwnedSemaphorePermit,
     ) -> RpcResult<AppendResult<Types>> {
         let has_entries = !request.entries.is_empty();
         let result = self.send_entries(request).await?;
@@ -218,7 +209,7 @@ impl RaftNetworkV2<Types> for Client {
             .filter(|(position, request)| ready(*position == 0 || !request.entries.is_empty()))
             .map(|(_, request)| request);
         let results = (client.pace_requests(requests))
-            .map(move |request| client.replicate_entries(request))
+            .map(move |(request, permit)| client.replicate_entries(request, permit))
             .buffered(PIPELINE_DEPTH);
         Box::pin(ready(Ok(results.boxed())))
     }
@@ -233,28 +224,17 @@ impl RaftNetworkV2<Types> for Client {
             .epochs
             .lock()
             .get_voter_epoch(request.vote.leader_id, self.target);
-        let reply = self.request_vote(request, false).await?;
+        let request = Request::Vote {
+            request,
+            is_pre_vote: false,
+        };
+        let mut reply: VoteReply = self.call_target(request).await?;
+        (self.shared.epochs.lock().known).insert(self.target, reply.epoch);
+        reply.response.vote = self.disown_vote(reply.response.vote);
         if reply.response.vote_granted && Some(reply.epoch) != expected {
             return Err(
                 NetworkError("the voter's epoch changed during the election".into()).into(),
             );
-        }
-        Ok(reply.response)
-    }
-
-    async fn pre_vote(
-        &mut self,
-        request: VoteRequest<Types>,
-        _: RPCOption,
-    ) -> RpcResult<VoteResponse<Types>> {
-        let reply = self.request_vote(request, true).await?;
-        if self
-            .shared
-            .rivals
-            .lock()
-            .has_outranking_rival(&self.shared.config)
-        {
-            return Err(NetworkError("another candidate goes first".into()).into());
         }
         Ok(reply.response)
     }

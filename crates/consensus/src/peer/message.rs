@@ -1,4 +1,4 @@
-//! The wire format: a version byte, the sender's `replica_count`, and a postcard value.
+//! The wire format: a tag, the sender's `replica_count`, and a postcard value.
 
 use std::time::Duration;
 
@@ -11,10 +11,12 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use super::epochs::Epoch;
+use crate::latency::Health;
 use crate::types::{AppliedState, Ballot, LogId, Types, Vote, encode_after};
 use crate::{Config, NetworkError, ReplicaIndex};
 
-const WIRE_VERSION: u8 = 2;
+/// Not 0, with which the application's own peer requests start.
+const MESSAGE_TAG: u8 = 2;
 
 #[derive(Serialize, Deserialize)]
 pub(super) enum Request {
@@ -31,12 +33,14 @@ pub(super) enum Request {
     Snapshot(SnapshotChunk),
     /// Answered with `()`.
     TransferLeader(TransferLeaderRequest<Types>),
+    /// Answered with a [`Health`].
+    Ping { is_relayed: bool },
 }
 
 /// Why a request was not handled. A response is a `Result<Reply, Refusal>`.
 #[derive(Debug, Serialize, Deserialize, thiserror::Error)]
 pub(super) enum Refusal {
-    #[error("the request is malformed, or its wire version or replica_count differs")]
+    #[error("the request is malformed, or its tag or replica_count differs")]
     Malformed,
     #[error("the replica is recovering")]
     Recovering,
@@ -67,6 +71,7 @@ pub(crate) struct Report {
     pub is_recovered: bool,
     /// Its storage is not known to have lost anything.
     pub is_intact: bool,
+    pub(super) health: Health,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -131,14 +136,14 @@ pub(super) enum SnapshotReply {
 }
 
 pub(super) fn encode_message(config: &Config, message: &impl Serialize) -> Bytes {
-    encode_after(&[WIRE_VERSION, config.replica_count], message).into()
+    encode_after(&[MESSAGE_TAG, config.replica_count], message).into()
 }
 
 pub(super) fn decode_message<T: DeserializeOwned>(
     config: &Config,
     data: &[u8],
 ) -> Result<T, Refusal> {
-    data.strip_prefix(&[WIRE_VERSION, config.replica_count])
+    data.strip_prefix(&[MESSAGE_TAG, config.replica_count])
         .and_then(|payload| postcard::from_bytes(payload).ok())
         .ok_or(Refusal::Malformed)
 }

@@ -54,6 +54,10 @@ pub(super) async fn wait_for_next_request(
     index: ReplicaIndex,
     deferral: Duration,
 ) {
+    // No entry can be committed before the first check, and a lost packet must not delay it.
+    if shared.get_round_trip() >= deferral / CHECK_COUNT {
+        return;
+    }
     let mut eager = shared.pacing.0.subscribe();
     let mut deadline = Instant::now();
     for _ in 0..CHECK_COUNT {

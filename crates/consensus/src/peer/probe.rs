@@ -30,6 +30,7 @@ pub(crate) fn build_report(shared: &Shared) -> Report {
         has_floor,
         is_recovered,
         is_intact,
+        health: shared.latencies.lock().build_health(),
     }
 }
 
@@ -61,7 +62,7 @@ async fn probe_peer(shared: &Shared, index: ReplicaIndex) -> Option<Report> {
         is_recovered: shared.leadership.lock().is_recovered,
     };
     let sent_at = Instant::now();
-    let report: Report = call_peer(shared, index, &request, shared.config.election_timeout)
+    let report: Report = call_peer(shared, index, &request, shared.get_request_timeout())
         .await
         .ok()?;
     if report.replica_index != index {
@@ -76,6 +77,7 @@ async fn probe_peer(shared: &Shared, index: ReplicaIndex) -> Option<Report> {
         .ledger_clock
         .lock()
         .add_sample(index, report.wall_time, sent_at, Instant::now());
+    shared.record_health(index, sent_at, report.health);
     shared.epochs.lock().known.insert(index, report.epoch);
     Some(report)
 }

@@ -9,10 +9,13 @@ use openraft::LogIdOptionExt;
 use openraft::raft::{AppendEntriesRequest, TransferLeaderRequest, VoteRequest};
 use serde::Serialize;
 use tokio::sync::Mutex;
+use tokio::time::Instant;
 
 use super::message::{
     AppendReply, Refusal, Report, Request, VoteReply, decode_message, encode_message,
 };
+use super::ping::ping_peers;
+use super::pre_vote::answer_pre_vote;
 use super::probe::build_report;
 use super::validation::merge_commits;
 use crate::ReplicaIndex;
@@ -57,6 +60,12 @@ impl Server {
             }
             Ok(Request::TransferLeader(request)) => {
                 self.encode_response(self.handle_transfer(request).await)
+            }
+            Ok(Request::Ping { is_relayed }) => {
+                if is_relayed {
+                    ping_peers(&self.shared, Instant::now(), false);
+                }
+                self.encode_response(Ok(self.shared.latencies.lock().build_health()))
             }
         }
     }
@@ -124,38 +133,34 @@ impl Server {
         }
         // Raft remembers a commit beyond its log, and would apply a wrong one up to its index.
         request.leader_commit = request.leader_commit.min(request.last_log_id());
-        let result = raft.append_entries(request).await;
-        Ok(result.map_err(|_| Refusal::Stopped)?.into())
+        let ballot = request.vote.leader_id;
+        let result = (raft.append_entries(request).await).map_err(|_| Refusal::Stopped)?;
+        if let Ok(Some(log_id)) = result {
+            let mut log = self.shared.log.lock();
+            log.acknowledged = log.acknowledged.max(Some((ballot, log_id)));
+        }
+        Ok(result.into())
     }
 
     async fn handle_vote(
         &self,
-        request: VoteRequest<Types>,
+        mut request: VoteRequest<Types>,
         is_pre_vote: bool,
     ) -> Result<VoteReply, Refusal> {
         let raft = self.get_raft()?;
         if request.last_log_id < *self.shared.log_floor.lock() {
             return Err(Refusal::Recovering);
         }
-        let rank = (request.last_log_id, request.vote.leader_id.node_id);
-        let config = &self.shared.config;
-        let result = if is_pre_vote {
-            raft.pre_vote(request).await
+        let candidate = request.vote.leader_id.node_id;
+        let response = if is_pre_vote {
+            answer_pre_vote(&self.shared, raft, request).await?
         } else {
-            raft.vote(request).await
+            // The candidate has a majority of pre-votes or its leader's transfer, and will depose
+            // that leader in any case. So Raft's lease, on which no read relies, must not refuse it.
+            request.leadership_transfer_from = self.shared.log.lock().vote;
+            raft.vote(request).await.map_err(|_| Refusal::Stopped)?
         };
-        let mut response = result.map_err(|_| Refusal::Stopped)?;
-        // A leader that campaigns has stepped down. Raft knows that for votes, not for pre-votes.
-        let is_own_leader = response.vote.committed && response.vote.leader_id.node_id == rank.1;
-        response.vote_granted |= is_pre_vote && is_own_leader;
-        let mut rivals = self.shared.rivals.lock();
-        response.vote_granted &= !(is_pre_vote && rivals.has_voted_against(config, rank.1));
-        tracing::debug!(candidate = rank.1, is_pre_vote, %response, "answered a vote request");
-        if is_pre_vote && response.vote_granted {
-            let is_outranking = rank > (response.last_log_id, config.replica_index);
-            rivals.record_grant(config, is_outranking);
-        }
-        drop(rivals);
+        tracing::debug!(candidate, is_pre_vote, %response, "answered a vote request");
         Ok(VoteReply {
             response,
             epoch: self.shared.epochs.lock().own,

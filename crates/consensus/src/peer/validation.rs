@@ -5,6 +5,7 @@ use openraft::raft::AppendEntriesRequest;
 use openraft::{EntryPayload, LogIdOptionExt};
 
 use super::message::{AppendReply, Report, Request, SnapshotReply, VoteReply};
+use crate::latency::Health;
 use crate::storage::Log;
 use crate::types::{Ballot, LogId, Types, Vote};
 use crate::{Config, ReplicaIndex};
@@ -30,6 +31,16 @@ fn is_same_log(left: Option<LogId>, right: Option<LogId>) -> bool {
     left.cmp(&right) == left.index().cmp(&right.index())
 }
 
+/// Whether `log_id` can be in a log that has `anchor`. If `log` has `anchor`, it knows the IDs before it.
+fn can_share_log(log: &Log, log_id: Option<LogId>, anchor: Option<LogId>) -> bool {
+    let contradicts_prefix = log_id.zip(anchor).is_some_and(|(log_id, anchor)| {
+        log_id.index < anchor.index
+            && log.find_log_id(anchor.index) == Some(anchor)
+            && (log.find_log_id(log_id.index)).is_some_and(|held| held != log_id)
+    });
+    is_same_log(log_id, anchor) && !contradicts_prefix
+}
+
 fn has_valid_entries(config: &Config, request: &AppendEntriesRequest<Types>) -> bool {
     let mut previous = request.prev_log_id;
     is_known_under(config, previous, request.vote)
@@ -51,19 +62,25 @@ fn has_valid_entries(config: &Config, request: &AppendEntriesRequest<Types>) -> 
         })
 }
 
-/// Returns whether `request` agrees with the entries that `log` knows as committed, and if so adds
-/// those that it commits. Raft would otherwise remove committed entries.
+/// Returns whether `request` agrees with the entries that `log` knows as committed or as the
+/// sender's, and if so adds those that it commits. Raft would otherwise remove those entries.
 pub(super) fn merge_commits(request: &AppendEntriesRequest<Types>, log: &mut Log) -> bool {
     // Raft rejects a deposed leader, whose log may differ.
     if log.vote > Some(request.vote) {
         return true;
     }
     log.forget_missing_commit(request.vote.leader_id);
-    // A leader never withdraws an entry of its own ballot either.
-    let own_entry = (log.get_last_log_id()).filter(|id| id.leader_id == request.vote.leader_id);
-    let is_consistent = (request.entries.iter().map(|entry| Some(entry.log_id)))
-        .chain([request.prev_log_id, request.leader_commit])
-        .all(|log_id| is_same_log(log_id, log.committed) && is_same_log(log_id, own_entry));
+    // A leader never withdraws an entry that it has sent.
+    let ballot = request.vote.leader_id;
+    let own_entry = (log.get_last_log_id()).filter(|id| id.leader_id == ballot);
+    let acknowledged = (log.acknowledged).and_then(|(leader, id)| (leader == ballot).then_some(id));
+    let is_consistent = [log.committed, own_entry, acknowledged]
+        .into_iter()
+        .all(|anchor| {
+            (request.entries.iter().map(|entry| Some(entry.log_id)))
+                .chain([request.prev_log_id, request.leader_commit])
+                .all(|log_id| can_share_log(log, log_id, anchor))
+        });
     if is_consistent {
         log.committed = (log.committed).max(request.leader_commit.min(request.last_log_id()));
     }
@@ -78,7 +95,7 @@ impl Request {
                 && (vote.leader_id.node_id, vote.committed) == (from_index, is_leader)
         };
         match self {
-            Self::Probe { .. } => true,
+            Self::Probe { .. } | Self::Ping { .. } => true,
             Self::Append(request) => {
                 is_senders(request.vote, true) && has_valid_entries(config, request)
             }
@@ -105,6 +122,12 @@ pub(super) trait Reply: serde::de::DeserializeOwned {
 }
 
 impl Reply for () {
+    fn is_valid(&self, _: &Config, _: &Request) -> bool {
+        true
+    }
+}
+
+impl Reply for Health {
     fn is_valid(&self, _: &Config, _: &Request) -> bool {
         true
     }

@@ -10,7 +10,7 @@ use std::error::Error;
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
+use bytes::{Buf, Bytes};
 use openraft::storage::RaftLogStorage;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -20,7 +20,7 @@ use crate::compaction::run_compaction;
 use crate::election::run_elections;
 use crate::peer::{ClientFactory, Report, build_report, probe_peers};
 use crate::shared::Shared;
-use crate::storage::LogStore;
+use crate::storage::{FORCED_RECOVERY_FILE, LogStore};
 use crate::types::{Raft, Vote};
 use crate::{Disk, FORCE_MARKER, INTACT_MARKER};
 
@@ -62,23 +62,42 @@ impl Recovery {
         )
     }
 
+    async fn has_file(&self, name: &str) -> Result<bool> {
+        Ok((self.disk.list_files().await?.iter()).any(|candidate| candidate == name))
+    }
+
+    async fn load_forced_recovery_id(&self) -> Result<()> {
+        if self.has_file(FORCED_RECOVERY_FILE).await? {
+            let mut data = self.disk.read_file(FORCED_RECOVERY_FILE).await?;
+            *self.shared.forced_recovery_id.lock() = data.try_get_u64_le().ok();
+        }
+        Ok(())
+    }
+
+    async fn record_forced_recovery(&self) -> Result<()> {
+        let id: u64 = self.shared.draw_random();
+        let data = Bytes::copy_from_slice(&id.to_le_bytes());
+        self.disk.write_file(FORCED_RECOVERY_FILE, 0, data).await?;
+        *self.shared.forced_recovery_id.lock() = Some(id);
+        Ok(())
+    }
+
     async fn wait_for_floor(&self) -> Result<Floor> {
+        self.load_forced_recovery_id().await?;
         let (mut is_forced, mut checked_at) = (false, Instant::now());
         loop {
             let (floor, peers) = self.poll_floor(is_forced).await;
             if let Some(floor) = floor {
                 tracing::info!(?floor, is_forced, "recovery has its floor");
+                if is_forced {
+                    self.record_forced_recovery().await?;
+                }
                 self.disk.remove_file(FORCE_MARKER).await?;
                 return Ok(floor);
             }
             if checked_at.elapsed() >= STALL_INTERVAL {
                 checked_at = Instant::now();
-                is_forced = self
-                    .disk
-                    .list_files()
-                    .await?
-                    .iter()
-                    .any(|name| name == FORCE_MARKER);
+                is_forced = self.has_file(FORCE_MARKER).await?;
                 tracing::warn!(
                     answering_peers = ?peers.iter().map(|peer| peer.replica_index).collect::<Vec<_>>(),
                     intact_peer_count = peers.iter().filter(|peer| peer.is_intact).count(),

@@ -22,6 +22,8 @@ pub(crate) struct Log {
     pub vote: Option<Vote>,
     /// The newest entry that a leader has called committed during this boot. The log may lack it.
     pub committed: Option<LogId>,
+    /// The newest leader to which this boot has acknowledged an entry, and the newest such entry.
+    pub acknowledged: Option<(Ballot, LogId)>,
     /// The newest entry that Raft has committed. The log or the snapshot has it.
     locally_committed: Option<LogId>,
     last_purged: Option<LogId>,
@@ -34,6 +36,7 @@ impl Log {
         Self {
             vote: ballot.map(|ballot| Vote::new(ballot.term, ballot.node_id)),
             committed: covered,
+            acknowledged: None,
             locally_committed: covered,
             last_purged: covered,
             byte_count: entries.iter().map(measure_entry).sum(),
@@ -48,11 +51,16 @@ impl Log {
             .or(self.last_purged)
     }
 
+    /// Returns the ID of the entry at `index`, if that is in memory.
+    pub fn find_log_id(&self, index: u64) -> Option<LogId> {
+        (self.select_range(index..=index).next()).map(|entry| entry.log_id)
+    }
+
     /// Forgets a commit from before `ballot` that this log lacks. A forced recovery may have lost
     /// that entry, and the leader of `ballot` then replaces it.
     pub fn forget_missing_commit(&mut self, ballot: Ballot) {
         if let Some(log_id) = self.committed.filter(|log_id| log_id.leader_id < ballot)
-            && !(self.select_range(log_id.index..=log_id.index)).any(|entry| entry.log_id == log_id)
+            && self.find_log_id(log_id.index) != Some(log_id)
         {
             self.committed = self.locally_committed.max(self.last_purged);
         }

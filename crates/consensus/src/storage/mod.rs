@@ -21,5 +21,8 @@ pub const INTACT_MARKER: &str = "intact.v1";
 /// An empty file that permits one recovery with peers missing. See [`force_recovery`].
 pub const FORCE_MARKER: &str = "force-recovery.v1";
 
+/// Holds a random `u64`, little-endian, that identifies this replica's last forced recovery.
+pub(crate) const FORCED_RECOVERY_FILE: &str = "recovery-id.v1";
+
 const FORMAT_SUFFIX: &str = ".v1";
 const SNAPSHOT_FILE: &str = "snapshot.v1";

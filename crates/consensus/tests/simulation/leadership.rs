@@ -14,12 +14,20 @@ const SEED_COUNT: u64 = 20;
 /// A write then takes years, with a probability of one in a million of less than a minute.
 const STALLED_LATENCY_MS: u64 = 60_000_000_000;
 
-/// Runs `scenario` for each seed, prints its results under `name`, and returns the largest.
 fn measure_worst<F: Future<Output = u64> + Send + 'static>(
     name: &str,
     scenario: impl Fn(Arc<World>) -> F,
 ) -> u64 {
-    let mut results: Vec<_> = (0..SEED_COUNT)
+    measure_worst_of(SEED_COUNT, name, scenario)
+}
+
+/// Runs `scenario` for each seed, prints its results under `name`, and returns the largest.
+pub fn measure_worst_of<F: Future<Output = u64> + Send + 'static>(
+    seed_count: u64,
+    name: &str,
+    scenario: impl Fn(Arc<World>) -> F,
+) -> u64 {
+    let mut results: Vec<_> = (0..seed_count)
         .map(|seed| simulate(seed, &scenario))
         .collect();
     results.sort();
@@ -60,7 +68,7 @@ async fn saturate_host(world: &World, duration_ms: u64) {
     futures::future::join_all(ALL.map(starve)).await;
 }
 
-fn count_terms(world: &World) -> u64 {
+pub fn count_terms(world: &World) -> u64 {
     let terms = ALL.map(|index| world.get_term(index) / u64::from(REPLICA_COUNT));
     terms.into_iter().max().unwrap_or(0)
 }

@@ -3,13 +3,14 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use bulwark_consensus::{Network, NetworkError, ReplicaIndex};
+use bulwark_consensus::{Network, NetworkError, ReplicaIndex, SegmentCounts};
 use bytes::Bytes;
 use futures::future::BoxFuture;
 use tokio::sync::oneshot;
 
 use bulwark_simulation_runtime::{corrupt_bytes, sleep_ms};
 
+use crate::links::Links;
 use crate::world::World;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -26,7 +27,7 @@ impl Kind {
     /// Reads the variant after the two header bytes, and a vote's final `is_pre_vote` flag.
     fn classify_request(request: &[u8]) -> Self {
         match request {
-            [_, _, 0, ..] => Self::Probe,
+            [_, _, 0 | 5, ..] => Self::Probe,
             [_, _, 2, .., 1] => Self::PreVote,
             [_, _, 2, ..] => Self::Vote,
             [_, _, 4, ..] => Self::Transfer,
@@ -58,6 +59,8 @@ pub struct Conditions {
     pub corrupted_count: u64,
     /// Set for a forced recovery that loses writes. No history is checked after that.
     pub is_data_loss_accepted: bool,
+    /// If set, it replaces the delays above.
+    pub links: Option<Links>,
     pub filter: Option<Filter>,
     pub message_count: u64,
 }
@@ -75,22 +78,34 @@ impl Conditions {
 pub struct SimulatedNetwork(pub Arc<World>, pub ReplicaIndex);
 
 /// Returns whether the message arrived.
-async fn transmit_message(world: &World, from: ReplicaIndex, to: ReplicaIndex, kind: Kind) -> bool {
-    let (delay_ms, fault_probability) = {
+async fn transmit_message(
+    world: &World,
+    from: ReplicaIndex,
+    to: ReplicaIndex,
+    kind: Kind,
+    byte_count: usize,
+) -> bool {
+    let (delay_ms, fault_probability, transmission) = {
         let mut conditions = world.conditions.lock();
         conditions.message_count += 1;
+        let is_response = kind == Kind::Response;
         (
             conditions.min_delay_ms..=conditions.max_delay_ms,
             conditions.fault_probability,
+            (conditions.links.as_mut()).map(|links| {
+                links.send_message(&world.random, (from, to, is_response), byte_count)
+            }),
         )
     };
-    let is_late = world.random.draw_bool(fault_probability);
-    sleep_ms(
-        world
-            .random
-            .draw_in(if is_late { 0..=1000 } else { delay_ms }),
-    )
-    .await;
+    // The next message of the connection arrives when this is dropped.
+    let _turn = match transmission {
+        Some(transmission) => Some(transmission.await),
+        None => {
+            let is_late = world.random.draw_bool(fault_probability);
+            sleep_ms((world.random).draw_in(if is_late { 0..=1000 } else { delay_ms })).await;
+            None
+        }
+    };
     loop {
         let action = world
             .conditions
@@ -122,9 +137,15 @@ async fn exchange_messages(
     to: ReplicaIndex,
     request: Bytes,
 ) -> Option<Bytes> {
-    transmit_message(world, from, to, Kind::classify_request(&request))
-        .await
-        .then_some(())?;
+    transmit_message(
+        world,
+        from,
+        to,
+        Kind::classify_request(&request),
+        request.len(),
+    )
+    .await
+    .then_some(())?;
     let (replica, request) = (world.get_replica(to)?, corrupt_message(world, request));
     let response = world
         .scheduler
@@ -132,7 +153,7 @@ async fn exchange_messages(
             replica.handle_peer_request(from, request).await
         })
         .await?;
-    transmit_message(world, to, from, Kind::Response)
+    transmit_message(world, to, from, Kind::Response, response.len())
         .await
         .then(|| corrupt_message(world, response))
 }
@@ -150,6 +171,13 @@ impl SimulatedNetwork {
 }
 
 impl Network for SimulatedNetwork {
+    fn count_segments(&self, to: ReplicaIndex) -> SegmentCounts {
+        let conditions = self.0.conditions.lock();
+        (conditions.links.as_ref())
+            .and_then(|links| links.segments.get(&(self.1, to)).copied())
+            .unwrap_or_default()
+    }
+
     fn call(
         &self,
         to: ReplicaIndex,

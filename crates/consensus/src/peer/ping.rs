@@ -1,0 +1,26 @@
+//! Pings, with which a leader measures its latency more often than probes would.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::time::Instant;
+
+use super::client::call_peer;
+use super::message::Request;
+use crate::shared::Shared;
+
+const PING_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// Pings each peer in the background, and counts the round trips from `due_at`. With `is_relayed`,
+/// each peer pings its own peers too, so that all latencies are equally recent.
+pub(crate) fn ping_peers(shared: &Arc<Shared>, due_at: Instant, is_relayed: bool) {
+    for index in shared.config.list_peers() {
+        let pinger = shared.clone();
+        shared.tasks.spawn_task(async move {
+            let request = Request::Ping { is_relayed };
+            if let Ok(health) = call_peer(&pinger, index, &request, PING_TIMEOUT).await {
+                pinger.record_health(index, due_at, health);
+            }
+        });
+    }
+}

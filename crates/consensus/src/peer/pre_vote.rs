@@ -1,0 +1,67 @@
+//! The pre-vote, which asks whether a majority has lost its leader too. openraft's own depends on
+//! a lease of constant length, and this one on the timeouts that each replica has measured.
+
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use openraft::Instant as _;
+use openraft::raft::{VoteRequest, VoteResponse};
+
+use super::client::call_peer;
+use super::message::{Refusal, Request, VoteReply};
+use crate::election::read_election_state;
+use crate::shared::Shared;
+use crate::types::{LogId, Raft, Types, Vote};
+
+/// Returns whether a majority would vote for this replica, which has `vote` and `last_log_id`.
+pub(crate) async fn collect_pre_votes(
+    shared: &Shared,
+    vote: Vote,
+    last_log_id: Option<LogId>,
+) -> bool {
+    let config = &shared.config;
+    let next_vote = Vote::new(vote.leader_id.term + 1, config.replica_index);
+    let request = &Request::Vote {
+        request: VoteRequest::new(next_vote, last_log_id),
+        is_pre_vote: true,
+    };
+    let request_pre_vote = |index| async move {
+        let timeout = config.get_disk_timeout();
+        let reply: VoteReply = call_peer(shared, index, request, timeout).await.ok()?;
+        shared.epochs.lock().known.insert(index, reply.epoch);
+        reply.response.vote_granted.then_some(())
+    };
+    let replies: FuturesUnordered<_> = config.list_peers().map(request_pre_vote).collect();
+    let needed_count = config.get_majority() - 1;
+    let grants = replies.filter_map(std::future::ready).take(needed_count);
+    grants.count().await == needed_count
+        && !(shared.rivals.lock()).has_outranking_rival(shared.get_base_timeout())
+}
+
+/// Grants a pre-vote to a candidate whose log is as long, unless this replica has a live leader.
+pub(super) async fn answer_pre_vote(
+    shared: &Shared,
+    raft: &Raft,
+    request: VoteRequest<Types>,
+) -> Result<VoteResponse<Types>, Refusal> {
+    let state = (read_election_state(raft).await).map_err(|_| Refusal::Stopped)?;
+    let (own_index, candidate) = (shared.config.replica_index, request.vote.leader_id.node_id);
+    let leader = state.vote.leader_id.node_id;
+    let silence = (shared.measure_lease_age().filter(|_| leader == own_index))
+        .or(state.modified_at.map(|instant| instant.elapsed()))
+        .unwrap_or(Duration::MAX);
+    let base_timeout = shared.get_base_timeout();
+    let lease = (shared.contacts.lock()).compute_lease(&shared.config, base_timeout);
+    // A leader that campaigns has stepped down.
+    let has_live_leader = state.vote.committed && leader != candidate && silence < lease;
+    let mut rivals = shared.rivals.lock();
+    let is_granted = !has_live_leader
+        && request.last_log_id >= state.last_log_id
+        && !rivals.has_voted_against(base_timeout, candidate);
+    if is_granted {
+        let is_outranking = (request.last_log_id, candidate) > (state.last_log_id, own_index);
+        rivals.record_grant(base_timeout, is_outranking);
+    }
+    Ok(VoteResponse::new(state.vote, state.last_log_id, is_granted))
+}

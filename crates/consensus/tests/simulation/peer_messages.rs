@@ -1,0 +1,100 @@
+//! Requests that are well-formed, and would make a follower truncate entries that it has acknowledged.
+
+use std::sync::Arc;
+
+use bulwark_consensus::ReplicaIndex;
+
+use crate::network::{Action, Kind};
+use crate::world::{ALL, World, simulate};
+
+const FOLLOWER: ReplicaIndex = 0;
+const LEADER: ReplicaIndex = 1;
+/// Above the terms that the shard reaches by itself.
+const TERM: u64 = 50;
+/// `Ok(AppendReply::Matched(_))` and `Err(Refusal::Diverged)`, after the header.
+const MATCHED: [u8; 2] = [0, 0];
+const DIVERGED: [u8; 2] = [1, 6];
+
+/// A term of `LEADER` and an index.
+type Position = (u64, u64);
+
+/// Sends blank entries in `term`, and returns the variants of the response.
+async fn send_entries(
+    world: &World,
+    term: u64,
+    previous: Option<Position>,
+    entries: &[Position],
+    commit: Option<Position>,
+) -> [u8; 2] {
+    let build_log_id = |(term, index): Position| (term, LEADER, index);
+    let entries: Vec<_> = (entries.iter().map(|entry| (build_log_id(*entry), 0u8))).collect();
+    let (header, vote) = ([2u8, 5, 1], (term, LEADER, true));
+    let request = (
+        header,
+        vote,
+        previous.map(build_log_id),
+        entries,
+        commit.map(build_log_id),
+    );
+    let request = postcard::to_stdvec(&request).expect("a serializable request");
+    let replica = world.get_replica(FOLLOWER).expect("a running replica");
+    let call = async move { replica.handle_peer_request(LEADER, request.into()).await };
+    let response = (world.scheduler.run_on(FOLLOWER, call).await).expect("a running replica");
+    [response[2], response[3]]
+}
+
+/// Isolates `FOLLOWER` with an empty log, and gives it indexes 0 to 5 of `TERM - 1`, committed up to 4.
+async fn prepare_follower(world: &Arc<World>) {
+    world.set_filter(|_, _, kind| match kind {
+        Kind::PreVote => Action::Drop,
+        _ => Action::Deliver,
+    });
+    (ALL.into_iter()).for_each(|index| world.start_replica(index));
+    (world.wait_until("the follower recovers", || world.is_recovered(FOLLOWER))).await;
+    let entries: Vec<_> = (0..=5).map(|index| (TERM - 1, index)).collect();
+    let response = send_entries(world, TERM - 1, None, &entries, Some((TERM - 1, 4))).await;
+    assert_eq!(response, MATCHED);
+}
+
+/// `LEADER` of `TERM` sends `entries` after index 5, and then a request with `false_previous`.
+fn check_refusal(entries: &'static [Position], false_previous: Position) {
+    simulate(0, |world| async move {
+        prepare_follower(&world).await;
+        let last = entries.last().copied().unwrap_or((TERM - 1, 5));
+        let response = send_entries(&world, TERM, Some((TERM - 1, 5)), entries, None).await;
+        assert_eq!(response, MATCHED);
+        let response = send_entries(&world, TERM, Some(false_previous), &[], None).await;
+        assert_eq!(response, DIVERGED);
+        let response = send_entries(&world, TERM, Some(last), &[], None).await;
+        assert_eq!(response, MATCHED, "the follower has lost {last:?}");
+    });
+}
+
+#[test]
+fn a_leader_cannot_withdraw_its_own_entry() {
+    check_refusal(&[(TERM, 6)], (TERM - 1, 6));
+}
+
+#[test]
+fn a_leader_cannot_contradict_the_entries_before_its_own() {
+    check_refusal(&[(TERM, 6)], (TERM, 5));
+}
+
+#[test]
+fn a_leader_cannot_withdraw_an_older_entry_that_it_has_matched() {
+    check_refusal(&[], (TERM, 5));
+}
+
+#[test]
+fn a_leader_cannot_contradict_the_entries_before_a_commit() {
+    check_refusal(&[], (TERM - 2, 3));
+}
+
+#[test]
+fn a_new_leader_replaces_an_uncommitted_entry() {
+    simulate(0, |world| async move {
+        prepare_follower(&world).await;
+        let response = send_entries(&world, TERM, Some((TERM - 1, 4)), &[(TERM, 5)], None).await;
+        assert_eq!(response, MATCHED);
+    });
+}

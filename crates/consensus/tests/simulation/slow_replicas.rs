@@ -1,0 +1,211 @@
+//! Long and lossy links, and replicas that are slow instead of dead.
+
+use std::sync::Arc;
+
+use bulwark_consensus::{ReplicaIndex, Role};
+use futures::future::join_all;
+
+use bulwark_simulation_runtime::sleep_ms;
+
+use crate::leadership::{count_terms, measure_worst_of};
+use crate::links::Interface;
+use crate::scenarios::{measure_outage_ms, start_loaded_shard};
+use crate::world::{ALL, World};
+
+const SEED_COUNT: u64 = 3;
+
+fn measure_worst<F: Future<Output = u64> + Send + 'static>(
+    name: &str,
+    scenario: impl Fn(Arc<World>) -> F,
+) -> u64 {
+    measure_worst_of(SEED_COUNT, name, scenario)
+}
+
+pub fn change_interface(world: &World, index: ReplicaIndex, change: impl FnOnce(&mut Interface)) {
+    let mut conditions = world.conditions.lock();
+    change(&mut conditions.links.get_or_insert_default().interfaces[usize::from(index)]);
+}
+
+fn set_network(world: &World, round_trip_ms: u64, loss_probability: f64) {
+    for index in ALL {
+        change_interface(world, index, |interface| {
+            (interface.delay_ms, interface.loss_probability) =
+                (round_trip_ms / 2, loss_probability);
+        });
+    }
+}
+
+#[derive(Clone, Copy, Debug)]
+enum Slowness {
+    /// Below what a leader sends under `start_loaded_shard`, and above what a follower sends.
+    Bandwidth,
+    Delay,
+    Loss,
+    /// A tenth of each 100 ms, like a cgroup quota.
+    Cpu,
+}
+
+const SLOWNESSES: [Slowness; 4] = [
+    Slowness::Bandwidth,
+    Slowness::Delay,
+    Slowness::Loss,
+    Slowness::Cpu,
+];
+
+fn slow_down_replica(world: &Arc<World>, index: ReplicaIndex, slowness: Slowness) {
+    change_interface(world, index, |interface| match slowness {
+        Slowness::Bandwidth => interface.bytes_per_second = Some(150_000),
+        Slowness::Delay => interface.delay_ms += 100,
+        Slowness::Loss => interface.loss_probability = 0.05,
+        Slowness::Cpu => {
+            let scheduler = world.scheduler.clone();
+            world.scheduler.spawn_task(None, async move {
+                for (is_paused, duration_ms) in [(true, 90), (false, 10)].into_iter().cycle() {
+                    scheduler.set_paused(index, is_paused);
+                    sleep_ms(duration_ms).await;
+                }
+            });
+        }
+    });
+}
+
+/// Starts a loaded shard, and lets each replica measure the network.
+async fn start_shard(world: &Arc<World>, round_trip_ms: u64) -> (ReplicaIndex, [ReplicaIndex; 4]) {
+    set_network(world, round_trip_ms, 0.0);
+    let roles = start_loaded_shard(world).await;
+    sleep_ms(1000).await;
+    roles
+}
+
+/// Starts one operation each millisecond for 300 ms, and returns the longest latency.
+async fn measure_latency_ms<F: Future>(world: &World, operate: impl Fn() -> F) -> u64 {
+    let operate = &operate;
+    let latencies_ms = join_all((0..300).map(|offset_ms| async move {
+        sleep_ms(offset_ms).await;
+        let start_ms = world.get_time_ms();
+        operate().await;
+        world.get_time_ms() - start_ms
+    }));
+    latencies_ms.await.into_iter().max().expect("300 latencies")
+}
+
+#[test]
+fn every_write_and_read_takes_one_round_trip() {
+    for round_trip_ms in [20, 70, 200] {
+        let worst_ms = measure_worst("latency, ms", |world| async move {
+            // The network was faster when the leader saw its shortest commit.
+            let (leader, _) = start_shard(&world, 10).await;
+            set_network(&world, round_trip_ms, 0.0);
+            sleep_ms(3500).await;
+            let write = || async { assert!(world.write_to(leader).await) };
+            let write_ms = measure_latency_ms(&world, write).await;
+            let read_ms = measure_latency_ms(&world, || world.read_from(leader)).await;
+            // A read is confirmed by the next entry or heartbeat.
+            assert!(read_ms <= round_trip_ms + 30, "{read_ms} ms");
+            write_ms
+        });
+        // The entry interval, and up to two fsyncs of 2 ms.
+        assert!(worst_ms <= round_trip_ms + 8);
+    }
+}
+
+#[test]
+fn the_fsync_of_the_leader_overlaps_replication() {
+    let worst_ms = measure_worst("latency, ms", |world| async move {
+        set_network(&world, 20, 0.0);
+        let (leader, _) = world.converge_shard().await;
+        world.get_disk(leader).state.lock().max_latency_ms = 20;
+        sleep_ms(500).await;
+        let start_ms = world.get_time_ms();
+        assert!(world.write_to(leader).await);
+        world.get_time_ms() - start_ms
+    });
+    assert!(worst_ms <= 25);
+}
+
+#[test]
+fn a_network_that_is_slow_for_all_causes_no_election() {
+    for (round_trip_ms, loss_probability) in
+        [(20, 0.001), (20, 0.01), (70, 0.01), (20, 0.05), (220, 0.0)]
+    {
+        let name = format!("elections at {round_trip_ms} ms and a loss of {loss_probability}");
+        let worst_count = measure_worst(&name, |world| async move {
+            start_shard(&world, 20).await;
+            let term_count = count_terms(&world);
+            set_network(&world, round_trip_ms, loss_probability);
+            sleep_ms(10_000).await;
+            count_terms(&world) - term_count
+        });
+        assert_eq!(worst_count, 0);
+    }
+}
+
+#[test]
+fn a_slow_leader_is_replaced_within_2500_ms_and_does_not_return() {
+    for slowness in SLOWNESSES {
+        let worst_ms = measure_worst(&format!("{slowness:?}, ms"), |world| async move {
+            let (slow, _) = start_shard(&world, 20).await;
+            let start_ms = world.get_time_ms();
+            slow_down_replica(&world, slow, slowness);
+            let find_successor = || world.find_leader().filter(|index| *index != slow);
+            (world.wait_until("another replica leads", || find_successor().is_some())).await;
+            let (handover_ms, term_count) = (world.get_time_ms() - start_ms, count_terms(&world));
+            sleep_ms(3000).await;
+            assert_eq!(count_terms(&world), term_count);
+
+            world.crash_replica(find_successor().expect("a leader"));
+            (world.wait_until("a leader exists", || world.find_leader().is_some())).await;
+            assert!(!world.has_role(slow, Role::Leader));
+            handover_ms
+        });
+        assert!(worst_ms <= 2500, "{slowness:?}");
+    }
+}
+
+#[test]
+fn a_slow_follower_delays_no_write() {
+    for slowness in SLOWNESSES {
+        let worst_ms = measure_worst(&format!("{slowness:?}, ms"), |world| async move {
+            let (leader, [slow, ..]) = start_shard(&world, 20).await;
+            slow_down_replica(&world, slow, slowness);
+            sleep_ms(2000).await;
+            measure_latency_ms(&world, || async { assert!(world.write_to(leader).await) }).await
+        });
+        assert!(worst_ms <= 35, "{slowness:?}");
+    }
+}
+
+#[test]
+fn a_load_that_slows_every_leader_moves_leadership_once() {
+    let worst_count = measure_worst("elections", |world| async move {
+        start_shard(&world, 20).await;
+        let term_count = count_terms(&world);
+        for _ in 0..200 {
+            for index in ALL {
+                let delay_ms = if world.has_role(index, Role::Leader) {
+                    60
+                } else {
+                    10
+                };
+                change_interface(&world, index, |interface| interface.delay_ms = delay_ms);
+            }
+            sleep_ms(50).await;
+        }
+        count_terms(&world) - term_count
+    });
+    assert_eq!(worst_count, 1);
+}
+
+#[test]
+fn the_failover_time_follows_the_round_trip() {
+    for (round_trip_ms, expected_ms) in [(0, 150), (20, 300), (70, 700)] {
+        let worst_ms = measure_worst("outage, ms", |world| async move {
+            let (leader, _) = start_shard(&world, round_trip_ms).await;
+            let start_ms = world.get_time_ms();
+            world.cut_links(move |from, to| from == leader || to == leader);
+            sleep_ms(1500).await;
+            measure_outage_ms(&world, start_ms)
+        });
+        assert!(worst_ms <= expected_ms);
+    }
+}
