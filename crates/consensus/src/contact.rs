@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use tokio::time::Instant;
 
+use crate::recent_peak::RecentPeak;
 use crate::types::Vote;
 use crate::{Config, ReplicaIndex};
 
@@ -33,8 +34,7 @@ pub(crate) struct Contacts {
     last_request: Option<(Vote, Instant)>,
     /// The arrival times of the newest requests that followed half an `election_timeout` of silence.
     late_requests: VecDeque<Instant>,
-    /// The recent latenesses that no later one exceeds, with their times, oldest first.
-    peak_latenesses: VecDeque<(Instant, Duration)>,
+    lateness: RecentPeak<{ LATE_REQUEST_LIFETIME.as_secs() }>,
 }
 
 impl Contacts {
@@ -94,9 +94,7 @@ impl Contacts {
 
     /// Records that a request of the leader, or a timer of this replica, came `lateness` after its time.
     pub fn record_lateness(&mut self, lateness: Duration) {
-        (self.peak_latenesses)
-            .retain(|(time, peak)| *peak > lateness && time.elapsed() < LATE_REQUEST_LIFETIME);
-        self.peak_latenesses.push_back((Instant::now(), lateness));
+        self.lateness.record_value(lateness);
     }
 
     /// Returns how long a follower waits for a silent leader.
@@ -117,9 +115,7 @@ impl Contacts {
         if (self.first_request_at).is_none_or(|time| time.elapsed() < OBSERVATION_DURATION) {
             return base_timeout.max(config.election_timeout);
         }
-        let lateness = (self.peak_latenesses.iter())
-            .find(|(time, _)| time.elapsed() < LATE_REQUEST_LIFETIME)
-            .map_or(Duration::ZERO, |(_, lateness)| *lateness);
+        let lateness = self.lateness.get_peak();
         base_timeout.max(config.election_timeout.min(lateness * LATENESS_FACTOR))
     }
 

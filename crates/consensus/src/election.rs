@@ -96,6 +96,7 @@ pub(crate) async fn run_elections(shared: Arc<Shared>, raft: Raft) -> Result<(),
     loop {
         let lateness = wake_time.elapsed();
         shared.contacts.lock().record_lateness(lateness);
+        (shared.latencies.lock().timer_lateness).record_value(lateness);
         let state = read_election_state(&raft).await?;
         let (vote, modified_at) = (state.vote, state.modified_at);
         let mut silence = modified_at.map_or(Duration::MAX, |instant| instant.elapsed());

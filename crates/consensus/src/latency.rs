@@ -7,6 +7,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
+use crate::recent_peak::RecentPeak;
 use crate::{Config, ReplicaIndex, SegmentCounts};
 
 /// The window of the minimum round trip, and so the lifetime of a sample.
@@ -54,6 +55,8 @@ pub(crate) struct Latencies {
     /// Each peer's samples, oldest first.
     samples: BTreeMap<ReplicaIndex, VecDeque<Sample>>,
     round_trip: Duration,
+    /// How late this replica's own timers are.
+    pub timer_lateness: RecentPeak<{ SAMPLE_LIFETIME.as_secs() }>,
     peer_health: BTreeMap<ReplicaIndex, (Instant, Health)>,
     demotion: Option<(Instant, Duration)>,
 }
@@ -76,6 +79,7 @@ impl Latencies {
             needed_count: config.get_majority() - 1,
             samples: BTreeMap::new(),
             round_trip: Duration::ZERO,
+            timer_lateness: RecentPeak::default(),
             peer_health: BTreeMap::new(),
             demotion: None,
         }
@@ -158,11 +162,11 @@ impl Latencies {
         let demotion_latency = (self.demotion)
             .filter(|(time, _)| time.elapsed() < DEMOTION_DURATION)
             .map(|(_, latency)| latency);
-        let minimum = self.summarize_samples(HEALTH_WINDOW, compute_minimum);
         let loss_permille = compute_loss_permille(self.count_segments());
         Health {
-            latency_limit: latency.zip(minimum).map(|(mean, minimum)| {
-                let queueing_delay = mean.saturating_sub(minimum);
+            latency_limit: latency.map(|mean| {
+                let queueing_delay =
+                    (mean.saturating_sub(self.round_trip)).max(self.timer_lateness.get_peak());
                 mean + queueing_delay * QUEUEING_WEIGHT + MIN_LATENCY_MARGIN.max(mean / 2)
             }),
             loss_limit_permille: MIN_LOSS_LIMIT_PERMILLE.max(loss_permille * LOSS_FACTOR),

@@ -16,6 +16,7 @@ mod ledger_clock;
 mod peer;
 mod proposer;
 mod reader;
+mod recent_peak;
 mod recovery;
 mod replica;
 mod runtime;

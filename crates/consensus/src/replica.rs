@@ -80,6 +80,7 @@ impl<R: Send + 'static> Replica<R> {
         let server = Arc::new(Server {
             shared: shared.clone(),
             machine: Arc::downgrade(&machine),
+            sequencer: Default::default(),
         });
         let applier = Applier {
             machine,

@@ -7,6 +7,7 @@ mod pacing;
 mod ping;
 mod pre_vote;
 mod probe;
+mod sequencer;
 mod server;
 mod snapshot_transfer;
 mod validation;

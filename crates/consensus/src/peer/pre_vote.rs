@@ -56,7 +56,9 @@ pub(super) async fn answer_pre_vote(
     // A leader that campaigns has stepped down.
     let has_live_leader = state.vote.committed && leader != candidate && silence < lease;
     let mut rivals = shared.rivals.lock();
+    // With a stalled disk it could not store the vote, and the candidate would wait for it.
     let is_granted = !has_live_leader
+        && !shared.is_disk_stalled(shared.config.get_stall_timeout())
         && request.last_log_id >= state.last_log_id
         && !rivals.has_voted_against(base_timeout, candidate);
     if is_granted {

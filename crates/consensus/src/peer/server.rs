@@ -1,10 +1,12 @@
 //! Handles the requests of peers, and withholds them from Raft while recovery forbids them.
 
+use std::pin::pin;
 use std::sync::{Arc, Weak};
+use std::task::Poll;
 
 use bytes::Bytes;
-use futures::FutureExt;
 use futures::future::{BoxFuture, ready};
+use futures::{FutureExt, poll};
 use openraft::LogIdOptionExt;
 use openraft::raft::{AppendEntriesRequest, TransferLeaderRequest, VoteRequest};
 use serde::Serialize;
@@ -17,6 +19,7 @@ use super::message::{
 use super::ping::ping_peers;
 use super::pre_vote::answer_pre_vote;
 use super::probe::build_report;
+use super::sequencer::Sequencer;
 use super::validation::merge_commits;
 use crate::ReplicaIndex;
 use crate::applier::Machine;
@@ -27,6 +30,7 @@ pub(crate) struct Server {
     pub shared: Arc<Shared>,
     /// Weak, so that a stopped replica releases the state machine.
     pub machine: Weak<Mutex<Machine>>,
+    pub sequencer: Sequencer,
 }
 
 impl Server {
@@ -115,6 +119,10 @@ impl Server {
         mut request: AppendEntriesRequest<Types>,
     ) -> Result<AppendReply, Refusal> {
         let (raft, config) = (self.get_raft()?, &self.shared.config);
+        (self
+            .sequencer
+            .wait_for_turn(&request, self.shared.get_request_timeout()))
+        .await;
         if !merge_commits(&request, &mut self.shared.log.lock()) {
             return Err(Refusal::Diverged);
         }
@@ -134,10 +142,24 @@ impl Server {
         // Raft remembers a commit beyond its log, and would apply a wrong one up to its index.
         request.leader_commit = request.leader_commit.min(request.last_log_id());
         let ballot = request.vote.leader_id;
-        let result = (raft.append_entries(request).await).map_err(|_| Refusal::Stopped)?;
-        if let Ok(Some(log_id)) = result {
-            let mut log = self.shared.log.lock();
-            log.acknowledged = log.acknowledged.max(Some((ballot, log_id)));
+        let end_index = (request.entries.last()).map(|entry| entry.log_id.index + 1);
+        // The first poll queues the request, so its successor cannot overtake it.
+        let mut response = pin!(raft.append_entries(request));
+        let first_poll = poll!(&mut response);
+        if let Some(end_index) = end_index {
+            self.sequencer.record_submission((ballot, end_index));
+        }
+        let result = match first_poll {
+            Poll::Ready(result) => result,
+            Poll::Pending => response.await,
+        };
+        let result = result.map_err(|_| Refusal::Stopped)?;
+        match result {
+            Ok(log_id) => {
+                let mut log = self.shared.log.lock();
+                log.acknowledged = log.acknowledged.max(log_id.map(|log_id| (ballot, log_id)));
+            }
+            Err(_) => self.sequencer.record_conflict(),
         }
         Ok(result.into())
     }

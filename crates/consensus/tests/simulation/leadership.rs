@@ -7,6 +7,7 @@ use bulwark_consensus::{ReplicaIndex, Role};
 use bulwark_simulation_runtime::sleep_ms;
 
 use crate::network::{Action, Kind};
+use crate::random_faults::read_seed_range_or;
 use crate::scenarios::{measure_outage_ms, set_round_trip, start_loaded_shard};
 use crate::world::{ALL, REPLICA_COUNT, World, simulate};
 
@@ -27,7 +28,7 @@ pub fn measure_worst_of<F: Future<Output = u64> + Send + 'static>(
     name: &str,
     scenario: impl Fn(Arc<World>) -> F,
 ) -> u64 {
-    let mut results: Vec<_> = (0..seed_count)
+    let mut results: Vec<_> = read_seed_range_or(0..seed_count)
         .map(|seed| simulate(seed, &scenario))
         .collect();
     results.sort();

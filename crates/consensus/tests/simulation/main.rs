@@ -1,7 +1,7 @@
 //! A seeded deterministic simulation of one shard, over the production code.
 //!
-//! `SIMULATION_SEEDS=FIRST..END` selects the seeds of `random_faults` and `fuzzing`, and `RUST_LOG`
-//! shows a replayed seed's events.
+//! `SIMULATION_SEEDS=FIRST..END` selects the seeds of the random and the measuring tests, and
+//! `RUST_LOG` shows a replayed seed's events.
 
 mod checker;
 mod clients;

@@ -272,8 +272,12 @@ async fn run_random_faults(world: Arc<World>) -> Summary {
 }
 
 pub fn read_seed_range() -> Range<u64> {
+    read_seed_range_or(DEFAULT_SEEDS)
+}
+
+pub fn read_seed_range_or(default_seeds: Range<u64>) -> Range<u64> {
     let Ok(text) = std::env::var("SIMULATION_SEEDS") else {
-        return DEFAULT_SEEDS;
+        return default_seeds;
     };
     let range = text
         .split_once("..")

@@ -166,6 +166,7 @@ impl Ledger {
 
     /// Answers a request of the authenticated process `caller`.
     pub async fn handle_request(&self, caller: NodeId, request: LedgerRequest) -> LedgerResponse {
+        self.wait_for_first_commit().await;
         let result = match (caller, request) {
             (
                 _,
@@ -239,6 +240,17 @@ impl Ledger {
             self.shared.store.mark_corrupt();
         }
         self.store_failure.send_replace(Some(error));
+    }
+
+    /// Followers name a new leader before it has committed an entry, so clients can arrive early.
+    /// Refusing them would cost a round trip and their retry interval.
+    async fn wait_for_first_commit(&self) {
+        let own_index = Some(self.config.replica_index);
+        let is_settled =
+            |status: &Status| status.leader != own_index || status.role == Role::Leader;
+        if !is_settled(&self.status.borrow()) {
+            drop(self.status.clone().wait_for(is_settled).await);
+        }
     }
 
     async fn wait_for_leader(&self, known_term: u64, wait_ms: u32) -> Option<LeaderHint> {
