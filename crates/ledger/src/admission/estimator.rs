@@ -25,6 +25,8 @@ pub(super) struct Forecast {
     pub wait_ms: f64,
     /// The time from the lease to the result.
     pub service_ms: f64,
+    /// The shortest recent service time.
+    pub unloaded_ms: f64,
     pub is_idle: bool,
 }
 
@@ -66,6 +68,10 @@ impl GroupEstimator {
             .unloaded
             .insert((duration_ms.min(previous_ms + drift_ms), now)))
         .0
+    }
+
+    pub fn reset_unloaded_time(&mut self) {
+        self.unloaded = None;
     }
 
     pub fn observe_offer(&mut self, load: &GroupLoad) {
@@ -120,6 +126,7 @@ impl GroupEstimator {
         Some(Forecast {
             wait_ms: slot_wait_ms.max(stock_wait_ms).max(measured_wait_ms) + overdue_ms as f64,
             service_ms,
+            unloaded_ms: self.unloaded.map_or(0.0, |(unloaded_ms, _)| unloaded_ms),
             is_idle: load.leased_count == 0 && waiting_count == 0.0,
         })
     }

@@ -3,6 +3,7 @@
 //! Its estimates are local to a replica and never affect the replicated state. Every replica keeps
 //! the group estimates current, so a new leader starts with them. See `journal/ledger-admission.md`.
 
+mod commit_latency;
 mod congestion;
 mod estimator;
 mod fairness;
@@ -10,15 +11,16 @@ mod saturation;
 #[cfg(test)]
 mod tests;
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, time::Duration};
 
 use bulwark_protocol::{ids::GroupId, job::JobHeader, time::Timestamp};
 
 use self::{
+    commit_latency::CommitLatency,
     congestion::{CongestionDetector, TARGET_WAIT_MS},
     estimator::{Forecast, GroupEstimator},
     fairness::FairShares,
-    saturation::SaturationEstimator,
+    saturation::{SaturationEstimator, TOLERATED_EXCESS_MS},
 };
 use crate::state::{Event, LedgerState};
 
@@ -28,7 +30,7 @@ const MAX_SLACK_FRACTION: f64 = 0.6;
 const HEAVY_SLACK_FRACTION: f64 = 0.3;
 /// A longer timeout does not entitle a job to a longer queue.
 const MAX_SLACK_MS: f64 = 3000.0;
-/// An evaluation that takes longer than this is taken to queue inside its group.
+/// An evaluation that takes longer than this, and than the network explains, queues inside its group.
 const MAX_UNLOADED_SERVICE_MS: f64 = 500.0;
 const MAX_LIVE_BYTES: u64 = 256 << 20;
 const MAX_BANK_LIVE_BYTES: u64 = 64 << 20;
@@ -74,6 +76,7 @@ pub(crate) struct Admission {
     shares: FairShares,
     congestion: CongestionDetector,
     saturation: SaturationEstimator,
+    commit_latency: CommitLatency,
     reserved_count: usize,
     reserved_bytes: u64,
     pub refused_count: u64,
@@ -96,14 +99,25 @@ impl Admission {
                     let (duration_ms, now) = (duration_ms as f64, state.get_time());
                     let estimator = self.groups.entry(group).or_default();
                     estimator.observe_result(duration_ms);
-                    let unloaded_ms = estimator.update_unloaded_ms(duration_ms, now);
+                    let unloaded_ms = (estimator.update_unloaded_ms(duration_ms, now))
+                        .max(self.commit_latency.estimate_network_ms());
                     (self.saturation).observe_result(duration_ms, unloaded_ms, now);
+                    if self.saturation.is_excess_persistent(now) {
+                        self.saturation = SaturationEstimator::default();
+                        (self.groups.values_mut()).for_each(GroupEstimator::reset_unloaded_time);
+                    }
                 }
                 Event::Offered(group) => (self.groups.entry(group).or_default())
                     .observe_offer(&state.measure_group_load(group)),
                 _ => {}
             }
         }
+    }
+
+    /// Records the time from a submission's proposal to its application.
+    pub fn observe_commit(&mut self, duration: Duration) {
+        self.commit_latency
+            .observe_commit(duration.as_secs_f64() * 1000.0);
     }
 
     /// Returns the candidate that is expected to take `applicant`, or the reason to refuse it.
@@ -176,6 +190,7 @@ impl Admission {
         let Forecast {
             wait_ms,
             service_ms,
+            unloaded_ms,
             is_idle,
         } = forecast;
         let running_count = state.count_leases() + self.reserved_count;
@@ -190,7 +205,9 @@ impl Admission {
         if wait_ms > MAX_SLACK_FRACTION * slack_ms {
             return Err(Refusal::new("deadline", wait_ms));
         }
-        let delay_ms = wait_ms + (service_ms - MAX_UNLOADED_SERVICE_MS).max(0.0);
+        let unloaded_ms = unloaded_ms.max(self.commit_latency.estimate_network_ms());
+        let max_service_ms = MAX_UNLOADED_SERVICE_MS.max(unloaded_ms + TOLERATED_EXCESS_MS);
+        let delay_ms = wait_ms + (service_ms - max_service_ms).max(0.0);
         if delay_ms > 0.0
             && let Some(share_ratio) = self.shares.compare_with_share(bank, now)
         {

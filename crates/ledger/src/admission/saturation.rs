@@ -6,12 +6,17 @@
 
 use bulwark_protocol::time::Timestamp;
 
+use super::congestion::TARGET_WAIT_MS;
+
 /// The time constant of the sums.
 const WINDOW_MS: f64 = 500.0;
-/// A result is slow if it took this much longer than its group's unloaded time.
+/// A result is slow if it took this much longer than its group's unloaded time, and half as long again.
 const SLOW_EXCESS_MS: f64 = 100.0;
 /// The excess that a busy host may add without counting as a wait.
-const TOLERATED_EXCESS_MS: f64 = 250.0;
+pub(super) const TOLERATED_EXCESS_MS: f64 = 250.0;
+/// Refusals bring the excess of a saturated host below this value within [`DRAIN_TIME_MS`].
+const MAX_CONTROLLED_EXCESS_MS: f64 = TOLERATED_EXCESS_MS + TARGET_WAIT_MS + 50.0;
+const DRAIN_TIME_MS: u64 = 3000;
 /// Fewer results do not give a rate.
 const MIN_RESULT_COUNT: f64 = 16.0;
 
@@ -22,18 +27,27 @@ pub(super) struct SaturationEstimator {
     result_count: f64,
     slow_count: f64,
     unloaded_ms: f64,
+    /// Since when every result has exceeded [`MAX_CONTROLLED_EXCESS_MS`].
+    exceeded_since: Option<Timestamp>,
 }
 
 impl SaturationEstimator {
     pub fn observe_result(&mut self, duration_ms: f64, unloaded_ms: f64, now: Timestamp) {
         let decay = self.get_decay(now);
-        let is_slow = duration_ms > unloaded_ms + SLOW_EXCESS_MS;
+        let is_slow = duration_ms > unloaded_ms + SLOW_EXCESS_MS.max(unloaded_ms / 2.0);
         *self = Self {
             updated_at: now,
             result_count: self.result_count * decay + 1.0,
             slow_count: self.slow_count * decay + f64::from(u8::from(is_slow)),
             unloaded_ms: self.unloaded_ms * decay + unloaded_ms,
+            exceeded_since: (duration_ms > unloaded_ms + MAX_CONTROLLED_EXCESS_MS)
+                .then(|| self.exceeded_since.unwrap_or(now)),
         };
+    }
+
+    /// Returns whether refusals do not remove the excess, which is then a new delay and no queue.
+    pub fn is_excess_persistent(&self, now: Timestamp) -> bool {
+        (self.exceeded_since).is_some_and(|since| now.get_ms_since(since) >= DRAIN_TIME_MS)
     }
 
     /// Returns 0 unless most results are slow: a burst or one paused group also adds running leases.

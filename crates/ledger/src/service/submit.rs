@@ -8,6 +8,7 @@ use bulwark_protocol::{
     ledger_api::{BankResponse, JobRecord, JobState},
     time::Timestamp,
 };
+use tokio::time::Instant;
 
 use super::{
     ClusterView, Ledger, RequestError,
@@ -132,7 +133,13 @@ impl Ledger {
             cutoff: applicant.cutoff,
             checked_sequence,
         });
+        let start = Instant::now();
         let result = self.propose_command(command).await?;
+        self.shared
+            .core
+            .lock()
+            .admission
+            .observe_commit(start.elapsed());
         drop(guard);
         match result {
             CommandResult::Admitted => {

@@ -133,3 +133,27 @@ fn slow_network_is_not_taken_for_saturation() {
         (0, 0)
     );
 }
+
+#[test]
+fn network_that_becomes_slow_is_not_taken_for_saturation() {
+    let scenario = Scenario {
+        slot_count: 64,
+        distant_ms: 5000..u64::MAX,
+        distant_service_ms: 700.0,
+        commit_ms: 72,
+        ..Scenario::default()
+    };
+    let outcome = run_scenario(&scenario);
+    assert_eq!(
+        (outcome.ordinary_refused_count, outcome.expired_count),
+        (0, 0)
+    );
+
+    // If only the workers are distant, it takes refusals to show that the delay is no queue.
+    let outcome = run_scenario(&Scenario {
+        commit_ms: 0,
+        ..scenario
+    });
+    assert!(outcome.last_ordinary_refusal_ms < 10_000);
+    assert_eq!(outcome.expired_count, 0);
+}

@@ -1,6 +1,6 @@
 //! A shard in virtual time: the real state machine and admission control, with modelled groups.
 
-use std::{collections::BTreeMap, ops::Range};
+use std::{collections::BTreeMap, ops::Range, time::Duration};
 
 use bulwark_protocol::{
     ids::{BankId, FencingToken, GroupId},
@@ -37,6 +37,10 @@ pub struct Scenario {
     pub report_factor: f64,
     pub evaluation_rate: f64,
     pub min_service_ms: f64,
+    /// During `distant_ms`, `min_service_ms` is `distant_service_ms` and a commit takes `commit_ms`.
+    pub distant_ms: Range<u64>,
+    pub distant_service_ms: f64,
+    pub commit_ms: u64,
     /// The most leases of one group.
     pub slot_count: u32,
     pub is_pool_full: bool,
@@ -55,6 +59,9 @@ impl Default for Scenario {
             report_factor: 1.0,
             evaluation_rate: 4000.0,
             min_service_ms: 20.0,
+            distant_ms: 0..0,
+            distant_service_ms: 0.0,
+            commit_ms: 0,
             slot_count: 32,
             is_pool_full: true,
             ledger_outage_ms: 0..0,
@@ -67,6 +74,7 @@ impl Default for Scenario {
 pub struct Outcome {
     pub ordinary_count: u64,
     pub ordinary_refused_count: u64,
+    pub last_ordinary_refusal_ms: u64,
     pub expired_count: u64,
     /// The jobs of each burst bank that were admitted.
     pub burst_admitted_counts: BTreeMap<BankId, u64>,
@@ -108,8 +116,12 @@ impl ModelGroup {
         }
         self.produced_jobs = (self.produced_jobs + scenario.production_rate * step_share)
             .min(self.leased_jobs + POOL_JOB_COUNT);
+        let min_service_ms = match scenario.distant_ms.contains(&now_ms) {
+            true => scenario.distant_service_ms,
+            false => scenario.min_service_ms,
+        };
         let progress = (scenario.evaluation_rate * step_share / self.running.len() as f64)
-            .min(STEP_MS as f64 / scenario.min_service_ms);
+            .min(STEP_MS as f64 / min_service_ms);
         self.running
             .iter_mut()
             .for_each(|(_, work)| *work -= progress);
@@ -204,6 +216,9 @@ impl Model<'_> {
         if bank.0 < FIRST_BURST_BANK {
             self.outcome.ordinary_count += 1;
             self.outcome.ordinary_refused_count += u64::from(decision.is_err());
+            if decision.is_err() {
+                self.outcome.last_ordinary_refusal_ms = arrival_ms;
+            }
         } else {
             *self.outcome.burst_admitted_counts.entry(bank).or_default() +=
                 u64::from(decision.is_ok());
@@ -230,6 +245,10 @@ impl Model<'_> {
             .observe_events(&self.log.state, &self.log.events);
         for reservation in self.reservations.drain(..) {
             self.admission.release_reservation(reservation);
+            let is_distant = self.scenario.distant_ms.contains(&now_ms);
+            let commit_ms = self.scenario.commit_ms * u64::from(is_distant);
+            self.admission
+                .observe_commit(Duration::from_millis(commit_ms));
         }
         for event in &self.log.events {
             let Event::Terminal(entry) = event else {
