@@ -106,6 +106,9 @@ pub fn print_revision(action: &str, bundle: &PublicBundle) -> anyhow::Result<()>
         describe_topology(&topology)
     );
     println!("fingerprint {}", bundle.compute_fingerprint()?);
+    if let Err(error) = topology.validate_guest_supply() {
+        eprintln!("warning: {error}");
+    }
     Ok(())
 }
 

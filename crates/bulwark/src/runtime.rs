@@ -47,8 +47,12 @@ pub async fn start_cluster(cluster: &LocalCluster) -> anyhow::Result<()> {
 pub fn describe_topology(topology: &bulwark_protocol::topology::Topology) -> String {
     let format_count =
         |count: usize, noun: &str| format!("{count} {noun}{}", if count == 1 { "" } else { "s" });
+    let spares = match topology.list_spares().count() {
+        0 => String::new(),
+        count => format!("{}, ", format_count(count, "spare worker")),
+    };
     format!(
-        "{}, {} of {} workers, {} of {} replicas",
+        "{}, {} of {} workers, {spares}{} of {} replicas",
         format_count(topology.banks.len(), "agent"),
         format_count(topology.groups.len(), "group"),
         bulwark_protocol::GROUP_SIZE,

@@ -57,6 +57,7 @@ impl Authority {
         let certificates = authority.insert_processes(&mut topology, requests)?;
         topology.shard_table = topology.groups.values().map(|entry| entry.shard).collect();
         topology.validate()?;
+        topology.validate_guest_supply()?;
 
         files::create_empty_directory(directory)?;
         files::write_file(

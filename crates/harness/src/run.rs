@@ -225,7 +225,7 @@ async fn watch_exits(injector: Option<&Injector>, violations: &mut Violations) -
 fn list_groups(manifest: &ClusterManifest) -> BTreeSet<GroupId> {
     (manifest.processes.iter())
         .filter_map(|process| match process.name {
-            NodeId::Worker(worker) => Some(worker.group),
+            NodeId::Worker(worker) if !worker.is_spare() => Some(worker.group),
             _ => None,
         })
         .collect()

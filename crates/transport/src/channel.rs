@@ -63,7 +63,7 @@ impl Channel {
         let get_shard = |node| match node {
             Bank(_) => None,
             Ledger(id) => Some(id.shard),
-            Worker(id) => topology.groups.get(&id.group).map(|group| group.shard),
+            Worker(id) => topology.get_worker_shard(id),
         };
         let is_role_allowed = match (self, client, server) {
             (Self::Ledger, Bank(_), Ledger(_)) | (Self::Agent, Bank(_), Bank(_)) => true,

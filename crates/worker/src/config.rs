@@ -3,6 +3,7 @@
 use std::{ops::RangeInclusive, time::Duration};
 
 use bulwark_mpc::preprocessing::DEFAULT_BATCH_BLOCK_COUNT;
+use bulwark_protocol::topology::MAX_GUEST_DUTY_COUNT;
 
 /// The tunable parameters of a worker. The members of a group need not agree on them.
 #[derive(Debug, Clone)]
@@ -72,7 +73,7 @@ impl Default for WorkerConfig {
             running_batch_count_bounds: 5..=16,
             batch_timeout: Duration::from_millis(400),
             readmission_delay: Duration::from_secs(1),
-            max_guest_duty_count: 2,
+            max_guest_duty_count: MAX_GUEST_DUTY_COUNT,
         }
     }
 }

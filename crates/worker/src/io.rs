@@ -85,6 +85,8 @@ pub struct Counters {
 /// A snapshot of a worker's state.
 #[derive(Debug, Clone, Copy)]
 pub struct WorkerStatus {
+    /// Whether it belongs to no group, and only serves as a guest.
+    pub is_spare: bool,
     /// Whether the worker has its key share.
     pub has_key: bool,
     /// The blocks that it holds and that no ended lease has used.
@@ -111,7 +113,8 @@ pub struct WorkerStatus {
 
 impl WorkerStatus {
     /// Returns whether the worker can take part in a job, and its group can serve its full rate.
+    /// A spare is always ready.
     pub fn is_ready(&self) -> bool {
-        self.has_key && self.stock_block_count > 0 && self.was_stocked
+        self.is_spare || (self.has_key && self.stock_block_count > 0 && self.was_stocked)
     }
 }

@@ -40,7 +40,7 @@ impl EpochPlan {
             .zip(&self.seats)
             .filter_map(|(index, seat)| {
                 let operator = topology.get_worker(seat.worker)?.operator;
-                let is_valid = topology.groups[&seat.worker.group].shard == group.shard
+                let is_valid = topology.get_worker_shard(seat.worker) == Some(group.shard)
                     && (seat.worker.group != self.group || seat.worker.member == index)
                     && seat.point == group.get_evaluation_point(operator);
                 is_valid.then_some(operator)

@@ -201,6 +201,7 @@ impl Worker {
     /// Returns a snapshot of the state.
     pub fn get_status(&self) -> WorkerStatus {
         WorkerStatus {
+            is_spare: self.context.id.is_spare(),
             has_key: self.keys.get_key_share().is_some(),
             stock_block_count: self.store.count_blocks(),
             is_coordinator: self.coordinator.is_some(),
@@ -224,14 +225,8 @@ impl Worker {
     /// Authorizes a message by its sender: a worker of another group takes part in preprocessing only.
     fn route_message(&mut self, sender: WorkerId, message: Message) {
         let context = &mut self.context;
-        let is_member = sender.group == context.id.group;
-        let get_shard = |worker: WorkerId| {
-            context
-                .topology
-                .groups
-                .get(&worker.group)
-                .map(|group| group.shard)
-        };
+        let is_member = sender.group == context.id.group && !sender.is_spare();
+        let get_shard = |worker| context.topology.get_worker_shard(worker);
         if is_member {
             self.liveness.record_activity(context, sender.member);
         } else if get_shard(sender) != get_shard(context.id) {
@@ -398,6 +393,10 @@ impl Worker {
         self.context
             .clock
             .reset_wake_time(now + self.context.config.heartbeat_interval);
+        // A spare has no key, no peers and no jobs. It only answers invitations and generation.
+        if self.context.id.is_spare() {
+            return;
+        }
         self.advance_keys();
         self.liveness.update_suspicions(&mut self.context);
         self.update_own_state();

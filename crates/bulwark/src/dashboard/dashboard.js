@@ -158,9 +158,16 @@ function buildShardRow([shard, directory]) {
   return createElement("tr", {}, ...cells.map((cell) => createElement("td", {}, cell)));
 }
 
+// Each group number from here on stands for the spare workers of one shard.
+const FIRST_SPARE_GROUP = 64512;
+
+function formatWorkerName({ group, member }) {
+  return group < FIRST_SPARE_GROUP ? `worker:${group}:${member}` : `spare:${group - FIRST_SPARE_GROUP}:${member}`;
+}
+
 function buildGroupCard(status, maxBlockCount, blockTripleCount) {
   const { group, health, is_available, stock_block_count } = status;
-  const guests = health.guests.map((guest) => `worker:${guest.group}:${guest.member}`);
+  const guests = health.guests.map(formatWorkerName);
   const members = is_available ? buildMembers(`worker:${group}`, health.live_members, status.coordinator) : "unavailable";
   const className = !is_available ? "bad" : health.live_members.includes(false) ? "warning" : "";
   const stock = compactFormat.format(stock_block_count * blockTripleCount);

@@ -2,6 +2,7 @@
 
 #![allow(clippy::unwrap_used)]
 
+mod layouts;
 mod leaks;
 mod listeners;
 mod membership;

@@ -155,7 +155,9 @@ async fn running_workers_borrow_a_guest_from_a_group_that_was_added() {
     add_group(&cluster, GroupId(1)).await;
     load.wait_for_group(GroupId(1)).await;
 
-    cluster.kill_process(parse_node("worker:0:4")).unwrap();
+    for name in ["spare:0:0", "spare:0:1", "worker:0:4"] {
+        cluster.kill_process(parse_node(name)).unwrap();
+    }
     wait_until("group 0 has a guest from group 1", async || {
         let status: ClusterStatus = desk.fetch_json("/v1/cluster").await;
         let groups = status

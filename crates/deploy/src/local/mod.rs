@@ -20,12 +20,12 @@ use bulwark_protocol::{ids::NodeId, topology::Topology};
 use parking_lot::Mutex;
 pub use rustix::process::Signal;
 
-use self::ports::PortReservation;
 pub use self::{
     launcher::{Launcher, PARENT_PID_VARIABLE},
     options::ClusterOptions,
     readiness::build_http_client,
 };
+use self::{options::plan_spares, ports::PortReservation};
 use crate::{
     Authority, ClusterManifest, DeployError, ProcessDirectory, ProcessManifest, ProcessPlan,
     error::WithPath,
@@ -89,7 +89,41 @@ impl LocalCluster {
             Some(ports) => cluster.state.lock().ports = ports,
             None => cluster.reassign_ports()?,
         }
+        cluster.add_missing_spares()?;
         Ok(cluster)
+    }
+
+    /// Gives spare workers to each shard that has one group and none.
+    fn add_missing_spares(&self) -> Result<(), DeployError> {
+        let topology = self.get_topology();
+        let mut plans = Vec::new();
+        for &shard in (topology.shards.keys()).filter(|shard| !topology.spares.contains_key(shard))
+        {
+            let members = (topology.list_shard_groups(shard)).flat_map(|(_, entry)| &entry.members);
+            let operators = members.map(|member| member.operator).collect();
+            plans.extend(plan_spares(
+                shard,
+                &operators,
+                &mut self.state.lock().ports,
+            )?);
+        }
+        if plans.is_empty() {
+            return Ok(());
+        }
+        let create_directory = |plan: &ProcessPlan| {
+            let directory = self.get_process_directory(plan.name);
+            // An interrupted attempt leaves keys that no topology lists.
+            if directory.path.exists() {
+                std::fs::remove_dir_all(&directory.path).with_path(&directory.path)?;
+            }
+            directory.create(plan, None)
+        };
+        let requests: Vec<_> = plans
+            .iter()
+            .map(create_directory)
+            .collect::<Result<_, _>>()?;
+        self.authority.add_processes(&requests)?;
+        self.install_topology()
     }
 
     fn load(directory: &Path, ports: PortReservation) -> Result<Self, DeployError> {
@@ -178,7 +212,11 @@ impl LocalCluster {
             addresses.insert(node, plan.address);
         }
         self.authority.move_processes(&addresses)?;
-        for &node in addresses.keys() {
+        self.install_topology()
+    }
+
+    fn install_topology(&self) -> Result<(), DeployError> {
+        for (node, _) in self.authority.bundle.read_topology()?.list_endpoints() {
             self.authority
                 .bundle
                 .link_into(&self.get_process_directory(node))?;

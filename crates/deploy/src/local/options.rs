@@ -1,7 +1,7 @@
 //! The shape of a cluster on one machine.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     path::{self, PathBuf},
 };
 
@@ -19,6 +19,9 @@ const MAX_PROCESS_COUNT: usize = 5000;
 const GROUPS_PER_SHARD: u16 = 20;
 /// Adjacent groups then have no operator in common, so either can lend the other any guest.
 const MIN_OPERATOR_COUNT: usize = 2 * GROUP_SIZE;
+
+/// Enough for a group with two members down, or with one member and one spare.
+const SPARE_COUNT: u8 = 2;
 
 /// The settings of a new [`LocalCluster`](super::LocalCluster).
 #[derive(Debug, Clone)]
@@ -133,6 +136,12 @@ impl ClusterOptions {
                 ports,
             )?);
         }
+        for shard in (0..shard_count).map(ShardId) {
+            let operators = (processes.iter().filter(|process| process.shard == shard))
+                .filter_map(|process| process.operator)
+                .collect();
+            processes.extend(plan_spares(shard, &operators, ports)?);
+        }
         for bank in (0..self.bank_count).map(BankId) {
             processes.push(ProcessPlan {
                 agent: Some(toml::toml! { positions = { source = "none" } }),
@@ -181,6 +190,31 @@ pub(super) fn plan_group(
         })
     };
     (0..GROUP_SIZE as u8).map(plan_member).collect()
+}
+
+/// Plans spare workers if the `operators` of the workers of `shard` are those of one group.
+pub(super) fn plan_spares(
+    shard: ShardId,
+    operators: &BTreeSet<BankId>,
+    ports: &mut PortReservation,
+) -> Result<Vec<ProcessPlan>, DeployError> {
+    let spare_count = if operators.len() == GROUP_SIZE {
+        SPARE_COUNT
+    } else {
+        0
+    };
+    let other_operators = (0..).map(BankId).filter(|bank| !operators.contains(bank));
+    (0..spare_count)
+        .filter_map(|index| WorkerId::new_spare(shard, index))
+        .zip(other_operators)
+        .map(|(id, operator)| {
+            Ok(ProcessPlan {
+                operator: Some(operator),
+                shard,
+                ..ports.plan_process(NodeId::Worker(id))?
+            })
+        })
+        .collect()
 }
 
 #[cfg(test)]

@@ -90,6 +90,7 @@ fn get_role_name(node: NodeId) -> &'static str {
     match node {
         NodeId::Bank(_) => "agent",
         NodeId::Ledger(_) => "ledger",
+        NodeId::Worker(worker) if worker.is_spare() => "spare",
         NodeId::Worker(_) => "worker",
     }
 }

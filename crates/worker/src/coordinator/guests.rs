@@ -203,18 +203,10 @@ impl Guests {
     }
 }
 
-/// Returns the workers of the shard's other groups whose operators are not in `operators`.
+/// Returns the shard's spares and workers of other groups whose operators are not in `operators`.
 fn list_candidates(context: &Context, operators: &[BankId]) -> Vec<(WorkerId, BankId)> {
-    let Some(own_group) = context.topology.groups.get(&context.id.group) else {
-        return Vec::new();
-    };
-    (context.topology.list_shard_groups(own_group.shard))
-        .filter(|(group, entry)| *group != context.id.group && !entry.is_draining)
-        .flat_map(|(group, entry)| {
-            (0..)
-                .zip(&entry.members)
-                .map(move |(member, worker)| (WorkerId { group, member }, worker.operator))
-        })
+    (context.topology.list_guest_candidates(context.id.group))
+        .map(|(worker, entry)| (worker, entry.operator))
         .filter(|(_, operator)| !operators.contains(operator))
         .collect()
 }

@@ -60,11 +60,8 @@ impl Runtime {
             bail!("{} is not a worker", node.config.node);
         };
         let topology = node.topology.borrow_and_update().clone();
-        let shard = topology
-            .groups
-            .get(&id.group)
-            .with_context(|| format!("the topology lacks group {}", id.group))?
-            .shard;
+        let shard = (topology.get_worker_shard(id))
+            .with_context(|| format!("the topology lacks {}", node.config.node))?;
         let setup = WorkerSetup {
             id,
             config,
