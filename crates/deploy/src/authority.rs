@@ -5,7 +5,6 @@ use std::{collections::BTreeMap, path::Path};
 use bulwark_protocol::{
     config::CA_CERTIFICATE_FILE,
     ids::{GroupId, NodeId},
-    policy::PolicyFile,
     topology::{ClusterSettings, Endpoint, TOPOLOGY_FORMAT_VERSION, Topology},
 };
 use bulwark_transport::certificates::{self, compute_key_digest};
@@ -38,6 +37,7 @@ impl Authority {
         requests: &[JoinRequest],
     ) -> Result<Self, DeployError> {
         plan.check_requests(requests)?;
+        let policy = plan.read_initial_policy()?;
         let authority = Self {
             issuer: certificates::Authority::create()?,
             bundle: PublicBundle {
@@ -70,9 +70,7 @@ impl Authority {
             &authority.issuer.certificate_pem,
             Access::Public,
         )?;
-        authority
-            .bundle
-            .publish_initial_policy(&PolicyFile::default())?;
+        authority.bundle.publish_initial_policy(&policy)?;
         authority.bundle.publish(&topology, certificates)?;
         Ok(authority)
     }

@@ -3,13 +3,14 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     net::{Ipv4Addr, SocketAddr},
-    path::Path,
+    path::{Path, PathBuf},
 };
 
 use bulwark_agent::{AgentConfig, PositionSourceConfig};
 use bulwark_node::{convert_toml, parse_toml};
 use bulwark_protocol::{
     ids::{BankId, NodeId, ShardId},
+    policy::{Policy, PolicyFile},
     topology::{ClusterSettings, TopologyError, split_address},
 };
 use serde::{Deserialize, Serialize};
@@ -20,6 +21,9 @@ use crate::{DeployError, JoinRequest, JoinRole, error::WithPath, files};
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Plan {
+    /// The initial policy of a new cluster, relative to the plan file. Default: the built-in one.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub policy_file: Option<PathBuf>,
     /// Settings on which all processes must agree.
     #[serde(default)]
     pub settings: ClusterSettings,
@@ -58,7 +62,8 @@ pub(crate) fn expand_callback_url(url: &str, bank: BankId) -> String {
 impl Plan {
     /// Reads the plan file at `path`.
     pub fn load(path: &Path) -> Result<Self, DeployError> {
-        let plan: Self = parse_toml(&files::read_text(path)?).with_path(path)?;
+        let mut plan: Self = parse_toml(&files::read_text(path)?).with_path(path)?;
+        plan.policy_file = (plan.policy_file).map(|file| path.parent().unwrap_or(path).join(file));
         let mut names = BTreeSet::new();
         match plan
             .processes
@@ -111,6 +116,16 @@ impl Plan {
             ))),
             None => Ok(()),
         }
+    }
+
+    /// Returns the valid policy with which a new cluster starts.
+    pub(crate) fn read_initial_policy(&self) -> Result<PolicyFile, DeployError> {
+        let Some(path) = &self.policy_file else {
+            return Ok(PolicyFile::default());
+        };
+        let file: PolicyFile = files::read_json(path)?;
+        Policy::new(file.clone()).with_path(path)?;
+        Ok(file)
     }
 }
 

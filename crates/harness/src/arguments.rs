@@ -40,6 +40,9 @@ pub struct BenchArguments {
     /// Create the cluster in this empty directory and keep it [default: a temporary directory, kept only after a violation]
     #[arg(long, value_name = "DIR")]
     pub(crate) directory: Option<PathBuf>,
+    /// Give the new cluster this version of the policy "default" [default: the built-in one]
+    #[arg(long, value_name = "FILE", conflicts_with = "cluster")]
+    pub(crate) policy_file: Option<PathBuf>,
 
     /// Replay this JSON Lines trace
     #[arg(long, value_name = "FILE", conflicts_with_all = ["duration", "timeout_ms", "burst"])]

@@ -98,6 +98,7 @@ pub(crate) async fn run_on_new_cluster(
         callback_urls: banks
             .map(|bank| (bank, format_callback_url(webhook_port, bank)))
             .collect(),
+        policy_file: arguments.policy_file.clone(),
         max_query_count: Some(u32::MAX),
         ..ClusterOptions::default()
     };

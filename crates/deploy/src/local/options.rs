@@ -38,6 +38,8 @@ pub struct ClusterOptions {
     pub callback_urls: BTreeMap<BankId, String>,
     /// The query budget per submitter and borrower. `None` is 20 in a new cluster.
     pub max_query_count: Option<u32>,
+    /// The initial policy. `None` is the built-in one.
+    pub policy_file: Option<PathBuf>,
     /// Settings on which all processes must agree.
     pub settings: ClusterSettings,
 }
@@ -51,6 +53,7 @@ impl Default for ClusterOptions {
             positions_directory: None,
             callback_urls: BTreeMap::new(),
             max_query_count: None,
+            policy_file: None,
             settings: ClusterSettings::default(),
         }
     }
@@ -149,6 +152,7 @@ impl ClusterOptions {
             });
         }
         Ok(Plan {
+            policy_file: self.policy_file.clone(),
             settings: self.settings.clone(),
             processes,
         })
