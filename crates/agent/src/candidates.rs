@@ -1,10 +1,14 @@
-//! Chooses a job's candidate groups.
+//! Chooses a job's candidate groups, and checks another bank's choice.
+//!
+//! A submitter that operates a member of the leasing group sees the masked verdict there, even if the
+//! job then expires. It could ask a second candidate a second question for the same unit of budget.
 
 use bulwark_protocol::{
     MAX_CANDIDATE_COUNT,
     ids::{BankId, GroupId, ShardId},
+    job::JobHeader,
     ledger_api::GroupStatus,
-    topology::Topology,
+    topology::{GroupEntry, Topology},
 };
 use rand::Rng;
 
@@ -45,20 +49,17 @@ impl Choice {
 ///
 /// Unavailable and draining groups come last, but are not excluded: only the ledger refuses a job,
 /// since only it knows whether the request repeats a saved one. A group that has not started is never
-/// the second candidate, since a contributor that has not installed its revision would refuse.
+/// the second candidate, since a contributor that has not installed its revision would refuse. A group
+/// in which the submitter operates a member is chosen only if no other is available, and then alone.
 pub fn choose_candidates(query: &CandidateQuery, rng: &mut impl Rng) -> Vec<GroupId> {
     let choices = list_choices(query);
-    // The submitter's own groups are used once most others have no spare stock.
-    let others = || (choices.iter()).filter(|c| c.is_available && !c.is_draining && !c.is_operated);
-    let avoids_operated =
-        2 * others().filter(|c| c.spare_job_count >= 1.0).count() > others().count();
     let mut ranked: Vec<_> = (choices.iter())
         .map(|choice| {
             let tier = (
                 choice.is_draining,
                 !choice.is_started,
                 !choice.is_available,
-                avoids_operated && choice.is_operated,
+                choice.is_operated,
             );
             // The smallest exponential variates are a weighted sample without replacement.
             let variate = -(1.0 - rng.random::<f64>()).ln() / choice.get_weight();
@@ -66,10 +67,38 @@ pub fn choose_candidates(query: &CandidateQuery, rng: &mut impl Rng) -> Vec<Grou
         })
         .collect();
     ranked.sort_unstable_by_key(|&(tier, variate_bits, _)| (tier, variate_bits));
-    (ranked.iter().take(MAX_CANDIDATE_COUNT).enumerate())
-        .filter(|(rank, (_, _, choice))| *rank == 0 || (choice.is_started && !choice.is_draining))
-        .map(|(_, (_, _, choice))| choice.group)
+    let mut ranked = ranked.into_iter().map(|(_, _, choice)| choice);
+    let Some(first) = ranked.next() else {
+        return Vec::new();
+    };
+    let can_follow = |choice: &&Choice| {
+        !first.is_operated && !choice.is_operated && choice.is_started && !choice.is_draining
+    };
+    (std::iter::once(first).chain(ranked.filter(can_follow)))
+        .take(MAX_CANDIDATE_COUNT)
+        .map(|choice| choice.group)
         .collect()
+}
+
+fn is_operated_by(entry: &GroupEntry, bank: BankId) -> bool {
+    (entry.members.iter()).any(|member| member.operator == bank)
+}
+
+/// Returns a candidate of `header` in which its submitter operates a member.
+pub fn find_operated_candidate(topology: &Topology, header: &JobHeader) -> Option<GroupId> {
+    header.candidates.iter().copied().find(|group| {
+        (topology.groups.get(group)).is_some_and(|entry| is_operated_by(entry, header.submitter))
+    })
+}
+
+/// Iterates over the groups that the submitter of `header` must use instead of its own, if available.
+pub fn list_independent_groups(
+    topology: &Topology,
+    header: &JobHeader,
+) -> impl Iterator<Item = GroupId> {
+    (topology.list_shard_groups(topology.get_job_shard(header.job_id)))
+        .filter(|(_, entry)| !entry.is_draining && !is_operated_by(entry, header.submitter))
+        .map(|(group, _)| group)
 }
 
 fn list_choices(query: &CandidateQuery) -> Vec<Choice> {
@@ -81,8 +110,7 @@ fn list_choices(query: &CandidateQuery) -> Vec<Choice> {
                 is_draining: entry.is_draining,
                 is_started: status.is_some(),
                 is_available: status.is_some_and(|status| status.is_available),
-                is_operated: (entry.members.iter())
-                    .any(|member| member.operator == query.submitter),
+                is_operated: is_operated_by(entry, query.submitter),
                 spare_job_count: status.map_or(0.0, |status| {
                     (status.stock_block_count / query.block_count) as f64
                         - f64::from(status.queued_count)
@@ -141,14 +169,15 @@ mod tests {
     }
 
     #[test]
-    fn submitter_avoids_its_own_group_until_the_others_have_no_stock() {
-        assert_eq!(count_choices(0, |_, _| {})[0], 0);
+    fn own_group_is_a_candidate_only_alone_and_while_no_other_is_available() {
         let counts = count_choices(0, |_, statuses| {
-            statuses[1..]
-                .iter_mut()
-                .for_each(|status| status.stock_block_count = 0);
+            (statuses[1..].iter_mut()).for_each(|status| status.stock_block_count = 0);
         });
-        assert!(counts[0] > 2000, "{counts:?}");
+        assert_eq!(counts[0], 0);
+        let counts = count_choices(0, |_, statuses| {
+            (statuses[1..].iter_mut()).for_each(|status| status.is_available = false);
+        });
+        assert_eq!(counts, [4000, 0, 0, 0]);
     }
 
     #[test]
@@ -162,7 +191,7 @@ mod tests {
 
     #[test]
     fn unavailable_and_draining_groups_are_passed_over() {
-        let counts = count_choices(0, |topology, statuses| {
+        let counts = count_choices(20, |topology, statuses| {
             statuses[1].is_available = false;
             topology.groups.get_mut(&GroupId(2)).unwrap().is_draining = true;
         });

@@ -2,7 +2,9 @@
 
 mod audit;
 mod budget;
+mod charging;
 mod group_commit;
+mod refusal;
 
 use std::{
     path::Path,
@@ -13,64 +15,52 @@ use std::{
 use bulwark_protocol::{
     MAX_CONTRIBUTOR_COUNT,
     agent_api::ContributionRequest,
-    borrower_id::{BorrowerId, BorrowerIdError},
+    borrower_id::{BorrowerId, canonicalize_id},
     ids::{BankId, Digest},
     job::{JobHeader, SealedInput},
-    sealing::SealError,
-    subject::SubjectError,
+    ledger_api::GroupStatus,
 };
+use tokio::time::Instant;
 
-pub use self::audit::format_date;
+pub use self::{audit::format_date, refusal::Refusal};
 use self::{
-    audit::{AUDIT_FORMAT_VERSION, AuditLog, AuditRecord},
-    budget::{Charge, QueryBudget},
+    audit::{AUDIT_FORMAT_VERSION, AuditLog, AuditRecord, detect_version_1},
+    budget::{Charge, QueryBudget, Uptime},
+    charging::BudgetRequest,
 };
 use crate::{
-    agent::Agent, agent_metrics::CONTRIBUTED_OUTCOME, config::AgentConfig, log_limit::LogLimit,
+    agent::Agent,
+    agent_metrics::CONTRIBUTED_OUTCOME,
+    candidates::{find_operated_candidate, list_independent_groups},
+    config::AgentConfig,
+    log_limit::LogLimit,
     positions::PositionSource,
+    shard::ShardView,
 };
 
 const BUDGET_DIRECTORY: &str = "query-budget";
 const AUDIT_DIRECTORY: &str = "audit";
 /// The time from an audit record to the start of its sync.
 const AUDIT_SYNC_DELAY: Duration = Duration::from_secs(1);
-const BUDGET_CLEANUP_INTERVAL: Duration = Duration::from_secs(6 * 3600);
+/// A power loss takes this much uptime at most from the restoration of budgets.
+const BUDGET_TIME_SAVE_INTERVAL: Duration = Duration::from_secs(600);
+const DIRECTORY_TIMEOUT: Duration = Duration::from_millis(1500);
 
-/// Why this bank does not contribute. The submitter receives the message.
-#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
-pub enum Refusal {
-    #[error("the request is invalid: {0}")]
-    InvalidRequest(&'static str),
-    #[error("the request is invalid: {0}")]
-    InvalidBorrowerId(#[from] BorrowerIdError),
-    #[error("the request is invalid: {0}")]
-    InvalidSubject(#[from] SubjectError),
-    #[error("it has not approved the policy with digest {0}")]
-    PolicyNotApproved(Digest),
-    #[error(transparent)]
-    InvalidCandidates(#[from] SealError),
-    #[error("the job's deadline has passed")]
-    DeadlinePassed,
-    #[error("the query budget for this borrower is exhausted")]
-    BudgetExhausted,
-    #[error("its position source is unavailable")]
-    SourceUnavailable,
-    #[error("it cannot record the request")]
-    StorageFailed,
+/// The keyed hashes under which the audit log records one borrower ID.
+pub struct BorrowerDigests {
+    pub canonical: Digest,
+    /// Of the ID as submitted, unless that is canonical.
+    pub spelling: Option<Digest>,
 }
 
-impl Refusal {
-    fn get_label(&self) -> &'static str {
-        match self {
-            Self::InvalidRequest(_) | Self::InvalidBorrowerId(_) | Self::InvalidSubject(_) => {
-                "invalid_request"
-            }
-            Self::PolicyNotApproved(_) => "policy_not_approved",
-            Self::InvalidCandidates(_) => "invalid_candidates",
-            Self::DeadlinePassed => "deadline_passed",
-            Self::BudgetExhausted => "budget_exhausted",
-            Self::SourceUnavailable => "source_unavailable",
-            Self::StorageFailed => "storage_failed",
+impl BorrowerDigests {
+    /// An ID without a canonical form is hashed as it is.
+    pub fn derive(agent: &Agent, borrower_id: &str) -> Self {
+        let canonical_id = canonicalize_id(borrower_id).unwrap_or(borrower_id.into());
+        Self {
+            canonical: agent.derive_borrower_digest(&canonical_id),
+            spelling: (canonical_id != borrower_id)
+                .then(|| agent.derive_borrower_digest(borrower_id)),
         }
     }
 }
@@ -80,6 +70,8 @@ pub struct Contributor {
     positions: Arc<PositionSource>,
     budget: QueryBudget,
     audit_log: AuditLog,
+    /// Whether some audit records have the digest of a borrower ID as submitted, and no other.
+    pub has_audit_version_1: bool,
     error_log: LogLimit,
 }
 
@@ -91,15 +83,12 @@ impl Contributor {
     ) -> anyhow::Result<Self> {
         config.query_budget.validate()?;
         let budget_directory = data_directory.join(BUDGET_DIRECTORY);
+        let audit_directory = data_directory.join(AUDIT_DIRECTORY);
         Ok(Self {
             positions,
-            budget: QueryBudget::open(
-                &budget_directory,
-                config.query_budget,
-                SystemTime::now().into(),
-            )
-            .await,
-            audit_log: AuditLog::new(data_directory.join(AUDIT_DIRECTORY)),
+            budget: QueryBudget::open(&budget_directory, config.query_budget, Uptime::now()).await,
+            has_audit_version_1: detect_version_1(&audit_directory),
+            audit_log: AuditLog::new(audit_directory),
             error_log: LogLimit::default(),
         })
     }
@@ -126,7 +115,7 @@ impl Contributor {
 
     /// Syncs the records, and refuses all later requests of other banks.
     pub async fn close(&self) {
-        if let Err(error) = self.budget.close().await {
+        if let Err(error) = self.budget.close(Uptime::now()).await {
             tracing::warn!(%error, "cannot close the query budget");
         }
         self.sync_audit_log().await;
@@ -139,24 +128,13 @@ pub async fn contribute_position(
     sender: BankId,
     request: &ContributionRequest,
 ) -> Result<SealedInput, Refusal> {
-    let (header, borrower_id) = (&request.header, &request.borrower_id);
-    let borrower_digest = agent.derive_borrower_digest(borrower_id);
-    let result = async {
-        check_request(agent, sender, request)?;
-        let topology = agent.get_topology();
-        let borrower_id =
-            &BorrowerId::parse(borrower_id, topology.settings.borrower_id_format.as_ref())?;
-        // Requests that waited out a pause of this agent must not use up the budget.
-        if agent.get_job_shard(header.job_id).is_past(header.deadline) {
-            return Err(Refusal::DeadlinePassed);
-        }
-        let contribution = seal_position(agent, header, borrower_id).await?;
-        // The budget is charged last, so that a request that gets no contribution costs nothing.
-        let charge = charge_budget(agent, header, borrower_digest).await?;
-        Ok((contribution, charge))
+    let header = &request.header;
+    let result = build_contribution(agent, sender, request).await;
+    let outcome = match &result {
+        Ok(_) => CONTRIBUTED_OUTCOME,
+        Err(refusal) => refusal.get_reason().as_str(),
     };
-    let result = result.await;
-    let outcome = (result.as_ref().err()).map_or(CONTRIBUTED_OUTCOME, Refusal::get_label);
+    let digests = BorrowerDigests::derive(agent, &request.borrower_id);
     agent.metrics.record_contribution(outcome);
     let contributor = &agent.contributor;
     let record = AuditRecord {
@@ -164,7 +142,8 @@ pub async fn contribute_position(
         time: SystemTime::now().into(),
         submitter: sender,
         job_id: header.job_id,
-        borrower_digest,
+        borrower_digest: digests.canonical,
+        spelling_digest: digests.spelling,
         policy_digest: header.policy_digest,
         outcome,
     };
@@ -177,6 +156,65 @@ pub async fn contribute_position(
         (audit_log.sync_to_disk().await).map_err(|error| contributor.log_audit_error(error))?;
     }
     Ok(contribution)
+}
+
+/// Returns no charge for the bank's own job, since it can read its own book without probing.
+async fn build_contribution(
+    agent: &Agent,
+    sender: BankId,
+    request: &ContributionRequest,
+) -> Result<(SealedInput, Option<Charge>), Refusal> {
+    let header = &request.header;
+    check_request(agent, sender, request)?;
+    let topology = agent.get_topology();
+    let format = topology.settings.borrower_id_format.as_ref();
+    let borrower_id = &BorrowerId::parse(&request.borrower_id, format)?;
+    // Requests that waited out a pause of this agent must not use up the budget.
+    let ledger_time = agent.get_job_shard(header.job_id).get_ledger_time();
+    if ledger_time.is_some_and(|time| time > header.deadline) {
+        return Err(Refusal::DeadlinePassed);
+    }
+    if sender == agent.bank {
+        return Ok((seal_position(agent, header, borrower_id).await?, None));
+    }
+    check_candidates(agent, header).await?;
+    // Without a unit the source is not read, so its response time tells nothing either. The unit is
+    // charged last, so that a request that gets no contribution costs nothing.
+    let mut budget_request = BudgetRequest::new(agent, header, borrower_id);
+    budget_request.check_budget().await?;
+    let contribution = seal_position(agent, header, borrower_id).await?;
+    Ok((contribution, Some(budget_request.charge_budget().await?)))
+}
+
+/// Refuses a group in which the submitter operates a member, unless it is the only candidate and no
+/// other group is available.
+async fn check_candidates(agent: &Agent, header: &JobHeader) -> Result<(), Refusal> {
+    let topology = agent.get_topology();
+    let Some(group) = find_operated_candidate(&topology, header) else {
+        return Ok(());
+    };
+    if header.candidates.len() > 1 {
+        return Err(Refusal::OperatedCandidate(group));
+    }
+    let other_groups = Vec::from_iter(list_independent_groups(&topology, header));
+    if other_groups.is_empty() {
+        return Ok(());
+    }
+    let has_other_group = |view: Option<Arc<ShardView>>| {
+        let statuses = &view.ok_or(Refusal::LedgerUnavailable)?.groups;
+        let is_usable =
+            |status: &GroupStatus| status.is_available && other_groups.contains(&status.group);
+        Ok::<_, Refusal>(statuses.iter().any(is_usable))
+    };
+    let shard = agent.get_job_shard(header.job_id);
+    let deadline = Instant::now() + DIRECTORY_TIMEOUT;
+    // The submitter's directory can be newer than this bank's.
+    if has_other_group(shard.get_view(deadline).await)?
+        && has_other_group(shard.refresh_view(deadline).await)?
+    {
+        return Err(Refusal::OperatedCandidate(group));
+    }
+    Ok(())
 }
 
 fn check_request(
@@ -217,26 +255,6 @@ async fn seal_position(
     Ok(agent.seal_position(header, position.get_amounts())?)
 }
 
-/// Returns `None` for the bank's own job, since it can read its own book without probing.
-async fn charge_budget(
-    agent: &Agent,
-    header: &JobHeader,
-    borrower_digest: Digest,
-) -> Result<Option<Charge>, Refusal> {
-    if header.submitter == agent.bank {
-        return Ok(None);
-    }
-    let contributor = &agent.contributor;
-    let retention_seconds = agent.get_topology().settings.retention_seconds;
-    let now = SystemTime::now().into();
-    let charge = (contributor.budget).charge_job(header, borrower_digest, retention_seconds, now);
-    match charge.await {
-        Ok(Charge::Exhausted) => Err(Refusal::BudgetExhausted),
-        Ok(charge) => Ok(Some(charge)),
-        Err(error) => Err(contributor.log_error(error, Refusal::StorageFailed)),
-    }
-}
-
 /// Syncs the audit log shortly after each record. An idle agent does not wake for it.
 pub async fn sync_audit_log_forever(agent: Arc<Agent>) {
     loop {
@@ -246,17 +264,12 @@ pub async fn sync_audit_log_forever(agent: Arc<Agent>) {
     }
 }
 
-/// Periodically removes the budget's empty buckets.
-pub async fn clean_budget_forever(agent: Arc<Agent>) {
+/// Periodically saves the time by which budgets are restored.
+pub async fn save_budget_time_forever(agent: Arc<Agent>) {
     loop {
-        tokio::time::sleep(BUDGET_CLEANUP_INTERVAL).await;
-        let agent = agent.clone();
-        let cleanup = tokio::task::spawn_blocking(move || {
-            let is_cancelled = || agent.shutdown.is_cancelled();
-            (agent.contributor.budget).remove_empty_buckets(SystemTime::now().into(), is_cancelled)
-        });
-        if let Ok(Err(error)) = cleanup.await {
-            tracing::warn!(%error, "cannot remove empty query budgets");
+        tokio::time::sleep(BUDGET_TIME_SAVE_INTERVAL).await;
+        if let Err(error) = agent.contributor.budget.save_time(Uptime::now()).await {
+            tracing::warn!(%error, "cannot save the query budget's time");
         }
     }
 }

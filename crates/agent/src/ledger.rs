@@ -3,10 +3,11 @@
 use std::time::Duration;
 
 use bulwark_protocol::{
-    ids::{GroupId, JobId, PublicKey},
+    ids::{BankId, GroupId, JobId, PublicKey},
     job::{Job, JobHeader},
     ledger_api::{
-        Account, BankRequest, BankResponse, Directory, JobRecord, LedgerRequest, LedgerResponse,
+        Account, BankRequest, BankResponse, ContributionSpan, ContributionUse, Directory,
+        HistoryBounds, JobRecord, LedgerRequest, LedgerResponse,
     },
     time::Timestamp,
 };
@@ -15,6 +16,8 @@ use bulwark_transport::LedgerClient;
 /// Covers a change of leader several times over. A long poll gets its wait on top.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(3);
 const DIRECTORY_TIMEOUT: Duration = Duration::from_secs(1);
+/// A submitter waits for a contribution meanwhile, by default for 2 s.
+const BUDGET_TIMEOUT: Duration = Duration::from_millis(1500);
 
 /// A request has no usable response.
 #[derive(Debug, Clone, thiserror::Error)]
@@ -144,6 +147,22 @@ impl Ledger {
     pub async fn get_directory(&self) -> Result<Directory, LedgerError> {
         let response = self.send_request(BankRequest::GetDirectory, DIRECTORY_TIMEOUT);
         expect_variant!(response.await?, Directory)
+    }
+
+    pub async fn get_history_bounds(&self) -> Result<HistoryBounds, LedgerError> {
+        let response = self.send_request(BankRequest::GetHistoryBounds, BUDGET_TIMEOUT);
+        expect_variant!(response.await?, HistoryBounds)
+    }
+
+    pub async fn check_contributions(
+        &self,
+        submitter: BankId,
+        spans: &[ContributionSpan],
+    ) -> Result<Vec<ContributionUse>, LedgerError> {
+        let spans = spans.to_vec();
+        let request = BankRequest::CheckContributions { submitter, spans };
+        let response = self.send_request(request, BUDGET_TIMEOUT);
+        expect_variant!(response.await?, ContributionUses)
     }
 
     pub async fn get_group_keys(&self) -> Result<Vec<(GroupId, PublicKey)>, LedgerError> {

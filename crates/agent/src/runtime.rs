@@ -16,7 +16,9 @@ use crate::{
     agent::Agent,
     callbacks::{Dispatcher, Webhook},
     config::AgentConfig,
-    contributor::{Contributor, clean_budget_forever, contribute_position, sync_audit_log_forever},
+    contributor::{
+        Contributor, Refusal, contribute_position, save_budget_time_forever, sync_audit_log_forever,
+    },
     http::{Server, build_router},
     positions::PositionSource,
     shard::Shard,
@@ -44,7 +46,7 @@ pub async fn run(mut context: NodeContext) -> anyhow::Result<()> {
     let mut background_tasks = JoinSet::new();
     let mut dispatchers = JoinSet::new();
     background_tasks.spawn(serve_contributions(agent.clone(), context.inbox));
-    background_tasks.spawn(clean_budget_forever(agent.clone()));
+    background_tasks.spawn(save_budget_time_forever(agent.clone()));
     background_tasks.spawn(sync_audit_log_forever(agent.clone()));
     background_tasks.spawn(positions.report_health_forever(context.readiness.clone()));
     for &shard_id in agent.shards.keys() {
@@ -86,7 +88,8 @@ async fn serve_contributions(agent: Arc<Agent>, mut inbox: Inbox) {
         let request = (payload.len() <= MAX_REQUEST_BYTES)
             .then(|| wire::decode::<ContributionRequest>(&payload));
         let Some(Ok(request)) = request else {
-            let refusal = ContributionResponse::Refused("the request is malformed".into());
+            let refusal =
+                ContributionResponse::Refused(Refusal::InvalidRequest("it is malformed").into());
             responder.respond(wire::encode(&refusal));
             continue;
         };
@@ -95,7 +98,7 @@ async fn serve_contributions(agent: Arc<Agent>, mut inbox: Inbox) {
             let result = contribute_position(&agent, sender, &request);
             responder.respond(wire::encode(&match result.await {
                 Ok(contribution) => ContributionResponse::Sealed(contribution),
-                Err(refusal) => ContributionResponse::Refused(refusal.to_string()),
+                Err(refusal) => ContributionResponse::Refused(refusal.into()),
             }));
         });
     }

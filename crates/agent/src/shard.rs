@@ -17,7 +17,7 @@ use bulwark_protocol::{
 use parking_lot::Mutex;
 use tokio::{
     sync::{Notify, watch},
-    time::{Instant, sleep, timeout, timeout_at},
+    time::{Instant, sleep_until, timeout, timeout_at},
 };
 
 use crate::{
@@ -30,6 +30,8 @@ use crate::{
 const SHORT_REFRESH_INTERVAL: Duration = Duration::from_millis(250);
 /// The interval otherwise. A stale directory is harmless, since the ledger picks among two candidates.
 const REFRESH_INTERVAL: Duration = Duration::from_secs(2);
+/// Bounds the reads of the directory that requests can cause.
+const MIN_REFRESH_INTERVAL: Duration = Duration::from_millis(50);
 /// Bounds the ledger reads that unauthenticated requests for the key set can cause.
 const KEY_REFRESH_INTERVAL: Duration = Duration::from_millis(200);
 
@@ -37,6 +39,8 @@ const KEY_REFRESH_INTERVAL: Duration = Duration::from_millis(200);
 pub struct ShardView {
     pub groups: Vec<GroupStatus>,
     pub clock: LedgerClock,
+    /// When the request for the directory was sent.
+    requested_at: Instant,
 }
 
 #[derive(Default)]
@@ -49,7 +53,7 @@ pub struct Shard {
     pub id: ShardId,
     pub ledger: Ledger,
     view: watch::Sender<Option<Arc<ShardView>>>,
-    job_refused: Notify,
+    refresh_requested: Notify,
     pub throttle: Mutex<Throttle>,
     key_cache: Mutex<KeyCache>,
     is_ready: AtomicBool,
@@ -61,7 +65,7 @@ impl Shard {
             id,
             ledger,
             view: watch::Sender::default(),
-            job_refused: Notify::new(),
+            refresh_requested: Notify::new(),
             throttle: Throttle::new(Instant::now()).into(),
             key_cache: Mutex::default(),
             is_ready: AtomicBool::new(false),
@@ -77,11 +81,16 @@ impl Shard {
             });
             self.is_ready.store(is_ready, Ordering::Relaxed);
             on_refresh();
-            if is_ready && !self.has_recent_refusal() {
-                drop(timeout(REFRESH_INTERVAL, self.job_refused.notified()).await);
-            } else {
-                sleep(SHORT_REFRESH_INTERVAL).await;
-            }
+            let refreshed_at = Instant::now();
+            let interval = match is_ready && !self.has_recent_refusal() {
+                true => REFRESH_INTERVAL,
+                false => SHORT_REFRESH_INTERVAL,
+            };
+            let wait_for_request = async {
+                self.refresh_requested.notified().await;
+                sleep_until(refreshed_at + MIN_REFRESH_INTERVAL).await;
+            };
+            drop(timeout(interval, wait_for_request).await);
         }
     }
 
@@ -99,8 +108,12 @@ impl Shard {
         let groups = directory.groups;
         let is_ready =
             (groups.iter()).any(|group| group.is_available && group.stock_block_count > 0);
-        self.view
-            .send_replace(Some(ShardView { groups, clock }.into()));
+        let view = ShardView {
+            groups,
+            clock,
+            requested_at: sent_at,
+        };
+        self.view.send_replace(Some(view.into()));
         Ok(is_ready)
     }
 
@@ -115,15 +128,25 @@ impl Shard {
         view.ok()?.ok()?.clone()
     }
 
-    /// Returns whether ledger time is known to be past `time`.
-    pub fn is_past(&self, time: Timestamp) -> bool {
-        (self.view.borrow().as_ref())
-            .is_some_and(|view| view.clock.get_time_at(Instant::now()) > time)
+    /// Returns a directory that is requested after this call, waiting until `deadline` for it.
+    pub async fn refresh_view(&self, deadline: Instant) -> Option<Arc<ShardView>> {
+        let now = Instant::now();
+        let mut receiver = self.view.subscribe();
+        self.refresh_requested.notify_one();
+        let view = receiver.wait_for(|view| view.as_ref().is_some_and(|v| v.requested_at >= now));
+        timeout_at(deadline, view).await.ok()?.ok()?.clone()
+    }
+
+    /// Returns a lower bound on ledger time, unless the shard has never answered.
+    pub fn get_ledger_time(&self) -> Option<Timestamp> {
+        (self.view.borrow().as_ref()).map(|view| view.clock.get_time_at(Instant::now()))
     }
 
     pub fn record_refusal(&self) {
+        if !self.has_recent_refusal() {
+            self.refresh_requested.notify_one();
+        }
         self.throttle.lock().handle_refusal(Instant::now());
-        self.job_refused.notify_waiters();
     }
 
     pub fn has_recent_refusal(&self) -> bool {

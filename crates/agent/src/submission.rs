@@ -3,11 +3,13 @@
 //! Every error but [`SubmitError::Unknown`] means two things: this request saved nothing, and a
 //! linearizable read found no job that the request repeats.
 
+mod backlog;
 mod collection;
 
 use std::{collections::HashMap, future::pending, sync::Arc, time::Duration};
 
 use bulwark_protocol::{
+    agent_api::ContributionFailureReason,
     ids::{BankId, Digest, JobId},
     job::{Job, JobHeader},
     ledger_api::JobRecord,
@@ -16,7 +18,7 @@ use futures::future::{BoxFuture, FutureExt, Shared};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
-use self::collection::collect_contributions;
+use self::{backlog::OpenRequests, collection::collect_contributions};
 use crate::{
     agent::Agent,
     candidates::{CandidateQuery, choose_candidates},
@@ -27,6 +29,8 @@ use crate::{
 
 /// Distinct submissions in progress.
 const MAX_PENDING_COUNT: usize = 4096;
+/// From this many on, the other slots are kept for jobs that name no backlogged contributor.
+const MAX_BACKLOGGED_PENDING_COUNT: usize = MAX_PENDING_COUNT / 2;
 const BUSY_RETRY_AFTER_MS: u32 = 500;
 /// After this long without all contributions, the ledger is asked whether the job is already saved.
 const LOOKUP_DELAY: Duration = Duration::from_millis(250);
@@ -43,9 +47,26 @@ pub enum SubmitError {
     #[error("the cluster cannot finish the check before its deadline")]
     Overloaded { retry_after_ms: u32 },
     #[error("contributor {bank} {cause}")]
-    Contributor { bank: BankId, cause: String },
+    Contributor {
+        bank: BankId,
+        reason: ContributionFailureReason,
+        cause: String,
+    },
     #[error("the outcome is unknown, so retry with the same Idempotency-Key: {0}")]
     Unknown(String),
+}
+
+impl SubmitError {
+    const BUSY: Self = Self::Overloaded {
+        retry_after_ms: BUSY_RETRY_AFTER_MS,
+    };
+
+    fn get_contributor_reason(&self) -> Option<ContributionFailureReason> {
+        match self {
+            Self::Contributor { reason, .. } => Some(*reason),
+            _ => None,
+        }
+    }
 }
 
 impl From<LedgerError> for SubmitError {
@@ -57,14 +78,17 @@ impl From<LedgerError> for SubmitError {
 type SubmitResult = Result<JobRecord, SubmitError>;
 type PendingSubmission = Shared<BoxFuture<'static, SubmitResult>>;
 
-/// The submissions in progress, by request digest, which concurrent repeats join.
 #[derive(Default)]
-pub struct PendingSubmissions(Mutex<HashMap<Digest, PendingSubmission>>);
+pub struct PendingSubmissions {
+    /// The submissions in progress, by request digest, which concurrent repeats join.
+    by_digest: Mutex<HashMap<Digest, PendingSubmission>>,
+    open_requests: OpenRequests,
+}
 
 enum Role {
     First(PendingSubmission),
     Repeat(PendingSubmission),
-    Excess,
+    Excess(SubmitError),
 }
 
 /// One request on its way to the ledger.
@@ -101,9 +125,7 @@ pub async fn submit_check(
             }),
             Err(error) => Err(error),
         },
-        Role::Excess => find_job().await.unwrap_or(Err(SubmitError::Overloaded {
-            retry_after_ms: BUSY_RETRY_AFTER_MS,
-        })),
+        Role::Excess(error) => find_job().await.unwrap_or(Err(error)),
     };
     agent
         .metrics
@@ -128,16 +150,21 @@ impl Submission {
     /// Spawns the submission unless an equal one is in progress. It outlives a client that disconnects.
     fn start(self) -> Role {
         let (agent, request_digest) = (self.agent.clone(), self.request_digest);
-        let mut submissions = agent.pending_submissions.0.lock();
+        let mut submissions = agent.pending_submissions.by_digest.lock();
         if let Some(pending) = submissions.get(&request_digest) {
             return Role::Repeat(pending.clone());
         }
+        if submissions.len() >= MAX_BACKLOGGED_PENDING_COUNT
+            && let Err(error) = self.check_backlog()
+        {
+            return Role::Excess(error);
+        }
         if submissions.len() >= MAX_PENDING_COUNT {
-            return Role::Excess;
+            return Role::Excess(SubmitError::BUSY);
         }
         let task = tokio::spawn(async move {
             let result = self.save_job().await;
-            (self.agent.pending_submissions.0.lock()).remove(&request_digest);
+            (self.agent.pending_submissions.by_digest.lock()).remove(&request_digest);
             result
         });
         let pending = task
@@ -150,9 +177,48 @@ impl Submission {
         Role::First(pending)
     }
 
+    /// Fails if a contributor of the job has left earlier requests unanswered.
+    fn check_backlog(&self) -> Result<(), SubmitError> {
+        let open_requests = &self.agent.pending_submissions.open_requests;
+        match open_requests.find_backlogged_bank(&self.check.contributors, Instant::now()) {
+            Some(bank) => Err(SubmitError::Contributor {
+                bank,
+                reason: ContributionFailureReason::NoAnswer,
+                cause: "has not answered earlier requests, and no more can wait for it".into(),
+            }),
+            None => Ok(()),
+        }
+    }
+
     async fn save_job(&self) -> SubmitResult {
         tracing::debug!(target: "timeline", job = %self.job_id, "request received");
         let shard = self.agent.get_job_shard(self.job_id);
+        let get_reason = |result: &SubmitResult| result.as_ref().err()?.get_contributor_reason();
+        let mut result = self.attempt_submission(shard).await;
+        // The contributor's directory can be newer than this bank's.
+        if get_reason(&result) == Some(ContributionFailureReason::OperatedCandidate)
+            && shard
+                .refresh_view(self.get_collection_deadline())
+                .await
+                .is_some()
+        {
+            result = self.attempt_submission(shard).await;
+        }
+        match get_reason(&result) {
+            // The client's remedy is that for an outage of the ledger: a retry with the same key.
+            Some(ContributionFailureReason::LedgerUnavailable) => {
+                result.map_err(|error| SubmitError::Unknown(error.to_string()))
+            }
+            _ => result,
+        }
+    }
+
+    fn get_collection_deadline(&self) -> Instant {
+        let timeout = Duration::from_millis(self.check.timeout_ms.into());
+        self.arrived_at + (timeout * 2 / 3).min(MAX_COLLECTION_TIME)
+    }
+
+    async fn attempt_submission(&self, shard: &Shard) -> SubmitResult {
         let block_count = (self.check.policy).count_blocks(self.check.contributors.len());
         let header = self.build_header(shard, block_count).await?;
         if !shard.has_recent_refusal() {
@@ -160,6 +226,10 @@ impl Submission {
         }
         if let Some(admission) = shard.ledger.check_admission(&header, block_count).await? {
             return resolve_admission(shard, admission);
+        }
+        // Such a job would hold its token for seconds, and the lack of tokens would prolong the overload.
+        if self.check_backlog().is_err() {
+            return Err(SubmitError::BUSY);
         }
         if !shard.throttle.lock().take_token(Instant::now()) {
             let retry_after_ms = BUSY_RETRY_AFTER_MS;
@@ -239,13 +309,11 @@ impl Submission {
     }
 
     async fn build_job(&self, header: JobHeader, block_count: u64) -> Result<Job, SubmitError> {
-        let timeout = Duration::from_millis(self.check.timeout_ms.into());
-        let deadline = self.arrived_at + (timeout * 2 / 3).min(MAX_COLLECTION_TIME);
         let contributions = collect_contributions(
             &self.agent,
             &header,
             self.check.borrower_id.as_submitted(),
-            deadline,
+            self.get_collection_deadline(),
         );
         let application = async {
             (self

@@ -2,8 +2,12 @@
 
 mod support;
 
+use std::sync::atomic::Ordering;
+
 use bulwark_protocol::{
-    agent_api::{ContributionRequest, ContributionResponse},
+    agent_api::{
+        ContributionFailure, ContributionFailureReason, ContributionRequest, ContributionResponse,
+    },
     ids::{BankId, Digest, GroupId, JobId},
     job::{JobHeader, MAX_SEALED_INPUT_BYTES, SealedInput},
     ledger_api::{BankRequest, BankResponse, JobRecord, JobState},
@@ -11,12 +15,21 @@ use bulwark_protocol::{
     testing::BORROWER_ID,
     wire,
 };
+use bytes::Bytes;
 use futures::future::join_all;
 use support::{JOB_TIMEOUT_MS, LEDGER_START_TIME, TestWorld};
 
 const OVERLOADED: BankResponse = BankResponse::Overloaded {
     retry_after_ms: 250,
 };
+
+fn encode_refusal(reason: ContributionFailureReason, detail: &str) -> Bytes {
+    let detail = detail.to_owned();
+    wire::encode(&ContributionResponse::Refused(ContributionFailure {
+        reason,
+        detail,
+    }))
+}
 
 fn build_job_response(header: &JobHeader, state: JobState) -> BankResponse {
     BankResponse::Job(JobRecord {
@@ -70,10 +83,17 @@ async fn after_a_refusal_no_contributor_is_asked_for_a_job_that_would_be_refused
 async fn unusable_contribution_is_424_and_nothing_is_submitted() {
     let oversized = SealedInput(vec![0; MAX_SEALED_INPUT_BYTES + 1].into());
     let mut world = TestWorld::start().await;
-    for payload in [
-        wire::encode(&ContributionResponse::Refused("no".repeat(100_000))),
-        wire::encode(&ContributionResponse::Sealed(oversized)),
-        vec![0xff; 3].into(),
+    let long_detail = "no".repeat(100_000);
+    for (payload, reason) in [
+        (
+            encode_refusal(ContributionFailureReason::BudgetExhausted, &long_detail),
+            "budget_exhausted",
+        ),
+        (
+            wire::encode(&ContributionResponse::Sealed(oversized)),
+            "invalid_response",
+        ),
+        (vec![0xff; 3].into(), "invalid_response"),
     ] {
         let response = world.post_check("key", "bank-01");
         world
@@ -88,6 +108,7 @@ async fn unusable_contribution_is_424_and_nothing_is_submitted() {
         let (status, problem) =
             (world.answer_until_finished(response, answer_lookup).await).unwrap();
         assert_eq!((status, &problem["bank"]), (424, &"bank-01".into()));
+        assert_eq!(problem["reason"], reason);
         assert!(problem.to_string().len() < 1000);
     }
 }
@@ -99,12 +120,32 @@ async fn saved_job_is_returned_although_its_contributor_refuses_or_is_silent() {
         let response = world.post_check("key", "bank-01");
         let (request, responder) = world.receive_contribution_request().await;
         if !is_silent {
-            responder.respond(wire::encode(&ContributionResponse::Refused("no".into())));
+            responder.respond(encode_refusal(
+                ContributionFailureReason::BudgetExhausted,
+                "no",
+            ));
         }
         let get_job = |_: &BankRequest| build_job_response(&request.header, JobState::Leased);
         let (status, document) = (world.answer_until_finished(response, get_job).await).unwrap();
         assert_eq!((status, &document["state"]), (202, &"leased".into()));
     }
+}
+
+#[tokio::test]
+async fn refused_candidate_is_replaced_from_a_new_directory() {
+    let mut world = TestWorld::start().await;
+    let _response = world.post_check("key", "bank-01");
+    let (request, responder) = world.receive_contribution_request().await;
+    assert_eq!(request.header.candidates, [GroupId(0)]);
+    world.is_group_1_available.store(true, Ordering::Relaxed);
+    responder.respond(encode_refusal(
+        ContributionFailureReason::OperatedCandidate,
+        "no",
+    ));
+    let lookup = world.receive_ledger_call().await;
+    lookup.respond(BankResponse::NotFound);
+    let (request, _) = world.receive_contribution_request().await;
+    assert_eq!(request.header.candidates, [GroupId(1)]);
 }
 
 #[tokio::test]
@@ -136,6 +177,7 @@ async fn contributor_refuses_every_invalid_header() {
     let world = TestWorld::start().await;
     let valid_header = JobHeader {
         submitter: BankId(1),
+        candidates: vec![GroupId(1)],
         ..(world.cluster).build_header(
             JobId([7; 16]),
             &world.policy,
@@ -143,16 +185,16 @@ async fn contributor_refuses_every_invalid_header() {
             2,
         )
     };
-    let request_position = |header, borrower_id: &str| {
-        world.call_agent(wire::encode(&ContributionRequest {
+    let request_position = async |header, borrower_id: &str| {
+        let call = world.call_agent(wire::encode(&ContributionRequest {
             header,
             borrower_id: borrower_id.to_owned(),
             borrower_salt: BorrowerSalt::default(),
-        }))
+        }));
+        call.await.unwrap()
     };
     let assert_refused = |response: ContributionResponse, expected: &str| {
-        let is_refused =
-            matches!(&response, ContributionResponse::Refused(reason) if reason.contains(expected));
+        let is_refused = matches!(&response, ContributionResponse::Refused(failure) if failure.detail.contains(expected));
         assert!(is_refused, "{expected}: {response:?}");
     };
     let response = request_position(valid_header.clone(), BORROWER_ID).await;
@@ -200,13 +242,13 @@ async fn contributor_refuses_every_invalid_header() {
             |header| header.candidates = vec![GroupId(9)],
             "group 9 is not in the job's shard",
         ),
-        (|header| header.candidates = vec![GroupId(0); 2], "distinct"),
+        (|header| header.candidates = vec![GroupId(1); 2], "distinct"),
     ];
     for (edit, expected) in cases {
         let mut header = valid_header.clone();
         edit(&mut header);
         assert_refused(request_position(header, BORROWER_ID).await, expected);
     }
-    let response = world.call_agent(vec![0xff; 100_000].into()).await;
+    let response = world.call_agent(vec![0xff; 100_000].into()).await.unwrap();
     assert!(matches!(response, ContributionResponse::Refused(_)));
 }

@@ -58,9 +58,13 @@ pub enum Command {
         first_sequence: u64,
         /// The first entry to keep of each bank, by bank sequence number.
         first_bank_sequences: Vec<(BankId, u64)>,
+        /// Every removed entry was appended before this time.
+        limit: Timestamp,
     },
     /// Replaces the parameters with which later commands and entries are applied.
     SetParameters(Parameters),
+    /// Records the IDs of replicas' forced recoveries. A new one may have lost any earlier job.
+    RecordForcedRecoveries(Vec<u64>),
 }
 
 /// A job, with the settings at its admission.

@@ -21,6 +21,8 @@ pub(crate) enum PeerRequest {
     FetchEntries(Range<u64>),
     /// Asks whether the replica is a caught-up voter.
     GetVoterStatus,
+    /// Asks for the ID of the replica's last forced recovery.
+    GetForcedRecoveryId,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -28,6 +30,7 @@ pub(crate) enum PeerResponse {
     /// Each entry is in its stored form.
     Entries(Vec<Bytes>),
     VoterStatus(bool),
+    ForcedRecoveryId(Option<u64>),
     Failed(String),
 }
 

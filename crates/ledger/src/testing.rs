@@ -121,6 +121,7 @@ pub fn build_terminal_entry(sequence: u64) -> TerminalEntry {
         bank_sequence: sequence / 60 + 1,
         appended_at: decided_at,
         is_redelivery: false,
+        is_unleased: false,
         record: JobRecord {
             header: lease.job.header.clone(),
             fee_cents: FEE_CENTS,

@@ -24,5 +24,62 @@ pub enum ContributionResponse {
     /// The bank's position.
     Sealed(SealedInput),
     /// The bank refuses, for a reason that does not depend on whether it knows the borrower.
-    Refused(String),
+    Refused(ContributionFailure),
+}
+
+/// Why a submitter has no contribution from a bank.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ContributionFailure {
+    /// What a program branches on.
+    pub reason: ContributionFailureReason,
+    /// The cause, for a person.
+    pub detail: String,
+}
+
+/// The kind of a contributor's failure. Later versions may add values.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+#[serde(rename_all = "snake_case")]
+pub enum ContributionFailureReason {
+    /// The submitter has no query left for this borrower.
+    BudgetExhausted,
+    /// The bank has not approved the policy.
+    PolicyNotApproved,
+    /// The bank cannot read its positions.
+    SourceUnavailable,
+    /// The bank cannot write its query budget or its audit log.
+    StorageFailed,
+    /// The bank needs an answer of the ledger, and has none.
+    LedgerUnavailable,
+    /// The request arrived after the job's deadline.
+    DeadlinePassed,
+    /// The bank's topology does not have the candidate groups.
+    InvalidCandidates,
+    /// The submitter operates a member of a candidate group that it could have avoided.
+    OperatedCandidate,
+    /// The request is malformed, or contradicts itself or the bank's settings.
+    InvalidRequest,
+    /// The bank did not answer in time. The submitter reports this.
+    NoAnswer,
+    /// The bank's answer is malformed. The submitter reports this.
+    InvalidResponse,
+}
+
+impl ContributionFailureReason {
+    /// Returns the name in problem documents, audit records and metrics.
+    pub fn as_str(self) -> &'static str {
+        match self {
+            Self::BudgetExhausted => "budget_exhausted",
+            Self::PolicyNotApproved => "policy_not_approved",
+            Self::SourceUnavailable => "source_unavailable",
+            Self::StorageFailed => "storage_failed",
+            Self::LedgerUnavailable => "ledger_unavailable",
+            Self::DeadlinePassed => "deadline_passed",
+            Self::InvalidCandidates => "invalid_candidates",
+            Self::OperatedCandidate => "operated_candidate",
+            Self::InvalidRequest => "invalid_request",
+            Self::NoAnswer => "no_answer",
+            Self::InvalidResponse => "invalid_response",
+        }
+    }
 }

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     GROUP_SIZE,
-    ids::{EpochId, FencingToken, GroupId, JobId, PublicKey, WorkerId},
+    ids::{BankId, EpochId, FencingToken, GroupId, JobId, PublicKey, WorkerId},
     job::{BlockRange, Job, JobHeader, Lease, SignedResult},
     time::Timestamp,
 };
@@ -107,6 +107,50 @@ pub enum BankRequest {
         /// The most jobs to return.
         max_count: u32,
     },
+    /// Reads how far back the absence of a job is proof, linearizably. Answered with `HistoryBounds`.
+    GetHistoryBounds,
+    /// Asks, linearizably, whether the caller's contributions to another bank's jobs can have been
+    /// evaluated. Answered with `ContributionUses`, in the order of `spans`.
+    CheckContributions {
+        /// The jobs' submitter.
+        submitter: BankId,
+        /// At most [`MAX_CONTRIBUTION_SPAN_COUNT`] jobs.
+        spans: Vec<ContributionSpan>,
+    },
+}
+
+/// Most spans in one [`BankRequest::CheckContributions`].
+pub const MAX_CONTRIBUTION_SPAN_COUNT: usize = 32;
+
+/// All contributions of one bank that one unit of its query budget paid for.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ContributionSpan {
+    /// The job's ID.
+    pub job_id: JobId,
+    /// No contribution existed before this ledger time, and none has an earlier deadline.
+    pub since: Timestamp,
+    /// No contribution has a later deadline.
+    pub last_deadline: Timestamp,
+}
+
+/// All that a contributor learns about a [`ContributionSpan`].
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ContributionUse {
+    /// `last_deadline` has not passed. The answer does not depend on any job.
+    Pending,
+    /// No job with one of the contributions was leased, and none ever will be.
+    Unused,
+    /// Such a job was leased, or the shard's history since the span's start is incomplete.
+    PossiblyUsed,
+}
+
+/// The period for which a shard knows every job.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct HistoryBounds {
+    /// Retention and forced recoveries have removed no job that was admitted from this time on.
+    pub complete_since: Timestamp,
+    /// How long a terminal job is retained. `None` is forever.
+    pub retention_ms: Option<u64>,
 }
 
 /// The leader's response to an agent.
@@ -133,6 +177,10 @@ pub enum BankResponse {
     Account(Account),
     /// Terminal jobs with their sequence numbers.
     Jobs(Vec<(u64, JobRecord)>),
+    /// The period for which the shard knows every job.
+    HistoryBounds(HistoryBounds),
+    /// What became of each span.
+    ContributionUses(Vec<ContributionUse>),
     /// The request took effect.
     Done,
 }

@@ -17,6 +17,7 @@ class ApiError(BulwarkError):
         self.code: str | None = problem.get("code")
         self.field: str | None = problem.get("field")
         self.bank: str | None = problem.get("bank")
+        self.reason: str | None = problem.get("reason")
         self.retry_after_ms: int | None = problem.get("retry_after_ms")
 
 

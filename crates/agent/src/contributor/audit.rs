@@ -21,7 +21,9 @@ use tokio::sync::Notify;
 
 use super::group_commit::{GroupCommit, SyncError};
 
-pub const AUDIT_FORMAT_VERSION: u32 = 1;
+pub const AUDIT_FORMAT_VERSION: u32 = 2;
+/// An empty file beside the log's directory, which outlasts the removal of old records.
+const VERSION_1_MARKER: &str = "audit-had-version-1";
 
 /// One request. It has no amount, and does not tell whether the bank knows the borrower.
 #[derive(Serialize)]
@@ -30,8 +32,11 @@ pub struct AuditRecord {
     pub time: Timestamp,
     pub submitter: BankId,
     pub job_id: JobId,
-    /// A keyed hash of the borrower ID.
+    /// A keyed hash of the canonical borrower ID. In version 1, of the ID as submitted.
     pub borrower_digest: Digest,
+    /// The same hash of the ID as submitted, if that is not the canonical ID.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub spelling_digest: Option<Digest>,
     pub policy_digest: Digest,
     pub outcome: &'static str,
 }
@@ -39,6 +44,25 @@ pub struct AuditRecord {
 /// Returns the UTC date of `time`, such as `2027-01-31`.
 pub fn format_date(time: Timestamp) -> String {
     (time.to_string().chars().take_while(|&c| c != 'T')).collect()
+}
+
+/// Returns whether the log in `directory` has, or has ever had, records of version 1.
+pub fn detect_version_1(directory: &Path) -> bool {
+    let marker_path = directory.with_file_name(VERSION_1_MARKER);
+    let starts_with_version_1 = |entry: fs::DirEntry| {
+        let mut start = [0; 13];
+        let result = File::open(entry.path()).and_then(|file| file.read_exact_at(&mut start, 0));
+        result.is_ok() && start == *br#"{"version":1,"#
+    };
+    let mut entries = fs::read_dir(directory).into_iter().flatten().flatten();
+    if marker_path.exists() {
+        return true;
+    }
+    let has_version_1 = entries.any(starts_with_version_1);
+    if has_version_1 && let Err(error) = File::create(&marker_path) {
+        tracing::warn!(%error, "cannot create {}", marker_path.display());
+    }
+    has_version_1
 }
 
 struct DayFile {
@@ -144,6 +168,19 @@ impl AuditLog {
 mod tests {
     use super::*;
 
+    #[test]
+    fn version_1_is_remembered_after_its_files_are_removed() {
+        let parent = tempfile::tempdir().unwrap();
+        let directory = parent.path().join("audit");
+        assert!(!detect_version_1(&directory));
+        fs::create_dir(&directory).unwrap();
+        for (version, expected) in [(2, false), (1, true), (2, true)] {
+            let line = format!(r#"{{"version":{version},"time":""}}"#);
+            fs::write(directory.join("2027-01-01.jsonl"), line).unwrap();
+            assert_eq!(detect_version_1(&directory), expected);
+        }
+    }
+
     #[tokio::test]
     async fn records_start_on_their_own_line_in_the_file_of_their_date() {
         let directory = tempfile::tempdir().unwrap();
@@ -157,6 +194,7 @@ mod tests {
                 submitter: BankId(1),
                 job_id: JobId([0; 16]),
                 borrower_digest: Digest::default(),
+                spelling_digest: None,
                 policy_digest: Digest::default(),
                 outcome: "contributed",
             };

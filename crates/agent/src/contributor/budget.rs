@@ -1,52 +1,76 @@
 //! The query budget: a leaky bucket for each pair of submitter and borrower, kept on disk.
 //!
-//! No crash or power loss makes a bucket lower than the contributions that have left. A charge that
-//! takes a bucket above `reserved_query_count` is synced first. Any other is covered by a reservation
-//! on disk: unless the store was closed, it reopens with every bucket at that level or higher.
-//! See journal/agent-power-loss.md.
+//! No crash, power loss, damaged file or clock step makes a bucket lower than the contributions that
+//! have left. A charge that takes a bucket above `reserved_query_count` is synced first. Any other is
+//! covered by a reservation on disk: unless the store was closed, it reopens with every bucket at that
+//! level or higher. See journal/agent-power-loss.md and journal/agent-budget-store.md.
 
+mod bucket;
+mod chain;
+mod checkpoint;
+mod clock;
+mod migration;
 mod store;
+mod stored;
 #[cfg(test)]
 mod tests;
 
 use std::{
+    io,
     path::{Path, PathBuf},
     sync::Arc,
     time::{Duration, Instant},
 };
 
 use bulwark_protocol::{
-    TIMEOUT_RANGE_MS, ids::Digest, job::JobHeader, time::Timestamp, wire::DecodeError,
+    ids::{BankId, Digest},
+    ledger_api::ContributionSpan,
+    wire::DecodeError,
 };
 use tokio::{
     sync::{Mutex, OwnedMutexGuard},
     task::{JoinError, spawn_blocking},
 };
 
-use self::store::{BucketKey, Store};
-use super::group_commit::{GroupCommit, SyncError};
+use self::store::Store;
+pub use self::{
+    bucket::{Denial, JobRequest},
+    clock::Uptime,
+};
+use super::group_commit::{GroupCommit, PendingSync, SyncError};
 use crate::config::QueryBudgetConfig;
 
 const REOPEN_DELAY: Duration = Duration::from_millis(500);
-const MAX_RETRY_WINDOW_MS: u64 = 24 * 3600 * 1000;
+
+/// A submitter and the first 16 bytes of a borrower's digest.
+pub type BucketKey = [u8; 18];
+
+pub fn build_bucket_key(submitter: BankId, borrower_digest: Digest) -> BucketKey {
+    let mut key = BucketKey::default();
+    key[..2].copy_from_slice(&submitter.0.to_be_bytes());
+    key[2..].copy_from_slice(&borrower_digest.0[..16]);
+    key
+}
 
 /// The budget's store cannot be read or written.
 #[derive(Debug, thiserror::Error)]
 pub enum BudgetError {
-    #[error("query budget store: {0}")]
-    Store(#[from] fjall::Error),
-    #[error("query budget store: {0}")]
-    Corrupt(#[from] DecodeError),
-    #[error("query budget store: {0}")]
+    #[error(transparent)]
+    Database(#[from] fjall::Error),
+    #[error(transparent)]
+    Io(#[from] io::Error),
+    #[error("a record is damaged or of a later version: {0}")]
+    Format(#[from] DecodeError),
+    #[error("the store is damaged: {0}")]
+    Damaged(&'static str),
+    #[error(transparent)]
     Sync(#[from] SyncError),
-    #[error("query budget store: {0}")]
+    #[error(transparent)]
     Cancelled(#[from] JoinError),
-    #[error("query budget store: closed after an error or for the shutdown")]
+    #[error("the store is closed after an error or for the shutdown")]
     Closed,
-    #[error(
-        "cannot open the query budget store {0}: {1}; if it is damaged, delete it, which resets every budget"
-    )]
-    Open(PathBuf, fjall::Error),
+    #[error("cannot open {0}: {1}; deleting a damaged store resets every budget")]
+    Open(PathBuf, Box<BudgetError>),
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -55,25 +79,15 @@ pub enum Charge {
     WithinReservation,
     /// The job is counted, and the charge must be synced.
     AboveReservation,
-    Exhausted,
 }
 
-/// Returns how far a free retry's deadline can be from the first request's, exclusive.
-///
-/// A retry is free because the ledger evaluates one job per ID, which holds only while it retains
-/// the job. A job ends no earlier than one maximal timeout before its deadline, so two jobs with one
-/// ID have deadlines at least `retention - timeout` apart.
-fn get_retry_window_ms(retention_seconds: Option<u64>) -> u64 {
-    let retention_ms = retention_seconds.map_or(u64::MAX, |seconds| seconds.saturating_mul(1000));
-    let max_timeout_ms = u64::from(*TIMEOUT_RANGE_MS.end());
-    (retention_ms.saturating_sub(2 * max_timeout_ms) / 2).min(MAX_RETRY_WINDOW_MS)
-}
-
-fn build_key(header: &JobHeader, borrower_digest: Digest) -> BucketKey {
-    let mut key = BucketKey::default();
-    key[..2].copy_from_slice(&header.submitter.0.to_be_bytes());
-    key[2..].copy_from_slice(&borrower_digest.0[..16]);
-    key
+/// One submitter's request about one borrower.
+pub struct Query {
+    /// The key of the canonical borrower ID.
+    pub key: BucketKey,
+    /// The keys of other spellings, under which a store of version 1 may have counted queries.
+    pub spelled_keys: Vec<BucketKey>,
+    pub request: JobRequest,
 }
 
 struct State {
@@ -89,10 +103,10 @@ impl State {
     /// Closes the store if `operation` fails.
     fn access_store<T>(
         &mut self,
-        operation: impl FnOnce(&Store) -> Result<T, BudgetError>,
+        operation: impl FnOnce(&mut Store) -> Result<T, BudgetError>,
     ) -> Result<T, BudgetError> {
-        let result = operation(self.store.as_ref().ok_or(BudgetError::Closed)?);
-        if matches!(result, Err(BudgetError::Store(_))) {
+        let result = operation(self.store.as_mut().ok_or(BudgetError::Closed)?);
+        if matches!(result, Err(BudgetError::Database(_) | BudgetError::Io(_))) {
             self.store = None;
             self.reopen_at = Some(Instant::now() + REOPEN_DELAY);
         }
@@ -110,7 +124,7 @@ pub struct QueryBudget {
 
 impl QueryBudget {
     /// A store that cannot be opened refuses every charge, and is tried again later.
-    pub async fn open(directory: &Path, config: QueryBudgetConfig, now: Timestamp) -> Self {
+    pub async fn open(directory: &Path, config: QueryBudgetConfig, now: Uptime) -> Self {
         let state = State {
             store: None,
             reopen_at: Some(Instant::now()),
@@ -123,13 +137,13 @@ impl QueryBudget {
             group_commit: GroupCommit::default(),
         };
         if let Err(error) = budget.lock_state(now).await {
-            tracing::error!(%error, "cannot contribute");
+            tracing::error!(%error, "cannot contribute without the query budget");
         }
         budget
     }
 
     /// Locks the state, and reopens the store if that is due.
-    async fn lock_state(&self, now: Timestamp) -> Result<OwnedMutexGuard<State>, BudgetError> {
+    async fn lock_state(&self, now: Uptime) -> Result<OwnedMutexGuard<State>, BudgetError> {
         let mut state = self.state.clone().lock_owned().await;
         if state.reopen_at.is_none_or(|time| Instant::now() < time) {
             return Ok(state);
@@ -138,67 +152,69 @@ impl QueryBudget {
         let reopen_store = move || {
             let result = Store::open(&directory, config, now);
             state.reopen_at = result.is_err().then(|| Instant::now() + REOPEN_DELAY);
-            state.store = Some(result?);
+            state.store = Some(result.map_err(|error| BudgetError::Open(directory, error.into()))?);
             state.open_count += 1;
             Ok(state)
         };
         spawn_blocking(reopen_store).await?
     }
 
-    /// Counts the job of `header` against its submitter's budget for the borrower. Returns once the
-    /// charge would outlast a power loss.
-    pub async fn charge_job(
+    /// Returns what [`Self::charge_query`] would deny, and counts nothing.
+    pub async fn check_query(
         &self,
-        header: &JobHeader,
-        borrower_digest: Digest,
-        retention_seconds: Option<u64>,
-        now: Timestamp,
-    ) -> Result<Charge, BudgetError> {
-        let key = build_key(header, borrower_digest);
-        let job = (header.job_id, header.deadline);
-        let retry_window_ms = get_retry_window_ms(retention_seconds);
-        let mut state = self.lock_state(now).await?;
-        let charge =
-            state.access_store(|store| store.charge_job(&key, job, retry_window_ms, now))?;
-        if charge == Charge::AboveReservation {
-            let (shared_state, open_count) = (self.state.clone(), state.open_count);
-            // Requested under the lock, so a shared sync has this `open_count` or a lower one.
-            let sync = self.group_commit.request_sync(move || {
-                let mut state = shared_state.blocking_lock();
-                match state.open_count == open_count {
-                    true => state.access_store(Store::sync_to_disk),
-                    false => Err(BudgetError::Closed),
-                }
-            });
-            drop(state);
-            sync.await?;
-        }
-        Ok(charge)
+        query: &Query,
+        now: Uptime,
+    ) -> Result<Result<Charge, Denial>, BudgetError> {
+        (self.lock_state(now).await?).access_store(|store| store.charge_query(query, false, now))
     }
 
-    /// Removes the buckets in which no query counts any more, until `is_cancelled`, and dates the
-    /// reservation `now`. Reads the whole store, and must run outside the runtime's thread.
-    pub fn remove_empty_buckets(
+    /// Counts the job of `query`. Returns once the charge would outlast a power loss.
+    pub async fn charge_query(
         &self,
-        now: Timestamp,
-        is_cancelled: impl Fn() -> bool,
-    ) -> Result<(), BudgetError> {
-        let keys = (self.state.blocking_lock()).access_store(|store| {
-            store.renew_reservation(now)?;
-            Ok(store.list_keys())
-        })?;
-        for key in keys.take_while(|_| !is_cancelled()) {
-            let key = key?;
-            (self.state.blocking_lock()).access_store(|store| store.remove_if_empty(&key, now))?;
+        query: &Query,
+        now: Uptime,
+    ) -> Result<Result<Charge, Denial>, BudgetError> {
+        let mut state = self.lock_state(now).await?;
+        let result = state.access_store(|store| store.charge_query(query, true, now))?;
+        if result == Ok(Charge::AboveReservation) {
+            self.request_sync(state, now).await?;
         }
-        Ok(())
+        Ok(result)
+    }
+
+    /// Requested under the lock, so a shared sync has the `open_count` of `state` or a lower one.
+    fn request_sync(&self, state: OwnedMutexGuard<State>, now: Uptime) -> PendingSync {
+        let (shared_state, open_count) = (self.state.clone(), state.open_count);
+        self.group_commit.request_sync(move || {
+            let mut state = shared_state.blocking_lock();
+            match state.open_count == open_count {
+                true => state.access_store(|store| store.sync_to_disk(now)),
+                false => Err(BudgetError::Closed),
+            }
+        })
+    }
+
+    /// Applies the ledger's `answers`, which say whether each span is unused, to the bucket of `key`.
+    /// Returns the number of refunded units.
+    pub async fn settle_charges(
+        &self,
+        key: &BucketKey,
+        answers: &[(ContributionSpan, bool)],
+        now: Uptime,
+    ) -> Result<usize, BudgetError> {
+        (self.lock_state(now).await?).access_store(|store| store.settle_charges(key, answers))
+    }
+
+    /// Saves the budget time, from which the store continues after a power loss.
+    pub async fn save_time(&self, now: Uptime) -> Result<(), BudgetError> {
+        Ok(self.request_sync(self.lock_state(now).await?, now).await?)
     }
 
     /// Syncs every charge, releases the reservation, and refuses all later charges.
-    pub async fn close(&self) -> Result<(), BudgetError> {
+    pub async fn close(&self, now: Uptime) -> Result<(), BudgetError> {
         let mut state = self.state.lock().await;
         state.reopen_at = None;
         let store = state.store.take().ok_or(BudgetError::Closed)?;
-        spawn_blocking(|| store.close()).await?
+        spawn_blocking(move || store.close(now)).await?
     }
 }

@@ -66,7 +66,7 @@ fn build_found_document(agent: &Agent, record: Option<JobRecord>) -> Result<JobD
         (status = 408, description = "The body did not arrive within 10 s."),
         (status = 413, description = "The body exceeds 16 KiB."),
         (status = 422, description = "`field` is invalid, or the key was used with another body."),
-        (status = 424, description = "The contributor `bank` did not answer, or refused."),
+        (status = 424, description = "The contributor `bank` did not answer, or refused, for `reason`."),
         (status = 429, description = "The job could not finish in time. See `Retry-After`."),
         (status = 503, description = "The outcome is unknown. Retry with the same key."),
     )

@@ -13,7 +13,7 @@ use super::{
     extract::{Identifier, read_json},
     problem::{Problem, ProblemCode},
 };
-use crate::agent::Agent;
+use crate::{agent::Agent, contributor::BorrowerDigests};
 
 /// Returns the public key of every group that the cluster has ever had.
 #[utoipa::path(
@@ -191,8 +191,11 @@ pub struct BorrowerQuery {
 /// How this bank's audit log names a borrower.
 #[derive(Serialize, ToSchema)]
 pub struct BorrowerDigest {
-    /// A hash of the ID under a key of this bank.
+    /// A hash of the canonical ID under a key of this bank. If the log has had records of version 1, it
+    /// is the hash of the ID as given, which is all that those records have.
     borrower_digest: Digest,
+    /// The hash of the canonical ID, and then that of the ID as given, if it differs.
+    digests: Vec<Digest>,
 }
 
 /// Returns the digest under which this bank's audit log records a borrower.
@@ -214,6 +217,13 @@ pub async fn get_borrower_digest(
     body: Body,
 ) -> Result<Json<BorrowerDigest>, Problem> {
     let query = read_json::<BorrowerQuery>(body).await?;
-    let borrower_digest = agent.derive_borrower_digest(&query.borrower_id);
-    Ok(Json(BorrowerDigest { borrower_digest }))
+    let BorrowerDigests {
+        canonical,
+        spelling,
+    } = BorrowerDigests::derive(&agent, &query.borrower_id);
+    let version_1_digest = spelling.filter(|_| agent.contributor.has_audit_version_1);
+    Ok(Json(BorrowerDigest {
+        borrower_digest: version_1_digest.unwrap_or(canonical),
+        digests: std::iter::once(canonical).chain(spelling).collect(),
+    }))
 }

@@ -4,7 +4,7 @@ use axum::{
     http::{HeaderValue, StatusCode, header},
     response::{IntoResponse, Response},
 };
-use bulwark_protocol::ids::BankId;
+use bulwark_protocol::{agent_api::ContributionFailureReason, ids::BankId};
 use serde::Serialize;
 use utoipa::ToSchema;
 
@@ -70,6 +70,9 @@ pub struct Problem {
     /// The contributor that did not answer, or refused.
     #[serde(skip_serializing_if = "Option::is_none")]
     bank: Option<BankId>,
+    /// Why `bank` has not contributed. Every 424 has it.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    reason: Option<ContributionFailureReason>,
     /// A finer `Retry-After`.
     #[serde(skip_serializing_if = "Option::is_none")]
     retry_after_ms: Option<u32>,
@@ -86,6 +89,7 @@ impl Problem {
             detail: detail.to_string().chars().take(MAX_DETAIL_LENGTH).collect(),
             field: None,
             bank: None,
+            reason: None,
             retry_after_ms: None,
         }
     }
@@ -128,8 +132,9 @@ impl From<SubmitError> for Problem {
             SubmitError::Overloaded { retry_after_ms } => {
                 Self::from_overload(error, retry_after_ms)
             }
-            SubmitError::Contributor { bank, .. } => Self {
+            SubmitError::Contributor { bank, reason, .. } => Self {
                 bank: Some(bank),
+                reason: Some(reason),
                 ..Self::new(ProblemCode::ContributorFailed, error)
             },
             SubmitError::Unknown(_) => Self::new(ProblemCode::Unavailable, error),

@@ -3,7 +3,9 @@
 use std::time::Duration;
 
 use bulwark_protocol::{
-    agent_api::{ContributionRequest, ContributionResponse},
+    agent_api::{
+        ContributionFailure, ContributionFailureReason, ContributionRequest, ContributionResponse,
+    },
     ids::{BankId, NodeId},
     job::{JobHeader, MAX_SEALED_INPUT_BYTES, SealedInput},
     wire,
@@ -17,7 +19,9 @@ use super::SubmitError;
 use crate::{agent::Agent, contributor::contribute_position};
 
 const RETRY_DELAY: Duration = Duration::from_millis(40);
-const MAX_REASON_LENGTH: usize = 300;
+/// Thousands of requests can wait for one bank, and must leave the CPU to the other jobs.
+const BACKLOGGED_RETRY_DELAY: Duration = Duration::from_millis(250);
+const MAX_DETAIL_LENGTH: usize = 300;
 
 /// Returns the contributions in the order of `header.contributors`, or the first failure.
 pub async fn collect_contributions(
@@ -33,18 +37,21 @@ pub async fn collect_contributions(
     };
     let encoded_request = &wire::encode(request);
     let get_contribution = |&bank: &BankId| async move {
-        let result = if bank == agent.bank {
-            let contribution = contribute_position(agent, bank, request);
-            match timeout_at(deadline, contribution).await {
-                Ok(result) => result.map_err(|refusal| format!("refused: {refusal}")),
-                Err(_) => Err("did not read its position source in time".to_owned()),
+        let _open_request =
+            (agent.pending_submissions.open_requests).start_request(bank, Instant::now());
+        let contribution = if bank == agent.bank {
+            match timeout_at(deadline, contribute_position(agent, bank, request)).await {
+                Ok(result) => result.map_err(|refusal| build_refusal_error(bank, refusal.into())),
+                Err(_) => Err(SubmitError::Contributor {
+                    bank,
+                    reason: ContributionFailureReason::SourceUnavailable,
+                    cause: "did not read its position source in time".into(),
+                }),
             }
         } else {
             request_contribution(agent, bank, encoded_request, deadline).await
         };
-        result
-            .map(|contribution| (bank, contribution))
-            .map_err(|cause| SubmitError::Contributor { bank, cause })
+        Ok::<_, SubmitError>((bank, contribution?))
     };
     let requests: FuturesUnordered<_> = header.contributors.iter().map(get_contribution).collect();
     let mut contributions: Vec<_> = requests.try_collect().await?;
@@ -58,28 +65,50 @@ async fn request_contribution(
     bank: BankId,
     request: &Bytes,
     deadline: Instant,
-) -> Result<SealedInput, String> {
+) -> Result<SealedInput, SubmitError> {
     loop {
         let timeout = deadline - Instant::now();
         let call =
             (agent.network).call(NodeId::Bank(bank), Channel::Agent, request.clone(), timeout);
-        match call.await {
-            Ok(response) => return decode_response(&response),
-            Err(_) if Instant::now() + RETRY_DELAY < deadline => sleep(RETRY_DELAY).await,
-            Err(_) => return Err("did not answer in time".to_owned()),
+        if let Ok(response) = call.await {
+            return decode_response(bank, &response);
         }
+        let now = Instant::now();
+        if now + RETRY_DELAY >= deadline {
+            return Err(SubmitError::Contributor {
+                bank,
+                reason: ContributionFailureReason::NoAnswer,
+                cause: "did not answer in time".into(),
+            });
+        }
+        let open_requests = &agent.pending_submissions.open_requests;
+        let delay = match open_requests.find_backlogged_bank(&[bank], now) {
+            Some(_) => BACKLOGGED_RETRY_DELAY,
+            None => RETRY_DELAY,
+        };
+        sleep(delay.min((deadline - now) / 2).max(RETRY_DELAY)).await;
     }
 }
 
-fn decode_response(response: &[u8]) -> Result<SealedInput, String> {
+fn decode_response(bank: BankId, response: &[u8]) -> Result<SealedInput, SubmitError> {
     match wire::decode(response) {
         Ok(ContributionResponse::Sealed(input)) if input.0.len() <= MAX_SEALED_INPUT_BYTES => {
             Ok(input)
         }
-        Ok(ContributionResponse::Refused(reason)) => {
-            let reason = reason.chars().take(MAX_REASON_LENGTH);
-            Err("refused: ".chars().chain(reason).collect())
-        }
-        _ => Err("sent a malformed contribution".to_owned()),
+        Ok(ContributionResponse::Refused(failure)) => Err(build_refusal_error(bank, failure)),
+        _ => Err(SubmitError::Contributor {
+            bank,
+            reason: ContributionFailureReason::InvalidResponse,
+            cause: "sent a malformed contribution".into(),
+        }),
+    }
+}
+
+fn build_refusal_error(bank: BankId, failure: ContributionFailure) -> SubmitError {
+    let detail = failure.detail.chars().take(MAX_DETAIL_LENGTH);
+    SubmitError::Contributor {
+        bank,
+        reason: failure.reason,
+        cause: "refused: ".chars().chain(detail).collect(),
     }
 }

@@ -1,9 +1,14 @@
 //! A real agent of bank 0 on loopback, with a scripted ledger and scripted other banks.
 
 #![allow(clippy::unwrap_used)]
+#![allow(dead_code, reason = "each test binary uses a part")]
 
 use std::{
     net::{SocketAddr, TcpListener},
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
     time::Duration,
 };
 
@@ -11,7 +16,7 @@ use bulwark_agent::{AgentConfig, PositionSourceConfig};
 use bulwark_node::NodeContext;
 use bulwark_protocol::{
     agent_api::{ContributionRequest, ContributionResponse},
-    ids::{BankId, NodeId, ReplicaId, ShardId},
+    ids::{BankId, GroupId, NodeId, ReplicaId, ShardId},
     ledger_api::{
         BankRequest, BankResponse, Directory, GroupStatus, LeaderHint, LedgerRequest,
         LedgerResponse,
@@ -67,6 +72,8 @@ pub struct TestWorld {
     pub started_at: Instant,
     /// The network and the inbox of bank 1.
     pub peer: (Network, Inbox),
+    /// Banks 0 to 4 operate group 0, which is always available, and the others group 1.
+    pub is_group_1_available: Arc<AtomicBool>,
     ledger_calls: mpsc::UnboundedReceiver<LedgerCall>,
     config: AgentConfig,
     _resources: (TestNetwork, TempDir),
@@ -75,7 +82,7 @@ pub struct TestWorld {
 impl TestWorld {
     pub async fn start() -> Self {
         let mut rng = ChaCha8Rng::seed_from_u64(1);
-        let cluster = TestCluster::new(5, 2, &mut rng);
+        let cluster = TestCluster::new(10, 2, &mut rng);
         let network = TestNetwork::new(cluster.topology.clone());
         let policy = Policy::new(PolicyFile::default()).unwrap();
         let mut policies = PolicySet::default();
@@ -95,7 +102,13 @@ impl TestWorld {
             shard: ShardId(0),
             replica: 0,
         }));
-        tokio::spawn(serve_ledger(replica, started_at, sender));
+        let is_group_1_available = Arc::new(AtomicBool::new(false));
+        tokio::spawn(serve_ledger(
+            replica,
+            started_at,
+            is_group_1_available.clone(),
+            sender,
+        ));
         let agent = tokio::spawn(async { bulwark_agent::run(context).await.unwrap() });
         while !readiness.is_ready() {
             assert!(!agent.is_finished() && started_at.elapsed() < WAIT_TIMEOUT);
@@ -106,6 +119,7 @@ impl TestWorld {
             policy,
             started_at,
             peer: network.start_node(NodeId::Bank(BankId(1))),
+            is_group_1_available,
             ledger_calls,
             config,
             _resources: (network, directory),
@@ -164,14 +178,14 @@ impl TestWorld {
     }
 
     /// Sends `payload` from bank 1 to the agent.
-    pub async fn call_agent(&self, payload: Bytes) -> ContributionResponse {
+    pub fn call_agent(&self, payload: Bytes) -> JoinHandle<ContributionResponse> {
         let call = (self.peer.0).call(
             NodeId::Bank(BankId(0)),
             Channel::Agent,
             payload,
             WAIT_TIMEOUT,
         );
-        wire::decode(&call.await.unwrap()).unwrap()
+        tokio::spawn(async { wire::decode(&call.await.unwrap()).unwrap() })
     }
 
     /// Waits for the agent's next request to bank 1.
@@ -189,6 +203,7 @@ fn find_free_address() -> SocketAddr {
 async fn serve_ledger(
     (_network, mut inbox): (Network, Inbox),
     started_at: Instant,
+    is_group_1_available: Arc<AtomicBool>,
     calls: mpsc::UnboundedSender<LedgerCall>,
 ) {
     let mut long_polls = Vec::new();
@@ -200,7 +215,10 @@ async fn serve_ledger(
             }
             LedgerRequest::Bank(request @ BankRequest::GetDirectory) => {
                 let time = LEDGER_START_TIME.add_ms(started_at.elapsed().as_millis() as u64);
-                LedgerCall { request, responder }.respond(build_directory(time));
+                LedgerCall { request, responder }.respond(build_directory(
+                    time,
+                    is_group_1_available.load(Ordering::Relaxed),
+                ));
             }
             LedgerRequest::Bank(request)
                 if !matches!(request, BankRequest::PollCallbacks { .. }) =>
@@ -212,20 +230,22 @@ async fn serve_ledger(
     }
 }
 
-fn build_directory(ledger_time: Timestamp) -> BankResponse {
+fn build_directory(ledger_time: Timestamp, is_group_1_available: bool) -> BankResponse {
     BankResponse::Directory(Directory {
         ledger_time,
         leader: LEADER,
         voter_mask: 1,
         totals: Default::default(),
-        groups: vec![GroupStatus {
-            group: Default::default(),
-            is_available: true,
-            coordinator: 0,
-            stock_block_count: 10_000,
-            leased_count: 0,
-            queued_count: 0,
-            health: Default::default(),
-        }],
+        groups: Vec::from(
+            [(0, true), (1, is_group_1_available)].map(|(group, is_available)| GroupStatus {
+                group: GroupId(group),
+                is_available,
+                coordinator: 0,
+                stock_block_count: 10_000,
+                leased_count: 0,
+                queued_count: 0,
+                health: Default::default(),
+            }),
+        ),
     })
 }

@@ -127,13 +127,16 @@ async fn replace_process(
 }
 
 /// Adds `group` to shard 0, with new operators, and starts its members.
-async fn add_group(cluster: &LocalCluster, group: GroupId) {
+async fn add_group(cluster: &LocalCluster, group: GroupId, operators: [u16; 5]) {
     let members: [NodeId; 5] =
         std::array::from_fn(|member| parse_node(&format!("worker:{group}:{member}")));
-    let plans = (20..).zip(members).map(|(operator, node)| ProcessPlan {
-        operator: Some(BankId(operator)),
-        ..cluster.plan_process(node).unwrap()
-    });
+    let plans = operators
+        .into_iter()
+        .zip(members)
+        .map(|(operator, node)| ProcessPlan {
+            operator: Some(BankId(operator)),
+            ..cluster.plan_process(node).unwrap()
+        });
     let requests = generate_keys(cluster, plans.collect(), "").await;
     revise_topology(cluster, &format!("add {requests}")).await;
     for node in members {
@@ -152,7 +155,8 @@ async fn running_workers_borrow_a_guest_from_a_group_that_was_added() {
     let cluster = workspace.start_cluster(options).await;
     let desk = connect_desk(&cluster);
     let load = Load::start(desk.clone());
-    add_group(&cluster, GroupId(1)).await;
+    // The submitter operates a member of both groups, so it avoids neither.
+    add_group(&cluster, GroupId(1), [0, 21, 22, 23, 24]).await;
     load.wait_for_group(GroupId(1)).await;
 
     for name in ["spare:0:0", "spare:0:1", "worker:0:4"] {
@@ -181,7 +185,7 @@ async fn a_group_is_added_and_another_drained() {
     let load = Load::start(connect_desk(&cluster));
     load.wait_for_group(GroupId(1)).await;
 
-    add_group(&cluster, GroupId(2)).await;
+    add_group(&cluster, GroupId(2), [20, 21, 22, 23, 24]).await;
     load.wait_for_group(GroupId(2)).await;
 
     revise_topology(&cluster, "drain 1").await;

@@ -80,7 +80,8 @@ define_stored_types! {
         RegisterKey { group: u16, key: GroupKey },
         ClaimCoordinator { worker: WorkerId, previous_term: u64, incarnation: u64 },
         Report { worker: WorkerId, report: GroupReport },
-        Prune { first_sequence: u64, first_bank_sequences: Vec<(u16, u64)> },
+        Prune { first_sequence: u64, first_bank_sequences: Vec<(u16, u64)> }
+            defaults { limit: Default::default() },
     };
 
     struct TerminalEntry = store::TerminalEntry {
@@ -89,7 +90,7 @@ define_stored_types! {
         appended_at: u64,
         is_redelivery: bool,
         record: JobRecord,
-    };
+    } defaults { is_unleased: false };
 
     struct JobKey = state::JobKey { bank: u16, job_id: [u8; 16] };
     struct Grant = state::job::Grant { token: u64, group: u16, attempt: u8, granted_at: u64 };
@@ -146,5 +147,9 @@ define_stored_types! {
         next_sequence: u64,
         recent_keys: Vec<JobKey>,
         totals: ShardTotals,
-    } defaults { parameters: state::Parameters::INITIAL };
+    } defaults {
+        parameters: state::Parameters::INITIAL,
+        complete_since: Default::default(),
+        forced_recovery_ids: Default::default(),
+    };
 }

@@ -86,8 +86,9 @@ define_stored_types! {
         RegisterKey { group: u16, key: GroupKey },
         ClaimCoordinator { worker: WorkerId, previous_term: u64, incarnation: u64 },
         Report { worker: WorkerId, report: GroupReport },
-        Prune { first_sequence: u64, first_bank_sequences: Vec<(u16, u64)> },
+        Prune { first_sequence: u64, first_bank_sequences: Vec<(u16, u64)>, limit: u64 },
         SetParameters(parameters: Parameters),
+        RecordForcedRecoveries(ids: Vec<u64>),
     };
 
     struct TerminalEntry = store::TerminalEntry {
@@ -95,6 +96,7 @@ define_stored_types! {
         bank_sequence: u64,
         appended_at: u64,
         is_redelivery: bool,
+        is_unleased: bool,
         record: JobRecord,
     };
 
@@ -159,5 +161,7 @@ define_stored_types! {
         recent_keys: Vec<JobKey>,
         totals: ShardTotals,
         parameters: Parameters,
+        complete_since: u64,
+        forced_recovery_ids: Vec<u64>,
     };
 }

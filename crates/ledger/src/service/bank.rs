@@ -1,4 +1,4 @@
-//! The requests of agents. Each acts on the caller's own jobs, outbox and account.
+//! The requests of agents. Each acts on the caller's own jobs, contributions, outbox and account.
 
 use std::sync::atomic::Ordering;
 
@@ -58,6 +58,12 @@ impl Ledger {
             BankRequest::Redeliver(job_id) => {
                 wrap_job(self.redeliver_callback(JobKey { bank, job_id }).await?)
             }
+            BankRequest::GetHistoryBounds => {
+                BankResponse::HistoryBounds(self.read_history_bounds().await?)
+            }
+            BankRequest::CheckContributions { submitter, spans } => BankResponse::ContributionUses(
+                self.check_contributions(bank, submitter, &spans).await?,
+            ),
             BankRequest::GetAccount => {
                 self.replica.wait_for_linearizable_read().await?;
                 BankResponse::Account(self.shared.core.lock().state.get_account(bank))

@@ -27,6 +27,8 @@ pub(super) enum Lookup {
         cutoff: Timestamp,
     },
     Terminal(JobRecord),
+    /// Terminal, and never leased.
+    Unleased(JobRecord),
     /// The job is not live, and has no retained entry below `checked_sequence`.
     Absent {
         checked_sequence: u64,
@@ -59,7 +61,11 @@ impl Ledger {
                 .filter(|entry| JobKey::from(&entry.record.header) == key);
             match entry {
                 Some(entry) if retained.contains(&entry.sequence) => {
-                    return Ok(Lookup::Terminal(Arc::unwrap_or_clone(entry).record));
+                    let entry = Arc::unwrap_or_clone(entry);
+                    return Ok(match entry.is_unleased {
+                        true => Lookup::Unleased(entry.record),
+                        false => Lookup::Terminal(entry.record),
+                    });
                 }
                 // The job ended after the state was read.
                 Some(entry) if self.get_retained_sequences().contains(&entry.sequence) => {}
@@ -87,6 +93,7 @@ impl Ledger {
         let mut is_confirmed = false;
         loop {
             let wake_time = match self.look_up_job(key).await? {
+                Lookup::Unleased(record) => return Ok(Some(record)),
                 // A terminal state is final, so reading it needs no proof of leadership.
                 Lookup::Terminal(record) => return Ok(Some(record)),
                 Lookup::Live { .. } if Instant::now() < deadline => deadline,

@@ -29,6 +29,7 @@ impl Ledger {
             _ = store_failure.wait_for(Option::is_some) => {}
             never = self.request_ticks() => match never {},
             never = self.enforce_retention() => match never {},
+            never = self.record_forced_recoveries() => match never {},
             never = self.publish_status() => match never {},
         }
         let store_failure = self
@@ -109,6 +110,7 @@ impl Ledger {
         self.propose_command(Command::Prune {
             first_sequence,
             first_bank_sequences,
+            limit,
         })
         .await?;
         Ok(())

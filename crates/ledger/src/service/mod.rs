@@ -1,6 +1,7 @@
 //! One replica's request handling, over any network, disk and clock.
 
 mod bank;
+mod contributions;
 mod group;
 mod history;
 mod maintenance;
@@ -78,6 +79,8 @@ pub struct Ledger {
     network: Arc<dyn Network>,
     get_view: Box<dyn Fn() -> ClusterView + Send + Sync>,
     voter_mask: AtomicU8,
+    /// The last term in which this replica, as leader, has logged its peers' forced recoveries.
+    polled_term: watch::Sender<u64>,
     store_failure: watch::Sender<Option<StoreError>>,
 }
 
@@ -150,6 +153,7 @@ impl Ledger {
             network: options.network,
             get_view: options.get_view,
             voter_mask: AtomicU8::new(0),
+            polled_term: watch::Sender::default(),
             store_failure: watch::Sender::default(),
         }))
     }
@@ -221,6 +225,9 @@ impl Ledger {
         let respond = async move {
             let response = match wire::decode(&request[1..]) {
                 Ok(PeerRequest::GetVoterStatus) => PeerResponse::VoterStatus(ledger.is_voter()),
+                Ok(PeerRequest::GetForcedRecoveryId) => {
+                    PeerResponse::ForcedRecoveryId(ledger.replica.get_forced_recovery_id())
+                }
                 Ok(PeerRequest::FetchEntries(sequences)) => ledger.serve_fetch(sequences).await,
                 Err(error) => PeerResponse::Failed(error.to_string()),
             };

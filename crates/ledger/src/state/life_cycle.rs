@@ -87,7 +87,7 @@ impl LedgerState {
         bank.settle_fee(job.fee_cents, is_charged);
         bank.live_bytes -= byte_count;
         self.live_bytes -= byte_count;
-        self.append_terminal_entry(job.build_record(state), false, events);
+        self.append_terminal_entry(job.build_record(state), Some(&job), events);
     }
 
     /// Updates the totals, and returns whether `state` is a success.
@@ -109,10 +109,11 @@ impl LedgerState {
         true
     }
 
+    /// Appends the entry of `ended_job`, or without one a redelivery.
     pub(super) fn append_terminal_entry(
         &mut self,
         record: JobRecord,
-        is_redelivery: bool,
+        ended_job: Option<&LiveJob>,
         events: &mut Vec<Event>,
     ) {
         let key = JobKey::from(&record.header);
@@ -124,7 +125,10 @@ impl LedgerState {
                 .or_default()
                 .enqueue_callback(&self.parameters),
             appended_at: self.time,
-            is_redelivery,
+            is_redelivery: ended_job.is_none(),
+            // A job of format version 1 has no subject, and its entry must equal the one that was stored.
+            is_unleased: record.header.subject.is_some()
+                && ended_job.is_some_and(|job| job.grant.is_none()),
             record,
         })));
         self.next_sequence += 1;

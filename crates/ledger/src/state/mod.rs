@@ -65,6 +65,9 @@ pub struct LedgerState {
     pub(crate) recent_keys: VecDeque<JobKey>,
     pub(crate) totals: ShardTotals,
     pub(crate) parameters: Parameters,
+    /// Retention and forced recoveries have removed no job that was admitted from this time on.
+    pub(crate) complete_since: Timestamp,
+    pub(crate) forced_recovery_ids: BTreeSet<u64>,
 }
 
 /// A change that the state's owner acts on.
@@ -155,7 +158,7 @@ impl LedgerState {
                 CommandResult::Done
             }
             Command::Redeliver(record) => {
-                self.append_terminal_entry(record, true, events);
+                self.append_terminal_entry(record, None, events);
                 CommandResult::Done
             }
             Command::RegisterKey { group, key } => {
@@ -179,10 +182,20 @@ impl LedgerState {
             Command::Prune {
                 first_sequence,
                 first_bank_sequences,
+                limit,
             } => {
+                self.complete_since = self.complete_since.max(limit);
                 self.first_sequence = first_sequence.clamp(self.first_sequence, self.next_sequence);
                 for (bank, sequence) in first_bank_sequences {
                     self.banks.entry(bank).or_default().prune_entries(sequence);
+                }
+                CommandResult::Done
+            }
+            Command::RecordForcedRecoveries(ids) => {
+                for id in ids {
+                    if self.forced_recovery_ids.insert(id) {
+                        self.complete_since = self.time;
+                    }
                 }
                 CommandResult::Done
             }

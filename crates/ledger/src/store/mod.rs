@@ -24,6 +24,8 @@ pub struct TerminalEntry {
     pub appended_at: Timestamp,
     /// Whether an earlier entry has the same record.
     pub is_redelivery: bool,
+    /// Whether the job is known to have ended without any lease.
+    pub is_unleased: bool,
     /// The job.
     pub record: JobRecord,
 }

@@ -2,49 +2,63 @@
 
 use std::path::Path;
 
-use bulwark_protocol::{ids::JobId, time::Timestamp, wire};
-use fjall::{Database, Keyspace, KeyspaceCreateOptions, PersistMode, config::PartitioningPolicy};
-use serde::{Deserialize, Serialize};
+use bulwark_protocol::{ledger_api::ContributionSpan, time::Timestamp};
 
-use super::{BudgetError, Charge};
+use super::{
+    BucketKey, BudgetError, Charge, Query,
+    bucket::{Bucket, Denial, Level},
+    chain::{ChainedBuckets, EmptyBucketFilter, KEYSPACE_NAME, open_database},
+    checkpoint::{Checkpoint, CheckpointFile, mark_damaged},
+    clock::Uptime,
+    migration::{JournalLengths, KEYSPACE_NAME_V1, copy_buckets, delete_keyspace_v1},
+};
 use crate::config::QueryBudgetConfig;
 
-/// The name holds the version of the stored format.
-const KEYSPACE_NAME: &str = "buckets-v1";
-const CACHE_BYTES: u64 = 32 << 20;
-const MEMTABLE_BYTES: u64 = 8 << 20;
-/// Jobs per bucket whose retries are recognized.
-const MAX_RECENT_JOB_COUNT: usize = 16;
-/// Exists while the store is open. Its level is the highest that an unsynced charge can reach.
-const RESERVATION_KEY: &[u8] = b"reservation";
-/// A lower bound on every bucket's level: the last reservation that was not released.
-const FLOOR_KEY: &[u8] = b"floor";
-
-/// A submitter and the first 16 bytes of a borrower's digest.
-pub type BucketKey = [u8; 18];
-
-#[derive(Default, Serialize, Deserialize)]
-struct Bucket {
-    /// The queries that still counted at `updated_at`.
-    level: f64,
-    updated_at: Timestamp,
-    /// The newest counted jobs, each with the deadline of its first request.
-    recent_jobs: Vec<(JobId, Timestamp)>,
-}
-
-impl Bucket {
-    fn get_level(&self, config: QueryBudgetConfig, now: Timestamp) -> f64 {
-        let elapsed_seconds = now.get_ms_since(self.updated_at) as f64 / 1000.0;
-        let window_count = elapsed_seconds / f64::from(config.window_seconds);
-        (self.level - window_count * f64::from(config.max_query_count)).max(0.0)
-    }
-}
-
 pub struct Store {
-    database: Database,
-    buckets: Keyspace,
+    pub(super) buckets: ChainedBuckets,
+    checkpoint: Checkpoint,
+    checkpoint_file: CheckpointFile,
+    filter: EmptyBucketFilter,
     config: QueryBudgetConfig,
-    floor: Bucket,
+}
+
+/// Opens, converts or creates the database, and fails unless it has every commit that was synced.
+fn open_buckets(
+    directory: &Path,
+    filter: EmptyBucketFilter,
+    now: Uptime,
+) -> Result<(ChainedBuckets, Checkpoint), BudgetError> {
+    let saved_checkpoint = Checkpoint::read(directory)?;
+    let journal_lengths = match saved_checkpoint {
+        Some(_) => JournalLengths::default(),
+        None => JournalLengths::read(directory)?,
+    };
+    let database = open_database(directory, filter);
+    if journal_lengths.has_truncated_journal() {
+        mark_damaged(directory)?;
+        return Err(BudgetError::Damaged("a journal has an invalid record"));
+    }
+    let database = database?;
+    let checkpoint = match saved_checkpoint {
+        Some(checkpoint) => checkpoint,
+        None => {
+            let checkpoint = if database.keyspace_exists(KEYSPACE_NAME_V1) {
+                copy_buckets(&database, &mut ChainedBuckets::open(database.clone())?, now)?
+            } else if database.keyspace_exists(KEYSPACE_NAME) || !journal_lengths.is_empty() {
+                return Err(BudgetError::Damaged("the checkpoint is missing"));
+            } else {
+                Checkpoint::default()
+            };
+            checkpoint.create_file(directory)?;
+            checkpoint
+        }
+    };
+    let buckets = ChainedBuckets::open(database.clone())?;
+    if buckets.get_commit_count() < checkpoint.commit_count {
+        return Err(BudgetError::Damaged("synced commits are missing"));
+    }
+    delete_keyspace_v1(&database)?;
+    Ok((buckets, checkpoint))
 }
 
 impl Store {
@@ -52,124 +66,114 @@ impl Store {
     pub fn open(
         directory: &Path,
         config: QueryBudgetConfig,
-        now: Timestamp,
+        now: Uptime,
     ) -> Result<Self, BudgetError> {
-        let open_keyspace = || {
-            let builder = Database::builder(directory).cache_size(CACHE_BYTES);
-            let database = builder.worker_threads(1).open()?;
-            // An unpartitioned filter outgrows the cache, and is then read from disk for every lookup.
-            let get_options = || {
-                KeyspaceCreateOptions::default()
-                    .manual_journal_persist(true)
-                    .max_memtable_size(MEMTABLE_BYTES)
-                    .filter_block_partitioning_policy(PartitioningPolicy::all(true))
-                    .index_block_partitioning_policy(PartitioningPolicy::all(true))
-            };
-            Ok((database.keyspace(KEYSPACE_NAME, get_options)?, database))
-        };
-        let (buckets, database) =
-            open_keyspace().map_err(|error| BudgetError::Open(directory.to_owned(), error))?;
+        let filter = EmptyBucketFilter::new(config);
+        let (buckets, checkpoint) = open_buckets(directory, filter.clone(), now)?;
         let mut store = Self {
-            database,
             buckets,
+            checkpoint,
+            checkpoint_file: CheckpointFile::open(directory)?,
+            filter,
             config,
-            floor: Bucket::default(),
         };
-        store.charge_unreleased_reservation(now)?;
-        store.renew_reservation(now)?;
+        let floor = store.get_floor(now);
+        let query_count = f64::from(checkpoint.reserved_query_count);
+        if query_count > floor.query_count {
+            tracing::warn!(
+                reserved_query_count = query_count,
+                "the query budget was not closed, so every budget counts at least reserved_query_count queries"
+            );
+            store.checkpoint.floor = Level {
+                query_count,
+                ..floor
+            };
+        }
+        store.checkpoint.reserved_query_count = config.get_reserved_query_count();
+        store.sync_to_disk(now)?;
         Ok(store)
     }
 
-    fn charge_unreleased_reservation(&mut self, now: Timestamp) -> Result<(), BudgetError> {
-        self.floor = self.read_bucket(FLOOR_KEY)?;
-        let mut reservation = self.read_bucket(RESERVATION_KEY)?;
-        // After a power loss the wall clock can be behind, and its correction must not drain the floor.
-        reservation.updated_at = reservation.updated_at.max(now);
-        if reservation.level > self.floor.get_level(self.config, reservation.updated_at) {
-            tracing::warn!(
-                reserved_query_count = reservation.level,
-                "the query budget was not closed, so every budget counts at least reserved_query_count queries"
-            );
-            self.floor = reservation;
-            self.write_bucket(FLOOR_KEY, &self.floor)?;
-        }
-        Ok(())
-    }
-
-    /// Syncs the reservation, dated `now` unless it has a later date.
-    pub fn renew_reservation(&self, now: Timestamp) -> Result<(), BudgetError> {
-        let mut reservation = self.read_bucket(RESERVATION_KEY)?;
-        reservation.level = self.config.get_reserved_query_count().into();
-        reservation.updated_at = reservation.updated_at.max(now);
-        self.write_bucket(RESERVATION_KEY, &reservation)?;
-        self.sync_to_disk()
-    }
-
     /// Syncs every charge, and releases the reservation.
-    pub fn close(self) -> Result<(), BudgetError> {
-        self.sync_to_disk()?;
-        self.buckets.remove(RESERVATION_KEY)?;
-        self.sync_to_disk()
+    pub fn close(mut self, now: Uptime) -> Result<(), BudgetError> {
+        self.checkpoint.reserved_query_count = 0;
+        self.sync_to_disk(now)
     }
 
-    pub fn sync_to_disk(&self) -> Result<(), BudgetError> {
-        Ok(self.database.persist(PersistMode::SyncData)?)
+    /// Syncs every charge, and then the checkpoint that requires them.
+    pub fn sync_to_disk(&mut self, now: Uptime) -> Result<(), BudgetError> {
+        self.get_time(now);
+        self.buckets.sync_to_disk()?;
+        self.checkpoint.commit_count = self.buckets.get_commit_count();
+        self.checkpoint_file.write_and_sync(&self.checkpoint)
     }
 
-    fn read_bucket(&self, key: &[u8]) -> Result<Bucket, BudgetError> {
-        let bucket = self.buckets.get(key)?.map(|bytes| wire::decode(&bytes));
-        Ok(bucket.transpose()?.unwrap_or_default())
+    fn get_time(&mut self, now: Uptime) -> Timestamp {
+        let time = self.checkpoint.clock.advance_to(now);
+        self.filter.set_time(time);
+        time
     }
 
-    fn write_bucket(&self, key: &[u8], bucket: &Bucket) -> Result<(), BudgetError> {
-        Ok(self.buckets.insert(key, &*wire::encode(bucket))?)
+    fn get_floor(&mut self, now: Uptime) -> Level {
+        let time = self.get_time(now);
+        let floor = self.checkpoint.floor.drain_until(time, self.config);
+        Level { time, ..floor }
     }
 
-    /// Counts a job once, however often it is repeated with deadlines less than `retry_window_ms` apart.
-    pub fn charge_job(
-        &self,
-        key: &BucketKey,
-        (job_id, deadline): (JobId, Timestamp),
-        retry_window_ms: u64,
-        now: Timestamp,
-    ) -> Result<Charge, BudgetError> {
-        let mut bucket = self.read_bucket(key)?;
-        let get_level = |bucket: &Bucket| bucket.get_level(self.config, now);
-        bucket.level = get_level(&bucket).max(get_level(&self.floor));
-        let is_repeated = (bucket.recent_jobs.iter()).any(|(other_id, other_deadline)| {
-            *other_id == job_id && other_deadline.0.abs_diff(deadline.0) < retry_window_ms
-        });
-        if !is_repeated {
-            bucket.level += 1.0;
-            if bucket.level > f64::from(self.config.max_query_count) {
-                return Ok(Charge::Exhausted);
+    /// Reads the bucket of `query`, after moving those of the borrower's other spellings into it.
+    fn load_bucket(&mut self, query: &Query, time: Timestamp) -> Result<Bucket, BudgetError> {
+        let mut bucket = self.buckets.read_bucket(&query.key)?.unwrap_or_default();
+        let mut merged_keys: Vec<BucketKey> = Vec::new();
+        for key in (query.spelled_keys.iter()).filter(|_| self.checkpoint.has_spelled_keys) {
+            if *key != query.key
+                && !merged_keys.contains(key)
+                && let Some(other) = self.buckets.read_bucket(key)?
+            {
+                bucket.merge_bucket(other, time, self.config);
+                merged_keys.push(*key);
             }
-            bucket.updated_at = bucket.updated_at.max(now);
-            bucket.recent_jobs.truncate(MAX_RECENT_JOB_COUNT - 1);
-            bucket.recent_jobs.insert(0, (job_id, deadline));
-            self.write_bucket(key, &bucket)?;
         }
-        // This also holds for a repeat, since its first request may still wait for the sync.
-        let reserved_level = f64::from(self.config.get_reserved_query_count());
-        let is_reserved = reserved_level > 0.0 && bucket.level <= reserved_level;
-        Ok(match is_reserved {
-            true => Charge::WithinReservation,
-            false => Charge::AboveReservation,
-        })
+        if !merged_keys.is_empty() {
+            (self.buckets).commit_buckets([(&query.key, &bucket)], &merged_keys)?;
+        }
+        Ok(bucket)
     }
 
-    /// Iterates over the buckets' keys, in a snapshot of the store.
-    pub fn list_keys(&self) -> impl Iterator<Item = Result<BucketKey, BudgetError>> + use<> {
-        self.buckets.iter().filter_map(|entry| match entry.key() {
-            Ok(key) => BucketKey::try_from(&*key).ok().map(Ok),
-            Err(error) => Some(Err(error.into())),
-        })
+    /// Decides on `query`, and with `is_committed` counts it.
+    pub fn charge_query(
+        &mut self,
+        query: &Query,
+        is_committed: bool,
+        now: Uptime,
+    ) -> Result<Result<Charge, Denial>, BudgetError> {
+        let floor = self.get_floor(now);
+        let mut bucket = self.load_bucket(query, floor.time)?;
+        let result = bucket.charge_job(&query.request, floor, self.config);
+        if is_committed && result.is_ok() {
+            self.buckets.commit_buckets([(&query.key, &bucket)], &[])?;
+        }
+        // This also holds for a retry, which can extend a deadline or overtake the first request's sync.
+        let reserved_count = f64::from(self.checkpoint.reserved_query_count);
+        Ok(result.map(
+            |query_count| match reserved_count > 0.0 && query_count <= reserved_count {
+                true => Charge::WithinReservation,
+                false => Charge::AboveReservation,
+            },
+        ))
     }
 
-    pub fn remove_if_empty(&self, key: &BucketKey, now: Timestamp) -> Result<(), BudgetError> {
-        if self.read_bucket(key)?.get_level(self.config, now) == 0.0 {
-            self.buckets.remove(&key[..])?;
-        }
-        Ok(())
+    /// Applies whether each span is unused, and returns the number of refunded units. It needs no sync,
+    /// since the ledger can be asked again.
+    pub fn settle_charges(
+        &mut self,
+        key: &BucketKey,
+        answers: &[(ContributionSpan, bool)],
+    ) -> Result<usize, BudgetError> {
+        let mut bucket = self.buckets.read_bucket(key)?.unwrap_or_default();
+        let refunded_count = (answers.iter())
+            .filter(|&&(span, is_unused)| bucket.settle_charge(span, is_unused))
+            .count();
+        self.buckets.commit_buckets([(key, &bucket)], &[])?;
+        Ok(refunded_count)
     }
 }

@@ -1,12 +1,16 @@
-use std::{fs, process::Command};
+use std::{fs, process::Command, time::SystemTime};
 
-use bulwark_protocol::ids::{BankId, JobId};
+use bulwark_protocol::{ids::JobId, ledger_api::HistoryBounds, time::Timestamp, wire};
 use futures::future::join_all;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tempfile::{TempDir, tempdir};
 
 use super::{Charge::*, *};
+
+mod damage;
+mod rules;
+mod throughput;
 
 /// One query expires every 200 s, and one is reserved.
 const CONFIG: QueryBudgetConfig = QueryBudgetConfig {
@@ -15,31 +19,49 @@ const CONFIG: QueryBudgetConfig = QueryBudgetConfig {
     reserved_query_count: None,
 };
 const QUERY_LIFETIME_MS: u64 = 200_000;
-const START: Timestamp = Timestamp(1_000_000_000);
+const START: Uptime = Uptime {
+    boot_id: 1,
+    elapsed_ms: 1_000_000,
+};
+const LEDGER_TIME: Timestamp = Timestamp(1_000_000_000);
+const COMPLETE_HISTORY: HistoryBounds = HistoryBounds {
+    complete_since: Timestamp(0),
+    retention_ms: None,
+};
 
-fn build_header(submitter: u16, job: u32, deadline: Timestamp) -> JobHeader {
-    JobHeader {
+fn build_key(borrower: u32) -> BucketKey {
+    let mut digest = Digest::default();
+    digest.0[..4].copy_from_slice(&borrower.wrapping_mul(0x9e37_79b1).to_be_bytes());
+    build_bucket_key(BankId(1), digest)
+}
+
+fn build_request(job: u32) -> JobRequest {
+    JobRequest {
         job_id: JobId(u128::from(job).to_be_bytes()),
-        submitter: BankId(submitter),
-        request_digest: Digest::default(),
-        policy_digest: Digest::default(),
-        deadline,
-        contributors: Vec::new(),
-        candidates: Vec::new(),
-        subject: None,
+        deadline: LEDGER_TIME.add_ms(3000),
+        since: LEDGER_TIME,
+        history: None,
     }
 }
 
-async fn charge_job(budget: &QueryBudget, borrower: u8, job: u32, now: Timestamp) -> Charge {
-    let header = build_header(1, job, now);
-    let charge = budget.charge_job(&header, Digest([borrower; 32]), None, now);
-    charge.await.unwrap()
+fn build_query(borrower: u32, job: u32) -> Query {
+    Query {
+        key: build_key(borrower),
+        spelled_keys: Vec::new(),
+        request: build_request(job),
+    }
+}
+
+/// Returns `None` if the budget is exhausted.
+async fn charge_job(budget: &QueryBudget, borrower: u32, job: u32, now: Uptime) -> Option<Charge> {
+    let query = build_query(borrower, job);
+    budget.charge_query(&query, now).await.unwrap().ok()
 }
 
 /// Uses up the budget for `borrower` with new jobs, and returns how many it allowed.
-async fn exhaust_budget(budget: &QueryBudget, borrower: u8, now: Timestamp) -> u32 {
+async fn exhaust_budget(budget: &QueryBudget, borrower: u32, now: Uptime) -> u32 {
     let mut count = 0;
-    while charge_job(budget, borrower, u32::MAX - count, now).await != Exhausted {
+    while (charge_job(budget, borrower, rand::random(), now).await).is_some() {
         count += 1;
     }
     count
@@ -55,36 +77,52 @@ fn copy_store(directory: &TempDir) -> TempDir {
     copy
 }
 
+/// Writes a closed store of version 1, with the level and the time of each borrower, and job 7.
+fn write_store_v1(directory: &Path, buckets: &[(u32, f64, Timestamp)]) {
+    let database = fjall::Database::builder(directory).open().unwrap();
+    let keyspace = database.keyspace("buckets-v1", Default::default).unwrap();
+    let request = build_request(7);
+    for &(borrower, level, time) in buckets {
+        let value = wire::encode(&(level, time, vec![(request.job_id, request.deadline)]));
+        keyspace.insert(build_key(borrower), &*value).unwrap();
+    }
+}
+
 #[tokio::test]
 async fn budget_is_per_pair_counts_retries_once_and_is_exact_after_closing() {
     let directory = tempdir().unwrap();
     let budget = QueryBudget::open(directory.path(), CONFIG, START).await;
+    let uncharged = budget.check_query(&build_query(1, 9), START).await;
+    assert_eq!(uncharged.unwrap(), Ok(WithinReservation));
     for (job, expected) in [
         (1, WithinReservation),
         (1, WithinReservation),
         (2, AboveReservation),
         (2, AboveReservation),
     ] {
-        assert_eq!(charge_job(&budget, 1, job, START).await, expected);
+        assert_eq!(charge_job(&budget, 1, job, START).await, Some(expected));
     }
     assert_eq!(exhaust_budget(&budget, 1, START).await, 3);
-    assert_eq!(charge_job(&budget, 2, 1, START).await, WithinReservation);
-    let header = build_header(2, 1, START);
-    let charge_other_submitter = || budget.charge_job(&header, Digest([1; 32]), None, START);
-    assert_eq!(charge_other_submitter().await.unwrap(), WithinReservation);
-    budget.close().await.unwrap();
+    let charge = charge_job(&budget, 2, 1, START).await;
+    assert_eq!(charge, Some(WithinReservation));
+    let mut query = build_query(1, 1);
+    query.key[1] += 1;
+    let charge_other_submitter = || budget.charge_query(&query, START);
+    let charge = charge_other_submitter().await.unwrap();
+    assert_eq!(charge, Ok(WithinReservation));
+    budget.close(START).await.unwrap();
     assert!(charge_other_submitter().await.is_err());
 
     let budget = QueryBudget::open(directory.path(), CONFIG, START).await;
     assert_eq!(exhaust_budget(&budget, 2, START).await, 4);
     assert_eq!(exhaust_budget(&budget, 3, START).await, 5);
-    let [early, late] = [-1000, 1000]
-        .map(|offset_ms| START.add_ms(QUERY_LIFETIME_MS.saturating_add_signed(offset_ms)));
+    let [early, late] =
+        [QUERY_LIFETIME_MS - 1000, QUERY_LIFETIME_MS + 1000].map(|ms| START.add_ms(ms));
     for (job, now, expected) in [
-        (3, early, Exhausted),
-        (2, early, AboveReservation),
-        (3, late, AboveReservation),
-        (4, late, Exhausted),
+        (3, early, None),
+        (2, early, Some(AboveReservation)),
+        (3, late, Some(AboveReservation)),
+        (4, late, None),
     ] {
         assert_eq!(charge_job(&budget, 1, job, now).await, expected);
     }
@@ -105,7 +143,7 @@ async fn power_losses_cost_the_reservation_once_until_it_expires() {
         ..CONFIG
     };
     let budget = QueryBudget::open(directory.path(), config, START).await;
-    budget.close().await.unwrap();
+    budget.close(START).await.unwrap();
     let budget = QueryBudget::open(directory.path(), config, START).await;
     assert_eq!(exhaust_budget(&budget, 1, START).await, 4);
     let later = START.add_ms(QUERY_LIFETIME_MS);
@@ -114,7 +152,7 @@ async fn power_losses_cost_the_reservation_once_until_it_expires() {
 
 #[tokio::test]
 async fn power_loss_never_leaves_more_budget_than_the_answered_queries_do() {
-    const BORROWER_COUNT: u8 = 12;
+    const BORROWER_COUNT: u32 = 12;
     for seed in 0..12 {
         let mut rng = ChaCha8Rng::seed_from_u64(seed);
         let config = QueryBudgetConfig {
@@ -147,80 +185,145 @@ async fn power_loss_never_leaves_more_budget_than_the_answered_queries_do() {
 }
 
 #[tokio::test]
-async fn clock_that_is_behind_after_a_power_loss_restores_no_query() {
+async fn uptime_restores_queries_across_a_restart_and_a_reboot_restores_none() {
     let directory = tempdir().unwrap();
-    let past = START.subtract_ms(100 * QUERY_LIFETIME_MS);
-    let budget = Arc::new(QueryBudget::open(directory.path(), CONFIG, past).await);
-    let cleaner = budget.clone();
-    let cleanup = spawn_blocking(move || cleaner.remove_empty_buckets(START, || false));
-    cleanup.await.unwrap().unwrap();
-    for (borrower, job) in [(1, 1), (1, 2), (2, 3)] {
-        charge_job(&budget, borrower, job, START).await;
+    let budget = QueryBudget::open(directory.path(), CONFIG, START).await;
+    assert_eq!(exhaust_budget(&budget, 1, START).await, 5);
+    budget.close(START).await.unwrap();
+    let restart = START.add_ms(QUERY_LIFETIME_MS);
+    let budget = QueryBudget::open(directory.path(), CONFIG, restart).await;
+    assert_eq!(exhaust_budget(&budget, 1, restart).await, 1);
+    let power_loss = restart.add_ms(2 * QUERY_LIFETIME_MS);
+    budget.save_time(power_loss).await.unwrap();
+
+    for elapsed_ms in [0, 1000 * QUERY_LIFETIME_MS] {
+        let reboot = Uptime {
+            boot_id: 2,
+            elapsed_ms,
+        };
+        let copy = copy_store(&directory);
+        let budget = QueryBudget::open(copy.path(), CONFIG, reboot).await;
+        assert_eq!(exhaust_budget(&budget, 1, reboot).await, 2);
+        let later = reboot.add_ms(QUERY_LIFETIME_MS);
+        assert_eq!(exhaust_budget(&budget, 1, later).await, 1);
     }
+}
+
+#[tokio::test]
+async fn version_1_opens_with_its_counts_whatever_the_wall_clock_shows() {
+    let wall_time = Timestamp::from(SystemTime::now());
+    let step_ms = 1000 * QUERY_LIFETIME_MS;
+    for time in [wall_time.subtract_ms(step_ms), wall_time.add_ms(step_ms)] {
+        let directory = tempdir().unwrap();
+        let buckets = Vec::from_iter((0..2500).map(|borrower| (borrower, 3.0, time)));
+        write_store_v1(directory.path(), &buckets);
+        for borrower in [0, 2499] {
+            let budget = QueryBudget::open(directory.path(), CONFIG, START).await;
+            let mut retry = build_query(borrower, 7);
+            retry.request.deadline = LEDGER_TIME.add_ms(3_600_000);
+            retry.request.history = Some(COMPLETE_HISTORY);
+            let charge = budget.charge_query(&retry, START).await.unwrap();
+            assert_eq!(charge, Ok(AboveReservation));
+            assert_eq!(exhaust_budget(&budget, borrower, START).await, 2);
+            assert_eq!(exhaust_budget(&budget, 3000 + borrower, START).await, 5);
+            budget.close(START).await.unwrap();
+        }
+    }
+}
+
+#[tokio::test]
+async fn version_1_counts_of_a_spelling_move_to_the_canonical_id_once() {
+    let directory = tempdir().unwrap();
+    let time = LEDGER_TIME;
+    write_store_v1(directory.path(), &[(1, 1.0, time), (2, 2.0, time)]);
+    let budget = QueryBudget::open(directory.path(), CONFIG, START).await;
+    let mut query = build_query(1, 7);
+    query.spelled_keys = vec![build_key(2), build_key(2), build_key(3)];
+    for _ in 0..2 {
+        assert!(budget.charge_query(&query, START).await.unwrap().is_ok());
+    }
+    assert_eq!(exhaust_budget(&budget, 1, START).await, 2);
+}
+
+#[tokio::test]
+async fn refund_and_extended_deadline_outlast_a_power_loss() {
+    let directory = tempdir().unwrap();
+    let budget = QueryBudget::open(directory.path(), CONFIG, START).await;
+    for job in 0..5 {
+        charge_job(&budget, 1, job, START).await;
+    }
+    let list_spans =
+        async |budget: &QueryBudget| match budget.check_query(&build_query(1, 9), START).await {
+            Ok(Err(Denial::Exhausted(spans))) => spans,
+            result => panic!("{result:?}"),
+        };
+    let spans = list_spans(&budget).await;
+    let answers = [(spans[0], true), (spans[1], false)];
+    let refunded_count = budget
+        .settle_charges(&build_query(1, 0).key, &answers, START)
+        .await;
+    assert_eq!(refunded_count.unwrap(), 1);
+    let mut retry = build_query(1, 2);
+    retry.request.deadline = LEDGER_TIME.add_ms(50_000);
+    retry.request.history = Some(COMPLETE_HISTORY);
+    assert!(budget.charge_query(&retry, START).await.unwrap().is_ok());
+
     let copy = copy_store(&directory);
-    let budget = QueryBudget::open(copy.path(), CONFIG, past).await;
-    charge_job(&budget, 1, 4, past).await;
-    assert_eq!(exhaust_budget(&budget, 1, START).await, 2);
-    assert_eq!(exhaust_budget(&budget, 2, START).await, 4);
-}
-
-#[tokio::test]
-async fn store_without_a_reservation_opens_with_its_counts() {
-    let directory = tempdir().unwrap();
-    let database = fjall::Database::builder(directory.path()).open().unwrap();
-    let buckets = database.keyspace("buckets-v1", Default::default).unwrap();
-    let recent_jobs = vec![(build_header(1, 7, START).job_id, START)];
-    let value = bulwark_protocol::wire::encode(&(3.0_f64, START, recent_jobs));
-    let key = [&[0, 1][..], &[1; 16]].concat();
-    buckets.insert(key, &*value).unwrap();
-    drop((buckets, database));
-    let budget = QueryBudget::open(directory.path(), CONFIG, START).await;
-    assert_eq!(charge_job(&budget, 1, 7, START).await, AboveReservation);
-    assert_eq!(exhaust_budget(&budget, 1, START).await, 2);
-    assert_eq!(exhaust_budget(&budget, 2, START).await, 5);
-}
-
-#[tokio::test]
-async fn job_id_is_not_free_for_a_deadline_after_the_ledger_has_forgotten_it() {
-    let directory = tempdir().unwrap();
-    let budget = QueryBudget::open(directory.path(), CONFIG, START).await;
-    for offset_ms in [0, 60_000, 3_600_000, 7_200_000] {
-        let header = build_header(1, 1, START.add_ms(offset_ms));
-        let charge = budget.charge_job(&header, Digest([1; 32]), Some(3600), START);
-        assert_ne!(charge.await.unwrap(), Exhausted);
-    }
-    assert_eq!(exhaust_budget(&budget, 1, START).await, 2);
-}
-
-#[tokio::test]
-async fn damaged_store_refuses_charges_until_it_is_deleted() {
-    let parent = tempdir().unwrap();
-    let directory = parent.path().join("budget");
-    drop(QueryBudget::open(&directory, CONFIG, START).await);
-    fs::write(directory.join("version"), "damaged").unwrap();
-    let budget = QueryBudget::open(&directory, CONFIG, START).await;
-    let header = build_header(1, 1, START);
-    let charge = budget.charge_job(&header, Digest::default(), None, START);
-    assert!(charge.await.is_err());
-    fs::remove_dir_all(&directory).unwrap();
-    tokio::time::sleep(REOPEN_DELAY).await;
-    assert_eq!(charge_job(&budget, 1, 1, START).await, WithinReservation);
+    let budget = QueryBudget::open(copy.path(), CONFIG, START).await;
+    assert_eq!(exhaust_budget(&budget, 1, START).await, 1);
+    let first_span = list_spans(&budget).await[0];
+    assert_eq!(
+        (first_span.job_id, first_span.last_deadline),
+        (retry.request.job_id, retry.request.deadline)
+    );
 }
 
 #[test]
-fn only_empty_buckets_are_removed_and_the_reservation_stays() {
-    let runtime = tokio::runtime::Runtime::new().unwrap();
+fn compaction_removes_only_empty_buckets() {
     let directory = tempdir().unwrap();
-    let budget = runtime.block_on(QueryBudget::open(directory.path(), CONFIG, START));
-    runtime.block_on(charge_job(&budget, 1, 1, START));
+    let mut store = Store::open(directory.path(), CONFIG, START).unwrap();
     let end = START.add_ms(QUERY_LIFETIME_MS);
-    for (now, expected_count) in [(end.subtract_ms(1000), 1), (end, 0)] {
-        budget.remove_empty_buckets(now, || false).unwrap();
-        let count_keys = |store: &Store| Ok(store.list_keys().count());
-        let count = budget.state.blocking_lock().access_store(count_keys);
-        assert_eq!(count.unwrap(), expected_count);
+    for (borrower, now) in [(1, START), (2, START.add_ms(1000)), (3, end)] {
+        let charge = store.charge_query(&build_query(borrower, 1), true, now);
+        assert_eq!(charge.unwrap(), Ok(WithinReservation));
     }
-    drop(budget);
-    let budget = runtime.block_on(QueryBudget::open(directory.path(), CONFIG, end));
-    assert_eq!(runtime.block_on(exhaust_budget(&budget, 1, end)), 4);
+    store.buckets.flush_memtable(true);
+    store.close(end).unwrap();
+    let store = Store::open(directory.path(), CONFIG, end).unwrap();
+    let is_stored = |borrower| (store.buckets.read_bucket(&build_key(borrower)).unwrap()).is_some();
+    assert_eq!([1, 2, 3].map(is_stored), [false, true, true]);
+}
+
+#[test]
+fn stored_formats_keep_their_bytes() {
+    let mut bucket = bucket::Bucket::default();
+    let floor = bucket::Level {
+        query_count: 1.0,
+        time: Timestamp(300),
+    };
+    bucket.charge_job(&build_request(7), floor, CONFIG).unwrap();
+    let bytes = stored::encode_bucket(&bucket);
+    assert_eq!(
+        hex::encode(&bytes),
+        "0000000100000000000000000000000000000007\
+8094ebdc03b81701000000000000f03fac0200"
+    );
+    assert_eq!(stored::decode_bucket(&bytes).unwrap(), bucket);
+
+    let checkpoint = checkpoint::Checkpoint {
+        commit_count: 2,
+        clock: clock::BudgetClock {
+            time: Timestamp(400),
+            uptime: START,
+        },
+        floor,
+        reserved_query_count: 3,
+        has_spelled_keys: true,
+    };
+    let bytes = stored::encode_checkpoint(&checkpoint);
+    assert_eq!(
+        hex::encode(&bytes),
+        "0002900301c0843d01000000000000f03fac020301"
+    );
+    assert_eq!(stored::decode_checkpoint(&bytes).unwrap(), checkpoint);
 }

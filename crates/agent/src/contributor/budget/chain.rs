@@ -1,0 +1,177 @@
+//! The buckets in an LSM tree, with a chain of commit numbers that shows a lost or reordered commit.
+//!
+//! fjall treats a damaged journal record as the journal's end, and its checksums omit a record's
+//! sequence number. So commit `n` also writes `n` to the links `n - 1` and `n` of a ring. Link `n - 1`
+//! then holds `n` only if commit `n` exists, and is ordered after commit `n - 1`.
+
+use std::{
+    path::Path,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering},
+    },
+};
+
+use bulwark_protocol::time::Timestamp;
+use fjall::{
+    Database, Keyspace, KeyspaceCreateOptions, PersistMode,
+    compaction::filter::{
+        CompactionFilter, CompactionFilterResult, Context, Factory, ItemAccessor, Verdict,
+    },
+    config::PartitioningPolicy,
+};
+
+use super::{
+    BucketKey, BudgetError,
+    bucket::Bucket,
+    stored::{decode_bucket, encode_bucket},
+};
+use crate::config::QueryBudgetConfig;
+
+pub const KEYSPACE_NAME: &str = "buckets-v2";
+const CACHE_BYTES: u64 = 32 << 20;
+const MEMTABLE_BYTES: u64 = 8 << 20;
+/// More than the commits that only journals hold: five memtables at 200 bytes or more per commit.
+const LINK_COUNT: u64 = 1 << 18;
+/// No bucket's key starts like this: a bank's number, and 48 bits of a keyed hash.
+const LINK_PREFIX: [u8; 8] = [0xff; 8];
+
+fn build_link_key(commit_number: u64) -> Vec<u8> {
+    let index = (commit_number % LINK_COUNT) as u32;
+    [&LINK_PREFIX[..], &index.to_be_bytes()].concat()
+}
+
+/// Drops the buckets in which no query counts any more, so that no scan has to find them.
+#[derive(Clone)]
+pub struct EmptyBucketFilter {
+    config: QueryBudgetConfig,
+    time_ms: Arc<AtomicU64>,
+}
+
+impl EmptyBucketFilter {
+    pub fn new(config: QueryBudgetConfig) -> Self {
+        let time_ms = Arc::default();
+        Self { config, time_ms }
+    }
+
+    pub fn set_time(&self, time: Timestamp) {
+        self.time_ms.store(time.0, Ordering::Relaxed);
+    }
+}
+
+impl Factory for EmptyBucketFilter {
+    fn name(&self) -> &str {
+        "empty-buckets"
+    }
+
+    fn make_filter(&self, _: &Context) -> Box<dyn CompactionFilter> {
+        Box::new(self.clone())
+    }
+}
+
+impl CompactionFilter for EmptyBucketFilter {
+    fn filter_item(&mut self, item: ItemAccessor<'_>, _: &Context) -> CompactionFilterResult {
+        let time = Timestamp(self.time_ms.load(Ordering::Relaxed));
+        let is_empty = !item.key().starts_with(&LINK_PREFIX)
+            && decode_bucket(&item.value()?)
+                .is_ok_and(|bucket| bucket.count_queries(time, self.config) == 0.0);
+        Ok(match is_empty {
+            true => Verdict::Remove,
+            false => Verdict::Keep,
+        })
+    }
+}
+
+pub fn open_database(directory: &Path, filter: EmptyBucketFilter) -> fjall::Result<Database> {
+    let filter: Arc<dyn Factory> = Arc::new(filter);
+    let get_filter = move |name: &str| (name == KEYSPACE_NAME).then(|| filter.clone());
+    Database::builder(directory)
+        .cache_size(CACHE_BYTES)
+        .worker_threads(1)
+        .manual_journal_persist(true)
+        .with_compaction_filter_factories(Arc::new(get_filter))
+        .open()
+}
+
+pub struct ChainedBuckets {
+    database: Database,
+    keyspace: Keyspace,
+    commit_count: u64,
+}
+
+impl ChainedBuckets {
+    /// Opens or creates the keyspace, and fails unless its chain is unbroken.
+    pub fn open(database: Database) -> Result<Self, BudgetError> {
+        // An unpartitioned filter outgrows the cache, and is then read from disk for every lookup.
+        let keyspace = database.keyspace(KEYSPACE_NAME, || {
+            KeyspaceCreateOptions::default()
+                .manual_journal_persist(true)
+                .max_memtable_size(MEMTABLE_BYTES)
+                .filter_block_partitioning_policy(PartitioningPolicy::all(true))
+                .index_block_partitioning_policy(PartitioningPolicy::all(true))
+        })?;
+        let read_link = |entry: fjall::Guard| {
+            let bytes = (*entry.value()?).try_into();
+            Ok::<_, BudgetError>(bytes.map_or(0, u64::from_le_bytes))
+        };
+        let links: Vec<_> =
+            (keyspace.prefix(LINK_PREFIX).map(read_link)).collect::<Result<_, _>>()?;
+        let commit_count = links.iter().copied().max().unwrap_or(0);
+        let first_number = commit_count.saturating_sub(LINK_COUNT - 1);
+        let is_linked = |number: u64| {
+            links.get((number % LINK_COUNT) as usize) == Some(&commit_count.min(number + 1))
+        };
+        if !links.is_empty() && !(first_number..=commit_count).all(is_linked) {
+            return Err(BudgetError::Damaged("a commit is missing or out of order"));
+        }
+        Ok(Self {
+            database,
+            keyspace,
+            commit_count,
+        })
+    }
+
+    pub fn get_commit_count(&self) -> u64 {
+        self.commit_count
+    }
+
+    pub fn read_bucket(&self, key: &BucketKey) -> Result<Option<Bucket>, BudgetError> {
+        let bytes = self.keyspace.get(key)?;
+        Ok(bytes.map(|bytes| decode_bucket(&bytes)).transpose()?)
+    }
+
+    /// Writes the buckets and removes `removed_keys`, atomically and without a sync.
+    pub fn commit_buckets<'a>(
+        &mut self,
+        buckets: impl IntoIterator<Item = (&'a BucketKey, &'a Bucket)>,
+        removed_keys: &[BucketKey],
+    ) -> Result<(), BudgetError> {
+        let mut batch = self.database.batch();
+        for (key, bucket) in buckets {
+            batch.insert(&self.keyspace, key, &*encode_bucket(bucket));
+        }
+        for key in removed_keys {
+            batch.remove(&self.keyspace, key);
+        }
+        let number = self.commit_count + 1;
+        for key in [number - 1, number].map(build_link_key) {
+            batch.insert(&self.keyspace, key, number.to_le_bytes());
+        }
+        batch.commit()?;
+        self.commit_count = number;
+        Ok(())
+    }
+
+    pub fn sync_to_disk(&self) -> Result<(), BudgetError> {
+        Ok(self.database.persist(PersistMode::SyncData)?)
+    }
+
+    /// Moves every commit from memory to a table, and with `is_compacted` merges all tables.
+    #[cfg(test)]
+    pub fn flush_memtable(&self, is_compacted: bool) {
+        self.keyspace.rotate_memtable_and_wait().unwrap();
+        if is_compacted {
+            self.keyspace.major_compact().unwrap();
+        }
+    }
+}

@@ -1,0 +1,92 @@
+//! The file that states how many commits the database must have, and what holds for all buckets.
+
+use std::{
+    fs::{self, File},
+    io::{ErrorKind, Write},
+    os::unix::fs::FileExt,
+    path::Path,
+};
+
+use aws_lc_rs::digest::{SHA256, SHA256_OUTPUT_LEN, digest};
+
+use super::{
+    BudgetError,
+    bucket::Level,
+    clock::BudgetClock,
+    stored::{decode_checkpoint, encode_checkpoint},
+};
+
+const FILE_NAME: &str = "checkpoint";
+/// A length byte, the content, zeros and a checksum. It fits one sector, so an overwrite is atomic.
+const FILE_BYTES: usize = 256;
+const CHECKED_BYTES: usize = FILE_BYTES - SHA256_OUTPUT_LEN;
+
+#[derive(Debug, Clone, Copy, Default, PartialEq)]
+pub struct Checkpoint {
+    /// The commits that were synced before this checkpoint was written.
+    pub commit_count: u64,
+    pub clock: BudgetClock,
+    /// A lower bound on every bucket's level: the last reservation that was not released.
+    pub floor: Level,
+    /// The highest level that an unsynced charge can reach. It is 0 in a closed store.
+    pub reserved_query_count: u32,
+    /// Whether a bucket's key can be the digest of a borrower ID that is not canonical.
+    pub has_spelled_keys: bool,
+}
+
+impl Checkpoint {
+    /// Returns `None` if `directory` has no checkpoint file.
+    pub fn read(directory: &Path) -> Result<Option<Self>, BudgetError> {
+        let bytes = match fs::read(directory.join(FILE_NAME)) {
+            Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
+            result => result?,
+        };
+        let (checked, _) = (bytes.split_at_checked(CHECKED_BYTES))
+            .filter(|(checked, checksum)| digest(&SHA256, checked).as_ref() == *checksum)
+            .ok_or(BudgetError::Damaged("the checkpoint fails its checksum"))?;
+        let content = checked[1..].get(..checked[0].into()).unwrap_or_default();
+        Ok(Some(decode_checkpoint(content)?))
+    }
+
+    fn encode_file(&self) -> Vec<u8> {
+        let content = encode_checkpoint(self);
+        let mut bytes = [&[content.len() as u8], &*content].concat();
+        bytes.resize(CHECKED_BYTES, 0);
+        bytes.extend(digest(&SHA256, &bytes).as_ref());
+        bytes
+    }
+
+    pub fn create_file(&self, directory: &Path) -> Result<(), BudgetError> {
+        replace_file(directory, &self.encode_file())
+    }
+}
+
+/// Leaves an invalid checkpoint, so that the store stays refused after its damage is no longer visible.
+pub fn mark_damaged(directory: &Path) -> Result<(), BudgetError> {
+    replace_file(directory, &[])
+}
+
+fn replace_file(directory: &Path, bytes: &[u8]) -> Result<(), BudgetError> {
+    let path = directory.join(FILE_NAME);
+    let temporary_path = path.with_extension("new");
+    let mut file = File::create(&temporary_path)?;
+    file.write_all(bytes)?;
+    file.sync_all()?;
+    fs::rename(temporary_path, path)?;
+    File::open(directory)?.sync_all()?;
+    Ok(File::open(directory.join(".."))?.sync_all()?)
+}
+
+pub struct CheckpointFile(File);
+
+impl CheckpointFile {
+    pub fn open(directory: &Path) -> Result<Self, BudgetError> {
+        let path = directory.join(FILE_NAME);
+        Ok(Self(File::options().write(true).open(path)?))
+    }
+
+    pub fn write_and_sync(&self, checkpoint: &Checkpoint) -> Result<(), BudgetError> {
+        self.0.write_all_at(&checkpoint.encode_file(), 0)?;
+        Ok(self.0.sync_data()?)
+    }
+}

@@ -1,0 +1,137 @@
+//! Charges one request to the query budget, with the ledger's word on retries and refunds.
+
+use std::collections::BTreeMap;
+
+use bulwark_protocol::{
+    TIMEOUT_RANGE_MS,
+    borrower_id::BorrowerId,
+    job::JobHeader,
+    ledger_api::{ContributionSpan, ContributionUse},
+};
+use futures::future::join_all;
+
+use super::{
+    Refusal,
+    budget::{BudgetError, Charge, Denial, JobRequest, Query, Uptime, build_bucket_key},
+};
+use crate::{agent::Agent, ledger::LedgerError};
+
+pub struct BudgetRequest<'a> {
+    agent: &'a Agent,
+    header: &'a JobHeader,
+    query: Query,
+}
+
+impl<'a> BudgetRequest<'a> {
+    pub fn new(agent: &'a Agent, header: &'a JobHeader, borrower_id: &BorrowerId) -> Self {
+        let build_key = |id| build_bucket_key(header.submitter, agent.derive_borrower_digest(id));
+        let canonical_id = borrower_id.as_canonical();
+        let spellings = [borrower_id.as_submitted(), borrower_id.as_formatted()];
+        // Without a clock, the deadline bounds the admission: the ledger refuses a longer timeout.
+        let get_earliest_admission = || {
+            let skew_ms = agent.get_topology().settings.clock_skew_bound_ms;
+            (header.deadline).subtract_ms(u64::from(*TIMEOUT_RANGE_MS.end()) + skew_ms)
+        };
+        let ledger_time = agent.get_job_shard(header.job_id).get_ledger_time();
+        let query = Query {
+            key: build_key(canonical_id),
+            spelled_keys: (spellings.into_iter().filter(|&id| id != canonical_id))
+                .map(build_key)
+                .collect(),
+            request: JobRequest {
+                job_id: header.job_id,
+                deadline: header.deadline,
+                since: ledger_time.unwrap_or_else(get_earliest_admission),
+                history: None,
+            },
+        };
+        Self {
+            agent,
+            header,
+            query,
+        }
+    }
+
+    /// Fails unless the budget covers the job, and counts nothing.
+    pub async fn check_budget(&mut self) -> Result<(), Refusal> {
+        self.resolve_query(false).await.map(drop)
+    }
+
+    /// Counts the job, and returns once the charge would outlast a power loss.
+    pub async fn charge_budget(&mut self) -> Result<Charge, Refusal> {
+        self.resolve_query(true).await
+    }
+
+    async fn resolve_query(&mut self, is_committed: bool) -> Result<Charge, Refusal> {
+        let budget = &self.agent.contributor.budget;
+        let mut final_refusal = None;
+        loop {
+            let result = match is_committed {
+                true => budget.charge_query(&self.query, Uptime::now()).await,
+                false => budget.check_query(&self.query, Uptime::now()).await,
+            };
+            match result.map_err(|error| self.log_budget_error(error))? {
+                Ok(charge) => return Ok(charge),
+                Err(Denial::NeedsHistory) => {
+                    let ledger = &self.agent.get_job_shard(self.header.job_id).ledger;
+                    let history = ledger.get_history_bounds().await;
+                    self.query.request.history =
+                        Some(history.map_err(|error| self.log_ledger_error(error))?);
+                }
+                Err(Denial::Exhausted(spans)) => match final_refusal {
+                    Some(refusal) => return Err(refusal),
+                    None => final_refusal = Some(self.refund_unused_charges(spans).await?),
+                },
+            }
+        }
+    }
+
+    /// Asks the shards about the `spans` that have ended. Returns the refusal if that frees no unit.
+    async fn refund_unused_charges(
+        &self,
+        spans: Vec<ContributionSpan>,
+    ) -> Result<Refusal, Refusal> {
+        let agent = self.agent;
+        let mut shard_spans = BTreeMap::<_, Vec<_>>::new();
+        for span in spans {
+            let shard = agent.get_job_shard(span.job_id);
+            if (shard.get_ledger_time()).is_none_or(|time| time > span.last_deadline) {
+                shard_spans.entry(shard.id).or_default().push(span);
+            }
+        }
+        let responses = join_all(shard_spans.iter().map(|(shard_id, spans)| {
+            (agent.shards[shard_id].ledger).check_contributions(self.header.submitter, spans)
+        }));
+        let (mut answers, mut refusal) = (Vec::new(), Refusal::BudgetExhausted);
+        for (spans, response) in shard_spans.values().zip(responses.await) {
+            match response {
+                Ok(uses) => answers.extend(
+                    (spans.iter().zip(uses))
+                        .filter(|&(_, usage)| usage != ContributionUse::Pending)
+                        .map(|(&span, usage)| (span, usage == ContributionUse::Unused)),
+                ),
+                Err(error) => refusal = self.log_ledger_error(error),
+            }
+        }
+        if !answers.is_empty() {
+            let budget = &agent.contributor.budget;
+            let refunded_count = (budget.settle_charges(&self.query.key, &answers, Uptime::now()))
+                .await
+                .map_err(|error| self.log_budget_error(error))?;
+            (agent.metrics.refunded_queries).increment(refunded_count as u64);
+        }
+        Ok(refusal)
+    }
+
+    fn log_budget_error(&self, error: BudgetError) -> Refusal {
+        let contributor = &self.agent.contributor;
+        contributor.log_error(
+            format_args!("query budget: {error}"),
+            Refusal::StorageFailed,
+        )
+    }
+
+    fn log_ledger_error(&self, error: LedgerError) -> Refusal {
+        (self.agent.contributor).log_error(error, Refusal::LedgerUnavailable)
+    }
+}

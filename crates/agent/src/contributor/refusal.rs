@@ -1,0 +1,65 @@
+//! Why this bank does not contribute.
+
+use bulwark_protocol::{
+    agent_api::{ContributionFailure, ContributionFailureReason},
+    borrower_id::BorrowerIdError,
+    ids::{Digest, GroupId},
+    sealing::SealError,
+    subject::SubjectError,
+};
+
+/// The submitter receives the message, so no variant depends on what the bank knows of the borrower.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+pub enum Refusal {
+    #[error("the request is invalid: {0}")]
+    InvalidRequest(&'static str),
+    #[error("the request is invalid: {0}")]
+    InvalidBorrowerId(#[from] BorrowerIdError),
+    #[error("the request is invalid: {0}")]
+    InvalidSubject(#[from] SubjectError),
+    #[error("it has not approved the policy with digest {0}")]
+    PolicyNotApproved(Digest),
+    #[error(transparent)]
+    InvalidCandidates(#[from] SealError),
+    #[error(
+        "the submitter operates a member of candidate group {0}, which is allowed only for a sole candidate while no other group is available"
+    )]
+    OperatedCandidate(GroupId),
+    #[error("the job's deadline has passed")]
+    DeadlinePassed,
+    #[error("the query budget for this borrower is exhausted")]
+    BudgetExhausted,
+    #[error("its position source is unavailable")]
+    SourceUnavailable,
+    #[error("it cannot record the request")]
+    StorageFailed,
+    #[error("it cannot reach the ledger")]
+    LedgerUnavailable,
+}
+
+impl Refusal {
+    pub fn get_reason(&self) -> ContributionFailureReason {
+        match self {
+            Self::InvalidRequest(_) | Self::InvalidBorrowerId(_) | Self::InvalidSubject(_) => {
+                ContributionFailureReason::InvalidRequest
+            }
+            Self::PolicyNotApproved(_) => ContributionFailureReason::PolicyNotApproved,
+            Self::InvalidCandidates(_) => ContributionFailureReason::InvalidCandidates,
+            Self::OperatedCandidate(_) => ContributionFailureReason::OperatedCandidate,
+            Self::DeadlinePassed => ContributionFailureReason::DeadlinePassed,
+            Self::BudgetExhausted => ContributionFailureReason::BudgetExhausted,
+            Self::SourceUnavailable => ContributionFailureReason::SourceUnavailable,
+            Self::StorageFailed => ContributionFailureReason::StorageFailed,
+            Self::LedgerUnavailable => ContributionFailureReason::LedgerUnavailable,
+        }
+    }
+}
+
+impl From<Refusal> for ContributionFailure {
+    fn from(refusal: Refusal) -> Self {
+        Self {
+            reason: refusal.get_reason(),
+            detail: refusal.to_string(),
+        }
+    }
+}

@@ -1,0 +1,154 @@
+//! What a contributor may learn for its query budget: whether a contribution can have been evaluated.
+//!
+//! A job's absence shows that only from `complete_since` on, which retention and forced recoveries
+//! raise. A forced recovery is known only to the replicas that made it, so each leader asks its peers.
+
+use std::{convert::Infallible, time::Duration};
+
+use bulwark_consensus::Role;
+use bulwark_protocol::{
+    ids::BankId,
+    ledger_api::{ContributionSpan, ContributionUse, HistoryBounds, MAX_CONTRIBUTION_SPAN_COUNT},
+};
+use futures::future::join_all;
+use tokio::time::sleep;
+
+use super::{
+    Ledger, RequestError,
+    history::Lookup,
+    validation::{check_count, require},
+};
+use crate::{
+    command::Command,
+    peer::{PeerRequest, PeerResponse, call_peer},
+    state::JobKey,
+};
+
+const POLL_TIMEOUT: Duration = Duration::from_millis(500);
+const POLL_RETRY_DELAY: Duration = Duration::from_millis(100);
+
+impl Ledger {
+    /// Logs the replicas' forced recoveries, once in each term that this replica leads.
+    pub(super) async fn record_forced_recoveries(&self) -> Infallible {
+        let mut status = self.status.clone();
+        loop {
+            let polled_term = *self.polled_term.borrow();
+            let new_term = status
+                .wait_for(|status| status.role == Role::Leader && status.term != polled_term)
+                .await
+                .map(|status| status.term);
+            let Ok(term) = new_term else {
+                return std::future::pending().await;
+            };
+            match self.poll_forced_recoveries().await {
+                Ok(()) => drop(self.polled_term.send_replace(term)),
+                Err(_) => sleep(POLL_RETRY_DELAY).await,
+            }
+        }
+    }
+
+    /// Waits for every peer that answers, since a forced replica's vote may have elected this leader.
+    async fn poll_forced_recoveries(&self) -> Result<(), RequestError> {
+        let replica_count = self.config.replica_count;
+        let poll_replica = async |index| {
+            if index == self.config.replica_index {
+                return Some(self.replica.get_forced_recovery_id());
+            }
+            let request = PeerRequest::GetForcedRecoveryId;
+            match call_peer(&*self.network, index, request, POLL_TIMEOUT).await {
+                PeerResponse::ForcedRecoveryId(id) => Some(id),
+                _ => None,
+            }
+        };
+        let answers = join_all((0..replica_count).map(poll_replica)).await;
+        if answers.iter().flatten().count() <= usize::from(replica_count / 2) {
+            return Err(RequestError::OutcomeUnknown);
+        }
+        let mut ids: Vec<_> = answers.into_iter().flatten().flatten().collect();
+        ids.retain(|id| !(self.shared.core.lock().state.forced_recovery_ids).contains(id));
+        if !ids.is_empty() {
+            (self.propose_command(Command::RecordForcedRecoveries(ids))).await?;
+        }
+        Ok(())
+    }
+
+    /// Waits until the state reflects every acknowledged write and every forced recovery.
+    async fn wait_for_current_history(&self) -> Result<(), RequestError> {
+        let term = self.status.borrow().term;
+        let (mut polled_term, mut status) = (self.polled_term.subscribe(), self.status.clone());
+        tokio::select! {
+            biased;
+            _ = polled_term.wait_for(|&polled_term| polled_term == term) => {}
+            _ = status.wait_for(|status| status.role != Role::Leader || status.term != term) => {}
+        }
+        self.replica.wait_for_linearizable_read().await?;
+        let is_polled = self.status.borrow().term == *self.polled_term.borrow();
+        is_polled.then_some(()).ok_or(RequestError::NotLeader)
+    }
+
+    pub(super) async fn read_history_bounds(&self) -> Result<HistoryBounds, RequestError> {
+        self.wait_for_current_history().await?;
+        let retention_seconds = (self.get_view)().topology.settings.retention_seconds;
+        Ok(HistoryBounds {
+            complete_since: self.shared.core.lock().state.complete_since,
+            retention_ms: retention_seconds.map(|seconds| seconds.saturating_mul(1000)),
+        })
+    }
+
+    pub(super) async fn check_contributions(
+        &self,
+        contributor: BankId,
+        submitter: BankId,
+        spans: &[ContributionSpan],
+    ) -> Result<Vec<ContributionUse>, RequestError> {
+        check_count("spans", spans.len(), MAX_CONTRIBUTION_SPAN_COUNT)?;
+        let topology = (self.get_view)().topology;
+        for ContributionSpan { job_id, .. } in spans {
+            let (owner, shard) = (topology.get_job_shard(*job_id), self.shard);
+            require!(
+                owner == shard,
+                "job {job_id} belongs to shard {owner}, not to shard {shard}"
+            );
+        }
+        self.wait_for_current_history().await?;
+        // Only the time of a committed entry rules out a later admission. An idle log needs a new one.
+        let get_log_time = || self.shared.core.lock().state.time;
+        let uncommitted_times = get_log_time()..self.get_leader_time()?;
+        if (spans.iter()).any(|span| uncommitted_times.contains(&span.last_deadline)) {
+            (self.propose_command(Command::RecordForcedRecoveries(Vec::new()))).await?;
+        }
+        let log_time = get_log_time();
+        let mut uses = Vec::with_capacity(spans.len());
+        for span in spans {
+            uses.push(match span.last_deadline < log_time {
+                true => self.check_span(contributor, submitter, span).await?,
+                false => ContributionUse::Pending,
+            });
+        }
+        Ok(uses)
+    }
+
+    /// A job that cannot hold the caller's contribution gets the same answer as an absent one.
+    async fn check_span(
+        &self,
+        contributor: BankId,
+        bank: BankId,
+        span: &ContributionSpan,
+    ) -> Result<ContributionUse, RequestError> {
+        let job_id = span.job_id;
+        let used_header = match self.look_up_job(JobKey { bank, job_id }).await? {
+            Lookup::Live { record, .. } | Lookup::Terminal(record) => Some(record.header),
+            Lookup::Unleased(_) | Lookup::Absent { .. } => None,
+        };
+        let is_used = used_header.is_some_and(|header| {
+            header.contributors.contains(&contributor)
+                && (span.since..=span.last_deadline).contains(&header.deadline)
+        });
+        // Read after the lookup, since the job may have been pruned during it.
+        let is_complete = self.shared.core.lock().state.complete_since <= span.since;
+        Ok(match is_complete && !is_used {
+            true => ContributionUse::Unused,
+            false => ContributionUse::PossiblyUsed,
+        })
+    }
+}

@@ -1,0 +1,182 @@
+//! What a contributor learns about the use of its contributions.
+
+use std::{fs, sync::Arc};
+
+use bulwark_ledger::testing::{build_job_id, build_report};
+use bulwark_protocol::{
+    ids::BankId,
+    ledger_api::{
+        BankRequest, BankResponse, ContributionSpan,
+        ContributionUse::{self, *},
+        GroupRequest, HistoryBounds,
+    },
+    time::Timestamp,
+};
+
+use crate::support::{
+    REPLICA_INDEXES,
+    client::{BANK, Client, expect_variant},
+    wait_until,
+};
+
+const CONTRIBUTOR: BankId = BankId(1);
+const OUTSIDER: BankId = BankId(9);
+const TIMEOUT_MS: u64 = 1500;
+
+fn build_span(number: u64, since: Timestamp, last_deadline: Timestamp) -> ContributionSpan {
+    ContributionSpan {
+        job_id: build_job_id(number),
+        since,
+        last_deadline,
+    }
+}
+
+async fn check_span(client: &Client, bank: BankId, span: ContributionSpan) -> ContributionUse {
+    let request = BankRequest::CheckContributions {
+        submitter: BANK,
+        spans: vec![span],
+    };
+    let response = client.call_as_bank(bank, request).await;
+    expect_variant!(response, BankResponse::ContributionUses)[0]
+}
+
+async fn wait_for_answer(client: &Client, bank: BankId, span: ContributionSpan) -> ContributionUse {
+    let get_answer = async || Some(check_span(client, bank, span).await).filter(|&u| u != Pending);
+    wait_until(get_answer).await
+}
+
+async fn get_history_bounds(client: &Client) -> HistoryBounds {
+    let response = (client.call_as_bank(CONTRIBUTOR, BankRequest::GetHistoryBounds)).await;
+    expect_variant!(response, BankResponse::HistoryBounds)
+}
+
+/// Submits job `number`, which is leased at once and then expires.
+async fn submit_leased_job(client: &Client, number: u64) -> ContributionSpan {
+    let since = client.get_directory().await.ledger_time;
+    let deadline = client.submit_job(number, TIMEOUT_MS).await.header.deadline;
+    client.send_report(Vec::new()).await;
+    build_span(number, since, deadline)
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn contribution_is_unused_only_after_its_deadline_and_without_a_lease() {
+    let client = Client::create().await;
+    let leased = submit_leased_job(&client, 0).await;
+    let absent = build_span(1, leased.since, leased.last_deadline);
+    for span in [leased, absent] {
+        let open_span = ContributionSpan {
+            last_deadline: span.since.add_ms(600_000),
+            ..span
+        };
+        assert_eq!(check_span(&client, CONTRIBUTOR, open_span).await, Pending);
+    }
+    let later_retry = build_span(
+        0,
+        leased.last_deadline.add_ms(1),
+        leased.last_deadline.add_ms(2),
+    );
+    for (bank, span, expected) in [
+        (CONTRIBUTOR, leased, PossiblyUsed),
+        (CONTRIBUTOR, absent, Unused),
+        (CONTRIBUTOR, later_retry, Unused),
+        (OUTSIDER, leased, Unused),
+    ] {
+        assert_eq!(wait_for_answer(&client, bank, span).await, expected);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn job_that_expires_in_the_queue_leaves_its_contributions_unused() {
+    let client = Client::create().await;
+    let since = client.get_directory().await.ledger_time;
+    // The group's only lease slot goes to the first job, whose lease is renewed until the end.
+    let mut sequence = 0;
+    let mut renew_lease = async || {
+        let mut report = build_report(1, sequence, 1 << 40, 1);
+        report.renewals = Vec::from_iter(client.list_leases().await.iter().map(|l| l.token));
+        sequence += 1;
+        client.call_as_worker(GroupRequest::Report(report)).await;
+    };
+    let mut deadline = since;
+    for (number, timeout_ms) in [(0, 60_000), (1, 5000)] {
+        deadline = wait_until(async || {
+            renew_lease().await;
+            let request = BankRequest::Submit(client.build_job(number, timeout_ms).await.into());
+            match client.call_as_bank(BANK, request).await {
+                BankResponse::Job(record) => Some(record.header.deadline),
+                _ => None,
+            }
+        })
+        .await;
+    }
+    let span = build_span(1, since, deadline);
+    let answer = wait_until(async || {
+        renew_lease().await;
+        Some(check_span(&client, CONTRIBUTOR, span).await).filter(|&usage| usage != Pending)
+    })
+    .await;
+    let totals = client.get_directory().await.totals;
+    // On a stalled host the first lease can lapse, and the second job then gets one.
+    assert!(answer == Unused || totals.lease_count > 1);
+    assert_eq!(totals.expired_count, 1);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn absence_proves_nothing_across_retention() {
+    let client = Client::create().await;
+    let leased = submit_leased_job(&client, 0).await;
+    let topology = &mut (*client.shard.view.read().topology).clone();
+    topology.settings.retention_seconds = Some(1);
+    client.shard.view.write().topology = Arc::new(topology.clone());
+    wait_until(async || {
+        client.send_report(Vec::new()).await;
+        let acknowledgement = BankRequest::AcknowledgeCallbacks(vec![1]);
+        client.call_as_bank(BANK, acknowledgement).await;
+        matches!(client.get_job(BANK, 0, 0).await, BankResponse::NotFound).then_some(())
+    })
+    .await;
+    let answer = wait_for_answer(&client, CONTRIBUTOR, leased).await;
+    assert_eq!(answer, PossiblyUsed);
+    let bounds = get_history_bounds(&client).await;
+    assert!(bounds.complete_since > leased.since && bounds.retention_ms == Some(1000));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn absence_is_proof_across_a_restart_and_none_across_a_forced_recovery() {
+    let client = Client::create().await;
+    let shard = &client.shard;
+    let start_time = client.get_directory().await.ledger_time;
+    shard.wait_for_voters().await;
+    for index in REPLICA_INDEXES {
+        assert_eq!(shard.stop_replica(index).await, Ok(()));
+    }
+    for index in REPLICA_INDEXES {
+        shard.start_replica(index).await;
+    }
+    let absent = build_span(1, start_time, start_time.add_ms(1));
+    assert_eq!(wait_for_answer(&client, CONTRIBUTOR, absent).await, Unused);
+
+    shard.wait_for_voters().await;
+    for index in 0..2 {
+        assert_eq!(shard.stop_replica(index).await, Ok(()));
+    }
+    let lost = submit_leased_job(&client, 0).await;
+    for index in 2..5 {
+        assert_eq!(shard.stop_replica(index).await, Ok(()));
+        fs::remove_dir_all(shard.get_directory(index)).expect("a data directory");
+    }
+    for index in REPLICA_INDEXES {
+        shard.start_replica(index).await;
+        bulwark_consensus::force_recovery(&shard.get_directory(index)).expect("a data directory");
+    }
+    let answer = wait_for_answer(&client, CONTRIBUTOR, lost).await;
+    assert_eq!(answer, PossiblyUsed);
+    let job = client.get_job(BANK, 0, 0).await;
+    assert!(matches!(job, BankResponse::NotFound));
+    let now = client.get_directory().await.ledger_time;
+    let new_span = build_span(1, now, now.add_ms(1));
+    assert_eq!(
+        wait_for_answer(&client, CONTRIBUTOR, new_span).await,
+        Unused
+    );
+}
