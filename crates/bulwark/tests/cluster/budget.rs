@@ -1,0 +1,219 @@
+//! A job costs one unit of query budget, and only time or the ledger's proof returns it.
+
+use std::{fs, time::Duration};
+
+use bulwark_deploy::{ClusterOptions, LocalCluster, Signal};
+use bulwark_protocol::ids::{GroupId, NodeId};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use serde_json::{Value, json};
+use tokio::task::JoinSet;
+
+use crate::support::{
+    TIMEOUT, Workspace, build_client, build_small_options, connect_desk,
+    desk::{Desk, assert_approved, build_request},
+    fetch_metric, parse_node, run_successfully, wait_until,
+};
+
+const DEFAULT_QUERY_COUNT: usize = 5;
+
+/// Submits until the answer is neither 429 nor 503, and returns the problem unless that is 202.
+async fn submit_until_decided(desk: &Desk, key: &str, request: &Value) -> Result<Value, Value> {
+    let mut result = None;
+    wait_until("the submission is decided", async || {
+        let response = desk.build_submission(key, request).send().await.unwrap();
+        let status = response.status().as_u16();
+        let body = response.json().await.unwrap();
+        result = Some(if status == 202 { Ok(body) } else { Err(body) });
+        !matches!(status, 429 | 503)
+    })
+    .await;
+    result.unwrap()
+}
+
+/// Runs new checks of `borrower_id` until one is refused. Returns their number and the 424's reason.
+async fn exhaust_budget(desk: &Desk, key_prefix: &str, borrower_id: &str) -> (usize, String) {
+    for count in 0..=DEFAULT_QUERY_COUNT {
+        let key = format!("{key_prefix} {count}");
+        match submit_until_decided(desk, &key, &build_request(borrower_id)).await {
+            Ok(job) => {
+                let job_id = job["job_id"].as_str().unwrap().parse().unwrap();
+                assert!(desk.wait_until_terminal(job_id).await.verdict.is_some());
+            }
+            Err(problem) => return (count, problem["reason"].as_str().unwrap().to_owned()),
+        }
+    }
+    panic!("{borrower_id} has more than {DEFAULT_QUERY_COUNT} queries");
+}
+
+async fn start_agent(cluster: &LocalCluster, agent: NodeId) {
+    cluster.spawn_process(agent).unwrap();
+    cluster.wait_until_ready(TIMEOUT).await.unwrap();
+}
+
+#[tokio::test]
+async fn attempts_while_a_contributor_is_down_cost_no_budget() {
+    let workspace = Workspace::acquire().await;
+    let cluster = workspace.start_cluster(build_small_options()).await;
+    let (desk, agent) = (connect_desk(&cluster), parse_node("bank:bank-02"));
+    cluster.stop_process(agent).await;
+    let mut request = build_request("b-1");
+    request["timeout_ms"] = 1500.into();
+    for index in 0..DEFAULT_QUERY_COUNT {
+        let result = submit_until_decided(&desk, &format!("attempt {index}"), &request).await;
+        assert_eq!(result.unwrap_err()["reason"], "no_answer");
+    }
+    start_agent(&cluster, agent).await;
+    tokio::time::sleep(Duration::from_millis(1500)).await;
+    let expected = (DEFAULT_QUERY_COUNT, "budget_exhausted".into());
+    assert_eq!(exhaust_budget(&desk, "new", "b-1").await, expected);
+    let metric = "bulwark_agent_refunded_queries_total";
+    assert!(fetch_metric(&cluster, parse_node("bank:bank-01"), metric).await > 0.0);
+}
+
+#[tokio::test]
+async fn all_spellings_share_one_budget_and_one_audit_digest() {
+    let workspace = Workspace::acquire().await;
+    let cluster = workspace.start_cluster(build_small_options()).await;
+    let desk = connect_desk(&cluster);
+    for (index, spelling) in ["b-7", "B-7", "ｂ-７"].into_iter().enumerate() {
+        (desk.run_check(&index.to_string(), &build_request(spelling))).await;
+    }
+    let expected = (DEFAULT_QUERY_COUNT - 3, "budget_exhausted".into());
+    assert_eq!(exhaust_budget(&desk, "new", "B-7").await, expected);
+
+    let bank = &cluster.get_manifest().banks[1];
+    let query = (build_client().post(format!("{}/v1/borrower-digest", bank.url)))
+        .bearer_auth(bank.api_token.expose())
+        .json(&json!({"borrower_id": "B-7"}));
+    let response: Value = query.send().await.unwrap().json().await.unwrap();
+    let process = cluster.get_process(parse_node("bank:bank-01")).unwrap();
+    let text: String = (fs::read_dir(process.data_directory.join("audit")).unwrap())
+        .map(|entry| fs::read_to_string(entry.unwrap().path()).unwrap())
+        .collect();
+    assert!(text.lines().count() >= DEFAULT_QUERY_COUNT);
+    for line in text.lines() {
+        let record: Value = serde_json::from_str(line).unwrap();
+        assert_eq!(record["borrower_digest"], response["borrower_digest"]);
+    }
+}
+
+#[tokio::test]
+async fn damaged_journal_restores_no_query() {
+    let workspace = Workspace::acquire().await;
+    let cluster = workspace.start_cluster(build_small_options()).await;
+    let desk = connect_desk(&cluster);
+    let (query_count, _) = exhaust_budget(&desk, "old", "b-1").await;
+    assert_eq!(query_count, DEFAULT_QUERY_COUNT);
+    for agent in ["bank:bank-01", "bank:bank-02"].map(parse_node) {
+        cluster.stop_process(agent).await;
+        let directory = cluster.get_process(agent).unwrap().data_directory;
+        let path = directory.join("query-budget/0.jnl");
+        let mut bytes = fs::read(&path).unwrap();
+        bytes[0] ^= 1;
+        fs::write(path, bytes).unwrap();
+        start_agent(&cluster, agent).await;
+    }
+    let expected = (0, "storage_failed".into());
+    assert_eq!(exhaust_budget(&desk, "new", "b-1").await, expected);
+}
+
+#[tokio::test]
+async fn jobs_that_a_forced_recovery_lost_keep_their_units_and_their_keys_cost_again() {
+    let workspace = Workspace::acquire().await;
+    let cluster = workspace.start_cluster(build_small_options()).await;
+    let desk = connect_desk(&cluster);
+    let replicas = Vec::from_iter((0..5).map(|index| parse_node(&format!("ledger:0:{index}"))));
+    for &replica in &replicas[..2] {
+        cluster.stop_process(replica).await;
+    }
+    let mut request = build_request("b-1");
+    request["timeout_ms"] = 5000.into();
+    for index in 0..3 {
+        desk.run_check(&format!("lost {index}"), &request).await;
+    }
+    for &replica in &replicas[2..] {
+        cluster.kill_process(replica).unwrap();
+        let directory = cluster.get_process(replica).unwrap().data_directory;
+        fs::remove_dir_all(&directory).unwrap();
+        fs::create_dir(directory).unwrap();
+    }
+    for (index, &replica) in replicas.iter().enumerate() {
+        let command = format!(
+            "ledger force-recovery --config cluster/ledger-0-{index}/node.toml --accept-data-loss"
+        );
+        run_successfully(&workspace, &command).await;
+        cluster.spawn_process(replica).unwrap();
+    }
+    cluster.wait_until_ready(TIMEOUT).await.unwrap();
+    tokio::time::sleep(Duration::from_secs(5)).await;
+    let expected = (DEFAULT_QUERY_COUNT - 3, "budget_exhausted".into());
+    assert_eq!(exhaust_budget(&desk, "lost", "b-1").await, expected);
+}
+
+#[tokio::test]
+async fn submitter_uses_its_own_group_only_while_the_other_is_down() {
+    let workspace = Workspace::acquire().await;
+    let cluster = workspace.start_cluster(build_small_options()).await;
+    let (desk, topology) = (connect_desk(&cluster), cluster.get_topology());
+    let jwks = desk.fetch_jwks().await;
+    let is_operated = |group| {
+        let members = &topology.groups[&GroupId(group)].members;
+        members.iter().any(|member| member.operator.0 == 0)
+    };
+    assert_eq!([0, 1].map(is_operated), [true, false]);
+    for index in 0..10 {
+        let key = format!("b-{index}");
+        let document = desk.run_check(&key, &build_request(&key)).await;
+        assert_eq!(assert_approved(&document, &jwks), GroupId(1));
+    }
+    for member in 0..5 {
+        let worker = parse_node(&format!("worker:1:{member}"));
+        cluster.kill_process(worker).unwrap();
+    }
+    let mut count = 0;
+    wait_until("the submitter's own group signs", async || {
+        count += 1;
+        let key = format!("c-{count}");
+        let mut request = build_request(&key);
+        request["timeout_ms"] = 3000.into();
+        let document = desk.run_check(&key, &request).await;
+        document.verdict.is_some() && assert_approved(&document, &jwks) == GroupId(0)
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn jobs_that_wait_for_a_paused_bank_leave_room_for_the_others() {
+    /// More than an agent has slots for.
+    const STALLED_JOB_COUNT: usize = 4400;
+    let workspace = Workspace::acquire().await;
+    let options = ClusterOptions {
+        max_query_count: Some(u32::MAX),
+        ..build_small_options()
+    };
+    let cluster = workspace.start_cluster(options).await;
+    let desk = connect_desk(&cluster);
+    let maximum = getrlimit(Resource::Nofile).maximum;
+    setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }).unwrap();
+    (cluster.signal_process(parse_node("bank:bank-02"), Signal::STOP)).unwrap();
+    let mut request = build_request("b-1");
+    request["timeout_ms"] = 60_000.into();
+    request["contributors"] = json!(["bank-02"]);
+    let mut stalled_jobs = JoinSet::new();
+    for index in 0..STALLED_JOB_COUNT {
+        let submission = desk.build_submission(&format!("stalled {index}"), &request);
+        stalled_jobs.spawn(submission.send());
+        if index % 10 == 0 {
+            tokio::time::sleep(Duration::from_millis(5)).await;
+        }
+    }
+    request["contributors"] = json!(["bank-01"]);
+    for index in 0..20 {
+        let submission = desk.build_submission(&format!("healthy {index}"), &request);
+        assert_eq!(submission.send().await.unwrap().status(), 202);
+    }
+    for response in stalled_jobs.join_all().await {
+        let problem: Value = response.unwrap().json().await.unwrap();
+        assert_eq!(problem["reason"], "no_answer", "{problem}");
+    }
+}
