@@ -13,12 +13,13 @@ use std::{
 };
 
 use bulwark_protocol::{
-    MAX_CONTRIBUTOR_COUNT,
+    MAX_CONTRIBUTOR_COUNT, TIMEOUT_RANGE_MS,
     agent_api::ContributionRequest,
     borrower_id::{BorrowerId, canonicalize_id},
     ids::{BankId, Digest},
     job::{JobHeader, SealedInput},
     ledger_api::GroupStatus,
+    time::Timestamp,
 };
 use tokio::time::Instant;
 
@@ -45,6 +46,8 @@ const AUDIT_SYNC_DELAY: Duration = Duration::from_secs(1);
 /// A power loss takes this much uptime at most from the restoration of budgets.
 const BUDGET_TIME_SAVE_INTERVAL: Duration = Duration::from_secs(600);
 const DIRECTORY_TIMEOUT: Duration = Duration::from_millis(1500);
+/// How far two banks' estimates of ledger time can differ.
+const MAX_CLOCK_DIFFERENCE_MS: u64 = 2000;
 
 /// The keyed hashes under which the audit log records one borrower ID.
 pub struct BorrowerDigests {
@@ -169,21 +172,43 @@ async fn build_contribution(
     let topology = agent.get_topology();
     let format = topology.settings.borrower_id_format.as_ref();
     let borrower_id = &BorrowerId::parse(&request.borrower_id, format)?;
-    // Requests that waited out a pause of this agent must not use up the budget.
-    let ledger_time = agent.get_job_shard(header.job_id).get_ledger_time();
-    if ledger_time.is_some_and(|time| time > header.deadline) {
-        return Err(Refusal::DeadlinePassed);
-    }
+    let ledger_time = check_deadline(agent, header).await?;
     if sender == agent.bank {
         return Ok((seal_position(agent, header, borrower_id).await?, None));
     }
     check_candidates(agent, header).await?;
     // Without a unit the source is not read, so its response time tells nothing either. The unit is
     // charged last, so that a request that gets no contribution costs nothing.
-    let mut budget_request = BudgetRequest::new(agent, header, borrower_id);
+    let mut budget_request = BudgetRequest::new(agent, header, borrower_id, ledger_time);
     budget_request.check_budget().await?;
     let contribution = seal_position(agent, header, borrower_id).await?;
     Ok((contribution, Some(budget_request.charge_budget().await?)))
+}
+
+/// Returns a lower bound on ledger time. A request that waited out a pause of this agent must not use
+/// up the budget, and no submitter may collect contributions for a later day.
+async fn check_deadline(agent: &Agent, header: &JobHeader) -> Result<Timestamp, Refusal> {
+    let shard = agent.get_job_shard(header.job_id);
+    let get_time = |view: Option<Arc<ShardView>>| {
+        let view = view.ok_or(Refusal::LedgerUnavailable)?;
+        Ok::<_, Refusal>(view.clock.get_time_at(Instant::now()))
+    };
+    let max_timeout_ms = u64::from(*TIMEOUT_RANGE_MS.end()) + MAX_CLOCK_DIFFERENCE_MS;
+    let is_too_early = |time: Timestamp| time.add_ms(max_timeout_ms) < header.deadline;
+    let deadline = Instant::now() + DIRECTORY_TIMEOUT;
+    let mut time = get_time(shard.get_view(deadline).await)?;
+    if is_too_early(time) {
+        time = get_time(shard.refresh_view(deadline).await)?;
+    }
+    if is_too_early(time) {
+        Err(Refusal::InvalidRequest(
+            "the deadline is beyond the longest timeout",
+        ))
+    } else if time > header.deadline {
+        Err(Refusal::DeadlinePassed)
+    } else {
+        Ok(time)
+    }
 }
 
 /// Refuses a group in which the submitter operates a member, unless it is the only candidate and no

@@ -82,6 +82,15 @@ async fn operated_candidate_is_accepted_only_alone_and_while_no_other_group_is_a
 }
 
 #[tokio::test]
+async fn contribution_for_a_later_day_is_refused() {
+    let mut world = TestWorld::start().await;
+    let mut header = build_header(&world, 1, &[1]);
+    header.deadline = header.deadline.add_ms(24 * 3600 * 1000);
+    let result = request_position(&mut world, header, reject_ledger_request).await;
+    assert_eq!(result, Err(InvalidRequest));
+}
+
+#[tokio::test]
 async fn retries_cost_nothing_until_the_ledger_may_have_forgotten_the_job() {
     let mut world = TestWorld::start().await;
     let mut header = build_header(&world, 1, &[1]);

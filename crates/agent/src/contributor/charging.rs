@@ -3,10 +3,10 @@
 use std::collections::BTreeMap;
 
 use bulwark_protocol::{
-    TIMEOUT_RANGE_MS,
     borrower_id::BorrowerId,
     job::JobHeader,
     ledger_api::{ContributionSpan, ContributionUse},
+    time::Timestamp,
 };
 use futures::future::join_all;
 
@@ -23,16 +23,16 @@ pub struct BudgetRequest<'a> {
 }
 
 impl<'a> BudgetRequest<'a> {
-    pub fn new(agent: &'a Agent, header: &'a JobHeader, borrower_id: &BorrowerId) -> Self {
+    /// `ledger_time` is a lower bound on the time of the job's shard.
+    pub fn new(
+        agent: &'a Agent,
+        header: &'a JobHeader,
+        borrower_id: &BorrowerId,
+        ledger_time: Timestamp,
+    ) -> Self {
         let build_key = |id| build_bucket_key(header.submitter, agent.derive_borrower_digest(id));
         let canonical_id = borrower_id.as_canonical();
         let spellings = [borrower_id.as_submitted(), borrower_id.as_formatted()];
-        // Without a clock, the deadline bounds the admission: the ledger refuses a longer timeout.
-        let get_earliest_admission = || {
-            let skew_ms = agent.get_topology().settings.clock_skew_bound_ms;
-            (header.deadline).subtract_ms(u64::from(*TIMEOUT_RANGE_MS.end()) + skew_ms)
-        };
-        let ledger_time = agent.get_job_shard(header.job_id).get_ledger_time();
         let query = Query {
             key: build_key(canonical_id),
             spelled_keys: (spellings.into_iter().filter(|&id| id != canonical_id))
@@ -41,7 +41,7 @@ impl<'a> BudgetRequest<'a> {
             request: JobRequest {
                 job_id: header.job_id,
                 deadline: header.deadline,
-                since: ledger_time.unwrap_or_else(get_earliest_admission),
+                since: ledger_time,
                 history: None,
             },
         };
