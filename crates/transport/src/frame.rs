@@ -8,6 +8,8 @@ use tokio::io::{AsyncRead, AsyncReadExt};
 
 /// Length of a frame's header, in bytes.
 pub const HEADER_LENGTH: usize = 9;
+/// What a frame is charged against a memory limit, besides its content.
+pub(crate) const FRAME_MEMORY_COST: usize = 128;
 
 /// What a frame is for.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -20,6 +22,10 @@ pub enum FrameKind {
     Response = 2,
     /// Ends a call without a response.
     Unanswered = 3,
+    /// A part of a message.
+    Fragment = 4,
+    /// Is ignored. Its TCP acknowledgement shows the sender whether earlier data was lost.
+    Probe = 5,
 }
 
 /// One unit of transmission.
@@ -77,6 +83,8 @@ impl Frame {
             1 => FrameKind::Request,
             2 => FrameKind::Response,
             3 => FrameKind::Unanswered,
+            4 => FrameKind::Fragment,
+            5 => FrameKind::Probe,
             kind => return Err(reject_frame(format!("unknown frame kind {kind}"))),
         };
         let call_id = cursor.get_u32_le();
@@ -101,7 +109,7 @@ impl Frame {
 
     /// Returns the frame's charge against a queue's limit, which also bounds the count of empty frames.
     pub(crate) fn get_memory_cost(&self) -> usize {
-        self.get_length() + 128
+        self.get_length() + FRAME_MEMORY_COST
     }
 }
 

@@ -17,9 +17,12 @@ use crate::{
     Channel, Identity,
     acceptor::{Acceptor, ConnectionLimit, ConnectionSlot},
     connection::Connection,
+    dialer::Dialer,
+    fragment::Reassembler,
     frame::{Frame, FrameKind, reject_frame},
     link::{Link, MAX_CALL_COUNT},
     tls::{Peer, Stream, move_stream},
+    writer::SegmentCounts,
 };
 
 /// The unauthenticated connections.
@@ -80,7 +83,7 @@ impl Drop for Responder {
 
 type InboxEntry = (Incoming, OwnedSemaphorePermit);
 
-/// Everything that peers send, in order for each peer and channel.
+/// Everything that peers send, in the order that [`crate::Network::send`] describes.
 ///
 /// Each peer and channel has a byte budget here. While that is used up, its connection is not read.
 pub struct Inbox(mpsc::UnboundedReceiver<InboxEntry>);
@@ -106,6 +109,7 @@ pub(crate) struct Intake {
     inbox: mpsc::UnboundedSender<InboxEntry>,
     inbox_bytes: Arc<Semaphore>,
     open_calls: Arc<Semaphore>,
+    reassembler: Arc<Mutex<Reassembler>>,
 }
 
 struct ClientConnection {
@@ -121,7 +125,12 @@ pub(crate) struct Server {
     /// The channels that have a runtime and an inbox of their own.
     routes: Mutex<HashMap<Channel, (Handle, mpsc::UnboundedSender<InboxEntry>)>>,
     intakes: Mutex<HashMap<(NodeId, Channel), Intake>>,
-    connections: Mutex<HashMap<(NodeId, Channel), ClientConnection>>,
+    /// By peer, channel and stripe index.
+    connections: Mutex<HashMap<(NodeId, Channel, u8), ClientConnection>>,
+    pub(crate) dialer: Dialer,
+    /// Whether any connection has led to a distant peer.
+    pub(crate) is_on_wan: watch::Sender<bool>,
+    segment_counts: Mutex<HashMap<(NodeId, Channel), SegmentCounts>>,
 }
 
 impl Server {
@@ -138,6 +147,9 @@ impl Server {
                 routes: Mutex::default(),
                 intakes: Mutex::default(),
                 connections: Mutex::default(),
+                dialer: Dialer::default(),
+                is_on_wan: watch::Sender::new(false),
+                segment_counts: Mutex::default(),
             }),
             Inbox(receiver),
         )
@@ -147,6 +159,34 @@ impl Server {
         let (inbox, receiver) = mpsc::unbounded_channel();
         self.routes.lock().insert(channel, (runtime, inbox));
         Inbox(receiver)
+    }
+
+    pub(crate) fn record_wan_connection(&self) {
+        (self.is_on_wan).send_if_modified(|is_on_wan| !std::mem::replace(is_on_wan, true));
+    }
+
+    pub(crate) fn get_segment_counts(&self, node: NodeId, channel: Channel) -> SegmentCounts {
+        (self
+            .segment_counts
+            .lock()
+            .entry((node, channel))
+            .or_default())
+        .clone()
+    }
+
+    /// Opens connection `stripe_index` of `channel` to `node`.
+    pub(crate) async fn connect(
+        &self,
+        node: NodeId,
+        channel: Channel,
+        stripe_index: u8,
+    ) -> io::Result<(Stream, Peer)> {
+        let topology = self.topology.borrow().clone();
+        Box::pin(
+            self.identity
+                .connect(&self.dialer, &topology, node, channel, stripe_index),
+        )
+        .await
     }
 
     /// Accepts connections until the future is dropped, which also closes them.
@@ -192,7 +232,7 @@ impl Server {
             stream,
             peer,
             link: &link,
-            topology: self.topology.clone(),
+            server: &self,
         };
         let error = tokio::select! {
             biased;
@@ -203,11 +243,11 @@ impl Server {
         tracing::debug!(peer = %peer.node, channel = peer.channel.get_name(), %error, "inbound connection closed");
     }
 
-    /// Closes the peer's previous connection on the channel. The result ends when this one is replaced.
+    /// Closes the peer's previous connection with this channel and stripe index. The result ends when this one is replaced.
     fn register_connection(&self, peer: Peer, link: &Arc<Link>) -> oneshot::Receiver<Infallible> {
         let (guard, replaced) = oneshot::channel();
         self.connections.lock().insert(
-            (peer.node, peer.channel),
+            (peer.node, peer.channel, peer.stripe_index),
             ClientConnection {
                 link: link.clone(),
                 _guard: guard,
@@ -218,7 +258,13 @@ impl Server {
 
     /// Returns the link of the newest connection that `node` opened on `channel`, which may have closed.
     pub(crate) fn get_client_link(&self, node: NodeId, channel: Channel) -> Option<Arc<Link>> {
-        Some(self.connections.lock().get(&(node, channel))?.link.clone())
+        Some(
+            self.connections
+                .lock()
+                .get(&(node, channel, 0))?
+                .link
+                .clone(),
+        )
     }
 
     pub(crate) fn open_intake(&self, peer: Peer) -> Intake {
@@ -233,6 +279,8 @@ impl Server {
                     .clone(),
                 inbox_bytes: Semaphore::new(2 * peer.channel.get_max_request_length()).into(),
                 open_calls: Semaphore::new(2 * MAX_CALL_COUNT).into(),
+                reassembler: Mutex::new(Reassembler::new(peer.channel.get_max_request_length()))
+                    .into(),
             });
         intake.clone()
     }
@@ -246,7 +294,8 @@ async fn read_requests(
     loop {
         let frame = Frame::read(&mut reader, intake.channel.get_max_request_length()).await?;
         match frame.kind {
-            FrameKind::Message => intake.deliver_message(frame).await?,
+            FrameKind::Probe => {}
+            FrameKind::Message | FrameKind::Fragment => intake.deliver_message(frame).await?,
             FrameKind::Request => intake.deliver_request(frame, link).await?,
             kind => return Err(reject_frame(format!("a client sent a {kind:?} frame"))),
         }
@@ -254,7 +303,14 @@ async fn read_requests(
 }
 
 impl Intake {
-    pub(crate) async fn deliver_message(&self, frame: Frame) -> io::Result<()> {
+    /// Delivers a message, or the message that a fragment completes.
+    pub(crate) async fn deliver_message(&self, mut frame: Frame) -> io::Result<()> {
+        if frame.kind == FrameKind::Fragment {
+            let Some(message) = self.reassembler.lock().add_fragment(frame.payload)? else {
+                return Ok(());
+            };
+            frame.payload = message;
+        }
         self.deliver_frame(frame, Responder(None)).await
     }
 

@@ -8,17 +8,24 @@ pub mod acceptor;
 pub mod certificates;
 mod channel;
 mod connection;
+mod delay_limit;
+mod dialer;
 mod error;
+mod fragment;
 pub mod frame;
 mod inbound;
 mod ledger_client;
 mod link;
 mod network;
 mod outbound;
+mod pacer;
 #[cfg(test)]
 mod server_tests;
+mod striping;
+mod tcp_state;
 pub mod testing;
 mod tls;
+mod writer;
 
 pub use channel::Channel;
 pub use error::{CallError, IdentityError, SendError};

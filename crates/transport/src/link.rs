@@ -23,7 +23,7 @@ pub(crate) const MAX_CALL_COUNT: usize = 16_384;
 /// A queue holds this many frames of the largest size.
 const QUEUE_CAPACITY_FACTOR: usize = 4;
 /// A batch ends at this many bytes, so that the frames behind it can still be cancelled.
-const BATCH_LENGTH: usize = 256 << 10;
+pub(crate) const BATCH_LENGTH: usize = 256 << 10;
 /// Messages that waited this long for a connection are dropped.
 const MAX_MESSAGE_AGE: Duration = Duration::from_secs(2);
 
@@ -43,6 +43,8 @@ struct State {
     is_closed: bool,
     /// Whether a frame has passed since the last idle check.
     is_active: bool,
+    /// Whether the link has a connection even while it is idle.
+    is_kept_open: bool,
 }
 
 pub(crate) struct Link {
@@ -116,10 +118,35 @@ impl Link {
         }
     }
 
-    /// Moves the next frames to `batch`, without the requests of cancelled calls.
-    pub(crate) fn take_batch(&self, batch: &mut Vec<Frame>) {
+    /// Waits for frames, or until `retry_time` if the link is kept open.
+    pub(crate) async fn wait_for_demand(&self, retry_time: Instant) {
+        while self.state.lock().queue.is_empty() {
+            if !self.state.lock().is_kept_open {
+                self.has_frames.notified().await;
+            } else if timeout_at(retry_time, self.has_frames.notified())
+                .await
+                .is_err()
+            {
+                return;
+            }
+        }
+    }
+
+    pub(crate) fn keep_open(&self) {
+        self.state.lock().is_kept_open = true;
+        self.has_frames.notify_one();
+    }
+
+    pub(crate) fn get_queued_cost(&self) -> usize {
+        self.state.lock().queued_cost
+    }
+
+    /// Moves the next frames to `batch`, without the requests of cancelled calls. Returns when the
+    /// first was queued.
+    pub(crate) fn take_batch(&self, batch: &mut Vec<Frame>) -> Option<Instant> {
         let mut state = self.state.lock();
         state.is_active = true;
+        let queued_at = state.queue.front().map(|&(_, queued_at)| queued_at);
         let mut batch_cost = 0;
         while batch_cost < BATCH_LENGTH
             && let Some((frame, _)) = state.queue.pop_front()
@@ -134,6 +161,7 @@ impl Link {
             batch_cost += frame.get_memory_cost();
             batch.push(frame);
         }
+        queued_at
     }
 
     pub(crate) fn finish_call(&self, call_id: u32, result: CallResult) {
@@ -147,10 +175,11 @@ impl Link {
         self.state.lock().is_active = true;
     }
 
-    /// Returns whether no call is open and no frame has passed since the previous check.
+    /// Returns whether the connection may close: no call is open, and no frame has passed since the
+    /// previous check.
     pub(crate) fn check_idle(&self) -> bool {
         let mut state = self.state.lock();
-        !std::mem::take(&mut state.is_active) && state.calls.is_empty()
+        !std::mem::take(&mut state.is_active) && state.calls.is_empty() && !state.is_kept_open
     }
 
     pub(crate) fn drop_stale_messages(&self) {

@@ -1,6 +1,10 @@
 //! The handle through which a process reaches its peers.
 
-use std::{collections::HashMap, sync::Arc, time::Duration};
+use std::{
+    collections::HashMap,
+    sync::{Arc, Weak},
+    time::Duration,
+};
 
 use bulwark_protocol::{ids::NodeId, topology::Topology};
 use bytes::Bytes;
@@ -53,7 +57,13 @@ impl Network {
             links: RwLock::default(),
             server_task: tokio::spawn(server.run(listener)).abort_handle(),
         };
-        (Self(Arc::new(shared)), inbox)
+        let shared = Arc::new(shared);
+        let (topology, is_on_wan) = (
+            shared.server.topology.clone(),
+            shared.server.is_on_wan.subscribe(),
+        );
+        tokio::spawn(prepare_links(Arc::downgrade(&shared), topology, is_on_wan));
+        (Self(shared), inbox)
     }
 
     /// Makes `runtime` serve the connections that peers open on `channel`, and returns the inbox of
@@ -67,10 +77,16 @@ impl Network {
         self.0.server.identity.get_node()
     }
 
+    /// Returns how many TCP data segments this process has sent to `peer` on `channel`, and how many
+    /// of them were lost. Both counts are cumulative, and lag by up to 100 ms while frames are sent.
+    pub fn get_segment_counts(&self, peer: NodeId, channel: Channel) -> (u64, u64) {
+        *self.0.server.get_segment_counts(peer, channel).lock()
+    }
+
     /// Queues a message without blocking.
     ///
     /// Delivery is at most once. Messages are lost only when a connection fails or cannot be opened.
-    /// They arrive in order, except on [`Channel::Worker`] just after the peer has connected.
+    /// They arrive in order, except on [`Channel::Worker`] and [`Channel::WorkerBulk`].
     pub fn send(&self, to: NodeId, channel: Channel, payload: Bytes) -> Result<(), SendError> {
         self.send_parts(to, channel, [Bytes::new(), payload])
     }
@@ -140,5 +156,36 @@ impl Network {
             (link, task.abort_handle())
         });
         Ok(link.clone())
+    }
+}
+
+/// Takes name resolution off the path of a first message, and on a WAN also the three round trips
+/// of a handshake. A shard's workers are too many to all connect, and members exchange heartbeats.
+async fn prepare_links(
+    shared: Weak<Shared>,
+    mut topology: watch::Receiver<Arc<Topology>>,
+    mut is_on_wan: watch::Receiver<bool>,
+) {
+    while let Some(network) = shared.upgrade().map(Network) {
+        let (node, current_topology) = (network.get_node(), topology.borrow_and_update().clone());
+        let keeps_links_open = *is_on_wan.borrow_and_update();
+        for (peer, endpoint) in current_topology.list_endpoints() {
+            let is_allowed = |channel: &Channel| channel.is_allowed(&current_topology, node, peer);
+            for channel in Channel::ALL.into_iter().filter(is_allowed) {
+                network.0.server.dialer.prefetch_name(&endpoint.address);
+                if keeps_links_open
+                    && peer != node
+                    && !matches!(peer, NodeId::Worker(_))
+                    && let Ok(link) = network.get_link(peer, channel)
+                {
+                    link.keep_open();
+                }
+            }
+        }
+        drop(network);
+        tokio::select! {
+            Ok(()) = topology.changed() => {}
+            result = is_on_wan.changed() => if result.is_err() { return },
+        }
     }
 }

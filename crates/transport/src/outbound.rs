@@ -1,6 +1,6 @@
 //! The client end of a link: connects on demand, reconnects, and reads responses.
 
-use std::{convert::Infallible, io, time::Duration};
+use std::{convert::Infallible, io, sync::Arc, time::Duration};
 
 use bulwark_protocol::ids::NodeId;
 use tokio::{
@@ -18,28 +18,26 @@ use crate::{
 
 const MIN_RECONNECT_INTERVAL: Duration = Duration::from_millis(5);
 const MAX_RECONNECT_INTERVAL: Duration = Duration::from_millis(80);
+/// Between the attempts of a link that is kept open and has no frames.
+const IDLE_RECONNECT_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Serves `link` until the future is dropped.
-pub(crate) async fn run_link(server: &Server, node: NodeId, channel: Channel, link: &Link) {
-    let Server {
-        identity, topology, ..
-    } = server;
+pub(crate) async fn run_link(server: &Arc<Server>, node: NodeId, channel: Channel, link: &Link) {
     let mut reconnect_interval = MIN_RECONNECT_INTERVAL;
     let mut is_failure_logged = false;
+    let mut idle_retry_time = Instant::now();
     loop {
-        link.wait_for_frames().await;
+        link.wait_for_demand(idle_retry_time).await;
         let started_at = Instant::now();
-        let current_topology = topology.borrow().clone();
-        let result = Box::pin(identity.connect(&current_topology, node, channel)).await;
-        drop(current_topology);
-        match result {
+        idle_retry_time = started_at + IDLE_RECONNECT_INTERVAL;
+        match server.connect(node, channel, 0).await {
             Ok((stream, peer)) => {
                 link.drop_stale_messages();
                 let connection = Connection {
                     stream,
                     peer,
                     link,
-                    topology: topology.clone(),
+                    server,
                 };
                 let error =
                     Box::pin(connection.run(|reader| {
@@ -74,7 +72,8 @@ async fn read_responses(
         match frame.kind {
             FrameKind::Response => link.finish_call(frame.call_id, Ok(frame.payload)),
             FrameKind::Unanswered => link.finish_call(frame.call_id, Err(CallError::Unanswered)),
-            FrameKind::Message if channel.is_shared() => {
+            FrameKind::Probe => {}
+            FrameKind::Message | FrameKind::Fragment if channel.is_shared() => {
                 link.mark_active();
                 intake.deliver_message(frame).await?;
             }

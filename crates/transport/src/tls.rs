@@ -1,6 +1,6 @@
 //! A process's TLS identity, and the handshake that authenticates and authorizes a peer.
 //!
-//! After the TLS handshake the client names itself, and the server sends one byte once it has
+//! After the TLS handshake the client sends its name and stripe index, and the server sends one byte once it has
 //! authorized the client. No frame leaves before that byte, so a refused request is "not sent".
 
 use std::{fs, io, os::fd::AsFd, path::Path, sync::Arc, time::Duration};
@@ -33,10 +33,9 @@ use zeroize::Zeroizing;
 use crate::{
     Channel, IdentityError,
     certificates::{hash_public_key, parse_certificate},
+    dialer::Dialer,
 };
 
-/// Shorter than the kernel's first SYN retransmission, so that a healed partition is noticed sooner.
-const CONNECT_TIMEOUT: Duration = Duration::from_millis(500);
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 /// Allows retransmissions after 0.2, 0.6 and 1.4 s. A new connection then replaces TCP's backoff.
 const ACKNOWLEDGEMENT_TIMEOUT: Duration = Duration::from_millis(1500);
@@ -59,6 +58,8 @@ pub struct Identity {
 pub(crate) struct Peer {
     pub(crate) node: NodeId,
     pub(crate) channel: Channel,
+    /// Distinguishes the connections that one client has open on `channel`.
+    pub(crate) stripe_index: u8,
     key_digest: Digest,
 }
 
@@ -70,7 +71,12 @@ impl Peer {
             .is_some_and(|endpoint| endpoint.tls_key_digest == self.key_digest)
     }
 
-    fn authenticate(state: &CommonState, node: NodeId, topology: &Topology) -> io::Result<Self> {
+    fn authenticate(
+        state: &CommonState,
+        node: NodeId,
+        stripe_index: u8,
+        topology: &Topology,
+    ) -> io::Result<Self> {
         let channel = (Channel::ALL.into_iter())
             .find(|channel| state.alpn_protocol() == Some(&channel.build_alpn_protocol()))
             .ok_or_else(|| refuse(format!("{node} negotiated no ALPN protocol")))?;
@@ -81,6 +87,7 @@ impl Peer {
         let peer = Self {
             node,
             channel,
+            stripe_index,
             key_digest: hash_public_key(&certificate),
         };
         if !peer.is_pinned(topology) {
@@ -160,17 +167,19 @@ impl Identity {
         self.key_digest
     }
 
-    /// Opens `channel` to `node`.
+    /// Opens connection `stripe_index` of `channel` to `node`.
     pub(crate) async fn connect(
         &self,
+        dialer: &Dialer,
         topology: &Topology,
         node: NodeId,
         channel: Channel,
+        stripe_index: u8,
     ) -> io::Result<(Stream, Peer)> {
         let endpoint = topology
             .get_endpoint(node)
             .ok_or_else(|| refuse(format!("the topology lacks {node}")))?;
-        let socket = timeout(CONNECT_TIMEOUT, TcpStream::connect(&endpoint.address)).await??;
+        let socket = dialer.connect(&endpoint.address).await?;
         configure_socket(&socket, channel == Channel::Ledger)?;
         let handshake = async {
             let mut stream = TlsConnector::from(self.client_config.clone())
@@ -180,8 +189,8 @@ impl Identity {
                     BufReader::with_capacity(READ_BUFFER_LENGTH, socket),
                 )
                 .await?;
-            let peer = Peer::authenticate(stream.get_ref().1, node, topology)?;
-            let name = wire::encode(&self.node);
+            let peer = Peer::authenticate(stream.get_ref().1, node, stripe_index, topology)?;
+            let name = wire::encode(&(self.node, stripe_index));
             stream
                 .write_all(&[&[name.len() as u8], &name[..]].concat())
                 .await?;
@@ -225,7 +234,14 @@ impl Identity {
         name: &[u8],
         topology: &Topology,
     ) -> io::Result<Peer> {
-        let peer = Peer::authenticate(state, wire::decode(name).map_err(refuse)?, topology)?;
+        let (node, stripe_index) = wire::decode(name).map_err(refuse)?;
+        let peer = Peer::authenticate(state, node, stripe_index, topology)?;
+        if stripe_index >= peer.channel.get_max_connection_count() {
+            return Err(refuse(format!(
+                "{node} may not open stripe {stripe_index} of channel {}",
+                peer.channel.get_name()
+            )));
+        }
         if !peer.channel.is_allowed(topology, peer.node, self.node) {
             return Err(refuse(format!(
                 "{} may not open channel {}",
@@ -249,6 +265,7 @@ pub(crate) fn move_stream(stream: &mut Stream, runtime: &Handle) -> io::Result<(
 /// server dropped the connection during a partition.
 fn configure_socket(socket: &TcpStream, has_long_polls: bool) -> io::Result<()> {
     let idle_time = Duration::from_secs(if has_long_polls { 4 } else { 15 });
+    crate::tcp_state::set_rto_min(std::os::fd::AsRawFd::as_raw_fd(socket));
     let socket = SockRef::from(socket);
     socket.set_tcp_nodelay(true)?;
     socket.set_tcp_keepalive(
