@@ -47,7 +47,7 @@ impl Connection<'_> {
     }
 }
 
-pub(crate) async fn wait_for_revocation(mut topology: watch::Receiver<Arc<Topology>>, peer: Peer) {
+async fn wait_for_revocation(mut topology: watch::Receiver<Arc<Topology>>, peer: Peer) {
     if topology
         .wait_for(|topology| !peer.is_pinned(topology))
         .await

@@ -19,7 +19,6 @@ mod link;
 mod network;
 mod outbound;
 mod pacer;
-mod quic;
 #[cfg(test)]
 mod server_tests;
 mod striping;

@@ -28,7 +28,6 @@ type LinkEntry = (Arc<Link>, AbortHandle);
 
 struct Shared {
     server: Arc<Server>,
-    quic: Option<Arc<crate::quic::Quic>>,
     runtime: Handle,
     links: RwLock<HashMap<(NodeId, Channel), LinkEntry>>,
     server_task: AbortHandle,
@@ -54,14 +53,6 @@ impl Network {
         let (server, inbox) = Server::new(identity, topology);
         let shared = Shared {
             server: server.clone(),
-            quic: (crate::tcp_state::knob("T_QUIC", 0) > 0
-                && matches!(server.identity.get_node(), NodeId::Worker(_)))
-            .then(|| {
-                listener
-                    .local_addr()
-                    .and_then(|address| crate::quic::Quic::start(server.clone(), address))
-                    .expect("the UDP port is free")
-            }),
             runtime: Handle::current(),
             links: RwLock::default(),
             server_task: tokio::spawn(server.run(listener)).abort_handle(),
@@ -111,9 +102,6 @@ impl Network {
             prefix,
             ..Frame::new(FrameKind::Message, 0, payload)
         };
-        if let (Some(quic), Channel::Worker | Channel::WorkerBulk) = (&self.0.quic, channel) {
-            return quic.send(to, channel, frame);
-        }
         if channel.is_shared()
             && to < self.get_node()
             && let Some(link) = self.0.server.get_client_link(to, channel)

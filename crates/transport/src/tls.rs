@@ -49,8 +49,8 @@ pub(crate) type Stream = TlsStream<BufReader<TcpStream>>;
 pub struct Identity {
     node: NodeId,
     key_digest: Digest,
-    pub(crate) client_config: Arc<ClientConfig>,
-    pub(crate) server_config: Arc<ServerConfig>,
+    client_config: Arc<ClientConfig>,
+    server_config: Arc<ServerConfig>,
 }
 
 /// The authenticated other end of a connection.
@@ -82,16 +82,6 @@ impl Peer {
             .ok_or_else(|| refuse(format!("{node} negotiated no ALPN protocol")))?;
         let certificate = (state.peer_certificates().and_then(<[_]>::first))
             .ok_or_else(|| refuse(format!("{node} presented no certificate")))?;
-        Self::check_certificate(certificate, node, channel, stripe_index, topology)
-    }
-
-    pub(crate) fn check_certificate(
-        certificate: &rustls::pki_types::CertificateDer,
-        node: NodeId,
-        channel: Channel,
-        stripe_index: u8,
-        topology: &Topology,
-    ) -> io::Result<Self> {
         let certificate = ParsedCertificate::try_from(certificate).map_err(refuse)?;
         verify_server_name(&certificate, &build_server_name(node)?).map_err(refuse)?;
         let peer = Self {
