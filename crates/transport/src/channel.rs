@@ -85,12 +85,12 @@ impl Channel {
         self == Self::Worker
     }
 
-    /// Returns over how many connections a sender may stripe its messages, which reorders them.
+    /// Returns over how many connections a sender may stripe its messages and requests, which reorders them.
     pub(crate) fn get_max_connection_count(self) -> u8 {
         match self {
-            Self::Worker => 8,
+            Self::Worker | Self::Raft => 8,
             Self::WorkerBulk => 16,
-            Self::Raft | Self::Ledger | Self::Agent => 1,
+            Self::Ledger | Self::Agent => 1,
         }
     }
 

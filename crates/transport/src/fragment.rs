@@ -1,4 +1,4 @@
-//! Splits a message into fragments that travel on different connections, and reassembles them.
+//! Splits a message or request into fragments that travel on different connections, and reassembles them.
 //!
 //! A fragment's content is the message's ID (u64), the message's length (u32) and the fragment's
 //! offset (u32), little endian, then the data.
@@ -54,9 +54,13 @@ impl Fragmenter {
         prefix.put(self.frame.prefix.split_to(prefix_length));
         let payload = self.frame.payload.split_to(length - prefix_length);
         self.offset += length;
+        let kind = match self.frame.kind {
+            FrameKind::Request => FrameKind::RequestFragment,
+            _ => FrameKind::MessageFragment,
+        };
         let fragment = Frame {
             prefix: prefix.into(),
-            ..Frame::new(FrameKind::Fragment, 0, payload)
+            ..Frame::new(kind, self.frame.call_id, payload)
         };
         (fragment, is_last)
     }
@@ -178,7 +182,7 @@ mod tests {
         let (mut fragmenter, mut fragments) = (Fragmenter::new(frame, message_id), Vec::new());
         loop {
             let (fragment, is_last) = fragmenter.take_frame(max_length);
-            assert_eq!(fragment.kind, FrameKind::Fragment);
+            assert_eq!(fragment.kind, FrameKind::MessageFragment);
             fragments.push([fragment.prefix, fragment.payload].concat().into());
             if is_last {
                 return fragments;

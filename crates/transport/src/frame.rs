@@ -23,9 +23,11 @@ pub enum FrameKind {
     /// Ends a call without a response.
     Unanswered = 3,
     /// A part of a message.
-    Fragment = 4,
+    MessageFragment = 4,
+    /// A part of a request.
+    RequestFragment = 5,
     /// Is ignored. Its TCP acknowledgement shows the sender whether earlier data was lost.
-    Probe = 5,
+    Probe = 6,
 }
 
 /// One unit of transmission.
@@ -83,8 +85,9 @@ impl Frame {
             1 => FrameKind::Request,
             2 => FrameKind::Response,
             3 => FrameKind::Unanswered,
-            4 => FrameKind::Fragment,
-            5 => FrameKind::Probe,
+            4 => FrameKind::MessageFragment,
+            5 => FrameKind::RequestFragment,
+            6 => FrameKind::Probe,
             kind => return Err(reject_frame(format!("unknown frame kind {kind}"))),
         };
         let call_id = cursor.get_u32_le();

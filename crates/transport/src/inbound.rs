@@ -21,7 +21,7 @@ use crate::{
     fragment::Reassembler,
     frame::{Frame, FrameKind, reject_frame},
     link::{Link, MAX_CALL_COUNT},
-    tls::{Peer, Stream, move_stream},
+    tls::{Peer, Stream, StripeId, move_stream},
     writer::SegmentCounts,
 };
 
@@ -113,6 +113,7 @@ pub(crate) struct Intake {
 }
 
 struct ClientConnection {
+    session_id: u64,
     link: Arc<Link>,
     /// Dropped to close the connection.
     _guard: oneshot::Sender<Infallible>,
@@ -174,17 +175,17 @@ impl Server {
         .clone()
     }
 
-    /// Opens connection `stripe_index` of `channel` to `node`.
+    /// Opens connection `stripe` of `channel` to `node`.
     pub(crate) async fn connect(
         &self,
         node: NodeId,
         channel: Channel,
-        stripe_index: u8,
+        stripe: StripeId,
     ) -> io::Result<(Stream, Peer)> {
         let topology = self.topology.borrow().clone();
         Box::pin(
             self.identity
-                .connect(&self.dialer, &topology, node, channel, stripe_index),
+                .connect(&self.dialer, &topology, node, channel, stripe),
         )
         .await
     }
@@ -237,18 +238,20 @@ impl Server {
         let error = tokio::select! {
             biased;
             _ = replaced => io::Error::other("the peer opened a newer connection"),
-            error = connection.run(|reader| read_requests(reader, &link, self.open_intake(peer))) => error,
+            error = connection.run(|reader| self.read_requests(reader, peer)) => error,
         };
         link.close();
         tracing::debug!(peer = %peer.node, channel = peer.channel.get_name(), %error, "inbound connection closed");
     }
 
-    /// Closes the peer's previous connection with this channel and stripe index. The result ends when this one is replaced.
+    /// Closes the peer's previous connection with this channel and stripe index. The result ends
+    /// when this one is replaced.
     fn register_connection(&self, peer: Peer, link: &Arc<Link>) -> oneshot::Receiver<Infallible> {
         let (guard, replaced) = oneshot::channel();
         self.connections.lock().insert(
-            (peer.node, peer.channel, peer.stripe_index),
+            (peer.node, peer.channel, peer.stripe.index),
             ClientConnection {
+                session_id: peer.stripe.session_id,
                 link: link.clone(),
                 _guard: guard,
             },
@@ -256,15 +259,17 @@ impl Server {
         replaced
     }
 
-    /// Returns the link of the newest connection that `node` opened on `channel`, which may have closed.
-    pub(crate) fn get_client_link(&self, node: NodeId, channel: Channel) -> Option<Arc<Link>> {
-        Some(
-            self.connections
-                .lock()
-                .get(&(node, channel, 0))?
-                .link
-                .clone(),
-        )
+    /// Returns the link of the newest primary connection that `node` opened on `channel`, unless
+    /// that has another `session_id`. The link may have closed.
+    pub(crate) fn get_client_link(
+        &self,
+        node: NodeId,
+        channel: Channel,
+        session_id: Option<u64>,
+    ) -> Option<Arc<Link>> {
+        (self.connections.lock().get(&(node, channel, 0)))
+            .filter(|connection| session_id.is_none_or(|id| id == connection.session_id))
+            .map(|connection| connection.link.clone())
     }
 
     pub(crate) fn open_intake(&self, peer: Peer) -> Intake {
@@ -284,39 +289,59 @@ impl Server {
             });
         intake.clone()
     }
-}
 
-async fn read_requests(
-    mut reader: impl AsyncRead + Unpin,
-    link: &Arc<Link>,
-    intake: Intake,
-) -> io::Result<Infallible> {
-    loop {
-        let frame = Frame::read(&mut reader, intake.channel.get_max_request_length()).await?;
-        match frame.kind {
-            FrameKind::Probe => {}
-            FrameKind::Message | FrameKind::Fragment => intake.deliver_message(frame).await?,
-            FrameKind::Request => intake.deliver_request(frame, link).await?,
-            kind => return Err(reject_frame(format!("a client sent a {kind:?} frame"))),
+    async fn read_requests(
+        &self,
+        mut reader: impl AsyncRead + Unpin,
+        peer: Peer,
+    ) -> io::Result<Infallible> {
+        let intake = self.open_intake(peer);
+        loop {
+            let frame = Frame::read(&mut reader, peer.channel.get_max_request_length()).await?;
+            match frame.kind {
+                FrameKind::Probe => {}
+                FrameKind::Message | FrameKind::MessageFragment => {
+                    intake.deliver_message(frame).await?
+                }
+                FrameKind::Request | FrameKind::RequestFragment => {
+                    // In another session, the call ID would belong to another call.
+                    let link =
+                        self.get_client_link(peer.node, peer.channel, Some(peer.stripe.session_id));
+                    let link = link.ok_or_else(|| io::Error::other("the session has ended"))?;
+                    intake.deliver_request(frame, link).await?;
+                }
+                kind => return Err(reject_frame(format!("a client sent a {kind:?} frame"))),
+            }
         }
     }
 }
 
 impl Intake {
-    /// Delivers a message, or the message that a fragment completes.
-    pub(crate) async fn deliver_message(&self, mut frame: Frame) -> io::Result<()> {
-        if frame.kind == FrameKind::Fragment {
-            let Some(message) = self.reassembler.lock().add_fragment(frame.payload)? else {
-                return Ok(());
-            };
-            frame.payload = message;
+    /// Returns `frame`, or if it is a fragment, the frame that it completes.
+    fn complete_frame(&self, frame: Frame) -> io::Result<Option<Frame>> {
+        if !matches!(
+            frame.kind,
+            FrameKind::MessageFragment | FrameKind::RequestFragment
+        ) {
+            return Ok(Some(frame));
         }
-        self.deliver_frame(frame, Responder(None)).await
+        let payload = self.reassembler.lock().add_fragment(frame.payload)?;
+        Ok(payload.map(|payload| Frame::new(frame.kind, frame.call_id, payload)))
     }
 
-    async fn deliver_request(&self, frame: Frame, link: &Arc<Link>) -> io::Result<()> {
+    pub(crate) async fn deliver_message(&self, frame: Frame) -> io::Result<()> {
+        match self.complete_frame(frame)? {
+            Some(frame) => self.deliver_frame(frame, Responder(None)).await,
+            None => Ok(()),
+        }
+    }
+
+    async fn deliver_request(&self, frame: Frame, link: Arc<Link>) -> io::Result<()> {
+        let Some(frame) = self.complete_frame(frame)? else {
+            return Ok(());
+        };
         let call = OpenCall {
-            link: link.clone(),
+            link,
             call_id: frame.call_id,
             _permit: acquire_permits(&self.open_calls, 1).await?,
         };

@@ -86,7 +86,7 @@ impl Network {
     /// Queues a message without blocking.
     ///
     /// Delivery is at most once. Messages are lost only when a connection fails or cannot be opened.
-    /// They arrive in order, except on [`Channel::Worker`] and [`Channel::WorkerBulk`].
+    /// They arrive in order on [`Channel::Ledger`] and [`Channel::Agent`], and in any order on the others.
     pub fn send(&self, to: NodeId, channel: Channel, payload: Bytes) -> Result<(), SendError> {
         self.send_parts(to, channel, [Bytes::new(), payload])
     }
@@ -104,7 +104,7 @@ impl Network {
         };
         if channel.is_shared()
             && to < self.get_node()
-            && let Some(link) = self.0.server.get_client_link(to, channel)
+            && let Some(link) = self.0.server.get_client_link(to, channel, None)
         {
             match link.push_frame(frame.clone()) {
                 Err(SendError::Unreachable) => {}
@@ -114,7 +114,7 @@ impl Network {
         self.get_link(to, channel)?.push_frame(frame)
     }
 
-    /// Queues a request now, in order with other requests, and returns the future of its response.
+    /// Queues a request now, ordered like a message, and returns the future of its response.
     ///
     /// Dropping the future cancels a request that has not left yet.
     pub fn call(

@@ -14,6 +14,7 @@ use crate::{
     frame::{Frame, FrameKind, reject_frame},
     inbound::{Intake, Server},
     link::Link,
+    tls::StripeId,
 };
 
 const MIN_RECONNECT_INTERVAL: Duration = Duration::from_millis(5);
@@ -30,7 +31,10 @@ pub(crate) async fn run_link(server: &Arc<Server>, node: NodeId, channel: Channe
         link.wait_for_demand(idle_retry_time).await;
         let started_at = Instant::now();
         idle_retry_time = started_at + IDLE_RECONNECT_INTERVAL;
-        match server.connect(node, channel, 0).await {
+        match server
+            .connect(node, channel, StripeId::create_primary())
+            .await
+        {
             Ok((stream, peer)) => {
                 link.drop_stale_messages();
                 let connection = Connection {
@@ -73,7 +77,7 @@ async fn read_responses(
             FrameKind::Response => link.finish_call(frame.call_id, Ok(frame.payload)),
             FrameKind::Unanswered => link.finish_call(frame.call_id, Err(CallError::Unanswered)),
             FrameKind::Probe => {}
-            FrameKind::Message | FrameKind::Fragment if channel.is_shared() => {
+            FrameKind::Message | FrameKind::MessageFragment if channel.is_shared() => {
                 link.mark_active();
                 intake.deliver_message(frame).await?;
             }

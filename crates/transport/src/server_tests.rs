@@ -8,7 +8,7 @@ use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
-use crate::{Channel, dialer::Dialer, testing::TestNetwork};
+use crate::{Channel, dialer::Dialer, testing::TestNetwork, tls::StripeId};
 
 fn parse_node(name: &str) -> NodeId {
     name.parse().unwrap()
@@ -37,7 +37,13 @@ async fn each_role_is_refused_on_every_other_roles_channel() {
         {
             for channel in Channel::ALL {
                 match cluster.identities[&client]
-                    .connect(&Dialer::default(), &topology, server, channel, 0)
+                    .connect(
+                        &Dialer::default(),
+                        &topology,
+                        server,
+                        channel,
+                        StripeId::create_primary(),
+                    )
                     .await
                 {
                     Ok(_) => accepted.push(format!("{client} {} {server}", channel.get_name())),
@@ -68,7 +74,13 @@ async fn an_invalid_frame_header_closes_the_connection() {
     for (length, kind) in [(oversized_length, 0), (u32::MAX, 1), (0, 2), (0, 200)] {
         let identity = &cluster.identities[&parse_node("bank:bank-01")];
         let (mut stream, _) = identity
-            .connect(&Dialer::default(), &topology, server, Channel::Agent, 0)
+            .connect(
+                &Dialer::default(),
+                &topology,
+                server,
+                Channel::Agent,
+                StripeId::create_primary(),
+            )
             .await
             .unwrap();
         stream

@@ -28,7 +28,7 @@ use crate::{
     link::{BATCH_LENGTH, Link},
     pacer::{self, Pacer},
     tcp_state::knob,
-    tls::Peer,
+    tls::{Peer, StripeId},
     writer::Writer,
 };
 
@@ -132,7 +132,7 @@ impl<'a> Sender<'a> {
             .min()
     }
 
-    /// Moves the link's next messages to `backlog` if they are to be striped, and writes all else.
+    /// Moves the link's next messages and requests to `backlog` if they are to be striped, and writes all else.
     async fn take_frames(&mut self, batch: &mut Vec<Frame>) -> io::Result<()> {
         let now = Instant::now();
         self.backlog_time = self.link.take_batch(batch).unwrap_or(now);
@@ -148,7 +148,9 @@ impl<'a> Sender<'a> {
             && self.peer.channel.get_max_connection_count() > 1
             && (self.primary.state.is_wan() || !self.stripes.is_empty())
         {
-            for frame in batch.extract_if(.., |frame| frame.kind == FrameKind::Message) {
+            for frame in batch.extract_if(.., |frame| {
+                matches!(frame.kind, FrameKind::Message | FrameKind::Request)
+            }) {
                 self.next_message_id = self.next_message_id.wrapping_add(1);
                 self.backlog
                     .push_back(Fragmenter::new(frame, self.next_message_id));
@@ -258,13 +260,20 @@ impl<'a> Sender<'a> {
         if !self.connecting_stripes.is_empty() || now < self.next_growth_time {
             return;
         }
-        let Peer { node, channel, .. } = self.peer;
+        let Peer {
+            node,
+            channel,
+            stripe,
+            ..
+        } = self.peer;
         let free_indexes = (1..channel.get_max_connection_count())
             .filter(|index| !self.stripes.contains_key(index));
         for index in free_indexes.take(1 + self.stripes.len() / 2) {
             let server = self.server.clone();
             self.connecting_stripes.spawn(async move {
-                let (stream, peer) = server.connect(node, channel, index).await?;
+                let (stream, peer) = server
+                    .connect(node, channel, StripeId { index, ..stripe })
+                    .await?;
                 Ok((index, Writer::split_stream(stream, peer, &server).1))
             });
         }

@@ -1,6 +1,6 @@
 //! A process's TLS identity, and the handshake that authenticates and authorizes a peer.
 //!
-//! After the TLS handshake the client sends its name and stripe index, and the server sends one byte once it has
+//! After the TLS handshake the client sends its name and [`StripeId`], and the server sends one byte once it has
 //! authorized the client. No frame leaves before that byte, so a refused request is "not sent".
 
 use std::{fs, io, os::fd::AsFd, path::Path, sync::Arc, time::Duration};
@@ -19,6 +19,7 @@ use rustls::{
     server::{ParsedCertificate, WebPkiClientVerifier},
     version::TLS13,
 };
+use serde::{Deserialize, Serialize};
 use socket2::{SockRef, TcpKeepalive};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt, BufReader},
@@ -53,13 +54,30 @@ pub struct Identity {
     server_config: Arc<ServerConfig>,
 }
 
+/// Distinguishes the connections that one client has open on a channel.
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct StripeId {
+    /// The same for a primary connection and its stripes.
+    pub(crate) session_id: u64,
+    /// 0 for the primary connection, which carries all responses.
+    pub(crate) index: u8,
+}
+
+impl StripeId {
+    pub(crate) fn create_primary() -> Self {
+        Self {
+            session_id: rand::random(),
+            index: 0,
+        }
+    }
+}
+
 /// The authenticated other end of a connection.
 #[derive(Debug, Clone, Copy)]
 pub(crate) struct Peer {
     pub(crate) node: NodeId,
     pub(crate) channel: Channel,
-    /// Distinguishes the connections that one client has open on `channel`.
-    pub(crate) stripe_index: u8,
+    pub(crate) stripe: StripeId,
     key_digest: Digest,
 }
 
@@ -74,7 +92,7 @@ impl Peer {
     fn authenticate(
         state: &CommonState,
         node: NodeId,
-        stripe_index: u8,
+        stripe: StripeId,
         topology: &Topology,
     ) -> io::Result<Self> {
         let channel = (Channel::ALL.into_iter())
@@ -87,7 +105,7 @@ impl Peer {
         let peer = Self {
             node,
             channel,
-            stripe_index,
+            stripe,
             key_digest: hash_public_key(&certificate),
         };
         if !peer.is_pinned(topology) {
@@ -167,14 +185,14 @@ impl Identity {
         self.key_digest
     }
 
-    /// Opens connection `stripe_index` of `channel` to `node`.
+    /// Opens connection `stripe` of `channel` to `node`.
     pub(crate) async fn connect(
         &self,
         dialer: &Dialer,
         topology: &Topology,
         node: NodeId,
         channel: Channel,
-        stripe_index: u8,
+        stripe: StripeId,
     ) -> io::Result<(Stream, Peer)> {
         let endpoint = topology
             .get_endpoint(node)
@@ -189,8 +207,8 @@ impl Identity {
                     BufReader::with_capacity(READ_BUFFER_LENGTH, socket),
                 )
                 .await?;
-            let peer = Peer::authenticate(stream.get_ref().1, node, stripe_index, topology)?;
-            let name = wire::encode(&(self.node, stripe_index));
+            let peer = Peer::authenticate(stream.get_ref().1, node, stripe, topology)?;
+            let name = wire::encode(&(self.node, stripe));
             stream
                 .write_all(&[&[name.len() as u8], &name[..]].concat())
                 .await?;
@@ -234,11 +252,12 @@ impl Identity {
         name: &[u8],
         topology: &Topology,
     ) -> io::Result<Peer> {
-        let (node, stripe_index) = wire::decode(name).map_err(refuse)?;
-        let peer = Peer::authenticate(state, node, stripe_index, topology)?;
-        if stripe_index >= peer.channel.get_max_connection_count() {
+        let (node, stripe) = wire::decode(name).map_err(refuse)?;
+        let peer = Peer::authenticate(state, node, stripe, topology)?;
+        if stripe.index >= peer.channel.get_max_connection_count() {
             return Err(refuse(format!(
-                "{node} may not open stripe {stripe_index} of channel {}",
+                "{node} may not open stripe {} of channel {}",
+                stripe.index,
                 peer.channel.get_name()
             )));
         }
