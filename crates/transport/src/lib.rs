@@ -8,7 +8,6 @@ pub mod acceptor;
 pub mod certificates;
 mod channel;
 mod connection;
-mod delay_limit;
 mod dialer;
 mod error;
 mod fragment;

@@ -6,9 +6,7 @@ use std::time::Duration;
 
 use tokio::time::Instant;
 
-pub(crate) fn drain_time() -> Duration {
-    Duration::from_millis(crate::tcp_state::knob("T_PACE", 80))
-}
+pub(crate) const DRAIN_TIME: Duration = Duration::from_millis(60);
 /// The most credit that accrues while nothing is sent.
 const MAX_BURST_DURATION: Duration = Duration::from_millis(10);
 /// A message of this length leaves at once.
@@ -32,12 +30,9 @@ impl Pacer {
 
     /// Returns how many of `queued_length` bytes may leave now.
     pub(crate) fn update_allowance(&mut self, now: Instant, queued_length: usize) -> usize {
-        if drain_time().is_zero() {
-            return usize::MAX;
-        }
         self.peak_length = self.peak_length.max(queued_length);
         let min_rate = MIN_BURST_LENGTH / MAX_BURST_DURATION.as_secs_f64();
-        let rate = min_rate.max(self.peak_length as f64 / drain_time().as_secs_f64());
+        let rate = min_rate.max(self.peak_length as f64 / DRAIN_TIME.as_secs_f64());
         let elapsed = now - std::mem::replace(&mut self.update_time, now);
         self.credit = (self.credit + rate * elapsed.as_secs_f64())
             .min(rate * MAX_BURST_DURATION.as_secs_f64());

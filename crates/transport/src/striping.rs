@@ -21,13 +21,11 @@ use tokio::{
 
 use crate::{
     Channel,
-    delay_limit::DelayLimit,
     fragment::{FRAGMENT_OVERHEAD, Fragmenter},
     frame::{Frame, FrameKind, HEADER_LENGTH},
     inbound::Server,
     link::{BATCH_LENGTH, Link},
     pacer::{self, Pacer},
-    tcp_state::knob,
     tls::{Peer, StripeId},
     writer::Writer,
 };
@@ -58,7 +56,6 @@ pub(crate) struct Sender<'a> {
     /// When the oldest message of `backlog` was queued.
     backlog_time: Instant,
     next_message_id: u64,
-    delay_limit: DelayLimit,
     pacer: Pacer,
     next_state_time: Instant,
     next_growth_time: Instant,
@@ -85,7 +82,6 @@ impl<'a> Sender<'a> {
             backlog_time: now,
             // Random, so that the peer never joins fragments of two connections' messages.
             next_message_id: rand::random(),
-            delay_limit: DelayLimit::new(),
             pacer: Pacer::new(now),
             next_state_time: now,
             next_growth_time: now,
@@ -144,8 +140,7 @@ impl<'a> Sender<'a> {
                 self.server.record_wan_connection();
             }
         }
-        if knob("T_STRIPES", 1) > 0
-            && self.peer.channel.get_max_connection_count() > 1
+        if self.peer.channel.get_max_connection_count() > 1
             && (self.primary.state.is_wan() || !self.stripes.is_empty())
         {
             for frame in batch.extract_if(.., |frame| {
@@ -211,35 +206,19 @@ impl<'a> Sender<'a> {
         if self.peer.channel != Channel::WorkerBulk {
             return usize::MAX;
         }
-        let paced_length = self.pacer.update_allowance(now, queued_length);
-        if knob("T_LIMIT", 1) == 0 {
-            return paced_length;
-        }
-        let busy_states = || {
-            self.list_writers()
-                .map(|writer| writer.state)
-                .filter(|state| state.in_flight_length > 0)
-        };
-        let rtt = busy_states().map(|state| state.rtt).min();
-        let in_flight_length = busy_states().map(|state| state.in_flight_length).sum();
-        self.delay_limit
-            .update_allowance(now, rtt.unwrap_or(self.primary.state.rtt), in_flight_length)
-            .min(paced_length)
+        self.pacer.update_allowance(now, queued_length)
     }
 
     fn resize_pool(&mut self, now: Instant, is_window_limited: bool) {
         let state = self.primary.state;
         let (target_wait, can_grow) = match self.peer.channel {
             // Slow start doubles the window sooner than a stripe opens.
-            Channel::WorkerBulk => (
-                state.rtt * knob("T_WAIT", 2) as u32,
-                !state.is_in_slow_start,
-            ),
+            Channel::WorkerBulk => (state.rtt * 2, !state.is_in_slow_start),
             _ => (state.rtt / 2, true),
         };
         let mut wait = now - self.backlog_time;
         if self.peer.channel == Channel::WorkerBulk {
-            wait = wait.saturating_sub(pacer::drain_time());
+            wait = wait.saturating_sub(pacer::DRAIN_TIME);
         }
         if is_window_limited && wait > target_wait / 2 {
             self.next_shrink_time = now + SHRINK_INTERVAL;

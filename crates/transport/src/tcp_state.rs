@@ -20,8 +20,6 @@ pub(crate) struct TcpState {
     /// Sent, and not yet acknowledged in order.
     pub(crate) unacknowledged_length: usize,
     pub(crate) unsent_length: usize,
-    /// Written, and neither received nor lost.
-    pub(crate) in_flight_length: usize,
     /// Whether a segment is missing at the receiver, so that new data would wait behind it.
     pub(crate) is_recovering: bool,
     pub(crate) is_in_slow_start: bool,
@@ -47,7 +45,6 @@ impl TcpState {
                 .saturating_sub(unsent_length),
             unacknowledged_length: get_length(info.tcpi_unacked),
             unsent_length,
-            in_flight_length: get_length(in_flight_count) + unsent_length,
             is_recovering: info.tcpi_ca_state != TCP_CA_OPEN,
             is_in_slow_start: info.tcpi_snd_cwnd < info.tcpi_snd_ssthresh,
             sent_segment_count: info.tcpi_data_segs_out,
@@ -79,30 +76,6 @@ fn read_tcp_info(socket: RawFd) -> io::Result<libc::tcp_info> {
         ) {
             0 => Ok(info.assume_init()),
             _ => Err(io::Error::last_os_error()),
-        }
-    }
-}
-
-// EXPERIMENT
-pub(crate) fn knob(name: &str, default: u64) -> u64 {
-    static K: std::sync::LazyLock<std::collections::HashMap<String, u64>> =
-        std::sync::LazyLock::new(|| {
-            std::env::vars()
-                .filter(|(k, _)| k.starts_with("T_"))
-                .map(|(k, v)| (k, v.parse().unwrap()))
-                .collect()
-        });
-    K.get(name).copied().unwrap_or(default)
-}
-#[allow(unsafe_code)]
-pub(crate) fn set_rto_min(socket: RawFd) {
-    let v = knob("T_RTO", 0) as i32 * 1000;
-    if v > 0 {
-        unsafe {
-            assert_eq!(
-                0,
-                libc::setsockopt(socket, libc::IPPROTO_TCP, 45, (&raw const v).cast(), 4)
-            );
         }
     }
 }

@@ -284,7 +284,6 @@ pub(crate) fn move_stream(stream: &mut Stream, runtime: &Handle) -> io::Result<(
 /// server dropped the connection during a partition.
 fn configure_socket(socket: &TcpStream, has_long_polls: bool) -> io::Result<()> {
     let idle_time = Duration::from_secs(if has_long_polls { 4 } else { 15 });
-    crate::tcp_state::set_rto_min(std::os::fd::AsRawFd::as_raw_fd(socket));
     let socket = SockRef::from(socket);
     socket.set_tcp_nodelay(true)?;
     socket.set_tcp_keepalive(

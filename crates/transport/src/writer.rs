@@ -20,12 +20,14 @@ use tokio::{
 use crate::{
     frame::{Frame, FrameKind, HEADER_LENGTH},
     inbound::Server,
-    tcp_state::{TcpState, knob},
+    tcp_state::TcpState,
     tls::{Peer, Stream},
 };
 
 /// Most ciphertext that one `writev` call takes.
 const WRITE_BUFFER_LENGTH: usize = 256 << 10;
+/// Added to the expected time of an acknowledgement.
+const PROBE_MARGIN: Duration = Duration::from_millis(2);
 /// The first probe reveals a lost segment, and the others a lost retransmission.
 const MAX_PROBE_COUNT: u32 = 3;
 
@@ -125,9 +127,8 @@ impl Writer {
     }
 
     fn schedule_probe(&mut self) {
-        let margin = knob("T_PROBE", 2);
-        let delay = self.state.rtt * 9 / 8 + Duration::from_millis(margin);
-        self.probe_time = (margin > 0 && self.state.is_wan() && self.probe_count < MAX_PROBE_COUNT)
+        let delay = self.state.rtt * 9 / 8 + PROBE_MARGIN;
+        self.probe_time = (self.state.is_wan() && self.probe_count < MAX_PROBE_COUNT)
             .then(|| Instant::now() + delay);
     }
 
