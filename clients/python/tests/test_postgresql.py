@@ -75,6 +75,7 @@ def test_unusable_position_costs_budget(server: Server, source: Source) -> None:
         (f"SELECT {COLUMNS} FROM loans -- WHERE borrower = $1", "does not use $1"),
         (build_query("loans", "borrower = $1 OR balance > 0"), "must filter by $1"),
         (build_query("laons"), 'relation "laons" does not exist'),
+        (build_query("loans", "borrower IN ($1, $2)"), "requires 2"),
         (build_query("loans", columns="balance balance_cents"), "variable_rate_balance_cents"),
         (QUERY.replace("payment ", "payment::money "), "has the type money"),
         (QUERY.replace(" 0 ", " 1 / 0 "), "SQLSTATE 22012"),

@@ -63,7 +63,7 @@ impl QueryError {
 
     /// For a statement without a real borrower ID: adds the server's message if it is about the schema.
     fn add_message(self) -> anyhow::Error {
-        let is_about_schema = self.has_class(&["0A", "25", "3F", "42", "55000"]);
+        let is_about_schema = self.has_class(&["08P01", "0A", "25", "3F", "42", "55000"]);
         match &self {
             Self::Server { message, .. } if is_about_schema => {
                 let remedy = match message.contains("row-level security") {
