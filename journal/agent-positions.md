@@ -30,6 +30,8 @@ fall back, since nothing would bound how stale the old book gets.
 
 ## PostgreSQL
 
+This was the first version; `agent-postgresql.md` has what replaced it.
+
 The bank's query is wrapped in one that casts the three columns to text, and the agent parses digits. Casting to `bigint` would round
 `2315.01` without a word, and reading `bigint` directly would refuse the `numeric` that `SUM` returns. A failed query is logged by its
 SQLSTATE only, because the server's message can quote the borrower ID.
