@@ -1,5 +1,6 @@
 """A loan desk: submits one check to a local cluster, waits for it, and verifies the verdict.
 
+touch clients/python/examples/positions/*.csv
 bulwark up --directory cluster --positions clients/python/examples/positions
 python clients/python/examples/loan_desk.py cluster/cluster.json
 """

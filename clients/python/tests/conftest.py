@@ -25,8 +25,10 @@ def cluster(
 ) -> Iterator[Cluster]:
     """Banks 1 and 2 have the example's books, and tests rewrite the book of bank 3."""
     directory = tmp_path_factory.mktemp("bulwark")
-    positions = shutil.copytree(PROJECT_DIRECTORY / "examples/positions", directory / "positions")
-    (positions / "bank-03.csv").write_text(CSV_HEADER)
+    # Unlike the default, `shutil.copy` does not keep the age of the checkout's files.
+    examples = PROJECT_DIRECTORY / "examples/positions"
+    positions = shutil.copytree(examples, directory / "positions", copy_function=shutil.copy)
+    (positions / "bank-03.csv").write_text(f"{CSV_HEADER}Total,0,0,0\n")
     with start_cluster(directory / "cluster", positions, shared_receiver.server_port) as cluster:
         yield cluster
 

@@ -37,12 +37,12 @@ def test_replaced_csv_is_used_at_once_and_a_malformed_one_is_not_zero_debt(
         replace_file(path, f"{CSV_HEADER}b-7,0,0,{payment}\n")
         verdict = run_check(bank.client, "bank-03", borrower_id="b-7").verdict
         assert verdict and verdict.dti_ok == expected
-    replace_file(path, f"{CSV_HEADER}b-7,0,0,2315.01\n")
+    replace_file(path, f"{CSV_HEADER}b-7,0,0,2315,01\n")
     assert_refused(bank, cluster.banks[3], "position source is unavailable")
     log = cluster.banks[3].read_log()
-    assert "bank-03.csv: row 2, column monthly_payment_cents: the amount is ambiguous" in log
-    assert "2315.01" not in log
-    replace_file(path, CSV_HEADER)
+    assert "bank-03.csv: row 2: the row has 5 fields, but the header has 4" in log
+    assert "2315,01" not in log
+    replace_file(path, f"{CSV_HEADER}Total,0,0,0\n")
 
 
 def test_sum_above_the_maximum_is_a_signed_failure(cluster: Cluster, bank: Bank) -> None:

@@ -1,6 +1,6 @@
 //! The `[agent]` table of an agent's configuration file.
 
-use std::{fmt, net::SocketAddr, path::PathBuf};
+use std::{fmt, net::SocketAddr, num::NonZeroU64, path::PathBuf};
 
 use base64::{Engine, engine::general_purpose::STANDARD as BASE64};
 use rand::CryptoRng;
@@ -80,12 +80,31 @@ pub enum PositionSourceConfig {
     /// The bank has no positions, and contributes zeros.
     None,
     /// A CSV file, which the agent reloads when it is replaced.
-    Csv {
-        /// The file. It is an error if it is missing or malformed.
-        path: PathBuf,
-    },
+    Csv(CsvConfig),
     /// A query against the bank's PostgreSQL server.
     Postgresql(PostgresqlConfig),
+}
+
+/// A CSV file of positions.
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct CsvConfig {
+    /// The file, which must exist when the agent starts.
+    pub path: PathBuf,
+    /// How long after its last modification the file is used. The default is 7 days.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub max_age_seconds: Option<NonZeroU64>,
+    /// Refuses a file without control totals, and so one that is truncated just before them.
+    /// It is off by default because few exports have totals; set it if the bank's export does
+    /// (journal/csv-books.md).
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub require_totals: bool,
+}
+
+impl CsvConfig {
+    pub(crate) fn get_max_age_seconds(&self) -> u64 {
+        self.max_age_seconds.map_or(7 * 24 * 3600, NonZeroU64::get)
+    }
 }
 
 /// How many contributions one submitter gets for one borrower.

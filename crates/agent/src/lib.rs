@@ -23,7 +23,12 @@ mod tls;
 mod validation;
 
 pub use callbacks::parse_callback_url;
-pub use config::{AgentConfig, PositionSourceConfig, QueryBudgetConfig, SecretString, TlsConfig};
+pub use config::{
+    AgentConfig, CsvConfig, PositionSourceConfig, QueryBudgetConfig, SecretString, TlsConfig,
+};
 pub use http::{build_openapi, is_valid_token};
-pub use positions::{Book, CsvError, Position, PostgresqlConfig, ProbeConfig};
+pub use positions::{
+    Book, BookStatistics, CsvError, Position, PostgresqlConfig, ProbeConfig, get_staged_path,
+    switch_to_staged_book,
+};
 pub use runtime::run;

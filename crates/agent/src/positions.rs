@@ -12,7 +12,8 @@ use bulwark_protocol::{MAX_AMOUNT_CENTS, borrower_id::BorrowerId, sealing::VALUE
 use zeroize::ZeroizeOnDrop;
 
 pub use self::{
-    csv_book::{Book, CsvError},
+    csv_book::{Book, BookStatistics, CsvError},
+    csv_file::{get_staged_path, switch_to_staged_book},
     postgresql::{PostgresqlConfig, PostgresqlError, ProbeConfig},
 };
 use self::{csv_file::CsvFile, postgresql::PostgresqlSource};
@@ -43,10 +44,10 @@ impl Position {
     }
 
     /// Returns the position of one row. A credit balance is zero debt, so that it offsets no other
-    /// row. A negative payment without a credit balance has no such meaning, and is unusable.
+    /// row. A negative payment has no such meaning, and is unusable.
     fn from_row(amounts: [i64; VALUE_COUNT]) -> Self {
         match amounts {
-            [balance, _, payment] if balance >= 0 && payment < 0 => Self::UNUSABLE,
+            [_, _, payment] if payment < 0 => Self::UNUSABLE,
             _ => Self(amounts.map(|cents| (cents.max(0) as u64).min(MAX_AMOUNT_CENTS + 1))),
         }
     }
@@ -79,7 +80,7 @@ pub enum PositionError {
 
 enum Backend {
     Empty,
-    Csv(CsvFile),
+    Csv(Arc<CsvFile>),
     Postgresql(PostgresqlSource),
 }
 
@@ -87,24 +88,33 @@ enum Backend {
 pub struct PositionSource(Backend);
 
 impl PositionSource {
-    /// Opens the source, resolving relative paths against the configuration directory. A CSV file is
-    /// read at once; a PostgreSQL server is not contacted before the first lookup.
+    /// Opens the source, resolving relative paths against the configuration directory. It reports its
+    /// health at once, so that the agent never becomes ready with a source that fails.
     pub async fn open(
         config: &PositionSourceConfig,
         context: &NodeContext,
     ) -> Result<Self, PositionError> {
         let base_directory = &context.config_directory;
-        Ok(Self(match config {
+        let source = Self(match config {
             PositionSourceConfig::None => Backend::Empty,
-            PositionSourceConfig::Csv { path } => {
-                Backend::Csv(CsvFile::open(base_directory.join(path)).await?)
+            PositionSourceConfig::Csv(config) => {
+                let mut config = config.clone();
+                config.path = base_directory.join(&config.path);
+                let data_directory = &context.config.data_directory;
+                Backend::Csv(CsvFile::open(
+                    config,
+                    data_directory,
+                    context.topology.clone(),
+                )?)
             }
             PositionSourceConfig::Postgresql(config) => {
                 let topology = context.topology.borrow().clone();
                 let id_format = topology.settings.borrower_id_format.as_ref();
                 Backend::Postgresql(PostgresqlSource::new(config, base_directory, id_format)?)
             }
-        }))
+        });
+        source.report_health(&context.readiness).await;
+        Ok(source)
     }
 
     /// Returns the position of `borrower_id`, which is zero if the bank has no record, and
@@ -112,10 +122,7 @@ impl PositionSource {
     pub async fn get_position(&self, borrower_id: &BorrowerId) -> Result<Position, PositionError> {
         Ok(match &self.0 {
             Backend::Empty => Position::default(),
-            Backend::Csv(file) => file
-                .get_book()
-                .await?
-                .get_position(borrower_id.as_submitted()),
+            Backend::Csv(file) => file.get_book().await?.get_position(borrower_id),
             Backend::Postgresql(source) => source.get_position(borrower_id).await?,
         })
     }
@@ -124,18 +131,22 @@ impl PositionSource {
     async fn check_health(&self) -> Result<(), PositionError> {
         match &self.0 {
             Backend::Empty => {}
-            Backend::Csv(file) => drop(file.get_book().await?),
+            Backend::Csv(file) => file.check_health().await?,
             Backend::Postgresql(source) => source.check_health().await?,
         }
         Ok(())
     }
 
+    async fn report_health(&self, readiness: &Readiness) {
+        let result = self.check_health().await;
+        readiness.set_fault("positions", result.err().map(|error| error.to_string()));
+    }
+
     /// Keeps `/readyz` failing, with the cause, for as long as lookups fail.
     pub async fn report_health_forever(self: Arc<Self>, readiness: Readiness) {
         loop {
-            let result = self.check_health().await;
-            readiness.set_fault("positions", result.err().map(|error| error.to_string()));
             tokio::time::sleep(HEALTH_CHECK_INTERVAL).await;
+            self.report_health(&readiness).await;
         }
     }
 }

@@ -2,6 +2,7 @@
 
 mod agent_client;
 mod authority;
+mod book;
 mod checks;
 mod dashboard;
 mod demo;
@@ -51,6 +52,9 @@ enum Command {
     Authority(authority::AuthorityCommand),
     /// Copy the authority's certificates and newest topology into process directories.
     Install(provision::InstallArguments),
+    /// Validate a CSV book, or switch an agent to a new one.
+    #[command(subcommand)]
+    Book(book::BookCommand),
     /// Create or recover a ledger replica's storage.
     #[command(subcommand)]
     Ledger(node::LedgerCommand),
@@ -96,6 +100,7 @@ fn run_command(command: Command) -> anyhow::Result<ExitCode> {
         Command::Keygen(arguments) => provision::generate_keys(&arguments)?,
         Command::Authority(command) => authority::run_authority_command(command)?,
         Command::Install(arguments) => provision::install_bundle(&arguments)?,
+        Command::Book(command) => book::run_book_command(command)?,
         Command::Ledger(command) => node::run_ledger_command(command)?,
     }
     Ok(ExitCode::SUCCESS)

@@ -92,7 +92,7 @@ pub fn run_ledger_command(command: LedgerCommand) -> anyhow::Result<()> {
 }
 
 impl NodeArguments {
-    fn load_config(&self) -> anyhow::Result<ConfigFile> {
+    pub fn load_config(&self) -> anyhow::Result<ConfigFile> {
         let mut file = ConfigFile::load(&self.config)?;
         if let Some(directory) = &self.data_directory {
             file.config.data_directory = std::path::absolute(directory)?;

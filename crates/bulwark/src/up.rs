@@ -115,6 +115,9 @@ async fn supervise_cluster(cluster: &LocalCluster) -> anyhow::Result<()> {
     );
     println!("dashboard: http://{}/", listener.local_addr()?);
     tokio::spawn(dashboard::serve_dashboard(listener, clients));
+    for (node, fault) in cluster.list_faults().await? {
+        println!("warning: {node} refuses every check that names it: {fault}");
+    }
     println!(
         "ready: {} takes checks at {}/v1/checks",
         manifest.banks[0].id, manifest.banks[0].url

@@ -159,10 +159,14 @@ impl Books {
         let mut writer = csv::Writer::from_path(path)?;
         let columns = Position::default().list_amounts().map(|(column, _)| column);
         writer.serialize(("borrower_id", columns))?;
-        for (borrower_id, position) in self.0.get(&bank).into_iter().flatten() {
-            if *position != Position::default() {
-                writer.serialize((borrower_id, position.list_amounts().map(|(_, cents)| cents)))?;
-            }
+        let rows = self.0.get(&bank).into_iter().flatten();
+        let mut rows = (rows.filter(|(_, position)| **position != Position::default())).peekable();
+        if rows.peek().is_none() {
+            // An agent refuses an empty book that is not declared.
+            writer.serialize(("Total", columns.map(|_| 0)))?;
+        }
+        for (borrower_id, position) in rows {
+            writer.serialize((borrower_id, position.list_amounts().map(|(_, cents)| cents)))?;
         }
         Ok(writer.flush()?)
     }

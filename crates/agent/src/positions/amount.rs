@@ -1,7 +1,5 @@
 //! Parses an amount of cents.
 
-use bulwark_protocol::MAX_AMOUNT_CENTS;
-
 const GROUP_SEPARATORS: [char; 7] = [',', '.', ' ', '\u{a0}', '\u{202f}', '\'', '\u{2019}'];
 
 /// A text is not an amount. The message never repeats the text, since it is logged.
@@ -9,10 +7,13 @@ const GROUP_SEPARATORS: [char; 7] = [',', '.', ' ', '\u{a0}', '\u{202f}', '\'', 
 pub enum AmountError {
     #[error("the amount is empty; write 0 for no debt")]
     Empty,
-    #[error("the amount is negative")]
-    Negative,
-    #[error("the amount exceeds the maximum of {MAX_AMOUNT_CENTS} cents")]
+    #[error(
+        "the amount exceeds the maximum of {} cents",
+        bulwark_protocol::MAX_AMOUNT_CENTS
+    )]
     TooLarge,
+    #[error("the amount has decimals, so its unit is ambiguous; write integer cents")]
+    Decimal,
     #[error(
         "the amount is ambiguous: its {0:?} can be a decimal separator; write integer cents as digits only"
     )]
@@ -22,8 +23,9 @@ pub enum AmountError {
 }
 
 /// An amount, and the separator between its groups of three digits.
+#[derive(Clone, Copy)]
 pub struct ParsedAmount {
-    pub cents: u64,
+    pub cents: i64,
     pub grouping: Grouping,
 }
 
@@ -37,39 +39,66 @@ pub enum Grouping {
     Repeated(char),
 }
 
-/// Parses digits without any separator.
-pub fn parse_digits(text: &str) -> Result<u64, AmountError> {
-    match text.as_bytes() {
-        [] => Err(AmountError::Empty),
-        [b'-' | b'(', b'0'..=b'9', ..] => Err(AmountError::Negative),
-        digits if digits.iter().all(u8::is_ascii_digit) => (text.parse().ok())
-            .filter(|&cents| cents <= MAX_AMOUNT_CENTS)
-            .ok_or(AmountError::TooLarge),
-        _ => Err(match text.chars().rfind(|&c| c == ',' || c == '.') {
-            Some(separator) => AmountError::Ambiguous(separator),
-            None => AmountError::NotAnInteger,
-        }),
+/// Parses digits with an optional sign. The result can exceed the maximum of a position.
+fn parse_cents(text: &str) -> Result<i64, AmountError> {
+    let (sign, digits) = split_sign(text);
+    match digits.rsplit_once([',', '.']) {
+        _ if text.is_empty() => Err(AmountError::Empty),
+        None if is_digits(digits) => {
+            (digits.parse().map(|cents: i64| sign * cents)).map_err(|_| AmountError::TooLarge)
+        }
+        Some((_, fraction)) if fraction.len() <= 2 && is_digits(fraction) => {
+            Err(AmountError::Decimal)
+        }
+        _ => Err(AmountError::NotAnInteger),
     }
 }
 
-/// Parses digits that a spreadsheet may have grouped by thousands.
-pub fn parse_grouped_digits(text: &str) -> Result<ParsedAmount, AmountError> {
-    let separator = (text.chars().find(|c| GROUP_SEPARATORS.contains(c)))
-        .filter(|&separator| is_grouped_by_thousands(text, separator));
+/// Parses a CSV cell, whose digits a spreadsheet may have grouped by thousands.
+pub fn parse_cell(cell: &[u8]) -> Result<ParsedAmount, AmountError> {
+    let build_ungrouped = |cents| ParsedAmount {
+        cents,
+        grouping: Grouping::Unambiguous,
+    };
+    // Almost every cell is a few digits, and 18 of them cannot overflow.
+    let append_digit = |cents: i64, byte: &u8| {
+        (byte.is_ascii_digit()).then(|| cents * 10 + i64::from(byte - b'0'))
+    };
+    if (1..=18).contains(&cell.len())
+        && let Some(cents) = cell.iter().try_fold(0, append_digit)
+    {
+        return Ok(build_ungrouped(cents));
+    }
+    let text = (str::from_utf8(cell).map_err(|_| AmountError::NotAnInteger)?).trim();
+    let (_, digits) = split_sign(text);
+    let separator = (digits.chars().find(|c| GROUP_SEPARATORS.contains(c)))
+        .filter(|&separator| is_grouped_by_thousands(digits, separator));
     let Some(separator) = separator else {
-        return Ok(ParsedAmount {
-            cents: parse_digits(text)?,
-            grouping: Grouping::Unambiguous,
-        });
+        return parse_cents(text).map(build_ungrouped);
     };
     Ok(ParsedAmount {
-        cents: parse_digits(&text.replace(separator, ""))?,
+        cents: parse_cents(&text.replace(separator, ""))?,
         grouping: match (separator, text.matches(separator).count()) {
             (',' | '.', 1) => Grouping::Single(separator),
             (',' | '.', _) => Grouping::Repeated(separator),
             _ => Grouping::Unambiguous,
         },
     })
+}
+
+/// Returns the sign as 1 or -1, and the rest. Accounting formats write -5 as `(5)` or `5-`.
+fn split_sign(text: &str) -> (i64, &str) {
+    let negated = (text.strip_prefix(['-', '\u{2212}']))
+        .or_else(|| text.strip_suffix('-'))
+        .or_else(|| text.strip_prefix('(')?.strip_suffix(')'));
+    match negated {
+        Some(digits) => (-1, digits),
+        None => (1, text.strip_prefix('+').unwrap_or(text)),
+    }
+}
+
+fn is_digits(text: &str) -> bool {
+    !text.is_empty() && text.bytes().all(|byte| byte.is_ascii_digit())
 }
 
 fn is_grouped_by_thousands(text: &str, separator: char) -> bool {

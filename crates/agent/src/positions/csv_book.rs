@@ -1,31 +1,48 @@
-//! Parses a CSV file of positions.
+//! Parses a CSV file of positions, in parallel and without holding the file in memory.
+
+mod chunks;
+mod header;
+mod id_cell;
+mod index;
+mod records;
+mod rows;
+mod summary;
 
 use std::{
-    collections::{BTreeMap, BTreeSet, HashMap},
-    fmt, fs,
+    fmt,
+    fs::File,
+    io::{self, Read},
+    num::NonZeroUsize,
     path::{Path, PathBuf},
+    sync::atomic::{AtomicBool, Ordering},
+    thread,
 };
 
-use bulwark_protocol::sealing::VALUE_COUNT;
-use csv::{Reader, ReaderBuilder, StringRecord};
-use zeroize::Zeroizing;
+use bulwark_protocol::borrower_id::{BorrowerId, BorrowerIdFormat};
+use encoding_rs_io::DecodeReaderBytesBuilder;
+use parking_lot::Mutex;
 
-use super::{
-    AMOUNT_COLUMNS, Position,
-    amount::{AmountError, Grouping, parse_grouped_digits},
+use self::{
+    chunks::{CHUNK_BYTES, Chunk, ChunkReader, RowError},
+    header::Header,
+    index::{Index, IndexBuilder},
+    rows::RowParser,
+    summary::Summary,
 };
+use super::Position;
 
-const BORROWER_COLUMN: &str = "borrower_id";
-const DELIMITERS: [u8; 4] = [b',', b';', b'\t', b'|'];
-/// Rows searched for the header, which a title can precede.
-const MAX_HEADER_ROW: usize = 20;
+const MAX_THREAD_COUNT: usize = 8;
+/// The length of `1,0,0,0` and a line break.
+const MIN_ROW_BYTES: usize = 8;
 
-/// A positions file is missing or malformed.
+/// A positions file is missing, malformed or not current.
 #[derive(Debug, Clone, thiserror::Error)]
 #[error("positions file {}: {cause}", path.display())]
 pub struct CsvError {
     path: PathBuf,
     cause: String,
+    /// Whether reading the unchanged file again can succeed.
+    pub(super) is_transient: bool,
 }
 
 impl CsvError {
@@ -33,178 +50,145 @@ impl CsvError {
         Self {
             path: path.to_owned(),
             cause: cause.to_string(),
+            is_transient: true,
         }
     }
+}
+
+#[derive(Debug, thiserror::Error)]
+enum ReadError {
+    #[error(transparent)]
+    Io(#[from] io::Error),
+    #[error(transparent)]
+    Row(#[from] RowError),
+    #[error("{0}")]
+    Invalid(String),
+}
+
+/// What a book consists of. It has no amount and no borrower ID.
+#[derive(Debug, Clone, serde::Serialize)]
+pub struct BookStatistics {
+    /// Rows of borrowers.
+    pub row_count: usize,
+    /// Distinct borrowers.
+    pub borrower_count: usize,
+    /// Whether the file has control totals, which then match.
+    pub has_totals: bool,
+    /// Borrowers whose checks fail.
+    pub unusable_borrower_count: usize,
+    /// Those of them whose ID has several spellings in the file.
+    pub conflicting_borrower_count: usize,
+    /// The row, the column and the fault of the first unusable amount.
+    pub first_bad_amount: Option<String>,
 }
 
 /// The positions of all borrowers in one file.
-pub struct Book(HashMap<Box<str>, Position>);
+pub struct Book {
+    index: Index,
+    statistics: BookStatistics,
+}
 
 impl Book {
     /// Reads the file at `path`, in UTF-8 or, with a byte order mark, in UTF-16.
-    pub fn read(path: &Path) -> Result<Self, CsvError> {
-        let bytes = Zeroizing::new(fs::read(path).map_err(|error| CsvError::new(path, error))?);
-        let (text, _, _) = encoding_rs::UTF_8.decode(&bytes);
-        Self::parse(&text).map_err(|cause| CsvError::new(path, cause))
-    }
-
-    /// Returns the position of `borrower_id`, which is zero if the file has no row for it.
-    pub fn get_position(&self, borrower_id: &str) -> Position {
-        self.0.get(borrower_id).cloned().unwrap_or_default()
-    }
-
-    /// Iterates over the borrowers, in no particular order.
-    pub fn iter(&self) -> impl Iterator<Item = (&str, &Position)> {
-        self.0.iter().map(|(id, position)| (&**id, position))
-    }
-
-    fn parse(text: &str) -> Result<Self, String> {
-        let (mut reader, header) = DELIMITERS
-            .iter()
-            .find_map(|&delimiter| find_header(text, delimiter))
-            .ok_or_else(|| {
-                format!(
-                    "row 1, column {BORROWER_COLUMN}: expected a header with the columns {BORROWER_COLUMN},{}",
-                    AMOUNT_COLUMNS.join(",")
-                )
-            })?;
-        let mut parser = RowParser::new(text, &header)?;
-        let mut positions = HashMap::<Box<str>, Position>::new();
-        let mut record = StringRecord::new();
-        while (reader.read_record(&mut record)).map_err(|error| error.to_string())? {
-            if record.iter().any(|field| !field.trim().is_empty()) {
-                let (borrower_id, amounts) = parser.parse_row(&record)?;
-                let position = positions.entry(borrower_id.into()).or_default();
-                position.add_position(&Position::from_row(amounts.map(|cents| cents as i64)));
-            }
-        }
-        parser.check_separators()?;
-        Ok(Self(positions))
-    }
-}
-
-fn is_column(field: &str, column: &str) -> bool {
-    (field.trim().replace([' ', '-'], "_")).eq_ignore_ascii_case(column)
-}
-
-/// Returns the header, and a reader of the rows after it.
-fn find_header(text: &str, delimiter: u8) -> Option<(Reader<&[u8]>, StringRecord)> {
-    let mut reader = ReaderBuilder::new()
-        .delimiter(delimiter)
-        .has_headers(false)
-        .flexible(true)
-        .from_reader(text.as_bytes());
-    let header = (reader.records().take(MAX_HEADER_ROW).flatten()).find(|record| {
-        record.len() > 1 && record.iter().any(|field| is_column(field, BORROWER_COLUMN))
-    })?;
-    Some((reader, header))
-}
-
-/// Returns the byte offset at which the reader started `record`.
-fn get_offset(record: &StringRecord) -> usize {
-    record.position().map_or(0, |position| position.byte()) as usize
-}
-
-/// Names a cell by its line in `text`. The reader's own line number omits preceding empty lines.
-fn describe_cell(text: &str, offset: usize, column: &str, cause: impl fmt::Display) -> String {
-    let after_line_breaks = text[offset..].trim_start_matches(['\r', '\n']);
-    let before = &text[..text.len() - after_line_breaks.len()];
-    let row = 1 + (before.matches('\n').count()).max(before.matches('\r').count());
-    format!("row {row}, column {column}: {cause}")
-}
-
-struct RowParser<'a> {
-    text: &'a str,
-    field_count: usize,
-    borrower_index: usize,
-    amount_indexes: [usize; VALUE_COUNT],
-    /// For each separator that can be a decimal separator, the offset and column of its first use.
-    single_separators: BTreeMap<char, (usize, &'static str)>,
-    repeated_separators: BTreeSet<char>,
-}
-
-impl<'a> RowParser<'a> {
-    fn new(text: &'a str, header: &StringRecord) -> Result<Self, String> {
-        let find_column = |column| {
-            let mut indexes = (0..header.len()).filter(|&index| is_column(&header[index], column));
-            match (indexes.next(), indexes.next()) {
-                (Some(index), None) => Ok(index),
-                (None, _) => Err("the header lacks this column"),
-                _ => Err("the header has this column twice"),
-            }
-            .map_err(|cause| describe_cell(text, get_offset(header), column, cause))
+    pub fn read(path: &Path, format: Option<&BorrowerIdFormat>) -> Result<Self, CsvError> {
+        let read_file = || {
+            let file = File::open(path)?;
+            let byte_count = file.metadata()?.len() as usize;
+            Self::parse(file, byte_count, format)
         };
-        let [balance, variable_rate_balance, payment] = AMOUNT_COLUMNS.map(find_column);
-        Ok(Self {
-            text,
-            field_count: header.len(),
-            borrower_index: find_column(BORROWER_COLUMN)?,
-            amount_indexes: [balance?, variable_rate_balance?, payment?],
-            single_separators: BTreeMap::new(),
-            repeated_separators: BTreeSet::new(),
+        read_file().map_err(|error| CsvError {
+            is_transient: matches!(error, ReadError::Io(_)),
+            ..CsvError::new(path, error)
         })
     }
 
-    fn parse_row<'r>(
-        &mut self,
-        record: &'r StringRecord,
-    ) -> Result<(&'r str, [u64; VALUE_COUNT]), String> {
-        let (text, offset) = (self.text, get_offset(record));
-        let get_field = |index| record.get(index).unwrap_or_default().trim();
-        if let Some(index) = (self.field_count..record.len()).find(|&i| !get_field(i).is_empty()) {
-            let cause =
-                "the row has more fields than the header; an amount may contain the delimiter";
-            return Err(describe_cell(text, offset, &(index + 1).to_string(), cause));
-        }
-        let borrower_id = get_field(self.borrower_index);
-        check_borrower_cell(borrower_id)
-            .map_err(|cause| describe_cell(text, offset, BORROWER_COLUMN, cause))?;
-        let mut amounts = [0; VALUE_COUNT];
-        for (index, column) in AMOUNT_COLUMNS.into_iter().enumerate() {
-            let amount = parse_grouped_digits(get_field(self.amount_indexes[index]))
-                .map_err(|cause| describe_cell(text, offset, column, cause))?;
-            amounts[index] = amount.cents;
-            match amount.grouping {
-                Grouping::Unambiguous => {}
-                Grouping::Single(separator) => {
-                    (self.single_separators.entry(separator)).or_insert((offset, column));
-                }
-                Grouping::Repeated(separator) => {
-                    self.repeated_separators.insert(separator);
-                }
-            }
-        }
-        Ok((borrower_id, amounts))
+    /// Returns the position of `borrower_id`, which is zero if the file has no row for it.
+    pub fn get_position(&self, borrower_id: &BorrowerId) -> Position {
+        self.index.get_position(borrower_id.as_canonical())
     }
 
-    /// Accepts `1,234` only if another amount, such as `1,234,567`, shows that commas group digits.
-    fn check_separators(&self) -> Result<(), String> {
-        let mut separators = self.single_separators.iter();
-        match separators.find(|(separator, _)| !self.repeated_separators.contains(separator)) {
-            Some((&separator, &(offset, column))) => {
-                let cause = AmountError::Ambiguous(separator);
-                Err(describe_cell(self.text, offset, column, cause))
+    /// Returns the counts of rows and borrowers.
+    pub fn get_statistics(&self) -> &BookStatistics {
+        &self.statistics
+    }
+
+    fn parse(
+        input: impl Read + Send,
+        byte_count: usize,
+        format: Option<&BorrowerIdFormat>,
+    ) -> Result<Self, ReadError> {
+        let decoder = DecodeReaderBytesBuilder::new()
+            .utf8_passthru(true)
+            .strip_bom(true)
+            .build(input);
+        let mut reader = ChunkReader::new(decoder);
+        let first_chunk = reader.peek_text()?;
+        let (header, header_end) = Header::find(first_chunk)?;
+        let sample_length = first_chunk.text.len();
+        let row_bytes = (sample_length / first_chunk.get_row(sample_length)).max(MIN_ROW_BYTES);
+        let builder = IndexBuilder::new(byte_count / row_bytes);
+        reader.take_text(header_end, &mut Chunk::default());
+
+        let thread_count = (thread::available_parallelism().map_or(1, NonZeroUsize::get))
+            .min(MAX_THREAD_COUNT)
+            .min(1 + byte_count / CHUNK_BYTES);
+        let (reader, has_failed) = (Mutex::new(reader), AtomicBool::new(false));
+        let parse_chunks = || -> Result<Summary, ReadError> {
+            let mut parser = RowParser {
+                header: &header,
+                format,
+                batch: builder.create_batch(),
+                summary: Summary::default(),
+            };
+            let mut chunk = Chunk::default();
+            while !has_failed.load(Ordering::Relaxed) {
+                reader.lock().read_chunk(header.delimiter, &mut chunk)?;
+                if chunk.text.is_empty() {
+                    break;
+                }
+                parser.parse_chunk(&chunk)?;
+                builder.append_batch(&mut parser.batch);
             }
-            None => Ok(()),
-        }
+            Ok(parser.summary)
+        };
+        let mut results = run_threads(thread_count, || {
+            parse_chunks().inspect_err(|_| has_failed.store(true, Ordering::Relaxed))
+        });
+        // Chunks after the first fault can start inside a field, so only the first error is reliable.
+        results.sort_by_key(|result| match result {
+            Err(ReadError::Row(error)) => error.row,
+            _ => 0,
+        });
+        let summary = (results.into_iter()).try_fold(Summary::default(), |sum, result| {
+            result.map(|part| sum.merge(part))
+        })?;
+        summary.check_book()?;
+
+        let index = builder.finish(summary.grouping_separators, thread_count);
+        let statistics = BookStatistics {
+            row_count: summary.row_count,
+            borrower_count: index.count_borrowers(),
+            has_totals: summary.has_totals(),
+            unusable_borrower_count: index.unusable_count,
+            conflicting_borrower_count: index.conflict_count,
+            first_bad_amount: summary.find_bad_amount().map(RowError::to_string),
+        };
+        Ok(Self { index, statistics })
     }
 }
 
-/// Refuses an ID that no request can match, since its borrower would appear to have no debt.
-fn check_borrower_cell(borrower_id: &str) -> Result<(), &'static str> {
-    let is_number = |text: &str| text.replace(',', ".").parse::<f64>().is_ok();
-    if borrower_id.contains(char::REPLACEMENT_CHARACTER) {
-        Err("the ID is not valid UTF-8; save the file as CSV UTF-8")
-    } else if borrower_id.contains('+')
-        && borrower_id.contains(['E', 'e'])
-        && is_number(borrower_id)
-    {
-        Err("the ID is a number in scientific notation; format the column as text")
-    } else {
-        (bulwark_protocol::borrower_id::canonicalize_id(borrower_id).map(drop))
-            .map_err(|_| "the ID is invalid")
-    }
+/// Runs `work` on `thread_count` threads, of which the caller is one, and returns the results.
+fn run_threads<T: Send>(thread_count: usize, work: impl Fn() -> T + Sync) -> Vec<T> {
+    thread::scope(|scope| {
+        let threads = Vec::from_iter((1..thread_count).map(|_| scope.spawn(&work)));
+        let results = threads
+            .into_iter()
+            .map(|thread| (thread.join()).unwrap_or_else(|panic| std::panic::resume_unwind(panic)));
+        std::iter::once(work()).chain(results).collect()
+    })
 }
 
+#[cfg(test)]
+mod property_tests;
 #[cfg(test)]
 mod tests;

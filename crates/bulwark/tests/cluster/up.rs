@@ -107,12 +107,7 @@ async fn a_malformed_positions_file_is_named_with_its_row_and_column() {
         ("b-1,17179869184,0,1\n", ["row 2", "balance_cents"]),
     ] {
         fs::write(directory.join("bank-03.csv"), CSV_HEADER.to_owned() + rows).unwrap();
-        assert_refused(
-            directory,
-            command,
-            &["bank-03.csv", expected_parts[0], expected_parts[1]],
-        )
-        .await;
+        assert_refused(directory, "book check bank-03.csv", &expected_parts).await;
     }
     fs::remove_file(directory.join("bank-03.csv")).unwrap();
     std::os::unix::fs::symlink("absent.csv", directory.join("bank-03.csv")).unwrap();

@@ -3,6 +3,7 @@
 mod launcher;
 mod options;
 mod ports;
+mod positions_directory;
 mod processes;
 mod readiness;
 mod scheduling;

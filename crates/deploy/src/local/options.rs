@@ -2,18 +2,21 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    path::{self, PathBuf},
+    path::PathBuf,
 };
 
-use bulwark_agent::{AgentConfig, Book, PositionSourceConfig, parse_callback_url};
+use bulwark_agent::{AgentConfig, CsvConfig, PositionSourceConfig, parse_callback_url};
 use bulwark_protocol::{
     GROUP_SIZE, REPLICA_COUNT,
     ids::{BankId, GroupId, NodeId, ReplicaId, ShardId, WorkerId},
     topology::ClusterSettings,
 };
 
-use super::ports::PortReservation;
-use crate::{DeployError, Plan, ProcessPlan, error::WithPath, plan::expand_callback_url};
+use super::{
+    ports::PortReservation,
+    positions_directory::{check_file_names, find_book},
+};
+use crate::{DeployError, Plan, ProcessPlan, plan::expand_callback_url};
 
 const MAX_PROCESS_COUNT: usize = 5000;
 const GROUPS_PER_SHARD: u16 = 20;
@@ -94,32 +97,13 @@ impl ClusterOptions {
             )));
         }
         if let Some(directory) = &self.positions_directory {
-            std::fs::read_dir(directory).with_path(directory)?;
-        }
-        for bank in (0..self.bank_count).map(BankId) {
-            if let Some(PositionSourceConfig::Csv { path }) = self.find_positions(bank)? {
-                Book::read(&path).map_err(|error| DeployError::Invalid(error.to_string()))?;
-            }
+            check_file_names(directory, self.bank_count)?;
         }
         for (&bank, url) in &self.callback_urls {
             parse_callback_url(&expand_callback_url(url, bank))
                 .map_err(|error| DeployError::Invalid(format!("{error:#}")))?;
         }
         Ok(())
-    }
-
-    fn find_positions(&self, bank: BankId) -> Result<Option<PositionSourceConfig>, DeployError> {
-        let Some(directory) = &self.positions_directory else {
-            return Ok(None);
-        };
-        let path = path::absolute(directory.join(format!("{bank}.csv"))).with_path(directory)?;
-        // A dangling link or an unreadable entry is a broken file, not an empty book.
-        Ok(Some(match path.symlink_metadata() {
-            Err(error) if error.kind() == std::io::ErrorKind::NotFound => {
-                PositionSourceConfig::None
-            }
-            _ => PositionSourceConfig::Csv { path },
-        }))
     }
 
     pub(super) fn build_plan(&self, ports: &mut PortReservation) -> Result<Plan, DeployError> {
@@ -164,8 +148,17 @@ impl ClusterOptions {
         bank: BankId,
         agent: &mut AgentConfig,
     ) -> Result<(), DeployError> {
-        if let Some(positions) = self.find_positions(bank)? {
-            agent.positions = positions;
+        if let Some(directory) = &self.positions_directory {
+            agent.positions = match (find_book(directory, bank)?, &agent.positions) {
+                (None, _) => PositionSourceConfig::None,
+                (Some(path), PositionSourceConfig::Csv(config)) => {
+                    PositionSourceConfig::Csv(CsvConfig { path, ..*config })
+                }
+                (Some(path), _) => PositionSourceConfig::Csv(CsvConfig {
+                    path,
+                    ..CsvConfig::default()
+                }),
+            };
         }
         if let Some(url) = self.callback_urls.get(&bank) {
             agent.callback_url = Some(expand_callback_url(url, bank));

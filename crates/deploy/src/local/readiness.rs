@@ -21,7 +21,8 @@ pub fn build_http_client() -> reqwest::ClientBuilder {
 impl LocalCluster {
     /// Waits until every running process is ready and every group has triples in stock.
     ///
-    /// Fails at once if a process ends by itself.
+    /// A process counts as ready in spite of [faults](Self::list_faults), which only its operator
+    /// can repair. Fails at once if a process ends by itself.
     pub async fn wait_until_ready(&self, timeout: Duration) -> Result<(), DeployError> {
         let deadline = Instant::now() + timeout;
         let client = build_probe_client()?;
@@ -36,7 +37,7 @@ impl LocalCluster {
         Ok(())
     }
 
-    /// Waits until `node` answers `/readyz` with 200.
+    /// Waits until `node` answers `/readyz` with 200, or only has faults.
     pub async fn wait_until_process_ready(
         &self,
         node: NodeId,
@@ -48,6 +49,19 @@ impl LocalCluster {
             self.wait_before_retry(deadline, timeout, reason).await?;
         }
         Ok(())
+    }
+
+    /// Returns what keeps each running agent from being ready, such as its position source.
+    pub async fn list_faults(&self) -> Result<Vec<(NodeId, String)>, DeployError> {
+        let client = build_probe_client()?;
+        let mut faults = Vec::new();
+        for node in self.list_running_processes() {
+            if let NodeId::Bank(_) = node {
+                let node_faults = self.probe_process(&client, node).await.unwrap_or_default();
+                faults.extend(node_faults.into_iter().map(|fault| (node, fault)));
+            }
+        }
+        Ok(faults)
     }
 
     async fn wait_before_retry(
@@ -69,16 +83,24 @@ impl LocalCluster {
         Ok(())
     }
 
-    async fn probe_process(&self, client: &reqwest::Client, node: NodeId) -> Result<(), String> {
+    /// Returns the faults of a process that is otherwise ready.
+    async fn probe_process(
+        &self,
+        client: &reqwest::Client,
+        node: NodeId,
+    ) -> Result<Vec<String>, String> {
         let address = self
             .get_process(node)
             .map_err(|error| error.to_string())?
             .admin_address;
         match client.get(format!("http://{address}/readyz")).send().await {
-            Ok(response) if response.status().is_success() => Ok(()),
+            Ok(response) if response.status().is_success() => Ok(Vec::new()),
             Ok(response) => {
                 let body = response.text().await.unwrap_or_default();
-                Err(format!("{node} answers /readyz with {:?}", body.trim()))
+                match body.strip_prefix("not ready: degraded\n") {
+                    Some(faults) => Ok(faults.lines().map(String::from).collect()),
+                    None => Err(format!("{node} answers /readyz with {:?}", body.trim())),
+                }
             }
             Err(error) => Err(format!("{node}: {error}")),
         }

@@ -101,7 +101,11 @@ fn fold_text(text: &str) -> Result<String, BorrowerIdError> {
         let lowercase = CaseMapper::new().fold_string(&folded);
         folded = (ComposingNormalizer::new_nfkc().normalize(&lowercase)).into_owned();
     }
-    match folded.split_once("e+") {
+    // Without a sign or a fraction, as in `12e3`, the text can be a hexadecimal ID.
+    let number = (folded.split_once("e+")).or(folded
+        .split_once('e')
+        .filter(|(mantissa, _)| !is_digits(mantissa)));
+    match number {
         Some((mantissa, exponent))
             if is_digits(exponent) && is_digits(&mantissa.replacen(['.', ','], "", 1)) =>
         {

@@ -97,6 +97,7 @@ fn request_ids_that_a_database_would_not_find_are_refused() {
         ("\u{202a}b-2\u{202c}", InvisibleCharacter),
         ("m\u{fffd}hle", Encoding),
         ("1.23457E+11", ScientificNotation),
+        ("1.23457E11", ScientificNotation),
         ("1E+11", ScientificNotation),
     ] {
         assert_eq!(BorrowerId::parse(id, None).unwrap_err(), expected, "{id}");

@@ -2,29 +2,46 @@ use bulwark_protocol::MAX_AMOUNT_CENTS;
 
 use super::*;
 
-const HEADER: &str = "borrower_id,balance_cents,variable_rate_balance_cents,monthly_payment_cents";
+pub const HEADER: &str =
+    "borrower_id,balance_cents,variable_rate_balance_cents,monthly_payment_cents";
+const DEBT: Option<[u64; 3]> = Some([40_000_000, 0, 300_000]);
+const DEBT_CELLS: &str = "40000000,0,300000";
 
-fn get_amounts(text: &str, borrower_id: &str) -> [u64; 3] {
-    let book = Book::parse(text).unwrap();
-    book.get_position(borrower_id).get_amounts()
+pub fn parse_bytes(bytes: &[u8]) -> Result<Book, String> {
+    Book::parse(bytes, bytes.len(), None).map_err(|error| error.to_string())
 }
 
-fn get_error(rows: &str) -> String {
-    Book::parse(&format!("{HEADER}\n{rows}")).err().unwrap()
+fn parse_rows(rows: &str) -> Result<Book, String> {
+    parse_bytes(format!("{HEADER}\n{rows}\n").as_bytes())
+}
+
+/// Returns `None` for an unusable position.
+pub fn get_amounts(book: &Book, borrower_id: &str) -> Option<[u64; 3]> {
+    let position = book.get_position(&BorrowerId::parse(borrower_id, None).unwrap());
+    position.is_usable().then(|| position.get_amounts())
+}
+
+#[track_caller]
+fn assert_refused(result: Result<Book, String>, expected: &str) {
+    let error = result
+        .err()
+        .unwrap_or_else(|| panic!("accepted; expected {expected:?}"));
+    assert!(error.contains(expected), "{error:?} lacks {expected:?}");
+    assert!(!error.contains("987") && !error.contains("b-1"), "{error}");
 }
 
 #[test]
 fn rows_of_one_borrower_add_up_and_an_unknown_borrower_is_zero() {
-    let text = format!("{HEADER}\nb-1,10,2,3\nb-2,7,7,7\nb-1,100,20,30\n");
-    assert_eq!(get_amounts(&text, "b-1"), [110, 22, 33]);
-    assert_eq!(get_amounts(&text, "b-3"), [0, 0, 0]);
+    let book = parse_rows("b-1,10,2,3\nb-2,7,7,7\n b-1 ,100,20,30").unwrap();
+    assert_eq!(get_amounts(&book, "b-1"), Some([110, 22, 33]));
+    assert_eq!(get_amounts(&book, "b-3"), Some([0, 0, 0]));
 }
 
 #[test]
 fn sum_above_the_maximum_stays_out_of_range() {
-    let row = format!("b-1,{MAX_AMOUNT_CENTS},0,1\n");
-    let text = format!("{HEADER}\n{}", row.repeat(3));
-    assert_eq!(get_amounts(&text, "b-1"), [MAX_AMOUNT_CENTS + 1, 0, 3]);
+    let book = parse_rows(&format!("b-1,{MAX_AMOUNT_CENTS},0,1\n").repeat(3)).unwrap();
+    let position = book.get_position(&BorrowerId::parse("b-1", None).unwrap());
+    assert_eq!(position.get_amounts(), [MAX_AMOUNT_CENTS + 1, 0, 3]);
 }
 
 #[test]
@@ -34,59 +51,232 @@ fn spreadsheet_layouts_give_the_same_position() {
     for text in [
         with_delimiter(";"),
         with_delimiter("\t"),
+        with_delimiter(", ").replace("b-1", " \"b-1\" "),
+        with_delimiter("|") + "\x1a",
         format!("sep=;\r\n{}", with_delimiter(";").replace('\n', "\r\n")),
         format!("Positions,,,\n,,,\n{HEADER},\n\n\" b-1 \", 1200000 ,0,4500,\n,,,\n"),
-        format!("{HEADER}\nb-1,\"1,200,000\",0,\"4,500\"\n"),
+        format!("{HEADER}\nb-1,\"1,200,000\",0,\"4,500\",\n"),
         format!("{HEADER}\nb-1,1\u{a0}200\u{a0}000,0,4'500\n"),
+        format!("{HEADER}\nb-1,1000000,0,4000\n\u{feff}{HEADER}\nb-1,200000,0,500\n"),
         "Name,Monthly Payment Cents,Borrower ID,BALANCE_CENTS,variable_rate_balance_cents\n\
-         \"Doe,\nJ.\",4500,b-1,1200000,0"
+         \"Doe,\nJ. \"\"Jo\"\"\",4500,b-1,1200000,0\n5\" pipes,0,b-2,0,0\n"
             .to_owned(),
     ] {
-        assert_eq!(get_amounts(&text, "b-1"), [1_200_000, 0, 4500], "{text}");
+        let book = parse_bytes(text.as_bytes()).expect(&text);
+        assert_eq!(
+            get_amounts(&book, "b-1"),
+            Some([1_200_000, 0, 4500]),
+            "{text}"
+        );
     }
 }
 
 #[test]
-fn malformed_cells_are_named_without_their_values() {
+fn every_spelling_of_an_id_finds_its_row() {
+    for (cell, requested) in [
+        ("=\"001002\"", "001002"),
+        ("\"=\"\"001002\"\"\"", "1002"),
+        ("1002.0", "1002"),
+        ("\"1,002,003\"", "1002003"),
+        ("b-2\u{200b}", "b-2"),
+        ("12345678", "012345678"),
+        (
+            "6F1C2A9E-3B4D-4E5F-8A7B-0C1D2E3F4A5B",
+            "6f1c2a9e-3b4d-4e5f-8a7b-0c1d2e3f4a5b",
+        ),
+        ("mu\u{308}hle-2", "mühle-2"),
+        ("\"b,\"\"1\"", "b,\"1"),
+    ] {
+        let book = parse_rows(&format!("{cell},{DEBT_CELLS}")).unwrap();
+        assert_eq!(get_amounts(&book, requested), DEBT, "{cell}");
+    }
+}
+
+#[test]
+fn ids_that_fold_together_or_differ_only_in_punctuation_are_unusable() {
+    let rows = "007,1,0,0\n7,2,0,0\nab-1,1,0,0\nAB-1,1,0,0\nc-1,1,0,0\nc1,1,0,0\nd-1,5,0,0\n1-23,6,0,0\n12-3,7,0,0";
+    let book = parse_rows(rows).unwrap();
+    for id in ["007", "7", "ab-1", "AB-1", "c-1", "c1", "d1", "d_1"] {
+        assert_eq!(get_amounts(&book, id), None, "{id}");
+    }
+    for (id, balance) in [("d-1", 5), ("1-23", 6), ("12-3", 7)] {
+        assert_eq!(get_amounts(&book, id), Some([balance, 0, 0]));
+    }
+    assert_eq!(book.get_statistics().conflicting_borrower_count, 3);
+}
+
+#[test]
+fn bad_amount_fails_one_borrower_and_is_named_without_its_value() {
+    for (cells, expected) in [
+        ("987.65,0,0", "balance_cents: the amount has decimals"),
+        (
+            "0,\"987,650\",0",
+            "variable_rate_balance_cents: the amount is ambiguous",
+        ),
+        (
+            "9.87E+06,0,0",
+            "balance_cents: the amount is not an integer",
+        ),
+        ("$987,0,0", "balance_cents: the amount is not an integer"),
+        ("0,0,-987", "monthly_payment_cents: the payment is negative"),
+        (
+            "-987,0,-987",
+            "monthly_payment_cents: the payment is negative",
+        ),
+        ("987,0,", "monthly_payment_cents: the amount is empty"),
+        (",,", "balance_cents: the amount is empty"),
+        ("98700000000,0,0", "balance_cents: the amount exceeds"),
+        (
+            "98700000000000000000000,0,0",
+            "balance_cents: the amount exceeds",
+        ),
+    ] {
+        let book = parse_rows(&format!(
+            "b-1,1,1,1\r\n\r\n\r\nb-1,{cells}\nb-2,{DEBT_CELLS}"
+        ))
+        .unwrap();
+        assert_eq!(get_amounts(&book, "b-1"), None, "{cells}");
+        assert_eq!(get_amounts(&book, "b-2"), DEBT, "{cells}");
+        let message = book.get_statistics().first_bad_amount.clone().unwrap();
+        assert!(
+            message.starts_with(&format!("row 5, column {expected}")),
+            "{message}"
+        );
+        assert!(!message.contains("987"), "{message}");
+    }
+}
+
+#[test]
+fn credit_balance_is_zero_debt_and_offsets_nothing() {
+    let book = parse_rows(&format!(
+        "b-1,(2500),0,0\nb-2,{DEBT_CELLS}\nb-2,-40000000,5-,0"
+    ))
+    .unwrap();
+    assert_eq!(get_amounts(&book, "b-1"), Some([0, 0, 0]));
+    assert_eq!(get_amounts(&book, "b-2"), DEBT);
+}
+
+#[test]
+fn unreadable_id_or_row_structure_refuses_the_book() {
     for (rows, expected) in [
         (
-            "b-1,987.65,0,0",
-            "row 2, column balance_cents: the amount is ambiguous",
-        ),
-        (
-            "b-1,0,\"987,650\",0",
-            "row 2, column variable_rate_balance_cents: the amount is ambiguous",
-        ),
-        (
-            "b-1,9.87E+06,0,0",
-            "row 2, column balance_cents: the amount is ambiguous",
-        ),
-        (
-            "b-1,$987,0,0",
-            "row 2, column balance_cents: the amount is not an integer",
-        ),
-        (
-            "b-1,1,1,1\r\n\r\n\r\nb-2,0,0,-987",
-            "row 5, column monthly_payment_cents: the amount is negative",
-        ),
-        (
             "b-1,987,0",
-            "row 2, column monthly_payment_cents: the amount is empty",
+            "row 2: the row has 3 fields, but the header has 4",
+        ),
+        ("b-1", "row 2: the row has 1 fields"),
+        ("b-1,1,987,0,5", "row 2: the row has 5 fields"),
+        ("b-2,1,0,0\nb-1;987;0;0", "row 3: the row is a single field"),
+        (
+            "b-2,1,0,0\n\"b-1,987,0,0\"",
+            "row 3: the row is a single field",
         ),
         (
-            "b-1,98700000000,0,0",
-            "row 2, column balance_cents: the amount exceeds",
+            "page two\nb-1,987,0,0",
+            "row 2: the row has a single field, but further rows follow",
         ),
-        ("b-1,1,987,0,5", "row 2, column 5: the row has more fields"),
-        (",987,0,0", "row 2, column borrower_id"),
+        (
+            "b-1,1,0,0\nborrower_id,monthly_payment_cents,variable_rate_balance_cents,balance_cents",
+            "row 3: a second header",
+        ),
+        (
+            "b-1,1,0,0\n,987,0,0",
+            "row 3, column borrower_id: the ID is empty",
+        ),
+        (
+            ",dollars,dollars,dollars\nb-1,1,0,0",
+            "row 2, column borrower_id: the ID is empty",
+        ),
         (
             "9.87E+11,1,0,0",
             "row 2, column borrower_id: the ID is a number in scientific",
         ),
+        ("#N/A,1,0,0", "placeholder"),
+        ("NULL,1,0,0", "placeholder"),
+        ("#####,1,0,0", "placeholder"),
+        ("m?hle,1,0,0", "change of encoding"),
+        ("mÃ¼hle,1,0,0", "change of encoding"),
+        ("b-1\0,1,0,0", "control character"),
+        ("", "the file has no rows"),
     ] {
-        let error = get_error(rows);
-        assert!(error.starts_with(expected), "{error}");
-        assert!(!error.contains("987,") && !error.contains("b-1"), "{error}");
+        assert_refused(parse_rows(rows), expected);
+    }
+    for (rows, expected) in [
+        (
+            "b-1,1,0,1,\"Main St\nb-2,987,0,3,open\n",
+            "row 2: a quote is not closed",
+        ),
+        (
+            "b-1,1,0,1,\"Main St\nb-2,987,0,3,\"open\"\n",
+            "row 2: text follows a closing quote",
+        ),
+        (
+            "b-1,1,0,1,\"Main St\nb-2,987,0,3,pipe 5\"\n",
+            "row 2: a quoted field contains another row",
+        ),
+        (
+            "b-1,1,0,1,\nb-2,987,0,300,000,\n",
+            "row 3: the row has 6 fields",
+        ),
+        (
+            "b-1,1,0,1,open\nb-2,987,0,30\n",
+            "row 3: the row has 4 fields",
+        ),
+        ("b-1,1,0,1,op", "row 2: no line break ends the file"),
+    ] {
+        assert_refused(
+            parse_bytes(format!("{HEADER},note\n{rows}").as_bytes()),
+            expected,
+        );
+    }
+}
+
+#[test]
+fn column_in_another_format_refuses_the_book() {
+    for (row, expected) in [
+        ("b-1,987.65,0,1\n", "the unit may not be cents"),
+        ("b-1,-987,0,1\n", "most balances are negative"),
+        ("4111111111111110,987,0,1\n", "rounding by a spreadsheet"),
+    ] {
+        assert_refused(parse_rows(&(row.repeat(5) + "b-2,400000,0,3000")), expected);
+    }
+}
+
+#[test]
+fn totals_rows_are_checked_and_footers_are_skipped() {
+    let rows = format!("b-1,9000000000,0,0\nb-2,{DEBT_CELLS}\nb-3,9000000000,0,0\nb-4,-1,0,0");
+    for (text, has_totals) in [
+        (format!("{rows}\nTotal,18039999999,0,300000"), true),
+        (format!("TOTAL:,18039999999,0,300000\n{rows}"), true),
+        (
+            format!("{rows}\n,18039999999,0,300000\n-- end of report --"),
+            true,
+        ),
+        (format!("{rows}\nSumme,18039999999,,"), false),
+        (format!("{rows}\n\n(4 rows)\nEOF"), false),
+    ] {
+        let book = parse_rows(&text).expect(&text);
+        assert_eq!(get_amounts(&book, "b-2"), DEBT);
+        let statistics = book.get_statistics();
+        assert_eq!(
+            (statistics.row_count, statistics.has_totals),
+            (4, has_totals)
+        );
+    }
+    let expected = "row 6, column monthly_payment_cents: the control total is not the sum";
+    assert_refused(
+        parse_rows(&format!("{rows}\nTotal,18039999999,0,300987")),
+        expected,
+    );
+}
+
+#[test]
+fn empty_book_must_be_declared() {
+    assert_eq!(
+        get_amounts(&parse_rows("Total,0,0,0").unwrap(), "b-1"),
+        Some([0, 0, 0])
+    );
+    for rows in ["", ",,,", ",0,0,0", "-- no data --"] {
+        assert_refused(parse_rows(rows), "the file has no rows");
     }
 }
 
@@ -103,23 +293,75 @@ fn file_without_a_complete_header_is_an_error() {
             &format!("{HEADER},balance_cents\n"),
             "column balance_cents: the header has this column twice",
         ),
+        (
+            &format!("b-1,987,0,0\n{HEADER}\nc-1,1,0,0\n"),
+            "row 1: a row with amounts precedes the header",
+        ),
     ] {
-        let error = Book::parse(text).err().unwrap();
-        assert!(error.contains(expected), "{error}");
+        assert_refused(parse_bytes(text.as_bytes()), expected);
     }
 }
 
 #[test]
 fn byte_order_marks_select_the_encoding() {
-    let path = tempfile::NamedTempFile::new().unwrap().into_temp_path();
     let text = format!("\u{feff}{HEADER}\nmüller,1,2,3\n");
     let utf16: Vec<u8> = text.encode_utf16().flat_map(u16::to_le_bytes).collect();
     for bytes in [text.as_bytes(), &utf16] {
-        fs::write(&path, bytes).unwrap();
-        let position = Book::read(&path).unwrap().get_position("müller");
-        assert_eq!(position.get_amounts(), [1, 2, 3]);
+        assert_eq!(
+            get_amounts(&parse_bytes(bytes).unwrap(), "müller"),
+            Some([1, 2, 3])
+        );
     }
-    fs::write(&path, [HEADER.as_bytes(), b"\nm\xfcller,1,2,3\n"].concat()).unwrap();
-    let error = Book::read(&path).err().unwrap().to_string();
-    assert!(error.contains("not valid UTF-8"), "{error}");
+    let latin1 = [HEADER.as_bytes(), b"\nm\xfcller,1,2,3\n"].concat();
+    assert_refused(parse_bytes(&latin1), "not valid UTF-8");
+}
+
+#[test]
+fn id_outside_the_declared_format_refuses_the_book() {
+    let format = toml::from_str("pattern = '[0-9]+'\nwidth = 9").unwrap();
+    let parse_id = |id| {
+        let text = format!("{HEADER}\n{id},{DEBT_CELLS}\n");
+        Book::parse(text.as_bytes(), text.len(), Some(&format)).map_err(|error| error.to_string())
+    };
+    assert_eq!(
+        get_amounts(&parse_id("12345678").unwrap(), "012345678"),
+        DEBT
+    );
+    assert_refused(
+        parse_id("loan-7"),
+        "row 2, column borrower_id: the ID does not match",
+    );
+}
+
+#[test]
+fn file_of_several_chunks_has_every_row_and_exact_row_numbers() {
+    const ROW_COUNT: usize = 100_000;
+    let mut text = format!("{HEADER},note\r\n");
+    for index in 0..ROW_COUNT {
+        let note = [
+            "\"two\r\nlines, \"\"quoted\"\"\"",
+            "\"three\r\nshort\r\nlines\"",
+            "5\" pipe",
+        ][index % 3];
+        text += &format!("b-{},{index},0,1,{note}\r\n", index % 1000);
+    }
+    assert!(text.len() > 3 * CHUNK_BYTES);
+    let book = parse_bytes(text.as_bytes()).unwrap();
+    for index in 0..1000 {
+        let expected = [100 * index + 1000 * 4950, 0, 100];
+        assert_eq!(get_amounts(&book, &format!("b-{index}")), Some(expected));
+    }
+    let expected = format!("row {}: the row has 2 fields", text.lines().count() + 1);
+    assert_refused(
+        parse_bytes(format!("{text}b-2,1\r\n{text}").as_bytes()),
+        &expected,
+    );
+    let unclosed = format!(
+        "{HEADER}\nb-2,1,1,1\n\"{}",
+        "b-3,1,1,1\n".repeat(CHUNK_BYTES / 5)
+    );
+    assert_refused(
+        parse_bytes(unclosed.as_bytes()),
+        "row 3: the row exceeds 1 MiB",
+    );
 }

@@ -15,6 +15,8 @@ pub struct Up {
     pub child: Child,
     pub manifest: ClusterManifest,
     pub desk: Desk,
+    /// The lines before the `ready` line.
+    pub output: Vec<String>,
 }
 
 impl Up {
@@ -24,15 +26,15 @@ impl Up {
         let mut child = command.stdout(Stdio::piped()).spawn().unwrap();
         let mut lines = BufReader::new(child.stdout.as_mut().unwrap()).lines();
         let read_until_ready = async {
-            while !lines
-                .next_line()
-                .await
-                .unwrap()
-                .expect("up has ended")
-                .starts_with("ready")
-            {}
+            let mut output = Vec::new();
+            loop {
+                match lines.next_line().await.unwrap().expect("up has ended") {
+                    line if line.starts_with("ready") => return output,
+                    line => output.push(line),
+                }
+            }
         };
-        tokio::time::timeout(TIMEOUT, read_until_ready)
+        let output = tokio::time::timeout(TIMEOUT, read_until_ready)
             .await
             .unwrap();
         let manifest = ClusterManifest::load(&directory.join("cluster/cluster.json")).unwrap();
@@ -40,6 +42,7 @@ impl Up {
             child,
             desk: Desk::new(&manifest.banks[0]),
             manifest,
+            output,
         }
     }
 

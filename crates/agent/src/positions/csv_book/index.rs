@@ -1,0 +1,211 @@
+//! Maps borrower IDs to positions, in 32 bytes per row whatever the length of the IDs.
+//!
+//! Entries hold seeded hashes instead of IDs. They are partitioned by hash, so that threads sort
+//! the partitions independently, in place and within the processor's cache.
+
+use bulwark_protocol::{MAX_AMOUNT_CENTS, sealing::VALUE_COUNT};
+use parking_lot::Mutex;
+use xxhash_rust::xxh3::{xxh3_64_with_seed, xxh3_128_with_seed};
+use zeroize::DefaultIsZeroes;
+
+use crate::positions::Position;
+
+const PARTITION_COUNT: usize = 256;
+const AMOUNT_BITS: usize = 40;
+const _: () = assert!(MAX_AMOUNT_CENTS + 1 < 1 << AMOUNT_BITS);
+
+#[derive(Clone, Copy, Default)]
+struct Entry {
+    /// With the partition, 72 bits of the hash of the ID's search key.
+    key: u64,
+    canonical_hash: u32,
+    spelling_hash: u32,
+    /// The amounts, and in the top byte the assumptions under which they were parsed.
+    packed: u128,
+}
+
+impl DefaultIsZeroes for Entry {}
+
+impl Entry {
+    fn set_position(&mut self, position: &Position, assumptions: u8) {
+        self.packed = (position.0.iter().rev()).fold(assumptions.into(), |packed, &cents| {
+            packed << AMOUNT_BITS | u128::from(cents)
+        });
+    }
+
+    fn get_position(&self) -> Position {
+        let get_amount = |index| (self.packed >> (index * AMOUNT_BITS)) as u64 % (1 << AMOUNT_BITS);
+        Position(std::array::from_fn(get_amount))
+    }
+
+    fn get_assumptions(&self) -> u8 {
+        (self.packed >> (VALUE_COUNT * AMOUNT_BITS)) as u8
+    }
+}
+
+#[derive(Clone, Copy)]
+struct Hasher {
+    seed: u64,
+}
+
+impl Hasher {
+    /// Returns the partition and the key. They ignore punctuation except between digits, so that
+    /// `ab123`, which is probably a spelling of `ab-123`, does not appear to have no debt.
+    fn hash_search_key(self, canonical: &str, buffer: &mut Vec<u8>) -> (usize, u64) {
+        buffer.clear();
+        for part in canonical.as_bytes().split(u8::is_ascii_punctuation) {
+            if let (Some(b'0'..=b'9'), Some(b'0'..=b'9')) = (buffer.last(), part.first()) {
+                buffer.push(b'-');
+            }
+            buffer.extend_from_slice(part);
+        }
+        let hash = xxh3_128_with_seed(buffer, self.seed);
+        ((hash >> 64) as usize % PARTITION_COUNT, hash as u64)
+    }
+
+    fn hash_text(self, text: &str) -> u32 {
+        xxh3_64_with_seed(text.as_bytes(), self.seed) as u32
+    }
+}
+
+/// Collects the rows of all threads.
+pub struct IndexBuilder {
+    hasher: Hasher,
+    partitions: Vec<Mutex<Vec<Entry>>>,
+}
+
+/// One thread's rows since its last [`IndexBuilder::append_batch`].
+pub struct RowBatch {
+    hasher: Hasher,
+    partitions: Vec<Vec<Entry>>,
+    key_buffer: Vec<u8>,
+}
+
+impl RowBatch {
+    /// Adds a row. `assumptions` is a bit set, which [`IndexBuilder::finish`] checks.
+    pub fn add_row(
+        &mut self,
+        spelling: &str,
+        canonical: &str,
+        position: &Position,
+        assumptions: u8,
+    ) {
+        let (partition, key) = self.hasher.hash_search_key(canonical, &mut self.key_buffer);
+        let mut entry = Entry {
+            key,
+            canonical_hash: self.hasher.hash_text(canonical),
+            spelling_hash: self.hasher.hash_text(spelling),
+            packed: 0,
+        };
+        entry.set_position(position, assumptions);
+        self.partitions[partition].push(entry);
+    }
+}
+
+impl IndexBuilder {
+    pub fn new(estimated_row_count: usize) -> Self {
+        let capacity = estimated_row_count / PARTITION_COUNT * 11 / 10;
+        let create_partition = |_| Mutex::new(Vec::with_capacity(capacity));
+        Self {
+            hasher: Hasher {
+                seed: rand::random(),
+            },
+            partitions: (0..PARTITION_COUNT).map(create_partition).collect(),
+        }
+    }
+
+    pub fn create_batch(&self) -> RowBatch {
+        RowBatch {
+            hasher: self.hasher,
+            partitions: vec![Vec::new(); PARTITION_COUNT],
+            key_buffer: Vec::new(),
+        }
+    }
+
+    pub fn append_batch(&self, batch: &mut RowBatch) {
+        for (partition, entries) in self.partitions.iter().zip(&mut batch.partitions) {
+            partition.lock().append(entries);
+        }
+    }
+
+    /// Sums each borrower's rows. A row with an assumption outside `valid_assumptions` is unusable.
+    pub fn finish(self, valid_assumptions: u8, thread_count: usize) -> Index {
+        let remaining = Mutex::new(self.partitions.iter());
+        let get_next = || remaining.lock().next();
+        let counts = super::run_threads(thread_count, || {
+            let partitions = std::iter::from_fn(get_next);
+            Vec::from_iter(
+                partitions.map(|entries| merge_rows(&mut entries.lock(), valid_assumptions)),
+            )
+        });
+        let sum_counts = |index: usize| counts.iter().flatten().map(|counts| counts[index]).sum();
+        Index {
+            hasher: self.hasher,
+            unusable_count: sum_counts(0),
+            conflict_count: sum_counts(1),
+            partitions: self.partitions.into_iter().map(Mutex::into_inner).collect(),
+        }
+    }
+}
+
+/// Leaves one entry per key. Returns how many are unusable, and how many have several spellings.
+fn merge_rows(entries: &mut Vec<Entry>, valid_assumptions: u8) -> [usize; 2] {
+    entries.sort_unstable_by_key(|entry| entry.key);
+    let (mut unusable_count, mut conflict_count) = (0, 0);
+    for rows in entries.chunk_by_mut(|a, b| a.key == b.key) {
+        let has_conflict = rows
+            .iter()
+            .any(|row| row.spelling_hash != rows[0].spelling_hash);
+        let mut sum = Position::default();
+        rows.iter()
+            .for_each(|row| sum.add_position(&row.get_position()));
+        if has_conflict
+            || rows
+                .iter()
+                .any(|row| row.get_assumptions() & !valid_assumptions != 0)
+        {
+            sum = Position::UNUSABLE;
+        }
+        unusable_count += usize::from(!sum.is_usable());
+        conflict_count += usize::from(has_conflict);
+        rows[0].set_position(&sum, 0);
+    }
+    entries.dedup_by_key(|entry| entry.key);
+    [unusable_count, conflict_count]
+}
+
+pub struct Index {
+    hasher: Hasher,
+    partitions: Vec<Vec<Entry>>,
+    /// Borrowers whose position is unusable.
+    pub unusable_count: usize,
+    /// Those of them that have several spellings.
+    pub conflict_count: usize,
+}
+
+impl Index {
+    pub fn get_position(&self, canonical: &str) -> Position {
+        let (partition, key) = self.hasher.hash_search_key(canonical, &mut Vec::new());
+        let entries = &self.partitions[partition];
+        match entries.binary_search_by_key(&key, |entry| entry.key) {
+            Ok(index) if entries[index].canonical_hash == self.hasher.hash_text(canonical) => {
+                entries[index].get_position()
+            }
+            // The query budget of this ID is not that of the row's, so it must not get the amounts.
+            Ok(_) => Position::UNUSABLE,
+            Err(_) => Position::default(),
+        }
+    }
+
+    pub fn count_borrowers(&self) -> usize {
+        self.partitions.iter().map(Vec::len).sum()
+    }
+}
+
+impl Drop for Index {
+    fn drop(&mut self) {
+        for entries in &mut self.partitions {
+            zeroize::Zeroize::zeroize(entries.as_mut_slice());
+        }
+    }
+}
