@@ -39,7 +39,7 @@ pub struct ClusterOptions {
     pub positions_directory: Option<PathBuf>,
     /// The callback URL of each bank that has one.
     pub callback_urls: BTreeMap<BankId, String>,
-    /// The query budget per submitter and borrower. `None` is 20 in a new cluster.
+    /// The query budget per submitter and borrower. `None` keeps the default or the current one.
     pub max_query_count: Option<u32>,
     /// The initial policy. `None` is the built-in one.
     pub policy_file: Option<PathBuf>,
