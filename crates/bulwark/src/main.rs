@@ -32,7 +32,7 @@ enum Command {
     /// Run a cluster on this machine until SIGINT or SIGTERM.
     Up(up::UpArguments),
     /// Replay load and faults against a cluster, and check every answer.
-    Bench(bulwark_harness::BenchArguments),
+    Bench(Box<bulwark_harness::BenchArguments>),
     /// Submit a check and print its job document.
     Submit(checks::SubmitArguments),
     /// Print the job document of a check.
@@ -90,7 +90,7 @@ fn run_command(command: Command) -> anyhow::Result<ExitCode> {
     match command {
         Command::Demo => runtime::block_on(demo::run_demo())?,
         Command::Up(arguments) => runtime::block_on(up::run_cluster(arguments))?,
-        Command::Bench(arguments) => return bulwark_harness::run_bench(arguments),
+        Command::Bench(arguments) => return bulwark_harness::run_bench(*arguments),
         Command::Submit(arguments) => return runtime::block_on(checks::submit_check(arguments)),
         Command::Status(arguments) => return runtime::block_on(checks::print_status(arguments)),
         Command::Verify(arguments) => checks::verify_document(&arguments)?,
