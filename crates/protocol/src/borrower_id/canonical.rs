@@ -46,7 +46,8 @@ pub fn canonicalize_id(text: &str) -> Result<Cow<'_, str>, BorrowerIdError> {
 }
 
 pub(super) fn is_invisible(character: char) -> bool {
-    CodePointSetData::new::<DefaultIgnorableCodePoint>().contains(character)
+    !character.is_ascii()
+        && CodePointSetData::new::<DefaultIgnorableCodePoint>().contains(character)
 }
 
 /// Removes invisible characters and enclosing quotes, and applies NFKC. Keeps the letter case.
@@ -54,9 +55,11 @@ pub(super) fn clean_text(text: &str) -> Cow<'_, str> {
     if text.is_ascii() {
         return Cow::Borrowed(trim_quotes(text));
     }
-    let visible = text.chars().filter(|&character| !is_invisible(character));
-    let normalized = ComposingNormalizer::new_nfkc().normalize_iter(visible);
-    let text: String = normalized.map(map_to_ascii).collect();
+    let mut visible = text.to_owned();
+    visible.retain(|character| !is_invisible(character));
+    let normalized = ComposingNormalizer::new_nfkc().normalize(&visible);
+    let mut text = String::with_capacity(normalized.len());
+    text.extend(normalized.chars().map(map_to_ascii));
     Cow::Owned(trim_quotes(&text).to_owned())
 }
 
@@ -71,7 +74,7 @@ fn trim_quotes(text: &str) -> &str {
 fn map_to_ascii(character: char) -> char {
     let categories = CodePointMapData::<GeneralCategory>::new();
     let is_digit = |&code: &u32| categories.get32(code) == GeneralCategory::DecimalNumber;
-    if character.is_ascii() {
+    if character.is_ascii() || character.is_alphabetic() {
         character
     } else if CodePointSetData::new::<Dash>().contains(character) {
         '-'
@@ -94,12 +97,21 @@ fn fold_text(text: &str) -> Result<String, BorrowerIdError> {
     if text.contains(char::is_control) {
         return Err(BorrowerIdError::ControlCharacter);
     }
-    let mut folded = text.replace(char::is_whitespace, "").replace('"', "'");
-    if folded.is_ascii() {
-        folded.make_ascii_lowercase();
-    } else {
-        let lowercase = CaseMapper::new().fold_string(&folded);
-        folded = (ComposingNormalizer::new_nfkc().normalize(&lowercase)).into_owned();
+    let mut folded = String::with_capacity(text.len());
+    for character in text.chars().filter(|character| !character.is_whitespace()) {
+        match character {
+            '"' => folded.push('\''),
+            _ if character.is_ascii() => folded.push(character.to_ascii_lowercase()),
+            _ => folded += &CaseMapper::new().fold_string(character.encode_utf8(&mut [0; 4])),
+        }
+    }
+    if !folded.is_ascii()
+        && let Cow::Owned(normalized) = ComposingNormalizer::new_nfkc().normalize(&folded)
+    {
+        folded = normalized;
+    }
+    if !folded.starts_with(|c: char| c.is_ascii_digit()) {
+        return Ok(folded);
     }
     // Without a sign or a fraction, as in `12e3`, the text can be a hexadecimal ID.
     let number = (folded.split_once("e+")).or(folded
@@ -142,6 +154,7 @@ fn canonicalize_number(text: &str) -> Option<Cow<'_, str>> {
         return None;
     }
     let integer = match text.rsplit_once(['.', ',']) {
+        None => text,
         _ if is_grouped_by_thousands(text) => text,
         Some((integer, fraction)) if is_digits(fraction) && trim_leading_zeros(fraction) == "0" => {
             let is_integer = is_digits(integer) || is_grouped_by_thousands(integer);
@@ -149,10 +162,11 @@ fn canonicalize_number(text: &str) -> Option<Cow<'_, str>> {
         }
         _ => text,
     };
-    let digits = integer.replace(|c: char| c.is_ascii_punctuation(), "");
-    let is_number = is_digits(integer)
-        || is_grouped_by_thousands(integer)
-        || digits.len() >= MIN_PUNCTUATED_DIGIT_COUNT;
+    let mut digits = integer.to_owned();
+    digits.retain(|character| character.is_ascii_digit());
+    let is_number = digits.len() >= MIN_PUNCTUATED_DIGIT_COUNT
+        || is_digits(integer)
+        || is_grouped_by_thousands(integer);
     is_number.then(|| trim_leading_zeros(&digits).to_owned().into())
 }
 

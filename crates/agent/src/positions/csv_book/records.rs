@@ -5,7 +5,7 @@
 
 use std::borrow::Cow;
 
-use memchr::{memchr, memchr2, memchr3, memrchr2};
+use memchr::{memchr, memchr2, memrchr2};
 
 /// A record violates the quoting rules of RFC 4180.
 #[derive(Debug, Clone, Copy, thiserror::Error)]
@@ -96,7 +96,8 @@ impl<'a> RecordReader<'a> {
                 self.has_quotes = true;
             } else {
                 let rest = &text[offset..];
-                bytes = &rest[..memchr3(delimiter, b'\n', b'\r', rest).unwrap_or(rest.len())];
+                bytes =
+                    &rest[..find_near_byte([delimiter, b'\n', b'\r'], rest).unwrap_or(rest.len())];
                 offset += bytes.len();
             }
             let bytes = bytes.trim_ascii();
@@ -149,7 +150,29 @@ pub fn measure_complete_records(text: &[u8], delimiter: u8) -> usize {
 }
 
 fn find_quote(text: &[u8], offset: usize) -> Option<usize> {
-    memchr(b'"', &text[offset..]).map(|index| offset + index)
+    let rest = &text[offset..];
+    let (near, far) = rest.split_at(rest.len().min(32));
+    (find_near_byte([b'"'], near).map(|index| offset + index))
+        .or_else(|| memchr(b'"', far).map(|index| offset + near.len() + index))
+}
+
+/// Returns the index of the first of `needles` in `text`. It compares eight bytes at a time, inline,
+/// since a call of `memchr` costs more than a typical field's search.
+#[inline(always)]
+fn find_near_byte<const N: usize>(needles: [u8; N], text: &[u8]) -> Option<usize> {
+    const ONES: u64 = u64::from_le_bytes([1; 8]);
+    let (words, rest) = text.as_chunks();
+    for (index, &word) in words.iter().enumerate() {
+        // The lowest set bit is in the first byte that equals a needle.
+        let matches = needles.iter().fold(0, |matches, &needle| {
+            let difference = u64::from_le_bytes(word) ^ (ONES * u64::from(needle));
+            matches | (difference.wrapping_sub(ONES) & !difference & (ONES << 7))
+        });
+        if matches != 0 {
+            return Some(index * 8 + matches.trailing_zeros() as usize / 8);
+        }
+    }
+    (rest.iter().position(|byte| needles.contains(byte))).map(|index| words.len() * 8 + index)
 }
 
 fn find_closing_quote(text: &[u8], opening: usize) -> Option<usize> {
