@@ -28,6 +28,8 @@ struct Peer {
     heard_time: Duration,
     /// Whether a heartbeat has arrived since the last suspicion.
     is_heard: bool,
+    /// When this incarnation was last suspected.
+    suspicion_time: Option<Duration>,
     next_send_time: Duration,
     round_trip: RoundTrip,
 }
@@ -71,6 +73,14 @@ impl Liveness {
     pub(crate) fn get_staying_members(&self) -> MemberSet {
         self.live_members
             .filter(|member| !self.get_heartbeat(member).state.is_leaving)
+    }
+
+    /// Returns the members that were suspected within `readmission_delay`, and have not restarted.
+    pub(crate) fn get_recent_suspects(&self, context: &Context) -> MemberSet {
+        MemberSet::ALL.filter(|member| {
+            (self.peers[usize::from(member)].suspicion_time)
+                .is_some_and(|time| context.get_now() < time + context.config.readmission_delay)
+        })
     }
 
     /// Returns the live members that hold the group back, and should have no role. The other live
@@ -146,7 +156,7 @@ impl Liveness {
         let now = context.get_now();
         let peer = &mut self.peers[usize::from(member)];
         if heartbeat.incarnation != peer.heartbeat.incarnation {
-            peer.next_send_time = now;
+            (peer.suspicion_time, peer.next_send_time) = (None, now);
         } else if heartbeat.sequence <= peer.heartbeat.sequence {
             return false;
         } else if !peer.is_heard
@@ -199,7 +209,7 @@ impl Liveness {
                 .check_timer(peer.heard_time + min_timeout.max(interval * MISSED_HEARTBEAT_COUNT))
             {
                 tracing::info!(member, "member is suspected");
-                peer.is_heard = false;
+                (peer.is_heard, peer.suspicion_time) = (false, Some(context.get_now()));
                 context.counters.suspicion_count += 1;
                 continue;
             }

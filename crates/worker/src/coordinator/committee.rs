@@ -242,10 +242,10 @@ impl Committee {
         }
     }
 
-    /// Starts an epoch without the slow members, or with them if no guests are found.
+    /// Starts an epoch without the slow and the recently suspected members, or with them if no guests are found.
     fn form_committee(&mut self, context: &mut Context, liveness: &Liveness) {
         let own_member = context.id.member;
-        let fast_members = MemberSet::ALL - self.slow_members.get_members();
+        let fast_members = MemberSet::ALL - self.slow_members.get_members() - liveness.get_recent_suspects(context);
         let fast_clique = liveness.find_clique(own_member, fast_members);
         if self
             .start_epoch(context, liveness, fast_clique, Search::Fill)
@@ -359,6 +359,8 @@ impl Committee {
         }
         (epoch.batch_start_times).resize(running_count as usize, context.get_now());
         let batch_count = epoch.finished_count + running_count;
+        let latency = self.pipeline.get_latency();
+        tracing::debug!(running_count, missing_block_count, ?latency, "started batches");
         for seat in epoch.plan.seats {
             context.send(
                 seat.worker,
