@@ -42,7 +42,8 @@ impl Election {
         is_newer
     }
 
-    /// Returns whether another member coordinates the known term and does not ask to be replaced.
+    /// Returns whether another member coordinates the known term, is not distant and does not ask
+    /// to be replaced. A congested coordinator hears of its own slowness too late, so the others judge.
     pub(crate) fn has_remote_coordinator(&self, context: &Context, liveness: &Liveness) -> bool {
         let Leadership {
             term,
@@ -53,6 +54,7 @@ impl Election {
         term > 0
             && member != context.id.member
             && liveness.get_live_members().contains(member)
+            && !liveness.is_dispensable(context, member)
             && heartbeat.incarnation == incarnation
             && (heartbeat.state.leadership.term < term || !heartbeat.state.needs_coordinator)
     }
@@ -68,7 +70,9 @@ impl Election {
         });
         let capable_members =
             voters.filter(|member| get_state(member).has_key && !get_state(member).is_leaving);
-        let candidates = match capable_members - liveness.get_slow_members() {
+        let candidates = match (capable_members - liveness.get_slow_members())
+            .filter(|member| !liveness.is_dispensable(context, member))
+        {
             fast_members if fast_members.is_empty() => capable_members,
             fast_members => fast_members,
         };

@@ -25,6 +25,8 @@ const EXTRA_TIMEOUT_LIFETIME: Duration = Duration::from_secs(10);
 struct Peer {
     /// The newest heartbeat. It stays while the peer is suspected.
     heartbeat: Heartbeat,
+    heartbeat_time: Duration,
+    /// When the newest message of any kind arrived.
     heard_time: Duration,
     /// Whether a heartbeat has arrived since the last suspicion.
     is_heard: bool,
@@ -101,13 +103,18 @@ impl Liveness {
 
     /// Returns the round trip within which this member reaches two other live members.
     pub(crate) fn get_quorum_round_trip(&self) -> Duration {
+        self.find_round_trip(self.live_members, GROUP_QUORUM - 1)
+    }
+
+    /// Returns the round trip at `index` among those to `members` in ascending order, or else zero.
+    fn find_round_trip(&self, members: MemberSet, index: usize) -> Duration {
         let mut round_trips = [Duration::MAX; GROUP_SIZE];
-        for member in self.live_members.iter() {
+        for member in members.iter() {
             round_trips[usize::from(member)] = self.get_round_trip(member);
         }
         round_trips.sort_unstable();
-        match self.live_members.is_quorum() {
-            true => round_trips[GROUP_QUORUM - 1],
+        match index < members.len() {
+            true => round_trips[index],
             false => Duration::ZERO,
         }
     }
@@ -168,7 +175,7 @@ impl Liveness {
         let peer = &mut self.peers[usize::from(member)];
         peer.is_heard = true;
         (peer.round_trip).record_heartbeat(now, heartbeat.time_us, heartbeat.echo_us);
-        (peer.heartbeat, peer.heard_time) = (heartbeat, now);
+        (peer.heartbeat, peer.heartbeat_time, peer.heard_time) = (heartbeat, now, now);
         true
     }
 
@@ -226,18 +233,34 @@ impl Liveness {
         (heartbeat.incarnation, heartbeat.state) = (context.incarnation, state);
     }
 
-    /// Records what this member has measured, and adds the round trips.
+    /// Records what this member has measured, and adds the distant members.
     pub(crate) fn set_own_measurements(&mut self, context: &Context, measurements: Measurements) {
-        let round_trips_ms = std::array::from_fn(|member| {
-            let round_trip_ms = self.get_round_trip(member as u8).as_micros().div_ceil(1000);
-            u16::try_from(round_trip_ms).unwrap_or(u16::MAX)
+        let own_member = context.id.member;
+        let fast_members = self.live_members - self.sent_state.slow_members;
+        let peers = self.heard_members - MemberSet::from_member(own_member);
+        let distant_members = peers.filter(|member| {
+            let others = fast_members - MemberSet::from_member(member);
+            // This member's own zero is the first, so this is the median of the links to the others.
+            let typical_round_trip = self.find_round_trip(others, others.len() / 2);
+            let peer = &mut self.peers[usize::from(member)];
+            // On a congested link, other connections still deliver while a heartbeat is stuck.
+            let interval = Duration::from_millis(peer.heartbeat.interval_ms.into());
+            let lateness = (peer.heard_time - peer.heartbeat_time).saturating_sub(interval);
+            (peer.round_trip).check_distance(context.get_now(), lateness, typical_round_trip)
         });
-        self.peers[usize::from(context.id.member)]
-            .heartbeat
-            .measurements = Measurements {
-            round_trips_ms,
+        self.peers[usize::from(own_member)].heartbeat.measurements = Measurements {
+            distant_members,
             ..measurements
         };
+    }
+
+    /// Returns whether this member finds `member` distant, and enough others could do without it.
+    pub(crate) fn is_dispensable(&self, context: &Context, member: u8) -> bool {
+        let measurements = &self.get_heartbeat(context.id.member).measurements;
+        let others = self.live_members - self.get_slow_members() - MemberSet::from_member(member);
+        measurements.distant_members.contains(member)
+            && !measurements.is_saturated
+            && others.is_quorum()
     }
 
     /// Returns whether most of `witnesses`, other than `seat` itself, report it in `get_seats`.

@@ -10,7 +10,7 @@ use bulwark_protocol::GROUP_SIZE;
 use crate::{MemberSet, Message, context::Context, message::Probe};
 
 /// The padding exceeds the real traffic by this factor, so a member that barely keeps up stays out.
-const PADDING_PERCENT: usize = 125;
+const PADDING_PERCENT: usize = 115;
 
 #[derive(Default)]
 pub(crate) struct Probes {

@@ -124,6 +124,8 @@ impl Committee {
             self.end_epoch("a batch has stalled");
         }
         match self.get_epoch() {
+            // Its view of the others is unreliable, and its successor is about to start an epoch.
+            _ if liveness.get_slow_members().contains(context.id.member) => {}
             Some((_, members)) => self.improve_committee(context, liveness, members),
             None => self.form_committee(context, liveness),
         }
@@ -212,11 +214,12 @@ impl Committee {
     /// Returns whether the oldest unfinished batch shows that the production is below the demand.
     fn is_behind(&self, context: &Context) -> bool {
         self.running.as_ref().is_some_and(|epoch| {
-            let warm_time = epoch.start_time + self.pipeline.get_cold_start_duration();
-            epoch.batch_start_times.front().is_some_and(|&start_time| {
-                context.get_now()
-                    >= start_time.max(warm_time) + self.pipeline.get_max_batch_age(&context.config)
-            })
+            let max_age = self.pipeline.get_max_batch_age(&context.config);
+            // The first batches start together, on new connections, while the old epoch's data drains.
+            let warm_time =
+                epoch.start_time + self.pipeline.get_cold_start_duration() + max_age / 2;
+            (epoch.batch_start_times.front())
+                .is_some_and(|&start_time| context.get_now() >= start_time.max(warm_time) + max_age)
         })
     }
 
@@ -228,7 +231,7 @@ impl Committee {
             liveness,
             members,
             slow_seats & members,
-            self.pipeline.get_max_probe_lag(),
+            &self.pipeline,
         );
         if let Some(epoch) = &self.running {
             for seat in (slow_seats - members).iter() {
@@ -245,7 +248,9 @@ impl Committee {
     /// Starts an epoch without the slow and the recently suspected members, or with them if no guests are found.
     fn form_committee(&mut self, context: &mut Context, liveness: &Liveness) {
         let own_member = context.id.member;
-        let fast_members = MemberSet::ALL - self.slow_members.get_members() - liveness.get_recent_suspects(context);
+        let fast_members = MemberSet::ALL
+            - self.slow_members.get_members()
+            - liveness.get_recent_suspects(context);
         let fast_clique = liveness.find_clique(own_member, fast_members);
         if self
             .start_epoch(context, liveness, fast_clique, Search::Fill)
@@ -269,7 +274,6 @@ impl Committee {
             .iter()
             .map(MemberSet::from_member)
             .find(|&member| liveness.is_clique(members | member));
-        // A slow coordinator keeps its seat until its successor starts an epoch.
         let fast_members =
             (members - self.slow_members.get_members()) | MemberSet::from_member(context.id.member);
         if let Some(member) = returning_member {
@@ -324,7 +328,9 @@ impl Committee {
             group: context.id.group,
             epoch: self.next_epoch,
             seats: seats.collect::<Option<Vec<_>>>()?.try_into().ok()?,
-            batch_block_count: context.config.batch_block_count,
+            batch_block_count: self
+                .pipeline
+                .choose_batch_block_count(&context.config, liveness.get_quorum_round_trip()),
         };
         let guests: Vec<_> = plan.list_guests().collect();
         tracing::info!(epoch = ?plan.epoch, ?members, ?guests, "started an epoch");
@@ -343,24 +349,33 @@ impl Committee {
         Some(())
     }
 
-    /// Starts batches until `missing_block_count` blocks are on their way or the window is full.
+    /// Starts batches until `missing_block_count` blocks are on their way or the window is full,
+    /// as fast as the pacing allows.
     pub(super) fn start_batches(&mut self, context: &mut Context, missing_block_count: u64) {
         let Some(epoch) = &mut self.running else {
             return;
         };
-        let running_count = missing_block_count
-            .div_ceil(epoch.plan.batch_block_count.into())
-            .min(self.pipeline.get_window(&context.config));
-        if running_count as usize <= epoch.batch_start_times.len() {
+        let batch_block_count = u64::from(epoch.plan.batch_block_count);
+        let running_count = (missing_block_count.div_ceil(batch_block_count))
+            .min(self.pipeline.get_window_block_count(&context.config) / batch_block_count);
+        let missing_count = running_count.saturating_sub(epoch.batch_start_times.len() as u64);
+        let new_count = self.pipeline.pace_batches(context, missing_count);
+        if new_count == 0 {
             return;
         }
+        let running_count = epoch.batch_start_times.len() as u64 + new_count;
         if epoch.batch_start_times.is_empty() {
             epoch.progress_time = context.get_now();
         }
         (epoch.batch_start_times).resize(running_count as usize, context.get_now());
         let batch_count = epoch.finished_count + running_count;
         let latency = self.pipeline.get_latency();
-        tracing::debug!(running_count, missing_block_count, ?latency, "started batches");
+        tracing::debug!(
+            running_count,
+            missing_block_count,
+            ?latency,
+            "started batches"
+        );
         for seat in epoch.plan.seats {
             context.send(
                 seat.worker,

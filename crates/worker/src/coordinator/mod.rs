@@ -212,11 +212,9 @@ impl Coordinator {
         let pool_size = (self.committee.pipeline).get_pool_block_count(&context.config);
         let assessment =
             (self.stock).assess(context, liveness, self.committee.get_epoch(), pool_size);
-        self.committee.pipeline.advance(
-            context.get_now(),
-            round_trip,
-            assessment.count_blocks() >= context.config.pool_block_count / 4,
-        );
+        self.committee
+            .pipeline
+            .advance(context, round_trip, assessment.count_blocks());
         self.committee
             .start_batches(context, assessment.missing_block_count);
 

@@ -1,10 +1,11 @@
-//! Sizes the window of batches, the pool and their timeouts from the measured demand and batch latency.
+//! Sizes and paces the batches, their window, the pool and their timeouts from the measured demand,
+//! round trip and batch latency.
 
 use std::time::Duration;
 
 use bulwark_protocol::job::BlockRange;
 
-use crate::WorkerConfig;
+use crate::{WorkerConfig, context::Context};
 
 /// The time constant of the demand.
 const DEMAND_SECONDS: f64 = 1.5;
@@ -14,11 +15,21 @@ const MIN_BATCH_ROUND_TRIP_COUNT: u32 = 8;
 const COLD_START_ROUND_TRIP_COUNT: u32 = 12;
 /// The window holds this many times the batches that the demand keeps in flight.
 const WINDOW_FACTOR: f64 = 1.5;
-/// The pool grows by the demand of this many batch latencies: one for the blocks in flight, one to
-/// notice a slow seat and one for the first batch of the next epoch.
-const RESERVE_LATENCY_COUNT: f64 = 3.0;
+/// How long `pool_block_count` lasts at the rate for which a group is sized.
+const NOMINAL_POOL_SECONDS: f64 = 2.5;
+/// The pool grows by that rate's demand in this many batch latencies: the blocks in flight, the time
+/// to notice a slow seat, the first batches of the next epoch, and the same again for a slow guest.
+const RESERVE_LATENCY_COUNT: f64 = 8.0;
+/// The time constant with which the pool follows the latency. Each rise costs a refill.
+const POOL_LATENCY_SECONDS: f64 = 20.0;
+/// Batches start at most this much faster than the demand, while there is stock to spare.
+const PACING_FACTOR: f64 = 1.25;
+/// From this round trip on, batches are divided by [`DISTANT_BATCH_DIVISOR`]. Their bursts then fit
+/// the congestion windows and delay the online rounds less, for more messages.
+const MIN_DISTANT_ROUND_TRIP: Duration = Duration::from_millis(8);
+const DISTANT_BATCH_DIVISOR: u32 = 4;
 /// The pool is at most this many times `pool_block_count`.
-const MAX_POOL_FACTOR: u64 = 3;
+const MAX_POOL_FACTOR: f64 = 3.0;
 /// A committee is behind if its window yields less than the demand divided by this.
 const SHORTFALL_FACTOR: f64 = 1.1;
 /// Whatever the demand, a batch is overdue this long after three batch latencies.
@@ -28,15 +39,21 @@ const PROBE_MARGIN: Duration = Duration::from_millis(100);
 
 #[derive(Default)]
 pub(super) struct Pipeline {
-    /// Decayed sums of the leased blocks and of the time in which stock was on offer.
+    /// The leased blocks, with exponential decay.
     leased_block_count: f64,
-    observed_seconds: f64,
     /// The demand when the stock ran out, or zero while there is stock.
     held_demand: f64,
     demand_time: Option<Duration>,
     /// The mean time from the start of a batch until every seated member has confirmed it.
     mean_latency: Duration,
+    /// The latency in seconds that the pool is sized for.
+    pool_latency: f64,
     round_trip: Duration,
+    /// The batch size of the newest epoch.
+    batch_block_count: u32,
+    stock_block_count: u64,
+    /// The earliest start of the next paced batch.
+    next_batch_time: Duration,
 }
 
 impl Pipeline {
@@ -45,24 +62,75 @@ impl Pipeline {
     }
 
     /// Ages the demand. Without stock, leases show the production, so the demand is not lowered.
-    pub(super) fn advance(&mut self, now: Duration, round_trip: Duration, has_stock: bool) {
-        self.round_trip = round_trip;
-        let elapsed = now - self.demand_time.replace(now).unwrap_or(now);
-        let decay = (-elapsed.as_secs_f64() / DEMAND_SECONDS).exp();
-        let demand = self.get_demand();
-        self.leased_block_count *= decay;
-        self.observed_seconds = self.observed_seconds * decay + DEMAND_SECONDS * (1.0 - decay);
-        self.held_demand = match has_stock {
-            true => 0.0,
-            false => demand,
+    pub(super) fn advance(
+        &mut self,
+        context: &Context,
+        round_trip: Duration,
+        stock_block_count: u64,
+    ) {
+        let now = context.get_now();
+        let is_first_round_trip = self.round_trip.is_zero() && !round_trip.is_zero();
+        (self.round_trip, self.stock_block_count) = (round_trip, stock_block_count);
+        let seconds = (now - self.demand_time.replace(now).unwrap_or(now)).as_secs_f64();
+        let decay = (-seconds / DEMAND_SECONDS).exp();
+        self.held_demand = match stock_block_count < context.config.pool_block_count / 8 {
+            true => self.get_demand(),
+            false => 0.0,
         };
+        self.leased_block_count *= decay;
+        let gain = match is_first_round_trip {
+            true => 1.0,
+            false => (seconds / POOL_LATENCY_SECONDS).min(1.0),
+        };
+        self.pool_latency += gain * (self.get_latency().as_secs_f64() - self.pool_latency);
+    }
+
+    pub(super) fn is_stock_low(&self, config: &WorkerConfig) -> bool {
+        self.stock_block_count < config.pool_block_count / 2
+    }
+
+    /// Returns the batch size of an epoch that starts now.
+    pub(super) fn choose_batch_block_count(
+        &mut self,
+        config: &WorkerConfig,
+        round_trip: Duration,
+    ) -> u32 {
+        self.batch_block_count = match round_trip >= MIN_DISTANT_ROUND_TRIP {
+            true => config.batch_block_count.div_ceil(DISTANT_BATCH_DIVISOR),
+            false => config.batch_block_count,
+        };
+        self.batch_block_count
+    }
+
+    /// Returns how many of `missing_count` batches may start now.
+    ///
+    /// A refill at full speed saturates links and CPUs, and so delays running jobs. It is unpaced only
+    /// if the stock is low or the group is idle.
+    pub(super) fn pace_batches(&mut self, context: &mut Context, missing_count: u64) -> u64 {
+        let nominal_demand = context.config.pool_block_count as f64 / NOMINAL_POOL_SECONDS;
+        let demand = self.get_demand();
+        if missing_count == 0
+            || self.is_stock_low(&context.config)
+            || demand < nominal_demand / 50.0
+        {
+            return missing_count;
+        }
+        let rate = PACING_FACTOR * demand.max(nominal_demand);
+        let interval = Duration::from_secs_f64(f64::from(self.batch_block_count) / rate);
+        if !context.clock.check_timer(self.next_batch_time) {
+            return 0;
+        }
+        // A late wake-up does not lower the rate.
+        let earliest_time = context.get_now().saturating_sub(interval / 2);
+        self.next_batch_time = self.next_batch_time.max(earliest_time) + interval;
+        context.clock.check_timer(self.next_batch_time);
+        1
     }
 
     /// Returns the leased blocks per second.
     fn get_demand(&self) -> f64 {
-        // A new coordinator's first poll returns leases that are older than its term.
-        let seconds = self.observed_seconds.max(DEMAND_SECONDS / 2.0);
-        self.held_demand.max(self.leased_block_count / seconds)
+        self.held_demand
+            .max(self.leased_block_count / DEMAND_SECONDS)
     }
 
     /// Adds a sample. A larger window does not shorten a queue, so `is_queueing` only lets the mean fall.
@@ -84,28 +152,27 @@ impl Pipeline {
         self.round_trip * COLD_START_ROUND_TRIP_COUNT
     }
 
-    /// Returns the batches that the demand keeps in flight, by Little's law.
-    fn count_batches_in_flight(&self, config: &WorkerConfig) -> f64 {
-        self.get_demand() * self.get_latency().as_secs_f64() / f64::from(config.batch_block_count)
-    }
-
-    /// Returns the most batches in generation at once.
-    pub(super) fn get_window(&self, config: &WorkerConfig) -> u64 {
+    /// Returns the most blocks in generation at once. By Little's law the demand keeps its product
+    /// with the latency in flight.
+    pub(super) fn get_window_block_count(&self, config: &WorkerConfig) -> u64 {
+        let full_batch = u64::from(config.batch_block_count);
         let (min_count, max_count) = config.running_batch_count_bounds.clone().into_inner();
-        ((WINDOW_FACTOR * self.count_batches_in_flight(config)) as u64 + 2)
-            .clamp(min_count, max_count)
+        let in_flight = self.get_demand() * self.get_latency().as_secs_f64();
+        ((WINDOW_FACTOR * in_flight) as u64)
+            .saturating_add(2 * full_batch)
+            .clamp(min_count * full_batch, max_count * full_batch)
     }
 
     /// Returns the stock to maintain, including the blocks in flight.
     pub(super) fn get_pool_block_count(&self, config: &WorkerConfig) -> u64 {
-        let batch_count = (RESERVE_LATENCY_COUNT * self.count_batches_in_flight(config)) as u64;
-        let reserve = batch_count.saturating_mul(config.batch_block_count.into());
-        config.pool_block_count + reserve.min((MAX_POOL_FACTOR - 1) * config.pool_block_count)
+        let factor = RESERVE_LATENCY_COUNT * self.pool_latency / NOMINAL_POOL_SECONDS;
+        let reserve = (config.pool_block_count as f64 * factor.min(MAX_POOL_FACTOR - 1.0)) as u64;
+        config.pool_block_count + reserve - reserve % u64::from(config.batch_block_count)
     }
 
     /// Returns the age of an unfinished batch that proves the production to be below the demand.
     pub(super) fn get_max_batch_age(&self, config: &WorkerConfig) -> Duration {
-        let block_count = self.get_window(config) as f64 * f64::from(config.batch_block_count);
+        let block_count = self.get_window_block_count(config) as f64;
         Duration::try_from_secs_f64(SHORTFALL_FACTOR * block_count / self.get_demand())
             .unwrap_or(Duration::MAX)
             .min(self.get_latency() * 3 + MAX_EXTRA_BATCH_AGE)

@@ -7,23 +7,21 @@ use std::time::Duration;
 
 use bulwark_protocol::GROUP_SIZE;
 
+use super::pipeline::Pipeline;
 use crate::{MemberSet, context::Context, liveness::Liveness};
 
-/// A member is distant if its round trips exceed twice those among the others by this margin.
-const DISTANCE_MARGIN_MS: u32 = 40;
-/// How long it must be distant without interruption.
-const MIN_DISTANT_DURATION: Duration = Duration::from_millis(300);
 /// The wait before a slow member's first test. Each further verdict doubles it, up to 16 s.
 const INITIAL_BACKOFF: Duration = Duration::from_secs(2);
 const MAX_BACKOFF_DOUBLING_COUNT: u32 = 3;
 /// A verdict this long after the previous one restarts the backoff.
 const BACKOFF_LIFETIME: Duration = Duration::from_secs(60);
+/// How long a test waits for the stock to recover.
+const MAX_PROBE_DEFERRAL: Duration = Duration::from_secs(10);
 /// A test lasts this many times the allowed lag, so it fails at 3/4 of the probes' throughput.
 const PROBE_LAG_COUNT: u32 = 4;
 
 #[derive(Default)]
 struct Record {
-    distant_since: Option<Duration>,
     verdict_count: u32,
     verdict_time: Duration,
     next_probe_time: Duration,
@@ -34,23 +32,6 @@ struct Record {
 pub(super) struct SlowMembers {
     members: MemberSet,
     records: [Record; GROUP_SIZE],
-}
-
-/// Returns whether most of `witnesses` are much further from `member` than from each other.
-fn is_distant(liveness: &Liveness, witnesses: MemberSet, member: u8) -> bool {
-    liveness.is_reported(witnesses, member, |measurements| {
-        let get_ms = |peer: u8| u32::from(measurements.round_trips_ms[usize::from(peer)]);
-        // The witness's own entry is zero, so this is the median of its links to the others.
-        let mut round_trips_ms = [u32::MAX; GROUP_SIZE];
-        for peer in witnesses.iter() {
-            round_trips_ms[usize::from(peer)] = get_ms(peer);
-        }
-        round_trips_ms.sort_unstable();
-        let typical_ms = round_trips_ms[witnesses.len() / 2];
-        // Zero means that the witness has not measured the others yet.
-        MemberSet::from_member(member)
-            .filter(|_| typical_ms > 0 && get_ms(member) > 2 * typical_ms + DISTANCE_MARGIN_MS)
-    })
 }
 
 impl SlowMembers {
@@ -107,8 +88,13 @@ impl SlowMembers {
         liveness: &Liveness,
         seated_members: MemberSet,
         stragglers: MemberSet,
-        max_probe_lag: Duration,
+        pipeline: &Pipeline,
     ) {
+        // Probes take bandwidth and CPU time from the refill that follows an eviction.
+        let probe_deferral = match pipeline.is_stock_low(&context.config) {
+            true => MAX_PROBE_DEFERRAL,
+            false => Duration::ZERO,
+        };
         let now = context.get_now();
         let staying_members = liveness.get_staying_members();
         for member in MemberSet::ALL.iter() {
@@ -116,16 +102,13 @@ impl SlowMembers {
             let is_slow = self.members.contains(member);
             let record = &mut self.records[usize::from(member)];
             if !staying_members.contains(member) {
-                (record.distant_since, record.probe_end_time) = (None, None);
+                record.probe_end_time = None;
                 continue;
             }
-            record.distant_since = is_distant(liveness, witnesses, member)
-                .then(|| record.distant_since.unwrap_or(now));
             let is_probed = record.probe_end_time.is_some();
             let reason = if stragglers.contains(member) {
                 Some("batches wait for it")
-            } else if (record.distant_since).is_some_and(|time| now >= time + MIN_DISTANT_DURATION)
-            {
+            } else if liveness.is_reported(witnesses, member, |report| report.distant_members) {
                 Some("its round trips are long")
             } else if is_probed
                 && liveness.is_reported(witnesses, member, |report| report.lagging_members)
@@ -142,9 +125,9 @@ impl SlowMembers {
                 }
                 Some(_) => {}
                 None if !is_slow && seated_members.contains(member) => record.probe_end_time = None,
-                None if now >= record.next_probe_time => {
-                    let duration =
-                        (max_probe_lag * PROBE_LAG_COUNT).max(context.config.readmission_delay);
+                None if is_probed || now >= record.next_probe_time + probe_deferral => {
+                    let duration = (pipeline.get_max_probe_lag() * PROBE_LAG_COUNT)
+                        .max(context.config.readmission_delay);
                     let end_time = *record.probe_end_time.get_or_insert(now + duration);
                     if context.clock.check_timer(end_time) && is_slow {
                         tracing::info!(member, "member has recovered");
