@@ -49,6 +49,7 @@ async fn run_seat(
     let config = GeneratorConfig {
         seat,
         points: array::from_fn(get_member_point),
+        is_light: [false; 5],
         batch_block_count: DEFAULT_BATCH_BLOCK_COUNT,
     };
     let mut generator = Generator::new(config, &mut rand::rng())?;

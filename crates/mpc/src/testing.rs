@@ -30,14 +30,19 @@ impl LocalCommittee {
         Self::with_points(seed, array::from_fn(get_member_point), batch_block_count)
     }
 
-    /// Starts an epoch of seats with the given evaluation `points`.
+    /// Starts an epoch of seats with the given evaluation `points`. The first two seats without their
+    /// members' points are guests, and light.
     pub fn with_points(seed: u64, points: [Fp; SEAT_COUNT], batch_block_count: usize) -> Self {
         let mut rng = StdRng::seed_from_u64(seed);
+        let mut is_light = [false; SEAT_COUNT];
+        let guests = (0..SEAT_COUNT).filter(|&seat| points[seat] != get_member_point(seat));
+        guests.take(2).for_each(|seat| is_light[seat] = true);
         let generators = array::from_fn(|seat| {
             Generator::new(
                 GeneratorConfig {
                     seat,
                     points,
+                    is_light,
                     batch_block_count,
                 },
                 &mut rng,

@@ -215,6 +215,7 @@ fn bad_configurations_are_refused() {
         let config = GeneratorConfig {
             seat,
             points: points.map(Fp::new),
+            is_light: points.map(|point| point > 5),
             batch_block_count,
         };
         Generator::new(config, &mut ChaCha8Rng::seed_from_u64(1)).unwrap_err()
@@ -222,10 +223,40 @@ fn bad_configurations_are_refused() {
     assert_eq!(get_error(5, [1, 2, 3, 4, 5], 1), GeneratorError::Seat(5));
     assert_eq!(get_error(0, [1, 2, 3, 5, 5], 1), GeneratorError::Points);
     assert_eq!(get_error(0, [1, 2, 3, 4, 0], 1), GeneratorError::Points);
+    assert_eq!(get_error(0, [1, 2, 6, 7, 8], 1), GeneratorError::LightSeats);
     for count in [0, MAX_BATCH_BLOCK_COUNT + 1] {
         assert_eq!(
             get_error(0, [1, 2, 3, 4, 5], count),
             GeneratorError::BatchBlockCount(count)
         );
     }
+}
+
+#[test]
+fn light_seat_has_about_half_of_the_traffic() {
+    let count_bytes_of_seat_2 = |points: [u64; 5]| {
+        let mut generators = LocalCommittee::with_points(1, points.map(Fp::new), 176).generators;
+        for generator in &mut generators {
+            (0..20).for_each(|index| generator.start_batch(index).unwrap());
+        }
+        let mut byte_count = 0;
+        while let messages = take_messages(&mut generators)
+            && !messages.is_empty()
+        {
+            for (sender, recipient, message) in messages {
+                byte_count += message.len() * usize::from(sender == 2 || recipient == 2);
+                generators[recipient]
+                    .handle_message(sender, message)
+                    .unwrap();
+            }
+        }
+        assert_eq!(
+            std::iter::from_fn(|| generators[2].poll_batch()).count(),
+            20
+        );
+        byte_count
+    };
+    let percent =
+        100 * count_bytes_of_seat_2([1, 2, 9, 4, 5]) / count_bytes_of_seat_2([1, 2, 3, 4, 5]);
+    assert_eq!(percent, 51);
 }

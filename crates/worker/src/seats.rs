@@ -147,6 +147,8 @@ impl Seats {
             let config = GeneratorConfig {
                 seat: own_seat,
                 points: plan.seats.map(|seat| Fp::new(seat.point)),
+                // A guest has its own group's work too.
+                is_light: plan.seats.map(|seat| seat.worker.group != plan.group),
                 batch_block_count: plan.batch_block_count as usize,
             };
             let generator = Generator::new(config, &mut context.rng).ok();

@@ -1,6 +1,6 @@
 //! One seat's arithmetic for one column: random sharings, and both sides of a multiplication.
 //!
-//! The four other seats form a ring after the king. Each sends its additive share of the product,
+//! The four other seats form a ring. Each sends its additive share of the product,
 //! masked by the streams that it shares with its two neighbours. The king opens the sum. For a
 //! degree reduction the sum includes a random `R` that the king does not know, and the king deals
 //! it again: the first two seats of the ring draw their shares from streams, and the last two
@@ -8,24 +8,10 @@
 
 use super::batch::SecretBuffer;
 use super::keys::{ALL_SEATS, Label, SeatSet, SharedRandomness};
+use super::ring::{RING_LENGTH, Rings, SEEDED_SEAT_COUNT};
 use super::{GeneratorError, SEAT_COUNT};
 use crate::field::{Fp, Word, fold, sum_products};
 use crate::simd::vectorize;
-
-/// The number of seats in the ring.
-pub(super) const RING_LENGTH: usize = SEAT_COUNT - 1;
-/// The number of seats, at the start of the ring, that draw the king's resharing from a stream.
-pub(super) const SEEDED_SEAT_COUNT: usize = 2;
-
-/// Returns the seat at `position` of the ring after `king`.
-pub(super) fn get_ring_seat(king: usize, position: usize) -> usize {
-    (king + 1 + position % RING_LENGTH) % SEAT_COUNT
-}
-
-/// Returns the position of `seat` in the ring after `king`, which is [`RING_LENGTH`] for the king.
-pub(super) fn get_ring_position(king: usize, seat: usize) -> usize {
-    (seat + RING_LENGTH - king) % SEAT_COUNT
-}
 
 /// Returns the Lagrange weight of `nodes[index]` for the value at `point`.
 fn get_weight(nodes: &[Fp], index: usize, point: Fp) -> Result<u64, GeneratorError> {
@@ -69,6 +55,7 @@ const STREAM_COUNT: usize = 6;
 /// One seat's constants and streams.
 pub(super) struct Seat<R> {
     pub index: usize,
+    pub rings: Rings,
     pub randomness: R,
     /// The weight of this seat in the interpolation of a degree-4 polynomial at zero.
     product_weight: u64,
@@ -85,6 +72,7 @@ impl<R: SharedRandomness> Seat<R> {
     pub fn new(
         index: usize,
         points: [Fp; SEAT_COUNT],
+        rings: Rings,
         block_count: usize,
         randomness: R,
     ) -> Result<Self, GeneratorError> {
@@ -109,11 +97,11 @@ impl<R: SharedRandomness> Seat<R> {
             .collect();
         let nodes = [
             Fp::ZERO,
-            points[get_ring_seat(index, 0)],
-            points[get_ring_seat(index, 1)],
+            points[rings.get_seat(index, 0)],
+            points[rings.get_seat(index, 1)],
         ];
         let mut resharing_weights = [[0; 3]; 3];
-        let recipients = [get_ring_seat(index, 2), get_ring_seat(index, 3), index];
+        let recipients = [rings.get_seat(index, 2), rings.get_seat(index, 3), index];
         for (weights, recipient) in resharing_weights.iter_mut().zip(recipients) {
             for (node, weight) in weights.iter_mut().enumerate() {
                 *weight = get_weight(&nodes, node, points[recipient])?;
@@ -121,6 +109,7 @@ impl<R: SharedRandomness> Seat<R> {
         }
         Ok(Self {
             index,
+            rings,
             randomness,
             product_weight: get_weight(&points, index, Fp::ZERO)?,
             set_weights,
@@ -154,9 +143,13 @@ impl<R: SharedRandomness> Seat<R> {
 
     /// Fills buffers 3 and 4 from the keys shared with the next and the previous seat of the ring.
     fn draw_ring_streams(&mut self, king: usize, label: Label) {
-        let position = get_ring_position(king, self.index);
-        self.draw_pair_stream(get_ring_seat(king, position + 1), label, 3);
-        self.draw_pair_stream(get_ring_seat(king, position + RING_LENGTH - 1), label, 4);
+        let position = self.rings.get_position(king, self.index);
+        self.draw_pair_stream(self.rings.get_seat(king, position + 1), label, 3);
+        self.draw_pair_stream(
+            self.rings.get_seat(king, position + RING_LENGTH - 1),
+            label,
+            4,
+        );
     }
 
     /// Writes shares of values that no two seats know.
@@ -216,7 +209,7 @@ impl<R: SharedRandomness> Seat<R> {
     ) {
         let [w0, w1, w2, ..] = self.draw_set_streams(1 << king, label);
         self.draw_ring_streams(king, label);
-        let is_seeded = get_ring_position(king, self.index) < SEEDED_SEAT_COUNT;
+        let is_seeded = self.rings.get_position(king, self.index) < SEEDED_SEAT_COUNT;
         if is_seeded {
             self.draw_pair_stream(king, label, 5);
         }
@@ -279,7 +272,7 @@ impl<R: SharedRandomness> Seat<R> {
         [first_reply, second_reply]: [&mut [Fp]; 2],
     ) {
         for position in 0..SEEDED_SEAT_COUNT {
-            self.draw_pair_stream(get_ring_seat(self.index, position), label, position);
+            self.draw_pair_stream(self.rings.get_seat(self.index, position), label, position);
         }
         let [first, second, own] = self.resharing_weights;
         vectorize(

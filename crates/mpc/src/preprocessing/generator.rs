@@ -10,6 +10,7 @@ use super::gates::Seat;
 use super::keys::{EpochKeys, get_payload_length};
 use super::layout::LEVELS;
 use super::message::{Header, build_key_message, get_column_length, parse_message};
+use super::ring::Rings;
 use super::run::{BatchRun, Outbox, count_message_columns};
 use super::{BlockBatch, GeneratorError, MAX_BATCH_BLOCK_COUNT, MAX_BATCHES_IN_FLIGHT, SEAT_COUNT};
 use crate::field::Fp;
@@ -21,6 +22,8 @@ pub struct GeneratorConfig {
     pub seat: usize,
     /// The evaluation point of each seat: distinct and nonzero.
     pub points: [Fp; SEAT_COUNT],
+    /// The seats, two at most, that are never kings and have half of the mean traffic.
+    pub is_light: [bool; SEAT_COUNT],
     /// The number of blocks in a batch, from 1 to [`MAX_BATCH_BLOCK_COUNT`].
     pub batch_block_count: usize,
 }
@@ -46,6 +49,7 @@ impl Generator {
         let GeneratorConfig {
             seat,
             points,
+            is_light,
             batch_block_count,
         } = config;
         if seat >= SEAT_COUNT {
@@ -54,12 +58,13 @@ impl Generator {
         if !(1..=MAX_BATCH_BLOCK_COUNT).contains(&batch_block_count) {
             return Err(GeneratorError::BatchBlockCount(batch_block_count));
         }
+        let rings = Rings::new(is_light).ok_or(GeneratorError::LightSeats)?;
         let mut outbox = Outbox::new();
         let keys = EpochKeys::deal(seat, rng, |recipient, keys| {
             outbox.push_back((recipient, build_key_message(keys)))
         });
         Ok(Self {
-            seat: Seat::new(seat, points, batch_block_count, keys)?,
+            seat: Seat::new(seat, points, rings, batch_block_count, keys)?,
             batch_block_count,
             last_started_index: None,
             runs: BTreeMap::new(),
@@ -69,7 +74,7 @@ impl Generator {
         })
     }
 
-    /// Starts the batch `index`, whose king is seat `index % 5`. Every seat must start it.
+    /// Starts the batch `index`. Every seat must start it.
     ///
     /// Indexes must increase, so that no pseudorandom stream is used twice. A batch that starts
     /// before the keys have arrived waits for them.
@@ -119,8 +124,11 @@ impl Generator {
     /// Returns, for each unfinished batch of which this seat is the king, the seats whose
     /// contributions to the current level are missing.
     pub fn list_awaited_seats(&self) -> impl Iterator<Item = [bool; SEAT_COUNT]> {
-        (self.started_indexes.iter())
-            .filter_map(|index| self.runs.get(index)?.list_awaited_seats(self.seat.index))
+        (self.started_indexes.iter()).filter_map(|index| {
+            self.runs
+                .get(index)?
+                .list_awaited_seats(&self.seat.rings, self.seat.index)
+        })
     }
 
     fn handle_keys(&mut self, seat: usize, payload: &[u8]) -> Result<(), GeneratorError> {
@@ -143,7 +151,9 @@ impl Generator {
             seat,
             field: "level",
         })?;
-        let column_count = count_message_columns(index, gates, seat, self.seat.index);
+        let rings = &self.seat.rings;
+        let column_count =
+            count_message_columns(rings, rings.get_king(index), gates, seat, self.seat.index);
         check_length(
             seat,
             &payload,

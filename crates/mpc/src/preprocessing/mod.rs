@@ -12,6 +12,7 @@ mod message;
 mod packing;
 #[cfg(test)]
 mod privacy_tests;
+mod ring;
 mod run;
 #[cfg(test)]
 mod tests;
@@ -45,6 +46,9 @@ pub enum GeneratorError {
     /// The evaluation points cannot be interpolated.
     #[error("the committee's evaluation points are not distinct and nonzero")]
     Points,
+    /// Too many seats are light.
+    #[error("is_light must be true for at most two seats")]
+    LightSeats,
     /// The batch size is out of range.
     #[error("batch_block_count is {0}, but must be from 1 to {MAX_BATCH_BLOCK_COUNT}")]
     BatchBlockCount(usize),

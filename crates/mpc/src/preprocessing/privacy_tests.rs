@@ -6,9 +6,10 @@ use std::collections::HashSet;
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 
-use super::gates::{SEEDED_SEAT_COUNT, Seat, get_ring_seat};
+use super::gates::Seat;
 use super::keys::{ALL_SEATS, EpochKeys, Label, SeatSet, SharedRandomness};
 use super::message::{Header, parse_message};
+use super::ring::{Rings, SEEDED_SEAT_COUNT};
 use super::run::{BatchRun, Outbox};
 use crate::field::{Fp, Word};
 use crate::rank::{Span, list_pairs, share_hidden_one, subtract_vectors};
@@ -18,7 +19,13 @@ const LABEL: Label = Label {
     batch_index: 0,
     index: 0,
 };
-const COMMITTEES: [[u64; 5]; 2] = [[1, 2, 3, 4, 5], [17, 2, 5, 4, 401]];
+/// The evaluation points, and the light seats.
+const COMMITTEES: [([u64; 5], [bool; 5]); 4] = [
+    ([1, 2, 3, 4, 5], [false; 5]),
+    ([17, 2, 5, 4, 401], [false; 5]),
+    ([1, 2, 9, 4, 5], [false, false, true, false, false]),
+    ([17, 2, 5, 4, 401], [true, false, false, true, false]),
+];
 
 /// One value for each set's stream.
 type Masks = [Fp; ALL_SEATS];
@@ -41,16 +48,18 @@ impl SharedRandomness for FixedRandomness {
 #[derive(Clone, Copy)]
 struct Case {
     points: [Fp; 5],
+    rings: Rings,
     king: usize,
     pair: [usize; 2],
     is_opening: bool,
 }
 
 fn list_cases(is_opening: bool) -> impl Iterator<Item = Case> {
-    COMMITTEES.into_iter().flat_map(move |points| {
+    COMMITTEES.into_iter().flat_map(move |(points, is_light)| {
         (0..5).flat_map(move |king| {
             list_pairs(5).map(move |pair| Case {
                 points: points.map(Fp::new),
+                rings: Rings::new(is_light).unwrap(),
                 king,
                 pair,
                 is_opening,
@@ -62,7 +71,14 @@ fn list_cases(is_opening: bool) -> impl Iterator<Item = Case> {
 impl Case {
     fn create_seats(self, masks: Masks) -> [Seat<FixedRandomness>; 5] {
         array::from_fn(|seat| {
-            Seat::new(seat, self.points, 1, FixedRandomness { seat, masks }).unwrap()
+            Seat::new(
+                seat,
+                self.points,
+                self.rings,
+                1,
+                FixedRandomness { seat, masks },
+            )
+            .unwrap()
         })
     }
 
@@ -72,7 +88,7 @@ impl Case {
         let get_operands = |seat: usize| operands.each_ref().map(|shares| &shares[seat..=seat]);
         let (mut shares, mut received) = ([[Fp::ZERO]; 5], [const { Vec::new() }; 5]);
         let contributions: [[Fp; 1]; 4] = array::from_fn(|position| {
-            let (seat, mut message) = (get_ring_seat(self.king, position), [Fp::ZERO]);
+            let (seat, mut message) = (self.rings.get_seat(self.king, position), [Fp::ZERO]);
             if self.is_opening {
                 seats[seat].contribute_opening(self.king, LABEL, get_operands(seat), &mut message);
             } else {
@@ -100,7 +116,7 @@ impl Case {
                 replies.each_mut().map(|words| &mut words[..]),
             );
             for (position, [reply]) in (SEEDED_SEAT_COUNT..).zip(replies) {
-                received[get_ring_seat(self.king, position)].push(reply);
+                received[self.rings.get_seat(self.king, position)].push(reply);
             }
         }
         self.pair
@@ -231,6 +247,7 @@ fn no_seat_reads_a_pseudorandom_word_twice() {
         Seat::new(
             seat,
             array::from_fn(get_member_point),
+            Rings::new([false; 5]).unwrap(),
             5,
             RecordingRandomness(keys, HashSet::new()),
         )

@@ -7,10 +7,11 @@ use std::ops::{Add, Sub};
 use bytes::Bytes;
 
 use super::batch::{BlockBatch, Column};
-use super::gates::{RING_LENGTH, SEEDED_SEAT_COUNT, Seat, get_ring_position, get_ring_seat};
+use super::gates::Seat;
 use super::keys::{Label, SharedRandomness};
 use super::layout::{self, COLUMN_COUNT, Gate, LEVELS, Level, MASK, PARITY, STORED_COLUMN_COUNT};
 use super::message::{Header, MessageBuilder, read_column};
+use super::ring::{RING_LENGTH, Rings, SEEDED_SEAT_COUNT};
 use super::{GeneratorError, SEAT_COUNT};
 use crate::field::{Fp, raise_to_mersenne_power};
 use crate::simd::update_each;
@@ -18,21 +19,17 @@ use crate::simd::update_each;
 /// Messages to send, each with its recipient's seat.
 pub(super) type Outbox = VecDeque<(usize, Bytes)>;
 
-fn get_king(batch_index: u64) -> usize {
-    (batch_index % SEAT_COUNT as u64) as usize
-}
-
 /// Returns the number of columns that `sender` sends to `recipient` at `level`.
 pub(super) fn count_message_columns(
-    batch_index: u64,
+    rings: &Rings,
+    king: usize,
     level: &Level,
     sender: usize,
     recipient: usize,
 ) -> usize {
-    let king = get_king(batch_index);
     if recipient != king && sender != king {
         0
-    } else if get_ring_position(king, recipient) < SEEDED_SEAT_COUNT {
+    } else if rings.get_position(king, recipient) < SEEDED_SEAT_COUNT {
         level.openings.len()
     } else {
         level.get_gate_count()
@@ -71,8 +68,8 @@ impl BatchRun {
     }
 
     /// Returns the seats whose contributions to the current level are missing, if `seat` is the king.
-    pub fn list_awaited_seats(&self, seat: usize) -> Option<[bool; SEAT_COUNT]> {
-        (seat == get_king(self.batch_index)).then(|| {
+    pub fn list_awaited_seats(&self, rings: &Rings, seat: usize) -> Option<[bool; SEAT_COUNT]> {
+        (seat == rings.get_king(self.batch_index)).then(|| {
             std::array::from_fn(|other| {
                 other != seat && !self.inbox.contains_key(&(self.level, other))
             })
@@ -97,7 +94,7 @@ impl BatchRun {
             }
         }
         while let Some(level) = LEVELS.get(self.level) {
-            let is_done = if seat.index == get_king(self.batch_index) {
+            let is_done = if seat.index == seat.rings.get_king(self.batch_index) {
                 self.run_as_king(level, seat, outbox)?
             } else {
                 self.run_in_ring(level, seat, outbox)
@@ -140,11 +137,11 @@ impl BatchRun {
         seat: &mut Seat<impl SharedRandomness>,
         outbox: &mut Outbox,
     ) -> bool {
-        let king = get_king(self.batch_index);
+        let king = seat.rings.get_king(self.batch_index);
         if !mem::replace(&mut self.has_contributed, true) {
             outbox.push_back((king, self.contribute(level, seat)));
         }
-        let column_count = count_message_columns(self.batch_index, level, king, seat.index);
+        let column_count = count_message_columns(&seat.rings, king, level, king, seat.index);
         if column_count == 0 {
             return true;
         }
@@ -168,7 +165,7 @@ impl BatchRun {
     }
 
     fn contribute(&mut self, level: &Level, seat: &mut Seat<impl SharedRandomness>) -> Bytes {
-        let king = get_king(self.batch_index);
+        let king = seat.rings.get_king(self.batch_index);
         let mut message = self.start_message(level.get_gate_count());
         let mut contribution = Column::new(self.block_count);
         for gate in &level.openings {
@@ -228,11 +225,11 @@ impl BatchRun {
             let reply = short_reply.finish();
             outbox.extend(
                 (0..SEEDED_SEAT_COUNT)
-                    .map(|position| (get_ring_seat(seat.index, position), reply.clone())),
+                    .map(|position| (seat.rings.get_seat(seat.index, position), reply.clone())),
             );
         }
         for (position, reply) in (SEEDED_SEAT_COUNT..).zip(long_replies) {
-            outbox.push_back((get_ring_seat(seat.index, position), reply.finish()));
+            outbox.push_back((seat.rings.get_seat(seat.index, position), reply.finish()));
         }
         Ok(true)
     }
