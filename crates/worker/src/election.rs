@@ -15,6 +15,8 @@ pub(crate) struct Election {
     /// from older disks, and then repeated claims raise it until it is a new term again.
     ledger_term: u64,
     next_claim_time: Option<Duration>,
+    /// When this member last claimed.
+    claim_time: Option<Duration>,
 }
 
 impl Election {
@@ -59,6 +61,14 @@ impl Election {
             && (heartbeat.state.leadership.term < term || !heartbeat.state.needs_coordinator)
     }
 
+    /// Returns whether another member has told this one that it has won the term, and the ledger's
+    /// answer to its claim may still arrive.
+    pub(crate) fn is_awaiting_record(&self, context: &Context) -> bool {
+        (self.leadership.member, self.leadership.incarnation)
+            == (context.id.member, context.incarnation)
+            && (self.claim_time).is_some_and(|time| context.get_now() < time + CLAIM_RETRY_INTERVAL)
+    }
+
     /// Claims the next term once three live members need a coordinator and it is this member's turn.
     ///
     /// Requiring three keeps a member that alone cannot hear the coordinator from deposing it.
@@ -98,6 +108,7 @@ impl Election {
             .clock
             .check_interval(next_claim_time, CLAIM_RETRY_INTERVAL)
         {
+            self.claim_time = Some(context.get_now());
             context.call_ledger(GroupRequest::ClaimCoordinator {
                 previous_term: self.ledger_term,
                 incarnation: context.incarnation,

@@ -433,9 +433,10 @@ impl Worker {
             Some(coordinator) => {
                 !is_leaving && coordinator.is_healthy(&mut self.context, &self.liveness)
             }
-            None => self
-                .election
-                .has_remote_coordinator(&self.context, &self.liveness),
+            None => {
+                self.election.is_awaiting_record(&self.context)
+                    || (self.election).has_remote_coordinator(&self.context, &self.liveness)
+            }
         };
         let leadership = self.election.get_leadership();
         let coordinator_state = match &self.coordinator {
