@@ -146,3 +146,95 @@ async fn connect_any(addresses: &[SocketAddr]) -> io::Result<TcpStream> {
     }
     Err(io::ErrorKind::TimedOut.into())
 }
+
+#[cfg(test)]
+mod tests {
+    use socket2::{Domain, Socket, Type};
+    use tokio::{net::TcpListener, time::timeout};
+
+    use super::*;
+
+    const TIMEOUT: Duration = Duration::from_secs(30);
+
+    async fn bind_listener() -> (TcpListener, SocketAddr) {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let address = listener.local_addr().unwrap();
+        (listener, address)
+    }
+
+    /// Returns a socket that refuses connections until it listens.
+    fn bind_socket() -> (Socket, SocketAddr) {
+        let socket = Socket::new(Domain::IPV4, Type::STREAM, None).unwrap();
+        socket
+            .bind(&SocketAddr::from(([127, 0, 0, 1], 0)).into())
+            .unwrap();
+        let address = socket.local_addr().unwrap().as_socket().unwrap();
+        (socket, address)
+    }
+
+    async fn connect_until(dialer: &Dialer, expected: SocketAddr) {
+        while dialer
+            .connect("peer.test:1")
+            .await
+            .and_then(|stream| stream.peer_addr())
+            .ok()
+            != Some(expected)
+        {
+            sleep(Duration::from_millis(100)).await;
+        }
+    }
+
+    #[tokio::test]
+    async fn a_name_outlives_a_failed_resolution_and_follows_a_new_address() {
+        let ((_old_listener, old_address), (_new_listener, new_address)) =
+            (bind_listener().await, bind_listener().await);
+        let (results, receiver) = std::sync::mpsc::sync_channel(0);
+        let receiver = Mutex::new(receiver);
+        let dialer = Dialer::new(Arc::new(move |_| {
+            receiver.lock().recv().map_err(io::Error::other)?
+        }));
+        // Waits for a resolution, which only a connection attempt starts, and gives it `result`.
+        let resolve_next = async |result: fn(SocketAddr) -> io::Result<Vec<SocketAddr>>,
+                                  address| {
+            while results.try_send(result(address)).is_err() {
+                let stream = dialer.connect("peer.test:1").await.unwrap();
+                assert_eq!(stream.peer_addr().unwrap(), old_address);
+                sleep(Duration::from_millis(100)).await;
+            }
+        };
+        let steps = async {
+            dialer.prefetch_name("peer.test:1");
+            results.send(Ok(vec![old_address])).unwrap();
+            resolve_next(|_| Err(io::ErrorKind::TimedOut.into()), old_address).await;
+            resolve_next(|address| Ok(vec![address]), new_address).await;
+            connect_until(&dialer, new_address).await;
+        };
+        timeout(TIMEOUT, steps).await.unwrap();
+    }
+
+    #[tokio::test]
+    async fn a_failed_resolution_names_the_address_and_the_cause() {
+        let dialer = Dialer::new(Arc::new(|_| Err(io::Error::other("no such host"))));
+        let error = dialer.connect("peer.test:1").await.unwrap_err();
+        assert_eq!(
+            error.to_string(),
+            "cannot resolve peer.test:1: no such host"
+        );
+    }
+
+    #[tokio::test]
+    async fn a_silent_and_a_refusing_address_are_skipped() {
+        let ((silent_socket, silent_address), (_refusing_socket, refusing_address)) =
+            (bind_socket(), bind_socket());
+        // With a full accept queue, the kernel drops further SYNs.
+        silent_socket.listen(0).unwrap();
+        let _queued_stream = TcpStream::connect(silent_address).await.unwrap();
+        let (_listener, address) = bind_listener().await;
+        let stream = connect_any(&[silent_address, refusing_address, address])
+            .await
+            .unwrap();
+        assert_eq!(stream.peer_addr().unwrap(), address);
+        let error = connect_any(&[refusing_address]).await.unwrap_err();
+        assert_eq!(error.kind(), io::ErrorKind::ConnectionRefused);
+    }
+}

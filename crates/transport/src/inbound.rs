@@ -21,6 +21,7 @@ use crate::{
     fragment::Reassembler,
     frame::{Frame, FrameKind, reject_frame},
     link::{Link, MAX_CALL_COUNT},
+    tcp_state::TcpStateReader,
     tls::{Peer, Stream, StripeId, move_stream},
     writer::SegmentCounts,
 };
@@ -129,6 +130,7 @@ pub(crate) struct Server {
     /// By peer, channel and stripe index.
     connections: Mutex<HashMap<(NodeId, Channel, u8), ClientConnection>>,
     pub(crate) dialer: Dialer,
+    pub(crate) read_tcp_state: TcpStateReader,
     /// Whether any connection has led to a distant peer.
     pub(crate) is_on_wan: watch::Sender<bool>,
     segment_counts: Mutex<HashMap<(NodeId, Channel), SegmentCounts>>,
@@ -138,6 +140,8 @@ impl Server {
     pub(crate) fn new(
         identity: Identity,
         topology: watch::Receiver<Arc<Topology>>,
+        dialer: Dialer,
+        read_tcp_state: TcpStateReader,
     ) -> (Arc<Self>, Inbox) {
         let (inbox, receiver) = mpsc::unbounded_channel();
         (
@@ -148,7 +152,8 @@ impl Server {
                 routes: Mutex::default(),
                 intakes: Mutex::default(),
                 connections: Mutex::default(),
-                dialer: Dialer::default(),
+                dialer,
+                read_tcp_state,
                 is_on_wan: watch::Sender::new(false),
                 segment_counts: Mutex::default(),
             }),

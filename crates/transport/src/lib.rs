@@ -24,6 +24,8 @@ mod striping;
 mod tcp_state;
 pub mod testing;
 mod tls;
+#[cfg(test)]
+mod wan_tests;
 mod writer;
 
 pub use channel::Channel;

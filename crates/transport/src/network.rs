@@ -13,10 +13,12 @@ use tokio::{net::TcpListener, runtime::Handle, sync::watch, task::AbortHandle, t
 
 use crate::{
     CallError, Channel, Identity, Inbox, SendError,
+    dialer::Dialer,
     frame::{Frame, FrameKind},
     inbound::Server,
     link::{Call, Link},
     outbound::run_link,
+    tcp_state::TcpState,
 };
 
 /// One process's connections. Dropping the last clone closes them and the listener.
@@ -50,7 +52,16 @@ impl Network {
         topology: watch::Receiver<Arc<Topology>>,
         listener: TcpListener,
     ) -> (Self, Inbox) {
-        let (server, inbox) = Server::new(identity, topology);
+        let (server, inbox) = Server::new(
+            identity,
+            topology,
+            Dialer::default(),
+            Arc::new(TcpState::read),
+        );
+        (Self::start_server(server, listener), inbox)
+    }
+
+    pub(crate) fn start_server(server: Arc<Server>, listener: TcpListener) -> Self {
         let shared = Shared {
             server: server.clone(),
             runtime: Handle::current(),
@@ -63,7 +74,7 @@ impl Network {
             shared.server.is_on_wan.subscribe(),
         );
         tokio::spawn(prepare_links(Arc::downgrade(&shared), topology, is_on_wan));
-        (Self(shared), inbox)
+        Self(shared)
     }
 
     /// Makes `runtime` serve the connections that peers open on `channel`, and returns the inbox of

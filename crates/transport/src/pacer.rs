@@ -47,3 +47,47 @@ impl Pacer {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Sends `queued_length` bytes in steps of 5 ms, and returns the duration and the largest burst.
+    fn drain_queue(
+        pacer: &mut Pacer,
+        start: Instant,
+        mut queued_length: usize,
+    ) -> (Duration, usize) {
+        let (mut duration, mut max_burst_length) = (Duration::ZERO, 0);
+        loop {
+            let length = queued_length.min(pacer.update_allowance(start + duration, queued_length));
+            queued_length -= length;
+            max_burst_length = max_burst_length.max(length);
+            pacer.record_send(length, queued_length);
+            if queued_length == 0 {
+                return (duration, max_burst_length);
+            }
+            duration += Duration::from_millis(5);
+        }
+    }
+
+    #[test]
+    fn the_rate_follows_the_queue_length() {
+        let mut now = Instant::now();
+        let mut pacer = Pacer::new(now);
+        for queued_length in [20_000_000, 600_000] {
+            now += Duration::from_secs(1);
+            let (duration, burst_length) = drain_queue(&mut pacer, now, queued_length);
+            assert!(
+                (DRAIN_TIME / 2..=DRAIN_TIME).contains(&duration),
+                "{duration:?}"
+            );
+            assert!(burst_length <= queued_length / 4, "{burst_length}");
+        }
+        now += Duration::from_secs(1);
+        assert_eq!(
+            drain_queue(&mut pacer, now, 40_000),
+            (Duration::ZERO, 40_000)
+        );
+    }
+}

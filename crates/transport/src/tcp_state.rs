@@ -1,11 +1,14 @@
 //! The kernel's view of one TCP connection, from `TCP_INFO`.
 
-use std::{io, mem::MaybeUninit, os::fd::RawFd, time::Duration};
+use std::{io, mem::MaybeUninit, os::fd::RawFd, sync::Arc, time::Duration};
 
 /// Below this round-trip time one connection is fast enough, and so is the kernel's loss recovery.
 const MIN_WAN_RTT: Duration = Duration::from_millis(4);
 const TCP_ESTABLISHED: u8 = 1;
 const TCP_CA_OPEN: u8 = 0;
+
+/// [`TcpState::read`], or a test's model of a network.
+pub(crate) type TcpStateReader = Arc<dyn Fn(RawFd) -> io::Result<TcpState> + Send + Sync>;
 
 /// The congestion state of a connection's sending direction. Lengths are in bytes.
 #[derive(Debug, Clone, Copy, Default)]

@@ -20,7 +20,7 @@ use tokio::{
 use crate::{
     frame::{Frame, FrameKind, HEADER_LENGTH},
     inbound::Server,
-    tcp_state::TcpState,
+    tcp_state::{TcpState, TcpStateReader},
     tls::{Peer, Stream},
 };
 
@@ -38,6 +38,7 @@ pub(crate) struct Writer {
     stream: WriteHalf<Stream>,
     /// Open for as long as `stream` exists.
     socket: RawFd,
+    read_state: TcpStateReader,
     /// As of the last [`Self::update_state`].
     pub(crate) state: TcpState,
     pub(crate) probe_time: Option<Instant>,
@@ -72,6 +73,7 @@ impl Writer {
         let writer = Self {
             stream,
             socket,
+            read_state: server.read_tcp_state.clone(),
             state: TcpState::default(),
             probe_time: None,
             probe_count: 0,
@@ -85,7 +87,7 @@ impl Writer {
     }
 
     pub(crate) fn update_state(&mut self) -> io::Result<()> {
-        let mut state = TcpState::read(self.socket)?;
+        let mut state = (self.read_state)(self.socket)?;
         // A retransmission counts as a loss until the receiver reports it as a duplicate.
         state.lost_segment_count = state.lost_segment_count.max(self.state.lost_segment_count);
         let (sent_count, lost_count) = &mut *self.segment_counts.lock();
