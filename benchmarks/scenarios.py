@@ -16,7 +16,7 @@ import sys
 from collections.abc import Callable
 from dataclasses import dataclass, field
 from pathlib import Path
-from statistics import mean
+from statistics import mean, median
 
 GROUP_SIZE = 5
 REPLICA_COUNT = 5
@@ -302,6 +302,38 @@ def build_one_dead_pauses(options):
     return scenario
 
 
+def build_wan(options, round_trip_ms, max_p99_ms):
+    """Delays every worker and replica by half the round trip. The agents stay beside the load."""
+    faults = [
+        build_fault(0, "network_delay", name, delay_ms=round_trip_ms // 2)
+        for name in list_workers(options) + list_replicas()
+    ]
+    latency = Target(
+        "median of the seconds' p99 in ms, from second 8",
+        lambda report: median(second["latency_ms"]["p99"] for second in report["per_second"][8:]),
+        "<=",
+        max_p99_ms,
+    )
+    targets = [OFFERED_ON_TIME, STABLE_STOCK, bound_member("leases_per_job", "<=", 1.02), latency]
+    arguments = ["--pause-percent-per-minute", 2]
+    return Scenario(20 if options.short else 60, targets, faults, arguments)
+
+
+def build_slow_processes(list_names, action, **members):
+    """Returns a builder that slows the processes of `list_names(options)` from second 5, at 20 ms."""
+
+    def build_scenario(options):
+        scenario = build_wan(options, 20, 500)
+        scenario.faults += [build_fault(5, action, name, **members) for name in list_names(options)]
+        return scenario
+
+    return build_scenario
+
+
+def list_first_members(options):
+    return list_workers(options)[: options.groups]
+
+
 def build_random_faults(options):
     """Overlaps faults of every kind, with one lost disk for each role every 15 s."""
     duration = 30 if options.short else 120
@@ -338,6 +370,12 @@ SCENARIO_BUILDERS = {
     "leader_kill": build_leader_faults("kill"),
     "leader_pause": build_leader_faults("pause"),
     "leader_isolate": build_leader_faults("isolate"),
+    "wan_20_ms": lambda options: build_wan(options, 20, 350),
+    "wan_70_ms": lambda options: build_wan(options, 70, 1100),
+    "member_delay": build_slow_processes(list_first_members, "network_delay", delay_ms=100),
+    "member_limit": build_slow_processes(list_first_members, "network_limit", mbit_per_second=60),
+    "leader_delay": build_slow_processes(lambda _: [LEADER], "network_delay", delay_ms=100),
+    "leader_limit": build_slow_processes(lambda _: [LEADER], "network_limit", mbit_per_second=10),
     "replica_disks": build_replica_disks,
     "worker_disks": build_worker_disks,
     "shard_restart": build_shard_restart,
