@@ -47,6 +47,8 @@ pub struct PerformanceModel {
     bulk_weight: f64,
     pub impairments: BTreeMap<ProcessIndex, Impairment>,
     queue_end_times: BTreeMap<Queue, Duration>,
+    /// By sender and recipient, the sent packets and the expected number of lost ones.
+    packet_counts: BTreeMap<(ProcessIndex, ProcessIndex), [f64; 2]>,
 }
 
 impl PerformanceModel {
@@ -57,7 +59,13 @@ impl PerformanceModel {
             bulk_weight,
             impairments: BTreeMap::new(),
             queue_end_times: BTreeMap::new(),
+            packet_counts: BTreeMap::new(),
         }
+    }
+
+    /// Returns the packets that were sent on `link`, and those that were lost.
+    pub fn count_packets(&self, link: (ProcessIndex, ProcessIndex)) -> [u64; 2] {
+        (self.packet_counts.get(&link)).map_or([0; 2], |counts| counts.map(|count| count as u64))
     }
 
     fn weigh_bytes(&self, byte_count: usize, is_bulk: bool) -> f64 {
@@ -118,8 +126,10 @@ impl PerformanceModel {
                 transfer_time = transfer_time.max(self.pass_queue(now, queue, seconds, is_bulk));
             }
         }
+        let packet_count = (byte_count / PACKET_BYTE_COUNT).ceil();
+        let counts = self.packet_counts.entry((from, to)).or_default();
+        *counts = [counts[0] + packet_count, counts[1] + packet_count * loss];
         if loss > 0.0 {
-            let packet_count = (byte_count / PACKET_BYTE_COUNT).ceil();
             if is_bulk {
                 // The mean congestion window of Reno and of CUBIC at this loss (Mathis et al.).
                 let window = CONNECTION_COUNT * (1.5 / loss).sqrt();

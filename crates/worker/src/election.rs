@@ -44,7 +44,7 @@ impl Election {
         is_newer
     }
 
-    /// Returns whether another member coordinates the known term, is not distant and does not ask
+    /// Returns whether another member coordinates the known term, has good links and does not ask
     /// to be replaced. A congested coordinator hears of its own slowness too late, so the others judge.
     pub(crate) fn has_remote_coordinator(&self, context: &Context, liveness: &Liveness) -> bool {
         let Leadership {

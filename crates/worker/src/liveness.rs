@@ -7,8 +7,8 @@ use bulwark_protocol::{GROUP_QUORUM, GROUP_SIZE, ids::EpochId};
 use crate::{
     MemberSet, Message,
     context::Context,
+    link_quality::{LinkFigures, LinkQuality, encode_timestamp},
     message::{Heartbeat, Measurements, MemberState, Retention},
-    round_trip::{RoundTrip, encode_timestamp},
 };
 
 /// A peer is suspected no sooner than this many of its announced intervals.
@@ -33,7 +33,7 @@ struct Peer {
     /// When this incarnation was last suspected.
     suspicion_time: Option<Duration>,
     next_send_time: Duration,
-    round_trip: RoundTrip,
+    link: LinkQuality,
 }
 
 /// This member's view of the other members.
@@ -98,25 +98,40 @@ impl Liveness {
     /// Returns the recent round trip to `member`, with both ends' queueing. It is zero for this
     /// member, and until three heartbeats have been echoed.
     pub(crate) fn get_round_trip(&self, member: u8) -> Duration {
-        self.peers[usize::from(member)].round_trip.get_median()
+        self.peers[usize::from(member)].link.get_round_trip()
     }
 
     /// Returns the round trip within which this member reaches two other live members.
     pub(crate) fn get_quorum_round_trip(&self) -> Duration {
-        self.find_round_trip(self.live_members, GROUP_QUORUM - 1)
+        self.find_link_figures(self.live_members, GROUP_QUORUM - 1)
+            .round_trip
     }
 
-    /// Returns the round trip at `index` among those to `members` in ascending order, or else zero.
-    fn find_round_trip(&self, members: MemberSet, index: usize) -> Duration {
-        let mut round_trips = [Duration::MAX; GROUP_SIZE];
-        for member in members.iter() {
-            round_trips[usize::from(member)] = self.get_round_trip(member);
+    /// Returns the round trip and the loss at `index` among those to `members` in ascending order, or
+    /// else zeros. This member's own zeros come first, so half of the count gives the peers' median.
+    fn find_link_figures(&self, members: MemberSet, index: usize) -> LinkFigures {
+        let (mut round_trips, mut losses) = ([Duration::ZERO; GROUP_SIZE], [0; GROUP_SIZE]);
+        for (position, member) in members.iter().enumerate() {
+            let link = &self.peers[usize::from(member)].link;
+            (round_trips[position], losses[position]) =
+                (link.get_round_trip(), link.get_loss_permille());
         }
-        round_trips.sort_unstable();
-        match index < members.len() {
-            true => round_trips[index],
-            false => Duration::ZERO,
+        round_trips[..members.len()].sort_unstable();
+        losses[..members.len()].sort_unstable();
+        LinkFigures {
+            round_trip: round_trips[index],
+            loss_permille: losses[index],
         }
+    }
+
+    /// Takes the totals of the segments that were sent to `member`, and of those that were lost.
+    pub(crate) fn record_segment_counts(
+        &mut self,
+        context: &Context,
+        member: u8,
+        counts: [u64; 2],
+    ) {
+        (self.peers[usize::from(member)].link).record_segment_counts(context.get_now(), counts);
     }
 
     /// Returns the newest heartbeat of `member`, which may be this member.
@@ -174,7 +189,7 @@ impl Liveness {
         }
         let peer = &mut self.peers[usize::from(member)];
         peer.is_heard = true;
-        (peer.round_trip).record_heartbeat(now, heartbeat.time_us, heartbeat.echo_us);
+        (peer.link).record_heartbeat(now, heartbeat.time_us, heartbeat.echo_us);
         (peer.heartbeat, peer.heartbeat_time, peer.heard_time) = (heartbeat, now, now);
         true
     }
@@ -233,32 +248,40 @@ impl Liveness {
         (heartbeat.incarnation, heartbeat.state) = (context.incarnation, state);
     }
 
-    /// Records what this member has measured, and adds the distant members.
+    /// Records what this member has measured, and adds the quality of its links.
     pub(crate) fn set_own_measurements(&mut self, context: &Context, measurements: Measurements) {
         let own_member = context.id.member;
         let fast_members = self.live_members - self.sent_state.slow_members;
         let peers = self.heard_members - MemberSet::from_member(own_member);
-        let distant_members = peers.filter(|member| {
+        let impaired_members = peers.filter(|member| {
             let others = fast_members - MemberSet::from_member(member);
-            // This member's own zero is the first, so this is the median of the links to the others.
-            let typical_round_trip = self.find_round_trip(others, others.len() / 2);
+            let typical = self.find_link_figures(others, others.len() / 2);
             let peer = &mut self.peers[usize::from(member)];
             // On a congested link, other connections still deliver while a heartbeat is stuck.
             let interval = Duration::from_millis(peer.heartbeat.interval_ms.into());
             let lateness = (peer.heard_time - peer.heartbeat_time).saturating_sub(interval);
-            (peer.round_trip).check_distance(context.get_now(), lateness, typical_round_trip)
+            let inbound = LinkFigures {
+                round_trip: lateness,
+                loss_permille: peer.heartbeat.measurements.loss_permille,
+            };
+            (peer.link).check_impairment(context.get_now(), inbound, typical)
         });
+        let median = self.find_link_figures(
+            fast_members | MemberSet::from_member(own_member),
+            fast_members.len() / 2,
+        );
         self.peers[usize::from(own_member)].heartbeat.measurements = Measurements {
-            distant_members,
+            loss_permille: median.loss_permille,
+            impaired_members,
             ..measurements
         };
     }
 
-    /// Returns whether this member finds `member` distant, and enough others could do without it.
+    /// Returns whether this member finds the links of `member` impaired, and enough others could do without it.
     pub(crate) fn is_dispensable(&self, context: &Context, member: u8) -> bool {
         let measurements = &self.get_heartbeat(context.id.member).measurements;
         let others = self.live_members - self.get_slow_members() - MemberSet::from_member(member);
-        measurements.distant_members.contains(member)
+        measurements.impaired_members.contains(member)
             && !measurements.is_saturated
             && others.is_quorum()
     }
@@ -330,8 +353,7 @@ impl Liveness {
                     sequence: self.sequence,
                     interval_ms: u16::try_from(interval.as_millis()).unwrap_or(u16::MAX),
                     time_us: encode_timestamp(context.get_now()),
-                    echo_us: (self.peers[usize::from(member)].round_trip)
-                        .build_echo(context.get_now()),
+                    echo_us: (self.peers[usize::from(member)].link).build_echo(context.get_now()),
                     retention: build_retention(),
                     ..self.get_heartbeat(own_member).clone()
                 };

@@ -91,8 +91,10 @@ pub struct MemberState {
 /// What a member has measured, from which the coordinator finds the slow members and guests.
 #[derive(Debug, Clone, Copy, Default, Serialize, Deserialize)]
 pub struct Measurements {
-    /// The members to which the round trip is much longer than to the others.
-    pub distant_members: MemberSet,
+    /// The median loss of what it sends to the other members.
+    pub loss_permille: u16,
+    /// The members whose links have much longer round trips, or much more loss, than the others'.
+    pub impaired_members: MemberSet,
     /// The seats for which the batches that the sender leads spend most of their time waiting.
     pub straggling_seats: MemberSet,
     /// The probed members that do not keep up with the sender's probes.

@@ -16,7 +16,7 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha20Rng;
 
 use crate::{
-    Counters, LedgerCall, Message, Now, Output, WorkerSetup, WorkerStatus,
+    Counters, LedgerCall, MemberSet, Message, Now, Output, WorkerSetup, WorkerStatus,
     block_store::BlockStore,
     clock::RunningClock,
     context::Context,
@@ -165,6 +165,16 @@ impl Worker {
     /// Takes the total time for which the worker has not been idle. Call it about every 100 ms.
     pub fn record_busy_time(&mut self, now: Now, busy_time: Duration) {
         self.utilization.record_busy_time(now.monotonic, busy_time);
+    }
+
+    /// Takes the totals of the TCP segments sent to each other member, and of those that were lost.
+    /// Call it about every 100 ms.
+    pub fn record_segment_counts(&mut self, get_counts: impl Fn(WorkerId) -> [u64; 2]) {
+        let id = self.context.id;
+        for member in (MemberSet::ALL - MemberSet::from_member(id.member)).iter() {
+            let counts = get_counts(WorkerId { member, ..id });
+            (self.liveness).record_segment_counts(&self.context, member, counts);
+        }
     }
 
     /// Replaces the topology.

@@ -108,8 +108,8 @@ impl SlowMembers {
             let is_probed = record.probe_end_time.is_some();
             let reason = if stragglers.contains(member) {
                 Some("batches wait for it")
-            } else if liveness.is_reported(witnesses, member, |report| report.distant_members) {
-                Some("its round trips are long")
+            } else if liveness.is_reported(witnesses, member, |report| report.impaired_members) {
+                Some("its links are slow or lossy")
             } else if is_probed
                 && liveness.is_reported(witnesses, member, |report| report.lagging_members)
             {
