@@ -1,16 +1,13 @@
 //! Tests whether an unseated member could keep up with generation, without making a batch wait for it.
 //!
-//! For each message to the guest in its seat, the member gets padding and echoes it. So the test has
-//! the size, the burstiness and the links of the real traffic, and an idle group sends nothing.
+//! Each seated member sends it padding in proportion to its own generation traffic, and it echoes the
+//! padding. So the test has the rate and the links of a seat's work, and an idle group sends nothing.
 
 use std::{collections::BTreeMap, time::Duration};
 
 use bulwark_protocol::GROUP_SIZE;
 
 use crate::{MemberSet, Message, context::Context, message::Probe};
-
-/// The padding exceeds the real traffic by this factor, so a member that barely keeps up stays out.
-const PADDING_PERCENT: usize = 115;
 
 #[derive(Default)]
 pub(crate) struct Probes {
@@ -42,15 +39,20 @@ impl Probes {
         self.lagging_members
     }
 
-    /// Follows a message of `byte_count` bytes to the guest in the seat of `member`.
-    pub(crate) fn mirror_message(&mut self, context: &mut Context, member: u8, byte_count: usize) {
-        if (self.members - self.lagging_members).contains(member) {
+    /// Sends `byte_count` bytes of padding to those of `unseated_members` that are under test.
+    pub(crate) fn send_padding(
+        &mut self,
+        context: &mut Context,
+        unseated_members: MemberSet,
+        byte_count: usize,
+    ) {
+        for member in ((unseated_members & self.members) - self.lagging_members).iter() {
             self.sequence += 1;
             self.send_times[usize::from(member)].insert(self.sequence, context.get_now());
             let probe = Probe {
                 sequence: self.sequence,
                 is_echo: false,
-                padding: vec![0; byte_count * PADDING_PERCENT / 100].into(),
+                padding: vec![0; byte_count].into(),
             };
             context.send_to_member(member, Message::Probe(probe));
         }

@@ -205,17 +205,26 @@ impl SeatState {
         }
         self.stragglers
             .observe_generator(context.get_now(), generator);
+        let mut byte_count = 0;
         while let Some((seat, payload)) = generator.poll_message() {
-            let (recipient, byte_count) = (self.plan.seats[seat].worker, payload.len());
+            byte_count += payload.len();
             let message = Generation {
                 plan: self.plan.clone(),
                 batch_count: self.batch_count,
                 payload,
             };
-            context.send(recipient, Message::Generation(message));
-            if self.plan.group == context.id.group && recipient.group != context.id.group {
-                probes.mirror_message(context, seat as u8, byte_count);
-            }
+            context.send(self.plan.seats[seat].worker, Message::Generation(message));
+        }
+        if byte_count > 0 && self.plan.group == context.id.group {
+            // Beside guests a member sends 7 to 17% more than a seat of a full committee, so a member
+            // that barely keeps up stays out.
+            let guest_seats = MemberSet::ALL
+                .filter(|seat| self.plan.seats[usize::from(seat)].worker.group != self.plan.group);
+            probes.send_padding(
+                context,
+                guest_seats,
+                byte_count / (GROUP_SIZE - guest_seats.len()),
+            );
         }
         let mut has_finished_batch = false;
         while let Some((index, batch)) = generator.poll_batch() {

@@ -218,6 +218,12 @@ impl Committee {
             // The first batches start together, on new connections, while the old epoch's data drains.
             let warm_time =
                 epoch.start_time + self.pipeline.get_cold_start_duration() + max_age / 2;
+            // Guests load the shard's workers, and each new epoch costs stock. So beside a guest, a
+            // further change needs production below half of the demand, or an empty pool.
+            let is_tolerant = epoch.members != MemberSet::ALL
+                && (!self.pipeline.is_stock_empty(&context.config)
+                    || context.get_now() < warm_time + max_age * 4);
+            let max_age = if is_tolerant { max_age * 2 } else { max_age };
             (epoch.batch_start_times.front())
                 .is_some_and(|&start_time| context.get_now() >= start_time.max(warm_time) + max_age)
         })

@@ -73,7 +73,7 @@ impl Pipeline {
         (self.round_trip, self.stock_block_count) = (round_trip, stock_block_count);
         let seconds = (now - self.demand_time.replace(now).unwrap_or(now)).as_secs_f64();
         let decay = (-seconds / DEMAND_SECONDS).exp();
-        self.held_demand = match stock_block_count < context.config.pool_block_count / 8 {
+        self.held_demand = match self.is_stock_empty(&context.config) {
             true => self.get_demand(),
             false => 0.0,
         };
@@ -85,8 +85,18 @@ impl Pipeline {
         self.pool_latency += gain * (self.get_latency().as_secs_f64() - self.pool_latency);
     }
 
+    pub(super) fn is_stock_empty(&self, config: &WorkerConfig) -> bool {
+        self.stock_block_count < config.pool_block_count / 8
+    }
+
     pub(super) fn is_stock_low(&self, config: &WorkerConfig) -> bool {
         self.stock_block_count < config.pool_block_count / 2
+    }
+
+    /// Returns whether the pool lacks more than the window can have in flight.
+    pub(super) fn is_refilling(&self, config: &WorkerConfig) -> bool {
+        self.stock_block_count + self.get_window_block_count(config)
+            < self.get_pool_block_count(config)
     }
 
     /// Returns the batch size of an epoch that starts now.

@@ -91,7 +91,7 @@ impl SlowMembers {
         pipeline: &Pipeline,
     ) {
         // Probes take bandwidth and CPU time from the refill that follows an eviction.
-        let probe_deferral = match pipeline.is_stock_low(&context.config) {
+        let probe_deferral = match pipeline.is_refilling(&context.config) {
             true => MAX_PROBE_DEFERRAL,
             false => Duration::ZERO,
         };
