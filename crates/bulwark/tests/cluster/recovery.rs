@@ -14,6 +14,8 @@ use crate::support::{
     desk::{assert_approved, build_request},
     fetch_readiness, parse_node, run_successfully,
     up::{Up, send_signal},
+    wait_until,
+    webhook::Webhook,
 };
 
 const JOB_COUNT: usize = 40;
@@ -117,4 +119,50 @@ async fn a_shard_with_missing_replicas_resumes_only_when_forced() {
         &desk.run_check("new", &build_request("new")).await,
         &desk.fetch_jwks().await,
     );
+}
+
+#[tokio::test]
+async fn forced_recovery_from_older_disks_loses_only_the_old_jobs() {
+    let workspace = Workspace::acquire().await;
+    let webhook = Webhook::start().await;
+    let mut options = build_small_options();
+    options.set_callback_url(&webhook.url);
+    let cluster = workspace.start_cluster(options).await;
+    let desk = connect_desk(&cluster);
+    let jwks = desk.fetch_jwks().await;
+    let run_checks = async |prefix: &str| {
+        for index in 0..JOB_COUNT {
+            let key = format!("{prefix}-{index}");
+            let document = desk.run_check(&key, &build_request(&key)).await;
+            assert_approved(&document, &jwks);
+            let has_callback = async || !webhook.list_callbacks(document.job_id).is_empty();
+            wait_until("the job has its callback", has_callback).await;
+        }
+    };
+    run_checks("kept").await;
+    let replicas = [0, 1, 2, 3, 4].map(|index| parse_node(&format!("ledger:0:{index}")));
+    for &replica in &replicas[..2] {
+        cluster.kill_process(replica).unwrap();
+    }
+    run_checks("lost").await;
+    for &replica in &replicas[2..] {
+        cluster.kill_process(replica).unwrap();
+        let data_directory = cluster.get_process(replica).unwrap().data_directory;
+        std::fs::remove_dir_all(&data_directory).unwrap();
+        std::fs::create_dir(&data_directory).unwrap();
+    }
+    for (index, &replica) in replicas.iter().enumerate() {
+        cluster.spawn_process(replica).unwrap();
+        let admin_url = cluster.get_process(replica).unwrap().admin_url;
+        wait_until("the replica listens", async || {
+            fetch_readiness(&admin_url).await.is_some()
+        })
+        .await;
+        let command = format!(
+            "ledger force-recovery --config cluster/ledger-0-{index}/node.toml --accept-data-loss"
+        );
+        run_successfully(&workspace, &command).await;
+    }
+    cluster.wait_until_ready(TIMEOUT).await.unwrap();
+    run_checks("new").await;
 }

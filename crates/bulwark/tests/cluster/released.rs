@@ -1,15 +1,7 @@
 //! The cluster directory that commit a3fc69a wrote, under this build. See `tests/released/README.md`.
 
-use std::{
-    collections::BTreeMap,
-    fs,
-    net::TcpListener,
-    path::Path,
-    process::Command,
-    sync::{Arc, Mutex},
-};
+use std::{collections::BTreeMap, fs, net::TcpListener, path::Path, process::Command};
 
-use axum::{Router, extract, routing::post};
 use bulwark_deploy::{ClusterManifest, LocalCluster, Signal};
 use bulwark_protocol::{
     document::{DocumentState, JobDocument},
@@ -26,6 +18,7 @@ use crate::support::{
     run_successfully,
     up::Up,
     wait_until,
+    webhook::Webhook,
 };
 
 const FIXTURE_DIRECTORY: &str =
@@ -66,9 +59,6 @@ impl ReleasedJob {
     }
 }
 
-/// The bank and the body of each callback.
-type Callbacks = Arc<Mutex<Vec<(BankId, String)>>>;
-
 /// Unpacks the fixture. Its files get the current time, so that no book is too old.
 async fn extract_fixture() -> (Workspace, Answers) {
     let workspace = Workspace::acquire().await;
@@ -82,23 +72,14 @@ async fn extract_fixture() -> (Workspace, Answers) {
 }
 
 /// Starts the cluster on free ports, with a webhook of this test.
-async fn start_fixture(workspace: &Workspace) -> (Up, Callbacks) {
-    let callbacks = Callbacks::default();
-    let received = callbacks.clone();
-    let record_callback = async move |extract::Path(bank): extract::Path<BankId>, body: String| {
-        received.lock().unwrap().push((bank, body));
-    };
-    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
-    let address = listener.local_addr().unwrap();
-    let router = Router::new().route("/{bank}", post(record_callback));
-    tokio::spawn(axum::serve(listener, router).into_future());
-
+async fn start_fixture(workspace: &Workspace) -> (Up, Webhook) {
+    let webhook = Webhook::start().await;
     // A cluster moves to other ports if the port before its first one is taken.
     let manifest = ClusterManifest::load(&workspace.join("cluster/cluster.json")).unwrap();
     let (host, first_port) = split_address(&manifest.processes[0].address).unwrap();
     let _port_guard = TcpListener::bind((host, first_port - 1));
-    let arguments = format!("--callback-url http://{address}/{{bank}}");
-    (Up::start(workspace, &arguments).await, callbacks)
+    let arguments = format!("--callback-url {}", webhook.url);
+    (Up::start(workspace, &arguments).await, webhook)
 }
 
 fn connect_bank(up: &Up, bank: BankId) -> Desk {
@@ -137,12 +118,8 @@ async fn check_job(up: &Up, job: &ReleasedJob, jwks: &Jwks) {
     assert_eq!(conflict.send().await.unwrap().status(), 422);
 }
 
-async fn check_callbacks(jobs: &[ReleasedJob], callbacks: &Callbacks) {
-    let list_callbacks = |job: &ReleasedJob| {
-        let mut received = callbacks.lock().unwrap().clone();
-        received.retain(|(_, body)| body.contains(&job.get_id().to_string()));
-        received
-    };
+async fn check_callbacks(jobs: &[ReleasedJob], webhook: &Webhook) {
+    let list_callbacks = |job: &ReleasedJob| webhook.list_callbacks(job.get_id());
     wait_until("every undelivered callback has arrived", async || {
         (jobs.iter()).all(|job| job.is_delivered || !list_callbacks(job).is_empty())
     })
@@ -183,8 +160,8 @@ async fn check_history(up: &Up, answers: &Answers) {
 #[tokio::test]
 async fn released_jobs_are_read_retried_and_delivered() {
     let (workspace, answers) = extract_fixture().await;
-    let (mut up, callbacks) = start_fixture(&workspace).await;
-    check_callbacks(&answers.jobs, &callbacks).await;
+    let (mut up, webhook) = start_fixture(&workspace).await;
+    check_callbacks(&answers.jobs, &webhook).await;
     check_history(&up, &answers).await;
     assert_eq!(up.desk.fetch_jwks().await, answers.jwks);
     for job in &answers.jobs {

@@ -3,6 +3,7 @@
 pub mod desk;
 pub mod load;
 pub mod up;
+pub mod webhook;
 
 use std::{
     ops::Deref,

@@ -1,0 +1,37 @@
+//! An endpoint that accepts and records every bank's callbacks.
+
+use std::sync::{Arc, Mutex};
+
+use axum::{Router, extract::Path, routing::post};
+use bulwark_protocol::ids::{BankId, JobId};
+use tokio::net::TcpListener;
+
+pub struct Webhook {
+    /// The callback URL, in which `{bank}` stands for the bank's ID.
+    pub url: String,
+    callbacks: Arc<Mutex<Vec<(BankId, String)>>>,
+}
+
+impl Webhook {
+    pub async fn start() -> Self {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let webhook = Self {
+            url: format!("http://{}/{{bank}}", listener.local_addr().unwrap()),
+            callbacks: Arc::default(),
+        };
+        let callbacks = webhook.callbacks.clone();
+        let record_callback = async move |Path(bank): Path<BankId>, body: String| {
+            callbacks.lock().unwrap().push((bank, body));
+        };
+        let router = Router::new().route("/{bank}", post(record_callback));
+        tokio::spawn(axum::serve(listener, router).into_future());
+        webhook
+    }
+
+    /// Returns the bank and the body of each callback of `job_id`.
+    pub fn list_callbacks(&self, job_id: JobId) -> Vec<(BankId, String)> {
+        let mut callbacks = self.callbacks.lock().unwrap().clone();
+        callbacks.retain(|(_, body)| body.contains(&job_id.to_string()));
+        callbacks
+    }
+}
