@@ -1,11 +1,13 @@
 //! Moves callbacks from a shard's outbox to the bank's webhook, at least once.
 
+mod backlog_window;
+mod cursor;
 mod schedule;
 mod webhook;
 
 use std::time::Duration;
 
-use bulwark_protocol::ledger_api::JobRecord;
+use bulwark_protocol::ledger_api::{CallbackId, CallbackPage, CallbackPoll, JobRecord};
 use futures::{
     FutureExt, StreamExt,
     future::{BoxFuture, OptionFuture},
@@ -13,11 +15,10 @@ use futures::{
 };
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
-use self::schedule::{Callback, PAGE_SIZE, Schedule};
+use self::schedule::{Callback, Schedule};
 pub use self::webhook::{Webhook, parse_url as parse_callback_url};
 use crate::{agent::Agent, ledger::LedgerError, log_limit::LogLimit, shard::Shard};
 
-const POLL_WAIT_MS: u32 = 10_000;
 const LEDGER_RETRY_DELAY: Duration = Duration::from_millis(50);
 /// Each acknowledgement is a ledger write. After a crash, the callbacks of this interval repeat.
 const ACKNOWLEDGEMENT_DELAY: Duration = Duration::from_secs(5);
@@ -25,9 +26,9 @@ const MAX_ACKNOWLEDGEMENT_COUNT: usize = 1024;
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(1);
 
 enum Event {
-    Read(Result<Vec<(u64, JobRecord)>, LedgerError>),
+    Read(CallbackPoll, Result<CallbackPage, LedgerError>),
     Attempted(Box<Callback<JobRecord>>, anyhow::Result<()>),
-    Acknowledged(Vec<u64>, Result<(), LedgerError>),
+    Acknowledged(Vec<CallbackId>, Result<(), LedgerError>),
 }
 
 /// Delivers the callbacks of one shard.
@@ -37,10 +38,9 @@ pub struct Dispatcher<'a> {
     webhook: Option<&'a Webhook>,
     schedule: Schedule<JobRecord>,
     operations: FuturesUnordered<BoxFuture<'a, Event>>,
-    is_reading: bool,
     is_acknowledging: bool,
     /// Delivered, and not yet acknowledged.
-    delivered: Vec<u64>,
+    delivered: Vec<CallbackId>,
     acknowledge_at: Instant,
     waiting_gauge: metrics::Gauge,
     failure_log: LogLimit,
@@ -56,7 +56,6 @@ impl<'a> Dispatcher<'a> {
             webhook,
             schedule: Schedule::new(now),
             operations: FuturesUnordered::new(),
-            is_reading: false,
             is_acknowledging: false,
             delivered: Vec::new(),
             acknowledge_at: now,
@@ -107,12 +106,9 @@ impl<'a> Dispatcher<'a> {
             };
             self.operations.push(attempt.boxed());
         }
-        if !self.is_reading
-            && let Some(after_sequence) = self.schedule.poll_read(now)
-        {
-            self.is_reading = true;
-            let read = ledger.poll_callbacks(after_sequence, PAGE_SIZE, POLL_WAIT_MS);
-            (self.operations).push(delay_failure(read).map(Event::Read).boxed());
+        while let Some(poll) = self.schedule.poll_read(now) {
+            let read = delay_failure(ledger.poll_callbacks(poll.clone()));
+            (self.operations).push(read.map(|result| Event::Read(poll, result)).boxed());
         }
         let is_full = self.delivered.len() >= MAX_ACKNOWLEDGEMENT_COUNT;
         if (self.get_acknowledgement_time()).is_some_and(|time| is_full || time <= now) {
@@ -130,10 +126,7 @@ impl<'a> Dispatcher<'a> {
     fn handle_event(&mut self, event: Event) {
         let now = Instant::now();
         match event {
-            Event::Read(result) => {
-                self.is_reading = false;
-                self.schedule.handle_page(result.unwrap_or_default());
-            }
+            Event::Read(poll, result) => self.schedule.handle_page(&poll, result.ok()),
             Event::Attempted(callback, result) => self.handle_attempt(*callback, result, now),
             Event::Acknowledged(batch, result) => {
                 self.is_acknowledging = false;
@@ -155,11 +148,11 @@ impl<'a> Dispatcher<'a> {
         match result {
             Ok(()) => {
                 self.agent.metrics.delivered_callbacks.increment(1);
-                self.schedule.handle_success(&callback);
+                self.schedule.handle_success(&callback, now);
                 if self.delivered.is_empty() {
                     self.acknowledge_at = now + ACKNOWLEDGEMENT_DELAY;
                 }
-                self.delivered.push(callback.sequence);
+                self.delivered.push(callback.id);
             }
             Err(error) => {
                 self.agent.metrics.failed_callbacks.increment(1);

@@ -6,8 +6,9 @@ use bulwark_protocol::{
     ids::{BankId, GroupId, JobId, PublicKey},
     job::{Job, JobHeader},
     ledger_api::{
-        Account, BankRequest, BankResponse, ContributionSpan, ContributionUse, Directory,
-        HistoryBounds, JobRecord, LedgerRequest, LedgerResponse,
+        Account, BankRequest, BankResponse, CallbackId, CallbackPage, CallbackPoll,
+        ContributionSpan, ContributionUse, Directory, HistoryBounds, JobRecord, LedgerRequest,
+        LedgerResponse,
     },
     time::Timestamp,
 };
@@ -189,23 +190,14 @@ impl Ledger {
         expect_variant!(self.send_request(request, REQUEST_TIMEOUT).await?, Jobs)
     }
 
-    pub async fn poll_callbacks(
-        &self,
-        after_sequence: u64,
-        max_count: usize,
-        wait_ms: u32,
-    ) -> Result<Vec<(u64, JobRecord)>, LedgerError> {
-        let request = BankRequest::PollCallbacks {
-            after_sequence,
-            max_count: max_count as u32,
-            wait_ms,
-        };
-        let response = self.send_request(request, get_long_poll_timeout(wait_ms));
+    pub async fn poll_callbacks(&self, poll: CallbackPoll) -> Result<CallbackPage, LedgerError> {
+        let timeout = get_long_poll_timeout(poll.wait_ms);
+        let response = self.send_request(BankRequest::PollCallbacks(poll), timeout);
         expect_variant!(response.await?, Callbacks)
     }
 
-    pub async fn acknowledge_callbacks(&self, sequences: &[u64]) -> Result<(), LedgerError> {
-        let request = BankRequest::AcknowledgeCallbacks(sequences.to_vec());
+    pub async fn acknowledge_callbacks(&self, callbacks: &[CallbackId]) -> Result<(), LedgerError> {
+        let request = BankRequest::AcknowledgeCallbacks(callbacks.to_vec());
         match self.send_request(request, REQUEST_TIMEOUT).await? {
             BankResponse::Done => Ok(()),
             _ => Err(LedgerError::UnexpectedResponse),

@@ -7,7 +7,7 @@ use bulwark_protocol::{
     GROUP_SIZE,
     ids::{BankId, Digest, EpochId, FencingToken, GroupId, JobId, WorkerId},
     job::{BlockRange, Job, JobHeader, Lease, Outcome, SealedInput, SignedResult},
-    ledger_api::{GroupHealth, GroupReport, JobRecord, JobState, Offer},
+    ledger_api::{BankRequest, CallbackPoll, GroupHealth, GroupReport, JobRecord, JobState, Offer},
     policy::{DEFAULT_POLICY_NAME, Policy, PolicyFile, PolicyId},
     subject::JobSubject,
     time::Timestamp,
@@ -156,6 +156,16 @@ pub fn build_report(term: u64, sequence: u64, end: u64, max_lease_count: u32) ->
             ..GroupHealth::default()
         },
     }
+}
+
+/// Returns a poll for the newest `max_count` callbacks from `first_sequence` on.
+pub fn build_callback_poll(first_sequence: u64, max_count: u32, wait_ms: u32) -> BankRequest {
+    BankRequest::PollCallbacks(CallbackPoll {
+        epoch: None,
+        sequences: first_sequence..u64::MAX,
+        max_count,
+        wait_ms,
+    })
 }
 
 /// Applies entries to a [`LedgerState`] as one leader would append them.

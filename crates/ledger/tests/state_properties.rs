@@ -181,7 +181,11 @@ impl History {
                 "P9"
             );
             let outbox = self.outboxes.entry(bank).or_default();
-            assert!(log.state.list_callbacks(bank, 0).eq(outbox.iter().copied()));
+            assert!(
+                log.state
+                    .list_callbacks(bank, 1..u64::MAX)
+                    .eq(outbox.iter().copied())
+            );
         }
     }
 

@@ -3,7 +3,7 @@
 //! The caller's bank or group is never a field: the ledger takes it from the TLS identity. Every
 //! request is idempotent, so a client repeats it until it has a response.
 
-use std::sync::Arc;
+use std::{ops::Range, sync::Arc};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -83,17 +83,10 @@ pub enum BankRequest {
     GetDirectory,
     /// Answered with `GroupKeys`.
     GetGroupKeys,
-    /// Reads the bank's outbox in sequence order. Answered with `Callbacks`.
-    PollCallbacks {
-        /// Only callbacks with a higher sequence number are returned. Sequence numbers start at 1.
-        after_sequence: u64,
-        /// The most callbacks to return.
-        max_count: u32,
-        /// How long to wait for the first callback.
-        wait_ms: u32,
-    },
-    /// Removes delivered callbacks from the outbox, by sequence number. Answered with `Done`.
-    AcknowledgeCallbacks(Vec<u64>),
+    /// Reads the bank's outbox. Answered with `Callbacks`.
+    PollCallbacks(CallbackPoll),
+    /// Removes delivered callbacks from the outbox. Answered with `Done`.
+    AcknowledgeCallbacks(Vec<CallbackId>),
     /// Enqueues a terminal job's callback again. Answered with `Job` or `NotFound`.
     Redeliver(JobId),
     /// Reads the bank's fee totals, linearizably. Answered with `Account`.
@@ -171,8 +164,8 @@ pub enum BankResponse {
     Directory(Directory),
     /// The public key of every group that the shard has ever had.
     GroupKeys(Vec<(GroupId, PublicKey)>),
-    /// Undelivered callbacks with their sequence numbers.
-    Callbacks(Vec<(u64, JobRecord)>),
+    /// Undelivered callbacks.
+    Callbacks(CallbackPage),
     /// The bank's fee totals in this shard.
     Account(Account),
     /// Terminal jobs with their sequence numbers.
@@ -183,6 +176,39 @@ pub enum BankResponse {
     ContributionUses(Vec<ContributionUse>),
     /// The request took effect.
     Done,
+}
+
+/// Identifies a callback of one bank, even after a forced recovery has reused its sequence number.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct CallbackId {
+    /// The index among the bank's callbacks, from 1.
+    pub sequence: u64,
+    /// The ledger time at which it entered the outbox.
+    pub enqueued_at: Timestamp,
+}
+
+/// Asks for the newest undelivered callbacks in a range.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct CallbackPoll {
+    /// The epoch of the caller's previous page. The poll does not wait in another epoch.
+    pub epoch: Option<Timestamp>,
+    /// The sequence numbers to read.
+    pub sequences: Range<u64>,
+    /// The most callbacks to return.
+    pub max_count: u32,
+    /// How long to wait for the first callback.
+    pub wait_ms: u32,
+}
+
+/// A part of an outbox.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct CallbackPage<T = JobRecord> {
+    /// Changes with the leader and after an outage. Within one epoch no sequence number is reused.
+    pub epoch: Timestamp,
+    /// The assigned sequence numbers of which the page has every undelivered callback.
+    pub sequences: Range<u64>,
+    /// The callbacks, in ascending order.
+    pub callbacks: Vec<(CallbackId, T)>,
 }
 
 /// A job without its sealed inputs.
@@ -416,7 +442,7 @@ pub struct Offer {
 
 /// Most ranges in one [`Offer`].
 pub const MAX_OFFER_RANGE_COUNT: usize = 8;
-/// How long a lease lasts after its grant or renewal.
+/// How long a lease lasts after its grant or renewal, at least. The leader adds the network's delay.
 pub const LEASE_DURATION_MS: u64 = 800;
 /// The longest interval between the reports of a coordinator.
 pub const REPORT_INTERVAL_MS: u64 = 200;

@@ -6,7 +6,7 @@ use bulwark_protocol::{
     REPLICA_COUNT,
     ids::{BankId, GroupId, JobId, NodeId},
     job::Job,
-    ledger_api::{BankRequest, BankResponse, LedgerRequest, LedgerResponse},
+    ledger_api::{BankRequest, BankResponse, CallbackPage, LedgerRequest, LedgerResponse},
 };
 use bulwark_simulation_runtime::{is_on_majority, sleep_ms};
 
@@ -152,12 +152,9 @@ impl Agent {
     pub async fn receive_callbacks(self) {
         let world = &self.client.world;
         loop {
-            let poll = BankRequest::PollCallbacks {
-                after_sequence: 0,
-                max_count: 64,
-                wait_ms: 800,
-            };
-            if let Some(BankResponse::Callbacks(mut callbacks)) = self.request(poll).await
+            let poll = bulwark_ledger::testing::build_callback_poll(1, 64, 800);
+            if let Some(BankResponse::Callbacks(CallbackPage { mut callbacks, .. })) =
+                self.request(poll).await
                 && !callbacks.is_empty()
             {
                 callbacks.retain(|_| world.random.draw_bool(0.9));
@@ -165,12 +162,8 @@ impl Agent {
                     world.jobs.lock().observe_callback(self.bank, record);
                 }
                 callbacks.retain(|_| world.random.draw_bool(0.9));
-                let sequences = callbacks
-                    .into_iter()
-                    .map(|(sequence, _)| sequence)
-                    .collect();
-                self.request(BankRequest::AcknowledgeCallbacks(sequences))
-                    .await;
+                let ids = callbacks.into_iter().map(|(id, _)| id).collect();
+                self.request(BankRequest::AcknowledgeCallbacks(ids)).await;
             }
             sleep_ms(100).await;
         }

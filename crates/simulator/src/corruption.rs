@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use bulwark_protocol::{
     ids::{BankId, NodeId},
-    ledger_api::{BankRequest, LedgerRequest},
+    ledger_api::{BankRequest, CallbackId, LedgerRequest},
     time::Timestamp,
 };
 use bulwark_simulation_runtime::{corrupt_bytes, run_in_virtual_time, sleep_ms};
@@ -64,12 +64,11 @@ async fn send_requests(world: Arc<World>) {
                 wait_ms: 50,
             },
             BankRequest::Redeliver(job_id),
-            BankRequest::PollCallbacks {
-                after_sequence: 0,
-                max_count: 8,
-                wait_ms: 0,
-            },
-            BankRequest::AcknowledgeCallbacks(vec![1, 2]),
+            bulwark_ledger::testing::build_callback_poll(1, 8, 0),
+            BankRequest::AcknowledgeCallbacks(Vec::from_iter((1..=2).map(|sequence| CallbackId {
+                sequence,
+                enqueued_at: Timestamp(1),
+            }))),
             BankRequest::ListJobs {
                 after_sequence: 1,
                 decided_from: Timestamp(0),

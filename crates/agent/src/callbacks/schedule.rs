@@ -1,20 +1,27 @@
 //! Decides which of a shard's callbacks to attempt next. No I/O and no clock.
 //!
-//! First attempts never wait for retries. While the endpoint fails everything, one retry at a time
+//! New callbacks never wait for a backlog or for retries. While the endpoint fails everything, one retry at a time
 //! probes it; its first success releases the whole backlog. A callback that keeps failing while
 //! others succeed backs off alone.
+
+#[cfg(test)]
+mod tests;
 
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
     time::Duration,
 };
 
+use bulwark_protocol::ledger_api::{CallbackId, CallbackPage, CallbackPoll};
 use tokio::time::Instant;
 
-/// Callbacks in one read of the outbox.
-pub const PAGE_SIZE: usize = 256;
-/// Concurrent first attempts.
-const MAX_FIRST_ATTEMPT_COUNT: usize = 48;
+use super::{
+    backlog_window::BacklogWindow,
+    cursor::{Cursor, Lane, PAGE_SIZE},
+};
+
+/// Concurrent first attempts of new callbacks.
+const MAX_NEW_ATTEMPT_COUNT: usize = 48;
 /// Concurrent retries.
 const MAX_RETRY_COUNT: usize = 16;
 /// Failed callbacks kept in memory. Others are read from the outbox again.
@@ -27,8 +34,11 @@ const MAX_RETRY_DELAY: Duration = Duration::from_secs(300);
 
 /// One entry of the outbox.
 pub struct Callback<T> {
-    pub sequence: u64,
+    pub id: CallbackId,
     pub payload: T,
+    lane: Lane,
+    /// The start of the first attempt.
+    started_at: Option<Instant>,
     failure_count: u32,
     /// Failures that followed another callback's success.
     isolated_failure_count: u32,
@@ -46,14 +56,38 @@ impl<T> Callback<T> {
     }
 }
 
+/// The callbacks of one lane that have not failed.
+struct FirstAttempts<T> {
+    queued: VecDeque<Callback<T>>,
+    running_count: usize,
+}
+
+impl<T> FirstAttempts<T> {
+    fn new() -> Self {
+        Self {
+            queued: VecDeque::new(),
+            running_count: 0,
+        }
+    }
+
+    fn start_attempt(&mut self, max_running_count: usize, now: Instant) -> Option<Callback<T>> {
+        let mut callback =
+            (self.queued).pop_front_if(|_| self.running_count < max_running_count)?;
+        self.running_count += 1;
+        callback.started_at = Some(now);
+        Some(callback)
+    }
+}
+
 /// The callbacks that one agent holds for one shard.
 pub struct Schedule<T> {
-    cursor: u64,
-    /// Sequence numbers that are queued, in flight, waiting or not yet acknowledged.
-    held: BTreeSet<u64>,
-    queued: VecDeque<Callback<T>>,
-    waiting: BTreeMap<(Instant, u64), Callback<T>>,
-    first_attempt_count: usize,
+    cursor: Cursor,
+    /// Callbacks that are queued, in flight, waiting or not yet acknowledged.
+    held: BTreeSet<CallbackId>,
+    new: FirstAttempts<T>,
+    backlog: FirstAttempts<T>,
+    backlog_window: BacklogWindow,
+    waiting: BTreeMap<(Instant, CallbackId), Callback<T>>,
     retry_count: usize,
     success_count: u64,
     consecutive_failure_count: u32,
@@ -65,11 +99,12 @@ pub struct Schedule<T> {
 impl<T> Schedule<T> {
     pub fn new(now: Instant) -> Self {
         Self {
-            cursor: 0,
+            cursor: Cursor::default(),
             held: BTreeSet::new(),
-            queued: VecDeque::new(),
+            new: FirstAttempts::new(),
+            backlog: FirstAttempts::new(),
+            backlog_window: BacklogWindow::default(),
             waiting: BTreeMap::new(),
-            first_attempt_count: 0,
             retry_count: 0,
             success_count: 0,
             consecutive_failure_count: 0,
@@ -78,27 +113,43 @@ impl<T> Schedule<T> {
         }
     }
 
-    /// Returns the `after_sequence` of the next read of the outbox, or `None` if enough is held.
-    /// The caller passes the result of each read to [`Self::handle_page`] before it asks again.
-    pub fn poll_read(&mut self, now: Instant) -> Option<u64> {
-        if self.queued.len() >= PAGE_SIZE || self.held.len() >= 2 * MAX_WAITING_COUNT {
+    /// Returns a poll to send now. The caller passes its result to [`Self::handle_page`].
+    pub fn poll_read(&mut self, now: Instant) -> Option<CallbackPoll> {
+        if self.new.queued.len() < PAGE_SIZE
+            && self.held.len() < 3 * MAX_WAITING_COUNT
+            && let Some(poll) = self.cursor.start_poll(Lane::New)
+        {
+            return Some(poll);
+        }
+        if self.backlog.queued.len() >= PAGE_SIZE || self.held.len() >= 2 * MAX_WAITING_COUNT {
             return None;
         }
         let has_room = self.waiting.len() < MAX_WAITING_COUNT / 2;
         let is_rescan_due = |at: &mut Instant| has_room || now >= *at + MAX_RETRY_DELAY;
-        if self.overflowed_at.take_if(is_rescan_due).is_some() {
-            self.cursor = 0;
+        if !self.cursor.has_gaps() && self.overflowed_at.take_if(is_rescan_due).is_some() {
+            self.cursor.restart_backlog();
         }
-        Some(self.cursor)
+        self.cursor.start_poll(Lane::Backlog)
     }
 
-    pub fn handle_page(&mut self, page: impl IntoIterator<Item = (u64, T)>) {
-        for (sequence, payload) in page {
-            self.cursor = self.cursor.max(sequence);
-            if self.held.insert(sequence) {
-                self.queued.push_back(Callback {
-                    sequence,
+    /// Ends `poll`, which failed if it has no `page`.
+    pub fn handle_page(&mut self, poll: &CallbackPoll, page: Option<CallbackPage<T>>) {
+        self.cursor.finish_poll(poll);
+        let Some(mut page) = page else {
+            return;
+        };
+        self.cursor.record_page(page.epoch, &page.sequences);
+        let lane = Lane::from_poll(poll);
+        if lane == Lane::Backlog {
+            page.callbacks.reverse();
+        }
+        for (id, payload) in page.callbacks {
+            if self.held.insert(id) {
+                self.get_queue(lane).queued.push_back(Callback {
+                    id,
                     payload,
+                    lane,
+                    started_at: None,
                     failure_count: 0,
                     isolated_failure_count: 0,
                     observed_success_count: 0,
@@ -107,13 +158,23 @@ impl<T> Schedule<T> {
         }
     }
 
+    fn get_queue(&mut self, lane: Lane) -> &mut FirstAttempts<T> {
+        match lane {
+            Lane::New => &mut self.new,
+            Lane::Backlog => &mut self.backlog,
+        }
+    }
+
     /// Returns a callback to attempt now.
     pub fn poll_attempt(&mut self, now: Instant) -> Option<Callback<T>> {
-        if self.first_attempt_count < MAX_FIRST_ATTEMPT_COUNT
-            && let Some(callback) = self.queued.pop_front()
-        {
-            self.first_attempt_count += 1;
-            return Some(callback);
+        let backlog_limit = match self.new.queued.is_empty() {
+            true => self.backlog_window.get_size(),
+            false => 1,
+        };
+        let first_attempt = (self.new.start_attempt(MAX_NEW_ATTEMPT_COUNT, now))
+            .or_else(|| self.backlog.start_attempt(backlog_limit, now));
+        if first_attempt.is_some() {
+            return first_attempt;
         }
         if self.get_next_retry_time()? > now {
             return None;
@@ -135,13 +196,18 @@ impl<T> Schedule<T> {
 
     fn finish_attempt(&mut self, callback: &Callback<T>) {
         match callback.failure_count {
-            0 => self.first_attempt_count -= 1,
+            0 => self.get_queue(callback.lane).running_count -= 1,
             _ => self.retry_count -= 1,
         }
     }
 
-    pub fn handle_success(&mut self, callback: &Callback<T>) {
+    pub fn handle_success(&mut self, callback: &Callback<T>, now: Instant) {
         self.finish_attempt(callback);
+        if let (Lane::Backlog, 0, Some(started_at)) =
+            (callback.lane, callback.failure_count, callback.started_at)
+        {
+            self.backlog_window.record_success(now - started_at);
+        }
         self.success_count += 1;
         self.consecutive_failure_count = 0;
     }
@@ -157,107 +223,22 @@ impl<T> Schedule<T> {
         callback.observed_success_count = self.success_count;
         if self.waiting.len() < MAX_WAITING_COUNT {
             let due_at = now + callback.get_retry_delay();
-            self.waiting.insert((due_at, callback.sequence), callback);
+            self.waiting.insert((due_at, callback.id), callback);
         } else {
-            self.held.remove(&callback.sequence);
+            self.held.remove(&callback.id);
             self.overflowed_at.get_or_insert(now);
         }
     }
 
     /// Forgets callbacks that the ledger has removed from the outbox.
-    pub fn handle_acknowledged(&mut self, sequences: &[u64]) {
-        for sequence in sequences {
-            self.held.remove(sequence);
+    pub fn handle_acknowledged(&mut self, callbacks: &[CallbackId]) {
+        for id in callbacks {
+            self.held.remove(id);
         }
     }
 
     /// Returns the number of failed callbacks in memory.
     pub fn count_waiting(&self) -> usize {
         self.waiting.len()
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    const STEP: Duration = Duration::from_millis(10);
-
-    /// An outbox and an endpoint in virtual time. Each attempt takes one step.
-    struct Simulation {
-        schedule: Schedule<()>,
-        now: Instant,
-        outbox: BTreeSet<u64>,
-        last_sequence: u64,
-        attempt_counts: BTreeMap<u64, u32>,
-    }
-
-    impl Simulation {
-        fn new() -> Self {
-            let now = Instant::now();
-            Self {
-                schedule: Schedule::new(now),
-                now,
-                outbox: BTreeSet::new(),
-                last_sequence: 0,
-                attempt_counts: BTreeMap::new(),
-            }
-        }
-
-        fn run_steps(&mut self, step_count: u32, arrivals: u64, is_accepted: impl Fn(u64) -> bool) {
-            for _ in 0..step_count {
-                self.outbox
-                    .extend((1..=arrivals).map(|n| self.last_sequence + n));
-                self.last_sequence += arrivals;
-                if let Some(cursor) = self.schedule.poll_read(self.now) {
-                    let page = self.outbox.range(cursor + 1..).take(PAGE_SIZE);
-                    self.schedule
-                        .handle_page(page.map(|&sequence| (sequence, ())));
-                }
-                let attempts: Vec<_> =
-                    std::iter::from_fn(|| self.schedule.poll_attempt(self.now)).collect();
-                self.now += STEP;
-                for callback in attempts {
-                    *self.attempt_counts.entry(callback.sequence).or_default() += 1;
-                    if is_accepted(callback.sequence) {
-                        assert!(self.outbox.remove(&callback.sequence), "delivered twice");
-                        self.schedule.handle_success(&callback);
-                        self.schedule.handle_acknowledged(&[callback.sequence]);
-                    } else {
-                        self.schedule.handle_failure(callback, self.now);
-                    }
-                }
-            }
-        }
-    }
-
-    #[test]
-    fn rejected_callbacks_back_off_and_delay_no_other() {
-        let mut simulation = Simulation::new();
-        simulation.run_steps(6000, 1, |sequence| sequence > 500);
-        assert!(simulation.outbox.iter().copied().eq(1..=500));
-        assert!((simulation.attempt_counts.range(501..)).all(|(_, &count)| count == 1));
-        assert!(simulation.attempt_counts.values().all(|&count| count < 20));
-    }
-
-    #[test]
-    fn outage_is_probed_slowly_and_its_backlog_drains_without_new_traffic() {
-        let mut simulation = Simulation::new();
-        simulation.run_steps(1000, 1, |_| false);
-        simulation.run_steps(60_000, 0, |_| false);
-        let attempt_count: u32 = simulation.attempt_counts.values().sum();
-        assert!(attempt_count < 1000 + 6200, "{attempt_count}");
-        simulation.run_steps(100, 0, |_| true);
-        assert_eq!(simulation.outbox.len(), 0);
-    }
-
-    #[test]
-    fn backlog_larger_than_memory_is_read_again() {
-        let mut simulation = Simulation::new();
-        simulation.run_steps(1000, 40, |_| false);
-        assert_eq!(simulation.outbox.len(), 40_000);
-        assert!(simulation.schedule.held.len() <= MAX_WAITING_COUNT + 2 * PAGE_SIZE);
-        simulation.run_steps(2000, 0, |_| true);
-        assert_eq!(simulation.outbox.len(), 0);
     }
 }

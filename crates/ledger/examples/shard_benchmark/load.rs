@@ -11,15 +11,17 @@ use std::{
 
 use anyhow::{Result, bail, ensure};
 use bulwark_deploy::LocalCluster;
-use bulwark_ledger::testing::{apply_default_policy, build_job, build_job_id, build_report};
+use bulwark_ledger::testing::{
+    apply_default_policy, build_callback_poll, build_job, build_job_id, build_report,
+};
 use bulwark_node::{ConfigFile, NodeContext};
 use bulwark_protocol::{
     REPLICA_COUNT,
     ids::{BankId, FencingToken, GroupId, JobId, NodeId, ShardId, WorkerId},
     job::Job,
     ledger_api::{
-        BankRequest, BankResponse, GroupRequest, GroupResponse, JobRecord, JobState, LedgerRequest,
-        LedgerResponse, MAX_BATCH_COUNT, REPORT_INTERVAL_MS,
+        BankRequest, BankResponse, CallbackId, GroupRequest, GroupResponse, JobRecord, JobState,
+        LedgerRequest, LedgerResponse, MAX_BATCH_COUNT, REPORT_INTERVAL_MS,
     },
     time::Timestamp,
 };
@@ -211,14 +213,10 @@ impl Load {
         bank: BankId,
         after_sequence: u64,
         wait_ms: u32,
-    ) -> Result<Vec<(u64, JobRecord)>> {
-        let request = BankRequest::PollCallbacks {
-            after_sequence,
-            max_count: 1024,
-            wait_ms,
-        };
+    ) -> Result<Vec<(CallbackId, JobRecord)>> {
+        let request = build_callback_poll(after_sequence + 1, MAX_BATCH_COUNT as u32, wait_ms);
         match self.call_as_bank(bank, request).await? {
-            BankResponse::Callbacks(callbacks) => Ok(callbacks),
+            BankResponse::Callbacks(page) => Ok(page.callbacks),
             response => bail!("unexpected {response:?}"),
         }
     }
@@ -237,14 +235,14 @@ impl Load {
         });
         let mut after_sequence = 0;
         loop {
-            for (sequence, record) in self.poll_callbacks(bank, after_sequence, WAIT_MS).await? {
-                after_sequence = sequence;
+            for (id, record) in self.poll_callbacks(bank, after_sequence, WAIT_MS).await? {
+                after_sequence = id.sequence;
                 let waiter = self.callbacks.lock().remove(&record.header.job_id);
                 ensure!(
                     waiter.is_some_and(|waiter| waiter.send(record).is_ok()),
                     "unexpected callback"
                 );
-                sender.send(sequence).await?;
+                sender.send(id).await?;
             }
         }
     }
@@ -353,8 +351,8 @@ impl Load {
             if callbacks.is_empty() {
                 return Ok(latencies);
             }
-            let sequences = callbacks.iter().map(|(sequence, _)| *sequence).collect();
-            self.call_as_bank(BACKLOG_BANK, BankRequest::AcknowledgeCallbacks(sequences))
+            let ids = callbacks.iter().map(|(id, _)| *id).collect();
+            self.call_as_bank(BACKLOG_BANK, BankRequest::AcknowledgeCallbacks(ids))
                 .await?;
             latencies.extend(vec![start.elapsed(); callbacks.len()]);
         }

@@ -28,8 +28,8 @@ use crate::state::{Event, LedgerState};
 const MAX_SLACK_FRACTION: f64 = 0.6;
 /// The same for a bank above its fair share, so that the others still have room at a burst's start.
 const HEAVY_SLACK_FRACTION: f64 = 0.3;
-/// A longer timeout does not entitle a job to a longer queue.
-const MAX_SLACK_MS: f64 = 3000.0;
+/// Keeps the limit of every heavy bank's deferrable jobs below that of the other banks.
+const MAX_DEFERRED_TOLERANCE: f64 = 1.5;
 /// An evaluation that takes longer than this, and than the network explains, queues inside its group.
 const MAX_UNLOADED_SERVICE_MS: f64 = 500.0;
 const MAX_LIVE_BYTES: u64 = 256 << 20;
@@ -195,13 +195,15 @@ impl Admission {
         } = forecast;
         let running_count = state.count_leases() + self.reserved_count;
         let wait_ms = wait_ms.max(self.saturation.predict_wait_ms(running_count, now));
-        let is_congested = self.congestion.observe_wait(wait_ms, now);
+        // A deferrable job's wait delays no other, so it is no sign of congestion.
+        let is_deferrable = state.is_deferrable(applicant.cutoff, now);
+        let is_congested = !is_deferrable && self.congestion.observe_wait(wait_ms, now);
         // An idle group is never refused work, so an outdated service time gets a new sample.
         if is_idle && wait_ms == 0.0 {
             return Ok(group);
         }
         let remaining_ms = applicant.cutoff.get_ms_since(now) as f64;
-        let slack_ms = (remaining_ms - service_ms).min(MAX_SLACK_MS);
+        let slack_ms = remaining_ms - service_ms;
         if wait_ms > MAX_SLACK_FRACTION * slack_ms {
             return Err(Refusal::new("deadline", wait_ms));
         }
@@ -212,12 +214,17 @@ impl Admission {
             && let Some(share_ratio) = self.shares.compare_with_share(bank, now)
         {
             let mut limit_ms = HEAVY_SLACK_FRACTION * slack_ms;
-            if is_congested {
-                // Of several heavy banks, the one that gets less tolerates a longer queue.
-                limit_ms = limit_ms.min(TARGET_WAIT_MS / share_ratio.powi(4));
+            // Of several heavy banks, the one that gets less tolerates a longer queue.
+            let tolerance = share_ratio.powi(-4);
+            if is_deferrable {
+                limit_ms *= tolerance.min(MAX_DEFERRED_TOLERANCE);
+            } else if is_congested {
+                limit_ms = limit_ms.min(TARGET_WAIT_MS * tolerance);
             }
             if delay_ms > limit_ms {
-                self.congestion.observe_refusal();
+                if !is_deferrable {
+                    self.congestion.observe_refusal();
+                }
                 return Err(Refusal::new("fair_share", delay_ms));
             }
         }
@@ -232,7 +239,7 @@ impl Admission {
     ) -> Option<(GroupId, Forecast)> {
         (applicant.header.candidates.iter())
             .filter_map(|&group| {
-                let load = state.measure_group_load(group);
+                let load = state.measure_load_until(group, applicant.cutoff);
                 let overdue_ms = (state.measure_silence_ms(&load, now))
                     .saturating_sub(state.get_parameters().offer_lifetime_ms);
                 let estimator = self.groups.entry(group).or_default();

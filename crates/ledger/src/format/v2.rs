@@ -103,7 +103,8 @@ define_stored_types! {
     struct Parameters = state::Parameters {
         lease_duration_ms: u64, offer_lifetime_ms: u64, outage_threshold_ms: u64,
         preference_margin: u32, max_attempt_count: u8, max_skipped_count: u32,
-        max_epoch_count: u32, max_outbox_range_count: u32, recent_key_count: u32,
+        max_epoch_count: u32, max_outbox_range_count: u32, recent_key_count: u32, tokens_per_ms: u32,
+        deferral_threshold_ms: u64, reserved_percent: u8,
     };
     struct JobKey = state::JobKey { bank: u16, job_id: [u8; 16] };
     struct Grant = state::job::Grant { token: u64, group: u16, attempt: u8, granted_at: u64 };
@@ -160,6 +161,7 @@ define_stored_types! {
         next_sequence: u64,
         recent_keys: Vec<JobKey>,
         totals: ShardTotals,
+        skipped_token_count: u64,
         parameters: Parameters,
         complete_since: u64,
         forced_recovery_ids: Vec<u64>,

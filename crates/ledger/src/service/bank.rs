@@ -9,14 +9,12 @@ use bulwark_protocol::{
         ShardTotals,
     },
 };
-use tokio::time::Instant;
 
 use super::{
-    Ledger, RequestError, compute_wait_deadline,
-    history::{limit_count, list_records},
+    Ledger, RequestError,
     validation::{check_count, require},
 };
-use crate::{command::Command, machine::Topic, state::JobKey, store::EntryKey};
+use crate::{command::Command, state::JobKey};
 
 impl Ledger {
     pub(super) async fn handle_bank_request(
@@ -41,18 +39,12 @@ impl Ledger {
             BankRequest::GetGroupKeys => {
                 BankResponse::GroupKeys(self.shared.core.lock().state.list_group_keys().collect())
             }
-            BankRequest::PollCallbacks {
-                after_sequence,
-                max_count,
-                wait_ms,
-            } => BankResponse::Callbacks(
-                self.poll_callbacks(bank, after_sequence, max_count, wait_ms)
-                    .await?,
-            ),
-            BankRequest::AcknowledgeCallbacks(sequences) => {
-                check_count("AcknowledgeCallbacks", sequences.len(), MAX_BATCH_COUNT)?;
-                self.propose_command(Command::AcknowledgeCallbacks { bank, sequences })
-                    .await?;
+            BankRequest::PollCallbacks(poll) => {
+                BankResponse::Callbacks(self.poll_callbacks(bank, poll).await?)
+            }
+            BankRequest::AcknowledgeCallbacks(callbacks) => {
+                check_count("AcknowledgeCallbacks", callbacks.len(), MAX_BATCH_COUNT)?;
+                self.acknowledge_callbacks(bank, callbacks).await?;
                 BankResponse::Done
             }
             BankRequest::Redeliver(job_id) => {
@@ -99,31 +91,6 @@ impl Ledger {
                 .filter(|status| topology.groups.contains_key(&status.group))
                 .collect(),
         })
-    }
-
-    async fn poll_callbacks(
-        &self,
-        bank: BankId,
-        after_sequence: u64,
-        max_count: u32,
-        wait_ms: u32,
-    ) -> Result<Vec<(u64, JobRecord)>, RequestError> {
-        let deadline = compute_wait_deadline(wait_ms);
-        let keys = loop {
-            let subscription = {
-                let mut core = self.shared.core.lock();
-                let keys: Vec<_> = (core.state.list_callbacks(bank, after_sequence))
-                    .take(limit_count(max_count))
-                    .map(|sequence| EntryKey::Bank(bank, sequence))
-                    .collect();
-                if !keys.is_empty() || Instant::now() >= deadline {
-                    break keys;
-                }
-                core.subscribe_topic(Topic::Callback(bank))
-            };
-            self.wait_for_event(subscription, deadline).await?;
-        };
-        Ok(list_records(self.read_entries(keys).await?))
     }
 
     /// A live job is returned unchanged, since its callback is still to come.

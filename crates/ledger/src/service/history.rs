@@ -35,9 +35,7 @@ pub(super) enum Lookup {
     },
 }
 
-pub(super) fn list_records(
-    entries: impl IntoIterator<Item = Arc<TerminalEntry>>,
-) -> Vec<(u64, JobRecord)> {
+fn list_records(entries: impl IntoIterator<Item = Arc<TerminalEntry>>) -> Vec<(u64, JobRecord)> {
     (entries.into_iter())
         .map(|entry| (entry.bank_sequence, Arc::unwrap_or_clone(entry).record))
         .collect()
@@ -50,15 +48,20 @@ pub(super) fn limit_count(max_count: u32) -> usize {
 impl Ledger {
     pub(super) async fn look_up_job(&self, key: JobKey) -> Result<Lookup, StoreError> {
         loop {
-            let retained = {
+            let (retained, bank_sequences) = {
                 let core = self.shared.core.lock();
                 if let Some((record, cutoff)) = core.state.get_live_job(key) {
                     return Ok(Lookup::Live { record, cutoff });
                 }
-                core.state.get_retained_sequences()
+                (
+                    core.state.get_retained_sequences(),
+                    core.state.get_bank_sequences(key.bank),
+                )
             };
             let entry = (self.shared.store.read_entry(EntryKey::Job(key)).await?)
-                .filter(|entry| JobKey::from(&entry.record.header) == key);
+                .filter(|entry| JobKey::from(&entry.record.header) == key)
+                // Another bank's undelivered callback keeps pruned entries in the store.
+                .filter(|entry| entry.bank_sequence >= bank_sequences.start);
             match entry {
                 Some(entry) if retained.contains(&entry.sequence) => {
                     let entry = Arc::unwrap_or_clone(entry);

@@ -1,4 +1,4 @@
-//! A replica's periodic work: ticks, retention, the voter mask and metrics.
+//! A replica's periodic work: ticks, retention, parameters, the voter mask and metrics.
 
 use std::{convert::Infallible, sync::atomic::Ordering, time::Duration};
 
@@ -30,6 +30,7 @@ impl Ledger {
             never = self.request_ticks() => match never {},
             never = self.enforce_retention() => match never {},
             never = self.record_forced_recoveries() => match never {},
+            never = self.adapt_parameters() => match never {},
             never = self.publish_status() => match never {},
         }
         let store_failure = self
@@ -40,7 +41,7 @@ impl Ledger {
         (store_failure.or_else(|| self.status.borrow().failure.clone())).map_or(Ok(()), Err)
     }
 
-    async fn wait_for_leadership(&self) {
+    pub(super) async fn wait_for_leadership(&self) {
         let mut status = self.status.clone();
         if (status.wait_for(|status| status.role == Role::Leader).await).is_err() {
             std::future::pending().await
@@ -75,6 +76,7 @@ impl Ledger {
         }
     }
 
+    /// A bank's entries are kept from its oldest undelivered callback on, whatever their age.
     async fn prune_entries(&self) -> Result<(), RequestError> {
         let Some(retention_seconds) = (self.get_view)().topology.settings.retention_seconds else {
             return Ok(());
@@ -83,9 +85,11 @@ impl Ledger {
         // Entries after this capture are newer than `limit`, so the searches agree.
         let (limit, retained, banks) = {
             let state = &self.shared.core.lock().state;
-            let banks = state
-                .list_banks()
-                .map(|bank| (bank, state.get_bank_sequences(bank)));
+            let banks = state.list_banks().map(|bank| {
+                let sequences = state.get_bank_sequences(bank);
+                let undelivered = state.list_callbacks(bank, sequences.clone()).next();
+                (bank, sequences, undelivered)
+            });
             (
                 state.get_prune_limit(retention_seconds.saturating_mul(1000)),
                 state.get_retained_sequences(),
@@ -93,19 +97,29 @@ impl Ledger {
             )
         };
 
-        let first_sequence = self
+        let mut first_sequence = self
             .find_first_since(retained.clone(), EntryKey::Sequence, limit)
             .await?;
         if first_sequence == retained.start {
             return Ok(());
         }
         let mut first_bank_sequences = Vec::new();
-        for (bank, sequences) in banks {
+        for (bank, sequences, undelivered) in banks {
             let build_key = |sequence| EntryKey::Bank(bank, sequence);
-            first_bank_sequences.push((
-                bank,
-                self.find_first_since(sequences, build_key, limit).await?,
-            ));
+            let delivered = sequences.start..undelivered.unwrap_or(sequences.end);
+            let first_bank_sequence = self.find_first_since(delivered, build_key, limit).await?;
+            if first_bank_sequence > sequences.start {
+                first_bank_sequences.push((bank, first_bank_sequence));
+            }
+            for entry in self
+                .read_entries(Vec::from_iter(undelivered.map(build_key)))
+                .await?
+            {
+                first_sequence = first_sequence.min(entry.sequence);
+            }
+        }
+        if first_bank_sequences.is_empty() && first_sequence == retained.start {
+            return Ok(());
         }
         self.propose_command(Command::Prune {
             first_sequence,

@@ -5,6 +5,8 @@ mod contributions;
 mod group;
 mod history;
 mod maintenance;
+mod outbox;
+pub(crate) mod parameters;
 mod submit;
 mod validation;
 

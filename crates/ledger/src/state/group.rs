@@ -159,6 +159,20 @@ impl Group {
             })
     }
 
+    /// Returns whether a deferrable job of `block_count` blocks leaves `reserved_percent` of the slots
+    /// and of the stock. An idle group has no reserve, so that a small pool delays no job.
+    pub fn has_spare_capacity(&self, block_count: u64, reserved_percent: u8) -> bool {
+        let get_reserve = |total: u64| total.saturating_mul(reserved_percent.into()) / 100;
+        let slot_count = u64::from(self.offer.max_lease_count);
+        self.leases.is_empty()
+            || (self.leases.len() as u64 + get_reserve(slot_count) < slot_count
+                && self.count_stock() >= get_reserve(self.peak_block_count) + block_count)
+    }
+
+    fn count_stock(&self) -> u64 {
+        (self.list_unleased()).fold(0, |sum, range| sum.saturating_add(range.end - range.start))
+    }
+
     pub fn insert_lease(&mut self, token: FencingToken, lease: LiveLease, parameters: &Parameters) {
         self.leased_ends
             .insert(lease.blocks.epoch, lease.blocks.end);
@@ -177,18 +191,47 @@ impl Group {
         }
     }
 
-    pub fn measure_load(&self) -> GroupLoad {
+    /// Returns the sums of `share` and of `share * block_count` over the queued jobs up to `cutoff`.
+    /// It walks the shorter end of the queue.
+    fn sum_queue_until(&self, cutoff: Timestamp) -> (u64, u64) {
+        let mut earlier = self
+            .queue
+            .iter()
+            .take_while(|(position, _)| position.0 <= cutoff);
+        let mut later = self
+            .queue
+            .iter()
+            .rev()
+            .take_while(|(position, _)| position.0 > cutoff);
+        let mut earlier_sums = (0, 0);
+        let mut remaining_sums = (self.queued_shares, self.queued_block_shares);
+        loop {
+            let Some((_, job)) = later.next() else {
+                return remaining_sums;
+            };
+            remaining_sums.0 -= job.share;
+            remaining_sums.1 -= job.share * job.block_count;
+            let Some((_, job)) = earlier.next() else {
+                return earlier_sums;
+            };
+            earlier_sums.0 += job.share;
+            earlier_sums.1 += job.share * job.block_count;
+        }
+    }
+
+    /// Counts only the queued jobs up to `cutoff`, since no later one is leased before them.
+    pub fn measure_load(&self, cutoff: Timestamp) -> GroupLoad {
+        let (queued_shares, queued_block_shares) = self.sum_queue_until(cutoff);
         let live_count = self.health.live_members.iter().filter(|&&is_live| is_live);
         GroupLoad {
             reported_at: self.reported_at,
             has_quorum: live_count.count() >= GROUP_QUORUM,
-            stock_block_count: (self.list_unleased())
-                .fold(0, |sum, range| sum.saturating_add(range.end - range.start)),
+            stock_block_count: self.count_stock(),
             production_blocks_per_second: self.health.production_blocks_per_second,
             max_lease_count: self.offer.max_lease_count,
             leased_count: self.leases.len() as u32,
-            queued_count: self.queued_shares as f64 / MAX_CANDIDATE_COUNT as f64,
-            queued_block_count: self.queued_block_shares as f64 / MAX_CANDIDATE_COUNT as f64,
+            queued_count: queued_shares as f64 / MAX_CANDIDATE_COUNT as f64,
+            queued_block_count: queued_block_shares as f64 / MAX_CANDIDATE_COUNT as f64,
         }
     }
 }

@@ -79,9 +79,17 @@ impl LedgerState {
                 .queue
                 .iter()
                 .take(parameters.max_skipped_count as usize))
-            .map(|(&(_, key), job)| (key, job.block_count))
-            .find(|&(_, block_count)| block_count <= group.peak_block_count)
-            .and_then(|(key, count)| Some((key, group.find_blocks(count, self.time, parameters)?)));
+            .find(|(_, job)| job.block_count <= group.peak_block_count)
+            .filter(|&(&(cutoff, _), job)| {
+                !self.is_deferrable(cutoff, self.time)
+                    || group.has_spare_capacity(job.block_count, parameters.reserved_percent)
+            })
+            .and_then(|(&(_, key), job)| {
+                Some((
+                    key,
+                    group.find_blocks(job.block_count, self.time, parameters)?,
+                ))
+            });
             let Some((key, blocks)) = next_grant else {
                 return;
             };
@@ -100,7 +108,9 @@ impl LedgerState {
         let block_count = blocks.end - blocks.start;
         self.totals.lease_count += 1;
         self.totals.leased_block_count += block_count;
-        let token = FencingToken(self.totals.lease_count);
+        let min_token = (self.time.0).saturating_mul(self.parameters.tokens_per_ms.into());
+        let token = FencingToken(min_token.max(self.totals.lease_count + self.skipped_token_count));
+        self.skipped_token_count = token.0 - self.totals.lease_count;
         let job = self.jobs.get_mut(&key).expect("queued jobs are live");
         let attempt = job.use_attempts(group, 1);
         job.grant = Some(Grant {

@@ -64,6 +64,8 @@ pub struct LedgerState {
     /// The keys of the newest terminal entries.
     pub(crate) recent_keys: VecDeque<JobKey>,
     pub(crate) totals: ShardTotals,
+    /// The newest fencing token less the number of leases.
+    pub(crate) skipped_token_count: u64,
     pub(crate) parameters: Parameters,
     /// Retention and forced recoveries have removed no job that was admitted from this time on.
     pub(crate) complete_since: Timestamp,

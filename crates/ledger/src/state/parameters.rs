@@ -25,6 +25,13 @@ pub struct Parameters {
     pub max_outbox_range_count: u32,
     /// The number of terminal jobs whose keys stay in memory, to cover a submission's time in the log.
     pub recent_key_count: u32,
+    /// A fencing token is at least this multiple of its grant's ledger time. So tokens keep
+    /// increasing after a forced recovery, which coordinators rely on to poll new leases.
+    pub tokens_per_ms: u32,
+    /// A job is deferrable while its cut-off is further away than this.
+    pub deferral_threshold_ms: u64,
+    /// The part of a busy group's slots and of its stock that no deferrable job takes.
+    pub reserved_percent: u8,
 }
 
 impl Parameters {
@@ -40,6 +47,9 @@ impl Parameters {
         max_epoch_count: 64,
         max_outbox_range_count: 4096,
         recent_key_count: 1 << 14,
+        tokens_per_ms: 0,
+        deferral_threshold_ms: u64::MAX,
+        reserved_percent: 0,
     };
 }
 

@@ -25,6 +25,11 @@ impl LedgerState {
         self.parameters
     }
 
+    /// Returns when the newest outage of the ledger or change of its leader ended.
+    pub fn get_resumption_time(&self) -> Timestamp {
+        self.resumed_at
+    }
+
     /// Returns whether an outage of the ledger or a change of its leader ended in the last `duration_ms`.
     pub fn has_resumed_within(&self, duration_ms: u64) -> bool {
         self.time.get_ms_since(self.resumed_at) <= duration_ms
@@ -114,10 +119,14 @@ impl LedgerState {
         (self.banks.get(&bank)).map_or_else(Account::default, |bank| bank.account)
     }
 
-    /// Iterates over the bank sequence numbers above `after_sequence` in the outbox of `bank`.
-    pub fn list_callbacks(&self, bank: BankId, after_sequence: u64) -> impl Iterator<Item = u64> {
+    /// Iterates over those of the bank sequence numbers `sequences` that are in the outbox of `bank`.
+    pub fn list_callbacks(
+        &self,
+        bank: BankId,
+        sequences: Range<u64>,
+    ) -> impl DoubleEndedIterator<Item = u64> {
         (self.banks.get(&bank).into_iter())
-            .flat_map(move |bank| bank.outbox.list_above(after_sequence))
+            .flat_map(move |bank| bank.outbox.list_within(sequences.clone()))
     }
 
     /// Returns the number of callbacks in all outboxes.
@@ -187,16 +196,27 @@ impl LedgerState {
             .is_some_and(|group| !group.leases.is_empty() || !group.queue.is_empty())
     }
 
+    /// Returns whether a job with `cutoff` can wait for spare capacity at ledger time `now`.
+    pub fn is_deferrable(&self, cutoff: Timestamp, now: Timestamp) -> bool {
+        cutoff.get_ms_since(now) > self.parameters.deferral_threshold_ms
+    }
+
     /// Returns the offer and the queue of `group`.
     pub fn measure_group_load(&self, group: GroupId) -> GroupLoad {
-        (self.groups.get(&group)).map_or_else(GroupLoad::default, |group| group.measure_load())
+        self.measure_load_until(group, Timestamp(u64::MAX))
+    }
+
+    /// Returns the offer of `group`, and the part of its queue that precedes a job with `cutoff`.
+    pub fn measure_load_until(&self, group: GroupId, cutoff: Timestamp) -> GroupLoad {
+        (self.groups.get(&group))
+            .map_or_else(GroupLoad::default, |group| group.measure_load(cutoff))
     }
 
     /// Iterates over the groups that have registered a key, as of ledger time `now`.
     pub fn list_group_statuses(&self, now: Timestamp) -> impl Iterator<Item = GroupStatus> {
         let registered = self.groups.iter().filter(|(_, group)| group.key.is_some());
         registered.map(move |(&id, group)| {
-            let load = group.measure_load();
+            let load = group.measure_load(Timestamp(u64::MAX));
             GroupStatus {
                 group: id,
                 is_available: load.has_quorum

@@ -1,6 +1,6 @@
 //! A set of sequence numbers whose size in memory depends on its gaps, not on its length.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, ops::Range};
 
 /// Disjoint ranges `start..end`, keyed by `start`.
 #[derive(Debug, Clone, Default, PartialEq)]
@@ -42,12 +42,12 @@ impl RangeSet {
         }
     }
 
-    /// Iterates over the members above `limit`, in ascending order.
-    pub fn list_above(&self, limit: u64) -> impl Iterator<Item = u64> {
-        let first = limit.saturating_add(1);
-        let containing = self.0.range(..first).next_back();
-        (containing.into_iter().chain(self.0.range(first..)))
-            .flat_map(move |(&start, &end)| start.max(first)..end)
+    /// Iterates over the members in `range`, in ascending order.
+    pub fn list_within(&self, range: Range<u64>) -> impl DoubleEndedIterator<Item = u64> {
+        let containing = self.0.range(..range.start).next_back();
+        (containing.into_iter())
+            .chain(self.0.range(range.start..range.end.max(range.start)))
+            .flat_map(move |(&start, &end)| start.max(range.start)..end.min(range.end))
     }
 
     pub fn count_values(&self) -> u64 {
@@ -72,14 +72,16 @@ mod tests {
         }
         assert_eq!(set.0.len(), MAX_RANGE_COUNT as usize);
         assert_eq!(
-            set.list_above(0).filter(|value| value % 2 == 1).count(),
+            set.list_within(1..u64::MAX)
+                .filter(|value| value % 2 == 1)
+                .count(),
             10_000
         );
-        assert_eq!(set.list_above(4).take(2).collect::<Vec<_>>(), [5, 7]);
+        assert_eq!(set.list_within(5..9).collect::<Vec<_>>(), [5, 7]);
         set.remove_below(19_999);
-        assert_eq!(set.list_above(0).collect::<Vec<_>>(), [19_999]);
+        assert_eq!(set.list_within(1..u64::MAX).collect::<Vec<_>>(), [19_999]);
         set.remove_value(u64::MAX, MAX_RANGE_COUNT);
-        assert_eq!(set.list_above(u64::MAX).count(), 0);
+        assert_eq!(set.list_within(u64::MAX..u64::MAX).count(), 0);
         assert_eq!(set.count_values(), 1);
     }
 }

@@ -130,8 +130,7 @@ async fn absence_proves_nothing_across_retention() {
     client.shard.view.write().topology = Arc::new(topology.clone());
     wait_until(async || {
         client.send_report(Vec::new()).await;
-        let acknowledgement = BankRequest::AcknowledgeCallbacks(vec![1]);
-        client.call_as_bank(BANK, acknowledgement).await;
+        (client.acknowledge_callbacks(BANK, &client.list_callback_ids(BANK).await)).await;
         matches!(client.get_job(BANK, 0, 0).await, BankResponse::NotFound).then_some(())
     })
     .await;

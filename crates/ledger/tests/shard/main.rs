@@ -2,6 +2,7 @@
 
 mod contributions;
 mod lease_polls;
+mod outbox;
 mod recovery;
 mod requests;
 mod support;

@@ -43,13 +43,10 @@ async fn job_is_charged_once_and_visible_to_its_bank_only() {
         BankResponse::NotFound
     ));
     assert_eq!(client.poll_callbacks(BankId(1)).await, []);
-    client
-        .call_as_bank(BankId(1), BankRequest::AcknowledgeCallbacks(vec![1]))
-        .await;
+    let ids = client.list_callback_ids(BANK).await;
+    client.acknowledge_callbacks(BankId(1), &ids).await;
     assert_eq!(client.poll_callbacks(BANK).await, [(1, record.clone())]);
-    client
-        .call_as_bank(BANK, BankRequest::AcknowledgeCallbacks(vec![1]))
-        .await;
+    client.acknowledge_callbacks(BANK, &ids).await;
     assert_eq!(client.poll_callbacks(BANK).await, []);
     client
         .call_as_bank(BANK, BankRequest::Redeliver(build_job_id(0)))
@@ -194,6 +191,7 @@ async fn retention_ends_no_earlier_than_the_deadline_and_frees_the_job_id() {
     let client = Client::create().await;
     let deadline = client.submit_job(0, 6000).await.header.deadline;
     client.run_jobs(0..0).await;
+    (client.acknowledge_callbacks(BANK, &client.list_callback_ids(BANK).await)).await;
     let set_retention = |seconds| {
         Arc::make_mut(&mut client.shard.view.write().topology)
             .settings

@@ -157,3 +157,43 @@ fn network_that_becomes_slow_is_not_taken_for_saturation() {
     assert!(outcome.last_ordinary_refusal_ms < 10_000);
     assert_eq!(outcome.expired_count, 0);
 }
+
+#[test]
+fn burst_with_a_long_timeout_queues_and_delays_no_other_job() {
+    for bottleneck in list_bottlenecks() {
+        let min_service_ms = bottleneck.min_service_ms as u64;
+        let outcome = run_scenario(&Scenario {
+            burst_rates: vec![1200.0],
+            burst_ms: 3000..5000,
+            burst_timeout_ms: 60_000,
+            ..bottleneck
+        });
+        assert_eq!(
+            (
+                outcome.burst_refused_count,
+                outcome.ordinary_refused_count,
+                outcome.expired_count
+            ),
+            (0, 0, 0)
+        );
+        assert!(outcome.max_ordinary_latency_ms < min_service_ms + 300);
+    }
+}
+
+#[test]
+fn lasting_overload_with_a_long_timeout_is_refused_before_it_expires() {
+    for bottleneck in list_bottlenecks() {
+        let outcome = run_scenario(&Scenario {
+            duration_ms: 40_000,
+            burst_rates: vec![3.0 * CAPACITY],
+            burst_ms: 3000..40_000,
+            burst_timeout_ms: 20_000,
+            ..bottleneck
+        });
+        assert_eq!(
+            (outcome.ordinary_refused_count, outcome.expired_count),
+            (0, 0)
+        );
+        assert!(outcome.goodput >= 0.7 * CAPACITY);
+    }
+}

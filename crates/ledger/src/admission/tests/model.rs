@@ -14,12 +14,14 @@ use rand_chacha::ChaCha8Rng;
 use crate::{
     admission::{Admission, Applicant, Reservation},
     command::Command,
+    service::parameters::choose_parameters,
     state::Event,
     testing::{JOB_BLOCK_COUNT, TestLog, build_job, build_report, build_result, wrap_report},
 };
 
 const GROUP_COUNT: u16 = 4;
 const STEP_MS: u64 = 2;
+const TIMEOUT_MS: u64 = 3000;
 const POOL_JOB_COUNT: f64 = 65.0;
 /// The banks below this number send the ordinary traffic, with Zipf weights.
 pub const FIRST_BURST_BANK: u16 = 60;
@@ -32,6 +34,7 @@ pub struct Scenario {
     /// The rate of each further bank during `burst_ms`.
     pub burst_rates: Vec<f64>,
     pub burst_ms: Range<u64>,
+    pub burst_timeout_ms: u64,
     pub production_rate: f64,
     /// The reported production over the true one.
     pub report_factor: f64,
@@ -55,6 +58,7 @@ impl Default for Scenario {
             ordinary_rate: 100.0,
             burst_rates: Vec::new(),
             burst_ms: 3000..20_000,
+            burst_timeout_ms: TIMEOUT_MS,
             production_rate: 400.0,
             report_factor: 1.0,
             evaluation_rate: 4000.0,
@@ -66,6 +70,15 @@ impl Default for Scenario {
             is_pool_full: true,
             ledger_outage_ms: 0..0,
             group_pause_ms: 0..0,
+        }
+    }
+}
+
+impl Scenario {
+    fn get_timeout_ms(&self, bank: BankId) -> u64 {
+        match bank.0 < FIRST_BURST_BANK {
+            true => TIMEOUT_MS,
+            false => self.burst_timeout_ms,
         }
     }
 }
@@ -82,6 +95,8 @@ pub struct Outcome {
     pub goodput: f64,
     pub median_latency_ms: u64,
     pub max_latency_ms: u64,
+    pub max_ordinary_latency_ms: u64,
+    pub burst_refused_count: u64,
 }
 
 #[derive(Default)]
@@ -201,7 +216,8 @@ impl Model<'_> {
             self.job_count,
             bank,
             &candidates,
-            self.start.add_ms(arrival_ms + 3000),
+            self.start
+                .add_ms(arrival_ms + self.scenario.get_timeout_ms(bank)),
             0,
         );
         let submission = self.log.build_submission(job);
@@ -222,6 +238,7 @@ impl Model<'_> {
         } else {
             *self.outcome.burst_admitted_counts.entry(bank).or_default() +=
                 u64::from(decision.is_ok());
+            self.outcome.burst_refused_count += u64::from(decision.is_err());
         }
         let reservation = self
             .admission
@@ -254,11 +271,17 @@ impl Model<'_> {
             let Event::Terminal(entry) = event else {
                 continue;
             };
+            let header = &entry.record.header;
+            let latency_ms =
+                self.scenario.get_timeout_ms(header.submitter) - header.deadline.get_ms_since(now);
+            if header.submitter.0 < FIRST_BURST_BANK {
+                self.outcome.max_ordinary_latency_ms =
+                    latency_ms.max(self.outcome.max_ordinary_latency_ms);
+            }
             if let JobState::Expired { .. } = entry.record.state {
                 self.outcome.expired_count += 1;
             } else if self.scenario.burst_ms.contains(&now_ms) {
-                self.latencies_ms
-                    .push(3000 - entry.record.header.deadline.get_ms_since(now));
+                self.latencies_ms.push(latency_ms);
             }
         }
     }
@@ -270,6 +293,8 @@ pub fn run_scenario(scenario: &Scenario) -> Outcome {
         .map(|group| log.build_claim(GroupId(group)))
         .collect();
     log.append_entry(0, &claims);
+    let parameters = choose_parameters(&log.state.get_parameters(), None);
+    log.append_entry(0, &[Command::SetParameters(parameters)]);
     let build_group = |_| ModelGroup {
         produced_jobs: if scenario.is_pool_full {
             POOL_JOB_COUNT
@@ -294,7 +319,9 @@ pub fn run_scenario(scenario: &Scenario) -> Outcome {
         outcome: Outcome::default(),
     };
     // Every group's first report is in the first entry.
-    for now_ms in (REPORT_INTERVAL_MS..scenario.duration_ms + 3000).step_by(STEP_MS as usize) {
+    for now_ms in (REPORT_INTERVAL_MS..scenario.duration_ms + scenario.burst_timeout_ms)
+        .step_by(STEP_MS as usize)
+    {
         if (REPORT_INTERVAL_MS + 1..scenario.duration_ms).contains(&now_ms) {
             model.generate_arrivals(&banks, now_ms);
         }

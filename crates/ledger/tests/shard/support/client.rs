@@ -5,13 +5,15 @@ use std::{
     sync::atomic::{AtomicU64, Ordering},
 };
 
-use bulwark_ledger::testing::{apply_default_policy, build_job, build_job_id, build_report};
+use bulwark_ledger::testing::{
+    apply_default_policy, build_callback_poll, build_job, build_job_id, build_report,
+};
 use bulwark_protocol::{
     ids::{BankId, FencingToken, GroupId, NodeId, WorkerId},
     job::{Job, Lease, SignedResult},
     ledger_api::{
-        Account, BankRequest, BankResponse, Directory, GroupRequest, GroupResponse, JobRecord,
-        JobState, LedgerRequest, LedgerResponse,
+        Account, BankRequest, BankResponse, CallbackId, CallbackPage, Directory, GroupRequest,
+        GroupResponse, JobRecord, JobState, LedgerRequest, LedgerResponse,
     },
     time::Timestamp,
 };
@@ -109,16 +111,29 @@ impl Client {
         expect_variant!(self.call_as_bank(BANK, request).await, BankResponse::Jobs)
     }
 
+    pub async fn send_poll(&self, bank: BankId, poll: BankRequest) -> CallbackPage {
+        expect_variant!(self.call_as_bank(bank, poll).await, BankResponse::Callbacks)
+    }
+
+    pub async fn list_callback_ids(&self, bank: BankId) -> Vec<CallbackId> {
+        let page = self
+            .send_poll(bank, build_callback_poll(1, u32::MAX, 0))
+            .await;
+        page.callbacks.iter().map(|(id, _)| *id).collect()
+    }
+
     pub async fn poll_callbacks(&self, bank: BankId) -> Vec<(u64, JobRecord)> {
-        let request = BankRequest::PollCallbacks {
-            after_sequence: 0,
-            max_count: u32::MAX,
-            wait_ms: 0,
-        };
-        expect_variant!(
-            self.call_as_bank(bank, request).await,
-            BankResponse::Callbacks
-        )
+        let page = self
+            .send_poll(bank, build_callback_poll(1, u32::MAX, 0))
+            .await;
+        (page.callbacks.into_iter())
+            .map(|(id, record)| (id.sequence, record))
+            .collect()
+    }
+
+    pub async fn acknowledge_callbacks(&self, bank: BankId, ids: &[CallbackId]) {
+        self.call_as_bank(bank, BankRequest::AcknowledgeCallbacks(ids.to_vec()))
+            .await;
     }
 
     pub async fn build_job(&self, number: u64, timeout_ms: u64) -> Job {

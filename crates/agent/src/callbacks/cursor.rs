@@ -1,0 +1,111 @@
+//! Tracks which sequence numbers of an outbox have been read, and which polls are in flight.
+
+use std::{collections::BTreeSet, ops::Range};
+
+use bulwark_protocol::{ledger_api::CallbackPoll, time::Timestamp};
+
+/// Callbacks in one read of the outbox.
+pub const PAGE_SIZE: usize = 256;
+/// With one poll, a callback that is enqueued while the next poll is on its way would wait for up to
+/// a round trip. So one poll waits for each of this many next sequence numbers.
+const WAITING_POLL_COUNT: usize = 8;
+const POLL_WAIT_MS: u32 = 10_000;
+const FIRST_SEQUENCE: u64 = 1;
+
+/// Which callbacks a poll or an attempt is for.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Lane {
+    /// Callbacks that arrive while the agent waits for them.
+    New,
+    /// Older callbacks, newest first.
+    Backlog,
+}
+
+impl Lane {
+    pub fn from_poll(poll: &CallbackPoll) -> Self {
+        match poll.wait_ms {
+            0 => Self::Backlog,
+            _ => Self::New,
+        }
+    }
+}
+
+#[derive(Default)]
+pub struct Cursor {
+    /// The epoch of the newest page. The other ranges mean nothing in another one.
+    epoch: Option<Timestamp>,
+    /// No sequence number from this one on has been read.
+    next_sequence: u64,
+    /// The unread ranges below `next_sequence`, in ascending order.
+    gaps: Vec<Range<u64>>,
+    /// The epoch and the first sequence number of each poll of [`Lane::New`] in flight.
+    waiting_polls: BTreeSet<(Option<Timestamp>, u64)>,
+    is_reading_backlog: bool,
+}
+
+impl Cursor {
+    /// Returns a poll to send for `lane`. The caller passes it to [`Self::finish_poll`] when it ends.
+    pub fn start_poll(&mut self, lane: Lane) -> Option<CallbackPoll> {
+        let (sequences, wait_ms) = match (lane, self.epoch) {
+            (Lane::New, None) => return None,
+            (Lane::New, Some(_)) => {
+                let mut starts = (self.next_sequence..).take(WAITING_POLL_COUNT);
+                let start = starts.find(|&start| self.waiting_polls.insert((self.epoch, start)))?;
+                (start..u64::MAX, POLL_WAIT_MS)
+            }
+            (Lane::Backlog, _) if self.is_reading_backlog => return None,
+            (Lane::Backlog, None) => (FIRST_SEQUENCE..u64::MAX, 0),
+            (Lane::Backlog, Some(_)) => (self.gaps.last()?.clone(), 0),
+        };
+        self.is_reading_backlog |= lane == Lane::Backlog;
+        Some(CallbackPoll {
+            epoch: self.epoch,
+            sequences,
+            max_count: PAGE_SIZE as u32,
+            wait_ms,
+        })
+    }
+
+    pub fn finish_poll(&mut self, poll: &CallbackPoll) {
+        match Lane::from_poll(poll) {
+            Lane::New => {
+                _ = self
+                    .waiting_polls
+                    .remove(&(poll.epoch, poll.sequences.start))
+            }
+            Lane::Backlog => self.is_reading_backlog = false,
+        }
+    }
+
+    /// Records that a page of `epoch` had every callback in `sequences`.
+    pub fn record_page(&mut self, epoch: Timestamp, sequences: &Range<u64>) {
+        if self.epoch.replace(epoch) != Some(epoch) {
+            self.next_sequence = FIRST_SEQUENCE;
+            self.gaps.clear();
+        }
+        if sequences.end > self.next_sequence {
+            self.gaps.push(self.next_sequence..sequences.end);
+            self.next_sequence = sequences.end;
+        }
+        let split_gap = |gap: &Range<u64>| {
+            [
+                gap.start..gap.end.min(sequences.start),
+                gap.start.max(sequences.end)..gap.end,
+            ]
+        };
+        if !sequences.is_empty() {
+            let parts = self.gaps.iter().flat_map(split_gap);
+            self.gaps = parts.filter(|part| !part.is_empty()).collect();
+        }
+    }
+
+    pub fn has_gaps(&self) -> bool {
+        !self.gaps.is_empty()
+    }
+
+    /// Marks everything below `next_sequence` as unread.
+    pub fn restart_backlog(&mut self) {
+        self.gaps.clear();
+        self.gaps.push(FIRST_SEQUENCE..self.next_sequence);
+    }
+}

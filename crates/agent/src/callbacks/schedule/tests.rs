@@ -1,0 +1,210 @@
+//! The schedule against an outbox and an endpoint in virtual time.
+
+use bulwark_protocol::time::Timestamp;
+
+use super::*;
+
+const STEP: Duration = Duration::from_millis(10);
+
+#[derive(Default)]
+struct Outbox {
+    epoch: Timestamp,
+    callbacks: BTreeSet<CallbackId>,
+    last_sequence: u64,
+}
+
+impl Outbox {
+    /// Returns `None` while the leader lets `poll` wait.
+    fn answer_poll(&self, poll: &CallbackPoll) -> Option<CallbackPage<()>> {
+        let end = poll.sequences.end.min(self.last_sequence + 1);
+        let mut sequences = poll.sequences.start.min(end)..end;
+        let [start, end] = [sequences.start, sequences.end].map(|sequence| CallbackId {
+            sequence,
+            enqueued_at: Timestamp(0),
+        });
+        let newest = self.callbacks.range(start..end).rev().take(PAGE_SIZE);
+        let mut callbacks = Vec::from_iter(newest.map(|&id| (id, ())));
+        callbacks.reverse();
+        if callbacks.len() == PAGE_SIZE {
+            sequences.start = callbacks[0].0.sequence;
+        }
+        let is_ready = !callbacks.is_empty() || poll.wait_ms == 0 || poll.epoch != Some(self.epoch);
+        is_ready.then_some(CallbackPage {
+            epoch: self.epoch,
+            sequences,
+            callbacks,
+        })
+    }
+}
+
+struct Simulation {
+    schedule: Schedule<()>,
+    start: Instant,
+    now: Instant,
+    outbox: Outbox,
+    /// The time in which a poll reaches the leader. Its response takes no time.
+    poll_delay: Duration,
+    /// Each poll with the time at which it reaches the leader.
+    polls: Vec<(Instant, CallbackPoll)>,
+    /// The attempts that the endpoint finishes in one step, in arrival order.
+    endpoint_capacity: usize,
+    attempts: VecDeque<Callback<()>>,
+    attempt_counts: BTreeMap<u64, u32>,
+    /// The time from its enqueuing to its delivery, by sequence number.
+    latencies_ms: BTreeMap<u64, u64>,
+}
+
+impl Simulation {
+    fn new() -> Self {
+        let now = Instant::now();
+        Self {
+            schedule: Schedule::new(now),
+            start: now,
+            now,
+            outbox: Outbox::default(),
+            poll_delay: Duration::ZERO,
+            polls: Vec::new(),
+            endpoint_capacity: usize::MAX,
+            attempts: VecDeque::new(),
+            attempt_counts: BTreeMap::new(),
+            latencies_ms: BTreeMap::new(),
+        }
+    }
+
+    fn get_time(&self) -> Timestamp {
+        Timestamp((self.now - self.start).as_millis() as u64)
+    }
+
+    fn enqueue_callbacks(&mut self, count: u64) {
+        for _ in 0..count {
+            self.outbox.last_sequence += 1;
+            self.outbox.callbacks.insert(CallbackId {
+                sequence: self.outbox.last_sequence,
+                enqueued_at: self.get_time(),
+            });
+        }
+    }
+
+    fn exchange_polls(&mut self) {
+        while let Some(poll) = self.schedule.poll_read(self.now) {
+            self.polls.push((self.now + self.poll_delay, poll));
+        }
+        self.polls.retain(|(arrival, poll)| {
+            let page = (self.outbox.answer_poll(poll)).filter(|_| *arrival <= self.now);
+            (page.map(|page| self.schedule.handle_page(poll, Some(page)))).is_none()
+        });
+    }
+
+    fn run_steps(&mut self, step_count: u32, arrivals: u64, is_accepted: impl Fn(u64) -> bool) {
+        for _ in 0..step_count {
+            self.enqueue_callbacks(arrivals);
+            self.exchange_polls();
+            (self.attempts).extend(std::iter::from_fn(|| self.schedule.poll_attempt(self.now)));
+            self.now += STEP;
+            for _ in 0..self.attempts.len().min(self.endpoint_capacity) {
+                let callback = self.attempts.pop_front().unwrap();
+                let id = callback.id;
+                *self.attempt_counts.entry(id.sequence).or_default() += 1;
+                if is_accepted(id.sequence) {
+                    assert!(self.outbox.callbacks.remove(&id), "delivered twice");
+                    let latency_ms = self.get_time().get_ms_since(id.enqueued_at);
+                    self.latencies_ms.insert(id.sequence, latency_ms);
+                    self.schedule.handle_success(&callback, self.now);
+                    self.schedule.handle_acknowledged(&[id]);
+                } else {
+                    self.schedule.handle_failure(callback, self.now);
+                }
+            }
+        }
+    }
+
+    fn get_max_latency_ms(&self, first_sequence: u64) -> u64 {
+        let latencies_ms = self.latencies_ms.range(first_sequence..);
+        latencies_ms
+            .map(|(_, &latency_ms)| latency_ms)
+            .max()
+            .unwrap()
+    }
+}
+
+#[test]
+fn rejected_callbacks_back_off_and_delay_no_other() {
+    let mut simulation = Simulation::new();
+    simulation.run_steps(6000, 1, |sequence| sequence > 500);
+    assert!((simulation.outbox.callbacks.iter().map(|id| id.sequence)).eq(1..=500));
+    assert!((simulation.attempt_counts.range(501..)).all(|(_, &count)| count == 1));
+    assert!(simulation.attempt_counts.values().all(|&count| count < 20));
+}
+
+#[test]
+fn outage_is_probed_slowly_and_its_backlog_drains_without_new_traffic() {
+    let mut simulation = Simulation::new();
+    simulation.run_steps(1000, 1, |_| false);
+    simulation.run_steps(60_000, 0, |_| false);
+    let attempt_count: u32 = simulation.attempt_counts.values().sum();
+    assert!(attempt_count < 1000 + 6200, "{attempt_count}");
+    simulation.run_steps(100, 0, |_| true);
+    assert_eq!(simulation.outbox.callbacks.len(), 0);
+}
+
+#[test]
+fn backlog_larger_than_memory_is_read_again() {
+    let mut simulation = Simulation::new();
+    simulation.run_steps(1000, 40, |_| false);
+    assert_eq!(simulation.outbox.callbacks.len(), 40_000);
+    assert!(simulation.schedule.held.len() <= MAX_WAITING_COUNT + 2 * PAGE_SIZE);
+    simulation.run_steps(2000, 0, |_| true);
+    assert_eq!(simulation.outbox.callbacks.len(), 0);
+}
+
+#[test]
+fn new_callbacks_overtake_the_backlog_of_an_endpoint_or_of_an_agent() {
+    for is_agent_running in [true, false] {
+        let mut simulation = Simulation::new();
+        match is_agent_running {
+            true => simulation.run_steps(1750, 40, |_| false),
+            false => simulation.enqueue_callbacks(70_000),
+        }
+        simulation.run_steps(1000, 1, |_| true);
+        assert!(simulation.outbox.callbacks.len() > 1000);
+        simulation.run_steps(2000, 1, |_| true);
+        assert_eq!(simulation.outbox.callbacks.len(), 0);
+        assert!(simulation.get_max_latency_ms(70_001) <= 20);
+    }
+}
+
+#[test]
+fn backlog_builds_no_long_queue_in_a_slow_endpoint() {
+    let mut simulation = Simulation::new();
+    simulation.endpoint_capacity = 1;
+    simulation.enqueue_callbacks(2000);
+    for _ in 0..300 {
+        simulation.run_steps(9, 0, |_| true);
+        simulation.run_steps(1, 1, |_| true);
+    }
+    assert_eq!(simulation.outbox.callbacks.len(), 0);
+    assert!(simulation.get_max_latency_ms(2001) <= 250);
+}
+
+#[test]
+fn no_callback_waits_for_a_poll_to_reach_a_distant_leader() {
+    let mut simulation = Simulation::new();
+    simulation.poll_delay = 7 * STEP;
+    simulation.run_steps(20, 0, |_| true);
+    simulation.run_steps(500, 1, |_| true);
+    assert_eq!(simulation.get_max_latency_ms(1), 10);
+}
+
+#[test]
+fn reused_sequence_numbers_are_delivered_after_a_forced_recovery() {
+    // The agent reconnects before, or after, the new numbers have passed its cursor.
+    for missed_count in [0, 500] {
+        let mut simulation = Simulation::new();
+        simulation.run_steps(300, 1, |_| true);
+        simulation.outbox.last_sequence = 50;
+        simulation.outbox.epoch = simulation.get_time();
+        simulation.enqueue_callbacks(missed_count);
+        simulation.run_steps(100, 1, |_| true);
+        assert_eq!(simulation.outbox.callbacks.len(), 0);
+    }
+}

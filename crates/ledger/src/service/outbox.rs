@@ -1,0 +1,81 @@
+//! Reads and acknowledgements of a bank's outbox.
+
+use bulwark_protocol::{
+    ids::BankId,
+    ledger_api::{CallbackId, CallbackPage, CallbackPoll},
+};
+use tokio::time::Instant;
+
+use super::{Ledger, RequestError, compute_wait_deadline, history::limit_count};
+use crate::{
+    command::Command,
+    machine::Topic,
+    store::{EntryKey, TerminalEntry},
+};
+
+fn get_callback_id(entry: &TerminalEntry) -> CallbackId {
+    CallbackId {
+        sequence: entry.bank_sequence,
+        enqueued_at: entry.appended_at,
+    }
+}
+
+impl Ledger {
+    pub(super) async fn poll_callbacks(
+        &self,
+        bank: BankId,
+        poll: CallbackPoll,
+    ) -> Result<CallbackPage, RequestError> {
+        let deadline = compute_wait_deadline(poll.wait_ms);
+        let max_count = limit_count(poll.max_count);
+        let (epoch, mut covered, sequences) = loop {
+            let subscription = {
+                let mut core = self.shared.core.lock();
+                let epoch = core.state.get_resumption_time();
+                let end = (poll.sequences.end).min(core.state.get_bank_sequences(bank).end);
+                let covered = poll.sequences.start.min(end)..end;
+                let newest = core.state.list_callbacks(bank, covered.clone()).rev();
+                let sequences = Vec::from_iter(newest.take(max_count));
+                let is_new_epoch = poll.epoch.is_some_and(|known_epoch| known_epoch != epoch);
+                if !sequences.is_empty() || is_new_epoch || Instant::now() >= deadline {
+                    break (epoch, covered, sequences);
+                }
+                core.subscribe_topic(Topic::Callback(bank))
+            };
+            self.wait_for_event(subscription, deadline).await?;
+        };
+        if let Some(&oldest_sequence) = sequences.get(max_count - 1) {
+            covered.start = oldest_sequence;
+        }
+        let keys = (sequences.iter().rev()).map(|&sequence| EntryKey::Bank(bank, sequence));
+        let entries = self.read_entries(keys.collect()).await?;
+        Ok(CallbackPage {
+            epoch,
+            sequences: covered,
+            callbacks: (entries.iter())
+                .map(|entry| (get_callback_id(entry), entry.record.clone()))
+                .collect(),
+        })
+    }
+
+    /// Ignores a callback that a forced recovery lost, whose sequence number another may have now.
+    pub(super) async fn acknowledge_callbacks(
+        &self,
+        bank: BankId,
+        mut callbacks: Vec<CallbackId>,
+    ) -> Result<(), RequestError> {
+        // The read makes this leader's store hold every callback that an earlier leader returned.
+        self.replica.wait_for_linearizable_read().await?;
+        let retained = self.shared.core.lock().state.get_bank_sequences(bank);
+        callbacks.retain(|callback| retained.contains(&callback.sequence));
+        callbacks.sort_unstable();
+        let keys = (callbacks.iter()).map(|callback| EntryKey::Bank(bank, callback.sequence));
+        let sequences = (self.read_entries(keys.collect()).await?.iter())
+            .filter(|entry| callbacks.binary_search(&get_callback_id(entry)).is_ok())
+            .map(|entry| entry.bank_sequence)
+            .collect();
+        self.propose_command(Command::AcknowledgeCallbacks { bank, sequences })
+            .await?;
+        Ok(())
+    }
+}

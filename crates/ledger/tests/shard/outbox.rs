@@ -1,0 +1,93 @@
+//! Pages, acknowledgements and the retention of callbacks.
+
+use std::sync::Arc;
+
+use bulwark_ledger::testing::build_callback_poll;
+use bulwark_protocol::{
+    ids::BankId,
+    ledger_api::{BankRequest, BankResponse, CallbackId, CallbackPoll},
+    time::Timestamp,
+};
+
+use crate::support::{
+    client::{BANK, Client},
+    wait_until,
+};
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn pages_have_the_newest_callbacks_and_name_the_range_that_they_cover() {
+    let client = Client::create().await;
+    client.run_jobs(0..5).await;
+    let ids = client.list_callback_ids(BANK).await;
+    client.acknowledge_callbacks(BANK, &ids[3..4]).await;
+    let page = client.send_poll(BANK, build_callback_poll(1, 2, 0)).await;
+    assert_eq!(page.sequences, 3..6);
+    assert!(
+        page.callbacks
+            .iter()
+            .map(|(id, _)| *id)
+            .eq([ids[2], ids[4]])
+    );
+
+    // A cursor from before a forced recovery is beyond the end, and learns that without waiting.
+    let poll = BankRequest::PollCallbacks(CallbackPoll {
+        epoch: Some(Timestamp(1)),
+        sequences: 300..u64::MAX,
+        max_count: 2,
+        wait_ms: u32::MAX,
+    });
+    let page = client.send_poll(BANK, poll).await;
+    assert_eq!((page.sequences, page.callbacks), (6..6, Vec::new()));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn acknowledgement_of_a_lost_callback_spares_the_one_that_reuses_its_number() {
+    let client = Client::create().await;
+    client.run_jobs(0..1).await;
+    let ids = client.list_callback_ids(BANK).await;
+    let lost_id = CallbackId {
+        enqueued_at: ids[0].enqueued_at.subtract_ms(1),
+        ..ids[0]
+    };
+    client.acknowledge_callbacks(BANK, &[lost_id]).await;
+    assert_eq!(client.list_callback_ids(BANK).await, ids);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn retention_keeps_an_undelivered_result_and_still_ends_for_other_banks() {
+    const OTHER_BANK: BankId = BankId(1);
+    let client = Client::create().await;
+    client.submit_job(0, 5000).await;
+    client.run_jobs(0..0).await;
+    let ids = client.list_callback_ids(BANK).await;
+    wait_until(async || {
+        client.send_report(Vec::new()).await;
+        let mut job = client.build_job(1, 1000).await;
+        job.header.submitter = OTHER_BANK;
+        (client.call_as_bank(OTHER_BANK, BankRequest::Submit(job.into()))).await;
+        let other_ids = client.list_callback_ids(OTHER_BANK).await;
+        client.acknowledge_callbacks(OTHER_BANK, &other_ids).await;
+        other_ids.first().copied()
+    })
+    .await;
+    let wait_until_pruned = async |bank, number| {
+        wait_until(async || {
+            client.send_report(Vec::new()).await;
+            matches!(
+                client.get_job(bank, number, 0).await,
+                BankResponse::NotFound
+            )
+            .then_some(())
+        })
+        .await;
+    };
+
+    Arc::make_mut(&mut client.shard.view.write().topology)
+        .settings
+        .retention_seconds = Some(1);
+    wait_until_pruned(OTHER_BANK, 1).await;
+    assert_eq!(client.list_callback_ids(BANK).await, ids);
+    client.check_history(1).await;
+    client.acknowledge_callbacks(BANK, &ids).await;
+    wait_until_pruned(BANK, 0).await;
+}
