@@ -105,6 +105,14 @@ impl BlockStore {
             .collect()
     }
 
+    /// Iterates over the epochs, each with the index after its last block that is dropped or bound.
+    pub(crate) fn list_used_ends(&self) -> impl Iterator<Item = (EpochId, u64)> {
+        (self.epochs.iter()).map(|(&epoch, blocks)| {
+            let bound_end = blocks.bound_ranges.values().next_back();
+            (epoch, *bound_end.unwrap_or(&blocks.floor))
+        })
+    }
+
     pub(crate) fn count_blocks(&self) -> u64 {
         self.epochs
             .values()
