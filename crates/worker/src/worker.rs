@@ -369,7 +369,7 @@ impl Worker {
         }
     }
 
-    fn handle_record(&mut self, record: GroupRecord) {
+    fn handle_record(&mut self, mut record: GroupRecord) {
         self.keys.handle_registered_key(record.key.as_ref());
         let leadership = Leadership {
             term: record.term,
@@ -385,6 +385,8 @@ impl Worker {
             && record.term > self.coordinated_term
         {
             self.coordinated_term = record.term;
+            // A forced recovery can make the ledger forget leases, whose blocks must not be offered again.
+            record.leased_ends.extend(self.store.list_used_ends());
             self.context.counters.term_count += 1;
             self.coordinator = Some(Coordinator::new(
                 &self.context,
