@@ -34,6 +34,14 @@ fn build_clock_skew(at_ms: u64, target: &str, offset_ms: i64) -> Value {
     json!({"at_ms": at_ms, "action": "clock_skew", "target": target, "duration_ms": 900, "offset_ms": offset_ms})
 }
 
+fn build_network_delay(at_ms: u64, target: &str, delay_ms: u64) -> Value {
+    json!({"at_ms": at_ms, "action": "network_delay", "target": target, "delay_ms": delay_ms})
+}
+
+fn build_network_limit(at_ms: u64, target: &str, mbit_per_second: f64) -> Value {
+    json!({"at_ms": at_ms, "action": "network_limit", "target": target, "mbit_per_second": mbit_per_second})
+}
+
 fn get_count(report: &Value, member: &str) -> u64 {
     report[member]
         .as_u64()
@@ -94,6 +102,35 @@ fn assert_admitted_jobs_succeeded(report: &Value) {
         get_count(report, "on_time_count") + get_count(report, "late_count"),
         admitted_count
     );
+}
+
+/// Runs 15 s under `faults`, which last to the end and make a member of each group and the leader
+/// too slow for the load. The stock holds fewer jobs than are offered, so a group or a shard that
+/// keeps waiting for its slow process refuses jobs, or finishes them only once the faults have ended.
+fn assert_slow_processes_are_bypassed(faults: &[Value]) {
+    const DURATION_SECONDS: u32 = 15;
+    let report = run_bench(DURATION_SECONDS, LONG_TIMEOUT_MS, faults);
+    assert_admitted_jobs_succeeded(&report);
+    let fraction = report["on_time_fraction"].as_f64();
+    assert!(fraction >= Some(0.99), "on_time_fraction is {fraction:?}");
+    let median_ms = report["latency_ms"]["p50"].as_f64().expect("jobs finished");
+    assert!(median_ms < 3000.0, "the median job took {median_ms} ms");
+}
+
+#[test]
+fn jobs_finish_with_a_delayed_member_in_each_group_and_a_delayed_leader() {
+    let faults =
+        ["worker:0:0", "worker:1:3", LEADER].map(|name| build_network_delay(500, name, 100));
+    assert_slow_processes_are_bypassed(&faults);
+}
+
+#[test]
+fn jobs_finish_with_a_limited_member_in_each_group_and_a_limited_leader() {
+    assert_slow_processes_are_bypassed(&[
+        build_network_limit(500, "worker:0:0", 10.0),
+        build_network_limit(500, "worker:1:3", 10.0),
+        build_network_limit(500, LEADER, 2.0),
+    ]);
 }
 
 #[test]
