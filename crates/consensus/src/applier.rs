@@ -108,6 +108,7 @@ impl Machine {
 
     fn set_applied(&mut self, applied: AppliedState) {
         self.applied = applied;
+        self.shared.log.lock().applied = applied;
         let index = applied.last_log_id.map_or(0, |log_id| log_id.index);
         self.shared.applied_index.store(index, Ordering::SeqCst);
         self.shared
@@ -126,12 +127,14 @@ impl Machine {
             .fetch_add(measure_entry(&entry), Ordering::Relaxed);
         let ballot = Some(entry.log_id.leader_id);
         if let EntryPayload::Normal(batch) = entry.payload {
+            let exclusion = batch.get_exclusion();
             let entry = self.convert_batch(entry.log_id, batch)?;
             // Set first, so that a tick requested inside `apply` certifies this entry.
             self.set_applied(AppliedState {
                 last_log_id,
                 time_ms: entry.time_ms,
                 batch_ballot: ballot,
+                exclusion,
             });
             return self.application.apply_entry(entry).await;
         }

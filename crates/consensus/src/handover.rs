@@ -17,9 +17,10 @@ use crate::{ReplicaIndex, Role};
 /// go first.
 fn select_successor(shared: &Shared, raft: &Raft, min_index: u64) -> Option<ReplicaIndex> {
     let progress = raft.data_metrics().borrow_watched().replication.clone()?;
+    let excluded = shared.log.lock().get_exclusion().get_index();
     let (epochs, latencies) = (shared.epochs.lock(), shared.latencies.lock());
     (shared.config.list_peers())
-        .filter(|index| epochs.is_recovered(*index))
+        .filter(|index| epochs.is_recovered(*index) && Some(*index) != excluded)
         .max_by_key(|index| {
             let matched = progress.get(index).copied().flatten();
             let is_preferred =
@@ -67,13 +68,18 @@ fn find_overtaken_write(shared: &Shared) -> Option<Instant> {
 /// Disks that are all slow, or a starved host, delay the followers too and cause no handover.
 pub(crate) async fn watch_disk<R: Send + 'static>(shared: Arc<Shared>, proposer: Arc<Proposer<R>>) {
     let mut status = shared.status.subscribe();
+    // The start of the overtaken write, and when it was first seen to be overtaken.
+    let mut overtaken: Option<(Instant, Instant)> = None;
     while (status.wait_for(|status| status.role == Role::Leader).await).is_ok() {
-        sleep(shared.config.election_timeout / 2).await;
-        let Some(started_at) = find_overtaken_write(&shared) else {
-            continue;
-        };
-        sleep(shared.config.get_stall_timeout()).await;
-        if find_overtaken_write(&shared) == Some(started_at) {
+        sleep(shared.config.election_timeout / 4).await;
+        overtaken = find_overtaken_write(&shared).map(|started_at| {
+            (overtaken.filter(|(previous, _)| *previous == started_at))
+                .unwrap_or((started_at, Instant::now()))
+        });
+        let stall_timeout = shared.config.get_stall_timeout();
+        if let Some((started_at, _)) =
+            overtaken.take_if(|(_, seen_at)| seen_at.elapsed() >= stall_timeout)
+        {
             let stall_ms = started_at.elapsed().as_millis();
             tracing::warn!(stall_ms, "a log write has stalled; handing leadership over");
             hand_over_leadership(&shared, &proposer).await;

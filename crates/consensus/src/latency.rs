@@ -149,6 +149,10 @@ impl Latencies {
         .max()
     }
 
+    pub fn has_answered(&self, index: ReplicaIndex, window: Duration) -> bool {
+        (self.peer_health.get(&index)).is_some_and(|(time, _)| time.elapsed() <= window)
+    }
+
     pub fn is_peer_healthy(&self, index: ReplicaIndex) -> bool {
         (self.list_health()).any(|(peer_index, peer)| peer_index == index && !peer.is_slow)
     }

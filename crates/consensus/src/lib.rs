@@ -9,6 +9,7 @@ mod contact;
 mod election;
 mod environment;
 mod error;
+mod exclusion;
 mod handover;
 mod latency;
 mod leadership;

@@ -13,6 +13,7 @@ use tokio::sync::{Notify, oneshot};
 use tokio::time::{Instant, sleep, timeout_at};
 
 use crate::commit_delay::CommitDelay;
+use crate::exclusion::get_planned_exclusion;
 use crate::shared::Shared;
 use crate::types::{Ballot, Batch, Raft, Types, WriteCallback, measure_command};
 use crate::{MAX_COMMAND_BYTES, ProposeError};
@@ -235,7 +236,7 @@ impl<R: Send + 'static> Proposer<R> {
             self.wait_for_batch(earliest).await;
             let created_at = Instant::now();
             earliest = created_at + self.compute_interval();
-            let Some(batch) = self.build_batch() else {
+            let Some(batch) = self.build_batch(ballot) else {
                 return;
             };
             let (proposer, seed) = (self.clone(), batch.seed);
@@ -297,7 +298,8 @@ impl<R: Send + 'static> Proposer<R> {
     }
 
     /// The order matters: the commands, then the commit index, then the time.
-    fn build_batch(&self) -> Option<Batch> {
+    fn build_batch(&self, ballot: Ballot) -> Option<Batch> {
+        let exclusion = get_planned_exclusion(&self.shared, ballot);
         let seed = self.shared.draw_random();
         let commands = self.queue.lock().take_batch(seed);
         let commit_index = self.shared.applied_index.load(Ordering::SeqCst);
@@ -310,7 +312,7 @@ impl<R: Send + 'static> Proposer<R> {
             time_ms,
             commit_index,
             seed,
-            encoded_commands: Batch::encode_commands(&commands),
+            encoded_commands: Batch::encode_commands(exclusion, &commands),
         })
     }
 

@@ -13,6 +13,7 @@ use tokio::time::Instant;
 
 use crate::applier::{Applier, Machine};
 use crate::election::build_raft_config;
+use crate::exclusion::watch_presence;
 use crate::handover::{hand_over_leadership, watch_disk};
 use crate::latency::Latencies;
 use crate::leadership::Leadership;
@@ -75,6 +76,7 @@ impl<R: Send + 'static> Replica<R> {
         shared.tasks.spawn_task(proposer.clone().run());
         (shared.tasks).spawn_task(watch_disk(shared.clone(), proposer.clone()));
         (shared.tasks).spawn_task(watch_latency(shared.clone(), proposer.clone()));
+        (shared.tasks).spawn_task(watch_presence(shared.clone(), proposer.clone()));
         let machine = Machine::new(state_machine, proposer.clone(), shared.clone());
         let machine = Arc::new(tokio::sync::Mutex::new(machine));
         let server = Arc::new(Server {
@@ -154,13 +156,14 @@ impl<R: Send + 'static> Replica<R> {
     /// Returns a random ID of this replica's last forced recovery, which may have lost acknowledged
     /// writes. It is set before the replica votes, also in later boots.
     pub fn get_forced_recovery_id(&self) -> Option<u64> {
-        *self.0.shared.forced_recovery_id.lock()
+        self.0.shared.forcing.lock().recovery_id
     }
 
     /// Returns this replica's progress.
     pub fn get_statistics(&self) -> Statistics {
         let shared = &self.0.shared;
         let log_bytes = shared.log.lock().byte_count;
+        let exclusion = shared.log.lock().applied.exclusion;
         Statistics {
             last_log_index: build_report(shared)
                 .last_log_id
@@ -170,6 +173,7 @@ impl<R: Send + 'static> Replica<R> {
                 .get_snapshot_log_id()
                 .map_or(0, |log_id| log_id.index),
             log_bytes,
+            excluded_index: exclusion.get_index(),
         }
     }
 
@@ -258,7 +262,8 @@ fn start_storage(
         raft: Default::default(),
         log_floor: Default::default(),
         is_intact: Mutex::new(loaded.is_intact),
-        forced_recovery_id: Default::default(),
+        forcing: Default::default(),
+        planned_exclusion: Default::default(),
         epochs: Mutex::new(Epochs::new(random.random())),
         random: Mutex::new(random),
         contacts: Default::default(),

@@ -16,10 +16,12 @@ use tokio::time::Instant;
 
 use crate::contact::Contacts;
 use crate::election::Rivals;
+use crate::exclusion::Exclusion;
 use crate::latency::{Health, Latencies};
 use crate::leadership::Leadership;
 use crate::ledger_clock::LedgerClock;
 use crate::peer::{Epochs, IncomingSnapshot, Pacing};
+use crate::recovery::Forcing;
 use crate::runtime::TaskGroup;
 use crate::storage::{Log, WriteQueue};
 use crate::types::{Ballot, LogId, Raft, Snapshot};
@@ -39,8 +41,9 @@ pub(crate) struct Shared {
     pub log_floor: Mutex<Option<LogId>>,
     /// Whether [`crate::INTACT_MARKER`] existed at boot, or has been created since.
     pub is_intact: Mutex<bool>,
-    /// The contents of `FORCED_RECOVERY_FILE`.
-    pub forced_recovery_id: Mutex<Option<u64>>,
+    pub forcing: Mutex<Forcing>,
+    /// The last step that this replica has taken as a leader, and its ballot.
+    pub planned_exclusion: Mutex<Option<(Ballot, Exclusion)>>,
     pub epochs: Mutex<Epochs>,
     pub contacts: Mutex<Contacts>,
     pub latencies: Mutex<Latencies>,

@@ -7,6 +7,7 @@ use openraft::alias;
 use serde::{Deserialize, Serialize};
 
 use crate::ReplicaIndex;
+use crate::exclusion::Exclusion;
 use crate::runtime::ScopedRuntime;
 
 openraft::declare_raft_types!(
@@ -39,11 +40,14 @@ pub(crate) struct Batch {
     pub commit_index: u64,
     /// Random, so it also identifies the batch.
     pub seed: [u8; 32],
-    /// Each command after its length as a little-endian `u32`.
+    /// Each command after its length as a little-endian `u32`. If a replica is excluded, the
+    /// exclusion and [`EXCLUSION_TAG`] come first.
     pub encoded_commands: Bytes,
 }
 
 const LENGTH_BYTES: usize = size_of::<u32>();
+/// As the high half of a length, it exceeds any command.
+const EXCLUSION_TAG: [u8; 2] = [0xff, 0xff];
 
 /// The bytes that a command adds to a batch.
 pub(crate) fn measure_command(command: &Bytes) -> usize {
@@ -60,8 +64,12 @@ pub(crate) fn measure_entry(entry: &Entry) -> u64 {
 }
 
 impl Batch {
-    pub fn encode_commands(commands: &[Bytes]) -> Bytes {
-        let mut buffer = Vec::with_capacity(commands.iter().map(measure_command).sum());
+    pub fn encode_commands(exclusion: Exclusion, commands: &[Bytes]) -> Bytes {
+        let command_bytes: usize = commands.iter().map(measure_command).sum();
+        let mut buffer = Vec::with_capacity(LENGTH_BYTES + command_bytes);
+        if exclusion != Exclusion::None {
+            buffer.put_slice([exclusion.encode(), EXCLUSION_TAG].as_flattened());
+        }
         for command in commands {
             buffer.put_u32_le(command.len() as u32);
             buffer.put_slice(command);
@@ -69,9 +77,21 @@ impl Batch {
         buffer.into()
     }
 
+    pub fn get_exclusion(&self) -> Exclusion {
+        match self.encoded_commands[..] {
+            [step, index, low, high, ..] if [low, high] == EXCLUSION_TAG => {
+                Exclusion::decode([step, index]).unwrap_or_default()
+            }
+            _ => Exclusion::None,
+        }
+    }
+
     /// Returns `None` if a length exceeds the buffer.
     pub fn decode_commands(&self) -> Option<Vec<Bytes>> {
         let mut remaining = self.encoded_commands.clone();
+        if self.get_exclusion() != Exclusion::None {
+            remaining.advance(LENGTH_BYTES);
+        }
         let mut commands = Vec::new();
         while !remaining.is_empty() {
             let length = remaining.try_get_u32_le().ok()? as usize;
@@ -103,10 +123,12 @@ pub(crate) struct AppliedState {
     pub time_ms: u64,
     /// The leader of the last batch.
     pub batch_ballot: Option<Ballot>,
+    /// The exclusion of the last batch.
+    pub exclusion: Exclusion,
 }
 
-/// A snapshot, as it is stored and sent.
-#[derive(Clone, Serialize, Deserialize)]
+/// The state as of one entry.
+#[derive(Clone)]
 pub(crate) struct Snapshot {
     pub applied: AppliedState,
     pub application_state: Bytes,

@@ -22,6 +22,7 @@ use super::message::{AppendReply, Refusal, Request, VoteReply, decode_message, e
 use super::pacing::wait_for_next_request;
 use super::snapshot_transfer::send_snapshot;
 use super::validation::Reply;
+use crate::exclusion::is_counted;
 use crate::shared::Shared;
 use crate::types::{Snapshot, Types, Vote, measure_entry};
 use crate::{NetworkError, ReplicaIndex};
@@ -88,12 +89,30 @@ pub(crate) struct Client {
 
 impl Client {
     pub(super) async fn call_target<T: Reply>(&self, request: Request) -> RpcResult<T> {
+        self.check_recipient(&request)?;
         let timeout = if self.is_for_heartbeats {
             self.shared.get_request_timeout()
         } else {
             self.shared.config.get_disk_timeout()
         };
         Ok(call_peer(&self.shared, self.target, &request, timeout).await?)
+    }
+
+    /// An excluded replica gets no request, so it can neither be counted nor hold the exclusion.
+    fn check_recipient(&self, request: &Request) -> Result<(), NetworkError> {
+        if !is_counted(&self.shared, self.target) {
+            return Err(NetworkError(format!("replica {} is excluded", self.target)));
+        }
+        // That was decided by the log, which a later leader may have changed.
+        let vote = match request {
+            Request::Append(request) => request.vote,
+            Request::Snapshot(chunk) => chunk.vote,
+            _ => return Ok(()),
+        };
+        if self.shared.log.lock().vote.map(|own| own.leader_id) > Some(vote.leader_id) {
+            return Err(NetworkError(format!("the leadership of {vote} has ended")));
+        }
+        Ok(())
     }
 
     /// A leader that can send but not receive falls silent, so that the others elect. It sends only

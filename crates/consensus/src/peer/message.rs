@@ -11,6 +11,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use super::epochs::Epoch;
+use crate::exclusion::Exclusion;
 use crate::latency::Health;
 use crate::types::{AppliedState, Ballot, LogId, Types, Vote, encode_after};
 use crate::{Config, NetworkError, ReplicaIndex};
@@ -64,6 +65,8 @@ pub(crate) struct Report {
     pub wall_time: Duration,
     pub ballot: Option<Ballot>,
     pub last_log_id: Option<LogId>,
+    /// As of `last_log_id`, or of a later committed entry.
+    pub exclusion: Exclusion,
     /// It won the election for `ballot` during this boot.
     pub is_leader: bool,
     /// It has raised its vote to its floor during this boot.
@@ -71,6 +74,8 @@ pub(crate) struct Report {
     pub is_recovered: bool,
     /// Its storage is not known to have lost anything.
     pub is_intact: bool,
+    /// An operator has just forced its recovery.
+    pub is_forced: bool,
     pub(super) health: Health,
 }
 

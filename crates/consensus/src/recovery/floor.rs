@@ -1,6 +1,7 @@
 //! The recovery rule. `docs/replication.md` has its proof.
 
 use crate::Config;
+use crate::exclusion::Exclusion;
 use crate::peer::Report;
 use crate::types::{Ballot, LogId};
 
@@ -24,11 +25,20 @@ pub(super) fn compute_floor(
     let intact_count = reports().filter(|report| report.is_intact).count();
     let is_sufficient = has_confirmed_leader(peers, majority)
         || (peers.len() == config.list_peers().count() && intact_count >= majority)
+        || (has_all_but_excluded(config, own, peers) && intact_count + 1 >= majority)
         || (is_forced && reports().count() >= majority && intact_count > 0);
     is_sufficient.then(|| Floor {
         ballot: reports().filter_map(|report| report.ballot).max(),
         log_id: peers.iter().filter_map(|report| report.last_log_id).max(),
     })
+}
+
+/// Whether one peer is missing, and the longest reported log has fully excluded it.
+fn has_all_but_excluded(config: &Config, own: &Report, peers: &[Report]) -> bool {
+    let is_missing = |index: &_| peers.iter().all(|peer| peer.replica_index != *index);
+    let missing: Vec<_> = config.list_peers().filter(is_missing).collect();
+    let longest = (peers.iter().chain([own])).max_by_key(|report| report.last_log_id);
+    matches!(missing[..], [index] if longest.is_some_and(|report| report.exclusion == Exclusion::Full(index)))
 }
 
 /// Whether a majority of the shard, all past their own poll, has no ballot above its leader's.

@@ -5,22 +5,24 @@
 //! log has reached the floor; until then it votes as if its log ended there.
 
 mod floor;
+mod forcing;
 
 use std::error::Error;
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::{Buf, Bytes};
+use bytes::Bytes;
 use openraft::storage::RaftLogStorage;
 use tokio::time::{Instant, sleep, timeout};
 
 use self::floor::{Floor, compute_floor};
+pub(crate) use self::forcing::Forcing;
 use crate::applier::Applier;
 use crate::compaction::run_compaction;
 use crate::election::run_elections;
 use crate::peer::{ClientFactory, Report, build_report, probe_peers};
 use crate::shared::Shared;
-use crate::storage::{FORCED_RECOVERY_FILE, LogStore};
+use crate::storage::LogStore;
 use crate::types::{Raft, Vote};
 use crate::{Disk, FORCE_MARKER, INTACT_MARKER};
 
@@ -48,7 +50,8 @@ impl Recovery {
             timeout(CLOCK_PROBE_INTERVAL, self.shared.probe_request.notified())
                 .await
                 .ok();
-            probe_peers(&self.shared).await;
+            let peers = probe_peers(&self.shared).await;
+            self.update_override(&peers).await?;
             sleep(POLL_INTERVAL).await;
         }
     }
@@ -60,26 +63,6 @@ impl Recovery {
             compute_floor(&self.shared.config, &own, &peers, is_forced),
             peers,
         )
-    }
-
-    async fn has_file(&self, name: &str) -> Result<bool> {
-        Ok((self.disk.list_files().await?.iter()).any(|candidate| candidate == name))
-    }
-
-    async fn load_forced_recovery_id(&self) -> Result<()> {
-        if self.has_file(FORCED_RECOVERY_FILE).await? {
-            let mut data = self.disk.read_file(FORCED_RECOVERY_FILE).await?;
-            *self.shared.forced_recovery_id.lock() = data.try_get_u64_le().ok();
-        }
-        Ok(())
-    }
-
-    async fn record_forced_recovery(&self) -> Result<()> {
-        let id: u64 = self.shared.draw_random();
-        let data = Bytes::copy_from_slice(&id.to_le_bytes());
-        self.disk.write_file(FORCED_RECOVERY_FILE, 0, data).await?;
-        *self.shared.forced_recovery_id.lock() = Some(id);
-        Ok(())
     }
 
     async fn wait_for_floor(&self) -> Result<Floor> {
@@ -101,7 +84,7 @@ impl Recovery {
                 tracing::warn!(
                     answering_peers = ?peers.iter().map(|peer| peer.replica_index).collect::<Vec<_>>(),
                     intact_peer_count = peers.iter().filter(|peer| peer.is_intact).count(),
-                    "recovery waits for a leader with a majority, or for all peers with a majority of intact disks"
+                    "recovery waits for a leader with a majority, or for all counted peers with at most two lost disks"
                 );
             }
             sleep(POLL_INTERVAL).await;

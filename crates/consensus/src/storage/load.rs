@@ -7,7 +7,7 @@ use openraft::LogIdOptionExt;
 
 use super::frame::decode_frame;
 use super::segment::{Record, Segment};
-use super::snapshot::SNAPSHOT_SALT;
+use super::snapshot::decode_snapshot;
 use super::{FORMAT_SUFFIX, INTACT_MARKER, SNAPSHOT_FILE};
 use crate::types::{Ballot, Entry, Snapshot};
 use crate::{Disk, StartError};
@@ -49,7 +49,7 @@ pub(crate) async fn load_storage(disk: &dyn Disk) -> Result<Loaded, LoadError> {
         ..Loaded::default()
     };
     if names.iter().any(|name| name == SNAPSHOT_FILE) {
-        let (snapshot, _) = decode_frame(SNAPSHOT_SALT, &disk.read_file(SNAPSHOT_FILE).await?)
+        let snapshot = decode_snapshot(&disk.read_file(SNAPSHOT_FILE).await?)
             .ok_or_else(|| LoadError::Corrupt(format!("{SNAPSHOT_FILE} fails its checksum")))?;
         loaded.snapshot = Some(snapshot);
     }

@@ -6,12 +6,13 @@ use std::ops::{Bound, RangeBounds};
 use std::sync::Arc;
 
 use openraft::storage::{IOFlushed, LogState, RaftLogStorage};
-use openraft::{LogIdOptionExt, RaftLogReader};
+use openraft::{EntryPayload, LogIdOptionExt, RaftLogReader};
 
 use super::segment::Record;
 use crate::election::is_lost_duel;
+use crate::exclusion::Exclusion;
 use crate::shared::Shared;
-use crate::types::{Ballot, Entry, LogId, Types, Vote, measure_entry};
+use crate::types::{AppliedState, Ballot, Entry, LogId, Types, Vote, measure_entry};
 
 /// The size at which a replication request takes no further entry.
 const MAX_REQUEST_BYTES: u64 = 1 << 20;
@@ -26,6 +27,8 @@ pub(crate) struct Log {
     pub acknowledged: Option<(Ballot, LogId)>,
     /// The newest entry that Raft has committed. The log or the snapshot has it.
     locally_committed: Option<LogId>,
+    /// What the state machine has applied or restored. It covers every purged entry.
+    pub applied: AppliedState,
     last_purged: Option<LogId>,
     entries: VecDeque<Entry>,
     pub byte_count: u64,
@@ -37,6 +40,7 @@ impl Log {
             vote: ballot.map(|ballot| Vote::new(ballot.term, ballot.node_id)),
             committed: covered,
             acknowledged: None,
+            applied: AppliedState::default(),
             locally_committed: covered,
             last_purged: covered,
             byte_count: entries.iter().map(measure_entry).sum(),
@@ -49,6 +53,17 @@ impl Log {
             .back()
             .map(|entry| entry.log_id)
             .or(self.last_purged)
+    }
+
+    /// Returns the exclusion at the end of the log, whether or not that is committed.
+    pub fn get_exclusion(&self) -> Exclusion {
+        (self.entries.iter().rev())
+            .take_while(|entry| Some(entry.log_id) > self.applied.last_log_id)
+            .find_map(|entry| match &entry.payload {
+                EntryPayload::Normal(batch) => Some(batch.get_exclusion()),
+                _ => None,
+            })
+            .unwrap_or(self.applied.exclusion)
     }
 
     /// Returns the ID of the entry at `index`, if that is in memory.

@@ -3,17 +3,65 @@
 use std::io;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use openraft::LogIdOptionExt;
+use serde::{Deserialize, Deserializer, Serialize};
 use tokio::sync::Mutex;
 
 use super::SNAPSHOT_FILE;
-use super::frame::encode_frame;
+use super::frame::{decode_frame, encode_frame};
 use crate::Disk;
+use crate::exclusion::Exclusion;
 use crate::shared::Shared;
-use crate::types::Snapshot;
+use crate::types::{AppliedState, Ballot, LogId, Snapshot};
 
-pub(super) const SNAPSHOT_SALT: u32 = 1;
+const SNAPSHOT_SALT: u32 = 1;
 const TEMPORARY_FILE: &str = "snapshot.tmp";
+
+/// The payload of the snapshot file.
+#[derive(Serialize, Deserialize)]
+struct StoredSnapshot {
+    last_log_id: Option<LogId>,
+    time_ms: u64,
+    batch_ballot: Option<Ballot>,
+    application_state: Bytes,
+    /// Omitted unless a replica is excluded.
+    #[serde(skip_serializing_if = "is_zero", deserialize_with = "read_trailer")]
+    exclusion: [u8; 2],
+}
+
+fn is_zero(bytes: &[u8; 2]) -> bool {
+    *bytes == [0, 0]
+}
+
+/// Reading bytes fails only at the end of the payload.
+fn read_trailer<'a, D: Deserializer<'a>>(deserializer: D) -> Result<[u8; 2], D::Error> {
+    Ok(Deserialize::deserialize(deserializer).unwrap_or_default())
+}
+
+fn encode_snapshot(snapshot: &Snapshot) -> Bytes {
+    let stored = StoredSnapshot {
+        last_log_id: snapshot.applied.last_log_id,
+        time_ms: snapshot.applied.time_ms,
+        batch_ballot: snapshot.applied.batch_ballot,
+        application_state: snapshot.application_state.clone(),
+        exclusion: snapshot.applied.exclusion.encode(),
+    };
+    encode_frame(SNAPSHOT_SALT, &stored).into()
+}
+
+pub(super) fn decode_snapshot(data: &[u8]) -> Option<Snapshot> {
+    let (stored, _) = decode_frame::<StoredSnapshot>(SNAPSHOT_SALT, data)?;
+    Some(Snapshot {
+        applied: AppliedState {
+            last_log_id: stored.last_log_id,
+            time_ms: stored.time_ms,
+            batch_ballot: stored.batch_ballot,
+            exclusion: Exclusion::decode(stored.exclusion)?,
+        },
+        application_state: stored.application_state,
+    })
+}
 
 #[derive(Clone)]
 pub(crate) struct SnapshotStore {
@@ -40,12 +88,8 @@ impl SnapshotStore {
         // A snapshot frees room in the log, so this bounds the backlog of a slow log writer.
         self.shared.write_queue.flush_records().await?;
         disk.remove_file(TEMPORARY_FILE).await?;
-        disk.write_file(
-            TEMPORARY_FILE,
-            0,
-            encode_frame(SNAPSHOT_SALT, snapshot).into(),
-        )
-        .await?;
+        disk.write_file(TEMPORARY_FILE, 0, encode_snapshot(snapshot))
+            .await?;
         disk.rename_file(TEMPORARY_FILE, SNAPSHOT_FILE).await?;
         *self.shared.snapshot.lock() = Some(snapshot.clone());
         self.shared

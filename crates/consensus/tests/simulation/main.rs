@@ -5,6 +5,7 @@
 
 mod checker;
 mod clients;
+mod exclusion_traces;
 mod fuzzing;
 mod leadership;
 mod links;

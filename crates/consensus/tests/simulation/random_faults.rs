@@ -13,6 +13,7 @@ use bulwark_simulation_runtime::{Files, sleep_ms};
 
 use crate::machine::MachineConditions;
 use crate::network::{Action, Kind};
+use crate::slow_replicas::change_interface;
 use crate::world::{ALL, World, simulate};
 
 const DEFAULT_SEEDS: Range<u64> = 0..60;
@@ -36,6 +37,13 @@ enum Fault {
     SlowDisk,
     SkewClock,
     Heal,
+    /// Lasts about as long as an exclusion takes.
+    Absence,
+    /// Restarts two replicas, each on an old disk if the fault model permits.
+    RollbackPair,
+    /// Ends the absences, and at once cuts links.
+    ReturnIntoPartition,
+    SlowLinks,
 }
 
 const FAULTS: [Fault; 14] = {
@@ -141,6 +149,32 @@ impl Injector {
             Fault::SlowDisk => world.get_disk(index).state.lock().max_latency_ms = 600,
             Fault::SkewClock => self.skew_clock(),
             Fault::Heal => self.heal_faults(),
+            Fault::Absence => {
+                self.heal_faults();
+                if world.random.draw_bool(0.5) {
+                    world.crash_replica(index);
+                } else {
+                    world.cut_links(move |from, to| from == index || to == index);
+                }
+                sleep_ms(world.random.draw_in(1400..=2400)).await;
+            }
+            Fault::RollbackPair => {
+                for index in [index, world.random.pick_from(&ALL)] {
+                    self.backups[usize::from(index)].push(world.copy_files(index));
+                    self.damage_disk(Fault::Rollback, index);
+                }
+            }
+            Fault::ReturnIntoPartition => {
+                self.heal_faults();
+                let other = world.random.pick_from(&ALL);
+                let is_inside = move |replica| replica == index || replica == other;
+                world.cut_links(move |from, to| is_inside(from) != is_inside(to));
+            }
+            Fault::SlowLinks => change_interface(&world, index, |interface| {
+                interface.delay_ms = world.random.pick_from(&[0, 10, 110]);
+                interface.loss_probability = world.random.pick_from(&[0.0, 0.05]);
+                interface.bytes_per_second = world.random.pick_from(&[None, Some(150_000)]);
+            }),
         }
     }
 
@@ -211,6 +245,7 @@ impl Injector {
     /// Wrong clocks stay wrong.
     fn heal_faults(&self) {
         self.world.heal_links();
+        self.world.conditions.lock().links = None;
         for index in ALL {
             self.world.scheduler.set_paused(index, false);
             self.world.get_disk(index).state.lock().max_latency_ms = self.disk_latency_ms;
@@ -233,6 +268,27 @@ struct Summary {
 }
 
 async fn run_random_faults(world: Arc<World>) -> Summary {
+    run_faults_with(world, &[]).await
+}
+
+async fn run_random_absences(world: Arc<World>) -> Summary {
+    use Fault::*;
+    run_faults_with(
+        world,
+        &[
+            Absence,
+            Absence,
+            Absence,
+            RollbackPair,
+            RollbackPair,
+            ReturnIntoPartition,
+            SlowLinks,
+        ],
+    )
+    .await
+}
+
+async fn run_faults_with(world: Arc<World>, extra_faults: &[Fault]) -> Summary {
     let mut injector = Injector::new(world.clone());
     // Each seed enables a subset, so that rare combinations are common in some seeds.
     let mut faults: Vec<_> = FAULTS
@@ -240,6 +296,7 @@ async fn run_random_faults(world: Arc<World>) -> Summary {
         .filter(|_| world.random.draw_bool(0.5))
         .collect();
     faults.extend(std::iter::repeat_n(Fault::Heal, faults.len() / 2 + 1));
+    faults.extend(extra_faults);
     ALL.into_iter().for_each(|index| world.start_replica(index));
     world.start_load(world.random.pick_from(&[6, 20, 300]));
     for _ in 0..FAULTS_PER_SEED {
@@ -287,7 +344,18 @@ pub fn read_seed_range_or(default_seeds: Range<u64>) -> Range<u64> {
 
 #[test]
 fn random_faults_keep_every_invariant() {
-    let seeds = read_seed_range();
+    check_seeds(read_seed_range(), run_random_faults);
+}
+
+#[test]
+fn random_absences_keep_every_invariant() {
+    check_seeds(read_seed_range_or(0..20), run_random_absences);
+}
+
+fn check_seeds<F: Future<Output = Summary> + Send + 'static>(
+    seeds: Range<u64>,
+    scenario: fn(Arc<World>) -> F,
+) {
     let (next_seed, failed_seeds, total) = (
         AtomicU64::new(seeds.start),
         Mutex::new(BTreeSet::new()),
@@ -297,7 +365,7 @@ fn random_faults_keep_every_invariant() {
         for seed in std::iter::repeat_with(|| next_seed.fetch_add(1, Ordering::Relaxed))
             .take_while(|seed| *seed < seeds.end)
         {
-            let Ok(summary) = std::panic::catch_unwind(|| simulate(seed, run_random_faults)) else {
+            let Ok(summary) = std::panic::catch_unwind(|| simulate(seed, scenario)) else {
                 eprintln!("replay with SIMULATION_SEEDS={seed}..{}", seed + 1);
                 failed_seeds.lock().insert(seed);
                 continue;

@@ -11,7 +11,7 @@ use crate::network::Kind::{PreVote, Probe, Replication, Response, Vote};
 use crate::world::{ALL, World, simulate};
 
 /// Runs `trace` under several seeds, and then checks that the healed shard has lost nothing.
-fn run_trace<F: Future<Output = ()> + Send + 'static>(
+pub fn run_trace<F: Future<Output = ()> + Send + 'static>(
     trace: fn(Arc<World>, ReplicaIndex, [ReplicaIndex; 4]) -> F,
 ) {
     for seed in 0..5 {

@@ -1,0 +1,234 @@
+//! Recovery without an absent replica, and the executions that break simpler rules for it. E is the
+//! absent replica. The checker panics if a write is lost.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bulwark_consensus::{FORCE_MARKER, ReplicaIndex, Role};
+
+use bulwark_simulation_runtime::{Files, sleep_ms};
+
+use crate::network::Action::{Deliver, Drop};
+use crate::network::Kind::{PreVote, Replication};
+use crate::recovery_traces::run_trace;
+use crate::world::{ALL, World, simulate};
+
+/// The documented time in which an absent replica is excluded.
+const EXCLUSION_MS: u64 = 2000;
+
+fn get_excluded_index(world: &World, index: ReplicaIndex) -> Option<ReplicaIndex> {
+    world.get_replica(index)?.get_statistics().excluded_index
+}
+
+fn isolate_replicas<const COUNT: usize>(world: &World, indexes: [ReplicaIndex; COUNT]) {
+    world.cut_links(move |from, to| indexes.contains(&from) != indexes.contains(&to));
+}
+
+async fn exclude_replica(world: &World, leader: ReplicaIndex, absent: ReplicaIndex) {
+    isolate_replicas(world, [absent]);
+    sleep_ms(EXCLUSION_MS).await;
+    assert_eq!(get_excluded_index(world, leader), Some(absent));
+}
+
+/// Leaves `absent` unreachable, and restarts two other replicas on earlier contents of their disks.
+async fn roll_back_pair(
+    world: &Arc<World>,
+    absent: ReplicaIndex,
+    backups: [(ReplicaIndex, Files); 2],
+) {
+    world.crash_replica(absent);
+    for (index, files) in backups {
+        world.restart_with_files(index, files);
+    }
+    world.heal_links();
+    sleep_ms(3000).await;
+}
+
+fn force_recovery(world: &World, index: ReplicaIndex) {
+    (world.get_disk(index).state.lock().files).insert(FORCE_MARKER.into(), Vec::new());
+}
+
+#[test]
+fn four_replicas_resume_after_any_restart() {
+    for (seed, restarted_count) in (0..24).zip([2, 3, 4].into_iter().cycle()) {
+        simulate(seed, |world| async move {
+            // With the short interval, only the snapshots hold the exclusion.
+            world.config.lock().snapshot_interval =
+                Duration::from_millis(world.random.pick_from(&[100, 30_000]));
+            world.converge_shard().await;
+            let backups = ALL.map(|index| world.copy_files(index));
+            let absent = world.random.pick_from(&ALL);
+            world.crash_replica(absent);
+            world.write_until_acknowledged().await;
+            sleep_ms(EXCLUSION_MS).await;
+            for position in 1..=restarted_count {
+                let index = (absent + position) % 5;
+                match world.random.draw_in(0..=2) {
+                    0 if position <= 2 => world.restart_with_files(index, Files::new()),
+                    1 if position <= 2 => {
+                        world.restart_with_files(index, backups[usize::from(index)].clone())
+                    }
+                    _ => world.restart_replica(index),
+                }
+            }
+            let start_ms = world.get_time_ms();
+            let has_recovered =
+                || (ALL.into_iter()).all(|index| index == absent || world.is_recovered(index));
+            world.wait_until("four recover", has_recovered).await;
+            world.write_until_acknowledged().await;
+            assert!(world.get_time_ms() - start_ms <= 2000);
+            world.converge_shard().await;
+        });
+    }
+}
+
+#[test]
+fn a_replica_counts_again_within_300_ms_of_its_return() {
+    run_trace(|world, l, [e, a, b, _]| async move {
+        exclude_replica(&world, l, e).await;
+        world.heal_links();
+        sleep_ms(300).await;
+        isolate_replicas(&world, [a, b]);
+        assert!(world.write_to(l).await);
+    });
+}
+
+#[test]
+fn a_second_absent_replica_is_excluded_only_after_the_first_returns() {
+    run_trace(|world, l, [e, a, ..]| async move {
+        exclude_replica(&world, l, e).await;
+        world.crash_replica(a);
+        sleep_ms(2 * EXCLUSION_MS).await;
+        assert_eq!(get_excluded_index(&world, l), Some(e));
+        assert!(world.write_to(l).await);
+        world.heal_links();
+        sleep_ms(EXCLUSION_MS).await;
+        assert_eq!(get_excluded_index(&world, l), Some(a));
+    });
+}
+
+/// E returns to L and A alone. If they committed a write, and then both rolled back, the logs of B
+/// and C would still say that E need not be polled.
+#[test]
+fn acknowledgement_of_an_excluded_replica() {
+    run_trace(|world, l, [e, a, b, c]| async move {
+        exclude_replica(&world, l, e).await;
+        let backups = [l, a].map(|index| (index, world.copy_files(index)));
+        isolate_replicas(&world, [b, c]);
+        sleep_ms(100).await;
+        world.write_to(l).await;
+        roll_back_pair(&world, e, backups).await;
+        world.write_until_acknowledged().await;
+    });
+}
+
+/// A and B could forget a ballot that they had won with E, and win it again with other entries.
+#[test]
+fn vote_of_an_excluded_replica() {
+    run_trace(|world, l, [e, a, b, c]| async move {
+        exclude_replica(&world, l, e).await;
+        isolate_replicas(&world, [l, c]);
+        for _ in 0..300 {
+            sleep_ms(10).await;
+            for index in [e, a, b] {
+                let leader = world.get_status(index).and_then(|status| status.leader);
+                assert_ne!(leader, Some(index), "VIOLATION: the vote of E was counted");
+            }
+        }
+    });
+}
+
+/// E is readmitted, and commits a write with L and A. Both roll back to logs that exclude E.
+#[test]
+fn exclusion_on_a_rolled_back_disk() {
+    run_trace(|world, l, [e, a, b, c]| async move {
+        exclude_replica(&world, l, e).await;
+        let backups = [l, a].map(|index| (index, world.copy_files(index)));
+        world.heal_links();
+        sleep_ms(300).await;
+        isolate_replicas(&world, [b, c]);
+        assert!(world.write_to(l).await);
+        roll_back_pair(&world, e, backups).await;
+        assert_eq!(
+            world.find_leader(),
+            None,
+            "VIOLATION: the only holder was not polled"
+        );
+    });
+}
+
+/// The exclusion reaches only L and A. B, C and E elect and commit a write, and B and C roll back.
+#[test]
+fn uncommitted_exclusion() {
+    run_trace(|world, l, [e, a, b, c]| async move {
+        let backups = [b, c].map(|index| (index, world.copy_files(index)));
+        sleep_ms(200).await;
+        isolate_replicas(&world, [e]);
+        sleep_ms(1300).await;
+        world.set_filter(move |from, to, kind| match kind {
+            _ if from == e || to == e => Drop,
+            Replication if to != a => Drop,
+            PreVote => Drop,
+            _ => Deliver,
+        });
+        sleep_ms(1000).await;
+        isolate_replicas(&world, [l, a]);
+        world.write_until_acknowledged().await;
+        roll_back_pair(&world, e, backups).await;
+        assert_eq!(
+            world.find_leader(),
+            None,
+            "VIOLATION: the only holder was not polled"
+        );
+    });
+}
+
+#[test]
+fn three_empty_disks_of_four_wait_for_the_operator() {
+    run_trace(|world, l, [e, a, b, _]| async move {
+        exclude_replica(&world, l, e).await;
+        for index in [l, a, b] {
+            world.restart_with_files(index, Files::new());
+        }
+        sleep_ms(5000).await;
+        assert!(
+            [l, a, b]
+                .into_iter()
+                .all(|index| world.has_role(index, Role::Recovering))
+        );
+        force_recovery(&world, l);
+    });
+}
+
+/// L and A stay away. B and C keep running, and E either restarts or only becomes reachable.
+#[test]
+fn a_forced_majority_counts_its_excluded_member() {
+    for (seed, is_restarted) in (0..6).zip([true, false].into_iter().cycle()) {
+        simulate(seed, |world| async move {
+            let (l, [e, a, b, _]) = world.converge_shard().await;
+            exclude_replica(&world, l, e).await;
+            [l, a]
+                .into_iter()
+                .for_each(|index| world.crash_replica(index));
+            if is_restarted {
+                world.restart_replica(e);
+            }
+            world.heal_links();
+            sleep_ms(5000).await;
+            assert_eq!(world.find_leader(), None);
+
+            let forced = if is_restarted { e } else { b };
+            let get_recovery_id = || world.get_replica(forced)?.get_forced_recovery_id();
+            assert_eq!(get_recovery_id(), None);
+            force_recovery(&world, forced);
+            world.write_until_acknowledged().await;
+            sleep_ms(15_000).await;
+            assert!(world.write_to(world.find_leader().expect("a leader")).await);
+
+            let recovery_id = get_recovery_id().expect("the ID of the forced recovery");
+            world.restart_replica(forced);
+            world.converge_shard().await;
+            assert_eq!(get_recovery_id(), Some(recovery_id));
+        });
+    }
+}
