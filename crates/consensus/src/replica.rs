@@ -13,7 +13,7 @@ use tokio::time::Instant;
 
 use crate::applier::{Applier, Machine};
 use crate::election::build_raft_config;
-use crate::exclusion::watch_presence;
+use crate::exclusion::{Exclusion, watch_presence};
 use crate::handover::{hand_over_leadership, watch_disk};
 use crate::latency::Latencies;
 use crate::leadership::Leadership;
@@ -173,7 +173,10 @@ impl<R: Send + 'static> Replica<R> {
                 .get_snapshot_log_id()
                 .map_or(0, |log_id| log_id.index),
             log_bytes,
-            excluded_index: exclusion.get_index(),
+            excluded_index: match exclusion {
+                Exclusion::Full(index) => Some(index),
+                _ => None,
+            },
         }
     }
 

@@ -39,6 +39,6 @@ pub struct Statistics {
     pub snapshot_index: u64,
     /// The size of the log in memory.
     pub log_bytes: u64,
-    /// The absent replica that no quorum counts, as of `applied_index`.
+    /// The absent replica that no quorum counts and no recovery needs, as of `applied_index`.
     pub excluded_index: Option<ReplicaIndex>,
 }

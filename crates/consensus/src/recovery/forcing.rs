@@ -77,7 +77,8 @@ impl Recovery {
                 .take_if(|time| time.elapsed() >= STALL_INTERVAL))
             .is_some()
         };
-        if is_stalled && self.has_file(FORCE_MARKER).await? {
+        let is_overridden = self.shared.forcing.lock().is_exclusion_overridden;
+        if (is_stalled || is_overridden) && self.has_file(FORCE_MARKER).await? {
             self.record_forced_recovery().await?;
             self.disk.remove_file(FORCE_MARKER).await?;
         } else if is_stalled {
