@@ -3,7 +3,7 @@
 use std::{collections::HashMap, convert::Infallible, path::Path, sync::Arc, time::Duration};
 
 use anyhow::{Context, Result, anyhow, bail};
-use bulwark_consensus::{Config, Environment, NetworkError, ReplicaIndex};
+use bulwark_consensus::{Config, Environment, NetworkError, ReplicaIndex, SegmentCounts};
 use bulwark_node::{NodeContext, Readiness};
 use bulwark_protocol::{
     REPLICA_COUNT,
@@ -39,15 +39,30 @@ struct ShardNetwork {
     shard: ShardId,
 }
 
+impl ShardNetwork {
+    fn get_peer(&self, replica: ReplicaIndex) -> NodeId {
+        let shard = self.shard;
+        NodeId::Ledger(ReplicaId { shard, replica })
+    }
+}
+
 impl bulwark_consensus::Network for ShardNetwork {
+    fn count_segments(&self, replica: ReplicaIndex) -> SegmentCounts {
+        let (sent_count, lost_count) =
+            (self.network).get_segment_counts(self.get_peer(replica), Channel::Raft);
+        SegmentCounts {
+            sent_count,
+            lost_count,
+        }
+    }
+
     fn call(
         &self,
         replica: ReplicaIndex,
         request: Bytes,
         timeout: Duration,
     ) -> BoxFuture<'static, Result<Bytes, NetworkError>> {
-        let shard = self.shard;
-        let peer = NodeId::Ledger(ReplicaId { shard, replica });
+        let peer = self.get_peer(replica);
         (self.network.call(peer, Channel::Raft, request, timeout))
             .map_err(|error| NetworkError(error.to_string()))
             .boxed()

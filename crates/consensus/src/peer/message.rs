@@ -34,7 +34,7 @@ pub(super) enum Request {
     Snapshot(SnapshotChunk),
     /// Answered with `()`.
     TransferLeader(TransferLeaderRequest<Types>),
-    /// Answered with a [`Health`].
+    /// Answered with a [`PingReply`].
     Ping { is_relayed: bool },
 }
 
@@ -77,6 +77,12 @@ pub(crate) struct Report {
     /// An operator has just forced its recovery.
     pub is_forced: bool,
     pub(super) health: Health,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct PingReply {
+    pub health: Health,
+    pub epoch: Epoch,
 }
 
 #[derive(Serialize, Deserialize)]

@@ -1,4 +1,4 @@
-//! Pings, with which a leader measures its latency more often than probes would.
+//! Pings, which refresh latencies and epochs without waiting for a round of probes.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -6,7 +6,7 @@ use std::time::Duration;
 use tokio::time::Instant;
 
 use super::client::call_peer;
-use super::message::Request;
+use super::message::{PingReply, Request};
 use crate::shared::Shared;
 
 const PING_TIMEOUT: Duration = Duration::from_secs(1);
@@ -18,8 +18,11 @@ pub(crate) fn ping_peers(shared: &Arc<Shared>, due_at: Instant, is_relayed: bool
         let pinger = shared.clone();
         shared.tasks.spawn_task(async move {
             let request = Request::Ping { is_relayed };
-            if let Ok(health) = call_peer(&pinger, index, &request, PING_TIMEOUT).await {
+            if let Ok(PingReply { health, epoch }) =
+                call_peer(&pinger, index, &request, PING_TIMEOUT).await
+            {
                 pinger.record_health(index, due_at, health);
+                pinger.epochs.lock().known.insert(index, epoch);
             }
         });
     }

@@ -14,7 +14,7 @@ use tokio::sync::Mutex;
 use tokio::time::Instant;
 
 use super::message::{
-    AppendReply, Refusal, Report, Request, VoteReply, decode_message, encode_message,
+    AppendReply, PingReply, Refusal, Report, Request, VoteReply, decode_message, encode_message,
 };
 use super::ping::ping_peers;
 use super::pre_vote::answer_pre_vote;
@@ -69,7 +69,9 @@ impl Server {
                 if is_relayed {
                     ping_peers(&self.shared, Instant::now(), false);
                 }
-                self.encode_response(Ok(self.shared.latencies.lock().build_health()))
+                let health = self.shared.latencies.lock().build_health();
+                let epoch = self.shared.epochs.lock().own;
+                self.encode_response(Ok(PingReply { health, epoch }))
             }
         }
     }
@@ -108,8 +110,9 @@ impl Server {
             .lock()
             .record_probe(from_index, boot_id, is_recovered);
         if !is_recovered {
-            // The other replicas' epochs are changing too.
-            self.shared.probe_request.notify_one();
+            // The other replicas' epochs are changing too, and a transfer of leadership has no pre-vote
+            // that would refresh them.
+            ping_peers(&self.shared, Instant::now(), false);
         }
         build_report(&self.shared)
     }

@@ -4,8 +4,7 @@
 use openraft::raft::AppendEntriesRequest;
 use openraft::{EntryPayload, LogIdOptionExt};
 
-use super::message::{AppendReply, Report, Request, SnapshotReply, VoteReply};
-use crate::latency::Health;
+use super::message::{AppendReply, PingReply, Report, Request, SnapshotReply, VoteReply};
 use crate::storage::Log;
 use crate::types::{Ballot, LogId, Types, Vote};
 use crate::{Config, ReplicaIndex};
@@ -127,7 +126,7 @@ impl Reply for () {
     }
 }
 
-impl Reply for Health {
+impl Reply for PingReply {
     fn is_valid(&self, _: &Config, _: &Request) -> bool {
         true
     }
