@@ -17,12 +17,16 @@ async fn four_replicas_resume_while_the_fifth_stays_down() {
     let workspace = Workspace::acquire().await;
     let cluster = workspace.start_cluster(build_small_options()).await;
     let desk = connect_desk(&cluster);
-    let replicas: [NodeId; 5] = std::array::from_fn(|index| parse_node(&format!("ledger:0:{index}")));
+    let replicas: [NodeId; 5] =
+        std::array::from_fn(|index| parse_node(&format!("ledger:0:{index}")));
     let [terminated, wiped, running, _, absent] = replicas;
     let read_exclusion = async || fetch_metric(&cluster, running, EXCLUSION_METRIC).await;
 
     cluster.kill_process(absent).unwrap();
-    wait_until("the replica is excluded", async || read_exclusion().await == 1.0).await;
+    wait_until("the replica is excluded", async || {
+        read_exclusion().await == 1.0
+    })
+    .await;
     let finished = desk.run_check("finished", &build_request("finished")).await;
 
     cluster.stop_process(terminated).await;
@@ -40,5 +44,8 @@ async fn four_replicas_resume_while_the_fifth_stays_down() {
 
     cluster.spawn_process(absent).unwrap();
     cluster.wait_until_ready(TIMEOUT).await.unwrap();
-    wait_until("the replica counts again", async || read_exclusion().await == 0.0).await;
+    wait_until("the replica counts again", async || {
+        read_exclusion().await == 0.0
+    })
+    .await;
 }

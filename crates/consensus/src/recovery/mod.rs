@@ -46,6 +46,8 @@ impl Recovery {
         self.wait_for_catch_up().await?;
         self.shared
             .update_leadership(|leadership| leadership.is_recovered = true);
+        // Tells the leader that this replica can succeed it.
+        self.shared.probe_request.notify_one();
         loop {
             timeout(CLOCK_PROBE_INTERVAL, self.shared.probe_request.notified())
                 .await
