@@ -1,7 +1,7 @@
 //! Epochs keep a quorum from mixing a promise made before a crash with one made after the crashed
 //! replica's poll.
 //!
-//! A replica's epoch changes when it boots and when a new boot of a peer first probes it. A round
+//! A replica's epoch changes when it boots and when a new boot of a peer first probes or pings it. A round
 //! of votes or probes counts a reply only under an epoch that was known before the round began.
 
 use std::collections::BTreeMap;

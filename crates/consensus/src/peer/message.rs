@@ -35,7 +35,11 @@ pub(super) enum Request {
     /// Answered with `()`.
     TransferLeader(TransferLeaderRequest<Types>),
     /// Answered with a [`PingReply`].
-    Ping { is_relayed: bool },
+    Ping {
+        boot_id: u64,
+        is_recovered: bool,
+        is_relayed: bool,
+    },
 }
 
 /// Why a request was not handled. A response is a `Result<Reply, Refusal>`.

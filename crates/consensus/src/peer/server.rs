@@ -65,7 +65,12 @@ impl Server {
             Ok(Request::TransferLeader(request)) => {
                 self.encode_response(self.handle_transfer(request).await)
             }
-            Ok(Request::Ping { is_relayed }) => {
+            Ok(Request::Ping {
+                boot_id,
+                is_recovered,
+                is_relayed,
+            }) => {
+                (self.shared.epochs.lock()).record_probe(from_index, boot_id, is_recovered);
                 if is_relayed {
                     ping_peers(&self.shared, Instant::now(), false);
                 }
