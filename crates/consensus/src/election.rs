@@ -206,6 +206,17 @@ impl Rivals {
         })
     }
 
+    /// Whether this replica won an election, and was then deposed by a late candidate. Its followers
+    /// refuse everyone else's pre-votes for a timeout, so it campaigns again early.
+    pub fn is_lost_duel(&self, config: &Config, previous: Vote, current: Vote) -> bool {
+        let is_recent =
+            (self.last_vote).is_some_and(|(_, time)| time.elapsed() < config.election_timeout);
+        previous.committed
+            && previous.leader_id.node_id == config.replica_index
+            && !current.committed
+            && (is_recent || current.leader_id.term == previous.leader_id.term)
+    }
+
     /// Whether this replica must not start a pre-vote.
     fn has_rival(&self, base_timeout: Duration) -> bool {
         self.first_granted_at
@@ -216,15 +227,6 @@ impl Rivals {
     pub fn has_outranking_rival(&self, base_timeout: Duration) -> bool {
         self.is_outranked && self.has_rival(base_timeout)
     }
-}
-
-/// Whether this replica won an election, and was then deposed by a late candidate of the same
-/// term. Its followers refuse everyone else's pre-votes for a timeout, so it campaigns again early.
-pub(crate) fn is_lost_duel(config: &Config, previous: Vote, current: Vote) -> bool {
-    previous.committed
-        && previous.leader_id.node_id == config.replica_index
-        && !current.committed
-        && current.leader_id.term == previous.leader_id.term
 }
 
 #[derive(Default)]

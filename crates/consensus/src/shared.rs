@@ -50,7 +50,7 @@ pub(crate) struct Shared {
     pub rivals: Mutex<Rivals>,
     /// Makes a recovered replica probe its peers now.
     pub probe_request: Notify,
-    /// See [`crate::election::is_lost_duel`].
+    /// See [`Rivals::is_lost_duel`].
     pub lost_duel: Notify,
 
     pub pacing: Pacing,

@@ -9,7 +9,6 @@ use openraft::storage::{IOFlushed, LogState, RaftLogStorage};
 use openraft::{EntryPayload, LogIdOptionExt, RaftLogReader};
 
 use super::segment::Record;
-use crate::election::is_lost_duel;
 use crate::exclusion::Exclusion;
 use crate::shared::Shared;
 use crate::types::{AppliedState, Ballot, Entry, LogId, Types, Vote, measure_entry};
@@ -168,7 +167,9 @@ impl RaftLogStorage<Types> for LogStore {
         let previous = self.0.log.lock().vote.replace(*vote);
         self.0
             .update_leadership(|leadership| leadership.set_vote(*vote));
-        if previous.is_some_and(|previous| is_lost_duel(&self.0.config, previous, *vote)) {
+        let is_lost_duel =
+            |previous| (self.0.rivals.lock()).is_lost_duel(&self.0.config, previous, *vote);
+        if previous.is_some_and(is_lost_duel) {
             self.0.lost_duel.notify_one();
         }
         if previous.map(|previous| previous.leader_id) == Some(vote.leader_id) {
