@@ -3,7 +3,6 @@
 #![allow(clippy::unwrap_used)]
 
 mod books;
-mod exclusion;
 mod layouts;
 mod leaks;
 mod listeners;
