@@ -113,6 +113,16 @@ impl Header {
         } else {
             count < expected && (unnamed.first()).is_some_and(|field| !field.is_blank())
         };
+        let is_digit_group =
+            |field: &Field| field.bytes.len() == 3 && parse_cell(field.bytes).is_ok();
+        if !is_shifted
+            && self.amount_indexes.contains(&last_index)
+            && unnamed.first().is_some_and(is_digit_group)
+        {
+            return Err(
+                "three digits follow the last column; an amount may contain the delimiter".into(),
+            );
+        }
         if is_shifted {
             return Err(format!(
                 "the row has {count} fields, but the header has {expected}; an amount may contain the delimiter"

@@ -13,6 +13,9 @@ use zeroize::DefaultIsZeroes;
 use crate::positions::Position;
 
 const PARTITION_COUNT: usize = 256;
+/// The assumption that a line of text is a borrower's row without amounts. It is never valid, so such
+/// a borrower is unusable, but it is not counted as one.
+pub const TEXT_IS_ID_ASSUMPTION: u8 = 1 << 7;
 const AMOUNT_BITS: usize = 40;
 const _: () = assert!(MAX_AMOUNT_CENTS + 1 < 1 << AMOUNT_BITS);
 const IS_PUNCTUATION: [bool; 256] = {
@@ -181,7 +184,8 @@ fn merge_rows(entries: &mut Vec<Entry>, valid_assumptions: u8) -> [usize; 2] {
         {
             sum = Position::UNUSABLE;
         }
-        unusable_count += usize::from(!sum.is_usable());
+        let is_text = (rows.iter()).all(|row| row.get_assumptions() == TEXT_IS_ID_ASSUMPTION);
+        unusable_count += usize::from(!sum.is_usable() && !is_text);
         conflict_count += usize::from(has_conflict);
         rows[0].set_position(&sum, 0);
     }

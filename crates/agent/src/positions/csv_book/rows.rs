@@ -6,7 +6,7 @@ use super::{
     chunks::{Chunk, RowError},
     header::{BORROWER_COLUMN, DELIMITERS, Header, is_header},
     id_cell::{is_rounded_number, is_totals_label, parse_id_cell},
-    index::RowBatch,
+    index::{RowBatch, TEXT_IS_ID_ASSUMPTION},
     records::{Field, RecordReader},
     summary::{Summary, TotalsRow, get_separator_index},
 };
@@ -132,20 +132,24 @@ impl RowParser<'_> {
             return Err("the row is a single field; it has another delimiter than the header");
         }
         let is_word_with_digit = !text.contains(' ') && text.contains(|c: char| c.is_ascii_digit());
-        if is_word_with_digit || (header.amount_indexes.contains(&index) && index > 0) {
+        if is_word_with_digit || (index > 0 && header.amount_indexes.contains(&index)) {
             return Ok(None);
         }
-        // The text can also be the ID of a row without amounts.
-        if let Ok(canonical) = parse_id_cell(&text, self.format)
-            && index == header.borrower_index
-        {
-            self.batch
-                .add_row(&text, &canonical, &Position::UNUSABLE, 0);
-            if fields.len() >= header.named_count {
-                return Ok(Some(RecordKind::Other));
-            }
+        let is_id_cell = index == header.borrower_index;
+        let is_full_row = is_id_cell && fields.len() >= header.named_count;
+        if is_id_cell && let Ok(canonical) = parse_id_cell(&text, self.format) {
+            (self.batch).add_row(
+                &text,
+                &canonical,
+                &Position::default(),
+                TEXT_IS_ID_ASSUMPTION,
+            );
         }
-        Ok(Some(RecordKind::Footer))
+        Ok(Some(if is_full_row {
+            RecordKind::Other
+        } else {
+            RecordKind::Footer
+        }))
     }
 
     /// Returns a row's position, and the set of separators that it assumes to group digits.

@@ -231,6 +231,24 @@ fn unreadable_id_or_row_structure_refuses_the_book() {
 }
 
 #[test]
+fn digit_group_in_an_unnamed_column_refuses_the_book() {
+    let text = format!("{HEADER},\nb-1,1,0,1,checked\nb-2,987,0,300,000\n");
+    assert_refused(
+        parse_bytes(text.as_bytes()),
+        "row 3: three digits follow the last column",
+    );
+}
+
+#[test]
+fn name_without_amounts_is_not_zero_debt() {
+    let book = parse_rows("Jane Doe,,,\nb-1,1,0,0\nalice").unwrap();
+    assert_eq!(
+        [get_amounts(&book, "Jane Doe"), get_amounts(&book, "alice")],
+        [None, None]
+    );
+}
+
+#[test]
 fn column_in_another_format_refuses_the_book() {
     for (row, expected) in [
         ("b-1,987.65,0,1\n", "the unit may not be cents"),
@@ -257,6 +275,7 @@ fn totals_rows_are_checked_and_footers_are_skipped() {
         let book = parse_rows(&text).expect(&text);
         assert_eq!(get_amounts(&book, "b-2"), DEBT);
         let statistics = book.get_statistics();
+        assert_eq!(statistics.unusable_borrower_count, 0);
         assert_eq!(
             (statistics.row_count, statistics.has_totals),
             (4, has_totals)
