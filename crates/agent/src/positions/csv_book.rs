@@ -70,8 +70,6 @@ enum ReadError {
 pub struct BookStatistics {
     /// Rows of borrowers.
     pub row_count: usize,
-    /// Distinct borrowers.
-    pub borrower_count: usize,
     /// Whether the file has control totals, which then match.
     pub has_totals: bool,
     /// Borrowers whose checks fail.
@@ -167,7 +165,6 @@ impl Book {
         let index = builder.finish(summary.grouping_separators, thread_count);
         let statistics = BookStatistics {
             row_count: summary.row_count,
-            borrower_count: index.count_borrowers(),
             has_totals: summary.has_totals(),
             unusable_borrower_count: index.unusable_count,
             conflicting_borrower_count: index.conflict_count,

@@ -196,6 +196,16 @@ async fn an_invalid_plan_is_refused_with_its_cause() {
             "agent.positions is missing",
         ),
         ("fee_cents", "fee", "unknown field `fee`"),
+        (
+            "source = \"csv\", path = \"positions.csv\"",
+            "source = \"postgresql\", connection = \"host=/run/postgresql\", query = \"SELECT $1\"",
+            "a PostgreSQL source needs [settings.borrower_id_format]",
+        ),
+        (
+            "fee_cents = 25",
+            "borrower_id_format.pattern = \"[0-9\"",
+            "unclosed character class",
+        ),
     ] {
         fs::write(
             directory.join("plan.toml"),

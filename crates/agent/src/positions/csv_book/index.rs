@@ -215,10 +215,6 @@ impl Index {
             Err(_) => Position::default(),
         }
     }
-
-    pub fn count_borrowers(&self) -> usize {
-        self.partitions.iter().map(Vec::len).sum()
-    }
 }
 
 impl Drop for Index {

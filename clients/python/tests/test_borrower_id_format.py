@@ -1,0 +1,35 @@
+"""The form in which a PostgreSQL query gets a borrower ID."""
+
+import json
+import tomllib
+from pathlib import Path
+
+import tomli_w
+from postgresql import QUERY, Server, Source
+from support import wait_until
+
+
+def test_query_gets_the_id_in_the_declared_format_or_else_as_submitted(
+    server: Server, source: Source, tmp_path: Path
+) -> None:
+    server.run_sql("INSERT INTO loans VALUES ('000123456', 40000000, 1), ('AB-7', 40000000, 1)")
+    with source.start_agent(server.build_connection()):
+        assert [source.get_outcome(id) for id in ["000123456", "AB-7"]] == ["declined"] * 2
+
+    contributor = source.contributor
+    positions = {"source": "postgresql", "connection": server.build_connection(), "query": QUERY}
+    for id_format, spellings in [
+        ({"pattern": "[0-9]+", "width": 9}, ["123456", "000-12-3456"]),
+        ({"pattern": "[A-Z]+-[0-9]+", "case": "upper"}, ["ab-7", "Ab\u20137"]),
+    ]:
+        with contributor.stop_with_settings(positions=positions):
+            config = tomllib.loads(contributor.config_file.read_text())
+            topology_file = contributor.config_file.parent / config["topology_file"]
+            topology = json.loads(topology_file.read_text())
+            topology["settings"]["borrower_id_format"] = id_format
+            config["topology_file"] = str(tmp_path / "topology.json")
+            Path(config["topology_file"]).write_text(json.dumps(topology))
+            contributor.config_file.write_text(tomli_w.dumps(config))
+            contributor.start_agent()
+            wait_until(lambda: contributor.get_readiness_status() == 200, "the source is ready")
+            assert [source.get_outcome(id) for id in spellings] == ["declined"] * 2

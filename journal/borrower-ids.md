@@ -1,0 +1,27 @@
+# One canonical borrower ID
+
+## Problem
+
+IDs were compared exactly. `1002.0`, a lost leading zero, another letter case or a decomposed `ü` missed the borrower's debt, and each
+spelling had its own query budget.
+
+## Options
+
+| Option | Decision |
+|---|---|
+| Refuse all but one spelling | Needs a format that released clusters lack. It is available as the declared format. |
+| Keep only letters and digits | My first design. It merges `1-23` with `12-3`, and `b-1-11` with `b-11-1`. It also changes `b-123`, so no released budget or audit digest would be the canonical one. |
+| NFKC case folding, plus what spreadsheets do to numbers | Chosen. A plain lowercase ID is its own canonical form. ICU4X was already a dependency, through `idna`. |
+
+The chosen form leaves `ab-12` and `ab12` distinct. A CSV index therefore also matches without punctuation, and such a match is unusable: returning
+the amounts would give each variant its own budget, and returning zero would approve. The variant's budget pays for that failure, which shows
+only that a similar ID exists. `12-345` and `12345` remain distinct, since fields and digit groups look alike in a short number; a declared
+format refuses the wrong one.
+
+The canonical form does not depend on the declared format, so declaring one resets no budget. The format's conversion accepts only spellings with
+the same canonical form. Otherwise `1-2345` and `12-345` could both reach the database as `12345`, on two budgets.
+
+A request with an invisible character is refused, although a book's cell with one is folded: a PostgreSQL source without a format gets the ID as
+submitted, and would find no row.
+
+The three check digit schemes are a few lines each, and are tested with one valid and one mistyped number each.
