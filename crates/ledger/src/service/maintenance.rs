@@ -159,6 +159,8 @@ impl Ledger {
         gauge!("bulwark_ledger_is_leader").set(u8::from(status.role == Role::Leader));
         gauge!("bulwark_ledger_is_voter").set(u8::from(self.is_voter()));
         gauge!("bulwark_ledger_term").set(status.term as f64);
+        gauge!("bulwark_ledger_has_excluded_replica")
+            .set(u8::from(statistics.excluded_index.is_some()));
         gauge!("bulwark_ledger_applied_index").set(statistics.applied_index as f64);
         gauge!("bulwark_ledger_snapshot_index").set(statistics.snapshot_index as f64);
         gauge!("bulwark_ledger_log_bytes").set(statistics.log_bytes as f64);
