@@ -31,8 +31,11 @@ use crate::config::QueryBudgetConfig;
 pub const KEYSPACE_NAME: &str = "buckets-v2";
 const CACHE_BYTES: u64 = 32 << 20;
 const MEMTABLE_BYTES: u64 = 8 << 20;
+/// A sole worker can deadlock: writes during a compaction fill its queue with requests to rotate the
+/// memtable, and the rotation then waits to enqueue the flush. See journal/agent-budget-store.md.
+const WORKER_THREAD_COUNT: usize = 2;
 /// More than the commits that only journals hold: five memtables at 200 bytes or more per commit.
-const LINK_COUNT: u64 = 1 << 18;
+pub const LINK_COUNT: u64 = 1 << 18;
 /// No bucket's key starts like this: a bank's number, and 48 bits of a keyed hash.
 const LINK_PREFIX: [u8; 8] = [0xff; 8];
 
@@ -87,7 +90,7 @@ pub fn open_database(directory: &Path, filter: EmptyBucketFilter) -> fjall::Resu
     let get_filter = move |name: &str| (name == KEYSPACE_NAME).then(|| filter.clone());
     Database::builder(directory)
         .cache_size(CACHE_BYTES)
-        .worker_threads(1)
+        .worker_threads(WORKER_THREAD_COUNT)
         .manual_journal_persist(true)
         .with_compaction_filter_factories(Arc::new(get_filter))
         .open()

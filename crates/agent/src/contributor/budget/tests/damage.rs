@@ -105,6 +105,18 @@ fn no_wrong_sequence_number_in_the_journal_restores_a_query() {
 }
 
 #[test]
+fn chain_that_has_wrapped_around_is_not_taken_for_damage() {
+    let directory = tempdir().unwrap();
+    for commit_count in [chain::LINK_COUNT - 2, 1, 1, 1, 0] {
+        let mut store = Store::open(directory.path(), CONFIG, START).unwrap();
+        for _ in 0..commit_count {
+            store.buckets.commit_buckets([], &[]).unwrap();
+        }
+        store.close(START).unwrap();
+    }
+}
+
+#[test]
 fn version_1_with_a_damaged_journal_restores_no_query() {
     let original = tempdir().unwrap();
     let buckets = Vec::from_iter((0..BORROWER_COUNT).map(|borrower| (borrower, 5.0, LEDGER_TIME)));

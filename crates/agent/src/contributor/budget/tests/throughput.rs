@@ -9,7 +9,7 @@ use super::*;
 #[ignore = "a measurement"]
 async fn measure_charges_after_a_crash() {
     const ROUND_QUERY_COUNT: u32 = 1_000_000;
-    const CONCURRENCY: usize = 256;
+    const CONCURRENCY: usize = 2048;
     let config = QueryBudgetConfig::default();
     let directory = tempdir().unwrap();
     drop(QueryBudget::open(directory.path(), config, START).await);
