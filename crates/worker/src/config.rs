@@ -36,12 +36,12 @@ pub struct WorkerConfig {
     pub consistency_timeout: Duration,
     /// The most leases that the group evaluates at once, besides those that wait for the network.
     pub max_lease_count: u32,
-    /// The blocks in one generated batch. On a distant network a batch is a fraction of this.
+    /// The blocks in one generated batch.
     pub batch_block_count: u32,
     /// The stock that the coordinator maintains at least. Slow batches make it up to three times as
     /// much, and a member holds at most about twice the pool.
     pub pool_block_count: u64,
-    /// The bounds of the window: the most full batches in generation at once, which follows the
+    /// The bounds of the window: the most batches in generation at once, which follows the
     /// demand and the batches' latency.
     pub running_batch_count_bounds: RangeInclusive<u64>,
     /// The silence of unfinished batches after which a new epoch starts, beyond two batch latencies.

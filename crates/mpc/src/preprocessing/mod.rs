@@ -35,7 +35,7 @@ pub const MAX_BATCH_BLOCK_COUNT: usize = 4096;
 
 /// The limit on unfinished batches that a seat has started, and separately on batches for which
 /// it buffers messages before they start.
-pub const MAX_BATCHES_IN_FLIGHT: usize = 160;
+pub const MAX_BATCHES_IN_FLIGHT: usize = 64;
 
 /// Why a [`Generator`] refused a call. The caller must end the epoch after any of these.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]

@@ -334,9 +334,7 @@ impl Committee {
             group: context.id.group,
             epoch: self.next_epoch,
             seats: seats.collect::<Option<Vec<_>>>()?.try_into().ok()?,
-            batch_block_count: self
-                .pipeline
-                .choose_batch_block_count(&context.config, liveness.get_quorum_round_trip()),
+            batch_block_count: context.config.batch_block_count,
         };
         let guests: Vec<_> = plan.list_guests().collect();
         tracing::info!(epoch = ?plan.epoch, ?members, ?guests, "started an epoch");
@@ -363,7 +361,7 @@ impl Committee {
         };
         let batch_block_count = u64::from(epoch.plan.batch_block_count);
         let running_count = (missing_block_count.div_ceil(batch_block_count))
-            .min(self.pipeline.get_window_block_count(&context.config) / batch_block_count);
+            .min(self.pipeline.get_window(&context.config));
         let missing_count = running_count.saturating_sub(epoch.batch_start_times.len() as u64);
         let new_count = self.pipeline.pace_batches(context, missing_count);
         if new_count == 0 {

@@ -1,4 +1,4 @@
-//! Sizes and paces the batches, their window, the pool and their timeouts from the measured demand,
+//! Paces the batches, and sizes their window, the pool and their timeouts from the measured demand,
 //! round trip and batch latency.
 
 use std::time::Duration;
@@ -24,10 +24,6 @@ const RESERVE_LATENCY_COUNT: f64 = 8.0;
 const POOL_LATENCY_SECONDS: f64 = 20.0;
 /// Batches start at most this much faster than the demand, while there is stock to spare.
 const PACING_FACTOR: f64 = 1.25;
-/// From this round trip on, batches are divided by [`DISTANT_BATCH_DIVISOR`]. Their bursts then fit
-/// the congestion windows and delay the online rounds less, for more messages.
-const MIN_DISTANT_ROUND_TRIP: Duration = Duration::from_millis(8);
-const DISTANT_BATCH_DIVISOR: u32 = 4;
 /// The pool is at most this many times `pool_block_count`.
 const MAX_POOL_FACTOR: f64 = 3.0;
 /// A committee is behind if its window yields less than the demand divided by this.
@@ -49,8 +45,6 @@ pub(super) struct Pipeline {
     /// The latency in seconds that the pool is sized for.
     pool_latency: f64,
     round_trip: Duration,
-    /// The batch size of the newest epoch.
-    batch_block_count: u32,
     stock_block_count: u64,
     /// The earliest start of the next paced batch.
     next_batch_time: Duration,
@@ -99,19 +93,6 @@ impl Pipeline {
             < self.get_pool_block_count(config)
     }
 
-    /// Returns the batch size of an epoch that starts now.
-    pub(super) fn choose_batch_block_count(
-        &mut self,
-        config: &WorkerConfig,
-        round_trip: Duration,
-    ) -> u32 {
-        self.batch_block_count = match round_trip >= MIN_DISTANT_ROUND_TRIP {
-            true => config.batch_block_count.div_ceil(DISTANT_BATCH_DIVISOR),
-            false => config.batch_block_count,
-        };
-        self.batch_block_count
-    }
-
     /// Returns how many of `missing_count` batches may start now.
     ///
     /// A refill at full speed saturates links and CPUs, and so delays running jobs. It is unpaced only
@@ -126,7 +107,7 @@ impl Pipeline {
             return missing_count;
         }
         let rate = PACING_FACTOR * demand.max(nominal_demand);
-        let interval = Duration::from_secs_f64(f64::from(self.batch_block_count) / rate);
+        let interval = Duration::from_secs_f64(f64::from(context.config.batch_block_count) / rate);
         if !context.clock.check_timer(self.next_batch_time) {
             return 0;
         }
@@ -162,15 +143,18 @@ impl Pipeline {
         self.round_trip * COLD_START_ROUND_TRIP_COUNT
     }
 
-    /// Returns the most blocks in generation at once. By Little's law the demand keeps its product
-    /// with the latency in flight.
-    pub(super) fn get_window_block_count(&self, config: &WorkerConfig) -> u64 {
-        let full_batch = u64::from(config.batch_block_count);
+    /// Returns the most batches in generation at once. By Little's law, the blocks in flight are the
+    /// demand times the latency.
+    pub(super) fn get_window(&self, config: &WorkerConfig) -> u64 {
         let (min_count, max_count) = config.running_batch_count_bounds.clone().into_inner();
-        let in_flight = self.get_demand() * self.get_latency().as_secs_f64();
-        ((WINDOW_FACTOR * in_flight) as u64)
-            .saturating_add(2 * full_batch)
-            .clamp(min_count * full_batch, max_count * full_batch)
+        let block_count = WINDOW_FACTOR * self.get_demand() * self.get_latency().as_secs_f64();
+        ((block_count / f64::from(config.batch_block_count)) as u64)
+            .saturating_add(2)
+            .clamp(min_count, max_count)
+    }
+
+    fn get_window_block_count(&self, config: &WorkerConfig) -> u64 {
+        self.get_window(config) * u64::from(config.batch_block_count)
     }
 
     /// Returns the stock to maintain, including the blocks in flight.
