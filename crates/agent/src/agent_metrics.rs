@@ -18,6 +18,7 @@ pub struct AgentMetrics {
     conflicting_submissions: Counter,
     overloaded_submissions: Counter,
     contributor_failures: Counter,
+    policy_failures: Counter,
     unknown_submissions: Counter,
     submission_duration: Histogram,
     /// Jobs that the ledger refused after their contributions were collected.
@@ -42,6 +43,7 @@ impl AgentMetrics {
             conflicting_submissions: submissions("conflict"),
             overloaded_submissions: submissions("overloaded"),
             contributor_failures: submissions("contributor_failed"),
+            policy_failures: submissions("policy_unavailable"),
             unknown_submissions: submissions("unknown"),
             submission_duration: histogram!("bulwark_agent_submission_duration_seconds"),
             discarded_collections: counter!("bulwark_agent_discarded_collections_total"),
@@ -67,6 +69,7 @@ impl AgentMetrics {
             Err(SubmitError::Conflict) => &self.conflicting_submissions,
             Err(SubmitError::Overloaded { .. }) => &self.overloaded_submissions,
             Err(SubmitError::Contributor { .. }) => &self.contributor_failures,
+            Err(SubmitError::Policy(_)) => &self.policy_failures,
             Err(SubmitError::Unknown(_)) => &self.unknown_submissions,
         };
         counter.increment(1);

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use bulwark_protocol::{
-    ids::{BankId, GroupId, JobId, PublicKey},
+    ids::{BankId, Digest, GroupId, JobId, PublicKey},
     job::{Job, JobHeader},
     ledger_api::{
         Account, BankRequest, BankResponse, CallbackId, CallbackPage, CallbackPoll,
@@ -164,6 +164,13 @@ impl Ledger {
         let request = BankRequest::CheckContributions { submitter, spans };
         let response = self.send_request(request, BUDGET_TIMEOUT);
         expect_variant!(response.await?, ContributionUses)
+    }
+
+    pub async fn report_policies(&self, digests: Vec<Digest>) -> Result<(), LedgerError> {
+        let request = BankRequest::ReportPolicies(digests);
+        self.send_request(request, DIRECTORY_TIMEOUT)
+            .await
+            .map(drop)
     }
 
     pub async fn get_group_keys(&self) -> Result<Vec<(GroupId, PublicKey)>, LedgerError> {

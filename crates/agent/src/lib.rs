@@ -14,6 +14,7 @@ mod http;
 mod ledger;
 mod ledger_clock;
 mod log_limit;
+mod policies;
 mod positions;
 mod runtime;
 mod shard;

@@ -20,6 +20,7 @@ use crate::{
         Contributor, Refusal, contribute_position, save_budget_time_forever, sync_audit_log_forever,
     },
     http::{Server, build_router},
+    policies::report_policies_forever,
     positions::PositionSource,
     shard::Shard,
 };
@@ -49,6 +50,10 @@ pub async fn run(mut context: NodeContext) -> anyhow::Result<()> {
     background_tasks.spawn(save_budget_time_forever(agent.clone()));
     background_tasks.spawn(sync_audit_log_forever(agent.clone()));
     background_tasks.spawn(positions.report_health_forever(context.readiness.clone()));
+    background_tasks.spawn(report_policies_forever(
+        agent.clone(),
+        context.readiness.clone(),
+    ));
     for &shard_id in agent.shards.keys() {
         let (poller, readiness) = (agent.clone(), context.readiness.clone());
         background_tasks.spawn(async move {

@@ -1,6 +1,7 @@
 //! What an agent remembers of one shard: its directory, its clock, its keys and recent overload.
 
 use std::{
+    collections::BTreeMap,
     sync::{
         Arc,
         atomic::{AtomicBool, Ordering},
@@ -10,7 +11,7 @@ use std::{
 
 use bulwark_protocol::{
     ids::{GroupId, PublicKey, ShardId},
-    ledger_api::GroupStatus,
+    ledger_api::{GroupStatus, PolicyStatus},
     time::Timestamp,
     topology::Topology,
 };
@@ -39,6 +40,7 @@ const KEY_REFRESH_INTERVAL: Duration = Duration::from_millis(200);
 pub struct ShardView {
     pub groups: Vec<GroupStatus>,
     pub clock: LedgerClock,
+    policies: BTreeMap<String, PolicyStatus>,
     /// When the request for the directory was sent.
     requested_at: Instant,
 }
@@ -111,10 +113,26 @@ impl Shard {
         let view = ShardView {
             groups,
             clock,
+            policies: directory.policies,
             requested_at: sent_at,
         };
         self.view.send_replace(Some(view.into()));
         Ok(is_ready)
+    }
+
+    /// Returns whether the leader has a policy version that is not in force yet.
+    pub fn is_awaiting_approval(&self) -> bool {
+        (self
+            .view
+            .borrow()
+            .iter()
+            .flat_map(|view| view.policies.values()))
+        .any(|policy| !policy.awaited_banks.is_empty())
+    }
+
+    /// Returns the version of the policy `name` that the newest directory has in force.
+    pub fn get_policy_version(&self, name: &str) -> Option<u32> {
+        Some(self.view.borrow().as_ref()?.policies.get(name)?.version)
     }
 
     pub fn is_ready(&self) -> bool {

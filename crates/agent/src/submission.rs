@@ -13,6 +13,7 @@ use bulwark_protocol::{
     ids::{BankId, Digest, JobId},
     job::{Job, JobHeader},
     ledger_api::JobRecord,
+    policy::Policy,
 };
 use futures::future::{BoxFuture, FutureExt, Shared};
 use parking_lot::Mutex;
@@ -23,7 +24,8 @@ use crate::{
     agent::Agent,
     candidates::{CandidateQuery, choose_candidates},
     ledger::{Admission, LedgerError},
-    shard::Shard,
+    policies::PolicyUnavailable,
+    shard::{Shard, ShardView},
     validation::Check,
 };
 
@@ -52,6 +54,8 @@ pub enum SubmitError {
         reason: ContributionFailureReason,
         cause: String,
     },
+    #[error(transparent)]
+    Policy(PolicyUnavailable),
     #[error("the outcome is unknown, so retry with the same Idempotency-Key: {0}")]
     Unknown(String),
 }
@@ -219,8 +223,17 @@ impl Submission {
     }
 
     async fn attempt_submission(&self, shard: &Shard) -> SubmitResult {
-        let block_count = (self.check.policy).count_blocks(self.check.contributors.len());
-        let header = self.build_header(shard, block_count).await?;
+        let view = (shard.get_view(self.arrived_at + DIRECTORY_TIMEOUT).await)
+            .ok_or_else(|| SubmitError::Unknown(format!("shard {} has not answered", shard.id)))?;
+        let policy = match self.agent.select_policy(&self.check.policy_name) {
+            Ok(policy) => policy,
+            Err(error) => {
+                let saved_job = find_saved_job(shard, self.job_id, self.request_digest).await;
+                return saved_job.unwrap_or(Err(SubmitError::Policy(error)));
+            }
+        };
+        let block_count = policy.count_blocks(self.check.contributors.len());
+        let header = self.build_header(shard, &view, &policy, block_count);
         if !shard.has_recent_refusal() {
             return self.collect_and_submit(shard, header, block_count).await;
         }
@@ -274,13 +287,13 @@ impl Submission {
         }
     }
 
-    async fn build_header(
+    fn build_header(
         &self,
         shard: &Shard,
+        view: &ShardView,
+        policy: &Policy,
         block_count: u64,
-    ) -> Result<JobHeader, SubmitError> {
-        let view = (shard.get_view(self.arrived_at + DIRECTORY_TIMEOUT).await)
-            .ok_or_else(|| SubmitError::Unknown(format!("shard {} has not answered", shard.id)))?;
+    ) -> JobHeader {
         let query = CandidateQuery {
             topology: &self.agent.get_topology(),
             shard: shard.id,
@@ -292,7 +305,7 @@ impl Submission {
             job_id: self.job_id,
             submitter: self.agent.bank,
             request_digest: self.request_digest,
-            policy_digest: self.check.policy.digest,
+            policy_digest: policy.digest,
             deadline: (view.clock.get_time_at(self.arrived_at))
                 .add_ms(self.check.timeout_ms.into()),
             contributors: self.check.contributors.clone(),
@@ -300,12 +313,12 @@ impl Submission {
             subject: None,
         };
         header.subject = Some(self.agent.secret.derive_request_key(&header).build_subject(
-            self.check.policy.get_id(),
+            policy.get_id(),
             self.check.borrower_id.as_submitted(),
             &self.check.application,
             &header.candidates,
         ));
-        Ok(header)
+        header
     }
 
     async fn build_job(&self, header: JobHeader, block_count: u64) -> Result<Job, SubmitError> {

@@ -1,13 +1,11 @@
 //! Checks a loan desk's request.
 
-use std::sync::Arc;
-
 use bulwark_protocol::{
     MAX_CONTRIBUTOR_COUNT, TIMEOUT_RANGE_MS,
     borrower_id::BorrowerId,
     document::{Application, CheckRequest, DEFAULT_TIMEOUT_MS},
     ids::BankId,
-    policy::{DEFAULT_POLICY_NAME, Policy, PolicySet},
+    policy::DEFAULT_POLICY_NAME,
     topology::Topology,
     wire,
 };
@@ -36,22 +34,18 @@ pub fn parse_borrower_id(text: &str, topology: &Topology) -> Result<BorrowerId, 
         .map_err(|error| FieldError::new("borrower_id", error.to_string()))
 }
 
-/// A request whose every field is valid.
+/// A request whose every field is valid, except perhaps the name of its policy.
 pub struct Check {
     pub borrower_id: BorrowerId,
     /// In ascending order.
     pub contributors: Vec<BankId>,
     pub timeout_ms: u32,
-    pub policy: Arc<Policy>,
+    pub policy_name: String,
     pub application: Zeroizing<Application>,
 }
 
 impl Check {
-    pub fn new(
-        request: CheckRequest,
-        topology: &Topology,
-        policies: &PolicySet,
-    ) -> Result<Self, FieldError> {
+    pub fn new(request: CheckRequest, topology: &Topology) -> Result<Self, FieldError> {
         let borrower_id = parse_borrower_id(&Zeroizing::new(request.borrower_id), topology)?;
         let timeout_ms = request.timeout_ms.unwrap_or(DEFAULT_TIMEOUT_MS);
         if !TIMEOUT_RANGE_MS.contains(&timeout_ms) {
@@ -62,17 +56,12 @@ impl Check {
         let application = Zeroizing::new(request.application);
         (application.validate())
             .map_err(|error| FieldError::new(error.get_field(), error.to_string()))?;
-        let policy = (policies
-            .get_by_name(request.policy.as_deref().unwrap_or(DEFAULT_POLICY_NAME)))
-        .ok_or_else(|| {
-            FieldError::new("policy", "this bank has approved no policy of that name")
-        })?;
         Ok(Self {
             borrower_id,
             contributors: sort_contributors(request.contributors, topology)
                 .map_err(|cause| FieldError::new("contributors", cause))?,
             timeout_ms,
-            policy: policy.clone(),
+            policy_name: (request.policy).unwrap_or_else(|| DEFAULT_POLICY_NAME.to_owned()),
             application,
         })
     }
@@ -85,7 +74,7 @@ impl Check {
         let fields = (
             self.borrower_id.as_submitted(),
             &self.contributors,
-            &self.policy.name,
+            &self.policy_name,
             [income, requested, payment],
         );
         let bytes = match variable_rate {

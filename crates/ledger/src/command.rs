@@ -13,7 +13,10 @@ use bulwark_protocol::{
     time::Timestamp,
 };
 
-use crate::{format::FormatError, state::Parameters};
+use crate::{
+    format::FormatError,
+    state::{Parameters, PolicyInForce},
+};
 
 /// One change of a [`crate::state::LedgerState`].
 #[derive(Debug, Clone)]
@@ -63,6 +66,15 @@ pub enum Command {
     },
     /// Replaces the parameters with which later commands and entries are applied.
     SetParameters(Parameters),
+    /// Puts a version of a policy in force, if `previous_version` is the one in force.
+    SetPolicy {
+        /// The policy's name.
+        name: String,
+        /// The version to replace, or `None` for the first.
+        previous_version: Option<u32>,
+        /// The new version.
+        policy: PolicyInForce,
+    },
     /// Records the IDs of replicas' forced recoveries. A new one may have lost any earlier job.
     RecordForcedRecoveries(Vec<u64>),
 }

@@ -7,7 +7,7 @@ use bulwark_consensus::{AppliedEntry, Certification};
 use bulwark_ledger::{
     FormatError,
     command::Command,
-    state::{Event, LedgerState, Parameters},
+    state::{Event, LedgerState, Parameters, PolicyInForce},
     store::TerminalEntry,
     testing::{TestLog, build_job, build_terminal_entry},
 };
@@ -88,6 +88,15 @@ fn describe_newest_format() -> String {
     let job = build_job(1, BankId(2), &[GroupId(3)], log.now.add_ms(3000), 4);
     let mut commands = vec![
         Command::Submit(log.build_submission(job)),
+        Command::SetPolicy {
+            name: "default".into(),
+            previous_version: None,
+            policy: PolicyInForce {
+                version: 3,
+                grace_version: 2,
+                grace_end: log.now,
+            },
+        },
         Command::SetParameters(Parameters {
             lease_duration_ms: 1000,
             ..Parameters::INITIAL

@@ -3,14 +3,14 @@
 //! The caller's bank or group is never a field: the ledger takes it from the TLS identity. Every
 //! request is idempotent, so a client repeats it until it has a response.
 
-use std::{ops::Range, sync::Arc};
+use std::{collections::BTreeMap, ops::Range, sync::Arc};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
     GROUP_SIZE,
-    ids::{BankId, EpochId, FencingToken, GroupId, JobId, PublicKey, WorkerId},
+    ids::{BankId, Digest, EpochId, FencingToken, GroupId, JobId, PublicKey, WorkerId},
     job::{BlockRange, Job, JobHeader, Lease, SignedResult},
     time::Timestamp,
 };
@@ -81,6 +81,8 @@ pub enum BankRequest {
     },
     /// Answered with `Directory`.
     GetDirectory,
+    /// Reports the digests of the policies that the bank has approved. Answered with `Done`.
+    ReportPolicies(Vec<Digest>),
     /// Answered with `GroupKeys`.
     GetGroupKeys,
     /// Reads the bank's outbox. Answered with `Callbacks`.
@@ -273,6 +275,17 @@ pub struct Directory {
     pub totals: ShardTotals,
     /// Every group that has registered its key.
     pub groups: Vec<GroupStatus>,
+    /// Every policy of which a version is in force, by name.
+    pub policies: BTreeMap<String, PolicyStatus>,
+}
+
+/// One policy as the leader sees it.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PolicyStatus {
+    /// The version in force. It never decreases.
+    pub version: u32,
+    /// For each higher version that the leader has, the banks that have not reported its approval.
+    pub awaited_banks: BTreeMap<u32, Vec<BankId>>,
 }
 
 /// Counters over the life of a shard.

@@ -79,7 +79,7 @@ pub async fn submit_check(
     let arrived_at = Instant::now();
     let request = read_json::<CheckRequest>(body).await?;
     let job_id = agent.secret.derive_job_id(get_idempotency_key(&headers)?);
-    let check = Check::new(request, &agent.get_topology(), &agent.get_policies())?;
+    let check = Check::new(request, &agent.get_topology())?;
     let record = submission::submit_check(&agent, job_id, check, arrived_at).await?;
     let location = [(header::LOCATION, format!("/v1/checks/{job_id}"))];
     let document = build_document(&agent, &record)?;

@@ -37,6 +37,8 @@ pub struct PolicyDocument {
     name: String,
     /// The version.
     version: u32,
+    /// Whether new checks use this version.
+    is_in_force: bool,
     /// The `policy_digest` of receipts.
     digest: Digest,
     /// The limit on the debt-to-income ratio, in basis points.
@@ -60,8 +62,8 @@ struct ScenarioDocument {
     max_dti_bps: u32,
 }
 
-impl From<&Arc<Policy>> for PolicyDocument {
-    fn from(policy: &Arc<Policy>) -> Self {
+impl PolicyDocument {
+    fn new(agent: &Agent, policy: &Policy) -> Self {
         let rules = &policy.rules;
         let scenarios = rules.scenarios.iter().map(|scenario| ScenarioDocument {
             rate_shock_bps: scenario.rate_shock_bps,
@@ -70,6 +72,7 @@ impl From<&Arc<Policy>> for PolicyDocument {
         Self {
             name: policy.name.clone(),
             version: policy.version,
+            is_in_force: agent.get_version_in_force(&policy.name) == Some(policy.version),
             digest: policy.digest,
             max_dti_bps: rules.max_dti_bps,
             max_exposure_months: rules.max_exposure_months,
@@ -95,12 +98,13 @@ pub struct PolicyList {
     responses((status = 200, body = PolicyList, description = "The policies."))
 )]
 pub async fn list_policies(State(agent): State<Arc<Agent>>) -> Json<PolicyList> {
-    let mut policies: Vec<PolicyDocument> = agent.get_policies().iter().map(Into::into).collect();
+    let build_document = |policy: &Arc<Policy>| PolicyDocument::new(&agent, policy);
+    let mut policies = Vec::from_iter(agent.get_policies().iter().map(build_document));
     policies.sort_by_key(|policy| (policy.name.clone(), policy.version));
     Json(PolicyList { policies })
 }
 
-/// Returns the highest approved version of a policy, which is the one that new checks use.
+/// Returns the version of a policy that is in force, which is the one that new checks use.
 #[utoipa::path(
     get,
     path = "/v1/policies/{name}",
@@ -108,17 +112,16 @@ pub async fn list_policies(State(agent): State<Arc<Agent>>) -> Json<PolicyList> 
     params(("name" = String, Path, example = "default")),
     responses(
         (status = 200, body = PolicyDocument, description = "The policy."),
-        (status = 404, description = "This bank has approved no such policy."),
+        (status = 404, description = "This bank has approved no such policy, or not the version in force."),
     )
 )]
 pub async fn get_policy(
     State(agent): State<Arc<Agent>>,
     Identifier(name): Identifier<String>,
 ) -> Result<Json<PolicyDocument>, Problem> {
-    let detail = "this bank has approved no policy of that name";
-    (agent.get_policies().get_by_name(&name))
-        .map(|policy| Json(policy.into()))
-        .ok_or_else(|| Problem::new(ProblemCode::NotFound, detail))
+    (agent.select_policy(&name))
+        .map(|policy| Json(PolicyDocument::new(&agent, &policy)))
+        .map_err(|error| Problem::new(ProblemCode::NotFound, error))
 }
 
 /// The bank's fee totals since the cluster was created.

@@ -137,6 +137,7 @@ impl From<SubmitError> for Problem {
                 reason: Some(reason),
                 ..Self::new(ProblemCode::ContributorFailed, error)
             },
+            SubmitError::Policy(error) => FieldError::new("policy", error.to_string()).into(),
             SubmitError::Unknown(_) => Self::new(ProblemCode::Unavailable, error),
         }
     }

@@ -236,6 +236,7 @@ fn build_directory(ledger_time: Timestamp, is_group_1_available: bool) -> BankRe
         leader: LEADER,
         voter_mask: 1,
         totals: Default::default(),
+        policies: Default::default(),
         groups: Vec::from(
             [(0, true), (1, is_group_1_available)].map(|(group, is_available)| GroupStatus {
                 group: GroupId(group),

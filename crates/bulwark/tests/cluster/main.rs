@@ -7,6 +7,7 @@ mod layouts;
 mod leaks;
 mod listeners;
 mod membership;
+mod policies;
 mod provisioning;
 mod recovery;
 mod released;

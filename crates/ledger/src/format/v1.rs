@@ -148,7 +148,7 @@ define_stored_types! {
         recent_keys: Vec<JobKey>,
         totals: ShardTotals,
     } defaults {
-        skipped_token_count: 0, parameters: state::Parameters::INITIAL,
+        skipped_token_count: 0, parameters: state::Parameters::INITIAL, policies: Default::default(),
         complete_since: Default::default(),
         forced_recovery_ids: Default::default(),
     };

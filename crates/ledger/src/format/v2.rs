@@ -88,6 +88,7 @@ define_stored_types! {
         Report { worker: WorkerId, report: GroupReport },
         Prune { first_sequence: u64, first_bank_sequences: Vec<(u16, u64)>, limit: u64 },
         SetParameters(parameters: Parameters),
+        SetPolicy { name: String, previous_version: Option<u32>, policy: PolicyInForce },
         RecordForcedRecoveries(ids: Vec<u64>),
     };
 
@@ -106,6 +107,7 @@ define_stored_types! {
         max_epoch_count: u32, max_outbox_range_count: u32, recent_key_count: u32, tokens_per_ms: u32,
         deferral_threshold_ms: u64, reserved_percent: u8,
     };
+    struct PolicyInForce = state::PolicyInForce { version: u32, grace_version: u32, grace_end: u64 };
     struct JobKey = state::JobKey { bank: u16, job_id: [u8; 16] };
     struct Grant = state::job::Grant { token: u64, group: u16, attempt: u8, granted_at: u64 };
     struct LiveJob = state::job::LiveJob {
@@ -163,6 +165,7 @@ define_stored_types! {
         totals: ShardTotals,
         skipped_token_count: u64,
         parameters: Parameters,
+        policies: Vec<(String, PolicyInForce)>,
         complete_since: u64,
         forced_recovery_ids: Vec<u64>,
     };

@@ -35,7 +35,14 @@ impl Ledger {
             BankRequest::GetJob { job_id, wait_ms } => {
                 wrap_job(self.read_job(JobKey { bank, job_id }, wait_ms).await?)
             }
-            BankRequest::GetDirectory => BankResponse::Directory(self.build_directory()?),
+            BankRequest::GetDirectory => {
+                self.update_policies().await?;
+                BankResponse::Directory(self.build_directory()?)
+            }
+            BankRequest::ReportPolicies(digests) => {
+                self.handle_policy_report(bank, digests).await?;
+                BankResponse::Done
+            }
             BankRequest::GetGroupKeys => {
                 BankResponse::GroupKeys(self.shared.core.lock().state.list_group_keys().collect())
             }
@@ -77,7 +84,8 @@ impl Ledger {
             term: self.status.borrow().term,
             replica: self.config.replica_index,
         };
-        let topology = (self.get_view)().topology;
+        let view = (self.get_view)();
+        let policies = self.list_policy_statuses(&view, ledger_time);
         let core = self.shared.core.lock();
         Ok(Directory {
             ledger_time,
@@ -88,8 +96,9 @@ impl Ledger {
                 ..core.state.get_totals().clone()
             },
             groups: (core.state.list_group_statuses(ledger_time))
-                .filter(|status| topology.groups.contains_key(&status.group))
+                .filter(|status| view.topology.groups.contains_key(&status.group))
                 .collect(),
+            policies,
         })
     }
 

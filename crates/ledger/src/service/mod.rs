@@ -7,6 +7,7 @@ mod history;
 mod maintenance;
 mod outbox;
 pub(crate) mod parameters;
+mod policies;
 mod submit;
 mod validation;
 
@@ -23,6 +24,7 @@ use bulwark_protocol::{
     ids::{NodeId, ShardId},
     ledger_api::{LeaderHint, LedgerRequest, LedgerResponse},
     policy::PolicySet,
+    subject::SubjectError,
     time::Timestamp,
     topology::Topology,
     wire,
@@ -81,6 +83,7 @@ pub struct Ledger {
     network: Arc<dyn Network>,
     get_view: Box<dyn Fn() -> ClusterView + Send + Sync>,
     voter_mask: AtomicU8,
+    approvals: parking_lot::Mutex<policies::Approvals>,
     /// The last term in which this replica, as leader, has logged its peers' forced recoveries.
     polled_term: watch::Sender<u64>,
     store_failure: watch::Sender<Option<StoreError>>,
@@ -98,6 +101,12 @@ enum RequestError {
 impl From<NotLeader> for RequestError {
     fn from(_: NotLeader) -> Self {
         Self::NotLeader
+    }
+}
+
+impl From<SubjectError> for RequestError {
+    fn from(error: SubjectError) -> Self {
+        Self::Rejected(error.to_string())
     }
 }
 
@@ -155,6 +164,7 @@ impl Ledger {
             network: options.network,
             get_view: options.get_view,
             voter_mask: AtomicU8::new(0),
+            approvals: Default::default(),
             polled_term: watch::Sender::default(),
             store_failure: watch::Sender::default(),
         }))

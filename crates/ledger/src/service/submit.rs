@@ -75,6 +75,7 @@ impl Ledger {
         }
         let now = self.get_leader_time()?;
         check_header(&view, self.shard, header, block_count, now)?;
+        self.check_policy_version(&view, header, now)?;
         let applicant = build_applicant(&view, header, block_count);
         let decision = check_applicant(&mut self.shared.core.lock(), applicant, now);
         Ok(decision.map_or_else(build_refusal_response, |_| BankResponse::NotFound))
@@ -120,6 +121,7 @@ impl Ledger {
     ) -> Result<Option<BankResponse>, RequestError> {
         let now = self.get_leader_time()?;
         check_header(view, self.shard, &job.header, job.block_count, now)?;
+        self.check_policy_version(view, &job.header, now)?;
         check_inputs(job)?;
         let applicant = build_applicant(view, &job.header, job.block_count);
         let guard = match self.reserve_capacity(applicant, measure_job_bytes(job), now) {

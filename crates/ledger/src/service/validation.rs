@@ -98,8 +98,7 @@ pub(super) fn check_header(
         );
     }
 
-    let subject =
-        (header.get_valid_subject()).map_err(|error| RequestError::Rejected(error.to_string()))?;
+    let subject = header.get_valid_subject()?;
     // Without its policy, a job could claim any number of triples.
     let Some(policy) = view.policies.get_for_job(header) else {
         return Err(RequestError::Rejected(format!(

@@ -9,6 +9,7 @@ pub(crate) mod job;
 mod leases;
 mod life_cycle;
 mod parameters;
+mod policies;
 mod queries;
 pub(crate) mod range_set;
 
@@ -25,7 +26,10 @@ use bulwark_protocol::{
 };
 
 use self::{bank::Bank, group::Group, job::LiveJob};
-pub use self::{group::GroupLoad, job::JobKey, job::measure_job_bytes, parameters::Parameters};
+pub use self::{
+    group::GroupLoad, job::JobKey, job::measure_job_bytes, parameters::Parameters,
+    policies::PolicyInForce,
+};
 use crate::{
     command::{Command, CommandResult},
     format::FormatError,
@@ -67,6 +71,7 @@ pub struct LedgerState {
     /// The newest fencing token less the number of leases.
     pub(crate) skipped_token_count: u64,
     pub(crate) parameters: Parameters,
+    pub(crate) policies: BTreeMap<String, PolicyInForce>,
     /// Retention and forced recoveries have removed no job that was admitted from this time on.
     pub(crate) complete_since: Timestamp,
     pub(crate) forced_recovery_ids: BTreeSet<u64>,
@@ -199,6 +204,14 @@ impl LedgerState {
                         self.complete_since = self.time;
                     }
                 }
+                CommandResult::Done
+            }
+            Command::SetPolicy {
+                name,
+                previous_version,
+                policy,
+            } => {
+                self.set_policy(name, previous_version, policy);
                 CommandResult::Done
             }
             Command::SetParameters(parameters) => {

@@ -3,6 +3,7 @@
 mod contributions;
 mod lease_polls;
 mod outbox;
+mod policies;
 mod recovery;
 mod requests;
 mod support;

@@ -1,0 +1,82 @@
+//! Selects the policy version that is in force, and tells the ledger which later ones are approved.
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use bulwark_node::Readiness;
+use bulwark_protocol::policy::Policy;
+use futures::future::join_all;
+use tokio::time::Instant;
+
+use crate::{agent::Agent, shard::Shard};
+
+const REPORT_INTERVAL: Duration = Duration::from_millis(500);
+
+/// This bank cannot run a check under a policy.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+pub enum PolicyUnavailable {
+    #[error("this bank has approved no policy of that name")]
+    UnknownName,
+    #[error(
+        "version {version} of policy {name:?} is in force, and is not in this agent's policy_directory"
+    )]
+    VersionNotApproved { name: String, version: u32 },
+}
+
+impl Agent {
+    /// Returns the highest version of the policy `name` that any shard has put in force.
+    pub fn get_version_in_force(&self, name: &str) -> Option<u32> {
+        (self.shards.values())
+            .filter_map(|shard| shard.get_policy_version(name))
+            .max()
+    }
+
+    /// Returns the version of the policy `name` that new checks use, and never an older one. Until a
+    /// shard has one in force, that is the highest approved version, which the ledger then checks.
+    pub fn select_policy(&self, name: &str) -> Result<Arc<Policy>, PolicyUnavailable> {
+        let policies = self.get_policies();
+        let highest = (policies.get_by_name(name)).ok_or(PolicyUnavailable::UnknownName)?;
+        let version = self.get_version_in_force(name).unwrap_or(highest.version);
+        let is_selected = |policy: &&Arc<Policy>| policy.name == name && policy.version == version;
+        (policies.iter().find(is_selected).cloned()).ok_or_else(|| {
+            PolicyUnavailable::VersionNotApproved {
+                name: name.to_owned(),
+                version,
+            }
+        })
+    }
+}
+
+/// Reports the approved policies to each shard in which a version may await approval. The agent is
+/// not ready while it has only other versions of a policy than the one in force.
+pub async fn report_policies_forever(agent: Arc<Agent>, readiness: Readiness) {
+    loop {
+        let policies = agent.get_policies();
+        let errors = BTreeMap::from_iter(policies.iter().filter_map(|policy| {
+            Some((
+                &policy.name,
+                agent.select_policy(&policy.name).err()?.to_string(),
+            ))
+        }));
+        readiness.set_fault(
+            "policies",
+            errors
+                .into_values()
+                .reduce(|left, right| left + "; " + &right),
+        );
+        let report_policies = async |shard: &Shard| {
+            let is_pending = |policy: &Arc<Policy>| {
+                (shard.get_policy_version(&policy.name))
+                    .is_some_and(|version| version < policy.version)
+            };
+            if shard.is_awaiting_approval() || policies.iter().any(is_pending) {
+                let digests = policies.iter().map(|policy| policy.digest).collect();
+                if let Err(error) = shard.ledger.report_policies(digests).await {
+                    tracing::debug!(%error, "cannot report the approved policies");
+                }
+                shard.refresh_view(Instant::now() + REPORT_INTERVAL).await;
+            }
+        };
+        join_all(agent.shards.values().map(report_policies)).await;
+        tokio::time::sleep(REPORT_INTERVAL).await;
+    }
+}

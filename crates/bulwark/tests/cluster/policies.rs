@@ -1,0 +1,142 @@
+//! Policy versions on a running cluster.
+
+use std::{fs, path::PathBuf};
+
+use bulwark_deploy::{
+    ClusterOptions, LocalCluster,
+    files::{self, Access},
+};
+use bulwark_protocol::{
+    document::JobDocument,
+    ids::{BankId, NodeId},
+    policy::PolicyFile,
+};
+use serde_json::{Value, json};
+
+use crate::support::{
+    TIMEOUT, Workspace, build_client, build_small_options,
+    desk::{Desk, assert_approved, build_request},
+    wait_until,
+};
+
+const NEW_VERSION: u32 = 3;
+
+fn get_new_file(cluster: &LocalCluster, node: NodeId) -> PathBuf {
+    (cluster.get_process_directory(node).path).join("policies/default-v3.json")
+}
+
+fn install_new_version(cluster: &LocalCluster, node: NodeId) {
+    let policy = PolicyFile {
+        version: NEW_VERSION,
+        ..PolicyFile::default()
+    };
+    files::write_json(&get_new_file(cluster, node), &policy, Access::Public).unwrap();
+}
+
+/// Runs a check of `desk` under `key`, which must be accepted at once and approved.
+async fn run_check_without_retry(desk: &Desk, key: &str) -> JobDocument {
+    let response = desk
+        .build_submission(key, &build_request(key))
+        .send()
+        .await
+        .unwrap();
+    let (status, body) = (response.status(), response.text().await.unwrap());
+    assert_eq!(status, 202, "{body}");
+    let job_id = serde_json::from_str::<JobDocument>(&body).unwrap().job_id;
+    let document = desk.wait_until_terminal(job_id).await;
+    assert_approved(&document, &desk.fetch_jwks().await);
+    document
+}
+
+#[tokio::test]
+async fn rollout_fails_no_check_and_an_agent_without_the_version_decides_nothing() {
+    let workspace = Workspace::acquire().await;
+    let options = ClusterOptions {
+        group_count: 4,
+        shard_count: Some(2),
+        ..build_small_options()
+    };
+    let cluster = workspace.start_cluster(options).await;
+    let desks = Vec::from_iter(cluster.get_manifest().banks.iter().map(Desk::new));
+    let mut round = 0;
+    let mut run_round = async || {
+        round += 1;
+        let run_check = async |(index, desk)| {
+            let document = run_check_without_retry(desk, &format!("check-{round}-{index}")).await;
+            document.policy.unwrap().version
+        };
+        let mut versions = Vec::new();
+        for entry in desks.iter().enumerate() {
+            versions.push(run_check(entry).await);
+        }
+        versions
+    };
+    let (agents, other_nodes): (Vec<_>, Vec<_>) = (cluster.list_running_processes().into_iter())
+        .partition(|node| matches!(node, NodeId::Bank(_)));
+    for node in other_nodes {
+        install_new_version(&cluster, node);
+    }
+    for (index, &agent) in agents.iter().enumerate() {
+        let expected = json!(Vec::from_iter(
+            (index..agents.len()).map(|bank| BankId(bank as u16))
+        ));
+        wait_until("the rollout awaits the remaining banks", async || {
+            assert_eq!(run_round().await, [2; 3]);
+            let status: Value = desks[0].fetch_json("/v1/cluster").await;
+            status["shards"]["0"]["policies"]["default"]["awaited_banks"]["3"] == expected
+        })
+        .await;
+        install_new_version(&cluster, agent);
+    }
+    wait_until("every bank uses the new version", async || {
+        run_round().await == [NEW_VERSION; 3]
+    })
+    .await;
+    let saved_document = run_check_without_retry(&desks[0], "saved").await;
+
+    // This is the directory of a replaced agent, which has the initial policy only.
+    let (agent, desk) = (agents[0], &desks[0]);
+    cluster.kill_process(agent).unwrap();
+    fs::remove_file(get_new_file(&cluster, agent)).unwrap();
+    cluster.spawn_process(agent).unwrap();
+    let admin_url = cluster.get_process(agent).unwrap().admin_url;
+    wait_until("the agent names the missing version", async || {
+        let response = build_client()
+            .get(format!("{admin_url}/readyz"))
+            .send()
+            .await;
+        match response {
+            Ok(response) => response
+                .text()
+                .await
+                .unwrap()
+                .contains("version 3 of policy"),
+            Err(_) => false,
+        }
+    })
+    .await;
+    let refusal = desk
+        .build_submission("new", &build_request("new"))
+        .send()
+        .await
+        .unwrap();
+    assert_eq!(refusal.status(), 422);
+    assert!(
+        refusal
+            .text()
+            .await
+            .unwrap()
+            .contains("version 3 of policy")
+    );
+    assert_eq!(
+        desk.submit_check("saved", &build_request("saved")).await,
+        saved_document
+    );
+
+    install_new_version(&cluster, agent);
+    cluster
+        .wait_until_process_ready(agent, TIMEOUT)
+        .await
+        .unwrap();
+    assert_eq!(run_round().await, [NEW_VERSION; 3]);
+}

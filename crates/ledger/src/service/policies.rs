@@ -1,0 +1,177 @@
+//! Decides which version of each policy is in force. `docs/policies.md` has the rules.
+
+use std::collections::BTreeMap;
+
+use bulwark_protocol::{
+    ids::{BankId, Digest},
+    job::JobHeader,
+    ledger_api::{MAX_BATCH_COUNT, PolicyStatus},
+    policy::Policy,
+    time::Timestamp,
+};
+
+use super::{
+    ClusterView, Ledger, RequestError,
+    validation::{check_count, require},
+};
+use crate::{command::Command, state::PolicyInForce};
+
+/// How long a report counts. An agent repeats it while a version awaits approval.
+const REPORT_LIFETIME_MS: u64 = 5000;
+/// How long an approval must stand. Every process that got the file with the agent has loaded it by then.
+const SETTLING_TIME_MS: u64 = 1500;
+/// How long the replaced version is still admitted: an agent reads the directory every 2 s, and
+/// collects contributions for up to 10 s.
+const GRACE_PERIOD_MS: u64 = 15_000;
+
+/// The newest report of each bank. Only the leader has them, in memory.
+#[derive(Default)]
+pub(super) struct Approvals(BTreeMap<BankId, Report>);
+
+struct Report {
+    received_at: Timestamp,
+    /// The time of each policy's first report.
+    approved_at: BTreeMap<Digest, Timestamp>,
+}
+
+impl Approvals {
+    fn get_report(&self, bank: BankId, now: Timestamp) -> Option<&Report> {
+        (self.0.get(&bank))
+            .filter(|report| now.get_ms_since(report.received_at) <= REPORT_LIFETIME_MS)
+    }
+
+    fn record_report(&mut self, bank: BankId, digests: Vec<Digest>, now: Timestamp) {
+        let previous = self.get_report(bank, now);
+        let get_time =
+            |digest| previous.and_then(|report| report.approved_at.get(&digest).copied());
+        let approved_at = (digests.into_iter())
+            .map(|digest| (digest, get_time(digest).unwrap_or(now)))
+            .collect();
+        self.0.insert(
+            bank,
+            Report {
+                received_at: now,
+                approved_at,
+            },
+        );
+    }
+
+    /// A bank that reports no version of the policy takes no part in its checks, and is not awaited.
+    fn list_awaited_banks(
+        &self,
+        view: &ClusterView,
+        policy: &Policy,
+        now: Timestamp,
+    ) -> Vec<BankId> {
+        let is_awaited = |report: &Report| match report.approved_at.get(&policy.digest) {
+            Some(&approved_at) => now.get_ms_since(approved_at) < SETTLING_TIME_MS,
+            None => (view.policies.iter()).any(|other| {
+                other.name == policy.name && report.approved_at.contains_key(&other.digest)
+            }),
+        };
+        (view.topology.banks.keys().copied())
+            .filter(|&bank| self.get_report(bank, now).is_none_or(is_awaited))
+            .collect()
+    }
+}
+
+impl Ledger {
+    pub(super) async fn handle_policy_report(
+        &self,
+        bank: BankId,
+        digests: Vec<Digest>,
+    ) -> Result<(), RequestError> {
+        check_count("ReportPolicies", digests.len(), MAX_BATCH_COUNT)?;
+        let now = self.get_leader_time()?;
+        self.approvals.lock().record_report(bank, digests, now);
+        self.update_policies().await
+    }
+
+    /// Puts in force the highest version that every bank has approved. A policy without a version in
+    /// force starts at this replica's highest one, so that it needs no answer from every bank.
+    pub(super) async fn update_policies(&self) -> Result<(), RequestError> {
+        let (view, now) = ((self.get_view)(), self.get_leader_time()?);
+        let in_force = self.shared.core.lock().state.get_policies().clone();
+        let mut new_versions = BTreeMap::<&str, u32>::new();
+        for policy in view.policies.iter() {
+            if in_force.get(&policy.name).is_none_or(|current| {
+                policy.version > current.version
+                    && (self.approvals.lock().list_awaited_banks(&view, policy, now)).is_empty()
+            }) {
+                let version = new_versions.entry(&policy.name).or_default();
+                *version = policy.version.max(*version);
+            }
+        }
+        for (name, version) in new_versions {
+            let current = in_force.get(name);
+            tracing::info!(name, version, "putting a policy version in force");
+            let command = Command::SetPolicy {
+                name: name.to_owned(),
+                previous_version: current.map(|current| current.version),
+                policy: PolicyInForce {
+                    version,
+                    grace_version: current.map_or(version, |current| current.get_min_version(now)),
+                    grace_end: now.add_ms(GRACE_PERIOD_MS),
+                },
+            };
+            self.propose_command(command).await?;
+        }
+        Ok(())
+    }
+
+    pub(super) fn list_policy_statuses(
+        &self,
+        view: &ClusterView,
+        now: Timestamp,
+    ) -> BTreeMap<String, PolicyStatus> {
+        let in_force = self.shared.core.lock().state.get_policies().clone();
+        let approvals = self.approvals.lock();
+        let build_status = |(name, PolicyInForce { version, .. }): (String, _)| {
+            let awaited_banks = (view.policies.iter())
+                .filter(|policy| policy.name == name && policy.version > version)
+                .map(|policy| {
+                    (
+                        policy.version,
+                        approvals.list_awaited_banks(view, policy, now),
+                    )
+                })
+                .collect();
+            (
+                name,
+                PolicyStatus {
+                    version,
+                    awaited_banks,
+                },
+            )
+        };
+        in_force.into_iter().map(build_status).collect()
+    }
+
+    /// Rejects a job under a replaced version. A higher one is admitted, since another shard may have
+    /// put it in force a moment earlier.
+    pub(super) fn check_policy_version(
+        &self,
+        view: &ClusterView,
+        header: &JobHeader,
+        now: Timestamp,
+    ) -> Result<(), RequestError> {
+        let policy = &header.get_valid_subject()?.policy;
+        let current = self
+            .shared
+            .core
+            .lock()
+            .state
+            .get_policies()
+            .get(&policy.name)
+            .copied();
+        let min_version = match current {
+            Some(current) => current.get_min_version(now),
+            None => (view.policies.get_by_name(&policy.name)).map_or(0, |highest| highest.version),
+        };
+        require!(
+            policy.version >= min_version,
+            "policy {policy} has been replaced by version {min_version}"
+        );
+        Ok(())
+    }
+}

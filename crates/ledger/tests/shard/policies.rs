@@ -1,0 +1,145 @@
+//! Which version of a policy is in force, and which jobs it admits.
+
+use std::sync::Arc;
+
+use bulwark_protocol::{
+    ids::{BankId, NodeId},
+    ledger_api::{BankRequest, LedgerRequest, LedgerResponse, PolicyStatus},
+    policy::{DEFAULT_POLICY_NAME, Policy, PolicyFile, PolicySet},
+};
+
+use crate::support::{
+    REPLICA_INDEXES,
+    client::{BANK, Client},
+    wait_until,
+};
+
+const BANK_COUNT: u16 = 10;
+
+fn build_policy(version: u32) -> Policy {
+    let file = PolicyFile {
+        version,
+        ..PolicyFile::default()
+    };
+    Policy::new(file).expect("a valid policy")
+}
+
+fn install_versions(client: &Client, versions: &[u32]) {
+    let mut policies = PolicySet::default();
+    for &version in versions {
+        policies
+            .insert(build_policy(version))
+            .expect("distinct versions");
+    }
+    client.shard.view.write().policies = Arc::new(policies);
+}
+
+/// Reports `get_versions` of each bank, and returns the status of the policy afterwards.
+async fn report_versions(client: &Client, get_versions: impl Fn(u16) -> Vec<u32>) -> PolicyStatus {
+    for bank in 0..BANK_COUNT {
+        let digests = get_versions(bank)
+            .into_iter()
+            .map(|version| build_policy(version).digest);
+        client
+            .call_as_bank(BankId(bank), BankRequest::ReportPolicies(digests.collect()))
+            .await;
+    }
+    client.get_directory().await.policies[DEFAULT_POLICY_NAME].clone()
+}
+
+/// Returns whether the ledger rejects a job under `version` as replaced, before and after collection.
+async fn is_replaced(client: &Client, version: u32) -> bool {
+    let policy = build_policy(version);
+    let mut job = client.build_job(version.into(), 60_000).await;
+    job.header.policy_digest = policy.digest;
+    job.header.subject.as_mut().expect("a subject").policy = policy.get_id();
+    // Without inputs the job is never saved, so no later request is a retry.
+    job.contributions.clear();
+    let (header, block_count) = (job.header.clone(), job.block_count);
+    for request in [
+        BankRequest::CheckAdmission {
+            header,
+            block_count,
+        },
+        BankRequest::Submit(job.into()),
+    ] {
+        let response = client
+            .shard
+            .send_request(NodeId::Bank(BANK), LedgerRequest::Bank(request));
+        if !matches!(response.await, LedgerResponse::Rejected(reason) if reason.contains("replaced"))
+        {
+            return false;
+        }
+    }
+    true
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn version_comes_into_force_with_the_last_approval_and_never_decreases() {
+    let client = Client::create().await;
+    install_versions(&client, &[1, 2]);
+    assert!(is_replaced(&client, 1).await);
+    assert_eq!(
+        client.get_directory().await.policies[DEFAULT_POLICY_NAME].version,
+        2
+    );
+    assert!(is_replaced(&client, 1).await);
+
+    // Bank 0 takes no part in the policy, and bank 1 approves last.
+    install_versions(&client, &[1, 2, 3]);
+    let get_versions = |bank, last_version| match bank {
+        0 => vec![],
+        1 => vec![last_version],
+        _ => vec![2, 3],
+    };
+    wait_until(async || {
+        let status = report_versions(&client, |bank| get_versions(bank, 2)).await;
+        assert_eq!(status.version, 2);
+        (status.awaited_banks[&3] == [BankId(1)]).then_some(())
+    })
+    .await;
+    assert!(!is_replaced(&client, 2).await);
+    wait_until(async || {
+        let status = report_versions(&client, |bank| get_versions(bank, 3)).await;
+        (status.version == 3).then_some(())
+    })
+    .await;
+
+    // Replicas that have lost the file admit no job under the former version after its grace period.
+    install_versions(&client, &[2]);
+    for index in REPLICA_INDEXES {
+        client.shard.stop_replica(index).await.unwrap();
+        client.shard.start_replica(index).await;
+        client.shard.wait_for_voters().await;
+    }
+    assert_eq!(report_versions(&client, |_| vec![2]).await.version, 3);
+    wait_until(async || is_replaced(&client, 2).await.then_some(())).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn job_with_an_invalid_subject_is_rejected() {
+    let client = Client::create().await;
+    let job = client.build_job(0, 60_000).await;
+    let mut subjects = [(); 3].map(|()| job.header.subject.clone());
+    subjects[0] = None;
+    subjects[1]
+        .as_mut()
+        .unwrap()
+        .missing_contributors
+        .push(BankId(7));
+    subjects[2].as_mut().unwrap().policy.version += 1;
+    for (subject, expected) in
+        subjects
+            .into_iter()
+            .zip(["no commitments", "missing_contributors", "policy_directory"])
+    {
+        let mut job = job.clone();
+        job.header.subject = subject;
+        let request = LedgerRequest::Bank(BankRequest::Submit(job.into()));
+        let response = client.shard.send_request(NodeId::Bank(BANK), request).await;
+        assert!(
+            matches!(&response, LedgerResponse::Rejected(reason) if reason.contains(expected)),
+            "{response:?}"
+        );
+    }
+}
