@@ -1,6 +1,6 @@
 //! Selects the policy version that is in force, and tells the ledger which later ones are approved.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use bulwark_node::Readiness;
 use bulwark_protocol::policy::Policy;
@@ -46,23 +46,19 @@ impl Agent {
     }
 }
 
-/// Reports the approved policies to each shard in which a version may await approval. The agent is
-/// not ready while it has only other versions of a policy than the one in force.
-pub async fn report_policies_forever(agent: Arc<Agent>, readiness: Readiness) {
+/// Makes the agent not ready while it has only other versions of a policy than the one in force.
+pub fn update_policy_fault(agent: &Agent, readiness: &Readiness) {
+    let policies = agent.get_policies();
+    let errors = (policies.iter()).filter_map(|policy| agent.select_policy(&policy.name).err());
+    let causes = BTreeSet::from_iter(errors.map(|error| error.to_string()));
+    let cause = (causes.into_iter()).reduce(|left, right| left + "; " + &right);
+    readiness.set_fault("policies", cause);
+}
+
+/// Reports the approved policies to each shard in which a version may await approval.
+pub async fn report_policies_forever(agent: Arc<Agent>) {
     loop {
         let policies = agent.get_policies();
-        let errors = BTreeMap::from_iter(policies.iter().filter_map(|policy| {
-            Some((
-                &policy.name,
-                agent.select_policy(&policy.name).err()?.to_string(),
-            ))
-        }));
-        readiness.set_fault(
-            "policies",
-            errors
-                .into_values()
-                .reduce(|left, right| left + "; " + &right),
-        );
         let report_policies = async |shard: &Shard| {
             let is_pending = |policy: &Arc<Policy>| {
                 (shard.get_policy_version(&policy.name))

@@ -20,7 +20,7 @@ use crate::{
         Contributor, Refusal, contribute_position, save_budget_time_forever, sync_audit_log_forever,
     },
     http::{Server, build_router},
-    policies::report_policies_forever,
+    policies::{report_policies_forever, update_policy_fault},
     positions::PositionSource,
     shard::Shard,
 };
@@ -50,15 +50,14 @@ pub async fn run(mut context: NodeContext) -> anyhow::Result<()> {
     background_tasks.spawn(save_budget_time_forever(agent.clone()));
     background_tasks.spawn(sync_audit_log_forever(agent.clone()));
     background_tasks.spawn(positions.report_health_forever(context.readiness.clone()));
-    background_tasks.spawn(report_policies_forever(
-        agent.clone(),
-        context.readiness.clone(),
-    ));
+    background_tasks.spawn(report_policies_forever(agent.clone()));
     for &shard_id in agent.shards.keys() {
         let (poller, readiness) = (agent.clone(), context.readiness.clone());
         background_tasks.spawn(async move {
-            let update_readiness =
-                || readiness.set_ready(poller.shards.values().all(Shard::is_ready));
+            let update_readiness = || {
+                update_policy_fault(&poller, &readiness);
+                readiness.set_ready(poller.shards.values().all(Shard::is_ready));
+            };
             poller.shards[&shard_id]
                 .poll_directory(update_readiness)
                 .await;

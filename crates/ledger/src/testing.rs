@@ -52,7 +52,7 @@ pub fn build_job(
             deadline,
             contributors: (0..5).map(BankId).collect(),
             candidates: candidates.to_vec(),
-            subject: Some(JobSubject {
+            subject: Some(Box::new(JobSubject {
                 policy: PolicyId {
                     name: DEFAULT_POLICY_NAME.to_owned(),
                     version: 1,
@@ -60,7 +60,7 @@ pub fn build_job(
                 borrower_commitment: Digest(blake3::hash(&number.to_le_bytes()).into()),
                 application_commitment: Digest(blake3::hash(&(!number).to_le_bytes()).into()),
                 missing_contributors: Vec::new(),
-            }),
+            })),
         },
         block_count: JOB_BLOCK_COUNT,
         contributions: vec![input.clone(); 5],

@@ -244,7 +244,7 @@ pub struct JobDocument {
 impl JobDocument {
     /// Builds the document of `record`, whose submitter has `secret`.
     pub fn build(record: &JobRecord, secret: &RootSecret) -> Result<Self, UnmaskError> {
-        let subject = record.header.subject.as_ref();
+        let subject = record.header.subject.as_deref();
         let mut document = Self {
             job_id: record.header.job_id,
             state: DocumentState::Queued,

@@ -29,7 +29,7 @@ pub struct JobHeader {
     /// The one or two groups that can lease the job, the preferred one first.
     pub candidates: Vec<GroupId>,
     /// What the job is about. Only a job that release 0.1 stored has none.
-    pub subject: Option<JobSubject>,
+    pub subject: Option<Box<JobSubject>>,
 }
 
 impl JobHeader {

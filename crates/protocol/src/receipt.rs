@@ -186,11 +186,15 @@ pub fn build_signing_input(
         request_digest: header.request_digest,
         group,
         attempt,
-        binding: header.subject.clone().map(|subject| ReceiptBinding {
-            revision: RECEIPT_REVISION,
-            candidates: header.candidates.clone(),
-            subject,
-        }),
+        binding: header
+            .subject
+            .as_deref()
+            .cloned()
+            .map(|subject| ReceiptBinding {
+                revision: RECEIPT_REVISION,
+                candidates: header.candidates.clone(),
+                subject,
+            }),
         state: match *outcome {
             Outcome::Succeeded {
                 masked_verdict,

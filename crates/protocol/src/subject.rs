@@ -85,13 +85,13 @@ impl RequestKey {
         borrower_id: &str,
         application: &Application,
         candidates: &[GroupId],
-    ) -> JobSubject {
-        JobSubject {
+    ) -> Box<JobSubject> {
+        Box::new(JobSubject {
             policy,
             borrower_commitment: self.derive_borrower_salt().commit_to_borrower(borrower_id),
             application_commitment: self.commit_to_application(application, candidates),
             missing_contributors: Vec::new(),
-        }
+        })
     }
 
     /// Returns the salt of the job's `borrower_commitment`.

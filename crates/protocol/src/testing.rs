@@ -141,7 +141,7 @@ impl TestCluster {
             deadline,
             contributors: (0..contributor_count).map(BankId).collect(),
             candidates: self.topology.groups.keys().copied().take(2).collect(),
-            subject: Some(build_subject(policy)),
+            subject: Some(build_subject(policy).into()),
         }
     }
 

@@ -14,9 +14,9 @@ use bulwark_protocol::{
 use serde_json::{Value, json};
 
 use crate::support::{
-    TIMEOUT, Workspace, build_client, build_small_options,
+    Workspace, build_client, build_small_options,
     desk::{Desk, assert_approved, build_request},
-    wait_until,
+    fetch_readiness, wait_until,
 };
 
 const NEW_VERSION: u32 = 3;
@@ -134,9 +134,9 @@ async fn rollout_fails_no_check_and_an_agent_without_the_version_decides_nothing
     );
 
     install_new_version(&cluster, agent);
-    cluster
-        .wait_until_process_ready(agent, TIMEOUT)
-        .await
-        .unwrap();
+    wait_until("the agent is ready", async || {
+        fetch_readiness(&admin_url).await == Some(true)
+    })
+    .await;
     assert_eq!(run_round().await, [NEW_VERSION; 3]);
 }

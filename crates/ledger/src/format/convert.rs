@@ -190,14 +190,21 @@ impl<S, T: ToStored<S>> ToStored<Option<S>> for Option<T> {
     }
 }
 
-impl<S, T: FromStored<S>> FromStored<S> for Arc<T> {
-    fn from_stored(stored: S) -> Self {
-        Self::new(T::from_stored(stored))
-    }
+/// Stores each pointer as its target.
+macro_rules! convert_pointers {
+    ($($pointer:ident),*) => {$(
+        impl<S, T: FromStored<S>> FromStored<S> for $pointer<T> {
+            fn from_stored(stored: S) -> Self {
+                Self::new(T::from_stored(stored))
+            }
+        }
+
+        impl<S, T: ToStored<S>> ToStored<S> for $pointer<T> {
+            fn to_stored(&self) -> S {
+                T::to_stored(self)
+            }
+        }
+    )*};
 }
 
-impl<S, T: ToStored<S>> ToStored<S> for Arc<T> {
-    fn to_stored(&self) -> S {
-        T::to_stored(self)
-    }
-}
+convert_pointers!(Arc, Box);
