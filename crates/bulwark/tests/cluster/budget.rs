@@ -3,13 +3,16 @@
 use std::{fs, time::Duration};
 
 use bulwark_deploy::{ClusterOptions, LocalCluster, Signal};
-use bulwark_protocol::ids::{GroupId, NodeId};
+use bulwark_protocol::{
+    ids::{GroupId, NodeId},
+    job::FailureReason,
+};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use serde_json::{Value, json};
 use tokio::task::JoinSet;
 
 use crate::support::{
-    TIMEOUT, Workspace, build_client, build_small_options, connect_desk,
+    CSV_HEADER, TIMEOUT, Workspace, build_client, build_small_options, connect_desk,
     desk::{Desk, assert_approved, build_request},
     fetch_metric, parse_node, run_successfully, wait_until,
 };
@@ -68,6 +71,43 @@ async fn attempts_while_a_contributor_is_down_cost_no_budget() {
     assert_eq!(exhaust_budget(&desk, "new", "b-1").await, expected);
     let metric = "bulwark_agent_refunded_queries_total";
     assert!(fetch_metric(&cluster, parse_node("bank:bank-01"), metric).await > 0.0);
+}
+
+#[tokio::test]
+async fn unusable_amount_costs_budget_and_an_unreadable_book_costs_none() {
+    let workspace = Workspace::acquire().await;
+    let directory = workspace.join("positions");
+    let replace_book = |rows: &str| {
+        fs::write(workspace.join("book.new"), format!("{CSV_HEADER}{rows}")).unwrap();
+        fs::rename(workspace.join("book.new"), directory.join("bank-01.csv")).unwrap();
+    };
+    let (valid_rows, unreadable_rows) = ("b-1,100,0,\nb-2,1,0,1\nb-3,1,0,1\n", "\"b-1,1,0,1\n");
+    fs::create_dir(&directory).unwrap();
+    replace_book(valid_rows);
+    let options = ClusterOptions {
+        positions_directory: Some(directory.clone()),
+        ..build_small_options()
+    };
+    let cluster = workspace.start_cluster(options).await;
+    let desk = connect_desk(&cluster);
+    let mut request = build_request("b-1");
+    request["contributors"] = json!(["bank-01"]);
+    for index in 0..DEFAULT_QUERY_COUNT {
+        let document = desk.run_check(&format!("unusable {index}"), &request).await;
+        assert_eq!(document.error, Some(FailureReason::InputOutOfRange));
+    }
+
+    replace_book(unreadable_rows);
+    let result = submit_until_decided(&desk, "excess", &request).await;
+    assert_eq!(result.unwrap_err()["reason"], "budget_exhausted");
+    request["borrower_id"] = "b-2".into();
+    for index in 0..DEFAULT_QUERY_COUNT {
+        let result = submit_until_decided(&desk, &format!("unreadable {index}"), &request).await;
+        assert_eq!(result.unwrap_err()["reason"], "source_unavailable");
+    }
+    replace_book(valid_rows);
+    let expected = (DEFAULT_QUERY_COUNT, "budget_exhausted".into());
+    assert_eq!(exhaust_budget(&desk, "new", "b-2").await, expected);
 }
 
 #[tokio::test]
@@ -134,15 +174,16 @@ async fn jobs_that_a_forced_recovery_lost_keep_their_units_and_their_keys_cost_a
     for &replica in &replicas[2..] {
         cluster.kill_process(replica).unwrap();
         let directory = cluster.get_process(replica).unwrap().data_directory;
-        fs::remove_dir_all(&directory).unwrap();
-        fs::create_dir(directory).unwrap();
+        fs::remove_dir_all(directory).unwrap();
     }
     for (index, &replica) in replicas.iter().enumerate() {
         let command = format!(
             "ledger force-recovery --config cluster/ledger-0-{index}/node.toml --accept-data-loss"
         );
-        run_successfully(&workspace, &command).await;
         cluster.spawn_process(replica).unwrap();
+        let directory = cluster.get_process(replica).unwrap().data_directory;
+        wait_until("the log exists", async || directory.join("raft").exists()).await;
+        run_successfully(&workspace, &command).await;
     }
     cluster.wait_until_ready(TIMEOUT).await.unwrap();
     tokio::time::sleep(Duration::from_secs(5)).await;
@@ -194,7 +235,14 @@ async fn jobs_that_wait_for_a_paused_bank_leave_room_for_the_others() {
     let cluster = workspace.start_cluster(options).await;
     let desk = connect_desk(&cluster);
     let maximum = getrlimit(Resource::Nofile).maximum;
-    setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }).unwrap();
+    setrlimit(
+        Resource::Nofile,
+        Rlimit {
+            current: maximum,
+            maximum,
+        },
+    )
+    .unwrap();
     (cluster.signal_process(parse_node("bank:bank-02"), Signal::STOP)).unwrap();
     let mut request = build_request("b-1");
     request["timeout_ms"] = 60_000.into();
