@@ -3,6 +3,7 @@
 #![allow(clippy::unwrap_used)]
 
 mod books;
+mod budget;
 mod layouts;
 mod leaks;
 mod listeners;
