@@ -18,6 +18,7 @@ mod link;
 mod network;
 mod outbound;
 mod pacer;
+mod pool_size;
 #[cfg(test)]
 mod server_tests;
 mod striping;

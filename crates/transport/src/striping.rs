@@ -26,6 +26,7 @@ use crate::{
     inbound::Server,
     link::{BATCH_LENGTH, Link},
     pacer::{self, Pacer},
+    pool_size::{Demand, PoolSize},
     tls::{Peer, StripeId},
     writer::Writer,
 };
@@ -35,8 +36,8 @@ const STATE_INTERVAL: Duration = Duration::from_millis(100);
 /// No event reports a free congestion window, so waiting data polls this often in a round trip.
 const POLLS_PER_RTT: u32 = 4;
 const MAX_POLL_INTERVAL: Duration = Duration::from_millis(5);
-/// One stripe closes after each such interval in which no message needed it.
-const SHRINK_INTERVAL: Duration = Duration::from_secs(5);
+/// A stripe that the pool size excludes stays open this long, in case the size grows again.
+const CLOSE_DELAY: Duration = Duration::from_secs(3);
 /// The pause after a stripe could not be opened.
 const RETRY_INTERVAL: Duration = Duration::from_millis(500);
 const TLS_RECORD_LENGTH: usize = 16 << 10;
@@ -57,9 +58,10 @@ pub(crate) struct Sender<'a> {
     backlog_time: Instant,
     next_message_id: u64,
     pacer: Pacer,
+    pool_size: PoolSize,
     next_state_time: Instant,
     next_growth_time: Instant,
-    next_shrink_time: Instant,
+    next_close_time: Instant,
     sent_frames: Counter,
 }
 
@@ -83,9 +85,10 @@ impl<'a> Sender<'a> {
             // Random, so that the peer never joins fragments of two connections' messages.
             next_message_id: rand::random(),
             pacer: Pacer::new(now),
+            pool_size: PoolSize::new(now, peer.channel.get_max_connection_count()),
             next_state_time: now,
             next_growth_time: now,
-            next_shrink_time: now,
+            next_close_time: now,
             sent_frames: counter!("bulwark_transport_sent_frames_total", "channel" => peer.channel.get_name()),
         }
     }
@@ -169,6 +172,7 @@ impl<'a> Sender<'a> {
         let mut allowance = self.update_allowance(now, queued_length);
         let mut writers: Vec<_> = iter::once((&0, &mut self.primary))
             .chain(&mut self.stripes)
+            .take(self.pool_size.get_count())
             .collect();
         writers.sort_by_key(|(_, writer)| writer.state.is_recovering);
         for (&index, writer) in writers {
@@ -209,33 +213,45 @@ impl<'a> Sender<'a> {
         self.pacer.update_allowance(now, queued_length)
     }
 
-    fn resize_pool(&mut self, now: Instant, is_window_limited: bool) {
+    fn estimate_demand(&self, now: Instant, is_window_limited: bool) -> Demand {
         let state = self.primary.state;
-        let (target_wait, can_grow) = match self.peer.channel {
+        let wait = now - self.backlog_time;
+        let (wait, target_wait, can_grow) = match self.peer.channel {
             // Slow start doubles the window sooner than a stripe opens.
-            Channel::WorkerBulk => (state.rtt * 2, !state.is_in_slow_start),
-            _ => (state.rtt / 2, true),
+            Channel::WorkerBulk => (
+                wait.saturating_sub(pacer::DRAIN_TIME),
+                state.rtt * 2,
+                !state.is_in_slow_start,
+            ),
+            _ => (wait, state.rtt / 2, true),
         };
-        let mut wait = now - self.backlog_time;
-        if self.peer.channel == Channel::WorkerBulk {
-            wait = wait.saturating_sub(pacer::DRAIN_TIME);
-        }
-        if is_window_limited && wait > target_wait / 2 {
-            self.next_shrink_time = now + SHRINK_INTERVAL;
-        }
-        if is_window_limited && can_grow && wait > target_wait && !self.backlog.is_empty() {
-            self.open_stripes(now);
-        } else if now >= self.next_shrink_time
-            && let Some(stripe) = self.stripes.last_entry()
-            && stripe.get().probe_time.is_none()
-        {
-            stripe.remove();
-            self.next_shrink_time = now + SHRINK_INTERVAL;
+        let is_pool_open = self.list_writers().count() >= self.pool_size.get_count();
+        if !is_window_limited || wait <= target_wait / 2 {
+            Demand::Low
+        } else if can_grow && is_pool_open && wait > target_wait && !self.backlog.is_empty() {
+            Demand::Unmet
+        } else {
+            Demand::Met
         }
     }
 
-    /// Starts to open half as many connections again as are open.
-    fn open_stripes(&mut self, now: Instant) {
+    fn resize_pool(&mut self, now: Instant, is_window_limited: bool) {
+        // An idle connection's estimate is old. The minimum discounts delayed acknowledgements.
+        let busy_states = (self.list_writers().map(|writer| writer.state))
+            .filter(|state| state.unacknowledged_length > 0);
+        let rtt = busy_states.map(|state| state.rtt).min();
+        let demand = self.estimate_demand(now, is_window_limited);
+        (self.pool_size).update_count(now, rtt.unwrap_or(self.primary.state.rtt), demand);
+        let stripe_count = self.pool_size.get_count() - 1;
+        if self.stripes.len() <= stripe_count {
+            self.next_close_time = now + CLOSE_DELAY;
+            self.open_stripes(now, stripe_count - self.stripes.len());
+        } else if now >= self.next_close_time {
+            self.stripes.pop_last();
+        }
+    }
+
+    fn open_stripes(&mut self, now: Instant, count: usize) {
         if !self.connecting_stripes.is_empty() || now < self.next_growth_time {
             return;
         }
@@ -247,7 +263,7 @@ impl<'a> Sender<'a> {
         } = self.peer;
         let free_indexes = (1..channel.get_max_connection_count())
             .filter(|index| !self.stripes.contains_key(index));
-        for index in free_indexes.take(1 + self.stripes.len() / 2) {
+        for index in free_indexes.take(count) {
             let server = self.server.clone();
             self.connecting_stripes.spawn(async move {
                 let (stream, peer) = server

@@ -1,0 +1,149 @@
+//! Decides how many connections carry a link's frames.
+//!
+//! Frames wait for a congestion window both under random loss and at a full bottleneck. More
+//! connections help only in the first case. In the second they lengthen the bottleneck's queue, so
+//! the count grows only while the round-trip time is near its minimum, and falls when it is not.
+
+use std::time::Duration;
+
+use tokio::time::Instant;
+
+/// The round-trip time above 5/4 of the minimum at which growth stops. At twice this, the count falls.
+const QUEUE_DELAY_MARGIN: Duration = Duration::from_millis(12);
+/// The count falls by one after each such interval in which no frame needed it.
+const SHRINK_INTERVAL: Duration = Duration::from_secs(5);
+/// A delay that lasts this long with one connection is taken for a longer route. The interval doubles
+/// each time, because a bottleneck that stays full looks the same.
+const MIN_REBASE_INTERVAL: Duration = Duration::from_millis(1500);
+const MAX_REBASE_INTERVAL: Duration = Duration::from_secs(60);
+
+/// How long frames wait for a congestion window.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Demand {
+    /// So briefly that fewer connections would do.
+    Low,
+    Met,
+    /// Too long.
+    Unmet,
+}
+
+pub(crate) struct PoolSize {
+    count: u8,
+    max_count: u8,
+    base_rtt: Duration,
+    /// The count changes at most once in a round trip.
+    next_change_time: Instant,
+    next_shrink_time: Instant,
+    /// When the link last had several connections, or no queue.
+    rebase_start_time: Instant,
+    last_rebase_time: Instant,
+    rebase_interval: Duration,
+}
+
+impl PoolSize {
+    pub(crate) fn new(now: Instant, max_count: u8) -> Self {
+        Self {
+            count: 1,
+            max_count,
+            base_rtt: Duration::MAX,
+            next_change_time: now,
+            next_shrink_time: now,
+            rebase_start_time: now,
+            last_rebase_time: now,
+            rebase_interval: MIN_REBASE_INTERVAL,
+        }
+    }
+
+    pub(crate) fn get_count(&self) -> usize {
+        self.count.into()
+    }
+
+    /// Takes the current `rtt` and `demand`.
+    pub(crate) fn update_count(&mut self, now: Instant, rtt: Duration, demand: Demand) {
+        self.base_rtt = self.base_rtt.min(rtt);
+        let queue_delay = rtt.saturating_sub(self.base_rtt * 5 / 4);
+        let has_queue = queue_delay > QUEUE_DELAY_MARGIN;
+        if !has_queue || self.count > 1 {
+            self.rebase_start_time = now;
+        } else if now >= self.rebase_start_time + self.rebase_interval {
+            self.rebase(now, rtt);
+        }
+        if demand != Demand::Low {
+            self.next_shrink_time = now + SHRINK_INTERVAL;
+        }
+        if now < self.next_change_time {
+            return;
+        }
+        let count = if queue_delay > 2 * QUEUE_DELAY_MARGIN {
+            self.count - self.count.div_ceil(4)
+        } else if demand == Demand::Unmet && !has_queue {
+            self.count + self.count.div_ceil(2)
+        } else if now >= self.next_shrink_time {
+            self.count - 1
+        } else {
+            return;
+        };
+        self.count = count.clamp(1, self.max_count);
+        self.next_change_time = now + rtt;
+        self.next_shrink_time = now + SHRINK_INTERVAL;
+    }
+
+    fn rebase(&mut self, now: Instant, rtt: Duration) {
+        if now > self.last_rebase_time + 2 * MAX_REBASE_INTERVAL {
+            self.rebase_interval = MIN_REBASE_INTERVAL;
+        }
+        self.rebase_interval = MAX_REBASE_INTERVAL.min(self.rebase_interval * 2);
+        self.last_rebase_time = now;
+        self.base_rtt = rtt;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Updates `size` every 5 ms for `duration_ms`, with the RTT that `get_rtt_ms` gives for its
+    /// count. Returns the final count.
+    fn run_updates(
+        size: &mut PoolSize,
+        now: &mut Instant,
+        duration_ms: u64,
+        demand: Demand,
+        get_rtt_ms: impl Fn(u64) -> u64,
+    ) -> usize {
+        for _ in 0..duration_ms / 5 {
+            *now += Duration::from_millis(5);
+            let rtt = Duration::from_millis(get_rtt_ms(size.count.into()));
+            size.update_count(*now, rtt, demand);
+        }
+        size.get_count()
+    }
+
+    #[test]
+    fn the_count_follows_demand() {
+        let now = &mut Instant::now();
+        let size = &mut PoolSize::new(*now, 16);
+        assert_eq!(run_updates(size, now, 1000, Demand::Met, |_| 20), 1);
+        assert_eq!(run_updates(size, now, 200, Demand::Unmet, |_| 20), 16);
+        assert_eq!(run_updates(size, now, 60_000, Demand::Met, |_| 30), 16);
+        assert_eq!(run_updates(size, now, 80_000, Demand::Low, |_| 20), 1);
+    }
+
+    #[test]
+    fn a_full_bottleneck_keeps_the_count_low() {
+        let now = &mut Instant::now();
+        let size = &mut PoolSize::new(*now, 16);
+        assert_eq!(run_updates(size, now, 200, Demand::Unmet, |_| 20), 16);
+        let get_rtt_ms = |count| 20 + 30 * count;
+        assert_eq!(run_updates(size, now, 3000, Demand::Unmet, get_rtt_ms), 1);
+        assert!(run_updates(size, now, 60_000, Demand::Unmet, get_rtt_ms) <= 2);
+    }
+
+    #[test]
+    fn the_count_grows_again_on_a_longer_route() {
+        let now = &mut Instant::now();
+        let size = &mut PoolSize::new(*now, 16);
+        assert_eq!(run_updates(size, now, 200, Demand::Unmet, |_| 20), 16);
+        assert_eq!(run_updates(size, now, 3000, Demand::Unmet, |_| 70), 16);
+    }
+}
