@@ -361,8 +361,8 @@ pub enum GroupRequest {
     /// The coordinator's offer, renewals and results. Answered with `Reported`, or with `Group`
     /// if `term` is not the group's term (the completions still count).
     Report(GroupReport),
-    /// Waits for live leases with a token above `after_token`. Answered with `Leases` in token
-    /// order, or with `Group` if `term` is not the group's term.
+    /// Waits for live leases with a token above `after_token`. Answered with `Leases` or
+    /// `LaterLeases` in token order, or with `Group` if `term` is not the group's term.
     PollLeases {
         /// The coordinator's term.
         term: u64,
@@ -385,6 +385,14 @@ pub enum GroupResponse {
     },
     /// Committed leases.
     Leases(Vec<Lease>),
+    /// Committed leases that continue the response to another poll. A coordinator that lacks that
+    /// response polls with a `wait_ms` of 0.
+    LaterLeases {
+        /// The last token of the other response.
+        previous_token: FencingToken,
+        /// The live leases above `previous_token`.
+        leases: Vec<Lease>,
+    },
 }
 
 /// A group's threshold public key.

@@ -87,7 +87,8 @@ impl LeaseChecker {
 
     /// Returns the reports that completed earlier leases of the jobs that `response` leases.
     pub fn list_stale_reports(&self, response: &GroupResponse) -> Vec<(WorkerId, GroupRequest)> {
-        let GroupResponse::Leases(leases) = response else {
+        let (GroupResponse::Leases(leases) | GroupResponse::LaterLeases { leases, .. }) = response
+        else {
             return Vec::new();
         };
         let earlier_leases = leases.iter().flat_map(|lease| {
@@ -114,7 +115,8 @@ impl LeaseChecker {
     }
 
     pub fn observe_response(&mut self, response: &GroupResponse) {
-        if let GroupResponse::Leases(leases) = response {
+        if let GroupResponse::Leases(leases) | GroupResponse::LaterLeases { leases, .. } = response
+        {
             leases.iter().for_each(|lease| self.record_lease(lease));
         }
     }

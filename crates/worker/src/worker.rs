@@ -4,7 +4,7 @@ use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use bulwark_protocol::{
     GROUP_SIZE,
-    ids::WorkerId,
+    ids::{FencingToken, WorkerId},
     job::Lease,
     ledger_api::{GroupRecord, GroupRequest, GroupResponse},
     policy::PolicySet,
@@ -123,8 +123,15 @@ impl Worker {
         match (response, &mut self.coordinator) {
             (GroupResponse::Group(record), _) => self.handle_record(record),
             (GroupResponse::Leases(leases), Some(coordinator)) => {
-                coordinator.handle_leases(&self.context, call, leases)
+                coordinator.handle_leases(&self.context, call, FencingToken::default(), leases)
             }
+            (
+                GroupResponse::LaterLeases {
+                    previous_token,
+                    leases,
+                },
+                Some(coordinator),
+            ) => coordinator.handle_leases(&self.context, call, previous_token, leases),
             (GroupResponse::Reported { lost_tokens }, Some(coordinator)) => {
                 coordinator.handle_reported(&self.context, call, &lost_tokens)
             }

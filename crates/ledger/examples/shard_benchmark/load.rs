@@ -102,8 +102,10 @@ async fn start_group(client: LedgerClient, signer: Signer) -> Result<()> {
                 after_token,
                 wait_ms: WAIT_MS,
             };
-            let GroupResponse::Leases(leases) = call_as_worker(&poller, request).await? else {
-                bail!("the coordinator's term ended");
+            let leases = match call_as_worker(&poller, request).await? {
+                GroupResponse::Leases(leases) => leases,
+                GroupResponse::LaterLeases { .. } => bail!("a response to a poll was lost"),
+                _ => bail!("the coordinator's term ended"),
             };
             for lease in leases {
                 after_token = lease.token;

@@ -116,8 +116,8 @@ impl Ledger {
         verified
     }
 
-    /// Of several waiting polls, one returns for each new lease. It repeats all leases above its
-    /// `after_token`, as does a poll whose time is up, so a lost or overtaken response skips none.
+    /// Of several waiting polls, one returns for each new lease, and continues where the previous
+    /// response ended. A poll whose time is up repeats all leases above its `after_token`.
     async fn poll_leases(
         &self,
         group: GroupId,
@@ -132,13 +132,25 @@ impl Ledger {
                 if core.state.get_group_term(group) != term {
                     break;
                 }
-                let leases = collect_leases(&core.state, group, after_token);
-                let is_new = leases.last().is_some_and(|lease| {
-                    core.polled_leases.insert(group, (term, lease.token))
-                        != Some((term, lease.token))
-                });
-                if is_new || Instant::now() >= deadline {
-                    return Ok(GroupResponse::Leases(leases));
+                let is_due = Instant::now() >= deadline;
+                let previous_token = match core.polled_leases.get(&group) {
+                    Some(&(polled_term, token)) if polled_term == term && !is_due => {
+                        token.max(after_token)
+                    }
+                    _ => after_token,
+                };
+                let leases = collect_leases(&core.state, group, previous_token);
+                if let Some(lease) = leases.last() {
+                    core.polled_leases.insert(group, (term, lease.token));
+                }
+                if is_due || !leases.is_empty() {
+                    return Ok(match previous_token == after_token {
+                        true => GroupResponse::Leases(leases),
+                        false => GroupResponse::LaterLeases {
+                            previous_token,
+                            leases,
+                        },
+                    });
                 }
                 core.subscribe_topic(Topic::Lease(group))
             };

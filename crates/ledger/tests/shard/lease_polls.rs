@@ -18,9 +18,22 @@ async fn each_lease_answers_one_of_the_waiting_polls() {
     };
     let mut polls =
         FuturesUnordered::from_iter((0..3).map(|_| client.call_as_worker(request.clone())));
+    let mut last_token = FencingToken(0);
     for number in 0..3 {
         let (response, record) = tokio::join!(polls.next(), client.submit_job(number, 60_000));
-        let leases = expect_variant!(response.expect("a poll is left"), GroupResponse::Leases);
+        let (previous_token, leases) = match response.expect("a poll is left") {
+            GroupResponse::LaterLeases {
+                previous_token,
+                leases,
+            } => (previous_token, leases),
+            response => (
+                FencingToken(0),
+                expect_variant!(response, GroupResponse::Leases),
+            ),
+        };
+        assert_eq!(previous_token, last_token);
+        assert!(leases.iter().all(|lease| lease.token > last_token));
         assert!(leases.iter().any(|lease| lease.job.header == record.header));
+        last_token = leases.last().expect("the poll has a lease").token;
     }
 }

@@ -139,16 +139,21 @@ impl Coordinator {
             .retain(|(token, _)| *token > self.last_token);
     }
 
+    /// Accepts `leases` unless a response with the leases up to `previous_token` is missing.
     pub(crate) fn handle_leases(
         &mut self,
         context: &Context,
         call: LedgerCall,
+        previous_token: FencingToken,
         leases: Vec<Lease>,
     ) {
         if !self.polls.record_response(call) {
             return;
         }
         self.ledger_response_time = context.get_now();
+        if previous_token > self.last_token {
+            return self.polls.record_gap();
+        }
         for lease in leases {
             if lease.token > self.last_token {
                 self.last_token = lease.token;

@@ -21,6 +21,9 @@ pub(super) struct Polls {
     first_call: Option<LedgerCall>,
     /// Each unanswered poll with the time at which it is replaced.
     pending: Vec<(LedgerCall, Duration)>,
+    has_gap: bool,
+    /// The newest poll that asked for a repetition.
+    repetition: Option<LedgerCall>,
 }
 
 impl Polls {
@@ -29,6 +32,11 @@ impl Polls {
     pub(super) fn record_response(&mut self, call: LedgerCall) -> bool {
         self.pending.retain(|entry| entry.0 != call);
         self.first_call.is_some_and(|first_call| call >= first_call)
+    }
+
+    /// Records that a response was lost or overtaken. The next poll asks for a repetition, unless one is pending.
+    pub(super) fn record_gap(&mut self) {
+        self.has_gap |= (self.pending.iter()).all(|entry| Some(entry.0) != self.repetition);
     }
 
     /// Sends as many polls as `leases_per_second` needs at `round_trip`.
@@ -42,15 +50,19 @@ impl Polls {
     ) {
         (self.pending).retain(|&(_, end_time)| !context.clock.check_timer(end_time));
         let extra_count = leases_per_second * round_trip.as_secs_f64() * POLLS_PER_EXPECTED_LEASE;
-        while self.pending.len() < (1 + extra_count as usize).min(MAX_POLL_COUNT) {
+        while self.has_gap || self.pending.len() < (1 + extra_count as usize).min(MAX_POLL_COUNT) {
+            let is_repetition = std::mem::take(&mut self.has_gap);
             let call = context.call_ledger(GroupRequest::PollLeases {
                 term,
                 after_token,
-                wait_ms: POLL_WAIT_MS,
+                wait_ms: if is_repetition { 0 } else { POLL_WAIT_MS },
             });
             let end_time = context.get_now() + POLL_TIMEOUT + round_trip;
             context.clock.check_timer(end_time);
             self.first_call.get_or_insert(call);
+            if is_repetition {
+                self.repetition = Some(call);
+            }
             self.pending.push((call, end_time));
         }
     }

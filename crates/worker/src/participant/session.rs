@@ -25,7 +25,7 @@ const SESSION_LIFETIME: Duration = Duration::from_secs(65);
 /// The state of the step that a planned peer takes ahead of the king.
 enum FirstStep {
     Pending,
-    Taken(Step),
+    Taken(Box<Step>),
     /// A king has sent a step.
     Superseded,
 }
@@ -90,7 +90,7 @@ impl Session {
         step: Step,
     ) {
         let first_step = std::mem::replace(&mut self.first_step, FirstStep::Superseded);
-        let is_taken = matches!(first_step, FirstStep::Taken(taken) if taken == step)
+        let is_taken = matches!(first_step, FirstStep::Taken(taken) if *taken == step)
             && self.plan.is_some_and(|entry| entry.0 == king);
         if !is_taken {
             self.answer_step(context, key, king, step);
@@ -137,7 +137,7 @@ impl Session {
             && (plan.peers - MemberSet::from_member(king)).contains(context.id.member)
             && let Some(step) = self.exchange.derive_first_step(plan)
         {
-            self.first_step = FirstStep::Taken(step.clone());
+            self.first_step = FirstStep::Taken(step.clone().into());
             self.answer_step(context, key, king, step);
         }
         while let Some((king, step)) = self.exchange.open_round(context.id.member) {
