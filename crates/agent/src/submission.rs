@@ -108,10 +108,10 @@ struct Submission {
 pub async fn submit_check(
     agent: &Arc<Agent>,
     job_id: JobId,
+    request_digest: Digest,
     check: Check,
     arrived_at: Instant,
 ) -> SubmitResult {
-    let request_digest = (agent.secret).derive_request_digest(job_id, &check.encode_canonically());
     let submission = Submission {
         agent: agent.clone(),
         job_id,
@@ -138,7 +138,7 @@ pub async fn submit_check(
 }
 
 /// Returns the answer to a request whose job ID is taken, or `None` if the ID is free.
-async fn find_saved_job(
+pub async fn find_saved_job(
     shard: &Shard,
     job_id: JobId,
     request_digest: Digest,

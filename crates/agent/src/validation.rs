@@ -11,6 +11,8 @@ use bulwark_protocol::{
 };
 use zeroize::Zeroizing;
 
+pub const BORROWER_ID_FIELD: &str = "borrower_id";
+
 /// A field of a request is invalid.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
 #[error("{field}: {cause}")]
@@ -31,7 +33,7 @@ impl FieldError {
 /// Parses the `borrower_id` of a request, in the format that `topology` declares.
 pub fn parse_borrower_id(text: &str, topology: &Topology) -> Result<BorrowerId, FieldError> {
     BorrowerId::parse(text, topology.settings.borrower_id_format.as_ref())
-        .map_err(|error| FieldError::new("borrower_id", error.to_string()))
+        .map_err(|error| FieldError::new(BORROWER_ID_FIELD, error.to_string()))
 }
 
 /// A request whose every field is valid, except perhaps the name of its policy.
@@ -65,24 +67,26 @@ impl Check {
             application,
         })
     }
+}
 
-    /// Encodes what a retry must repeat. The timeout, the contributors' order and the policy's
-    /// version are not part of it. Nor is a variable-rate amount of 0, so that a retry matches the
-    /// request digest of a job that release 0.1 stored.
-    pub fn encode_canonically(&self) -> Zeroizing<Vec<u8>> {
-        let [income, requested, payment, variable_rate] = self.application.list_amounts();
-        let fields = (
-            self.borrower_id.as_submitted(),
-            &self.contributors,
-            &self.policy_name,
-            [income, requested, payment],
-        );
-        let bytes = match variable_rate {
-            0 => wire::encode(&fields),
-            _ => wire::encode(&(fields, variable_rate)),
-        };
-        Zeroizing::new(bytes.into())
-    }
+/// Encodes what a retry must repeat. The timeout, the contributors' order and the policy's
+/// version are not part of it. Nor is a variable-rate amount of 0, so that a retry matches the
+/// request digest of a job that release 0.1 stored.
+pub fn encode_canonically(request: &CheckRequest) -> Zeroizing<Vec<u8>> {
+    let [income, requested, payment, variable_rate] = request.application.list_amounts();
+    let mut contributors = request.contributors.clone();
+    contributors.sort_unstable();
+    let fields = (
+        &request.borrower_id,
+        contributors,
+        request.policy.as_deref().unwrap_or(DEFAULT_POLICY_NAME),
+        [income, requested, payment],
+    );
+    let bytes = match variable_rate {
+        0 => wire::encode(&fields),
+        _ => wire::encode(&(fields, variable_rate)),
+    };
+    Zeroizing::new(bytes.into())
 }
 
 fn sort_contributors(mut banks: Vec<BankId>, topology: &Topology) -> Result<Vec<BankId>, String> {

@@ -23,7 +23,11 @@ use super::{
     extract::{Identifier, Parameters, get_idempotency_key, read_json},
     problem::{Problem, ProblemCode},
 };
-use crate::{agent::Agent, submission, validation::Check};
+use crate::{
+    agent::Agent,
+    submission,
+    validation::{BORROWER_ID_FIELD, Check, encode_canonically},
+};
 
 const LONG_POLL_GRACE_PERIOD: Duration = Duration::from_millis(500);
 
@@ -79,8 +83,18 @@ pub async fn submit_check(
     let arrived_at = Instant::now();
     let request = read_json::<CheckRequest>(body).await?;
     let job_id = agent.secret.derive_job_id(get_idempotency_key(&headers)?);
-    let check = Check::new(request, &agent.get_topology())?;
-    let record = submission::submit_check(&agent, job_id, check, arrived_at).await?;
+    let digest = (agent.secret).derive_request_digest(job_id, &encode_canonically(&request));
+    let record = match Check::new(request, &agent.get_topology()) {
+        Ok(check) => submission::submit_check(&agent, job_id, digest, check, arrived_at).await?,
+        // A saved job can predate the rule that its ID violates, such as a declared format.
+        Err(error) if error.field == BORROWER_ID_FIELD => {
+            match submission::find_saved_job(agent.get_job_shard(job_id), job_id, digest).await {
+                None | Some(Err(submission::SubmitError::Conflict)) => return Err(error.into()),
+                Some(result) => result?,
+            }
+        }
+        Err(error) => return Err(error.into()),
+    };
     let location = [(header::LOCATION, format!("/v1/checks/{job_id}"))];
     let document = build_document(&agent, &record)?;
     Ok((StatusCode::ACCEPTED, location, Json(document)))

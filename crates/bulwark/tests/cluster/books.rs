@@ -6,7 +6,7 @@ use std::{
     time::{Duration, SystemTime},
 };
 
-use bulwark_deploy::{ClusterOptions, LocalCluster, Signal};
+use bulwark_deploy::{Authority, ClusterOptions, LocalCluster, Signal};
 use serde_json::{Value, json};
 
 use crate::support::{
@@ -250,6 +250,35 @@ async fn declared_id_format_applies_to_requests_and_books() {
     fixture.replace_rows(&format!("loan-1,{DEBT}"));
     assert_eq!(fixture.run_check("18").await, Refused(424));
     fixture.cluster.stop().await;
+}
+
+#[tokio::test]
+async fn retry_returns_its_job_although_a_later_format_refuses_the_id() {
+    let fixture = Fixture::start(build_small_options()).await;
+    let (cluster, request) = (&fixture.cluster, build_request("B-2"));
+    let desk = connect_desk(cluster);
+    let document = desk.run_check("earlier", &request).await;
+
+    let authority = Authority::open(&cluster.get_directory().join("authority")).unwrap();
+    let mut settings = cluster.get_topology().settings.clone();
+    settings.borrower_id_format = serde_json::from_value(json!({"pattern": "[0-9]+"})).unwrap();
+    authority.change_settings(settings).unwrap();
+    let submitter = cluster.get_process_directory(parse_node("bank:bank-00"));
+    authority.bundle.install_into(&submitter).unwrap();
+    let is_refused = async |key: &str, request: &Value| {
+        let response = desk.build_submission(key, request).send().await.unwrap();
+        response.status() == 422
+            && response.json::<Value>().await.unwrap()["field"] == "borrower_id"
+    };
+    let other_request = build_request("B-3");
+    wait_until("the format applies", async || {
+        is_refused("earlier", &other_request).await
+    })
+    .await;
+
+    assert!(is_refused("later", &request).await);
+    assert_eq!(desk.submit_check("earlier", &request).await, document);
+    cluster.stop().await;
 }
 
 #[tokio::test]
