@@ -152,7 +152,7 @@ impl Client {
         let request = GroupRequest::PollLeases {
             term: 1,
             after_token: FencingToken(0),
-            wait_ms: 20,
+            wait_ms: 0,
         };
         expect_variant!(self.call_as_worker(request).await, GroupResponse::Leases)
     }
