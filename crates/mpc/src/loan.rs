@@ -7,7 +7,7 @@ use crate::circuit::{Circuit, CircuitBuilder, Wire};
 /// The largest valid input amount, in cents.
 pub const MAX_AMOUNT: u64 = (1 << 34) - 1;
 /// The largest number of contributors to one check.
-pub const MAX_CONTRIBUTOR_COUNT: usize = 60;
+pub const MAX_CONTRIBUTOR_COUNT: usize = 128;
 /// The largest number of scenarios in a policy.
 pub const MAX_SCENARIO_COUNT: usize = 2048;
 /// The largest ratio or rate in a policy, in basis points.
@@ -21,6 +21,11 @@ pub const APPLICATION_AMOUNT_COUNT: usize = 4;
 pub const VERDICT_MASK_INDEX: usize = APPLICATION_AMOUNT_COUNT;
 /// Each contributor's inputs: balance, variable-rate balance and monthly payment.
 pub const POSITION_INPUT_COUNT: usize = 3;
+
+// A scenario has the largest operands: every payment and variable-rate amount, at the highest shock.
+const _: () = assert!(
+    (120_000 + MAX_BASIS_POINTS as u64) * (1 + MAX_CONTRIBUTOR_COUNT as u64) * MAX_AMOUNT < 1 << 59
+);
 
 /// One stress scenario.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]

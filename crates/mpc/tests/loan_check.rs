@@ -4,7 +4,7 @@ use std::collections::HashSet;
 use std::sync::Arc;
 
 use bulwark_mpc::field::Fp;
-use bulwark_mpc::loan::{self, LoanPolicy, MAX_AMOUNT, Scenario};
+use bulwark_mpc::loan::{self, LoanPolicy, MAX_AMOUNT, MAX_CONTRIBUTOR_COUNT, Scenario};
 use bulwark_mpc::shamir::Polynomial;
 use bulwark_mpc::testing::{
     LocalCommittee, finish_evaluation, generate_batches, open_round, share_inputs, start_evaluators,
@@ -145,7 +145,7 @@ fn default_policy_consumes_just_over_50_000_triples() {
     // The block that supplies only two masks does not count toward the workload.
     let sign_test_triple_count = (loan::count_blocks(&policy, 1) - 1) * BLOCK_TRIPLE_COUNT;
     assert_eq!(sign_test_triple_count, 50_490);
-    for contributor_count in [0, 1, 2, 60] {
+    for contributor_count in [0, 1, 2, 60, MAX_CONTRIBUTOR_COUNT] {
         let circuit = loan::build_circuit(&policy, contributor_count);
         assert_eq!(
             circuit.get_block_count(),
@@ -261,9 +261,9 @@ fn maximal_amounts_and_policies_do_not_overflow() {
         assert_eq!(policy.validate(), Ok(()));
         for (contributor_count, income, debt) in [
             (1, MAX_AMOUNT, MAX_AMOUNT),
-            (60, MAX_AMOUNT, MAX_AMOUNT),
-            (60, 0, MAX_AMOUNT),
-            (60, MAX_AMOUNT, 0),
+            (MAX_CONTRIBUTOR_COUNT, MAX_AMOUNT, MAX_AMOUNT),
+            (MAX_CONTRIBUTOR_COUNT, 0, MAX_AMOUNT),
+            (MAX_CONTRIBUTOR_COUNT, MAX_AMOUNT, 0),
         ] {
             let mut amounts = vec![[debt; 3]; 1 + contributor_count];
             amounts[0][0] = income;

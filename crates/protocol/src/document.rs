@@ -38,7 +38,7 @@ pub struct CheckRequest {
     #[cfg_attr(feature = "openapi", schema(min_length = 1, max_length = 128))]
     pub borrower_id: String,
     /// The banks whose positions count.
-    #[cfg_attr(feature = "openapi", schema(min_items = 1, max_items = 60))]
+    #[cfg_attr(feature = "openapi", schema(min_items = 1, max_items = 128))]
     pub contributors: Vec<BankId>,
     /// The time from the request to the deadline.
     #[serde(default, skip_serializing_if = "Option::is_none")]
