@@ -29,3 +29,9 @@ The checks that need no state (ranges, order, the sender's own ballot, a reply t
 I took five of the six failures in the third row for false snapshots, and the checksum did not remove them. No run allocated much or looped.
 
 The fuzzer shows that replicas survive, not that the history stays right: a plausible lie is outside Raft's model.
+
+## A false ID below the leader's own entry
+
+The last fix compared each ID only with the leader's newest entry, by order. A follower with (T-1, 5) and (T, 6) accepted a `prev_log_id` of (T, 5), which is in order, and
+truncated both. Now an ID must equal the held one wherever the prefix is known: up to a held commit, the leader's own entry, or an older entry that this boot has acknowledged to it.
+The third case was not in the report. `peer_messages.rs` sends these requests directly, since the fuzzer had found the first in one of 600 seeds.

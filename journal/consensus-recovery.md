@@ -55,4 +55,5 @@ parts of the rule; the proof and the directed executions carry them.
 ## Cost
 
 With one replica away, two others restarting at once stop the shard until the operator forces recovery. That is
-inherent: those three may have been a write's only holders, and both restarted disks may be old.
+inherent while the absent one counts: those three may have been a write's only holders, and both restarted disks may be old.
+[The exclusion](consensus-exclusion.md) later removed that case.
