@@ -115,6 +115,15 @@ impl Client {
         Ok(())
     }
 
+    /// Raft logs each failed request and repeats it at once, for as long as a replica is excluded.
+    async fn wait_for_readmission(&self) {
+        let config = &self.shared.config;
+        let deadline = Instant::now() + config.get_disk_timeout();
+        while !is_counted(&self.shared, self.target) && Instant::now() < deadline {
+            sleep(config.get_heartbeat_interval()).await;
+        }
+    }
+
     /// A leader that can send but not receive falls silent, so that the others elect. It sends only
     /// probes, which renew no lease, and continues as soon as a majority answers anything.
     async fn wait_for_majority(&self) -> Result<(), NetworkError> {
@@ -135,6 +144,7 @@ impl Client {
         &self,
         request: AppendEntriesRequest<Types>,
     ) -> RpcResult<AppendResult<Types>> {
+        self.wait_for_readmission().await;
         self.wait_for_majority().await?;
         // Raft purges no entry that a stream still has to send, so a slow follower would fill the
         // leader's log. Ending its stream makes Raft send a snapshot instead.
