@@ -11,8 +11,8 @@ use super::pipeline::Pipeline;
 use crate::{MemberSet, context::Context, liveness::Liveness};
 
 /// The wait before a slow member's first test. Each further verdict doubles it, up to 16 s.
-const INITIAL_BACKOFF: Duration = Duration::from_secs(2);
-const MAX_BACKOFF_DOUBLING_COUNT: u32 = 3;
+const INITIAL_BACKOFF: Duration = Duration::from_secs(4);
+const MAX_BACKOFF_DOUBLING_COUNT: u32 = 2;
 /// A verdict this long after the previous one restarts the backoff.
 const BACKOFF_LIFETIME: Duration = Duration::from_secs(60);
 /// How long a test waits for the stock to recover.
