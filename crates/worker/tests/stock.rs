@@ -1,0 +1,43 @@
+//! Readiness, and the size of the window and the pool.
+
+mod support;
+
+use support::{World, get_member, to_duration};
+
+#[test]
+fn no_member_is_ready_before_the_pool_is_full_and_on_offer() {
+    let mut world = World::start(1, 1);
+    world.config.pool_block_count *= 4;
+    (0..5).for_each(|member| world.boot_worker(get_member(member)));
+    let list_statuses =
+        |world: &World| [0, 1, 2, 3, 4].map(|member| world.get_status(get_member(member)));
+    while !list_statuses(&world).iter().any(|status| status.is_ready()) {
+        assert!(world.now < to_duration(5000));
+        world.run_for(to_duration(1));
+    }
+    // A burst that takes most of the pool needs no further batch.
+    world.filter = Box::new(|_, _, message| !message.is_bulk());
+    world.job_timeout_ms = 10_000;
+    for _ in 0..120 {
+        let job = world.build_job();
+        world.submit_job(job);
+    }
+    world.assert_no_double_work(200);
+}
+
+#[test]
+fn window_and_pool_grow_on_a_distant_network() {
+    let mut world = World::start(2, 1);
+    world.config.pool_block_count *= 2;
+    world.delay = to_duration(35)..=to_duration(36);
+    (0..5).for_each(|member| world.boot_worker(get_member(member)));
+    world.run_for(to_duration(10_000));
+    let get_stock = |world: &World| world.get_status(world.get_coordinator()).stock_block_count;
+    assert!(get_stock(&world) > 2 * world.config.pool_block_count);
+
+    // A batch now takes half a second, so a window of five would yield less than the demand.
+    world.delay = to_duration(50)..=to_duration(51);
+    world.run_load(to_duration(20_000));
+    assert!(get_stock(&world) > 2 * world.config.pool_block_count);
+    world.assert_no_double_work(1500);
+}
