@@ -12,10 +12,12 @@ use tokio::time::Instant;
 const QUEUE_DELAY_MARGIN: Duration = Duration::from_millis(12);
 /// The count falls by one after each such interval in which no frame needed it.
 const SHRINK_INTERVAL: Duration = Duration::from_secs(5);
-/// A delay that lasts this long with one connection is taken for a longer route. The interval doubles
-/// each time, because a bottleneck that stays full looks the same.
+/// A delay that lasts this long with one connection and a small window is taken for a longer route.
+/// The interval doubles each time, because a slow bottleneck that stays full looks the same.
 const MIN_REBASE_INTERVAL: Duration = Duration::from_millis(1500);
 const MAX_REBASE_INTERVAL: Duration = Duration::from_secs(60);
+/// Loss of 0.05% or more keeps a window below this. A larger one may itself be the queue.
+const MAX_REBASE_WINDOW: u32 = 64;
 
 /// How long frames wait for a congestion window.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -34,7 +36,7 @@ pub(crate) struct PoolSize {
     /// The count changes at most once in a round trip.
     next_change_time: Instant,
     next_shrink_time: Instant,
-    /// When the link last had several connections, or no queue.
+    /// When the link last had several connections, a large window or no queue.
     rebase_start_time: Instant,
     last_rebase_time: Instant,
     rebase_interval: Duration,
@@ -58,12 +60,18 @@ impl PoolSize {
         self.count.into()
     }
 
-    /// Takes the current `rtt` and `demand`.
-    pub(crate) fn update_count(&mut self, now: Instant, rtt: Duration, demand: Demand) {
+    /// Takes the current `rtt` and `demand`, and the primary connection's congestion `window` in segments.
+    pub(crate) fn update_count(
+        &mut self,
+        now: Instant,
+        rtt: Duration,
+        window: u32,
+        demand: Demand,
+    ) {
         self.base_rtt = self.base_rtt.min(rtt);
         let queue_delay = rtt.saturating_sub(self.base_rtt * 5 / 4);
         let has_queue = queue_delay > QUEUE_DELAY_MARGIN;
-        if !has_queue || self.count > 1 {
+        if !has_queue || self.count > 1 || window > MAX_REBASE_WINDOW {
             self.rebase_start_time = now;
         } else if now >= self.rebase_start_time + self.rebase_interval {
             self.rebase(now, rtt);
@@ -114,7 +122,7 @@ mod tests {
         for _ in 0..duration_ms / 5 {
             *now += Duration::from_millis(5);
             let rtt = Duration::from_millis(get_rtt_ms(size.count.into()));
-            size.update_count(*now, rtt, demand);
+            size.update_count(*now, rtt, 12, demand);
         }
         size.get_count()
     }
@@ -137,6 +145,22 @@ mod tests {
         let get_rtt_ms = |count| 20 + 30 * count;
         assert_eq!(run_updates(size, now, 3000, Demand::Unmet, get_rtt_ms), 1);
         assert!(run_updates(size, now, 60_000, Demand::Unmet, get_rtt_ms) <= 2);
+    }
+
+    #[test]
+    fn a_delay_behind_a_large_window_never_adds_a_connection() {
+        let start = Instant::now();
+        let mut size = PoolSize::new(start, 16);
+        size.update_count(start, Duration::from_millis(20), 10, Demand::Met);
+        for second in 1..100 {
+            size.update_count(
+                start + Duration::from_secs(second),
+                Duration::from_millis(90),
+                250,
+                Demand::Unmet,
+            );
+            assert_eq!(size.get_count(), 1);
+        }
     }
 
     #[test]

@@ -241,7 +241,13 @@ impl<'a> Sender<'a> {
             .filter(|state| state.unacknowledged_length > 0);
         let rtt = busy_states.map(|state| state.rtt).min();
         let demand = self.estimate_demand(now, is_window_limited);
-        (self.pool_size).update_count(now, rtt.unwrap_or(self.primary.state.rtt), demand);
+        let state = self.primary.state;
+        (self.pool_size).update_count(
+            now,
+            rtt.unwrap_or(state.rtt),
+            state.window_segment_count,
+            demand,
+        );
         let stripe_count = self.pool_size.get_count() - 1;
         if self.stripes.len() <= stripe_count {
             self.next_close_time = now + CLOSE_DELAY;

@@ -18,6 +18,8 @@ pub(crate) struct TcpState {
     pub(crate) rtt: Duration,
     /// The minimum of the last five minutes.
     pub(crate) min_rtt: Duration,
+    /// The congestion window, in segments.
+    pub(crate) window_segment_count: u32,
     /// How much more the congestion window lets leave at once.
     pub(crate) free_length: usize,
     /// Sent, and not yet acknowledged in order.
@@ -44,6 +46,7 @@ impl TcpState {
             is_established: info.tcpi_state == TCP_ESTABLISHED,
             rtt: Duration::from_micros(info.tcpi_rtt.into()),
             min_rtt: Duration::from_micros(info.tcpi_min_rtt.into()),
+            window_segment_count: info.tcpi_snd_cwnd,
             free_length: get_length(info.tcpi_snd_cwnd.saturating_sub(in_flight_count))
                 .saturating_sub(unsent_length),
             unacknowledged_length: get_length(info.tcpi_unacked),
