@@ -2,11 +2,14 @@
 //!
 //! Frames wait for a congestion window both under random loss and at a full bottleneck. More
 //! connections help only in the first case. In the second they lengthen the bottleneck's queue, so
-//! the count grows only while the round-trip time is near its minimum, and falls when it is not.
+//! a bulk link's count grows only while the round-trip time is near its minimum, and falls when it
+//! is not. The other channels ignore the queue: their volume is small, and jobs wait for them.
 
 use std::time::Duration;
 
 use tokio::time::Instant;
+
+use crate::Channel;
 
 /// The round-trip time above 5/4 of the minimum at which growth stops. At twice this, the count falls.
 const QUEUE_DELAY_MARGIN: Duration = Duration::from_millis(12);
@@ -31,7 +34,7 @@ pub(crate) enum Demand {
 
 pub(crate) struct PoolSize {
     count: u8,
-    max_count: u8,
+    channel: Channel,
     base_rtt: Duration,
     /// The count changes at most once in a round trip.
     next_change_time: Instant,
@@ -43,10 +46,10 @@ pub(crate) struct PoolSize {
 }
 
 impl PoolSize {
-    pub(crate) fn new(now: Instant, max_count: u8) -> Self {
+    pub(crate) fn new(now: Instant, channel: Channel) -> Self {
         Self {
             count: 1,
-            max_count,
+            channel,
             base_rtt: Duration::MAX,
             next_change_time: now,
             next_shrink_time: now,
@@ -69,7 +72,10 @@ impl PoolSize {
         demand: Demand,
     ) {
         self.base_rtt = self.base_rtt.min(rtt);
-        let queue_delay = rtt.saturating_sub(self.base_rtt * 5 / 4);
+        let queue_delay = match self.channel {
+            Channel::WorkerBulk => rtt.saturating_sub(self.base_rtt * 5 / 4),
+            _ => Duration::ZERO,
+        };
         let has_queue = queue_delay > QUEUE_DELAY_MARGIN;
         if !has_queue || self.count > 1 || window > MAX_REBASE_WINDOW {
             self.rebase_start_time = now;
@@ -91,7 +97,7 @@ impl PoolSize {
         } else {
             return;
         };
-        self.count = count.clamp(1, self.max_count);
+        self.count = count.clamp(1, self.channel.get_max_connection_count());
         self.next_change_time = now + rtt;
         self.next_shrink_time = now + SHRINK_INTERVAL;
     }
@@ -130,7 +136,7 @@ mod tests {
     #[test]
     fn the_count_follows_demand() {
         let now = &mut Instant::now();
-        let size = &mut PoolSize::new(*now, 16);
+        let size = &mut PoolSize::new(*now, Channel::WorkerBulk);
         assert_eq!(run_updates(size, now, 1000, Demand::Met, |_| 20), 1);
         assert_eq!(run_updates(size, now, 200, Demand::Unmet, |_| 20), 16);
         assert_eq!(run_updates(size, now, 60_000, Demand::Met, |_| 30), 16);
@@ -140,7 +146,7 @@ mod tests {
     #[test]
     fn a_full_bottleneck_keeps_the_count_low() {
         let now = &mut Instant::now();
-        let size = &mut PoolSize::new(*now, 16);
+        let size = &mut PoolSize::new(*now, Channel::WorkerBulk);
         assert_eq!(run_updates(size, now, 200, Demand::Unmet, |_| 20), 16);
         let get_rtt_ms = |count| 20 + 30 * count;
         assert_eq!(run_updates(size, now, 3000, Demand::Unmet, get_rtt_ms), 1);
@@ -148,9 +154,19 @@ mod tests {
     }
 
     #[test]
+    fn the_channel_of_jobs_grows_despite_a_queue() {
+        let now = &mut Instant::now();
+        let size = &mut PoolSize::new(*now, Channel::Worker);
+        assert_eq!(
+            run_updates(size, now, 1000, Demand::Unmet, |count| 30 * count),
+            8
+        );
+    }
+
+    #[test]
     fn a_delay_behind_a_large_window_never_adds_a_connection() {
         let start = Instant::now();
-        let mut size = PoolSize::new(start, 16);
+        let mut size = PoolSize::new(start, Channel::WorkerBulk);
         size.update_count(start, Duration::from_millis(20), 10, Demand::Met);
         for second in 1..100 {
             size.update_count(
@@ -166,7 +182,7 @@ mod tests {
     #[test]
     fn the_count_grows_again_on_a_longer_route() {
         let now = &mut Instant::now();
-        let size = &mut PoolSize::new(*now, 16);
+        let size = &mut PoolSize::new(*now, Channel::WorkerBulk);
         assert_eq!(run_updates(size, now, 200, Demand::Unmet, |_| 20), 16);
         assert_eq!(run_updates(size, now, 3000, Demand::Unmet, |_| 70), 16);
     }

@@ -85,7 +85,7 @@ impl<'a> Sender<'a> {
             // Random, so that the peer never joins fragments of two connections' messages.
             next_message_id: rand::random(),
             pacer: Pacer::new(now),
-            pool_size: PoolSize::new(now, peer.channel.get_max_connection_count()),
+            pool_size: PoolSize::new(now, peer.channel),
             next_state_time: now,
             next_growth_time: now,
             next_close_time: now,
