@@ -1,5 +1,6 @@
 //! Moves leadership to a follower: at shutdown, and when the leader is slow or its disk stalls.
 
+use std::cmp::Reverse;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
@@ -14,7 +15,7 @@ use crate::types::Raft;
 use crate::{ReplicaIndex, Role};
 
 /// Returns the recovered follower with the longest log. Those that have `min_index` and are not slow
-/// go first.
+/// go first. A tie goes to the lowest index, which a rolling restart has already passed.
 fn select_successor(shared: &Shared, raft: &Raft, min_index: u64) -> Option<ReplicaIndex> {
     let progress = raft.data_metrics().borrow_watched().replication.clone()?;
     let excluded = shared.log.lock().get_exclusion().get_index();
@@ -25,7 +26,7 @@ fn select_successor(shared: &Shared, raft: &Raft, min_index: u64) -> Option<Repl
             let matched = progress.get(index).copied().flatten();
             let is_preferred =
                 matched.index() >= Some(min_index) && latencies.is_peer_healthy(*index);
-            (is_preferred, matched)
+            (is_preferred, matched, Reverse(*index))
         })
 }
 
