@@ -32,3 +32,14 @@ The released order of installation (replicas and workers, then agents) still wor
 
 Workers and followers do not report. If they get the file last, jobs expire until they have it. An agent that is down holds up a rollout,
 which `/v1/cluster` shows.
+
+## What failed
+
+Readiness was first derived in the 500 ms reporting loop. The cluster test's log showed a restarted agent without the version as ready for
+465 ms, although it decided nothing. It is now derived with each directory, before the agent first becomes ready.
+
+## Checked across the upgrade
+
+A cluster of the released binary got its own stricter version 2, and was upgraded. That version came into force. An agent replaced with
+`keygen`, `authority replace` and `install` had version 1, answered a new check with 422, returned a saved job on retry and was not ready.
+With the file copied it declined the borrower whom version 1 approves. A job that had been queued across the upgrade expired and was refunded.
