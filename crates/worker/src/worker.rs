@@ -36,6 +36,8 @@ use crate::{
 const MIN_SHUTDOWN_DURATION: Duration = Duration::from_millis(150);
 /// How long a leaving coordinator waits for a successor.
 const MAX_SHUTDOWN_DURATION: Duration = Duration::from_secs(1);
+/// The shortest time between two updates of the measurements, which need not follow every message.
+const MEASUREMENT_INTERVAL: Duration = Duration::from_millis(10);
 
 /// One worker, without sockets, disk or clock.
 ///
@@ -54,6 +56,7 @@ pub struct Worker {
     /// The newest term that this boot has coordinated. No term is coordinated twice.
     coordinated_term: u64,
     next_retention_time: Duration,
+    next_measurement_time: Duration,
     shutdown_time: Option<Duration>,
     utilization: Utilization,
     was_stocked: bool,
@@ -102,6 +105,7 @@ impl Worker {
             coordinator: None,
             coordinated_term: 0,
             next_retention_time: Duration::ZERO,
+            next_measurement_time: Duration::ZERO,
             shutdown_time: None,
             utilization: Utilization::default(),
             was_stocked: false,
@@ -419,7 +423,10 @@ impl Worker {
         self.advance_keys();
         self.liveness.update_suspicions(&mut self.context);
         self.update_own_state();
-        self.update_own_measurements();
+        if now >= self.next_measurement_time {
+            self.next_measurement_time = now + MEASUREMENT_INTERVAL;
+            self.update_own_measurements();
+        }
         self.election.advance(&mut self.context, &self.liveness);
         if let Some(key) = self.keys.get_key_share() {
             let coordinator = self.election.get_leadership().member;
