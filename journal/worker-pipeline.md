@@ -1,0 +1,51 @@
+# Window, pool, pacing and readiness on distant networks
+
+The runs are those of `worker-slow-members.md`.
+
+## Window and timeouts
+
+Five batches at once serve 25 jobs/s only while a batch takes less than 0.86 s, and at 1% loss one takes about 0.9 s. The window is now
+demand times latency, with a margin. A slow seat also raises the latency, and a window that followed it would hide the seat until the pool was
+empty. So the mean does not rise while one seat causes the waiting.
+
+We expected retransmission timeouts to cause false suspicions at 1% loss, and planned a timeout that learns from late heartbeats. It was not needed:
+any message counts as a sign of life, and two runs of 45 s had no suspicion and no stalled epoch. They had one needless slow verdict between them.
+
+| Network (7a5be03) | On time | p50, p99 | Stock by quarter, million triples |
+|---|---|---|---|
+| 20 ms, 1% loss | 99.95% | 693, 1,288 ms | 30.7, 27.1, 28.4, 26.9 |
+| The same, on a cluster that had booted with slow members | 94.02% | 715, 1,573 ms | 24.6, 17.6, 26.5, 26.5 |
+
+The stock lasted in both, and all misses were refusals for slow service. Workers were 30 to 70% busy beside the tunnel.
+
+## Pool
+
+The first pool grew by the measured demand in three batch latencies. It was 1.3 times the old one, and ran dry after a cap, because a slow coordinator
+and then a slow guest cost more than 3 s of production. It also moved with every change of demand, between 15 and 25 million triples, and each rise was a refill.
+The pool is now sized for the nominal rate and eight latencies, averaged over 20 s. At 20 ms that is about twice the old pool, and the emptiest group kept 3.2
+million triples after a cap.
+
+## Pacing
+
+In the ten seconds of refill after an eviction, p50 was 410 to 590 ms at full speed, and 310 to 370 ms in the later run with batches paced at 1.25 times the demand.
+Light guests came in between, so the gain is not pacing's alone.
+
+## Batch size
+
+Online rounds queued behind the bursts of 1,408-block batches, so we built quarter batches for round trips from 8 ms (7db1d6e).
+
+| Transport | Full batches: p50, CPU per job | Quarter batches |
+|---|---|---|
+| One connection, unpaced | 320 ms (a cold 20 s), 40 ms | about 280 ms; CPU not comparable |
+| Striped and paced | 251 to 264 ms, 43 ms | 264 to 273 ms, 49 ms |
+
+Once the transport paced bulk data they only cost CPU time, and were removed (e65b102).
+
+## Readiness
+
+A worker was ready with its first batch, a fourteenth of the pool, and before the ledger had any offer. A cluster that took its full rate at that moment had
+to fill every pool as well. Ready now means that the ledger has acknowledged an offer of the full pool. Once leases flow the pool may never be full, so any
+acknowledged offer then counts, and a rolling restart under load does not hang.
+
+The cold start of 80 groups at 2,000 jobs/s was not confirmed. The one machine had a load of 50 to 80 from other work, where a3fc69a finished 7% of the
+jobs at 1,000 jobs/s and the new build 32% at 2,000, at different times. Those runs show only the stock at the start: 279 and 361 million triples.
