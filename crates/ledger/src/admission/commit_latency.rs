@@ -2,25 +2,32 @@
 
 use std::collections::VecDeque;
 
-/// The shortest of this many samples has little queueing in it.
-const SAMPLE_COUNT: usize = 16;
+use bulwark_protocol::time::Timestamp;
+
+/// The shortest commit of this period has little queueing in it.
+const WINDOW_MS: u64 = 500;
 /// About the round trips from a grant to its result: commit, poll, evaluation, signature and report.
 const ROUND_TRIPS_PER_EVALUATION: f64 = 8.0;
+/// Saturated hosts slow commits too, so no more of a service time than this is put down to the network.
+pub(super) const MAX_NETWORK_MS: f64 = 750.0;
 
 #[derive(Default)]
 pub(super) struct CommitLatency {
-    samples_ms: VecDeque<f64>,
+    /// The commits of the window that are shorter than all later ones, each with its time.
+    minima: VecDeque<(f64, Timestamp)>,
 }
 
 impl CommitLatency {
-    pub fn observe_commit(&mut self, duration_ms: f64) {
-        self.samples_ms.truncate(SAMPLE_COUNT - 1);
-        self.samples_ms.push_front(duration_ms);
+    pub fn observe_commit(&mut self, duration_ms: f64, now: Timestamp) {
+        self.minima.retain(|&(other_ms, time)| {
+            other_ms < duration_ms && now.get_ms_since(time) < WINDOW_MS
+        });
+        self.minima.push_back((duration_ms, now));
     }
 
     /// Returns the part of a service time that the network explains.
     pub fn estimate_network_ms(&self) -> f64 {
-        let round_trip_ms = self.samples_ms.iter().copied().reduce(f64::min);
-        ROUND_TRIPS_PER_EVALUATION * round_trip_ms.unwrap_or(0.0)
+        let round_trip_ms = self.minima.front().map_or(0.0, |sample| sample.0);
+        MAX_NETWORK_MS.min(ROUND_TRIPS_PER_EVALUATION * round_trip_ms)
     }
 }

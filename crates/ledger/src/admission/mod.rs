@@ -16,11 +16,11 @@ use std::{collections::BTreeMap, time::Duration};
 use bulwark_protocol::{ids::GroupId, job::JobHeader, time::Timestamp};
 
 use self::{
-    commit_latency::CommitLatency,
+    commit_latency::{CommitLatency, MAX_NETWORK_MS},
     congestion::{CongestionDetector, TARGET_WAIT_MS},
     estimator::{Forecast, GroupEstimator},
     fairness::FairShares,
-    saturation::{SaturationEstimator, TOLERATED_EXCESS_MS},
+    saturation::SaturationEstimator,
 };
 use crate::state::{Event, LedgerState};
 
@@ -99,11 +99,10 @@ impl Admission {
                     let (duration_ms, now) = (duration_ms as f64, state.get_time());
                     let estimator = self.groups.entry(group).or_default();
                     estimator.observe_result(duration_ms);
-                    let unloaded_ms = (estimator.update_unloaded_ms(duration_ms, now))
-                        .max(self.commit_latency.estimate_network_ms());
+                    let unloaded_ms = estimator.update_unloaded_ms(duration_ms, now);
                     (self.saturation).observe_result(duration_ms, unloaded_ms, now);
-                    if self.saturation.is_excess_persistent(now) {
-                        self.saturation = SaturationEstimator::default();
+                    if duration_ms <= MAX_NETWORK_MS && self.saturation.is_excess_persistent(now) {
+                        self.saturation.reset_excess();
                         (self.groups.values_mut()).for_each(GroupEstimator::reset_unloaded_time);
                     }
                 }
@@ -115,9 +114,9 @@ impl Admission {
     }
 
     /// Records the time from a submission's proposal to its application.
-    pub fn observe_commit(&mut self, duration: Duration) {
+    pub fn observe_commit(&mut self, duration: Duration, now: Timestamp) {
         self.commit_latency
-            .observe_commit(duration.as_secs_f64() * 1000.0);
+            .observe_commit(duration.as_secs_f64() * 1000.0, now);
     }
 
     /// Returns the candidate that is expected to take `applicant`, or the reason to refuse it.
@@ -130,6 +129,7 @@ impl Admission {
         let decision = self.decide_admission(state, applicant, now);
         if decision.is_err() {
             self.refused_count += 1;
+            self.saturation.observe_request(now);
             (self.shares).record_request(
                 applicant.header.submitter,
                 applicant.block_count,
@@ -149,6 +149,7 @@ impl Admission {
         now: Timestamp,
     ) -> Reservation {
         let block_count = applicant.block_count;
+        self.saturation.observe_request(now);
         (self.shares).record_request(applicant.header.submitter, block_count, true, now);
         let estimator = self.groups.entry(group).or_default();
         estimator.reserved_count += 1;
@@ -194,7 +195,11 @@ impl Admission {
             is_idle,
         } = forecast;
         let running_count = state.count_leases() + self.reserved_count;
-        let wait_ms = wait_ms.max(self.saturation.predict_wait_ms(running_count, now));
+        let network_ms = self.commit_latency.estimate_network_ms();
+        let wait_ms = wait_ms.max(
+            self.saturation
+                .predict_wait_ms(running_count, network_ms, now),
+        );
         // A deferrable job's wait delays no other, so it is no sign of congestion.
         let is_deferrable = state.is_deferrable(applicant.cutoff, now);
         let is_congested = !is_deferrable && self.congestion.observe_wait(wait_ms, now);
@@ -207,8 +212,10 @@ impl Admission {
         if wait_ms > MAX_SLACK_FRACTION * slack_ms {
             return Err(Refusal::new("deadline", wait_ms));
         }
-        let unloaded_ms = unloaded_ms.max(self.commit_latency.estimate_network_ms());
-        let max_service_ms = MAX_UNLOADED_SERVICE_MS.max(unloaded_ms + TOLERATED_EXCESS_MS);
+        let max_service_ms = match self.saturation.is_demand_sustainable(now) {
+            true => MAX_UNLOADED_SERVICE_MS.max(unloaded_ms.clamp(network_ms, MAX_NETWORK_MS)),
+            false => MAX_UNLOADED_SERVICE_MS,
+        };
         let delay_ms = wait_ms + (service_ms - max_service_ms).max(0.0);
         if delay_ms > 0.0
             && let Some(share_ratio) = self.shares.compare_with_share(bank, now)

@@ -12,13 +12,17 @@ use super::congestion::TARGET_WAIT_MS;
 const WINDOW_MS: f64 = 500.0;
 /// How slowly the highest rate of results is forgotten, so that a pause is not taken for a lower capacity.
 const PEAK_WINDOW_MS: f64 = 10_000.0;
-/// A result is slow if it took this much longer than its group's unloaded time, and half as long again.
+/// A result is slow if it took this much longer than its group's unloaded time.
 const SLOW_EXCESS_MS: f64 = 100.0;
 /// The excess that a busy host may add without counting as a wait.
-pub(super) const TOLERATED_EXCESS_MS: f64 = 250.0;
+const TOLERATED_EXCESS_MS: f64 = 250.0;
 /// Refusals bring the excess of a saturated host below this value within [`DRAIN_TIME_MS`].
 const MAX_CONTROLLED_EXCESS_MS: f64 = TOLERATED_EXCESS_MS + TARGET_WAIT_MS + 50.0;
 const DRAIN_TIME_MS: u64 = 3000;
+/// The time constant of the rate of requests.
+const DEMAND_WINDOW_MS: f64 = 1000.0;
+/// The rate of requests over the highest rate of results, up to which the shard is taken to keep up.
+const MAX_SUSTAINED_DEMAND: f64 = 1.25;
 /// Fewer results do not give a rate.
 const MIN_RESULT_COUNT: f64 = 16.0;
 
@@ -30,24 +34,34 @@ pub(super) struct SaturationEstimator {
     peak_result_count: f64,
     slow_count: f64,
     unloaded_ms: f64,
-    /// Since when every result has exceeded [`MAX_CONTROLLED_EXCESS_MS`].
+    /// Since when every result has exceeded [`MAX_CONTROLLED_EXCESS_MS`], if no overload began that.
     exceeded_since: Option<Timestamp>,
+    /// The admitted and refused jobs, and the time of the newest.
+    request_count: f64,
+    requested_at: Timestamp,
 }
 
 impl SaturationEstimator {
+    pub fn observe_request(&mut self, now: Timestamp) {
+        self.request_count =
+            self.request_count * get_decay(self.requested_at, now, DEMAND_WINDOW_MS) + 1.0;
+        self.requested_at = now;
+    }
+
     pub fn observe_result(&mut self, duration_ms: f64, unloaded_ms: f64, now: Timestamp) {
-        let decay = self.get_decay(now, WINDOW_MS);
-        let is_slow = duration_ms > unloaded_ms + SLOW_EXCESS_MS.max(unloaded_ms / 2.0);
+        let decay = get_decay(self.updated_at, now, WINDOW_MS);
+        let is_slow = duration_ms > unloaded_ms + SLOW_EXCESS_MS;
         let result_count = self.result_count * decay + 1.0;
         *self = Self {
             updated_at: now,
             result_count,
-            peak_result_count: (self.peak_result_count * self.get_decay(now, PEAK_WINDOW_MS))
-                .max(result_count),
+            peak_result_count: self.get_peak_count(now).max(result_count),
             slow_count: self.slow_count * decay + f64::from(u8::from(is_slow)),
             unloaded_ms: self.unloaded_ms * decay + unloaded_ms,
-            exceeded_since: (duration_ms > unloaded_ms + MAX_CONTROLLED_EXCESS_MS)
-                .then(|| self.exceeded_since.unwrap_or(now)),
+            exceeded_since: (self.exceeded_since)
+                .or(self.is_demand_sustainable(now).then_some(now))
+                .filter(|_| duration_ms > unloaded_ms + MAX_CONTROLLED_EXCESS_MS),
+            ..*self
         };
     }
 
@@ -56,17 +70,39 @@ impl SaturationEstimator {
         (self.exceeded_since).is_some_and(|since| now.get_ms_since(since) >= DRAIN_TIME_MS)
     }
 
+    fn get_peak_count(&self, now: Timestamp) -> f64 {
+        self.peak_result_count * get_decay(self.updated_at, now, PEAK_WINDOW_MS)
+    }
+
+    /// Returns whether the shard has recently served about as many jobs as are requested now.
+    pub fn is_demand_sustainable(&self, now: Timestamp) -> bool {
+        let request_count =
+            self.request_count * get_decay(self.requested_at, now, DEMAND_WINDOW_MS);
+        request_count / DEMAND_WINDOW_MS
+            <= MAX_SUSTAINED_DEMAND * self.get_peak_count(now) / WINDOW_MS
+    }
+
+    /// Forgets the results' excess, because the unloaded times are measured again.
+    pub fn reset_excess(&mut self) {
+        (self.slow_count, self.exceeded_since) = (0.0, None);
+    }
+
     /// Returns 0 unless most results are slow: a burst or one paused group also adds running leases.
-    pub fn predict_wait_ms(&self, running_count: usize, now: Timestamp) -> f64 {
+    /// While the demand is sustainable, `network_ms` of a result is no wait.
+    pub fn predict_wait_ms(&self, running_count: usize, network_ms: f64, now: Timestamp) -> f64 {
         if self.result_count < MIN_RESULT_COUNT || self.slow_count < self.result_count / 2.0 {
             return 0.0;
         }
-        let result_count = self.peak_result_count * self.get_decay(now, PEAK_WINDOW_MS);
+        let mut unloaded_ms = self.unloaded_ms / self.result_count;
+        let mut result_count = self.result_count * get_decay(self.updated_at, now, WINDOW_MS);
+        if self.is_demand_sustainable(now) {
+            (result_count, unloaded_ms) = (self.get_peak_count(now), unloaded_ms.max(network_ms));
+        }
         let duration_ms = running_count as f64 * WINDOW_MS / result_count.max(MIN_RESULT_COUNT);
-        (duration_ms - self.unloaded_ms / self.result_count - TOLERATED_EXCESS_MS).max(0.0)
+        (duration_ms - unloaded_ms - TOLERATED_EXCESS_MS).max(0.0)
     }
+}
 
-    fn get_decay(&self, now: Timestamp, window_ms: f64) -> f64 {
-        (-(now.get_ms_since(self.updated_at) as f64) / window_ms).exp()
-    }
+fn get_decay(since: Timestamp, now: Timestamp, window_ms: f64) -> f64 {
+    (-(now.get_ms_since(since) as f64) / window_ms).exp()
 }

@@ -141,7 +141,7 @@ impl Ledger {
             .core
             .lock()
             .admission
-            .observe_commit(start.elapsed());
+            .observe_commit(start.elapsed(), now);
         drop(guard);
         match result {
             CommandResult::Admitted => {

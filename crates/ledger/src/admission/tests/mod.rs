@@ -197,3 +197,19 @@ fn lasting_overload_with_a_long_timeout_is_refused_before_it_expires() {
         assert!(outcome.goodput >= 0.7 * CAPACITY);
     }
 }
+
+#[test]
+fn saturation_that_also_slows_commits_is_refused() {
+    let outcome = run_scenario(&Scenario {
+        ordinary_rate: 3.0 * CAPACITY,
+        production_rate: 4000.0,
+        evaluation_rate: CAPACITY,
+        slot_count: 500,
+        distant_ms: 0..u64::MAX,
+        distant_service_ms: 20.0,
+        commit_ms: 300,
+        ..Scenario::default()
+    });
+    assert_eq!(outcome.expired_count, 0);
+    assert!(outcome.goodput >= 0.95 * CAPACITY);
+}

@@ -265,7 +265,7 @@ impl Model<'_> {
             let is_distant = self.scenario.distant_ms.contains(&now_ms);
             let commit_ms = self.scenario.commit_ms * u64::from(is_distant);
             self.admission
-                .observe_commit(Duration::from_millis(commit_ms));
+                .observe_commit(Duration::from_millis(commit_ms), now);
         }
         for event in &self.log.events {
             let Event::Terminal(entry) = event else {
