@@ -12,6 +12,7 @@ mod policies;
 mod provisioning;
 mod recovery;
 mod released;
+mod retention;
 mod secrets;
 mod shell;
 mod support;
