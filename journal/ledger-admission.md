@@ -41,3 +41,39 @@ Admission control does not model commit latency, so it admits jobs into such a s
 
 A second run, with a burst of 1,500 jobs/s at a load average of 250: all 3,228 admitted jobs on time, and 98.2% of the other banks' jobs. Most of the 22
 misses were refusals in the second before the burst, when the starved machine already took 1.4 s for a job. Refusals had a median of 86 ms and a p99 of 872 ms.
+
+## A slow network is not saturation
+
+With 35 ms added to everything sent, from second 5 of a run at 25 jobs/s per group, 21 to 28% of the jobs were refused with a full stock. The
+saturation estimate compares results with the shortest recent one, which rises by 5 ms/s, so it would have taken two minutes to accept the new delay.
+
+| Step | Result |
+|---|---|
+| The shortest service time counts as at least eight of the leader's commits, and is measured again after 3 s of useless refusals (8cff02f) | 0 of 1,248 refused, against 280 (233a3b5). Two more pairs with 66f95e1: 0 and 0, against 249 and 364. |
+| In the simulator, every coordinator slowing at once still caused refusals: the gap in results halved the measured rate. A second, longer window | No effect, since it is too cold two seconds into a run |
+| The highest recent rate instead, decaying over 3 s, then 10 s | One of two scenarios passed, then both |
+| But 16 groups on four shared cores then expired 905 and 102 jobs, against 303 and 174 at a3fc69a: a saturated host slows commits too. Modelled with 300 ms commits at three times capacity, and the allowance capped at 750 ms | 3,952 expired |
+| The allowances apply only while demand is at most 1.25 times the highest recent rate | 0 expired, median 728 ms |
+| The simulator's refusals returned. A bound of 1.5 | They stayed, and the model expired 2,466 |
+| Demand counts leases and refusals, not submissions | Both pass. My explanation, that repeated submissions inflated the demand, was not confirmed. |
+
+On four cores of a host at load average 90, with 16 groups at 500 jobs/s and the step before the last two: 37 to 43% on time and 50 to 103 expired,
+against 47 to 57% and 0 to 37 at a3fc69a (three alternating runs). The build also had every other change of the day, so the cause of that gap is open.
+If only the workers become distant, the model still refuses 8 of 1,939 jobs during four seconds.
+
+## Long timeouts
+
+A timeout above 3 s bought nothing: the slack was capped, and the whole queue counted against every job. Now only jobs with an earlier cut-off
+count, and a job over 4 s from its cut-off is outside congestion control. Deadline order alone would let such a backlog take every slot and
+the whole stock, so it leaves a quarter of both, unless the group is idle. In the model the other jobs' longest latency is 24 ms where production
+is the limit, and 256 ms where CPU is. Where slots are the limit, the reserve costs deferrable jobs a quarter of the throughput (308 of 400 jobs/s).
+
+1,958 jobs in 2 s with a 60 s timeout, and 20 ordinary jobs/s, on two groups and four shared cores; three alternating runs:
+
+| | Refused | Other banks' slowest job |
+|---|---|---|
+| a3fc69a | 1,550, 1,545, 1,616 | 485, 738, 501 ms |
+| A heavy bank may use 30% of the slack | 38, 0, 192 | 1,054, 219, 412 ms |
+
+The 1,054 ms run took 25 s for the burst, on a starved host. The run with 192 refusals took 9 s, so its forecast of over 18 s was too high, and
+the limit is now 50%. Ordinary jobs still share the CPU with the burst: their median was 40 to 330 ms, against 24 to 51 when it is refused.

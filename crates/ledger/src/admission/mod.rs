@@ -28,8 +28,9 @@ use crate::state::{Event, LedgerState};
 const MAX_SLACK_FRACTION: f64 = 0.6;
 /// The same for a bank above its fair share, so that the others still have room at a burst's start.
 const HEAVY_SLACK_FRACTION: f64 = 0.3;
-/// Keeps the limit of every heavy bank's deferrable jobs below that of the other banks.
-const MAX_DEFERRED_TOLERANCE: f64 = 1.5;
+/// The range of that part for a heavy bank's deferrable jobs. While a burst is being collected,
+/// the queue drains more slowly than it will afterwards.
+const DEFERRED_SLACK_FRACTIONS: (f64, f64) = (0.5, 0.55);
 /// An evaluation that takes longer than this, and than the network explains, queues inside its group.
 const MAX_UNLOADED_SERVICE_MS: f64 = 500.0;
 const MAX_LIVE_BYTES: u64 = 256 << 20;
@@ -92,6 +93,7 @@ impl Admission {
                 } => {
                     (self.groups.entry(group).or_default()).observe_lease(block_count);
                     self.shares.record_lease(block_count, state.get_time());
+                    self.saturation.observe_request(state.get_time());
                 }
                 Event::Evaluated { group, duration_ms }
                     if !state.has_resumed_within(duration_ms) =>
@@ -149,7 +151,6 @@ impl Admission {
         now: Timestamp,
     ) -> Reservation {
         let block_count = applicant.block_count;
-        self.saturation.observe_request(now);
         (self.shares).record_request(applicant.header.submitter, block_count, true, now);
         let estimator = self.groups.entry(group).or_default();
         estimator.reserved_count += 1;
@@ -224,7 +225,8 @@ impl Admission {
             // Of several heavy banks, the one that gets less tolerates a longer queue.
             let tolerance = share_ratio.powi(-4);
             if is_deferrable {
-                limit_ms *= tolerance.min(MAX_DEFERRED_TOLERANCE);
+                let (min_fraction, max_fraction) = DEFERRED_SLACK_FRACTIONS;
+                limit_ms = max_fraction.min(min_fraction * tolerance) * slack_ms;
             } else if is_congested {
                 limit_ms = limit_ms.min(TARGET_WAIT_MS * tolerance);
             }

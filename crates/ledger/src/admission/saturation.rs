@@ -36,7 +36,7 @@ pub(super) struct SaturationEstimator {
     unloaded_ms: f64,
     /// Since when every result has exceeded [`MAX_CONTROLLED_EXCESS_MS`], if no overload began that.
     exceeded_since: Option<Timestamp>,
-    /// The admitted and refused jobs, and the time of the newest.
+    /// The leases and refusals, and the time of the newest. Submissions would count repeats too.
     request_count: f64,
     requested_at: Timestamp,
 }
@@ -45,7 +45,7 @@ impl SaturationEstimator {
     pub fn observe_request(&mut self, now: Timestamp) {
         self.request_count =
             self.request_count * get_decay(self.requested_at, now, DEMAND_WINDOW_MS) + 1.0;
-        self.requested_at = now;
+        self.requested_at = now.max(self.requested_at);
     }
 
     pub fn observe_result(&mut self, duration_ms: f64, unloaded_ms: f64, now: Timestamp) {
