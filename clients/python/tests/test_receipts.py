@@ -83,6 +83,7 @@ def test_receipt_verifies_only_with_its_own_request(bank: Bank, auditor: Auditor
         ("borrower_id", "b-123"),
         ("borrower_id", request["borrower_id"].lower()),
         ("contributors", ["bank-01"]),
+        ("contributors", None),
         ("policy", "other"),
         *(
             ("application", application | {name: amount + excess})
@@ -92,6 +93,20 @@ def test_receipt_verifies_only_with_its_own_request(bank: Bank, auditor: Auditor
     ]
     for name, value in changes:
         auditor.assert_refused(f"the request's {name}", document, request | {name: value})
+
+
+def test_consortium_wide_receipt_verifies_with_its_request(bank: Bank, auditor: Auditor) -> None:
+    borrower_id = generate_id()
+    job = bank.client.submit_check(
+        idempotency_key=generate_id(),
+        borrower_id=borrower_id,
+        application=APPLICATION,
+        timeout_ms=30_000,
+    )
+    document = bank.http.get(f"/v1/checks/{job.job_id}", params={"wait_ms": 30_000}).json()
+    request = {"borrower_id": borrower_id, "application": APPLICATION.to_document()}
+    assert auditor.list_unsigned_members(document, request) == {"decided_at", "fee_cents"}
+    auditor.assert_refused("contributors", document, request | {"contributors": ["bank-01"]})
 
 
 def test_signed_members_and_a_late_decision_are_refused(bank: Bank, auditor: Auditor) -> None:
@@ -110,7 +125,7 @@ def test_signed_members_and_a_late_decision_are_refused(bank: Bank, auditor: Aud
 
 
 def test_incomplete_check_is_never_approved(bank: Bank, tmp_path: Path) -> None:
-    """Signs the receipts with a key of this test, since no group evaluates an incomplete check."""
+    """Signs the receipts with a key of this test, since no group signs the wrong ones."""
     document, _ = fetch_signed_document(bank)
     payload = jwt.decode(document["receipt"], options={"verify_signature": False})
     key, key_id = Ed25519PrivateKey.generate(), f"group-{payload['group']}"

@@ -3,6 +3,7 @@
 mod audit;
 mod budget;
 mod charging;
+mod delay;
 mod group_commit;
 mod refusal;
 
@@ -14,11 +15,12 @@ use std::{
 
 use bulwark_protocol::{
     MAX_CONTRIBUTOR_COUNT, TIMEOUT_RANGE_MS,
-    agent_api::ContributionRequest,
+    agent_api::{ContributionRequest, ContributionResponse},
     borrower_id::{BorrowerId, canonicalize_id},
     ids::{BankId, Digest},
     job::{JobHeader, SealedInput},
     ledger_api::GroupStatus,
+    outage::OutageStatement,
     time::Timestamp,
 };
 use tokio::time::Instant;
@@ -28,6 +30,7 @@ use self::{
     audit::{AUDIT_FORMAT_VERSION, AuditLog, AuditRecord, detect_version_1},
     budget::{Charge, QueryBudget, Uptime},
     charging::BudgetRequest,
+    delay::DelayMeter,
 };
 use crate::{
     agent::Agent,
@@ -75,6 +78,7 @@ pub struct Contributor {
     audit_log: AuditLog,
     /// Whether some audit records have the digest of a borrower ID as submitted, and no other.
     pub has_audit_version_1: bool,
+    pub delay_meter: DelayMeter,
     error_log: LogLimit,
 }
 
@@ -92,6 +96,7 @@ impl Contributor {
             budget: QueryBudget::open(&budget_directory, config.query_budget, Uptime::now()).await,
             has_audit_version_1: detect_version_1(&audit_directory),
             audit_log: AuditLog::new(audit_directory),
+            delay_meter: DelayMeter::default(),
             error_log: LogLimit::default(),
         })
     }
@@ -125,8 +130,30 @@ impl Contributor {
     }
 }
 
-/// Seals this bank's position for the `request` of the authenticated `sender`.
-pub async fn contribute_position(
+/// Answers the `request` of the authenticated `sender`.
+pub async fn answer_request(
+    agent: &Agent,
+    sender: BankId,
+    request: &ContributionRequest,
+) -> ContributionResponse {
+    let measurement = (agent.contributor.delay_meter).start_measurement(Instant::now());
+    let header = &request.header;
+    match contribute_position(agent, sender, request).await {
+        Ok(contribution) => {
+            measurement.finish(false, Instant::now());
+            ContributionResponse::Sealed(contribution)
+        }
+        Err(refusal) if refusal.get_reason().is_outage() => {
+            measurement.finish(true, Instant::now());
+            let statement = OutageStatement::sign(agent.bank, &agent.secret, header);
+            ContributionResponse::Unavailable(refusal.into(), statement)
+        }
+        Err(refusal) => ContributionResponse::Refused(refusal.into()),
+    }
+}
+
+/// Seals this bank's position, and records the request.
+async fn contribute_position(
     agent: &Agent,
     sender: BankId,
     request: &ContributionRequest,
@@ -151,8 +178,11 @@ pub async fn contribute_position(
         outcome,
     };
     let audit_log = &contributor.audit_log;
-    (audit_log.append_record(&record)).map_err(|error| contributor.log_audit_error(error))?;
+    let appended =
+        (audit_log.append_record(&record)).map_err(|error| contributor.log_audit_error(error));
+    // A refusal comes first, so that an exhausted budget never reads as an outage.
     let (contribution, charge) = result?;
+    appended?;
     // Repeated queries are the ones that can probe a position, so their records are never lost.
     if charge == Some(Charge::AboveReservation) {
         agent.metrics.synced_contributions.increment(1);
@@ -256,6 +286,10 @@ fn check_request(
     } else if contributors.len() > MAX_CONTRIBUTOR_COUNT || !contributors.is_sorted_by(|a, b| a < b)
     {
         "the contributors are too many, repeated or not in ascending order"
+    } else if !subject.is_complete() {
+        "missing_contributors must be empty in a contribution request"
+    } else if !subject.consortium_wide && agent.get_topology().settings.require_consortium_wide {
+        "the job names its contributors, and the topology has require_consortium_wide"
     } else if !contributors.contains(&agent.bank) {
         "the bank is not one of the job's contributors"
     } else if borrower_commitment != subject.borrower_commitment {

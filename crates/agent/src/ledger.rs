@@ -1,6 +1,6 @@
 //! This bank's requests to one ledger shard, with typed responses.
 
-use std::time::Duration;
+use std::{collections::BTreeMap, time::Duration};
 
 use bulwark_protocol::{
     ids::{BankId, Digest, GroupId, JobId, PublicKey},
@@ -10,6 +10,7 @@ use bulwark_protocol::{
         ContributionSpan, ContributionUse, Directory, HistoryBounds, JobRecord, LedgerRequest,
         LedgerResponse,
     },
+    outage::OutageStatement,
     time::Timestamp,
 };
 use bulwark_transport::LedgerClient;
@@ -19,6 +20,8 @@ const REQUEST_TIMEOUT: Duration = Duration::from_secs(3);
 const DIRECTORY_TIMEOUT: Duration = Duration::from_secs(1);
 /// A submitter waits for a contribution meanwhile, by default for 2 s.
 const BUDGET_TIMEOUT: Duration = Duration::from_millis(1500);
+/// Longer than any job waits for a bank. An earlier repeat would make a slow bank look fast.
+const HEARTBEAT_TIMEOUT: Duration = Duration::from_secs(45);
 
 /// A request has no usable response.
 #[derive(Debug, Clone, thiserror::Error)]
@@ -37,7 +40,11 @@ pub enum LedgerError {
 pub enum Admission {
     Saved(Box<JobRecord>),
     Conflict,
-    Overloaded { retry_after_ms: u32 },
+    Overloaded {
+        retry_after_ms: u32,
+    },
+    /// These missing contributors are not known to be down. Another job may have the ID.
+    UnconfirmedAbsences(Vec<BankId>),
 }
 
 impl TryFrom<BankResponse> for Admission {
@@ -48,6 +55,7 @@ impl TryFrom<BankResponse> for Admission {
             BankResponse::Job(record) => Ok(Self::Saved(record.into())),
             BankResponse::Conflict => Ok(Self::Conflict),
             BankResponse::Overloaded { retry_after_ms } => Ok(Self::Overloaded { retry_after_ms }),
+            BankResponse::UnconfirmedAbsences(banks) => Ok(Self::UnconfirmedAbsences(banks)),
             _ => Err(LedgerError::UnexpectedResponse),
         }
     }
@@ -97,12 +105,21 @@ impl Ledger {
         expect_bank_response(reply.response)
     }
 
-    /// Returns `Overloaded` only if no attempt has saved the job or can still do so.
-    pub async fn submit_job(&self, job: Job) -> Result<Admission, LedgerError> {
-        let request = LedgerRequest::Bank(BankRequest::Submit(job.into()));
+    /// Returns a refusal only if no attempt has saved the job or can still do so.
+    pub async fn submit_job(
+        &self,
+        job: Job,
+        statements: BTreeMap<BankId, OutageStatement>,
+    ) -> Result<Admission, LedgerError> {
+        let request = LedgerRequest::Bank(match statements.is_empty() {
+            true => BankRequest::Submit(job.into()),
+            false => BankRequest::SubmitWithStatements(job.into(), statements),
+        });
         let reply = self.0.request(request, REQUEST_TIMEOUT).await?;
         match expect_bank_response(reply.response)?.try_into()? {
-            Admission::Overloaded { .. } if reply.had_unknown_outcome => {
+            Admission::Overloaded { .. } | Admission::UnconfirmedAbsences(_)
+                if reply.had_unknown_outcome =>
+            {
                 Err(LedgerError::RefusedAfterUnknownOutcome)
             }
             admission => Ok(admission),
@@ -148,6 +165,18 @@ impl Ledger {
     pub async fn get_directory(&self) -> Result<Directory, LedgerError> {
         let response = self.send_request(BankRequest::GetDirectory, DIRECTORY_TIMEOUT);
         expect_variant!(response.await?, Directory)
+    }
+
+    /// Returns the late banks, with their delays in milliseconds.
+    pub async fn send_heartbeat(
+        &self,
+        contribution_delay_ms: u32,
+    ) -> Result<Vec<(BankId, u32)>, LedgerError> {
+        let request = BankRequest::Heartbeat {
+            contribution_delay_ms,
+        };
+        let response = self.send_request(request, HEARTBEAT_TIMEOUT);
+        expect_variant!(response.await?, LateBanks)
     }
 
     pub async fn get_history_bounds(&self) -> Result<HistoryBounds, LedgerError> {

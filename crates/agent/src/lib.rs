@@ -9,6 +9,7 @@ mod callbacks;
 mod candidates;
 mod config;
 mod contributor;
+mod heartbeats;
 mod history;
 mod http;
 mod ledger;

@@ -17,8 +17,9 @@ use crate::{
     callbacks::{Dispatcher, Webhook},
     config::AgentConfig,
     contributor::{
-        Contributor, Refusal, contribute_position, save_budget_time_forever, sync_audit_log_forever,
+        Contributor, Refusal, answer_request, save_budget_time_forever, sync_audit_log_forever,
     },
+    heartbeats::send_heartbeats_forever,
     http::{Server, build_router},
     policies::{report_policies_forever, update_policy_fault},
     positions::PositionSource,
@@ -52,6 +53,7 @@ pub async fn run(mut context: NodeContext) -> anyhow::Result<()> {
     background_tasks.spawn(positions.report_health_forever(context.readiness.clone()));
     background_tasks.spawn(report_policies_forever(agent.clone()));
     for &shard_id in agent.shards.keys() {
+        background_tasks.spawn(send_heartbeats_forever(agent.clone(), shard_id));
         let (poller, readiness) = (agent.clone(), context.readiness.clone());
         background_tasks.spawn(async move {
             let update_readiness = || {
@@ -99,11 +101,8 @@ async fn serve_contributions(agent: Arc<Agent>, mut inbox: Inbox) {
         };
         let agent = agent.clone();
         tokio::spawn(async move {
-            let result = contribute_position(&agent, sender, &request);
-            responder.respond(wire::encode(&match result.await {
-                Ok(contribution) => ContributionResponse::Sealed(contribution),
-                Err(refusal) => ContributionResponse::Refused(refusal.into()),
-            }));
+            let response = answer_request(&agent, sender, &request).await;
+            responder.respond(wire::encode(&response));
         });
     }
 }

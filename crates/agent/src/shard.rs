@@ -10,7 +10,7 @@ use std::{
 };
 
 use bulwark_protocol::{
-    ids::{GroupId, PublicKey, ShardId},
+    ids::{BankId, GroupId, PublicKey, ShardId},
     ledger_api::{GroupStatus, PolicyStatus},
     time::Timestamp,
     topology::Topology,
@@ -57,6 +57,8 @@ pub struct Shard {
     view: watch::Sender<Option<Arc<ShardView>>>,
     refresh_requested: Notify,
     pub throttle: Mutex<Throttle>,
+    /// The leader's newest list of silent or slow banks, with their delays in milliseconds.
+    pub late_banks: Mutex<Vec<(BankId, u32)>>,
     key_cache: Mutex<KeyCache>,
     is_ready: AtomicBool,
 }
@@ -69,6 +71,7 @@ impl Shard {
             view: watch::Sender::default(),
             refresh_requested: Notify::new(),
             throttle: Throttle::new(Instant::now()).into(),
+            late_banks: Mutex::default(),
             key_cache: Mutex::default(),
             is_ready: AtomicBool::new(false),
         }

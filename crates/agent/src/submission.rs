@@ -5,24 +5,27 @@
 
 mod backlog;
 mod collection;
+mod request;
 
-use std::{collections::HashMap, future::pending, sync::Arc, time::Duration};
+use std::{collections::HashMap, future::pending, pin::pin, sync::Arc, time::Duration};
 
 use bulwark_protocol::{
     agent_api::ContributionFailureReason,
     ids::{BankId, Digest, JobId},
     job::{Job, JobHeader},
     ledger_api::JobRecord,
+    outage::{compute_collection_time_ms, get_max_missing_count},
     policy::Policy,
 };
 use futures::future::{BoxFuture, FutureExt, Shared};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
-use self::{backlog::OpenRequests, collection::collect_contributions};
+use self::{backlog::OpenRequests, collection::Collection};
 use crate::{
     agent::Agent,
     candidates::{CandidateQuery, choose_candidates},
+    heartbeats::list_late_banks,
     ledger::{Admission, LedgerError},
     policies::PolicyUnavailable,
     shard::{Shard, ShardView},
@@ -36,7 +39,7 @@ const MAX_BACKLOGGED_PENDING_COUNT: usize = MAX_PENDING_COUNT / 2;
 const BUSY_RETRY_AFTER_MS: u32 = 500;
 /// After this long without all contributions, the ledger is asked whether the job is already saved.
 const LOOKUP_DELAY: Duration = Duration::from_millis(250);
-/// The longest wait for contributions, which also get at most two thirds of the job's timeout.
+/// The longest wait for named contributors, which also get at most two thirds of the job's timeout.
 const MAX_COLLECTION_TIME: Duration = Duration::from_secs(10);
 /// The longest wait for the first directory after a start.
 const DIRECTORY_TIMEOUT: Duration = Duration::from_secs(3);
@@ -86,7 +89,7 @@ type PendingSubmission = Shared<BoxFuture<'static, SubmitResult>>;
 pub struct PendingSubmissions {
     /// The submissions in progress, by request digest, which concurrent repeats join.
     by_digest: Mutex<HashMap<Digest, PendingSubmission>>,
-    open_requests: OpenRequests,
+    pub open_requests: OpenRequests,
 }
 
 enum Role {
@@ -181,10 +184,27 @@ impl Submission {
         Role::First(pending)
     }
 
-    /// Fails if a contributor of the job has left earlier requests unanswered.
+    /// Returns the banks for which the check does not wait.
+    fn list_late_banks(&self, shard: &Shard) -> Vec<BankId> {
+        if !self.check.is_consortium_wide {
+            return Vec::new();
+        }
+        let collection_time = self.get_collection_deadline() - self.arrived_at;
+        let banks = list_late_banks(&self.agent, shard, collection_time);
+        // With more, the check's only chance is that one of them recovers.
+        match banks.len() <= get_max_missing_count(self.check.contributors.len()) {
+            true => banks,
+            false => Vec::new(),
+        }
+    }
+
+    /// Fails if a bank for which the job would wait has left earlier requests unanswered.
     fn check_backlog(&self) -> Result<(), SubmitError> {
         let open_requests = &self.agent.pending_submissions.open_requests;
-        match open_requests.find_backlogged_bank(&self.check.contributors, Instant::now()) {
+        let late_banks = self.list_late_banks(self.agent.get_job_shard(self.job_id));
+        let mut awaited_banks = self.check.contributors.clone();
+        awaited_banks.retain(|bank| !late_banks.contains(bank));
+        match open_requests.find_backlogged_bank(&awaited_banks, Instant::now()) {
             Some(bank) => Err(SubmitError::Contributor {
                 bank,
                 reason: ContributionFailureReason::NoAnswer,
@@ -218,8 +238,11 @@ impl Submission {
     }
 
     fn get_collection_deadline(&self) -> Instant {
-        let timeout = Duration::from_millis(self.check.timeout_ms.into());
-        self.arrived_at + (timeout * 2 / 3).min(MAX_COLLECTION_TIME)
+        let time = Duration::from_millis(compute_collection_time_ms(self.check.timeout_ms.into()));
+        match self.check.is_consortium_wide {
+            true => self.arrived_at + time,
+            false => self.arrived_at + time.min(MAX_COLLECTION_TIME),
+        }
     }
 
     async fn attempt_submission(&self, shard: &Shard) -> SubmitResult {
@@ -235,7 +258,7 @@ impl Submission {
         let block_count = policy.count_blocks(self.check.contributors.len());
         let header = self.build_header(shard, &view, &policy, block_count);
         if !shard.has_recent_refusal() {
-            return self.collect_and_submit(shard, header, block_count).await;
+            return self.collect_and_submit(shard, header, &policy).await;
         }
         if let Some(admission) = shard.ledger.check_admission(&header, block_count).await? {
             return resolve_admission(shard, admission);
@@ -248,7 +271,7 @@ impl Submission {
             let retry_after_ms = BUSY_RETRY_AFTER_MS;
             return resolve_admission(shard, Admission::Overloaded { retry_after_ms });
         }
-        let result = self.collect_and_submit(shard, header, block_count).await;
+        let result = self.collect_and_submit(shard, header, &policy).await;
         if !matches!(result, Err(SubmitError::Overloaded { .. })) {
             shard.throttle.lock().return_token();
         }
@@ -259,32 +282,51 @@ impl Submission {
         &self,
         shard: &Shard,
         header: JobHeader,
-        block_count: u64,
+        policy: &Policy,
     ) -> SubmitResult {
         let find_job = || find_saved_job(shard, self.job_id, self.request_digest);
-        let find_job_after_delay = async {
+        let mut find_job_after_delay = pin!(async {
             sleep(LOOKUP_DELAY).await;
             match find_job().await {
                 None | Some(Err(SubmitError::Unknown(_))) => pending().await,
                 Some(result) => result,
             }
-        };
-        let job = tokio::select! {
-            biased;
-            job = self.build_job(header, block_count) => job,
-            result = find_job_after_delay => return result,
-        };
-        match job {
-            Ok(job) => {
-                tracing::debug!(target: "timeline", job = %self.job_id, "contributions collected");
-                let admission = shard.ledger.submit_job(job).await?;
-                if matches!(admission, Admission::Overloaded { .. }) {
-                    self.agent.metrics.discarded_collections.increment(1);
+        });
+        let mut collection = Collection::start(
+            &self.agent,
+            &header,
+            self.check.borrower_id.as_submitted(),
+            self.arrived_at..self.get_collection_deadline(),
+            self.list_late_banks(shard),
+        );
+        let error = loop {
+            let job = tokio::select! {
+                biased;
+                job = self.build_job(&header, policy, &mut collection) => job,
+                result = &mut find_job_after_delay => return result,
+            };
+            let job = match job {
+                Ok(job) => job,
+                Err(error) => break error,
+            };
+            tracing::debug!(target: "timeline", job = %self.job_id, "contributions collected");
+            let submission = shard.ledger.submit_job(job, collection.get_statements());
+            match collection.continue_during(submission).await? {
+                Admission::UnconfirmedAbsences(banks) => {
+                    if let Err(error) = collection.require_banks(&banks) {
+                        break error;
+                    }
                 }
-                resolve_admission(shard, admission)
+                admission => {
+                    if matches!(admission, Admission::Overloaded { .. }) {
+                        self.agent.metrics.discarded_collections.increment(1);
+                    }
+                    return resolve_admission(shard, admission);
+                }
             }
-            Err(error) => find_job().await.unwrap_or(Err(error)),
-        }
+        };
+        drop(collection);
+        find_job().await.unwrap_or(Err(error))
     }
 
     fn build_header(
@@ -312,34 +354,42 @@ impl Submission {
             candidates: choose_candidates(&query, &mut rand::rng()),
             subject: None,
         };
-        header.subject = Some(self.agent.secret.derive_request_key(&header).build_subject(
+        let mut subject = self.agent.secret.derive_request_key(&header).build_subject(
             policy.get_id(),
             self.check.borrower_id.as_submitted(),
             &self.check.application,
             &header.candidates,
-        ));
+        );
+        subject.consortium_wide = self.check.is_consortium_wide;
+        header.subject = Some(subject);
         header
     }
 
-    async fn build_job(&self, header: JobHeader, block_count: u64) -> Result<Job, SubmitError> {
-        let contributions = collect_contributions(
-            &self.agent,
-            &header,
-            self.check.borrower_id.as_submitted(),
-            self.get_collection_deadline(),
-        );
-        let application = async {
-            (self
-                .agent
-                .seal_application(&header, &self.check.application))
-            .map_err(|error| SubmitError::Unknown(error.to_string()))
+    async fn build_job(
+        &self,
+        header: &JobHeader,
+        policy: &Policy,
+        collection: &mut Collection<'_>,
+    ) -> Result<Job, SubmitError> {
+        let seal_application = |header| {
+            (self.agent.seal_application(header, &self.check.application))
+                .map_err(|error| SubmitError::Unknown(error.to_string()))
         };
-        let (contributions, application) = tokio::try_join!(biased; contributions, application)?;
+        let ((), mut application) = tokio::try_join!(
+            biased;
+            collection.wait_for_answers(),
+            async { seal_application(header) },
+        )?;
+        let (missing_banks, mut header) = (collection.list_missing_banks(), header.clone());
+        if !missing_banks.is_empty() {
+            header.set_missing_contributors(missing_banks);
+            application = seal_application(&header)?;
+        }
         Ok(Job {
+            block_count: policy.count_blocks(header.contributors.len()),
             header,
-            block_count,
             application,
-            contributions,
+            contributions: collection.get_contributions(),
         })
     }
 }
@@ -348,6 +398,7 @@ fn resolve_admission(shard: &Shard, admission: Admission) -> SubmitResult {
     match admission {
         Admission::Saved(record) => Ok(*record),
         Admission::Conflict => Err(SubmitError::Conflict),
+        Admission::UnconfirmedAbsences(_) => Err(LedgerError::UnexpectedResponse.into()),
         Admission::Overloaded { retry_after_ms } => {
             shard.record_refusal();
             Err(SubmitError::Overloaded { retry_after_ms })

@@ -12,6 +12,9 @@ use bulwark_protocol::{
 use zeroize::Zeroizing;
 
 pub const BORROWER_ID_FIELD: &str = "borrower_id";
+const CONTRIBUTORS_FIELD: &str = "contributors";
+const CONSORTIUM_WIDE_REQUIRED: &str =
+    "must be omitted, since this consortium requires consortium-wide checks";
 
 /// A field of a request is invalid.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
@@ -28,6 +31,11 @@ impl FieldError {
             cause: cause.into(),
         }
     }
+
+    /// Returns whether a saved job can predate the rule that the field violates.
+    pub fn depends_on_settings(&self) -> bool {
+        self.field == BORROWER_ID_FIELD || self.cause == CONSORTIUM_WIDE_REQUIRED
+    }
 }
 
 /// Parses the `borrower_id` of a request, in the format that `topology` declares.
@@ -41,6 +49,7 @@ pub struct Check {
     pub borrower_id: BorrowerId,
     /// In ascending order.
     pub contributors: Vec<BankId>,
+    pub is_consortium_wide: bool,
     pub timeout_ms: u32,
     pub policy_name: String,
     pub application: Zeroizing<Application>,
@@ -60,8 +69,9 @@ impl Check {
             .map_err(|error| FieldError::new(error.get_field(), error.to_string()))?;
         Ok(Self {
             borrower_id,
-            contributors: sort_contributors(request.contributors, topology)
-                .map_err(|cause| FieldError::new("contributors", cause))?,
+            is_consortium_wide: request.contributors.is_none(),
+            contributors: list_contributors(request.contributors, topology)
+                .map_err(|cause| FieldError::new(CONTRIBUTORS_FIELD, cause))?,
             timeout_ms,
             policy_name: (request.policy).unwrap_or_else(|| DEFAULT_POLICY_NAME.to_owned()),
             application,
@@ -71,10 +81,11 @@ impl Check {
 
 /// Encodes what a retry must repeat. The timeout, the contributors' order and the policy's
 /// version are not part of it. Nor is a variable-rate amount of 0, so that a retry matches the
-/// request digest of a job that release 0.1 stored.
+/// request digest of a job that release 0.1 stored. A consortium-wide check has an empty list, which
+/// no other valid request has, so its retry matches after a change of members.
 pub fn encode_canonically(request: &CheckRequest) -> Zeroizing<Vec<u8>> {
     let [income, requested, payment, variable_rate] = request.application.list_amounts();
-    let mut contributors = request.contributors.clone();
+    let mut contributors = request.contributors.clone().unwrap_or_default();
     contributors.sort_unstable();
     let fields = (
         &request.borrower_id,
@@ -89,9 +100,24 @@ pub fn encode_canonically(request: &CheckRequest) -> Zeroizing<Vec<u8>> {
     Zeroizing::new(bytes.into())
 }
 
-fn sort_contributors(mut banks: Vec<BankId>, topology: &Topology) -> Result<Vec<BankId>, String> {
+/// Returns the banks to ask, in ascending order.
+fn list_contributors(
+    named_banks: Option<Vec<BankId>>,
+    topology: &Topology,
+) -> Result<Vec<BankId>, String> {
+    let Some(mut banks) = named_banks else {
+        return match topology.banks.len() {
+            ..=MAX_CONTRIBUTOR_COUNT => Ok(topology.banks.keys().copied().collect()),
+            count => Err(format!(
+                "is required, since the consortium has {count} banks and a check asks at most {MAX_CONTRIBUTOR_COUNT}"
+            )),
+        };
+    };
     if !(1..=MAX_CONTRIBUTOR_COUNT).contains(&banks.len()) {
         return Err(format!("must name 1 to {MAX_CONTRIBUTOR_COUNT} banks"));
+    }
+    if topology.settings.require_consortium_wide {
+        return Err(CONSORTIUM_WIDE_REQUIRED.into());
     }
     banks.sort_unstable();
     if let Some(pair) = banks.windows(2).find(|pair| pair[0] == pair[1]) {

@@ -47,7 +47,9 @@ async fn request_position(
         .unwrap()
     {
         ContributionResponse::Sealed(_) => Ok(()),
-        ContributionResponse::Refused(failure) => Err(failure.reason),
+        ContributionResponse::Refused(failure) | ContributionResponse::Unavailable(failure, _) => {
+            Err(failure.reason)
+        }
     }
 }
 

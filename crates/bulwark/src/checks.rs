@@ -104,6 +104,15 @@ pub fn verify_document(arguments: &VerifyArguments) -> anyhow::Result<()> {
     let has_request = arguments.request.is_some();
     if let Some(binding) = &payload.binding {
         println!("policy: {}", binding.subject.policy);
+        if binding.subject.consortium_wide {
+            let missing_banks = &binding.subject.missing_contributors;
+            let names = Vec::from_iter(missing_banks.iter().map(ToString::to_string));
+            let count = payload.contributors.len();
+            match names.is_empty() {
+                true => println!("contributors: all {count} banks"),
+                false => println!("contributors: all banks but {}", names.join(", ")),
+            }
+        }
     }
     let request_status = match (&payload.binding, has_request) {
         (Some(_), true) => "verified",

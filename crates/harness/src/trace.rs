@@ -55,7 +55,7 @@ impl TraceEntry {
     pub fn build_request(&self) -> CheckRequest {
         CheckRequest {
             borrower_id: self.borrower_id.clone(),
-            contributors: self.positions.keys().copied().collect(),
+            contributors: Some(self.positions.keys().copied().collect()),
             timeout_ms: Some(self.timeout_ms),
             policy: None,
             application: self.application,

@@ -59,6 +59,7 @@ pub fn build_job(
                 },
                 borrower_commitment: Digest(blake3::hash(&number.to_le_bytes()).into()),
                 application_commitment: Digest(blake3::hash(&(!number).to_le_bytes()).into()),
+                consortium_wide: false,
                 missing_contributors: Vec::new(),
             })),
         },

@@ -4,6 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     job::{JobHeader, SealedInput},
+    outage::OutageStatement,
     subject::BorrowerSalt,
 };
 
@@ -25,6 +26,8 @@ pub enum ContributionResponse {
     Sealed(SealedInput),
     /// The bank refuses, for a reason that does not depend on whether it knows the borrower.
     Refused(ContributionFailure),
+    /// The bank has an outage, and lets the job go ahead without it if that is consortium-wide.
+    Unavailable(ContributionFailure, OutageStatement),
 }
 
 /// Why a submitter has no contribution from a bank.
@@ -66,6 +69,11 @@ pub enum ContributionFailureReason {
 }
 
 impl ContributionFailureReason {
+    /// Returns whether the bank itself has failed, whoever asks and whatever the job is.
+    pub fn is_outage(self) -> bool {
+        matches!(self, Self::SourceUnavailable | Self::StorageFailed)
+    }
+
     /// Returns the name in problem documents, audit records and metrics.
     pub fn as_str(self) -> &'static str {
         match self {

@@ -37,9 +37,10 @@ pub struct CheckRequest {
     /// The borrower, as the contributors' books name it.
     #[cfg_attr(feature = "openapi", schema(min_length = 1, max_length = 128))]
     pub borrower_id: String,
-    /// The banks whose positions count.
+    /// The banks that must all answer. Without it every member bank is asked, and a few may be missing.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
     #[cfg_attr(feature = "openapi", schema(min_items = 1, max_items = 128))]
-    pub contributors: Vec<BankId>,
+    pub contributors: Option<Vec<BankId>>,
     /// The time from the request to the deadline.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[cfg_attr(

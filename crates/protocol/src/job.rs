@@ -1,17 +1,20 @@
 //! A job as the ledger stores it, and the leases under which groups evaluate it.
 
-use std::sync::Arc;
+use std::{borrow::Cow, sync::Arc};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
+    MAX_CONTRIBUTOR_COUNT,
     ids::{BankId, Digest, EpochId, FencingToken, GroupId, JobId},
+    outage::get_max_missing_count,
     subject::{JobSubject, SubjectError},
     time::Timestamp,
 };
 
-/// The public facts of a job. Every contribution is bound to all of them.
+/// The public facts of a job. The application is bound to all of them, and each contribution to
+/// [`JobHeader::get_requested_header`].
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct JobHeader {
     /// The job's ID.
@@ -35,11 +38,59 @@ pub struct JobHeader {
 impl JobHeader {
     /// Returns the subject, unless banks, the ledger and workers must refuse the job for it.
     pub fn get_valid_subject(&self) -> Result<&JobSubject, SubjectError> {
-        match &self.subject {
-            Some(subject) if subject.is_complete() => Ok(subject),
-            Some(_) => Err(SubjectError::MissingContributors),
-            None => Err(SubjectError::Absent),
+        let subject = self.subject.as_deref().ok_or(SubjectError::Absent)?;
+        let missing_banks = &subject.missing_contributors;
+        let count = missing_banks.len();
+        let asked_count = (self.contributors.len() + count).min(MAX_CONTRIBUTOR_COUNT);
+        let max_count = match subject.consortium_wide {
+            true => get_max_missing_count(asked_count),
+            false => 0,
+        };
+        if count > max_count {
+            return Err(SubjectError::TooManyMissing { count, max_count });
         }
+        if !missing_banks.is_sorted_by(|left, right| left < right)
+            || (missing_banks.iter()).any(|bank| self.contributors.contains(bank))
+        {
+            return Err(SubjectError::InvalidMissingContributors);
+        }
+        Ok(subject)
+    }
+
+    /// Returns whether every member bank was asked.
+    pub fn is_consortium_wide(&self) -> bool {
+        (self.subject.as_ref()).is_some_and(|subject| subject.consortium_wide)
+    }
+
+    /// Returns the banks that were asked and whose positions do not count.
+    pub fn get_missing_contributors(&self) -> &[BankId] {
+        (self.subject.as_ref()).map_or(&[], |subject| &subject.missing_contributors)
+    }
+
+    /// Moves `banks`, which are in ascending order, from the contributors to the missing ones.
+    ///
+    /// # Panics
+    /// If the header has no subject.
+    pub fn set_missing_contributors(&mut self, banks: Vec<BankId>) {
+        self.contributors.retain(|bank| !banks.contains(bank));
+        let subject = self.subject.as_mut().expect("a new job has a subject");
+        subject.missing_contributors = banks;
+    }
+
+    /// Returns the header as the banks received it, before any of them was missing.
+    pub fn get_requested_header(&self) -> Cow<'_, Self> {
+        let mut header = Cow::Borrowed(self);
+        if !self.get_missing_contributors().is_empty()
+            && let Self {
+                contributors,
+                subject: Some(subject),
+                ..
+            } = header.to_mut()
+        {
+            contributors.append(&mut subject.missing_contributors);
+            contributors.sort_unstable();
+        }
+        header
     }
 
     /// Iterates over the banks that seal an input: the submitter, then each contributor.

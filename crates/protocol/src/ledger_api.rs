@@ -12,6 +12,7 @@ use crate::{
     GROUP_SIZE,
     ids::{BankId, Digest, EpochId, FencingToken, GroupId, JobId, PublicKey, WorkerId},
     job::{BlockRange, Job, JobHeader, Lease, SignedResult},
+    outage::OutageStatement,
     time::Timestamp,
 };
 
@@ -62,7 +63,8 @@ pub struct LeaderHint {
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub enum BankRequest {
     /// Saves a job. Answered with `Job`, `Conflict` or `Overloaded`; the last only after a
-    /// linearizable check that no job has this ID.
+    /// linearizable check that no job has this ID. A job with missing contributors can also get
+    /// `UnconfirmedAbsences`.
     Submit(Arc<Job>),
     /// Predicts the answer to `Submit` before the inputs are collected: `Job`, `Conflict`,
     /// `Overloaded`, or `NotFound` if the job would be admitted. Linearizable; saves nothing.
@@ -111,6 +113,13 @@ pub enum BankRequest {
         submitter: BankId,
         /// At most [`MAX_CONTRIBUTION_SPAN_COUNT`] jobs.
         spans: Vec<ContributionSpan>,
+    },
+    /// Like `Submit`, with the statements of those missing contributors that have reported an outage.
+    SubmitWithStatements(Arc<Job>, BTreeMap<BankId, OutageStatement>),
+    /// Answered with `LateBanks`, on which the agent sends the next one at once.
+    Heartbeat {
+        /// How long the bank currently takes from a contribution request to its answer.
+        contribution_delay_ms: u32,
     },
 }
 
@@ -178,6 +187,10 @@ pub enum BankResponse {
     ContributionUses(Vec<ContributionUse>),
     /// The request took effect.
     Done,
+    /// This request did not save the job, since these missing contributors are not known to be down.
+    UnconfirmedAbsences(Vec<BankId>),
+    /// The banks that are silent or slow, each with a lower bound on its delay in milliseconds.
+    LateBanks(Vec<(BankId, u32)>),
 }
 
 /// Identifies a callback of one bank, even after a forced recovery has reused its sequence number.

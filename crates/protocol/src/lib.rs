@@ -9,6 +9,7 @@ pub mod ids;
 pub mod job;
 pub mod keys;
 pub mod ledger_api;
+pub mod outage;
 pub mod policy;
 pub mod receipt;
 mod salted_shares;

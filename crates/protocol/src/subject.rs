@@ -31,6 +31,8 @@ pub struct JobSubject {
     pub borrower_commitment: Digest,
     /// Commits to every candidate member's shares of the application. Each member checks its own.
     pub application_commitment: Digest,
+    /// Whether every member bank was asked. The ledger checks that.
+    pub consortium_wide: bool,
     /// The banks that were asked and whose positions do not count, in ascending order.
     pub missing_contributors: Vec<BankId>,
 }
@@ -48,9 +50,17 @@ pub enum SubjectError {
     /// The header has no subject.
     #[error("the header has no policy name and no commitments to the borrower and the application")]
     Absent,
-    /// The check would be incomplete.
-    #[error("missing_contributors must be empty")]
-    MissingContributors,
+    /// The check would be incomplete, and may not be.
+    #[error("missing_contributors has {count} banks, and the limit for this job is {max_count}")]
+    TooManyMissing {
+        /// The length of `missing_contributors`.
+        count: usize,
+        /// 0 unless the check is consortium-wide.
+        max_count: usize,
+    },
+    /// The list has no canonical form.
+    #[error("missing_contributors must be in ascending order, without repeats or contributors")]
+    InvalidMissingContributors,
 }
 
 /// The per-job key that opens the commitments of a [`JobSubject`]. Whoever has it and the receipt
@@ -78,7 +88,7 @@ impl BorrowerSalt {
 }
 
 impl RequestKey {
-    /// Returns the subject of a complete check whose job has `candidates`.
+    /// Returns the subject of a check with named contributors whose job has `candidates`.
     pub fn build_subject(
         &self,
         policy: PolicyId,
@@ -90,6 +100,7 @@ impl RequestKey {
             policy,
             borrower_commitment: self.derive_borrower_salt().commit_to_borrower(borrower_id),
             application_commitment: self.commit_to_application(application, candidates),
+            consortium_wide: false,
             missing_contributors: Vec::new(),
         })
     }

@@ -47,6 +47,7 @@ pub fn build_subject(policy: &Policy) -> JobSubject {
         policy: policy.get_id(),
         borrower_commitment: BorrowerSalt::default().commit_to_borrower(BORROWER_ID),
         application_commitment: Digest::default(),
+        consortium_wide: false,
         missing_contributors: Vec::new(),
     }
 }

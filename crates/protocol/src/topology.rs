@@ -57,6 +57,9 @@ pub struct ClusterSettings {
     /// The form of borrower IDs. Requests must have it, and database queries get IDs in it.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub borrower_id_format: Option<BorrowerIdFormat>,
+    /// Whether every check must ask all banks, so that a submitter cannot choose its contributors.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub require_consortium_wide: bool,
 }
 
 impl Default for ClusterSettings {
@@ -66,6 +69,7 @@ impl Default for ClusterSettings {
             fee_cents: 25,
             retention_seconds: None,
             borrower_id_format: None,
+            require_consortium_wide: false,
         }
     }
 }

@@ -10,6 +10,7 @@ use bulwark_protocol::{
     job::{FailureReason, Job, JobHeader, MAX_SEALED_INPUT_BYTES, Outcome, SignedResult},
     keys::RootSecret,
     ledger_api::{JobRecord, JobState},
+    outage::OutageStatement,
     policy::{Policy, PolicyFile},
     receipt::{Jwks, ReceiptError, build_signing_input},
     sealing::{InputShares, SealError, Sealer, UnsealError, Unsealer},
@@ -128,6 +129,83 @@ fn contributions_cannot_be_replayed_or_altered() {
             assert!(result.is_err(), "change {index}, worker:{group}:{member}");
         }
     }
+}
+
+#[test]
+fn contributions_outlast_a_missing_bank_only_if_it_is_declared() {
+    let (mut cluster, job, mut rng) = create_job();
+    let mut asked_job = job.clone();
+    asked_job.header.contributors.push(BankId(2));
+    get_subject(&mut asked_job).consortium_wide = true;
+    let seal_position = |(bank, position)| {
+        (cluster.sealers.get_mut(&BankId(bank)).unwrap())
+            .seal_position(&cluster.topology, &asked_job.header, position, &mut rng)
+            .unwrap()
+    };
+    asked_job.contributions = (0..).zip(POSITIONS).map(seal_position).collect();
+    let mut submit_without = |missing_banks: &[u16]| {
+        let mut job = asked_job.clone();
+        job.header.contributors.pop();
+        get_subject(&mut job).missing_contributors =
+            missing_banks.iter().copied().map(BankId).collect();
+        let secret = &cluster.secrets[&NodeId::Bank(BankId(0))];
+        let application = build_application(&APPLICATION);
+        job.application = (cluster.sealers.get_mut(&BankId(0)).unwrap())
+            .seal_application(
+                &cluster.topology,
+                &job.header,
+                &application,
+                secret,
+                &mut rng,
+            )
+            .unwrap();
+        job
+    };
+    let incomplete_job = submit_without(&[2]);
+    let invalid_jobs = [&[][..], &[1], &[3], &[2, 3]].map(submit_without);
+    let mut expected = reconstruct_inputs(&cluster, &job, 0, 0);
+    expected[VERDICT_MASK_INDEX] += 8;
+    assert_eq!(
+        reconstruct_inputs(&cluster, &incomplete_job, 0, 0),
+        expected
+    );
+    for job in invalid_jobs {
+        assert!(unseal_job(&cluster, &job, 0, 0, 0).is_err());
+    }
+}
+
+#[test]
+fn outage_statement_covers_one_bank_and_one_job() {
+    let (cluster, job, _) = create_job();
+    let (bank, mut header) = (BankId(1), job.header);
+    let statement = OutageStatement::sign(bank, &cluster.secrets[&NodeId::Bank(bank)], &header);
+    let is_valid = |bank, header: &JobHeader| {
+        statement.is_valid(bank, &cluster.topology.banks[&bank].verifying_key, header)
+    };
+    header.set_missing_contributors(vec![bank]);
+    assert!(is_valid(bank, &header));
+    assert!(!is_valid(BankId(0), &header));
+    header.deadline.0 += 1;
+    assert!(!is_valid(bank, &header));
+}
+
+#[test]
+fn request_without_contributors_verifies_only_a_consortium_wide_receipt() {
+    let (named_request, mut job) = (build_request(), SignedJob::new());
+    let consortium_request = CheckRequest {
+        contributors: None,
+        ..build_request()
+    };
+    let mismatch = Some(VerifyError::RequestMismatch("contributors"));
+    let document = job.sign_value(7).unwrap();
+    let result = document.verify_with_request(&job.jwks, &consortium_request);
+    assert_eq!(result.err(), mismatch);
+    job.header.subject.as_mut().unwrap().consortium_wide = true;
+    job.header.set_missing_contributors(vec![BankId(1)]);
+    let document = job.sign_value(15).unwrap();
+    let verify = |request| document.verify_with_request(&job.jwks, request).err();
+    assert_eq!(verify(&consortium_request), None);
+    assert_eq!(verify(&named_request), mismatch);
 }
 
 #[test]
@@ -295,7 +373,7 @@ impl SignedJob {
 fn build_request() -> CheckRequest {
     CheckRequest {
         borrower_id: BORROWER_ID.to_owned(),
-        contributors: vec![BankId(1), BankId(0)],
+        contributors: Some(vec![BankId(1), BankId(0)]),
         timeout_ms: None,
         policy: None,
         application: build_application(&APPLICATION),
@@ -400,7 +478,7 @@ fn success_and_failure_verify_only_with_their_own_request() {
             "application.monthly_income_cents",
         ),
         (
-            |request| request.contributors.push(BankId(2)),
+            |request| request.contributors.as_mut().unwrap().push(BankId(2)),
             "contributors",
         ),
         (|request| request.policy = Some("strict".into()), "policy"),

@@ -65,20 +65,25 @@ class Client:
         *,
         idempotency_key: str,
         borrower_id: str,
-        contributors: Sequence[str],
+        contributors: Sequence[str] | None = None,
         application: Application,
         timeout_ms: int | None = None,
         policy: str | None = None,
     ) -> Job:
-        """Submits a loan check. The same `idempotency_key` and arguments return the same job."""
+        """Submits a loan check. The same `idempotency_key` and arguments return the same job.
+
+        Without `contributors`, every bank is asked. If one cannot answer, the job names it in
+        `missing_contributors` and is not approved.
+        """
         _validate_header_value("idempotency_key", idempotency_key)
         body = {
             "borrower_id": borrower_id,
-            "contributors": list(contributors),
+            "contributors": None if contributors is None else list(contributors),
             "application": application.to_document(),
             "timeout_ms": timeout_ms,
             "policy": policy,
         }
+        body = {name: value for name, value in body.items() if value is not None}
         headers = {"Idempotency-Key": idempotency_key.encode()}
         return Job.from_document(self._request("POST", "/v1/checks", json=body, headers=headers))
 

@@ -153,13 +153,18 @@ def _verify_request(
     key = _decode_key("request_key", request_key)
     borrower_id = request.get("borrower_id")
     amounts = _list_amounts(request.get("application", {}))
-    asked_banks = {*payload["contributors"], *payload["missing_contributors"]}
+    named_banks = request.get("contributors")
+    if named_banks is None:
+        has_same_contributors = payload.get("consortium_wide") is True
+    else:
+        is_complete = not payload["missing_contributors"]
+        has_same_contributors = is_complete and set(named_banks) == set(payload["contributors"])
     comparisons = {
         "borrower_id": isinstance(borrower_id, str)
         and commit_to_borrower(key, borrower_id) == payload["borrower_commitment"],
         "application": commit_to_application(key, amounts, payload["candidates"])
         == payload["application_commitment"],
-        "contributors": set(request.get("contributors") or ()) == asked_banks,
+        "contributors": has_same_contributors,
         "policy": (request.get("policy") or "default") == payload["policy"]["name"],
     }
     for name, is_equal in comparisons.items():

@@ -26,7 +26,7 @@ use super::{
 use crate::{
     agent::Agent,
     submission,
-    validation::{BORROWER_ID_FIELD, Check, encode_canonically},
+    validation::{Check, encode_canonically},
 };
 
 const LONG_POLL_GRACE_PERIOD: Duration = Duration::from_millis(500);
@@ -70,7 +70,7 @@ fn build_found_document(agent: &Agent, record: Option<JobRecord>) -> Result<JobD
         (status = 408, description = "The body did not arrive within 10 s."),
         (status = 413, description = "The body exceeds 16 KiB."),
         (status = 422, description = "`field` is invalid, or the key was used with another body."),
-        (status = 424, description = "The contributor `bank` did not answer, or refused, for `reason`."),
+        (status = 424, description = "The contributor `bank` did not answer, or refused, for `reason`, and the check cannot go ahead without it."),
         (status = 429, description = "The job could not finish in time. See `Retry-After`."),
         (status = 503, description = "The outcome is unknown. Retry with the same key."),
     )
@@ -86,8 +86,7 @@ pub async fn submit_check(
     let digest = (agent.secret).derive_request_digest(job_id, &encode_canonically(&request));
     let record = match Check::new(request, &agent.get_topology()) {
         Ok(check) => submission::submit_check(&agent, job_id, digest, check, arrived_at).await?,
-        // A saved job can predate the rule that its ID violates, such as a declared format.
-        Err(error) if error.field == BORROWER_ID_FIELD => {
+        Err(error) if error.depends_on_settings() => {
             match submission::find_saved_job(agent.get_job_shard(job_id), job_id, digest).await {
                 None | Some(Err(submission::SubmitError::Conflict)) => return Err(error.into()),
                 Some(result) => result?,

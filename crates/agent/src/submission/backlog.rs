@@ -2,6 +2,7 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    ops::Range,
     time::Duration,
 };
 
@@ -18,6 +19,8 @@ struct State {
     /// The start and the number of each open request.
     requests: BTreeMap<BankId, BTreeSet<(Instant, u64)>>,
     started_count: u64,
+    /// The start and the end of the request that each bank last contributed to.
+    last_contributions: BTreeMap<BankId, Range<Instant>>,
 }
 
 /// The contribution requests that wait for an answer.
@@ -44,6 +47,12 @@ impl OpenRequests {
         }
     }
 
+    /// Returns whether `bank` has contributed in the last `duration`, and took at most that long.
+    pub fn has_contributed_within(&self, bank: BankId, duration: Duration, now: Instant) -> bool {
+        (self.0.lock().last_contributions.get(&bank))
+            .is_some_and(|span| (span.end - span.start).max(now - span.end) <= duration)
+    }
+
     /// Returns the first of `banks` that is backlogged.
     pub fn find_backlogged_bank(&self, banks: &[BankId], now: Instant) -> Option<BankId> {
         let state = self.0.lock();
@@ -52,6 +61,12 @@ impl OpenRequests {
                 .and_then(|requests| requests.iter().nth(MIN_OVERDUE_COUNT - 1))
                 .is_some_and(|&(started_at, _)| now >= started_at + OVERDUE_AGE)
         })
+    }
+}
+
+impl OpenRequest<'_> {
+    pub fn record_contribution(self, now: Instant) {
+        (self.requests.0.lock().last_contributions).insert(self.bank, self.key.0..now);
     }
 }
 

@@ -1,114 +1,226 @@
-//! Collects every contributor's sealed position, in parallel.
+//! Collects every contributor's sealed position in parallel, and decides which banks are missing.
 
-use std::time::Duration;
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Range,
+    pin::pin,
+    sync::Arc,
+    time::Duration,
+};
 
 use bulwark_protocol::{
     agent_api::{
         ContributionFailure, ContributionFailureReason, ContributionRequest, ContributionResponse,
     },
-    ids::{BankId, NodeId},
-    job::{JobHeader, MAX_SEALED_INPUT_BYTES, SealedInput},
-    wire,
+    ids::BankId,
+    job::{JobHeader, SealedInput},
+    outage::{OutageStatement, get_max_missing_count},
 };
-use bulwark_transport::Channel;
-use bytes::Bytes;
-use futures::{TryStreamExt, stream::FuturesUnordered};
-use tokio::time::{Instant, sleep, timeout_at};
+use futures::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered};
+use tokio::time::{Instant, sleep_until};
 
-use super::SubmitError;
-use crate::{agent::Agent, contributor::contribute_position};
+use super::{SubmitError, request::SharedRequest};
+use crate::agent::Agent;
 
-const RETRY_DELAY: Duration = Duration::from_millis(40);
-/// Thousands of requests can wait for one bank, and must leave the CPU to the other jobs.
-const BACKLOGGED_RETRY_DELAY: Duration = Duration::from_millis(250);
 const MAX_DETAIL_LENGTH: usize = 300;
+/// Once the others have answered, a late bank gets as long again as they took, within these bounds.
+/// So a bank that has just recovered, or that only the ledger cannot hear, still contributes.
+const MIN_LATE_BANK_WAIT: Duration = Duration::from_millis(10);
+const MAX_LATE_BANK_WAIT: Duration = Duration::from_millis(50);
+/// A bank whose absence the ledger does not confirm gets this fraction of the collection time on top.
+const EXTENSION_DIVISOR: u32 = 6;
 
-/// Returns the contributions in the order of `header.contributors`, or the first failure.
-pub async fn collect_contributions(
-    agent: &Agent,
-    header: &JobHeader,
-    borrower_id: &str,
-    deadline: Instant,
-) -> Result<Vec<SealedInput>, SubmitError> {
-    let request = &ContributionRequest {
-        header: header.clone(),
-        borrower_id: borrower_id.to_owned(),
-        borrower_salt: (agent.secret.derive_request_key(header)).derive_borrower_salt(),
-    };
-    let encoded_request = &wire::encode(request);
-    let get_contribution = |&bank: &BankId| async move {
-        let _open_request =
-            (agent.pending_submissions.open_requests).start_request(bank, Instant::now());
-        let contribution = if bank == agent.bank {
-            match timeout_at(deadline, contribute_position(agent, bank, request)).await {
-                Ok(result) => result.map_err(|refusal| build_refusal_error(bank, refusal.into())),
-                Err(_) => Err(SubmitError::Contributor {
-                    bank,
-                    reason: ContributionFailureReason::SourceUnavailable,
-                    cause: "did not read its position source in time".into(),
-                }),
-            }
-        } else {
-            request_contribution(agent, bank, encoded_request, deadline).await
-        };
-        Ok::<_, SubmitError>((bank, contribution?))
-    };
-    let requests: FuturesUnordered<_> = header.contributors.iter().map(get_contribution).collect();
-    let mut contributions: Vec<_> = requests.try_collect().await?;
-    contributions.sort_unstable_by_key(|&(bank, _)| bank);
-    Ok(contributions.into_iter().map(|(_, input)| input).collect())
+/// The contribution requests of one job. Dropping it cancels the open ones.
+pub struct Collection<'a> {
+    header: &'a JobHeader,
+    requests: FuturesUnordered<BoxFuture<'a, (BankId, ContributionResponse)>>,
+    /// From the check's arrival to the end of the wait.
+    period: Range<Instant>,
+    is_extended: bool,
+    /// The banks without an answer.
+    open_banks: BTreeSet<BankId>,
+    /// Those of `open_banks` that are not known to be late.
+    awaited_banks: BTreeSet<BankId>,
+    contributions: BTreeMap<BankId, SealedInput>,
+    failures: BTreeMap<BankId, ContributionFailure>,
+    statements: BTreeMap<BankId, OutageStatement>,
+    /// The first bank whose refusal is no outage.
+    refusing_bank: Option<BankId>,
 }
 
-/// Repeats `request` until `bank` answers, which outlasts a restart of its agent.
-async fn request_contribution(
-    agent: &Agent,
-    bank: BankId,
-    request: &Bytes,
-    deadline: Instant,
-) -> Result<SealedInput, SubmitError> {
-    loop {
-        let timeout = deadline - Instant::now();
-        let call =
-            (agent.network).call(NodeId::Bank(bank), Channel::Agent, request.clone(), timeout);
-        if let Ok(response) = call.await {
-            return decode_response(bank, &response);
+impl<'a> Collection<'a> {
+    /// Asks all of `header.contributors`, including the `late_banks`.
+    pub fn start(
+        agent: &'a Agent,
+        header: &'a JobHeader,
+        borrower_id: &str,
+        period: Range<Instant>,
+        late_banks: Vec<BankId>,
+    ) -> Self {
+        let request = ContributionRequest {
+            header: header.clone(),
+            borrower_id: borrower_id.to_owned(),
+            borrower_salt: (agent.secret.derive_request_key(header)).derive_borrower_salt(),
+        };
+        let request = Arc::new(SharedRequest::new(request, period.end));
+        let ask_bank = |&bank: &BankId| {
+            let request = request.clone();
+            async move { (bank, request.ask_bank(agent, bank).await) }.boxed()
+        };
+        let open_banks = BTreeSet::from_iter(header.contributors.iter().copied());
+        Self {
+            header,
+            requests: header.contributors.iter().map(ask_bank).collect(),
+            period,
+            is_extended: false,
+            awaited_banks: &open_banks - &BTreeSet::from_iter(late_banks),
+            open_banks,
+            contributions: BTreeMap::new(),
+            failures: BTreeMap::new(),
+            statements: BTreeMap::new(),
+            refusing_bank: None,
         }
+    }
+
+    /// Waits until the job can be submitted, or fails as soon as it cannot.
+    pub async fn wait_for_answers(&mut self) -> Result<(), SubmitError> {
+        self.receive_until(self.period.end, |this| this.awaited_banks.is_empty())
+            .await?;
         let now = Instant::now();
-        if now + RETRY_DELAY >= deadline {
-            return Err(SubmitError::Contributor {
-                bank,
-                reason: ContributionFailureReason::NoAnswer,
-                cause: "did not answer in time".into(),
-            });
+        let wait = (now - self.period.start).clamp(MIN_LATE_BANK_WAIT, MAX_LATE_BANK_WAIT);
+        let deadline = self.period.end.min(now + wait);
+        self.receive_until(deadline, |this| this.open_banks.is_empty())
+            .await?;
+        self.check_missing_count(self.failures.len() + self.open_banks.len())
+    }
+
+    /// Runs `task`. The open requests must progress meanwhile, since this bank's own can hold a lock.
+    pub async fn continue_during<T>(&mut self, task: impl Future<Output = T>) -> T {
+        let mut task = pin!(task);
+        loop {
+            tokio::select! {
+                biased;
+                output = &mut task => return output,
+                Some((bank, response)) = self.requests.next() => self.record_answer(bank, response),
+            }
         }
-        let open_requests = &agent.pending_submissions.open_requests;
-        let delay = match open_requests.find_backlogged_bank(&[bank], now) {
-            Some(_) => BACKLOGGED_RETRY_DELAY,
-            None => RETRY_DELAY,
+    }
+
+    /// Makes the next wait one for `banks`, whose absence the ledger has not confirmed. Fails if one of
+    /// them can no longer contribute.
+    pub fn require_banks(&mut self, banks: &[BankId]) -> Result<(), SubmitError> {
+        let is_overdue = Instant::now() >= self.period.end;
+        let has_no_time = is_overdue && self.is_extended;
+        let has_failed = |bank: &&BankId| {
+            self.failures.contains_key(bank) || (has_no_time && self.open_banks.contains(bank))
         };
-        sleep(delay.min((deadline - now) / 2).max(RETRY_DELAY)).await;
-    }
-}
-
-fn decode_response(bank: BankId, response: &[u8]) -> Result<SealedInput, SubmitError> {
-    match wire::decode(response) {
-        Ok(ContributionResponse::Sealed(input)) if input.0.len() <= MAX_SEALED_INPUT_BYTES => {
-            Ok(input)
+        if let Some(&bank) = banks.iter().find(has_failed) {
+            return Err(self.build_error(bank, ""));
         }
-        Ok(ContributionResponse::Refused(failure)) => Err(build_refusal_error(bank, failure)),
-        _ => Err(SubmitError::Contributor {
-            bank,
-            reason: ContributionFailureReason::InvalidResponse,
-            cause: "sent a malformed contribution".into(),
-        }),
+        if is_overdue && !self.is_extended {
+            self.period.end += (self.period.end - self.period.start) / EXTENSION_DIVISOR;
+            self.is_extended = true;
+        }
+        self.awaited_banks = &self.open_banks & &BTreeSet::from_iter(banks.iter().copied());
+        Ok(())
     }
-}
 
-fn build_refusal_error(bank: BankId, failure: ContributionFailure) -> SubmitError {
-    let detail = failure.detail.chars().take(MAX_DETAIL_LENGTH);
-    SubmitError::Contributor {
-        bank,
-        reason: failure.reason,
-        cause: "refused: ".chars().chain(detail).collect(),
+    /// Returns the banks without a contribution, in ascending order.
+    pub fn list_missing_banks(&self) -> Vec<BankId> {
+        let mut banks = self.header.contributors.clone();
+        banks.retain(|bank| !self.contributions.contains_key(bank));
+        banks
+    }
+
+    /// Returns the contributions in ascending order of their banks.
+    pub fn get_contributions(&self) -> Vec<SealedInput> {
+        self.contributions.values().cloned().collect()
+    }
+
+    pub fn get_statements(&self) -> BTreeMap<BankId, OutageStatement> {
+        self.statements.clone()
+    }
+
+    async fn receive_until(
+        &mut self,
+        deadline: Instant,
+        is_done: fn(&Self) -> bool,
+    ) -> Result<(), SubmitError> {
+        let mut timer = pin!(sleep_until(deadline));
+        loop {
+            if let Some(bank) = self.refusing_bank {
+                return Err(self.build_error(bank, ""));
+            }
+            self.check_missing_count(self.failures.len())?;
+            if is_done(self) {
+                return Ok(());
+            }
+            tokio::select! {
+                biased;
+                Some((bank, response)) = self.requests.next() => self.record_answer(bank, response),
+                () = &mut timer => return Ok(()),
+            }
+        }
+    }
+
+    fn record_answer(&mut self, bank: BankId, response: ContributionResponse) {
+        use ContributionFailureReason::{DeadlinePassed, LedgerUnavailable};
+        self.open_banks.remove(&bank);
+        self.awaited_banks.remove(&bank);
+        match response {
+            ContributionResponse::Sealed(input) => drop(self.contributions.insert(bank, input)),
+            ContributionResponse::Unavailable(failure, statement) => {
+                self.failures.insert(bank, failure);
+                self.statements.insert(bank, statement);
+            }
+            ContributionResponse::Refused(failure) => {
+                // These two can mean that the bank is late or cut off, which the ledger must confirm.
+                if !matches!(failure.reason, DeadlinePassed | LedgerUnavailable) {
+                    self.refusing_bank.get_or_insert(bank);
+                }
+                self.failures.insert(bank, failure);
+            }
+        }
+    }
+
+    fn check_missing_count(&self, count: usize) -> Result<(), SubmitError> {
+        let is_consortium_wide = self.header.is_consortium_wide();
+        let max_count = match is_consortium_wide {
+            true => get_max_missing_count(self.header.contributors.len()),
+            false => 0,
+        };
+        match self.failures.keys().chain(&self.open_banks).next() {
+            Some(&bank) if count > max_count && is_consortium_wide => {
+                let note = format!(
+                    "; {count} banks cannot answer, and at most {max_count} may be missing"
+                );
+                Err(self.build_error(bank, &note))
+            }
+            Some(&bank) if count > max_count => Err(self.build_error(bank, "")),
+            _ => Ok(()),
+        }
+    }
+
+    /// Returns why `bank` has not contributed, followed by `note`.
+    fn build_error(&self, bank: BankId, note: &str) -> SubmitError {
+        let (reason, cause) = match self.failures.get(&bank) {
+            Some(failure) => {
+                let detail = String::from_iter(failure.detail.chars().take(MAX_DETAIL_LENGTH));
+                (failure.reason, format!("refused: {detail}"))
+            }
+            None if bank == self.header.submitter => (
+                ContributionFailureReason::SourceUnavailable,
+                "did not read its position source in time".to_owned(),
+            ),
+            None => (
+                ContributionFailureReason::NoAnswer,
+                "did not answer in time".to_owned(),
+            ),
+        };
+        SubmitError::Contributor {
+            bank,
+            reason,
+            cause: cause + note,
+        }
     }
 }

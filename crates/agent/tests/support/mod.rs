@@ -221,7 +221,10 @@ async fn serve_ledger(
                 ));
             }
             LedgerRequest::Bank(request)
-                if !matches!(request, BankRequest::PollCallbacks { .. }) =>
+                if !matches!(
+                    request,
+                    BankRequest::PollCallbacks { .. } | BankRequest::Heartbeat { .. }
+                ) =>
             {
                 drop(calls.send(LedgerCall { request, responder }));
             }

@@ -15,7 +15,7 @@ use bulwark_protocol::{
 
 use self::{
     loan_desk::{CallbackServer, LoanDesk, VerifiedCheck},
-    samples::{APPLICATION, CONTRIBUTORS, SAMPLES, Sample},
+    samples::{APPLICATION, OUTAGE_SAMPLE, SAMPLES, Sample},
 };
 use crate::{checks::describe_verdict, runtime};
 
@@ -86,6 +86,18 @@ async fn run_samples(cluster: &LocalCluster, callbacks: CallbackServer) -> anyho
         );
     }
     println!("\nAll {} verdicts are right and verified.", SAMPLES.len());
+
+    let lender = OUTAGE_SAMPLE.positions[0].bank;
+    cluster.kill_process(NodeId::Bank(lender))?;
+    println!("\nOne more, after killing the agent of {lender}:");
+    desk.run_check(&OUTAGE_SAMPLE).await?;
+    println!(
+        "   {:<6}{:<29}{}",
+        OUTAGE_SAMPLE.borrower_id,
+        OUTAGE_SAMPLE.description,
+        describe_verdict(&OUTAGE_SAMPLE.expected_verdict)
+    );
+    println!("   The receipt names {lender} as missing, so its debt does not count as zero.");
     println!("For a cluster of your own, run: bulwark up --directory cluster");
     Ok(())
 }
@@ -98,20 +110,19 @@ fn print_inputs(sample: &Sample) {
         format_dollars(APPLICATION.requested_amount_cents),
         format_dollars(APPLICATION.monthly_payment_cents),
     );
-    println!("   The loan desk posts that to its own bank's agent, and names the banks to ask.");
+    println!("   The loan desk posts that to its own bank's agent, which asks every bank.");
     println!(
         "\n2. Each bank splits its position into five shares, and encrypts each share to one worker."
     );
-    for bank in CONTRIBUTORS {
-        match sample.get_position(bank) {
-            Some(position) => println!(
-                "   {bank} is owed {} at {} a month, which only it knows.",
-                format_dollars(position.balance_cents),
-                format_dollars(position.monthly_payment_cents)
-            ),
-            None => println!("   {bank} has no record and shares zeros, which look the same."),
-        }
+    for position in sample.positions {
+        println!(
+            "   {} is owed {} at {} a month, which only it knows.",
+            position.bank,
+            format_dollars(position.balance_cents),
+            format_dollars(position.monthly_payment_cents)
+        );
     }
+    println!("   The other banks have no record and share zeros, which look the same.");
 }
 
 fn print_evaluation(check: &VerifiedCheck, topology: &Topology, policy: &serde_json::Value) {

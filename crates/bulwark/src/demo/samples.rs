@@ -12,7 +12,7 @@ use bulwark_protocol::{
 const CSV_HEADER: &str =
     "borrower_id,balance_cents,variable_rate_balance_cents,monthly_payment_cents";
 
-pub const CONTRIBUTORS: [BankId; 3] = [BankId(3), BankId(5), BankId(7)];
+const LENDERS: [BankId; 3] = [BankId(3), BankId(5), BankId(7)];
 
 /// Every sample borrower applies for the same loan.
 pub const APPLICATION: Application = Application {
@@ -108,15 +108,26 @@ pub const SAMPLES: [Sample; 4] = [
     },
 ];
 
+/// A borrower who is checked while the only lender is down.
+pub const OUTAGE_SAMPLE: Sample = Sample {
+    borrower_id: "erin",
+    description: "all debt is at that bank",
+    positions: &[build_position(5, 500_000, 0, 3_400)],
+    expected_verdict: Verdict {
+        complete: Some(false),
+        ..DECLINED
+    },
+};
+
 impl Sample {
-    pub fn get_position(&self, bank: BankId) -> Option<&Position> {
+    fn get_position(&self, bank: BankId) -> Option<&Position> {
         self.positions.iter().find(|position| position.bank == bank)
     }
 
     pub fn build_request(&self) -> CheckRequest {
         CheckRequest {
             borrower_id: self.borrower_id.to_owned(),
-            contributors: CONTRIBUTORS.to_vec(),
+            contributors: None,
             timeout_ms: None,
             policy: None,
             application: APPLICATION,
@@ -124,11 +135,11 @@ impl Sample {
     }
 }
 
-/// Writes one CSV file for each contributor into `directory`.
+/// Writes one CSV file for each lender into `directory`.
 pub fn write_positions(directory: &Path) -> anyhow::Result<()> {
-    for bank in CONTRIBUTORS {
+    for bank in LENDERS {
         let mut text = format!("{CSV_HEADER}\n");
-        for sample in &SAMPLES {
+        for sample in SAMPLES.iter().chain([&OUTAGE_SAMPLE]) {
             if let Some(position) = sample.get_position(bank) {
                 writeln!(
                     text,

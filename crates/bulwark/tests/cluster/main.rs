@@ -4,6 +4,7 @@
 
 mod books;
 mod budget;
+mod consortium;
 mod layouts;
 mod leaks;
 mod listeners;

@@ -17,6 +17,7 @@ define_stored_types! {
         policy: PolicyId,
         borrower_commitment: [u8; 32],
         application_commitment: [u8; 32],
+        consortium_wide: bool,
         missing_contributors: Vec<u16>,
     };
     struct JobHeader = job::JobHeader {

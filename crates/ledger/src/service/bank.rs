@@ -1,6 +1,6 @@
 //! The requests of agents. Each acts on the caller's own jobs, contributions, outbox and account.
 
-use std::sync::atomic::Ordering;
+use std::{collections::BTreeMap, sync::atomic::Ordering};
 
 use bulwark_protocol::{
     ids::BankId,
@@ -27,7 +27,15 @@ impl Ledger {
         self.get_leader_time()?;
         let wrap_job = |record: Option<_>| record.map_or(BankResponse::NotFound, BankResponse::Job);
         Ok(match request {
-            BankRequest::Submit(job) => self.submit_job(bank, job).await?,
+            BankRequest::Submit(job) => {
+                (self.submit_confirmed_job(bank, job, &BTreeMap::new())).await?
+            }
+            BankRequest::SubmitWithStatements(job, statements) => {
+                self.submit_confirmed_job(bank, job, &statements).await?
+            }
+            BankRequest::Heartbeat {
+                contribution_delay_ms,
+            } => BankResponse::LateBanks(self.handle_heartbeat(bank, contribution_delay_ms).await?),
             BankRequest::CheckAdmission {
                 header,
                 block_count,

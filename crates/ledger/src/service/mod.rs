@@ -1,5 +1,6 @@
 //! One replica's request handling, over any network, disk and clock.
 
+mod absences;
 mod bank;
 mod contributions;
 mod group;
@@ -84,6 +85,7 @@ pub struct Ledger {
     get_view: Box<dyn Fn() -> ClusterView + Send + Sync>,
     voter_mask: AtomicU8,
     approvals: parking_lot::Mutex<policies::Approvals>,
+    bank_probes: parking_lot::Mutex<absences::BankProbes>,
     /// The last term in which this replica, as leader, has logged its peers' forced recoveries.
     polled_term: watch::Sender<u64>,
     store_failure: watch::Sender<Option<StoreError>>,
@@ -165,6 +167,7 @@ impl Ledger {
             get_view: options.get_view,
             voter_mask: AtomicU8::new(0),
             approvals: Default::default(),
+            bank_probes: absences::BankProbes::create_shared(),
             polled_term: watch::Sender::default(),
             store_failure: watch::Sender::default(),
         }))

@@ -99,6 +99,20 @@ pub(super) fn check_header(
     }
 
     let subject = header.get_valid_subject()?;
+    if subject.consortium_wide {
+        let asked_banks = &header.get_requested_header().contributors;
+        require!(
+            asked_banks.iter().eq(topology.banks.keys()),
+            "a consortium-wide check must ask the {} banks of the ledger's topology, and this one asks {} that differ",
+            topology.banks.len(),
+            asked_banks.len()
+        );
+    } else {
+        require!(
+            !topology.settings.require_consortium_wide,
+            "the job names its contributors, and the topology has require_consortium_wide"
+        );
+    }
     // Without its policy, a job could claim any number of triples.
     let Some(policy) = view.policies.get_for_job(header) else {
         return Err(RequestError::Rejected(format!(

@@ -1,5 +1,6 @@
 //! A shard of five replicas, driven through its request API.
 
+mod absences;
 mod contributions;
 mod lease_polls;
 mod outbox;

@@ -157,12 +157,13 @@ impl JobDocument {
             .commit_to_borrower(&request.borrower_id);
         let application_commitment =
             key.commit_to_application(&request.application, &binding.candidates);
-        let asked_banks = BTreeSet::from_iter(
-            payload
-                .contributors
-                .iter()
-                .chain(&subject.missing_contributors),
-        );
+        let has_same_contributors = match &request.contributors {
+            Some(banks) => {
+                subject.is_complete()
+                    && BTreeSet::from_iter(banks) == BTreeSet::from_iter(&payload.contributors)
+            }
+            None => subject.consortium_wide,
+        };
         let policy_name = request.policy.as_deref().unwrap_or(DEFAULT_POLICY_NAME);
         match find_mismatch(&[
             (
@@ -173,10 +174,7 @@ impl JobDocument {
                 "application",
                 application_commitment == subject.application_commitment,
             ),
-            (
-                "contributors",
-                BTreeSet::from_iter(&request.contributors) == asked_banks,
-            ),
+            ("contributors", has_same_contributors),
             ("policy", policy_name == subject.policy.name),
         ]) {
             Some(member) => Err(VerifyError::RequestMismatch(member)),

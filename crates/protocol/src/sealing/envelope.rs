@@ -43,13 +43,16 @@ pub(super) enum InputKind {
 
 impl InputKind {
     /// Returns the digest that binds every ciphertext and MAC to the job and the kind. Their keys
-    /// bind them to the bank.
+    /// bind them to the bank. A position is sealed before the missing contributors are known.
     pub(super) fn compute_binding(self, header: &JobHeader) -> Digest {
-        let context = match self {
-            Self::Application => "bulwark v2 application binding",
-            Self::Position => "bulwark v2 position binding",
+        let (context, fields) = match self {
+            Self::Application => ("bulwark v2 application binding", wire::encode(header)),
+            Self::Position => (
+                "bulwark v2 position binding",
+                wire::encode(&header.get_requested_header()),
+            ),
         };
-        Digest(blake3::derive_key(context, &wire::encode(header)))
+        Digest(blake3::derive_key(context, &fields))
     }
 
     pub(super) fn get_envelope_length(self, candidate_count: usize) -> usize {

@@ -20,6 +20,7 @@ use crate::{
     keys::{AgreementKey, RootSecret, compute_sha256, is_valid_signature},
     salted_shares::{SaltedShares, combine_digests, read_elements},
     topology::Topology,
+    verdict::INCOMPLETE_OFFSET,
 };
 
 /// The cache of share keys is emptied at this size.
@@ -105,7 +106,9 @@ impl Unsealer {
             header.contributors.len(),
         )));
         shares.extend(amounts.shares);
-        shares.extend(mask.shares);
+        // Adding a constant to every share adds it to the masked verdict.
+        let offset = Fp::new(u64::from(!subject.is_complete()) * INCOMPLETE_OFFSET);
+        shares.extend(mask.shares.map(|share| share + offset));
 
         let binding = InputKind::Position.compute_binding(header);
         for (&bank, input) in header.contributors.iter().zip(&job.contributions) {

@@ -1,0 +1,174 @@
+//! Confirms that the banks which a job names as missing cannot answer.
+//!
+//! The response to a heartbeat is a probe, which the bank's next heartbeat answers. So the leader
+//! measures each bank's round trip without opening a connection to it.
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use bulwark_protocol::{
+    ids::BankId,
+    job::Job,
+    ledger_api::BankResponse,
+    outage::{MIN_OUTAGE_DELAY_MS, OutageStatement, compute_collection_time_ms},
+};
+use parking_lot::{Mutex, MutexGuard};
+use tokio::time::{Instant, sleep};
+
+use super::{Ledger, RequestError, validation::check_ownership};
+
+/// The time from a heartbeat to the next probe. An outage is noticed at most this late.
+const PROBE_INTERVAL: Duration = Duration::from_millis(250);
+
+/// The leader's measurements in one term. They are in memory, so a new leader starts without any.
+pub(super) struct BankProbes {
+    term: u64,
+    /// A bank without a heartbeat in this term has been silent since this instant.
+    started_at: Instant,
+    probes: BTreeMap<BankId, Probe>,
+}
+
+struct Probe {
+    /// When the oldest unanswered probe was sent.
+    sent_at: Option<Instant>,
+    /// The last round trip, plus the `contribution_delay_ms` that the bank reported with it.
+    delay_ms: u32,
+}
+
+fn convert_to_ms(duration: Duration) -> u32 {
+    duration.as_millis().try_into().unwrap_or(u32::MAX)
+}
+
+impl BankProbes {
+    fn new(term: u64, now: Instant) -> Self {
+        Self {
+            term,
+            started_at: now,
+            probes: BTreeMap::new(),
+        }
+    }
+
+    pub(super) fn create_shared() -> Mutex<Self> {
+        Self::new(0, Instant::now()).into()
+    }
+
+    fn get_probe(&mut self, bank: BankId) -> &mut Probe {
+        self.probes.entry(bank).or_insert(Probe {
+            sent_at: Some(self.started_at),
+            delay_ms: 0,
+        })
+    }
+
+    /// Returns the round trip that the heartbeat ends.
+    fn record_heartbeat(&mut self, bank: BankId, contribution_delay_ms: u32, now: Instant) -> u32 {
+        let probe = self.get_probe(bank);
+        let round_trip_ms = (probe.sent_at.take()).map_or(0, |time| convert_to_ms(now - time));
+        probe.delay_ms = round_trip_ms.saturating_add(contribution_delay_ms);
+        round_trip_ms
+    }
+
+    fn record_probe(&mut self, bank: BankId, now: Instant) {
+        self.get_probe(bank).sent_at.get_or_insert(now);
+    }
+
+    /// Returns how long `bank` takes to answer, at least.
+    fn get_delay_ms(&mut self, bank: BankId, now: Instant) -> u32 {
+        let probe = self.get_probe(bank);
+        let silence_ms = probe.sent_at.map_or(0, |time| convert_to_ms(now - time));
+        probe.delay_ms.max(silence_ms)
+    }
+}
+
+impl Ledger {
+    fn lock_probes(&self) -> MutexGuard<'_, BankProbes> {
+        let term = self.status.borrow().term;
+        let mut probes = self.bank_probes.lock();
+        if probes.term != term {
+            *probes = BankProbes::new(term, Instant::now());
+        }
+        probes
+    }
+
+    /// Returns the delay of each bank that has one of at least [`MIN_OUTAGE_DELAY_MS`].
+    pub(super) async fn handle_heartbeat(
+        &self,
+        bank: BankId,
+        contribution_delay_ms: u32,
+    ) -> Result<Vec<(BankId, u32)>, RequestError> {
+        let round_trip_ms =
+            (self.lock_probes()).record_heartbeat(bank, contribution_delay_ms, Instant::now());
+        // A bank that was late is probed again at once, so that its recovery shows.
+        if round_trip_ms < MIN_OUTAGE_DELAY_MS {
+            sleep(PROBE_INTERVAL).await;
+        }
+        self.get_leader_time()?;
+        let (topology, now) = ((self.get_view)().topology, Instant::now());
+        let mut probes = self.lock_probes();
+        probes.record_probe(bank, now);
+        Ok((topology.banks.keys())
+            .map(|&bank| (bank, probes.get_delay_ms(bank, now)))
+            .filter(|&(_, delay_ms)| delay_ms >= MIN_OUTAGE_DELAY_MS)
+            .collect())
+    }
+
+    /// Submits `job` if each missing bank is its submitter, has signed one of `statements`, or is too
+    /// slow for the time that the job has left.
+    pub(super) async fn submit_confirmed_job(
+        &self,
+        caller: BankId,
+        job: Arc<Job>,
+        statements: &BTreeMap<BankId, OutageStatement>,
+    ) -> Result<BankResponse, RequestError> {
+        let header = &job.header;
+        if header.get_missing_contributors().is_empty() {
+            return self.submit_job(caller, job).await;
+        }
+        let view = (self.get_view)();
+        check_ownership(&view, self.shard, caller, header)?;
+        // Bounds the signatures that one request has verified.
+        header.get_valid_subject()?;
+        let remaining_ms = header.deadline.get_ms_since(self.get_leader_time()?);
+        let min_delay_ms = compute_collection_time_ms(remaining_ms).max(MIN_OUTAGE_DELAY_MS.into());
+        let is_late =
+            |bank| u64::from(self.lock_probes().get_delay_ms(bank, Instant::now())) >= min_delay_ms;
+        let mut unconfirmed_banks = header.get_missing_contributors().to_vec();
+        unconfirmed_banks.retain(|&bank| {
+            // `submit_job` rejects a bank that is not a member.
+            view.topology.banks.get(&bank).is_some_and(|entry| {
+                let is_valid = |statement: &OutageStatement| {
+                    statement.is_valid(bank, &entry.verifying_key, header)
+                };
+                bank != caller && !is_late(bank) && !statements.get(&bank).is_some_and(is_valid)
+            })
+        });
+        if unconfirmed_banks.is_empty() {
+            return self.submit_job(caller, job).await;
+        }
+        metrics::counter!("bulwark_ledger_unconfirmed_absences_total").increment(1);
+        Ok(BankResponse::UnconfirmedAbsences(unconfirmed_banks))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn delay_is_the_silence_or_the_last_round_trip_plus_the_reported_delay() {
+        let (start, bank) = (Instant::now(), BankId(1));
+        let at = |milliseconds| start + Duration::from_millis(milliseconds);
+        let mut probes = BankProbes::new(1, start);
+        assert_eq!(probes.get_delay_ms(bank, at(30)), 30);
+        assert_eq!(probes.record_heartbeat(bank, 5, at(40)), 40);
+        // The time for which the leader holds a heartbeat is not the bank's.
+        assert_eq!(probes.get_delay_ms(bank, at(290)), 45);
+        probes.record_probe(bank, at(290));
+        assert_eq!(probes.get_delay_ms(bank, at(2290)), 2000);
+        probes.record_heartbeat(bank, 0, at(2790));
+        probes.record_probe(bank, at(2790));
+        assert_eq!(probes.get_delay_ms(bank, at(2791)), 2500);
+        probes.record_heartbeat(bank, 0, at(2792));
+        assert_eq!(probes.get_delay_ms(bank, at(2800)), 2);
+        probes.record_heartbeat(bank, u32::MAX, at(2900));
+        assert_eq!(probes.get_delay_ms(bank, at(2900)), u32::MAX);
+    }
+}
