@@ -35,3 +35,5 @@ The fuzzer shows that replicas survive, not that the history stays right: a plau
 The last fix compared each ID only with the leader's newest entry, by order. A follower with (T-1, 5) and (T, 6) accepted a `prev_log_id` of (T, 5), which is in order, and
 truncated both. Now an ID must equal the held one wherever the prefix is known: up to a held commit, the leader's own entry, or an older entry that this boot has acknowledged to it.
 The third case was not in the report. `peer_messages.rs` sends these requests directly, since the fuzzer had found the first in one of 600 seeds.
+
+A later run of 600 seeds stopped at a snapshot whose last ID contradicted the receiver's commit. A corrupted ballot had forked the shard, so its checksum was right. Snapshots now get the same check.

@@ -9,6 +9,7 @@ use tokio::time::sleep;
 use super::client::Client;
 use super::message::{Refusal, Request, SnapshotChunk, SnapshotReply};
 use super::server::Server;
+use super::validation::merge_snapshot_commit;
 use crate::applier::{Machine, wrap_snapshot};
 use crate::shared::Shared;
 use crate::types::{LogId, Raft, Snapshot, Types, Vote, encode_after};
@@ -131,10 +132,12 @@ impl Server {
             *incoming = IncomingSnapshot::default();
             return Err(Refusal::Malformed);
         }
+        let last_log_id = snapshot.applied.last_log_id;
+        if !merge_snapshot_commit(chunk.vote, last_log_id, &mut self.shared.log.lock()) {
+            *incoming = IncomingSnapshot::default();
+            return Err(Refusal::Diverged);
+        }
         drop(incoming);
-        let mut log = self.shared.log.lock();
-        log.committed = log.committed.max(snapshot.applied.last_log_id);
-        drop(log);
         self.shared.spawn_essential(installation.run(snapshot));
         Ok(SnapshotReply::Restoring)
     }

@@ -86,6 +86,16 @@ pub(super) fn merge_commits(request: &AppendEntriesRequest<Types>, log: &mut Log
     is_consistent
 }
 
+/// Like [`merge_commits`], for a snapshot up to `log_id` from the leader with `vote`.
+pub(super) fn merge_snapshot_commit(vote: Vote, log_id: Option<LogId>, log: &mut Log) -> bool {
+    log.forget_missing_commit(vote.leader_id);
+    let is_consistent = can_share_log(log, log_id, log.committed);
+    if is_consistent {
+        log.committed = log.committed.max(log_id);
+    }
+    is_consistent
+}
+
 impl Request {
     /// Returns whether replica `from_index` can have sent this request.
     pub fn is_valid(&self, config: &Config, from_index: ReplicaIndex) -> bool {
