@@ -1,8 +1,10 @@
-//! Requests that are well-formed, and would make a follower truncate entries that it has acknowledged.
+//! A follower's responses to well-formed requests that contradict its log or arrive out of order.
 
 use std::sync::Arc;
 
 use bulwark_consensus::ReplicaIndex;
+
+use bulwark_simulation_runtime::sleep_ms;
 
 use crate::network::{Action, Kind};
 use crate::world::{ALL, World, simulate};
@@ -96,5 +98,21 @@ fn a_new_leader_replaces_an_uncommitted_entry() {
         prepare_follower(&world).await;
         let response = send_entries(&world, TERM, Some((TERM - 1, 4)), &[(TERM, 5)], None).await;
         assert_eq!(response, MATCHED);
+    });
+}
+
+#[test]
+fn a_request_that_overtakes_another_waits_for_it() {
+    simulate(0, |world| async move {
+        prepare_follower(&world).await;
+        let term = TERM - 1;
+        let (first, second) = ([(term, 6)], [(term, 7)]);
+        let send_first = async {
+            sleep_ms(20).await;
+            send_entries(&world, term, Some((term, 5)), &first, None).await
+        };
+        let send_second = send_entries(&world, term, Some(first[0]), &second, None);
+        let responses = futures::join!(send_first, send_second);
+        assert_eq!(responses, (MATCHED, MATCHED));
     });
 }

@@ -110,20 +110,6 @@ fn every_write_and_read_takes_one_round_trip() {
 }
 
 #[test]
-fn reordered_requests_cost_no_further_round_trip() {
-    let worst_ms = measure_worst("latency, ms", |world| async move {
-        let (leader, _) = start_loaded_shard(&world).await;
-        {
-            let mut conditions = world.conditions.lock();
-            (conditions.min_delay_ms, conditions.max_delay_ms) = (30, 40);
-        }
-        sleep_ms(3500).await;
-        measure_latency_ms(&world, || async { assert!(world.write_to(leader).await) }).await
-    });
-    assert!(worst_ms <= 100);
-}
-
-#[test]
 fn the_fsync_of_the_leader_overlaps_replication() {
     let worst_ms = measure_worst("latency, ms", |world| async move {
         set_network(&world, 20, 0.0);
