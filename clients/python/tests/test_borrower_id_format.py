@@ -4,9 +4,12 @@ import json
 import tomllib
 from pathlib import Path
 
+import pytest
 import tomli_w
 from postgresql import QUERY, Server, Source
 from support import wait_until
+
+UUID = "6f1c2a9e-3b4d-4e5f-8a7b-0c1d2e3f4a5b"
 
 
 def test_query_gets_the_id_in_the_declared_format_or_else_as_submitted(
@@ -33,3 +36,26 @@ def test_query_gets_the_id_in_the_declared_format_or_else_as_submitted(
             contributor.start_agent()
             wait_until(lambda: contributor.get_readiness_status() == 200, "the source is ready")
             assert [source.get_outcome(id) for id in spellings] == ["declined"] * 2
+
+
+@pytest.mark.parametrize(
+    ("id_type", "borrower_id", "spelling"),
+    [("bigint", "1002", "+1002"), ("uuid", UUID, "6f1c2a9e-3b4d4e5f-8a7b0c1d-2e3f4a5b")],
+)
+def test_spelling_that_the_server_converts_has_no_budget_of_its_own(
+    server: Server, source: Source, id_type: str, borrower_id: str, spelling: str
+) -> None:
+    table = f"loans_by_{id_type}"
+    server.run_sql(
+        f"CREATE TABLE {table} AS SELECT '{borrower_id}'::{id_type} borrower, "
+        "40000000 balance, 1 payment"
+    )
+    query = QUERY.replace("loans", table)
+    positions = {"source": "postgresql", "connection": server.build_connection(), "query": query}
+    contributor = source.contributor
+    with contributor.stop_with_settings(positions=positions, query_budget={"max_query_count": 10}):
+        contributor.start_agent()
+        wait_until(lambda: contributor.get_readiness_status() == 200, "the source is ready")
+        outcomes = [source.get_outcome(borrower_id) for _ in range(11)]
+        assert (outcomes[0], outcomes[-1]) == ("declined", "refused")
+        assert source.get_outcome(spelling) == "refused"

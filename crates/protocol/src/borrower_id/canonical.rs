@@ -17,7 +17,8 @@ use super::{BorrowerIdError, MAX_BORROWER_ID_LENGTH};
 /// From this many digits on, punctuation in a number only groups digits, as in `123-45-6789`.
 /// In a shorter one it can separate fields, as in `1-23` and `12-3`.
 const MIN_PUNCTUATED_DIGIT_COUNT: usize = 8;
-const UUID_GROUP_LENGTHS: [usize; 5] = [8, 4, 4, 4, 12];
+const UUID_DIGIT_COUNT: usize = 32;
+const UUID_HYPHEN_OFFSETS: [usize; 4] = [8, 13, 18, 23];
 
 /// Returns the canonical form of `text`, which is an ID from a request or from a book.
 pub fn canonicalize_id(text: &str) -> Result<Cow<'_, str>, BorrowerIdError> {
@@ -66,7 +67,7 @@ pub(super) fn clean_text(text: &str) -> Cow<'_, str> {
 /// Removes what keeps a spreadsheet from reading an ID as a number, as in `="007"` and `'007`.
 fn trim_quotes(text: &str) -> &str {
     let is_enclosing = |c: char| c.is_whitespace() || matches!(c, '"' | '\'' | '{' | '}');
-    let text = text.trim_start_matches(|c| c == '=' || is_enclosing(c));
+    let text = text.trim_start_matches(|c| matches!(c, '=' | '`') || is_enclosing(c));
     text.trim_end_matches(is_enclosing)
 }
 
@@ -136,23 +137,33 @@ fn trim_leading_zeros(digits: &str) -> &str {
     &digits[zero_count.min(digits.len() - 1)..]
 }
 
-/// Returns the canonical form of a decimal number or of a UUID without hyphens, otherwise `None`.
+/// Returns the standard form of 32 hexadecimal digits with any hyphens, all of which PostgreSQL reads
+/// as one UUID. Returns `None` for other text, and for a UUID in that form.
+fn canonicalize_uuid(text: &str) -> Option<String> {
+    let is_standard = text.len() == UUID_DIGIT_COUNT + UUID_HYPHEN_OFFSETS.len()
+        && (UUID_HYPHEN_OFFSETS.iter()).all(|&offset| text.as_bytes()[offset] == b'-');
+    if is_standard || text.len() < UUID_DIGIT_COUNT {
+        return None;
+    }
+    let mut digits = text.replace('-', "");
+    if digits.len() != UUID_DIGIT_COUNT || !digits.bytes().all(|byte| byte.is_ascii_hexdigit()) {
+        return None;
+    }
+    for offset in UUID_HYPHEN_OFFSETS {
+        digits.insert(offset, '-');
+    }
+    Some(digits)
+}
+
+/// Returns the canonical form of a decimal number or of a UUID in another form, otherwise `None`.
 fn canonicalize_number(text: &str) -> Option<Cow<'_, str>> {
     if is_digits(text) {
         return Some(trim_leading_zeros(text).into());
     }
-    if text.len() == 32 && text.bytes().all(|byte| byte.is_ascii_hexdigit()) {
-        let mut rest = text;
-        let groups = UUID_GROUP_LENGTHS.map(|length| {
-            let group;
-            (group, rest) = rest.split_at(length);
-            group
-        });
-        return Some(groups.join("-").into());
-    }
     if !(text.bytes()).all(|byte| byte.is_ascii_digit() || byte.is_ascii_punctuation()) {
-        return None;
+        return canonicalize_uuid(text).map(Cow::Owned);
     }
+    let text = text.strip_prefix('+').unwrap_or(text);
     let integer = match text.rsplit_once(['.', ',']) {
         None => text,
         _ if is_grouped_by_thousands(text) => text,
@@ -170,11 +181,15 @@ fn canonicalize_number(text: &str) -> Option<Cow<'_, str>> {
     is_number.then(|| trim_leading_zeros(&digits).to_owned().into())
 }
 
+/// Also accepts the Indian grouping, as in `12,34,567`.
 fn is_grouped_by_thousands(text: &str) -> bool {
-    [',', '.', '\''].into_iter().any(|separator| {
-        text.split_once(separator).is_some_and(|(first, rest)| {
-            let is_group = |group: &str| group.len() == 3 && is_digits(group);
-            first.len() <= 3 && is_digits(first) && rest.split(separator).all(is_group)
+    let is_group = |group: &str, length| group.len() == length && is_digits(group);
+    [(',', 3), ('.', 3), ('\'', 3), (',', 2)]
+        .into_iter()
+        .any(|(separator, length)| {
+            let mut groups = text.split(separator);
+            (groups.next()).is_some_and(|first| first.len() <= length && is_digits(first))
+                && groups.next_back().is_some_and(|last| is_group(last, 3))
+                && groups.all(|group| is_group(group, length))
         })
-    })
 }

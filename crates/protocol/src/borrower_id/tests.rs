@@ -26,6 +26,9 @@ fn spellings_of_one_id_have_one_canonical_form() {
                 "001002",
                 "=\"001002\"",
                 "'001002",
+                "`001002",
+                "+1002",
+                "+001002",
                 "1002.0",
                 "1002,00",
                 "1002.000",
@@ -40,6 +43,7 @@ fn spellings_of_one_id_have_one_canonical_form() {
             &[
                 "1,002,003",
                 "1.002.003",
+                "10,02,003",
                 "1'002'003",
                 "1’002’003",
                 "1\u{202f}002\u{202f}003",
@@ -58,6 +62,8 @@ fn spellings_of_one_id_have_one_canonical_form() {
             &[
                 "{6F1C2A9E-3B4D-4E5F-8A7B-0C1D2E3F4A5B}",
                 "6F1C2A9E3B4D4E5F8A7B0C1D2E3F4A5B",
+                "6f1c-2a9e-3b4d-4e5f-8a7b-0c1d-2e3f-4a5b",
+                "6f1c2a9e-3b4d4e5f-8a7b0c1d-2e3f4a5b",
             ],
         ),
     ];
@@ -73,6 +79,9 @@ fn distinct_plain_ids_are_their_own_canonical_forms() {
     for id in [
         "1-23",
         "12-3",
+        "1,23",
+        "1.23.456",
+        "+1-2",
         "b-02",
         "b-1-11",
         "b-11-1",
