@@ -142,6 +142,18 @@ async fn damaged_or_stale_book_is_refused_with_its_cause() {
         ),
         (format!("{header}\n"), "the file has no rows"),
         (
+            format!("{header}\nb-1,1,0,1\nORA-01555: snapshot too old\n"),
+            "row 3: the row is an error message",
+        ),
+        (
+            format!("{header}\nnull,{DEBT}\n"),
+            "the ID is a placeholder",
+        ),
+        (
+            format!("{header}\nb-1,1,0,1{}\n", "\0".repeat(4096)),
+            "zero bytes",
+        ),
+        (
             format!("{header}\nb-2,200000,0,30"),
             "row 2: no line break ends the file",
         ),

@@ -5,9 +5,17 @@ use std::borrow::Cow;
 use bulwark_protocol::borrower_id::{BorrowerIdFormat, canonicalize_id};
 
 /// What databases, data frames and spreadsheets write for a missing value.
-const MISSING_VALUES: [&str; 9] = [
-    "NULL", "(null)", "\\N", "None", "NaN", "NA", "<NA>", "N/A", "n/a",
+const MISSING_VALUES: [&str; 7] = [
+    "null",
+    "(null)",
+    "<null>",
+    "[null]",
+    "<na>",
+    "n/a",
+    "undefined",
 ];
+/// These are compared with their case, since they can also be IDs.
+const CASED_MISSING_VALUES: [&str; 7] = ["\\N", "None", "NaN", "nan", "NaT", "NA", "nil"];
 const TOTALS_LABELS: [&str; 3] = ["total", "totals", "grand total"];
 /// These are compared with their case, since they can also be IDs.
 const CAPITALIZED_TOTALS_LABELS: [&str; 8] = [
@@ -31,16 +39,23 @@ pub fn is_totals_label(text: &str) -> bool {
         || CAPITALIZED_TOTALS_LABELS.contains(&label)
 }
 
+fn is_placeholder(text: &str) -> bool {
+    // Excel translates its error values, as `#N/A` to `#NV`. LibreOffice also writes `Err:502`.
+    let is_spreadsheet_error = text.starts_with("Err:")
+        || (text.starts_with('#')
+            && (text.ends_with('!') || !text.contains(|c: char| c.is_ascii_digit())));
+    is_spreadsheet_error
+        || (MISSING_VALUES.iter()).any(|value| value.eq_ignore_ascii_case(text))
+        || CASED_MISSING_VALUES.contains(&text)
+        || !text.contains(char::is_alphanumeric)
+}
+
 /// Returns the canonical form of the ID in a cell.
 pub fn parse_id_cell<'a>(
     text: &'a str,
     format: Option<&BorrowerIdFormat>,
 ) -> Result<Cow<'a, str>, String> {
-    let is_spreadsheet_error = text.starts_with('#') && (text.ends_with('!') || text == "#N/A");
-    if is_spreadsheet_error
-        || MISSING_VALUES.contains(&text)
-        || !text.contains(char::is_alphanumeric)
-    {
+    if is_placeholder(text) {
         return Err("the ID is a placeholder for a missing value".into());
     }
     if text.as_bytes().contains(&b'?') || is_double_encoded(text) {

@@ -1,6 +1,7 @@
 //! Interprets the records after the header.
 
 use bulwark_protocol::{MAX_AMOUNT_CENTS, borrower_id::BorrowerIdFormat, sealing::VALUE_COUNT};
+use memchr::memmem;
 
 use super::{
     chunks::{Chunk, RowError},
@@ -17,6 +18,26 @@ use crate::positions::{
 
 type Amounts = [Result<ParsedAmount, AmountError>; VALUE_COUNT];
 
+/// What a file has instead of a disk sector that was never written. Padding is shorter.
+const EMPTY_SECTOR: [u8; 512] = [0; 512];
+/// How database clients and scripts start an error message.
+const ERROR_PREFIXES: [&str; 8] = [
+    "ERROR",
+    "Error:",
+    "FATAL:",
+    "Msg ",
+    "ORA-",
+    "SP2-",
+    "Traceback (",
+    "psql:",
+];
+
+/// Returns whether `field` starts the message of a failed export. An ID such as `ORA-1` does not.
+fn is_error_message(field: Field) -> bool {
+    let text = field.decode_text();
+    text.contains([':', ' ']) && ERROR_PREFIXES.iter().any(|prefix| text.starts_with(prefix))
+}
+
 /// Parses the chunks of one thread.
 pub struct RowParser<'a> {
     pub header: &'a Header,
@@ -27,6 +48,10 @@ pub struct RowParser<'a> {
 
 impl RowParser<'_> {
     pub fn parse_chunk(&mut self, chunk: &Chunk) -> Result<(), RowError> {
+        if let Some(offset) = memmem::find(&chunk.text, &EMPTY_SECTOR) {
+            let cause = "the file has 512 or more zero bytes in sequence, so rows may be lost";
+            return Err(RowError::new(chunk.get_row(offset), cause));
+        }
         let mut reader = RecordReader::new(&chunk.text, self.header.delimiter);
         let (mut last_data_offset, mut first_footer_offset) = (None, None);
         while (reader.read_record())
@@ -80,6 +105,10 @@ impl RowParser<'_> {
         let amounts: Amounts = (header.amount_indexes).map(|index| {
             (fields.get(index)).map_or(Err(AmountError::Empty), |field| parse_cell(field.bytes))
         });
+        if amounts.iter().all(Result::is_err) && is_error_message(fields[0]) {
+            let cause = "the row is an error message, so the export may be incomplete";
+            return Err(RowError::new(get_row(), cause));
+        }
         if amounts.iter().any(Result::is_err)
             && let Some(kind) = self
                 .parse_text_record(fields)

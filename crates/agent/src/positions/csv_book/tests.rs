@@ -289,6 +289,59 @@ fn totals_rows_are_checked_and_footers_are_skipped() {
 }
 
 #[test]
+fn placeholders_of_other_programs_and_languages_refuse_the_book() {
+    for id in [
+        "null",
+        "[NULL]",
+        "nan",
+        "NaT",
+        "undefined",
+        "#NV",
+        "#N/D",
+        "#Н/Д",
+        "#DIV/0!",
+        "Err:502",
+    ] {
+        assert_refused(parse_rows(&format!("{id},{DEBT_CELLS}")), "placeholder");
+    }
+    for id in ["#1002", "Nan", "nat", "null-1"] {
+        let book = parse_rows(&format!("{id},{DEBT_CELLS}")).expect(id);
+        assert_eq!(get_amounts(&book, id), DEBT);
+    }
+}
+
+#[test]
+fn error_message_of_a_failed_export_refuses_the_book() {
+    for message in [
+        "ERROR:\nORA-01555: snapshot too old\n\n1 rows selected.",
+        "ORA-03113: end-of-file on communication channel",
+        "ERROR:  canceling statement due to conflict with recovery",
+        "ERROR 2013 (HY000) at line 1: Lost connection to MySQL server during query",
+        "Msg 1205, Level 13, State 51, Line 1",
+        "Traceback (most recent call last):",
+    ] {
+        let rows = format!("b-1,987,0,1\n{message}");
+        assert_refused(parse_rows(&rows), "row 3: the row is an error message");
+    }
+    let book = parse_rows(&format!("ORA-1,,,\nERROR 7,{DEBT_CELLS}\nErrors: none")).unwrap();
+    assert_eq!(get_amounts(&book, "ORA-1"), None);
+    assert_eq!(get_amounts(&book, "ERROR 7"), DEBT);
+}
+
+#[test]
+fn unwritten_sector_refuses_the_book_and_zero_padding_does_not() {
+    let parse_with_zeros = |zero_count| {
+        let zeros = "\0".repeat(zero_count);
+        parse_bytes(format!("{HEADER},note\nb-1,987,0,1,a{zeros}\nb-2,{DEBT_CELLS},\n").as_bytes())
+    };
+    assert_refused(
+        parse_with_zeros(512),
+        "row 2: the file has 512 or more zero bytes",
+    );
+    assert_eq!(get_amounts(&parse_with_zeros(511).unwrap(), "b-2"), DEBT);
+}
+
+#[test]
 fn empty_book_must_be_declared() {
     assert_eq!(
         get_amounts(&parse_rows("Total,0,0,0").unwrap(), "b-1"),
