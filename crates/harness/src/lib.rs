@@ -27,3 +27,4 @@ mod workload;
 
 pub use arguments::BenchArguments;
 pub use command::run_bench;
+pub use faults::shim;

@@ -2,7 +2,7 @@
 
 use bulwark_ledger::{
     command::{Command, CommandResult},
-    state::{Event, JobKey},
+    state::{Event, JobKey, LedgerState, Parameters},
     testing::{
         JOB_BLOCK_COUNT, TestLog, build_job, build_job_id, build_report, build_result, wrap_report,
     },
@@ -281,4 +281,32 @@ fn undelivered_callbacks_do_not_grow_the_state() {
     }
     assert_eq!(scenario.0.state.count_callbacks(), 40_000);
     assert!(sizes[1] < sizes[0] + 64, "snapshot sizes {sizes:?}");
+}
+
+#[test]
+fn logged_parameters_decide_offers_and_leases_also_after_a_snapshot() {
+    // Returns the lease counts after the offer, and then the lease, have aged.
+    let count_leases = |parameters| {
+        let mut scenario = Scenario::new();
+        (scenario.0).append_entry(0, &[Command::SetParameters(parameters)]);
+        scenario.0.state = LedgerState::decode(&scenario.0.state.encode()).unwrap();
+        scenario.offer_stock(GROUPS[0]);
+        scenario.advance_time(1000, &[]);
+        scenario.submit_job(0, 60_000);
+        let granted_count = scenario.list_leases(GROUPS[0]).len();
+        scenario.advance_time(1500, &[]);
+        [granted_count, scenario.list_leases(GROUPS[0]).len()]
+    };
+    for (offer_lifetime_ms, lease_duration_ms, expected) in [
+        (500, 2000, [0, 0]),
+        (1200, 800, [1, 0]),
+        (1200, 2000, [1, 1]),
+    ] {
+        let parameters = Parameters {
+            offer_lifetime_ms,
+            lease_duration_ms,
+            ..Parameters::INITIAL
+        };
+        assert_eq!(count_leases(parameters), expected, "{parameters:?}");
+    }
 }

@@ -2,7 +2,8 @@
 
 use std::{fs, time::Duration};
 
-use bulwark_deploy::{ClusterOptions, LocalCluster, Signal};
+use bulwark_deploy::{ClusterOptions, Launcher, LocalCluster, Signal};
+use bulwark_harness::shim::{ShimControl, ShimState, install_library};
 use bulwark_protocol::{
     ids::{GroupId, NodeId},
     job::FailureReason,
@@ -12,7 +13,7 @@ use serde_json::{Value, json};
 use tokio::task::JoinSet;
 
 use crate::support::{
-    CSV_HEADER, TIMEOUT, Workspace, build_client, build_small_options, connect_desk,
+    BINARY, CSV_HEADER, TIMEOUT, Workspace, build_client, build_small_options, connect_desk,
     desk::{Desk, assert_approved, build_request},
     fetch_metric, parse_node, run_successfully, wait_until,
 };
@@ -155,6 +156,53 @@ async fn damaged_journal_restores_no_query() {
     }
     let expected = (0, "storage_failed".into());
     assert_eq!(exhaust_budget(&desk, "new", "b-1").await, expected);
+}
+
+#[tokio::test]
+async fn wall_clock_step_restores_no_query() {
+    const STEP_MS: i64 = 40 * 24 * 3600 * 1000;
+    let workspace = Workspace::acquire().await;
+    let cluster = LocalCluster::create(&workspace.join("cluster"), &build_small_options()).unwrap();
+    let library_path = install_library(&workspace).unwrap();
+    let agents = ["bank:bank-01", "bank:bank-02"].map(parse_node);
+    let mut launcher = Launcher::new(BINARY);
+    let controls = agents.map(|agent| {
+        let control = ShimControl::create(&library_path, agent, [0; 3]).unwrap();
+        (launcher.environments).insert(agent, control.environment.clone());
+        control
+    });
+    let set_clock_offset = |clock_offset_ms| {
+        let state = ShimState {
+            clock_offset_ms,
+            ..ShimState::default()
+        };
+        for control in &controls {
+            control.write_state(&state).unwrap();
+        }
+    };
+    cluster.start(launcher, TIMEOUT).await.unwrap();
+    let desk = connect_desk(&cluster);
+    let (query_count, _) = exhaust_budget(&desk, "old", "b-1").await;
+    assert_eq!(query_count, DEFAULT_QUERY_COUNT);
+
+    let expected = (0, "budget_exhausted".into());
+    set_clock_offset(STEP_MS);
+    assert_eq!(exhaust_budget(&desk, "running", "b-1").await, expected);
+    for agent in agents {
+        cluster.stop_process(agent).await;
+    }
+    set_clock_offset(2 * STEP_MS);
+    for agent in agents {
+        cluster.spawn_process(agent).unwrap();
+    }
+    cluster.wait_until_ready(TIMEOUT).await.unwrap();
+    assert_eq!(exhaust_budget(&desk, "restarted", "b-1").await, expected);
+    let (query_count, _) = exhaust_budget(&desk, "other", "b-2").await;
+    assert_eq!(query_count, DEFAULT_QUERY_COUNT);
+
+    // The audit log has one file for each date, which shows that the agent saw a step.
+    let directory = cluster.get_process(agents[0]).unwrap().data_directory;
+    assert!(fs::read_dir(directory.join("audit")).unwrap().count() >= 2);
 }
 
 #[tokio::test]

@@ -14,7 +14,7 @@ use bulwark_protocol::{
 use serde_json::{Value, json};
 
 use crate::support::{
-    Workspace, build_client, build_small_options,
+    Workspace, build_client, build_small_options, connect_desk,
     desk::{Desk, assert_approved, build_request},
     fetch_readiness, wait_until,
 };
@@ -139,4 +139,51 @@ async fn rollout_fails_no_check_and_an_agent_without_the_version_decides_nothing
     })
     .await;
     assert_eq!(run_round().await, [NEW_VERSION; 3]);
+}
+
+#[tokio::test]
+async fn policy_file_is_read_in_any_letter_case_or_refused_by_name() {
+    let workspace = Workspace::acquire().await;
+    let cluster = workspace.start_cluster(build_small_options()).await;
+    let desk = connect_desk(&cluster);
+    let mut policy = PolicyFile {
+        name: "strict".into(),
+        ..PolicyFile::default()
+    };
+    policy.rules.max_dti_bps = 1;
+    let install_policy = |node, file_name: &str, policy: &PolicyFile| {
+        let path = (cluster.get_process_directory(node).path).join("policies");
+        files::write_json(&path.join(file_name), policy, Access::Public).unwrap();
+    };
+    for node in cluster.list_running_processes() {
+        install_policy(node, "strict.JSON", &policy);
+    }
+    let mut request = build_request("");
+    (request["policy"], request["timeout_ms"]) = ("strict".into(), 5000.into());
+    let mut attempt_count = 0;
+    // Each process reloads its directory by itself, so a check can fail until the last one has.
+    wait_until("the policy declines a check", async || {
+        attempt_count += 1;
+        let key = format!("check-{attempt_count}");
+        request["borrower_id"] = key.clone().into();
+        let response = desk.build_submission(&key, &request).send().await.unwrap();
+        let Ok(document) = response.json::<JobDocument>().await else {
+            return false;
+        };
+        let verdict = desk.wait_until_terminal(document.job_id).await.verdict;
+        verdict
+            .inspect(|verdict| assert!(!verdict.dti_ok))
+            .is_some()
+    })
+    .await;
+
+    policy.version += 1;
+    let agent = NodeId::Bank(BankId(0));
+    install_policy(agent, "strict.json.txt", &policy);
+    let log_file = cluster.get_process(agent).unwrap().log_file;
+    wait_until("the log names the file", async || {
+        let log = fs::read_to_string(&log_file).unwrap();
+        log.contains("strict.json.txt: the file looks like a policy")
+    })
+    .await;
 }

@@ -1,7 +1,7 @@
 //! Injects the faults of a schedule into a local cluster.
 
 pub(crate) mod schedule;
-mod shim;
+pub mod shim;
 mod target;
 
 use std::{

@@ -14,7 +14,11 @@ const LIBRARY: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "/shim.so"));
 
 /// The faults that the shim applies to its process.
 #[derive(Default)]
-pub(super) struct ShimState {
+#[allow(
+    missing_docs,
+    reason = "each field is the fault of that name in a schedule"
+)]
+pub struct ShimState {
     pub is_isolated: bool,
     pub is_disk_full: bool,
     pub is_disk_stalled: bool,
@@ -25,7 +29,7 @@ pub(super) struct ShimState {
 }
 
 /// The control file of one process.
-pub(super) struct ShimControl {
+pub struct ShimControl {
     file: File,
     /// The admin port, which is exempt from all faults, and two ports that isolation leaves open.
     client_ports: [u16; 3],
@@ -34,7 +38,7 @@ pub(super) struct ShimControl {
 }
 
 /// Writes the library into `directory`, and returns its path.
-pub(super) fn install_library(directory: &Path) -> io::Result<PathBuf> {
+pub fn install_library(directory: &Path) -> io::Result<PathBuf> {
     let path = directory.join("shim.so");
     fs::write(&path, LIBRARY)?;
     Ok(path)
