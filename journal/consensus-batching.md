@@ -72,3 +72,17 @@ The first rule costs latency on an idle host and over long round trips, and exis
 three longer intervals explain, and I did not find out why. Side by side, both clusters share the CPU that one saves, which hides that part of the gain.
 
 The aim of 0.8 ms per job at 500 jobs/s was missed. What remains is flat: the leader has half of it, for about four client requests per job on cold caches.
+
+## One round trip at any distance
+
+The slowest of 300 writes, one per millisecond, in the simulator with three seeds. Each row undoes one change.
+
+| Variant | 20 ms round trip | 70 ms |
+|---|---|---|
+| As it is now | 25 to 26 ms | 74 to 75 ms |
+| At most 32 entries and 16 requests in flight | 24 to 25 ms | 82 to 84 ms |
+| Queueing delay measured from the shortest commit, after the round trip rose from 10 ms | 32 to 33 ms | not reached |
+
+Serving all four followers at once on a distant network, and overlapping read rounds, were not measured apart. A read can still take two round trips on an idle shard, since openraft keeps one heartbeat in flight.
+
+A latency test of reordered requests passed without the sequencer: jitter counts as queueing delay, which spaced the entries beyond the jitter. A directed test replaced it.

@@ -89,3 +89,37 @@ What failed on the way:
 Such a leader still commits through its followers, but cannot snapshot, and its lookups may hang. A fixed limit on a write's duration would move
 leadership in circles when all disks are slow, or the host is starved. So the test is relative: three followers have committed past one write for 750 ms.
 The handover takes 766 to 970 ms from the stall, with no unknown outcome. If the transfer request is lost, an election follows, and writes stop for at most 304 ms.
+
+## From 330 ms towards 150 ms
+
+openraft has one constant lease for three things: how long a follower refuses votes, how long a leader accepts writes without a majority, and how long a read waits. At 100 ms the leader would
+refuse writes at a 70 ms round trip. So the pre-vote is now our own, with measured timeouts; real votes ignore the lease, on which no read relies; and the lease is 750 ms.
+
+A constant 100 ms was not tried, given the section above. The timeout is 100 ms plus two round trips only while requests and the follower's own timers are regular.
+`forgotten_acknowledgement` then failed, because it withholds entries for 120 ms just after a boot. A follower has measured nothing by then, so it now keeps 250 ms for its first second.
+
+The longest wait for a 202 after each fault, with the released build and this one in turn:
+
+| Setting | Released, ms | Now, ms |
+|---|---|---|
+| One host at a load average of 30, commit 926a44a: kill, pause, isolate, twice each, two runs | 275, 326, 250, 241, 260, 701; 288, 306, 299, 235, 356, 474 | 131, 123, 107, 204, 85, 163; 128, 167, 133, 286, 133, 183 |
+| 28 machines, 2 ms, commit 20a43ea: pause, pause, kill, three runs | 375, 350, 598; 344, 494, 343; 358, 321, 375 | 287, 134, 317 (one load machine failed); 208, 150, 210; 200, 250, 161 |
+| Simulator, 240 seeds, at 0, 20 and 70 ms | About 270 and 360; not run | 103 to 137, 215 to 267, 518 to 624 |
+
+So 150 ms is met in the median on one host, and missed on the virtual machines, where an ordinary 202 takes 19 ms. I suspect that their scheduling delays lengthen the timeout, and did not confirm it.
+Both builds had `bounded_deadline` violations of a few ms in those runs, which I attribute to the machines' unsynchronized clocks. No run had an election without a fault during its load.
+
+With 60 busy loops on a cluster's two cores for 25 s, three runs each had 0, 0 and 1 further leaders, against 1, 0 and 1 for the released build. The loops mostly missed the load of the run with that one.
+In the simulator's saturated host, 114 of 120 seeds have no election, five have one and one has two.
+
+At 20 ms, with the leader and one member of every group lost together, the slowest job took 948 ms (no packets out, fca018b), and 1,192 and 1,095 ms (paused, 20a43ea), against a target of 800.
+The new leader served after about 300 ms, and the longest wait for a 202 was 405 and 428 ms. The slowest jobs had arrived up to 180 ms before the fault, so I infer that the rest is the groups' change of coordinator.
+
+Every change of timing draws other executions from the same seeds, and that exposed four older faults:
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| A failover of 430 ms in 2 of 150 seeds | A follower with a stalled disk granted pre-votes, and could not vote | It refuses |
+| A handover after 1,566 ms | The disk watch caught an ordinary write just before the stall, and slept through its timeout | It polls |
+| A rolling restart stopped writes for 280 ms in 3 of 200 seeds | A lost probe held up the round that refreshes epochs, so the successor discarded its votes | Pings carry boots and epochs: 0 of 300 |
+| A failover of 522 ms | A late rival deposed the winner from the next term, which did not count as a lost duel | It does, within 250 ms of the win |
