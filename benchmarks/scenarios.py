@@ -320,7 +320,7 @@ def build_wan(options, round_trip_ms, max_p99_ms):
 
 
 def build_slow_processes(list_names, action, **members):
-    """Returns a builder that slows the processes of `list_names(options)` from second 5, at 20 ms."""
+    """Returns a builder that slows `list_names(options)` from second 5, at a 20 ms round trip."""
 
     def build_scenario(options):
         scenario = build_wan(options, 20, 500)
