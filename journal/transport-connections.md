@@ -1,5 +1,7 @@
 # Connections between processes
 
+Distant and lossy links, and name resolution, are in [transport-loss.md](transport-loss.md).
+
 ## Problem
 
 Between virtual machines a small packet costs about 130 µs of CPU and a byte about 5 ns, against 12 µs and 0.5 ns on

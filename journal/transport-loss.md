@@ -69,7 +69,8 @@ a3fc69a's 5,136, and 9.10 against 9.19 worker CPU-ms per job (one run each, on a
 The socket option needs Linux 6.15, and under load it was worse (600 kB p99 2,177 and 3,054 ms), presumably from spurious timeouts. A lost
 retransmission that the window leaves no room to probe still costs an RTO.
 
-**Pacing.** PACING
+**Pacing.** Small messages queued behind 1 MB bursts. Bulk data now leaves at its queue length per 60 ms. In the system at 0.1% loss that gave
+p50 310 and p99 508 ms, against 326 and 554 without (one run each, so within noise). It adds up to 60 ms to a large message.
 
 **Open connections.** A first message waited three round trips for TCP, TLS and the accept byte, and 60 agents have 3,540 links:
 collecting contributions took 88 ms at p90 instead of 22. With them open from the start it is 37 ms at 1% loss. I kept the accept
@@ -82,7 +83,7 @@ which has its own. This was not measured by itself.
 
 My first pool grew whenever messages waited. With one member capped at 180 Mbit/s, which also saturated its core, that member's figures were:
 
-| Variant | Offered bulk | Connections | 200 B p50 / p99, ms |
+| Variant | Offered bulk | Connections to four peers | 200 B p50 / p99, ms |
 |---|---|---|---|
 | One connection | 112 Mbit/s | 8 | 63-66 / 136-180 |
 | Growth on waiting alone | 112 | 68-96 | 97-248 / 231-1,003 |
@@ -92,7 +93,6 @@ My first pool grew whenever messages waited. With one member capped at 180 Mbit/
 | One connection | 180, overload | 8 | 77-98 / 162-243 |
 | Growth on waiting alone | 180 | 90-94 | 414-466 / 1,103-1,522 |
 | b947de8 | 180 | 63 | 161 / 1,022 |
-CAPPED
 
 The byte limit also took a busy host's scheduling delay for a queue, and at 1% loss raised the 600 kB p99 from 295 to 1,018 ms, so I
 removed it. The count alone is safer, since it never goes below one ordinary connection. Two further mistakes:
@@ -103,12 +103,20 @@ removed it. The count alone is safer, since it never goes below one ordinary con
 
 ## The system
 
-SYSTEM
+With the worker's and the ledger's changes of the same round (3e188f2):
 
-At 1% the latency target is missed. In the timeline of 1,515 jobs, each of the eight one-way steps of the evaluation takes 10 ms at p10
+| Condition | a3fc69a, one run | 3e188f2: on time; p50 / p99, ms | p99 target |
+|---|---|---|---|
+| 20 ms, 0.1% | 37% on time | 100%; 310 / 508 | 450 |
+| 20 ms, 1% | 14% admitted | 100% in three runs; 649 / 1,267, 562 / 1,177, 565 / 1,031 | 800 |
+
+Every run had one lease per job. At 1% the stock of the groups on the slowest machines fell to zero in the first two runs. Two more runs
+are void, because a load generator did not start.
+
+Both latency targets are missed. In the timeline of 1,515 jobs at 1%, each of the eight one-way steps of the evaluation takes 10 to 17 ms at p10
 (round 0, with more hops, 44), but 36 to 62 ms on average (round 0: 95) and 130 to 280 ms at p99. A round waits for the slowest of six
 messages, and one of 18 segments loses one 17% of the time, which adds at least a round trip. The rest is queueing in nearly saturated machines:
-the workers' cores were 7 to 55% idle, with up to 27% stolen by their hosts.
+in an earlier run at this load the workers' cores were 7 to 55% idle, with up to 27% stolen by their hosts.
 
 What did not help at 1%, one run each unless stated:
 
@@ -116,7 +124,7 @@ What did not help at 1%, one run each unless stated:
 |---|---|
 | Up to 32 and 16 connections instead of 16 and 8 | p99 1,271 ms against 1,031 |
 | The same, tolerating 40 ms of queue instead of 12 | 1,264 ms |
-V4
+| The same count, pacing over 150 ms | 1,299 ms |
 | No writes below half a window, later bulk probes, polls every 10 ms (micro, four runs each) | Within the spread between machines |
 
 One collapse was not the transport's: pipelined lease polls repeated every lease in flight, which took the ledger channel from 12 to
