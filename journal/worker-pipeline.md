@@ -13,10 +13,16 @@ any message counts as a sign of life, and two runs of 45 s had no suspicion and 
 
 | Network (7a5be03) | On time | p50, p99 | Stock by quarter, million triples |
 |---|---|---|---|
+| 70 ms | 100% | 795, 965 ms | 32.9, 34.4, 34.8, 34.6 |
+| 20 ms, 0.1% loss | 100% | 316, 499 ms | 31.4, 33.6, 34.8, 34.9 |
 | 20 ms, 1% loss | 99.95% | 693, 1,288 ms | 30.7, 27.1, 28.4, 26.9 |
 | The same, on a cluster that had booted with slow members | 94.02% | 715, 1,573 ms | 24.6, 17.6, 26.5, 26.5 |
 
-The stock lasted in both, and all misses were refusals for slow service. Workers were 30 to 70% busy beside the tunnel.
+The stock lasted in all, and all misses were refusals for slow service. At 1% loss workers were 30 to 70% busy beside the tunnel.
+
+At 70 ms, ledger failovers before the load replaced all four coordinators, so the ledger timeout now adds four round trips. Its test found another
+fault: when the whole network slowed from 1 to 70 ms, the coordinator's links showed it first, having five times the heartbeats, and the followers
+deposed it. The other links now count with their newest sample.
 
 ## Pool
 

@@ -16,7 +16,7 @@ pub struct WorkerConfig {
     pub suspicion_timeout: Duration,
     /// The delay between the claims of successive candidates for coordinator.
     pub claim_stagger: Duration,
-    /// The silence of the ledger after which a coordinator asks to be replaced.
+    /// The silence of the ledger, beyond four round trips, after which a coordinator asks to be replaced.
     pub ledger_timeout: Duration,
     /// The interval of lease renewals.
     pub renewal_interval: Duration,

@@ -51,6 +51,12 @@ impl LinkQuality {
         self.median
     }
 
+    /// Returns the median, or the newest sample if that is longer. Links with few heartbeats then
+    /// show a delay of the whole network before it makes the coordinator's link look impaired.
+    pub(crate) fn get_rising_round_trip(&self) -> Duration {
+        self.median.max(self.samples[0])
+    }
+
     /// Returns the recent loss of what this member sends.
     pub(crate) fn get_loss_permille(&self) -> u16 {
         let [sent_count, lost_count] = self.recent_segment_counts;

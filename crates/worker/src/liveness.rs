@@ -103,18 +103,27 @@ impl Liveness {
 
     /// Returns the round trip within which this member reaches two other live members.
     pub(crate) fn get_quorum_round_trip(&self) -> Duration {
-        self.find_link_figures(self.live_members, GROUP_QUORUM - 1)
-            .round_trip
+        self.find_link_figures(
+            self.live_members,
+            GROUP_QUORUM - 1,
+            LinkQuality::get_round_trip,
+        )
+        .round_trip
     }
 
     /// Returns the round trip and the loss at `index` among those to `members` in ascending order, or
     /// else zeros. This member's own zeros come first, so half of the count gives the peers' median.
-    fn find_link_figures(&self, members: MemberSet, index: usize) -> LinkFigures {
+    fn find_link_figures(
+        &self,
+        members: MemberSet,
+        index: usize,
+        get_round_trip: fn(&LinkQuality) -> Duration,
+    ) -> LinkFigures {
         let (mut round_trips, mut losses) = ([Duration::ZERO; GROUP_SIZE], [0; GROUP_SIZE]);
         for (position, member) in members.iter().enumerate() {
             let link = &self.peers[usize::from(member)].link;
             (round_trips[position], losses[position]) =
-                (link.get_round_trip(), link.get_loss_permille());
+                (get_round_trip(link), link.get_loss_permille());
         }
         round_trips[..members.len()].sort_unstable();
         losses[..members.len()].sort_unstable();
@@ -255,7 +264,11 @@ impl Liveness {
         let peers = self.heard_members - MemberSet::from_member(own_member);
         let impaired_members = peers.filter(|member| {
             let others = fast_members - MemberSet::from_member(member);
-            let typical = self.find_link_figures(others, others.len() / 2);
+            let typical = self.find_link_figures(
+                others,
+                others.len() / 2,
+                LinkQuality::get_rising_round_trip,
+            );
             let peer = &mut self.peers[usize::from(member)];
             // On a congested link, other connections still deliver while a heartbeat is stuck.
             let interval = Duration::from_millis(peer.heartbeat.interval_ms.into());
@@ -269,6 +282,7 @@ impl Liveness {
         let median = self.find_link_figures(
             fast_members | MemberSet::from_member(own_member),
             fast_members.len() / 2,
+            LinkQuality::get_round_trip,
         );
         self.peers[usize::from(own_member)].heartbeat.measurements = Measurements {
             loss_permille: median.loss_permille,

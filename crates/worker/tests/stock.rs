@@ -1,4 +1,4 @@
-//! Readiness, and the size of the window and the pool.
+//! Readiness, and the sizes and timeouts that follow the network.
 
 mod support;
 
@@ -40,4 +40,29 @@ fn window_and_pool_grow_on_a_distant_network() {
     world.run_load(to_duration(20_000));
     assert!(get_stock(&world) > 2 * world.config.pool_block_count);
     world.assert_no_double_work(1500);
+}
+
+#[test]
+fn sudden_delay_of_the_whole_network_evicts_nobody() {
+    for seed in 0..8 {
+        let mut world = World::start(seed, 2);
+        world.run_for(to_duration(seed * 31));
+        world.delay = to_duration(35)..=to_duration(36);
+        world.run_for(to_duration(2000));
+        let counters = world.get_status(world.get_coordinator()).counters;
+        assert_eq!((world.get_term(), counters.slow_verdict_count), (1, 0));
+    }
+}
+
+#[test]
+fn ledger_failover_on_a_distant_network_keeps_the_coordinator() {
+    let mut world = World::start(3, 1);
+    world.delay = to_duration(35)..=to_duration(36);
+    world.run_for(to_duration(2000));
+    let coordinator = world.get_coordinator();
+    world.get_node(coordinator).is_cut_off_from_ledger = true;
+    world.run_for(to_duration(480));
+    world.get_node(coordinator).is_cut_off_from_ledger = false;
+    world.run_for(to_duration(1000));
+    assert_eq!(world.get_term(), 1);
 }

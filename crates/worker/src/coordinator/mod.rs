@@ -32,6 +32,8 @@ use crate::{
 
 /// The interval of reading the group's record, which shows leases that ended before they were polled.
 const RECORD_INTERVAL: Duration = Duration::from_secs(2);
+/// What a ledger failover adds to `ledger_timeout`: two rounds of votes, a commit and the request.
+const FAILOVER_ROUND_TRIP_COUNT: u32 = 4;
 
 pub(crate) struct Coordinator {
     term: u64,
@@ -77,7 +79,9 @@ impl Coordinator {
 
     /// Returns whether the coordinator reaches the ledger and two other members, and is not slow.
     pub(crate) fn is_healthy(&self, context: &mut Context, liveness: &Liveness) -> bool {
-        let timeout = context.config.ledger_timeout + liveness.get_extra_timeout();
+        let timeout = context.config.ledger_timeout
+            + liveness.get_extra_timeout()
+            + liveness.get_quorum_round_trip() * FAILOVER_ROUND_TRIP_COUNT;
         liveness.get_live_members().is_quorum()
             && !liveness.get_slow_members().contains(context.id.member)
             && !(context.clock).check_timer(self.ledger_response_time + timeout)
