@@ -34,6 +34,7 @@ Of its 16 simulator conditions 13 passed. On the VMs, with the cap:
 | 7db1d6e: followers depose, larger pool, paced refill, quarter batches | 100% | 645 ms | Guests were found slow again and again |
 | e3f189f: light guests | 93.92% | 1,549 ms | The capped members passed their tests and returned; then busy guests were evicted in a cascade |
 | 7efc9b6 with full batches: probes at a full seat's rate, more tolerance beside a guest | 99.96% | 487 ms | Verdicts within about 0.7 s; no member returned while capped |
+| The final version, 60 s | 100% | 487 ms | Verdicts within about 0.9 s; sixteen tests of the capped members failed |
 
 - **A capped coordinator cannot judge itself.** Its heartbeats stuck in the link's queue, so it suspected healthy members, started up to four
   epochs without them, and took up to 2.3 s to find itself slow. The simulator's link was too kind: it lets small messages pass after 60 ms. Now each
