@@ -77,13 +77,22 @@ fn read_clean_report(directory: &Path) -> Value {
 
 /// Runs 20 jobs/s for `duration_seconds` under `faults`, and returns the report, which has no violation.
 fn run_bench(duration_seconds: u32, timeout_ms: &str, faults: &[Value]) -> Value {
+    run_bench_with_options(duration_seconds, timeout_ms, faults, "")
+}
+
+fn run_bench_with_options(
+    duration_seconds: u32,
+    timeout_ms: &str,
+    faults: &[Value],
+    options: &str,
+) -> Value {
     let _lock = CLUSTER_LOCK.blocking_lock();
     let directory = tempfile::tempdir().expect("the temporary directory is writable");
     let schedule: String = faults.iter().map(|fault| format!("{fault}\n")).collect();
     fs::write(directory.path().join("faults.jsonl"), schedule).expect("the schedule is written");
     let arguments = format!(
         "--groups 2 --banks 6 --seed 1 --rate 20 --duration {duration_seconds} --timeout-ms {timeout_ms} \
-         --read-percent 100 --faults faults.jsonl --report report.json"
+         --read-percent 100 --faults faults.jsonl --report report.json {options}"
     );
     wait_for_success(spawn_bench(directory.path(), &arguments));
     let report = read_clean_report(directory.path());
@@ -115,6 +124,41 @@ fn assert_slow_processes_are_bypassed(faults: &[Value]) {
     assert!(fraction >= Some(0.99), "on_time_fraction is {fraction:?}");
     let median_ms = report["latency_ms"]["p50"].as_f64().expect("jobs finished");
     assert!(median_ms < 3000.0, "the median job took {median_ms} ms");
+}
+
+/// Runs consortium-wide checks under `fault` of `bank-01`, and asserts that no other bank has a check
+/// refused or is missing from one. Returns the number of incomplete checks.
+fn count_incomplete_checks(fault: Value) -> u64 {
+    let report = run_bench_with_options(10, "6000", &[fault], "--consortium-wide");
+    for bank in [0, 2, 3, 4, 5].map(|index| BankId(index).to_string()) {
+        let counts = &report["per_bank"][&bank];
+        assert_eq!(
+            counts["refused_count"], counts["overloaded_count"],
+            "{bank}"
+        );
+        assert!(get_count(counts, "on_time_count") > 0, "{bank}");
+        assert_eq!(report["missing_counts"].get(&bank), None);
+    }
+    assert!(get_count(&report, "sent_message_count") > 10 * get_count(&report, "on_time_count"));
+    get_count(&report, "incomplete_count")
+}
+
+#[test]
+fn consortium_wide_checks_go_ahead_without_a_dead_bank() {
+    assert!(count_incomplete_checks(build_fault(1000, "kill", "bank:bank-01", 8000)) > 0);
+}
+
+#[test]
+fn consortium_wide_checks_go_ahead_without_a_paused_bank() {
+    assert!(count_incomplete_checks(build_fault(1000, "pause", "bank:bank-01", 8000)) > 0);
+}
+
+#[test]
+fn consortium_wide_checks_go_ahead_without_a_bank_only_if_it_is_too_slow() {
+    for (delay_ms, is_too_slow) in [(5000, true), (1000, false)] {
+        let fault = build_network_delay(1000, "bank:bank-01", delay_ms);
+        assert_eq!(count_incomplete_checks(fault) > 0, is_too_slow);
+    }
 }
 
 #[test]

@@ -62,6 +62,9 @@ pub struct BenchArguments {
     /// Add arrivals from one bank to the generated trace, such as bank-07:10:30:3000
     #[arg(long, value_name = "BANK:START_SECONDS:SECONDS:RATE", value_parser = parse_burst)]
     pub(crate) burst: Vec<ArrivalProcess>,
+    /// Omit `contributors`, so that every job asks all banks. A trace's `positions` then lists only the banks with a record
+    #[arg(long)]
+    pub(crate) consortium_wide: bool,
     /// Share of the jobs that also get status reads, a long poll and a repeated submission
     #[arg(long, value_name = "PERCENT", default_value_t = 2, value_parser = value_parser!(u8).range(0..=100))]
     pub(crate) read_percent: u8,
@@ -222,6 +225,7 @@ impl BenchArguments {
         Ok(Workload {
             arrival_processes,
             timeout_range_ms: self.timeout_ms.clone(),
+            is_consortium_wide: self.consortium_wide,
         })
     }
 }

@@ -26,7 +26,7 @@ impl RunInput {
     ) -> Result<Self> {
         let is_submitter = |bank| arguments.remote.is_submitter(bank);
         if let Some(path) = &arguments.trace {
-            let (mut entries, books) = read_trace(path, bank_count)?;
+            let (mut entries, books) = read_trace(path, bank_count, arguments.consortium_wide)?;
             let duration_seconds = entries
                 .last()
                 .map_or(0.0, |entry| entry.at_ms / 1e3)

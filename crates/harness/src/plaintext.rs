@@ -1,6 +1,6 @@
 //! The loan check on plaintext, in 128-bit integers. It shares no code with the circuit.
 
-use bulwark_protocol::verdict::Verdict;
+use bulwark_protocol::{ids::BankId, verdict::Verdict};
 use serde::{Deserialize, Serialize};
 
 use crate::trace::{Position, TraceEntry};
@@ -21,11 +21,17 @@ pub(crate) struct ScenarioLimits {
     pub max_dti_bps: u128,
 }
 
-/// Returns the verdict that `policy` gives on `entry`.
-pub(crate) fn compute_verdict(policy: &PolicyLimits, entry: &TraceEntry) -> Verdict {
+/// Returns the verdict that `policy` gives on `entry` without the positions of `missing_banks`.
+pub(crate) fn compute_verdict(
+    policy: &PolicyLimits,
+    entry: &TraceEntry,
+    missing_banks: &[BankId],
+) -> Verdict {
     let sum_positions = |get_amount: fn(&Position) -> u64| -> u128 {
-        let amounts = entry.positions.values().map(get_amount);
-        amounts.map(u128::from).sum()
+        let positions = (entry.positions.iter()).filter(|(bank, _)| !missing_banks.contains(bank));
+        positions
+            .map(|(_, position)| u128::from(get_amount(position)))
+            .sum()
     };
     let application = &entry.application;
     let income = u128::from(application.monthly_income_cents);
@@ -44,8 +50,8 @@ pub(crate) fn compute_verdict(policy: &PolicyLimits, entry: &TraceEntry) -> Verd
     });
     let stress_ok = passed_scenarios.count() >= policy.min_passed_scenarios;
     Verdict {
-        approved: dti_ok && exposure_ok && stress_ok,
-        complete: Some(true),
+        approved: missing_banks.is_empty() && dti_ok && exposure_ok && stress_ok,
+        complete: Some(missing_banks.is_empty()),
         dti_ok,
         exposure_ok,
         stress_ok,
@@ -71,7 +77,7 @@ mod tests {
                 variable_rate_balance_cents: variable_balance - 1,
                 monthly_payment_cents: payment - 1,
             };
-            let verdict = compute_verdict(&policy, &entry);
+            let verdict = compute_verdict(&policy, &entry, &[]);
             [
                 verdict.dti_ok,
                 verdict.exposure_ok,

@@ -150,6 +150,7 @@ impl Run {
             policy: client
                 .fetch_json(banks[0].id, "/v1/policies/default")
                 .await?,
+            member_banks: self.manifest.banks.iter().map(|bank| bank.id).collect(),
             jwks,
             webhook_keys: banks.iter().map(decode_secret).collect::<Result<_>>()?,
             is_ledger_time_bounded: true,

@@ -34,5 +34,6 @@ pub(crate) fn build_entry() -> TraceEntry {
         },
         positions: [(BankId(0), Position::default())].into(),
         repeat: 0,
+        is_consortium_wide: false,
     }
 }

@@ -33,11 +33,14 @@ pub(crate) struct TraceEntry {
     #[serde(default = "get_default_timeout_ms")]
     pub timeout_ms: u32,
     pub application: Application,
-    /// The contributors and their books.
+    /// The contributors and their books, or in a consortium-wide check the banks with a record.
     pub positions: BTreeMap<BankId, Position>,
     /// How many more times the submission is sent, concurrently, under the same idempotency key.
     #[serde(default)]
     pub repeat: u32,
+    /// Set for a whole run, by `--consortium-wide`.
+    #[serde(skip)]
+    pub is_consortium_wide: bool,
 }
 
 fn get_default_timeout_ms() -> u32 {
@@ -55,7 +58,8 @@ impl TraceEntry {
     pub fn build_request(&self) -> CheckRequest {
         CheckRequest {
             borrower_id: self.borrower_id.clone(),
-            contributors: Some(self.positions.keys().copied().collect()),
+            contributors: (!self.is_consortium_wide)
+                .then(|| self.positions.keys().copied().collect()),
             timeout_ms: Some(self.timeout_ms),
             policy: None,
             application: self.application,
@@ -72,7 +76,7 @@ impl TraceEntry {
         self.get_arrival_us() + u64::from(self.timeout_ms) * 1000
     }
 
-    fn validate(&self, bank_count: u16) -> Result<()> {
+    fn validate(&self, bank_count: u16, is_consortium_wide: bool) -> Result<()> {
         ensure!(!self.borrower_id.is_empty(), "borrower_id is empty");
         ensure!(
             TIMEOUT_RANGE_MS.contains(&self.timeout_ms),
@@ -85,7 +89,7 @@ impl TraceEntry {
             self.repeat
         );
         ensure!(
-            (1..=MAX_CONTRIBUTOR_COUNT).contains(&self.positions.len()),
+            is_consortium_wide || (1..=MAX_CONTRIBUTOR_COUNT).contains(&self.positions.len()),
             "positions names {} banks, but must name 1 to {MAX_CONTRIBUTOR_COUNT}",
             self.positions.len()
         );
@@ -143,6 +147,13 @@ impl Books {
         *book.entry(borrower_id.to_owned()).or_insert(position) == position
     }
 
+    /// Returns the position of `borrower_id` at each bank that has a record.
+    fn list_positions(&self, borrower_id: &str) -> BTreeMap<BankId, Position> {
+        (self.0.iter())
+            .filter_map(|(&bank, book)| Some((bank, *book.get(borrower_id)?)))
+            .collect()
+    }
+
     /// Writes `bank-NN.csv` for each of `bank_count` banks. A position of zeros gets no row, so
     /// that runs also cover banks without a record of the borrower.
     pub fn write_files(&self, directory: &Path, bank_count: u16) -> Result<()> {
@@ -173,10 +184,14 @@ impl Books {
 }
 
 /// Reads and validates the trace at `path`, for a cluster of `bank_count` banks.
-pub(crate) fn read_trace(path: &Path, bank_count: u16) -> Result<(Vec<TraceEntry>, Books)> {
+pub(crate) fn read_trace(
+    path: &Path,
+    bank_count: u16,
+    is_consortium_wide: bool,
+) -> Result<(Vec<TraceEntry>, Books)> {
     let mut books = Books::default();
-    let entries = read_records(path, |entry: &TraceEntry| {
-        entry.validate(bank_count)?;
+    let mut entries = read_records(path, |entry: &TraceEntry| {
+        entry.validate(bank_count, is_consortium_wide)?;
         for (&bank, &position) in &entry.positions {
             ensure!(
                 books.insert(bank, &entry.borrower_id, position),
@@ -187,6 +202,13 @@ pub(crate) fn read_trace(path: &Path, bank_count: u16) -> Result<(Vec<TraceEntry
         Ok(())
     })?;
     ensure!(!entries.is_empty(), "{} has no submissions", path.display());
+    if is_consortium_wide {
+        // Such a check also finds the positions that only other lines list.
+        for entry in &mut entries {
+            entry.is_consortium_wide = true;
+            entry.positions = books.list_positions(&entry.borrower_id);
+        }
+    }
     Ok((entries, books))
 }
 
@@ -196,15 +218,15 @@ mod tests {
 
     const LINE: &str = r#"{"at_ms": 12.5, "submitter": "bank-07", "borrower_id": "b,\"1", "timeout_ms": 3000, "application": {"monthly_income_cents": 650000, "requested_amount_cents": 2500000, "monthly_payment_cents": 48000}, "positions": {"bank-03": {"balance_cents": 18000000, "variable_rate_balance_cents": 0, "monthly_payment_cents": 120000}}}"#;
 
-    fn read_text(text: &str) -> Result<(Vec<TraceEntry>, Books)> {
+    fn read_text(text: &str, is_consortium_wide: bool) -> Result<(Vec<TraceEntry>, Books)> {
         let file = tempfile::NamedTempFile::new().unwrap();
         fs::write(file.path(), text).unwrap();
-        read_trace(file.path(), 60)
+        read_trace(file.path(), 60, is_consortium_wide)
     }
 
     #[test]
     fn books_of_a_trace_are_written_as_quoted_csv() {
-        let (entries, books) = read_text(&format!("{LINE}\r\n\n{LINE}")).unwrap();
+        let (entries, books) = read_text(&format!("{LINE}\r\n\n{LINE}"), false).unwrap();
         assert_eq!(entries.len(), 2);
         let directory = tempfile::tempdir().unwrap();
         books.write_files(directory.path(), 60).unwrap();
@@ -213,6 +235,18 @@ mod tests {
             "borrower_id,balance_cents,variable_rate_balance_cents,monthly_payment_cents\n\"b,\"\"1\",18000000,0,120000\n"
         );
         assert!(directory.path().join("bank-59.csv").exists());
+    }
+
+    #[test]
+    fn consortium_wide_entry_has_every_position_of_its_borrower() {
+        let mut without_positions: serde_json::Value = LINE.parse().unwrap();
+        without_positions["positions"] = serde_json::json!({});
+        let text = format!("{without_positions}\n{LINE}");
+        assert!(read_text(&text, false).is_err());
+        for entry in read_text(&text, true).unwrap().0 {
+            assert_eq!(Vec::from_iter(entry.positions.keys()), [&BankId(3)]);
+            assert_eq!(entry.build_request().contributors, None);
+        }
     }
 
     #[test]
@@ -231,7 +265,7 @@ mod tests {
             ("timeout_ms", "timeout", "unknown field `timeout`"),
         ] {
             let text = format!("{LINE}\n{}", LINE.replace(original, replacement));
-            let message = format!("{:#}", read_text(&text).err().unwrap());
+            let message = format!("{:#}", read_text(&text, false).err().unwrap());
             assert!(
                 message.contains("line 2") && message.contains(expected),
                 "{message}"

@@ -21,6 +21,7 @@ const SCRAPE_CONCURRENCY: usize = 32;
 pub(crate) struct ProcessUsage {
     pub cpu_seconds: Option<f64>,
     pub sent_bytes: Option<f64>,
+    pub sent_message_count: Option<f64>,
     pub peak_resident_bytes: Option<f64>,
 }
 
@@ -52,6 +53,7 @@ impl CounterIncrease {
 struct ProcessCounters {
     cpu_seconds: CounterIncrease,
     sent_bytes: CounterIncrease,
+    sent_message_count: CounterIncrease,
     peak_resident_bytes: Option<f64>,
 }
 
@@ -79,6 +81,7 @@ fn read_kernel_usage(pid: u32) -> procfs::ProcResult<ProcessUsage> {
     Ok(ProcessUsage {
         cpu_seconds: Some((stat.utime + stat.stime) as f64 / procfs::ticks_per_second() as f64),
         sent_bytes: None,
+        sent_message_count: None,
         peak_resident_bytes: process
             .status()?
             .vmhwm
@@ -140,6 +143,7 @@ impl UsageMonitor {
             ProcessUsage {
                 cpu_seconds: zero,
                 sent_bytes: zero,
+                sent_message_count: zero,
                 peak_resident_bytes: None,
             },
         );
@@ -150,6 +154,7 @@ impl UsageMonitor {
         let get_process_usage = |counters: &ProcessCounters| ProcessUsage {
             cpu_seconds: counters.cpu_seconds.get_total(),
             sent_bytes: counters.sent_bytes.get_total(),
+            sent_message_count: counters.sent_message_count.get_total(),
             peak_resident_bytes: counters.peak_resident_bytes,
         };
         (self.processes.iter())
@@ -182,6 +187,7 @@ impl UsageMonitor {
         let sample = ProcessUsage {
             cpu_seconds: read_remote_metric("process_cpu_seconds_total"),
             sent_bytes: sum_metric(&text, "bulwark_transport_sent_bytes_total"),
+            sent_message_count: sum_metric(&text, "bulwark_transport_sent_frames_total"),
             peak_resident_bytes: read_remote_metric("process_resident_memory_bytes"),
         };
         self.record_sample(node, sample);
@@ -191,6 +197,7 @@ impl UsageMonitor {
         let mut counters = self.processes[&node].1.lock();
         counters.cpu_seconds.record_value(sample.cpu_seconds);
         counters.sent_bytes.record_value(sample.sent_bytes);
+        (counters.sent_message_count).record_value(sample.sent_message_count);
         if sample.peak_resident_bytes > counters.peak_resident_bytes {
             counters.peak_resident_bytes = sample.peak_resident_bytes;
         }

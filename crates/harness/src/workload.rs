@@ -31,6 +31,7 @@ pub(crate) struct ArrivalProcess {
 pub(crate) struct Workload {
     pub arrival_processes: Vec<ArrivalProcess>,
     pub timeout_range_ms: RangeInclusive<u32>,
+    pub is_consortium_wide: bool,
 }
 
 /// The borrowers and their positions, which depend only on the seed and the number of banks.
@@ -160,8 +161,7 @@ impl Population {
                     break;
                 }
                 let submitter = process.submitter.unwrap_or_else(|| self.draw_bank(rng));
-                let timeout_ms = rng.random_range(workload.timeout_range_ms.clone());
-                let entry = self.draw_entry(time_seconds, submitter, timeout_ms, rng);
+                let entry = self.draw_entry(time_seconds, submitter, workload, rng);
                 entries.extend(is_selected(submitter).then_some(entry));
             }
         }
@@ -177,15 +177,17 @@ impl Population {
         &self,
         time_seconds: f64,
         submitter: BankId,
-        timeout_ms: u32,
+        workload: &Workload,
         rng: &mut impl Rng,
     ) -> TraceEntry {
+        let timeout_ms = rng.random_range(workload.timeout_range_ms.clone());
         let borrower_index =
             build_zipf(BORROWER_COUNT, BORROWER_ZIPF_EXPONENT).sample(rng) as usize - 1;
-        let contributor_count = rng
-            .random_range(CONTRIBUTOR_COUNT_RANGE)
-            .min(self.bank_count.into());
         let lenders = self.borrowers[borrower_index].iter().copied();
+        let contributor_count = match workload.is_consortium_wide {
+            true => lenders.len(),
+            false => (rng.random_range(CONTRIBUTOR_COUNT_RANGE)).min(self.bank_count.into()),
+        };
         let mut positions: BTreeMap<_, _> = lenders.take(contributor_count).collect();
         // Banks are added only once every lender is named, so they have no record of the borrower.
         while positions.len() < contributor_count {
@@ -199,6 +201,7 @@ impl Population {
             timeout_ms,
             application: draw_application(&positions, rng),
             positions,
+            is_consortium_wide: workload.is_consortium_wide,
             repeat: if is_repeated {
                 rng.random_range(1..=2)
             } else {
@@ -224,6 +227,7 @@ mod tests {
                 rate_per_second: 1000.0,
             }],
             timeout_range_ms: 3000..=3000,
+            is_consortium_wide: false,
         }
     }
 
@@ -237,7 +241,7 @@ mod tests {
         let policy = serde_json::from_value(rules).unwrap();
         let (mut verdicts, mut reached_limits) = (BTreeSet::new(), BTreeSet::new());
         let get_bits = |entry: &TraceEntry| {
-            let verdict = compute_verdict(&policy, entry);
+            let verdict = compute_verdict(&policy, entry, &[]);
             [verdict.dti_ok, verdict.exposure_ok, verdict.stress_ok]
         };
         for entry in &entries {

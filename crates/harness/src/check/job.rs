@@ -2,7 +2,7 @@
 
 use bulwark_protocol::{
     document::{DocumentState, FeeState, JobDocument},
-    ids::JobId,
+    ids::{BankId, JobId},
     time::Timestamp,
     topology::ClusterSettings,
 };
@@ -344,18 +344,41 @@ impl JobChecker<'_> {
             return;
         }
         let entry = &self.job.entry;
+        let missing_banks = get_missing_banks(document);
+        if !missing_banks.is_empty() && document.verdict.is_some_and(|verdict| verdict.approved) {
+            self.report(
+                Rule::NoUnreadDebt,
+                format!("is approved without {missing_banks:?}"),
+            );
+        }
         match document.verify_with_request(&self.reference.jwks, &entry.build_request()) {
-            Ok(payload) if payload.submitter == entry.submitter => {}
+            Ok(payload) if payload.submitter == entry.submitter => {
+                self.check_asked_banks(&payload.contributors, missing_banks);
+            }
             Ok(_) => self.report(Rule::ValidReceipt, "the receipt names another submitter"),
             Err(error) => self.report(Rule::ValidReceipt, error),
         }
-        let expected = compute_verdict(&self.reference.policy, entry);
+        let expected = compute_verdict(&self.reference.policy, entry, missing_banks);
         if document.verdict != Some(expected) {
             let (verdict, error) = (document.verdict, document.error);
             self.report(
                 Rule::CorrectVerdict,
                 format!("has verdict {verdict:?} and error {error:?}, expected {expected:?}"),
             );
+        }
+    }
+
+    fn check_asked_banks(&mut self, contributors: &[BankId], missing_banks: &[BankId]) {
+        let members = &self.reference.member_banks;
+        let mut asked_banks = [contributors, missing_banks].concat();
+        asked_banks.sort_unstable();
+        if self.job.entry.is_consortium_wide && !asked_banks.iter().eq(members) {
+            let description = format!("is consortium-wide, but asked {asked_banks:?}");
+            self.report(Rule::NoUnreadDebt, description);
+        }
+        if missing_banks.len() > members.len().div_ceil(10) || !missing_banks.is_sorted() {
+            let description = format!("has the missing_contributors {missing_banks:?}");
+            self.report(Rule::NoUnreadDebt, description);
         }
     }
 
@@ -415,9 +438,14 @@ impl JobChecker<'_> {
             is_approved: terminal
                 .and_then(|document| document.verdict)
                 .is_some_and(|verdict| verdict.approved),
+            missing_banks: terminal.map_or(&[][..], get_missing_banks).to_vec(),
             is_near_cutoff,
         }
     }
+}
+
+fn get_missing_banks(document: &JobDocument) -> &[BankId] {
+    document.missing_contributors.as_deref().unwrap_or_default()
 }
 
 /// Returns whether a request saw the job queued after another had seen it leased.

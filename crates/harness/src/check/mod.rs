@@ -5,7 +5,7 @@ mod job;
 #[cfg(test)]
 mod tests;
 
-use std::collections::{BTreeMap, HashMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 
 use aws_lc_rs::hmac;
 use base64::{Engine, engine::general_purpose::STANDARD as BASE64};
@@ -32,6 +32,9 @@ pub(crate) enum Rule {
     ValidResponse,
     /// Every verdict equals the plaintext evaluation, and valid inputs never fail.
     CorrectVerdict,
+    /// An approved check lacks no bank, and a consortium-wide one names each bank as contributing or
+    /// missing. At most a tenth are missing.
+    NoUnreadDebt,
     /// Every receipt verifies under the key set, and describes the submitted job.
     ValidReceipt,
     /// Every callback is signed with its bank's secret, and has the job ID as `webhook-id`.
@@ -99,6 +102,8 @@ impl Violations {
 /// What the checker knows beside the history.
 pub(crate) struct Reference {
     pub policy: PolicyLimits,
+    /// Every bank that has an agent.
+    pub member_banks: BTreeSet<BankId>,
     pub jwks: Jwks,
     pub webhook_keys: BTreeMap<BankId, hmac::Key>,
     /// False if a fault schedule shifts the clocks of a majority of one shard's replicas, so that

@@ -71,6 +71,7 @@ impl Fixture {
             },
             reference: Reference {
                 policy: build_policy(),
+                member_banks: [BANK].into(),
                 jwks: Jwks::new([(GROUP, public_key)]),
                 webhook_keys: [(BANK, decode_webhook_secret("whsec_c2VjcmV0").unwrap())].into(),
                 is_ledger_time_bounded: true,
@@ -251,6 +252,30 @@ fn late_callback_and_expiry_are_misses_but_no_violations() {
     fixture.expect_refund();
     fixture.assert_broken_rules(&[]);
     assert_eq!(fixture.get_outcome(), JobOutcome::Expired);
+}
+
+#[test]
+fn consortium_wide_check_accounts_for_every_member() {
+    const LENDER: BankId = BankId(1);
+    let run_check = |missing_banks: &[BankId], value| {
+        let mut fixture = Fixture::new();
+        let subject = fixture.record.header.subject.as_mut().unwrap();
+        (subject.consortium_wide, subject.missing_contributors) = (true, missing_banks.to_vec());
+        fixture.reference.member_banks.insert(LENDER);
+        let job = &mut fixture.history.jobs[0];
+        job.entry.is_consortium_wide = true;
+        job.entry.positions.entry(LENDER).or_default().balance_cents = 1 << 30;
+        let success = fixture.build_success(value, 50);
+        fixture.replace_callback(60, &success);
+        (fixture, success)
+    };
+    let (mut fixture, mut document) = run_check(&[LENDER], APPROVED_BITS + 8);
+    fixture.assert_broken_rules(&[]);
+    document.verdict.as_mut().unwrap().approved = true;
+    fixture.replace_callback(60, &document);
+    fixture.assert_broken_rules(&[Rule::CorrectVerdict, Rule::NoUnreadDebt, Rule::ValidReceipt]);
+    let (fixture, _) = run_check(&[], APPROVED_BITS);
+    fixture.assert_broken_rules(&[Rule::CorrectVerdict, Rule::NoUnreadDebt]);
 }
 
 #[test]

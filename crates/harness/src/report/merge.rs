@@ -125,6 +125,7 @@ mod tests {
                 callback_delay_us: Some(20_000),
                 job_id_suffix: Some([bank_index; 8]),
                 is_approved: true,
+                missing_banks: Vec::new(),
                 is_near_cutoff: false,
             }],
             violations: Violations::default(),

@@ -72,6 +72,9 @@ pub(crate) struct Report {
     triples_per_job: Option<f64>,
     cpu_ms_per_job: Option<f64>,
     bytes_per_job: Option<f64>,
+    sent_message_count: u64,
+    /// The number of jobs from which each bank is missing, unless it is 0.
+    missing_counts: BTreeMap<BankId, usize>,
     per_role: BTreeMap<&'static str, RoleUsage>,
     ledger_totals: LedgerTotals,
     load_generators: Vec<GeneratorStatistics>,
@@ -169,6 +172,7 @@ impl Report {
             .map(|part| &part.stock_samples)
             .max_by_key(|samples| samples.len());
         let samples = samples.cloned().unwrap_or_default();
+        let missing_banks = jobs.iter().flat_map(|job| &job.missing_banks);
         let banks = group_by(jobs.iter().map(|&job| (job.bank, job)));
         Self {
             format_version: REPORT_FORMAT_VERSION,
@@ -190,6 +194,12 @@ impl Report {
             triples_per_job: divide(totals.leased_triple_count as f64, completed_count),
             cpu_ms_per_job: all_roles.cpu_ms_per_job,
             bytes_per_job: all_roles.bytes_per_job,
+            sent_message_count: (per_process.values())
+                .filter_map(|usage| usage.sent_message_count)
+                .sum::<f64>() as u64,
+            missing_counts: (group_by(missing_banks.map(|&bank| (bank, ()))).into_iter())
+                .map(|(bank, jobs)| (bank, jobs.len()))
+                .collect(),
             per_role: roles
                 .into_iter()
                 .map(|(role, processes)| (role, build_usage(processes)))
@@ -263,13 +273,14 @@ impl fmt::Display for Report {
                 counts.unanswered_count
             ),
             format!(
-                "outcomes    {} on time ({}% of offered), {} late, {} expired, {} failed, {} unfinished",
+                "outcomes    {} on time ({}% of offered), {} late, {} expired, {} failed, {} unfinished; {} incomplete",
                 counts.on_time_count,
                 format_optional(self.on_time_fraction, 100.0, 3),
                 counts.late_count,
                 counts.expired_count,
                 counts.failed_count,
-                counts.unfinished_count
+                counts.unfinished_count,
+                counts.incomplete_count
             ),
             format!("goodput     {:.1} jobs/s", self.goodput_per_second),
             format!("latency     {}", self.total.latency_ms),

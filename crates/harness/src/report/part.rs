@@ -18,7 +18,7 @@ use crate::{
 };
 
 /// Starts a part file, and holds the version of its format.
-const FILE_HEADER: &[u8] = b"bulwark bench part 1\n";
+const FILE_HEADER: &[u8] = b"bulwark bench part 2\n";
 
 /// What became of one offered job.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -52,6 +52,8 @@ pub(crate) struct JobSummary {
     /// The end of the job's ID, if the job was acknowledged.
     pub job_id_suffix: Option<[u8; 8]>,
     pub is_approved: bool,
+    /// The `missing_contributors` of the terminal document.
+    pub missing_banks: Vec<BankId>,
     /// The job succeeded at most 50 ms before its cut-off.
     pub is_near_cutoff: bool,
 }

@@ -48,6 +48,8 @@ pub(crate) struct Counts {
     pub expired_count: u64,
     pub unfinished_count: u64,
     pub approved_count: u64,
+    /// The jobs with a missing contributor.
+    pub incomplete_count: u64,
     /// The successes decided at most 50 ms before their cut-off.
     pub near_cutoff_count: u64,
 }
@@ -61,6 +63,7 @@ impl Counts {
             counts.admitted_count += u64::from(job.is_admitted());
             counts.overloaded_count += u64::from(job.outcome == JobOutcome::Overloaded);
             counts.approved_count += u64::from(job.is_approved);
+            counts.incomplete_count += u64::from(!job.missing_banks.is_empty());
             counts.near_cutoff_count += u64::from(job.is_near_cutoff);
             *match job.outcome {
                 JobOutcome::OnTime => &mut counts.on_time_count,

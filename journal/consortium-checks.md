@@ -1,0 +1,42 @@
+# Consortium-wide checks and missing banks
+
+## The problem
+
+With 60 named contributors, one dead agent fails every check. Going ahead without a bank gives the submitter a new lever: it chooses whom to
+leave out, and a bank that refuses for its query budget must not be turned into an "outage". Contributions are also sealed before anyone knows
+who will be missing.
+
+## Binding
+
+| Option | Why not, or why |
+|---|---|
+| Ask again with the final header | A second round trip to 59 banks for every check during an outage, and a retry at each budget |
+| Leave the contributor list out of the binding | A submitter could drop a bank without a trace, and only the ledger would stand in its way |
+| **Bind positions to the union of contributors and missing banks, and the application to the final header** | No second round. Workers recompute the union, so dropping a bank silently breaks every MAC. |
+
+The 8 is added to each member's share of the mask, which is free and leaves the circuit alone. `consortium_wide` had to be a signed member: a
+verifier that holds a request without `contributors` has no topology, and could not otherwise tell a receipt about two banks from one about all.
+
+## Who confirms an absence
+
+None of the rejected options was built.
+
+| Option | Verdict |
+|---|---|
+| The ledger relays the request to the bank | Exact for each job, but the ledger would carry borrower IDs or need a key for each pair of banks, and would have to open connections into banks |
+| Periodic heartbeats, with "down after N s" | A bank whose every packet is delayed by 2.5 s still sends one heartbeat per period, and looks healthy. One N cannot serve timeouts from 200 ms to 60 s. |
+| **A heartbeat that answers the leader's previous response** | Measures a round trip over the existing connection. Gives a delay, which each job compares with its own timeout. |
+| Only signed statements | A dead bank signs nothing |
+| Only heartbeats, with an "unavailable" flag | A submitter that could provoke one failed lookup would get a flag that covers every job, including those with an exhausted budget |
+
+So fast failures are signed for one job, after the budget check, and everything slow goes through the delay. The ledger does not know a job's
+timeout, only its deadline, and a submitter can submit late. The floor of 250 ms is what stops it from calling any bank late.
+
+A bank that is known to be down is still asked. That costs one cancelled call, and gives three things: its own delay measurement gets new
+samples, it is back with the first check after its recovery, and a bank that only the leader cannot hear is not dropped.
+
+Only checks that arrive after the bank is known to be down skip the wait. Releasing the ones that already wait would drop a bank that answers
+within two thirds of their timeout. For the same reason a consortium-wide check has no 10 s cap on its collection.
+
+A pitfall found while writing it: the submitter's own contribution waits for a fair async mutex. A collection that is not polled during the ledger's
+round trip can be handed that lock and block every other contribution, so the collection is polled throughout.
