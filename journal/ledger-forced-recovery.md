@@ -15,7 +15,10 @@ positions in a history that no longer existed. `forced_recovery_from_older_disks
 I expected the tokens to be the cause of the expiries. With them fixed the test still failed, and the log showed the leased ends.
 The tokens' fix was not tested by itself: the test's groups change their coordinators during the outage.
 
-One limit remains: a new coordinator that itself restarted knows no used blocks, and can offer some. Members still refuse them, so it costs attempts and reuses no triple.
+On a loaded host the test failed once more: the new coordinator had had no seat in the epoch, so its store knew nothing of it. Members now also
+remember the floors that coordinators announce for such epochs.
+
+One limit remains: a new coordinator that restarted after the former one stopped knows no used blocks, and can offer some. Members still refuse them, so it costs attempts and reuses no triple.
 
 ## Retention and undelivered callbacks
 

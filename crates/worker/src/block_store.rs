@@ -29,6 +29,8 @@ impl EpochBlocks {
 #[derive(Default)]
 pub(crate) struct BlockStore {
     epochs: BTreeMap<EpochId, EpochBlocks>,
+    /// The floors of the newest epochs in which this member had no seat.
+    unheld_floors: BTreeMap<EpochId, u64>,
 }
 
 impl BlockStore {
@@ -85,6 +87,12 @@ impl BlockStore {
     pub(crate) fn raise_floor(&mut self, epoch: EpochId, floor: u64) {
         if floor == u64::MAX {
             self.epochs.remove(&epoch);
+        } else if !self.epochs.contains_key(&epoch) {
+            let known_floor = self.unheld_floors.entry(epoch).or_default();
+            *known_floor = floor.max(*known_floor);
+            if self.unheld_floors.len() > MAX_EPOCH_COUNT {
+                self.unheld_floors.pop_first();
+            }
         } else if let Some(blocks) = self
             .epochs
             .get_mut(&epoch)
@@ -107,10 +115,11 @@ impl BlockStore {
 
     /// Iterates over the epochs, each with the index after its last block that is dropped or bound.
     pub(crate) fn list_used_ends(&self) -> impl Iterator<Item = (EpochId, u64)> {
-        (self.epochs.iter()).map(|(&epoch, blocks)| {
+        let held_ends = (self.epochs.iter()).map(|(&epoch, blocks)| {
             let bound_end = blocks.bound_ranges.values().next_back();
             (epoch, *bound_end.unwrap_or(&blocks.floor))
-        })
+        });
+        held_ends.chain(self.unheld_floors.clone())
     }
 
     pub(crate) fn count_blocks(&self) -> u64 {
@@ -118,5 +127,21 @@ impl BlockStore {
             .values()
             .map(|blocks| blocks.get_end().saturating_sub(blocks.floor))
             .sum()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn used_ends_include_epochs_without_a_seat() {
+        let [held, unheld] = [0, 1].map(|sequence| EpochId { term: 1, sequence });
+        let mut store = BlockStore::default();
+        store.add_epoch(held, 10);
+        for (epoch, floor) in [(held, 5), (unheld, 7), (unheld, 3)] {
+            store.raise_floor(epoch, floor);
+        }
+        assert!(store.list_used_ends().eq([(held, 5), (unheld, 7)]));
     }
 }

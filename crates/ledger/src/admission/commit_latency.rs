@@ -9,7 +9,7 @@ const WINDOW_MS: u64 = 500;
 /// About the round trips from a grant to its result: commit, poll, evaluation, signature and report.
 const ROUND_TRIPS_PER_EVALUATION: f64 = 8.0;
 /// Saturated hosts slow commits too, so no more of a service time than this is put down to the network.
-pub(super) const MAX_NETWORK_MS: f64 = 750.0;
+pub(super) const MAX_NETWORK_MS: f64 = 1200.0;
 
 #[derive(Default)]
 pub(super) struct CommitLatency {
