@@ -77,3 +77,16 @@ is the limit, and 256 ms where CPU is. Where slots are the limit, the reserve co
 
 The 1,054 ms run took 25 s for the burst, on a starved host. The run with 192 refusals took 9 s, so its forecast of over 18 s was too high, and
 the limit is now 50%. Ordinary jobs still share the CPU with the burst: their median was 40 to 330 ms, against 24 to 51 when it is refused.
+
+## Last runs of both, on an overloaded host
+
+The host's load average was 95 to 180 on 32 cores, so these show the behaviour of a starved cluster and settle nothing.
+
+| Run | Result |
+|---|---|
+| 70 ms, allowance capped at 750 ms (f2d335e) | 26, 55 and 542 of about 1,250 refused. Results took longer than the cap, so it is now 1.2 s. |
+| 70 ms, cap of 1.2 s, three runs at once | 271, 349 and 159 refused. In two the stock ran dry; in the first it did not. |
+| The same, one run alone | 0 of 1,248 refused, p99 999 ms |
+| The burst with the 50% limit, on four shared cores | 506, 559 and 214 refused, taking 15 to 20 s. The cause was not found; the agent's throttle, which one refusal starts, is a candidate. |
+| The burst, unpinned, once | 2 refused, both of other banks, whose medians were 62 to 242 ms |
+| 16 groups on four cores, two alternating pairs | 34 and 35% on time, 221 and 316 expired, at 22 CPU-ms per job. a3fc69a: 50% twice, 0 and 188 expired, at 15 CPU-ms. The cost per job explains the throughput, not the expiries. |
