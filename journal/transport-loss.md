@@ -93,6 +93,7 @@ My first pool grew whenever messages waited. With one member capped at 180 Mbit/
 | One connection | 180, overload | 8 | 77-98 / 162-243 |
 | Growth on waiting alone | 180 | 90-94 | 414-466 / 1,103-1,522 |
 | b947de8 | 180 | 63 | 161 / 1,022 |
+| Final (3e188f2), beside one connection's 86-91 / 216-245 | 180 | 16-20 | 95-107 / 256-303 |
 
 The byte limit also took a busy host's scheduling delay for a queue, and at 1% loss raised the 600 kB p99 from 295 to 1,018 ms, so I
 removed it. The count alone is safer, since it never goes below one ordinary connection. Two further mistakes:
@@ -108,10 +109,11 @@ With the worker's and the ledger's changes of the same round (3e188f2):
 | Condition | a3fc69a, one run | 3e188f2: on time; p50 / p99, ms | p99 target |
 |---|---|---|---|
 | 20 ms, 0.1% | 37% on time | 100%; 310 / 508 | 450 |
-| 20 ms, 1% | 14% admitted | 100% in three runs; 649 / 1,267, 562 / 1,177, 565 / 1,031 | 800 |
+| 20 ms, 1% | 14% admitted | 100% in four runs; 649 / 1,267, 562 / 1,177, 565 / 1,031, 528 / 931. **93.5%** in a fifth; 782 / 1,702 | 800 |
 
-Every run had one lease per job. At 1% the stock of the groups on the slowest machines fell to zero in the first two runs. Two more runs
-are void, because a load generator did not start.
+Every run had at most 1.001 leases per job. At 1% the stock of some groups fell to zero in the first two runs. In the fifth, three
+members lost their seats for slow links although the loss was uniform, and the stock drained while guests served. I did not find out which came
+first. So the on-time share at 1% is not reliably met on these machines. Two more runs are void, because a load generator did not start.
 
 Both latency targets are missed. In the timeline of 1,515 jobs at 1%, each of the eight one-way steps of the evaluation takes 10 to 17 ms at p10
 (round 0, with more hops, 44), but 36 to 62 ms on average (round 0: 95) and 130 to 280 ms at p99. A round waits for the slowest of six
@@ -130,6 +132,11 @@ What did not help at 1%, one run each unless stated:
 One collapse was not the transport's: pipelined lease polls repeated every lease in flight, which took the ledger channel from 12 to
 51 MB in 20 s, reached the bound above, and left 33 to 52% of jobs on time. Each lease is now sent once. That channel is still one
 connection, so jobs with many contributors at 1% loss would reach the bound again. It was not measured.
+
+## The faults in CI
+
+My first delay test, 100 ms at once, also passed on the old worker, and so did 500 ms at once, which looks like silence. A delay that
+grows to 500 ms in steps leaves the old code (0735d36) at 77% on time, and the limits at 39%. Both are now 100%.
 
 ## Name resolution
 

@@ -161,10 +161,14 @@ fn consortium_wide_checks_go_ahead_without_a_bank_only_if_it_is_too_slow() {
     }
 }
 
+/// The members' delay grows to 500 ms in steps that are too small to look like silence.
 #[test]
 fn jobs_finish_with_a_delayed_member_in_each_group_and_a_delayed_leader() {
-    let faults =
-        ["worker:0:0", "worker:1:3", LEADER].map(|name| build_network_delay(500, name, 100));
+    let mut faults = vec![build_network_delay(500, LEADER, 100)];
+    for at_ms in [500, 1000, 1500, 2000, 2500] {
+        faults
+            .extend(["worker:0:0", "worker:1:3"].map(|name| build_network_delay(at_ms, name, 100)));
+    }
     assert_slow_processes_are_bypassed(&faults);
 }
 
