@@ -14,8 +14,8 @@ spelling had its own query budget.
 | NFKC case folding, plus what spreadsheets do to numbers | Chosen. A plain lowercase ID is its own canonical form. ICU4X was already a dependency, through `idna`. |
 
 The chosen form leaves `ab-12` and `ab12` distinct. A CSV index therefore also matches without punctuation, and such a match is unusable: returning
-the amounts would give each variant its own budget, and returning zero would approve. The variant's budget pays for that failure, which shows
-only that a similar ID exists. `12-345` and `12345` remain distinct, since fields and digit groups look alike in a short number; a declared
+the amounts would give each variant its own budget, and returning zero would approve. At first the variant's own budget paid for that failure, which
+showed a customer without limit; now both [share one](input-review.md). `12-345` and `12345` remain distinct, since fields and digit groups look alike in a short number; a declared
 format refuses the wrong one.
 
 The canonical form does not depend on the declared format, so declaring one resets no budget. The format's conversion accepts only spellings with

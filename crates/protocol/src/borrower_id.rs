@@ -3,6 +3,7 @@
 mod canonical;
 mod check_digit;
 mod format;
+mod search_key;
 
 use std::fmt;
 
@@ -12,6 +13,7 @@ pub use self::{
     canonical::canonicalize_id,
     check_digit::CheckDigit,
     format::{BorrowerIdFormat, IdPattern, LetterCase},
+    search_key::build_search_key,
 };
 
 /// Most characters of an ID.

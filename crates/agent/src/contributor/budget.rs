@@ -83,7 +83,7 @@ pub enum Charge {
 
 /// One submitter's request about one borrower.
 pub struct Query {
-    /// The key of the canonical borrower ID.
+    /// Derived from the search key of the borrower ID.
     pub key: BucketKey,
     /// The keys of other spellings, under which a store of version 1 may have counted queries.
     pub spelled_keys: Vec<BucketKey>,

@@ -3,12 +3,13 @@
 use std::collections::BTreeMap;
 
 use bulwark_protocol::{
-    borrower_id::BorrowerId,
+    borrower_id::{BorrowerId, build_search_key},
     job::JobHeader,
     ledger_api::{ContributionSpan, ContributionUse},
     time::Timestamp,
 };
 use futures::future::join_all;
+use zeroize::Zeroizing;
 
 use super::{
     Refusal,
@@ -32,10 +33,18 @@ impl<'a> BudgetRequest<'a> {
     ) -> Self {
         let build_key = |id| build_bucket_key(header.submitter, agent.derive_borrower_digest(id));
         let canonical_id = borrower_id.as_canonical();
-        let spellings = [borrower_id.as_submitted(), borrower_id.as_formatted()];
+        let mut buffer = Zeroizing::new(Vec::new());
+        let search_key = str::from_utf8(build_search_key(canonical_id, &mut buffer))
+            .expect("only ASCII bytes are removed or replaced");
+        let mut spellings = vec![
+            borrower_id.as_submitted(),
+            canonical_id,
+            borrower_id.as_formatted(),
+        ];
+        spellings.dedup();
         let query = Query {
-            key: build_key(canonical_id),
-            spelled_keys: (spellings.into_iter().filter(|&id| id != canonical_id))
+            key: build_key(search_key),
+            spelled_keys: (spellings.into_iter().filter(|&id| id != search_key))
                 .map(build_key)
                 .collect(),
             request: JobRequest {

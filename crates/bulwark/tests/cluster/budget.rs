@@ -139,6 +139,25 @@ async fn all_spellings_share_one_budget_and_one_audit_digest() {
 }
 
 #[tokio::test]
+async fn ids_that_differ_only_in_punctuation_share_one_budget() {
+    let workspace = Workspace::acquire().await;
+    let cluster = workspace.start_cluster(build_small_options()).await;
+    let desk = connect_desk(&cluster);
+    for (borrower_id, expected_count) in [
+        ("b-7-1", DEFAULT_QUERY_COUNT),
+        ("b_7-1", 0),
+        ("b7.1", 0),
+        ("b-71", DEFAULT_QUERY_COUNT),
+    ] {
+        let expected = (expected_count, "budget_exhausted".into());
+        assert_eq!(
+            exhaust_budget(&desk, borrower_id, borrower_id).await,
+            expected
+        );
+    }
+}
+
+#[tokio::test]
 async fn damaged_journal_restores_no_query() {
     let workspace = Workspace::acquire().await;
     let cluster = workspace.start_cluster(build_small_options()).await;

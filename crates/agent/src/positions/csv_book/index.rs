@@ -3,9 +3,7 @@
 //! Entries hold seeded hashes instead of IDs. They are partitioned by hash, so that threads sort
 //! the partitions independently, in place and within the processor's cache.
 
-use std::hint::select_unpredictable;
-
-use bulwark_protocol::{MAX_AMOUNT_CENTS, sealing::VALUE_COUNT};
+use bulwark_protocol::{MAX_AMOUNT_CENTS, borrower_id::build_search_key, sealing::VALUE_COUNT};
 use parking_lot::Mutex;
 use xxhash_rust::xxh3::{xxh3_64_with_seed, xxh3_128_with_seed};
 use zeroize::DefaultIsZeroes;
@@ -18,14 +16,6 @@ const PARTITION_COUNT: usize = 256;
 pub const TEXT_IS_ID_ASSUMPTION: u8 = 1 << 7;
 const AMOUNT_BITS: usize = 40;
 const _: () = assert!(MAX_AMOUNT_CENTS + 1 < 1 << AMOUNT_BITS);
-const IS_PUNCTUATION: [bool; 256] = {
-    let (mut table, mut byte) = ([false; 256], 0);
-    while byte < table.len() {
-        table[byte] = (byte as u8).is_ascii_punctuation();
-        byte += 1;
-    }
-    table
-};
 
 #[derive(Clone, Copy, Default)]
 struct Entry {
@@ -62,22 +52,9 @@ struct Hasher {
 }
 
 impl Hasher {
-    /// Returns the partition and the key. They ignore punctuation except between digits, so that
-    /// `ab123`, which is probably a spelling of `ab-123`, does not appear to have no debt.
+    /// Returns the partition and the key.
     fn hash_search_key(self, canonical: &str, buffer: &mut Vec<u8>) -> (usize, u64) {
-        let bytes = canonical.as_bytes();
-        buffer.resize(bytes.len(), 0);
-        let mut length = 0;
-        // Without branches on the bytes, which the digits and letters of a UUID would mispredict.
-        let mut is_after_digit = false;
-        for (index, &byte) in bytes.iter().enumerate() {
-            let is_before_digit = bytes.get(index + 1).is_some_and(u8::is_ascii_digit);
-            let is_punctuation = IS_PUNCTUATION[usize::from(byte)];
-            buffer[length] = select_unpredictable(is_punctuation, b'-', byte);
-            length += usize::from(!is_punctuation | (is_after_digit & is_before_digit));
-            is_after_digit = byte.is_ascii_digit();
-        }
-        let hash = xxh3_128_with_seed(&buffer[..length], self.seed);
+        let hash = xxh3_128_with_seed(build_search_key(canonical, buffer), self.seed);
         ((hash >> 64) as usize % PARTITION_COUNT, hash as u64)
     }
 
@@ -210,7 +187,7 @@ impl Index {
             Ok(index) if entries[index].canonical_hash == self.hasher.hash_text(canonical) => {
                 entries[index].get_position()
             }
-            // The query budget of this ID is not that of the row's, so it must not get the amounts.
+            // The ID is probably a spelling of the row's, but may be another borrower's.
             Ok(_) => Position::UNUSABLE,
             Err(_) => Position::default(),
         }
