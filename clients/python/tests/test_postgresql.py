@@ -118,6 +118,33 @@ def test_decimal_amounts_must_be_converted_to_cents(server: Server, source: Sour
         assert (source.get_outcome("at"), source.get_outcome("up")) == ("approved", "declined")
 
 
+@pytest.mark.parametrize(
+    ("table", "balance", "payment", "expected"),
+    [
+        ("whole", "COALESCE(SUM(balance), 0)", "COALESCE(SUM(payment), 0)", UNUSABLE),
+        ("whole", "COALESCE(balance, 0)", "payment * 100", UNUSABLE),
+        ("whole", "COALESCE(SUM(balance * 100), 0)", "COALESCE(SUM(payment), 0)", UNUSABLE),
+        ("whole", "COALESCE(SUM(balance * 100), 0)", "100 * COALESCE(SUM(payment), 0)", "declined"),
+        ("whole_cents", "balance", "payment * 1", "declined"),
+        ("whole_cents", "balance", "COALESCE(fee, 0)", "declined"),
+    ],
+)
+def test_whole_dollars_in_an_expression_are_not_read_as_cents(
+    server: Server, source: Source, table: str, balance: str, payment: str, expected: str
+) -> None:
+    server.run_sql("""
+        CREATE TABLE IF NOT EXISTS whole AS SELECT 'indebted' borrower,
+            400000::numeric(14, 2) balance, 3000::numeric(14, 2) payment, 0::numeric(14, 2) fee;
+        CREATE OR REPLACE VIEW whole_cents AS
+            SELECT borrower, SUM(balance) * 100 balance, SUM(payment) payment, SUM(fee) fee
+            FROM whole GROUP BY borrower
+    """)
+    columns = COLUMNS.replace("balance ", f"{balance} ", 1).replace("payment ", f"{payment} ")
+    with source.start_agent(server.build_connection(), build_query(table, columns=columns)):
+        wait_until(lambda: source.contributor.get_readiness_status() == 200, "the source is ready")
+        assert (source.get_outcome(), source.get_outcome("unknown")) == (expected, "approved")
+
+
 @pytest.mark.parametrize("id_type", ["char(12)", "varchar(12)", "bigint", "uuid"])
 def test_lookup_uses_the_index(server: Server, source: Source, id_type: str) -> None:
     table = f"indexed_{id_type[:4]}"

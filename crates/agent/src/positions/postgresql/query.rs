@@ -88,6 +88,10 @@ pub enum RowError {
     Null(&'static str),
     #[error("column {0}: the amount is not an integer number of cents")]
     NotAnInteger(&'static str),
+    #[error(
+        "column {0}: the amount has decimals, so its unit may not be cents; multiply it by 100, or by 1 if it is in cents"
+    )]
+    Decimal(&'static str),
 }
 
 /// A parameter in text format, which the server converts to whatever type it has.
@@ -134,7 +138,8 @@ async fn run_statement(
 pub struct ValidatedQuery {
     statement: String,
     parameter_type: Type,
-    is_number: [bool; VALUE_COUNT],
+    /// Whether the query multiplies the column. Otherwise `400000.00` is probably not in cents.
+    is_multiplied: [bool; VALUE_COUNT],
     absent_id: &'static str,
 }
 
@@ -147,11 +152,7 @@ impl ValidatedQuery {
         );
         transaction.run_commands("SAVEPOINT validation").await?;
         let (parameter_type, row) = describe_query(transaction, &subquery).await?;
-        let mut is_number = [false; VALUE_COUNT];
-        for (is_number, column) in is_number.iter_mut().zip(row.columns()) {
-            validate_column(column)?;
-            *is_number = NUMBER_TYPES.contains(column.type_());
-        }
+        row.columns().iter().try_for_each(validate_column)?;
         // A cast to text rounds nothing.
         let columns = AMOUNT_COLUMNS
             .map(|column| format!("{column}::text"))
@@ -162,18 +163,37 @@ impl ValidatedQuery {
                 MAX_ROW_COUNT + 1
             ),
             parameter_type,
-            is_number,
+            is_multiplied: [false; VALUE_COUNT],
             absent_id: ABSENT_IDS[0],
         };
+        let mut result = validated.fetch_rows(transaction, validated.absent_id).await;
         for next_id in &ABSENT_IDS[1..] {
-            match validated.fetch_rows(transaction, validated.absent_id).await {
-                Err(error) if error.has_class(&["22"]) => validated.absent_id = next_id,
-                result => return validated.check_absent_rows(result).map(|()| validated),
+            if result.as_ref().is_err_and(|error| error.has_class(&["22"])) {
+                transaction.run_commands("ROLLBACK TO validation").await?;
+                validated.absent_id = next_id;
+                result = validated.fetch_rows(transaction, next_id).await;
             }
-            transaction.run_commands("ROLLBACK TO validation").await?;
         }
-        validated.check_absent_borrower(transaction).await?;
+        for (index, column) in row.columns().iter().enumerate() {
+            if result.is_ok() && *column.type_() == Type::NUMERIC {
+                let statement = format!("SELECT {} FROM {subquery}", column.name());
+                validated.is_multiplied[index] =
+                    (validated.has_multiplication(transaction, &statement)).await?;
+            }
+        }
+        validated.check_absent_rows(result)?;
         Ok(validated)
+    }
+
+    /// Returns whether a node in the plan of `statement` outputs a product. The planner expands
+    /// views and simple functions, and omits the columns that the statement does not need.
+    async fn has_multiplication(&self, transaction: &Transaction, statement: &str) -> Result<bool> {
+        let statement = format!("EXPLAIN (VERBOSE, COSTS OFF) {statement}");
+        let parameter = (Some(self.absent_id), &self.parameter_type);
+        let rows = (run_statement(transaction, &statement, Some(parameter)).await)
+            .map_err(QueryError::add_message)?;
+        let mut lines = rows.iter().filter_map(|row| row.try_get::<_, &str>(0).ok());
+        Ok(lines.any(|line| line.trim_start().starts_with("Output: ") && line.contains(" * ")))
     }
 
     pub async fn fetch_rows(
@@ -212,8 +232,7 @@ impl ValidatedQuery {
             let mut amounts = [0; VALUE_COUNT];
             for (index, column) in AMOUNT_COLUMNS.into_iter().enumerate() {
                 let text = row.try_get(index).map_err(|_| RowError::Null(column))?;
-                amounts[index] = parse_cents(text, self.is_number[index])
-                    .ok_or(RowError::NotAnInteger(column))?;
+                amounts[index] = parse_cents(text, column, self.is_multiplied[index])?;
             }
             position.add_position(&Position::from_row(amounts));
         }
@@ -221,13 +240,15 @@ impl ValidatedQuery {
     }
 }
 
-/// A number may have a fraction of zeros. In a text column, `1.000` can be a thousand.
-fn parse_cents(text: &str, is_number: bool) -> Option<i64> {
-    match text.split_once('.') {
-        Some((integer, fraction)) if is_number && fraction.bytes().all(|digit| digit == b'0') => {
-            integer.parse().ok()
-        }
-        _ => text.parse().ok(),
+/// Zero and a product, such as `4000.00 * 100`, may have a fraction of zeros.
+fn parse_cents(text: &str, column: &'static str, is_multiplied: bool) -> Result<i64, RowError> {
+    let (integer, fraction) = text.split_once('.').unwrap_or((text, ""));
+    let cents = (integer.parse().ok())
+        .filter(|_| fraction.bytes().all(|digit| digit == b'0'))
+        .ok_or(RowError::NotAnInteger(column))?;
+    match fraction.is_empty() || is_multiplied || cents == 0 {
+        true => Ok(cents),
+        false => Err(RowError::Decimal(column)),
     }
 }
 
