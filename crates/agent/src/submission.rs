@@ -255,7 +255,7 @@ impl Submission {
                 return saved_job.unwrap_or(Err(SubmitError::Policy(error)));
             }
         };
-        let block_count = policy.count_blocks(self.check.contributors.len());
+        let block_count = policy.count_blocks();
         let header = self.build_header(shard, &view, &policy, block_count);
         if !shard.has_recent_refusal() {
             return self.collect_and_submit(shard, header, &policy).await;
@@ -386,7 +386,7 @@ impl Submission {
             application = seal_application(&header)?;
         }
         Ok(Job {
-            block_count: policy.count_blocks(header.contributors.len()),
+            block_count: policy.count_blocks(),
             header,
             application,
             contributions: collection.get_contributions(),

@@ -77,7 +77,7 @@ pub fn apply_default_policy(mut job: Job) -> Job {
     if let Some(subject) = &mut job.header.subject {
         subject.policy = POLICY.get_id();
     }
-    job.block_count = POLICY.count_blocks(job.header.contributors.len());
+    job.block_count = POLICY.count_blocks();
     job
 }
 

@@ -8,7 +8,9 @@ use std::time::{Duration, Instant};
 
 use bulwark_mpc::field::{ELEMENT_LENGTH, Fp};
 use bulwark_mpc::preprocessing::DEFAULT_BATCH_BLOCK_COUNT;
-use bulwark_mpc::testing::{LocalCommittee, finish_evaluation, share_inputs, start_evaluators};
+use bulwark_mpc::testing::{
+    LocalCommittee, finish_evaluation, share_loan_inputs, start_evaluators,
+};
 use bulwark_mpc::{Outcome, loan};
 
 #[global_allocator]
@@ -43,7 +45,7 @@ fn main() -> Result<(), Box<dyn Error>> {
     let (mut batches, mut offset) = (Vec::new(), 0);
     let (mut generation_time, mut online_time) = (Duration::ZERO, Duration::ZERO);
     for _ in 0..JOB_COUNT {
-        let input_shares = share_inputs(&inputs, &mut rand::rng());
+        let input_shares = share_loan_inputs(&inputs, &mut rand::rng());
         let start = Instant::now();
         batches.drain(..offset / batch_block_count);
         offset %= batch_block_count;
@@ -57,7 +59,7 @@ fn main() -> Result<(), Box<dyn Error>> {
         std::hint::black_box(
             evaluators
                 .each_ref()
-                .map(|evaluator| evaluator.get_consistency_share(&[7; 32])),
+                .map(|evaluator| evaluator.get_consistency_share()),
         );
         let outcome = finish_evaluation(&mut evaluators, [0, 1, 2]);
         drop(evaluators);

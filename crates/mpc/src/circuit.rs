@@ -5,12 +5,16 @@ use std::ops::Range;
 use crate::field::Fp;
 use crate::preprocessing::BLOCK_TRIPLE_COUNT;
 use crate::preprocessing::layout::FACTOR_COUNT;
+use crate::range_proof::{self, AMOUNT_COUNT, MASKED_DIGIT_INPUTS};
 use crate::sign_test::OPENING_COUNTS;
 
 /// The Beaver triple whose `a` masks the consistency check.
 pub(crate) const CONSISTENCY_TRIPLE: usize = 0;
 /// The Beaver triple that blinds the number of failed requirements.
 pub(crate) const VALIDITY_TRIPLE: usize = 1;
+/// The round that opens the masked digits of the range proofs. In round 0, which standbys also
+/// send, they would cost up to twice the bytes.
+pub(crate) const PROOF_ROUND: usize = 1;
 
 /// A secret value of the [`CircuitBuilder`] that returned it.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -56,6 +60,8 @@ pub(crate) enum Part {
     BlindedFactors,
     /// `left - a` and `right - b` of each multiplication.
     MaskedOperands,
+    /// The masked digits of each range proof.
+    MaskedDigits,
     /// The number of failed requirements, less `a`.
     MaskedFailureCount,
     /// The number of failed requirements, times the nonzero `b`.
@@ -64,11 +70,12 @@ pub(crate) enum Part {
     Outputs,
 }
 
-pub(crate) const PARTS: [Part; 7] = [
+pub(crate) const PARTS: [Part; 8] = [
     Part::MaskedInputs,
     Part::MaskedScores,
     Part::BlindedFactors,
     Part::MaskedOperands,
+    Part::MaskedDigits,
     Part::MaskedFailureCount,
     Part::Validity,
     Part::Outputs,
@@ -83,6 +90,7 @@ pub struct CircuitBuilder {
     layers: Vec<Layer>,
     multiplication_count: usize,
     requirements: Vec<Wire>,
+    proofs: Vec<Wire>,
 }
 
 impl CircuitBuilder {
@@ -96,6 +104,14 @@ impl CircuitBuilder {
         let wire = self.add_wire(0);
         self.inputs.push(wire);
         wire
+    }
+
+    /// Appends the inputs of [`range_proof::derive_inputs`], and returns the amounts among them. The
+    /// evaluation ends as invalid unless their range proof holds. It takes no block.
+    pub fn add_proven_amounts(&mut self) -> [Wire; AMOUNT_COUNT] {
+        let inputs = [(); range_proof::INPUT_COUNT].map(|()| self.add_input());
+        self.proofs.push(inputs[0]);
+        std::array::from_fn(|index| inputs[index])
     }
 
     /// Returns `constant + sum(coefficient * wire)` over `terms`. It needs no interaction.
@@ -157,12 +173,11 @@ impl CircuitBuilder {
 
     /// Finishes a circuit that opens its validity, and in the next round its `outputs`.
     pub fn build(mut self, outputs: &[Wire]) -> Circuit {
-        let terms: Vec<_> = self
-            .requirements
-            .iter()
-            .map(|result| (-1, *result))
+        let proof_error = self.add_wire(self.proofs.first().map_or(0, |_| PROOF_ROUND + 1));
+        let terms: Vec<_> = (self.requirements.iter().map(|result| (-1, *result)))
+            .chain([(1, proof_error)])
             .collect();
-        let failure_count = self.combine(&terms, terms.len() as i64);
+        let failure_count = self.combine(&terms, self.requirements.len() as i64);
         let round_count = self.layers.len().max(self.depths[failure_count.0] + 3);
         self.layers.resize_with(round_count, Layer::default);
         let mut block_count =
@@ -175,6 +190,8 @@ impl CircuitBuilder {
             wire_count: self.depths.len(),
             inputs: self.inputs,
             layers: self.layers,
+            proofs: self.proofs,
+            proof_error,
             failure_count,
             outputs: outputs.to_vec(),
             block_count,
@@ -197,6 +214,10 @@ pub struct Circuit {
     pub(crate) wire_count: usize,
     pub(crate) inputs: Vec<Wire>,
     pub(crate) layers: Vec<Layer>,
+    /// The first of the consecutive input wires of each range proof.
+    pub(crate) proofs: Vec<Wire>,
+    /// A random combination of the range proofs' errors. It is a term of `failure_count`.
+    pub(crate) proof_error: Wire,
     pub(crate) failure_count: Wire,
     pub(crate) outputs: Vec<Wire>,
     block_count: usize,
@@ -260,10 +281,13 @@ impl Circuit {
             Part::MaskedScores => count_test_openings(1),
             Part::BlindedFactors => count_test_openings(2),
             Part::MaskedOperands => 2 * self.layers[round].multiplications.len(),
+            Part::MaskedDigits if round == PROOF_ROUND => {
+                self.proofs.len() * MASKED_DIGIT_INPUTS.len()
+            }
             Part::MaskedFailureCount => usize::from(remaining_round_count == 2),
             Part::Validity => usize::from(remaining_round_count == 1),
             Part::Outputs if remaining_round_count == 0 => self.outputs.len(),
-            Part::Outputs => 0,
+            Part::MaskedDigits | Part::Outputs => 0,
         }
     }
 }

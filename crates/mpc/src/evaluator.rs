@@ -5,10 +5,11 @@ use std::sync::Arc;
 
 use zeroize::Zeroizing;
 
-use crate::circuit::{CONSISTENCY_TRIPLE, Circuit, PARTS, Part, VALIDITY_TRIPLE};
+use crate::circuit::{CONSISTENCY_TRIPLE, Circuit, PARTS, PROOF_ROUND, Part, VALIDITY_TRIPLE};
 use crate::field::Fp;
 use crate::preprocessing::BlockRange;
 use crate::preprocessing::layout::{FACTOR_COUNT, TRIPLE_A, TRIPLE_B, TRIPLE_PRODUCT};
+use crate::range_proof::{self, MASKED_DIGIT_INPUTS};
 use crate::sign_test::{OPENING_COUNTS, SignTests};
 
 /// Why an [`Evaluator`] refused a call. Its state is unchanged.
@@ -56,16 +57,21 @@ pub enum Outcome {
 pub struct Evaluator {
     circuit: Arc<Circuit>,
     blocks: BlockRange,
+    challenge: [u8; 32],
     wires: Zeroizing<Vec<Fp>>,
     openings: Vec<Vec<Fp>>,
 }
 
 impl Evaluator {
     /// Starts an evaluation. `blocks` must have exactly the circuit's block count.
+    ///
+    /// `challenge` must be unpredictable until the inputs are fixed, and the same for all members.
+    /// The masks come from `blocks`, which must therefore be used with one `challenge` only.
     pub fn new(
         circuit: Arc<Circuit>,
         input_shares: Vec<Fp>,
         blocks: BlockRange,
+        challenge: [u8; 32],
     ) -> Result<Self, EvaluatorError> {
         let input_shares = Zeroizing::new(input_shares);
         check_count(
@@ -85,6 +91,7 @@ impl Evaluator {
         let mut evaluator = Self {
             circuit,
             blocks,
+            challenge,
             wires,
             openings: Vec::new(),
         };
@@ -93,21 +100,10 @@ impl Evaluator {
     }
 
     /// Returns this member's share of a random combination of the inputs plus a random mask.
-    ///
-    /// `challenge` must be unpredictable until the inputs are fixed. The mask comes from the block
-    /// range, so a block range must be used with one `challenge` only.
-    pub fn get_consistency_share(&self, challenge: &[u8; 32]) -> Fp {
-        let mut hasher = blake3::Hasher::new_keyed(challenge);
-        let mut bytes = vec![[0; 8]; self.circuit.inputs.len()];
-        hasher
-            .update(b"bulwark consistency coefficients v1")
-            .finalize_xof()
-            .fill(bytes.as_flattened_mut());
-        let terms = self.circuit.inputs.iter().zip(bytes);
-        let combination: Fp = terms
-            .map(|(wire, bytes)| self.wires[wire.0] * Fp::from_random_bytes(bytes))
-            .sum();
-        combination + self.get_triple(CONSISTENCY_TRIPLE)[0]
+    pub fn get_consistency_share(&self) -> Fp {
+        let inputs = self.circuit.inputs.iter().map(|wire| self.wires[wire.0]);
+        self.combine_randomly(b"bulwark consistency coefficients v1", inputs)
+            + self.get_triple(CONSISTENCY_TRIPLE)[0]
     }
 
     /// Returns the number of applied openings, which is the index of the next round to open.
@@ -162,6 +158,9 @@ impl Evaluator {
         )?;
         self.openings.push(values);
         self.finish_multiplications(round);
+        if round == PROOF_ROUND {
+            self.finish_range_proofs();
+        }
         if !self.get_opened(round, Part::BlindedFactors).is_empty() {
             self.finish_sign_tests(round + 1 - OPENING_COUNTS.len(), round);
         }
@@ -212,6 +211,12 @@ impl Evaluator {
                     *pair = [self.wires[gate.left.0] - a, self.wires[gate.right.0] - b];
                 }
             }
+            Part::MaskedDigits => {
+                let chunks = shares.chunks_mut(MASKED_DIGIT_INPUTS.len());
+                for (chunk, inputs) in chunks.zip(self.list_proof_inputs()) {
+                    chunk.copy_from_slice(&inputs[MASKED_DIGIT_INPUTS]);
+                }
+            }
             Part::MaskedFailureCount => {
                 shares[0] =
                     self.wires[self.circuit.failure_count.0] - self.get_triple(VALIDITY_TRIPLE)[0];
@@ -238,6 +243,35 @@ impl Evaluator {
             let [a, b, product] = self.get_triple(gate.triple);
             self.wires[gate.output.0] = left * (right + b) + right * a + product;
         }
+    }
+
+    /// The coefficients are drawn after the proofs, so one bank's error cannot cancel another's.
+    fn finish_range_proofs(&mut self) {
+        let opened = self.get_opened(PROOF_ROUND, Part::MaskedDigits);
+        let proofs = (self.list_proof_inputs()).zip(opened.chunks(MASKED_DIGIT_INPUTS.len()));
+        let errors =
+            Zeroizing::new(Vec::from_iter(proofs.map(|(inputs, digits)| {
+                range_proof::compute_error_share(inputs, digits)
+            })));
+        let errors = errors.as_flattened().iter().copied();
+        self.wires[self.circuit.proof_error.0] =
+            self.combine_randomly(b"bulwark range proof coefficients v1", errors);
+    }
+
+    fn list_proof_inputs(&self) -> impl Iterator<Item = &[Fp]> {
+        (self.circuit.proofs.iter()).map(|wire| &self.wires[wire.0..][..range_proof::INPUT_COUNT])
+    }
+
+    /// Returns the combination of `shares` with the coefficients of the challenge and `label`.
+    fn combine_randomly(&self, label: &[u8], shares: impl ExactSizeIterator<Item = Fp>) -> Fp {
+        let mut words = vec![[0; 8]; shares.len()];
+        blake3::Hasher::new_keyed(&self.challenge)
+            .update(label)
+            .finalize_xof()
+            .fill(words.as_flattened_mut());
+        (shares.zip(words))
+            .map(|(share, word)| share * Fp::from_random_bytes(word))
+            .sum()
     }
 
     fn finish_sign_tests(&mut self, layer: usize, round: usize) {

@@ -106,6 +106,18 @@ impl Fp {
         Self::new(sum_products([(self.0, other.0)]))
     }
 
+    /// Returns the unreduced product. A `u128` holds the sum of 64 of them.
+    #[inline(always)]
+    pub(crate) fn multiply_wide(self, other: Self) -> u128 {
+        u128::from(self.0) * u128::from(other.0)
+    }
+
+    /// Reduces `value` modulo [`Self::MODULUS`].
+    #[inline(always)]
+    pub(crate) fn from_wide(value: u128) -> Self {
+        Self::new((value as u64 & P) + ((value >> 61) as u64 & P) + (value >> 122) as u64)
+    }
+
     /// Reads a word that [`check_words`] accepted.
     #[inline(always)]
     pub(crate) fn from_word(word: Word) -> Self {
@@ -266,7 +278,7 @@ impl Mul for Fp {
 
     #[inline(always)]
     fn mul(self, other: Self) -> Self {
-        let product = u128::from(self.0) * u128::from(other.0);
+        let product = self.multiply_wide(other);
         Self::reduce_once((product as u64 & P) + (product >> 61) as u64)
     }
 }

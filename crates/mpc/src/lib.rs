@@ -6,13 +6,16 @@
 
 pub mod circuit;
 pub mod evaluator;
+mod extension_field;
 pub mod field;
 pub mod loan;
 pub mod preprocessing;
 #[cfg(test)]
 mod privacy_tests;
+pub mod range_proof;
 #[cfg(test)]
 mod rank;
+pub mod seeded_sharing;
 pub mod shamir;
 mod sign_test;
 mod simd;

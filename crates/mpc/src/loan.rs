@@ -3,9 +3,10 @@
 use serde::{Deserialize, Serialize};
 
 use crate::circuit::{Circuit, CircuitBuilder, Wire};
+use crate::range_proof::{self, AMOUNT_BIT_COUNT, AMOUNT_COUNT};
 
 /// The largest valid input amount, in cents.
-pub const MAX_AMOUNT: u64 = (1 << 34) - 1;
+pub const MAX_AMOUNT: u64 = (1 << AMOUNT_BIT_COUNT) - 1;
 /// The largest number of contributors to one check.
 pub const MAX_CONTRIBUTOR_COUNT: usize = 128;
 /// The largest number of scenarios in a policy.
@@ -19,8 +20,6 @@ pub const MAX_EXPOSURE_MONTHS: u32 = 12_000;
 pub const APPLICATION_AMOUNT_COUNT: usize = 4;
 /// The index of the verdict mask among the inputs. It follows the application's amounts.
 pub const VERDICT_MASK_INDEX: usize = APPLICATION_AMOUNT_COUNT;
-/// Each contributor's inputs: balance, variable-rate balance and monthly payment.
-pub const POSITION_INPUT_COUNT: usize = 3;
 
 // A scenario has the largest operands: every payment and variable-rate amount, at the highest shock.
 const _: () = assert!(
@@ -132,12 +131,12 @@ pub fn build_default_policy() -> LoanPolicy {
 
 /// Returns the number of inputs of a check with `contributor_count` contributors.
 pub const fn count_inputs(contributor_count: usize) -> usize {
-    APPLICATION_AMOUNT_COUNT + 1 + POSITION_INPUT_COUNT * contributor_count
+    APPLICATION_AMOUNT_COUNT + 1 + range_proof::INPUT_COUNT * contributor_count
 }
 
-/// Returns the number of blocks that a check consumes, without building its circuit.
-pub fn count_blocks(policy: &LoanPolicy, contributor_count: usize) -> u64 {
-    let range_test_count = 2 * (count_inputs(contributor_count) - 1);
+/// Returns the number of blocks that a check consumes, with any number of contributors.
+pub fn count_blocks(policy: &LoanPolicy) -> u64 {
+    let range_test_count = 2 * (APPLICATION_AMOUNT_COUNT + AMOUNT_COUNT);
     // The debt-to-income test, the exposure test, the threshold on passed scenarios, and one block
     // for the consistency mask and the validity test.
     (range_test_count + policy.scenarios.len() + 4) as u64
@@ -146,31 +145,32 @@ pub fn count_blocks(policy: &LoanPolicy, contributor_count: usize) -> u64 {
 /// Builds the circuit of a check under a `policy` that passes [`LoanPolicy::validate`], with at
 /// most [`MAX_CONTRIBUTOR_COUNT`] contributors.
 ///
-/// The inputs are the application's amounts and the verdict mask, then each contributor's balance,
-/// variable-rate balance and monthly payment. The only output is
-/// `mask + dti_ok + 2 * exposure_ok + 4 * stress_ok`. It is opened only if every input but the mask
-/// is at most [`MAX_AMOUNT`], and the variable-rate amount is at most the requested amount.
+/// The inputs are the application's amounts and the verdict mask, then each contributor's
+/// [`range_proof::derive_inputs`]. The only output is
+/// `mask + dti_ok + 2 * exposure_ok + 4 * stress_ok`. It is opened only if every amount is at most
+/// [`MAX_AMOUNT`], and the variable-rate amount is at most the requested amount.
 pub fn build_circuit(policy: &LoanPolicy, contributor_count: usize) -> Circuit {
     let mut builder = CircuitBuilder::new();
     let income = add_amount_input(&mut builder);
     let requested_amount = add_amount_input(&mut builder);
-    let mut balances = vec![requested_amount];
-    let mut payments = vec![add_amount_input(&mut builder)];
+    let requested_payment = add_amount_input(&mut builder);
     let variable_rate_amount = builder.add_input();
     // The first test leaves `0..2^60`. There, an excess over `requested_amount` wraps the
     // difference to at least `p - (2^60 - 1) = 2^60`, which fails the second.
     builder.require_nonnegative(&[(1, variable_rate_amount)], 0);
     builder.require_nonnegative(&[(1, requested_amount), (-1, variable_rate_amount)], 0);
-    let mut variable_rate_balances = vec![variable_rate_amount];
     let mask = builder.add_input();
-    for _ in 0..contributor_count {
-        balances.push(add_amount_input(&mut builder));
-        variable_rate_balances.push(add_amount_input(&mut builder));
-        payments.push(add_amount_input(&mut builder));
-    }
-    let balance = builder.sum(&balances);
-    let variable_rate_balance = builder.sum(&variable_rate_balances);
-    let payment = builder.sum(&payments);
+    let positions = Vec::from_iter((0..contributor_count).map(|_| builder.add_proven_amounts()));
+    let applied_amounts = [requested_amount, variable_rate_amount, requested_payment];
+    let [balance, variable_rate_balance, payment] = std::array::from_fn(|index| {
+        let total = builder.sum(&Vec::from_iter(
+            positions.iter().map(|amounts| amounts[index]),
+        ));
+        // Valid proofs imply this bound. Its six sign tests exclude an overflow without relying on
+        // the proofs' hash function, and keep a default check above 50,000 triples.
+        require_range(&mut builder, total, contributor_count as u64 * MAX_AMOUNT);
+        builder.sum(&[total, applied_amounts[index]])
+    });
 
     let dti_ok = builder.test_nonnegative(
         &[(policy.max_dti_bps.into(), income), (-10_000, payment)],
@@ -203,7 +203,11 @@ pub fn build_circuit(policy: &LoanPolicy, contributor_count: usize) -> Circuit {
 
 fn add_amount_input(builder: &mut CircuitBuilder) -> Wire {
     let amount = builder.add_input();
-    builder.require_nonnegative(&[(1, amount)], 0);
-    builder.require_nonnegative(&[(-1, amount)], MAX_AMOUNT as i64);
+    require_range(builder, amount, MAX_AMOUNT);
     amount
+}
+
+fn require_range(builder: &mut CircuitBuilder, value: Wire, maximum: u64) {
+    builder.require_nonnegative(&[(1, value)], 0);
+    builder.require_nonnegative(&[(-1, value)], maximum.cast_signed());
 }

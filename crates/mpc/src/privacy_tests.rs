@@ -3,13 +3,15 @@
 //! With the transcript fixed, each share that a member sends is affine in its input and block shares.
 //! The test changes hidden values by sharings that are zero at a pair's points. For each round it
 //! checks that masks which no earlier round used span the effect of changing all of them at once.
-//! The pair is assumed to see all five members' shares of every round.
+//! The pair is assumed to see all five members' shares of every round. A position's corrections are
+//! part of the fixed transcript, so changing its random sharings changes its digits and its proof.
 
 use std::array;
 use std::sync::Arc;
 
-use rand::SeedableRng;
+use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
+use zeroize::Zeroizing;
 
 use crate::Outcome;
 use crate::circuit::{Circuit, CircuitBuilder, Part};
@@ -19,15 +21,27 @@ use crate::preprocessing::BlockBatch;
 use crate::preprocessing::layout::{
     FACTOR_COUNT, MASK, STORED_COLUMN_COUNT, TRIPLE_A, TRIPLE_B, TRIPLE_PRODUCT,
 };
+use crate::range_proof::{Corrections, SLOPES, prove_amounts, query_proof};
 use crate::rank::{Span, list_pairs, share_hidden_one, subtract_vectors};
+use crate::seeded_sharing::{SEED_COUNT, SHARING_COUNT, Seed, expand_shares, list_seed_indexes};
 use crate::shamir::{Polynomial, get_member_point};
 use crate::testing::{finish_evaluation, generate_batches, share_inputs, start_evaluators};
+
+const CONTEXT: [u8; 32] = [2; 32];
 
 /// A shared value that no pair knows.
 #[derive(Clone, Copy)]
 enum Hidden {
     Input(usize),
-    Block { block: usize, column: usize },
+    /// One of the random sharings of a position.
+    Sharing {
+        position: usize,
+        index: usize,
+    },
+    Block {
+        block: usize,
+        column: usize,
+    },
 }
 
 #[derive(Debug, Clone, Copy, PartialEq)]
@@ -36,30 +50,70 @@ enum MaskKind {
     TripleA,
     TripleB,
     Verdict,
+    Slope,
 }
 
 /// Amounts to add to hidden values.
 type Change = Vec<(Hidden, Fp)>;
 
+#[derive(Clone)]
+struct Position {
+    /// Each member's shares of the random sharings.
+    shares: [[Fp; SHARING_COUNT]; 5],
+    corrections: Corrections,
+}
+
+impl Position {
+    fn new(amounts: [u64; 3], rng: &mut ChaCha8Rng) -> Self {
+        let seeds: [Seed; SEED_COUNT] = rng.random();
+        Self {
+            shares: array::from_fn(|member| {
+                *expand_shares(
+                    member,
+                    &list_seed_indexes(member).map(|index| seeds[index]),
+                    &CONTEXT,
+                )
+            }),
+            corrections: prove_amounts(amounts, &seeds, &CONTEXT),
+        }
+    }
+}
+
+fn append_positions(input_shares: &[Vec<Fp>; 5], positions: &[Position]) -> [Vec<Fp>; 5] {
+    array::from_fn(|member| {
+        let inputs = positions.iter().flat_map(|position| {
+            let shares = Zeroizing::new(position.shares[member]);
+            *query_proof(shares, &CONTEXT, &position.corrections)
+        });
+        input_shares[member].iter().copied().chain(inputs).collect()
+    })
+}
+
 struct Run {
     circuit: Arc<Circuit>,
+    /// The inputs before those of `positions`.
     input_shares: [Vec<Fp>; 5],
+    positions: Vec<Position>,
     batches: [Arc<BlockBatch>; 5],
     openings: Vec<Vec<Fp>>,
     is_valid: bool,
 }
 
 impl Run {
-    fn new(circuit: Circuit, inputs: &[Fp]) -> Self {
-        let circuit = Arc::new(circuit);
-        let input_shares = share_inputs(inputs, &mut ChaCha8Rng::seed_from_u64(1));
+    fn new(circuit: Circuit, inputs: &[Fp], positions: &[[u64; 3]]) -> Self {
+        let (circuit, rng) = (Arc::new(circuit), &mut ChaCha8Rng::seed_from_u64(1));
+        let input_shares = share_inputs(inputs, rng);
+        let positions =
+            Vec::from_iter(positions.iter().map(|amounts| Position::new(*amounts, rng)));
+        let all_shares = append_positions(&input_shares, &positions);
         let batches = generate_batches(1, circuit.get_block_count() as usize);
         let mut evaluators =
-            start_evaluators(&circuit, &input_shares, std::slice::from_ref(&batches), 0);
+            start_evaluators(&circuit, &all_shares, std::slice::from_ref(&batches), 0);
         let is_valid = finish_evaluation(&mut evaluators, [0, 1, 2]) != Outcome::Invalid;
         Self {
             circuit,
             input_shares,
+            positions,
             batches,
             openings: evaluators[0].get_openings().to_vec(),
             is_valid,
@@ -72,29 +126,33 @@ impl Run {
             ..loan::build_default_policy()
         };
         policy.scenarios.truncate(2);
-        let mut inputs = [650_000, 2_500_000, 48_000, 7000, 99, 0, 5000, 120_000].map(Fp::new);
-        inputs[VERDICT_MASK_INDEX + 1] = balance;
-        Self::new(loan::build_circuit(&policy, 1), &inputs)
+        let inputs = [650_000, 2_500_000, 48_000, 7000, 99].map(Fp::new);
+        let positions = [[balance.value(), 5000, 120_000], [0; 3]];
+        Self::new(loan::build_circuit(&policy, 2), &inputs, &positions)
     }
 
     /// Returns all members' shares of each round and of the consistency check, after `change`.
     /// The check is listed last because it depends on the verdict mask, while no round depends on
     /// the check's own mask.
     fn get_view(&self, change: &Change, hidden_one: [Fp; 5]) -> Vec<Vec<Fp>> {
-        let mut input_shares = self.input_shares.clone();
+        let (mut input_shares, mut positions) = (self.input_shares.clone(), self.positions.clone());
         let batches = array::from_fn(|member| {
             let mut columns = self.batches[member].columns.clone();
             for &(hidden, amount) in change {
                 *match hidden {
                     Hidden::Input(index) => &mut input_shares[member][index],
+                    Hidden::Sharing { position, index } => {
+                        &mut positions[position].shares[member][index]
+                    }
                     Hidden::Block { block, column } => &mut columns[column][block],
                 } += amount * hidden_one[member];
             }
             Arc::new(BlockBatch { columns })
         });
+        let input_shares = append_positions(&input_shares, &positions);
         let mut view = vec![Vec::new(); 1 + self.openings.len()];
         for mut evaluator in start_evaluators(&self.circuit, &input_shares, &[batches], 0) {
-            view[self.openings.len()].push(evaluator.get_consistency_share(&[1; 32]));
+            view[self.openings.len()].push(evaluator.get_consistency_share());
             for (round, values) in self.openings.iter().enumerate() {
                 let mut shares = evaluator.get_shares(round).unwrap();
                 if self.is_valid {
@@ -114,6 +172,10 @@ impl Run {
             MaskKind::Verdict,
             vec![(Hidden::Input(VERDICT_MASK_INDEX), Fp::ONE)],
         )];
+        for position in 0..self.positions.len() {
+            let changes = SLOPES.map(|index| vec![(Hidden::Sharing { position, index }, Fp::ONE)]);
+            masks.extend(changes.map(|change| (MaskKind::Slope, change)));
+        }
         for block in 0..self.circuit.get_block_count() as usize {
             let locate = |column| Hidden::Block { block, column };
             let get_secret = |column: usize| {
@@ -174,7 +236,10 @@ impl Run {
             .flat_map(|block| {
                 (0..STORED_COLUMN_COUNT).map(move |column| Hidden::Block { block, column })
             })
-            .chain((0..self.circuit.get_input_count()).map(Hidden::Input));
+            .chain((0..self.input_shares[0].len()).map(Hidden::Input))
+            .chain((0..self.positions.len()).flat_map(|position| {
+                (0..SHARING_COUNT).map(move |index| Hidden::Sharing { position, index })
+            }));
         let effect = get_effect(
             &secrets
                 .map(|hidden| (hidden, Fp::random(&mut rng)))
@@ -207,6 +272,7 @@ fn removing_a_mask_leaks_in_the_rounds_that_it_protects() {
     assert_eq!(run.find_leaks([0, 3], Some(MaskKind::TripleA)), [1, 4, 7]);
     assert_eq!(run.find_leaks([0, 3], Some(MaskKind::TripleB)), [2, 5]);
     assert_eq!(run.find_leaks([0, 3], Some(MaskKind::Verdict)), [6]);
+    assert_eq!(run.find_leaks([0, 3], Some(MaskKind::Slope)), [1]);
 }
 
 #[test]
@@ -217,7 +283,11 @@ fn multiplications_reveal_nothing() {
         builder.multiply(product, inputs[index % VERDICT_MASK_INDEX])
     });
     let output = builder.sum(&[product, inputs[VERDICT_MASK_INDEX]]);
-    let run = Run::new(builder.build(&[output]), &[3, 5, 7, 11, 13].map(Fp::new));
+    let run = Run::new(
+        builder.build(&[output]),
+        &[3, 5, 7, 11, 13].map(Fp::new),
+        &[],
+    );
     for pair in list_pairs(5) {
         assert_eq!(run.find_leaks(pair, None), [], "pair {pair:?}");
     }
@@ -230,7 +300,7 @@ fn the_public_legendre_symbol_does_not_depend_on_the_result() {
         let mut builder = CircuitBuilder::new();
         let wire = builder.add_input();
         (0..TEST_COUNT).for_each(|_| _ = builder.test_nonnegative(&[(1, wire)], 0));
-        let run = Run::new(builder.build(&[]), &[input]);
+        let run = Run::new(builder.build(&[]), &[input], &[]);
         let factors = &run.openings[2][run.circuit.locate_part(2, Part::BlindedFactors)];
         let mut symbols: Vec<Fp> = (0..TEST_COUNT)
             .map(|test| {

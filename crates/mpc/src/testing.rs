@@ -4,13 +4,19 @@ use std::array;
 use std::sync::Arc;
 
 use rand::rngs::StdRng;
-use rand::{RngCore, SeedableRng};
+use rand::{Rng, RngCore, SeedableRng};
 
 use crate::circuit::Circuit;
 use crate::field::Fp;
+use crate::loan::VERDICT_MASK_INDEX;
 use crate::preprocessing::{BlockBatch, BlockRange, Generator, GeneratorConfig, SEAT_COUNT};
+use crate::range_proof::{self, AMOUNT_COUNT};
+use crate::seeded_sharing::{SEED_COUNT, Seed, list_seed_indexes};
 use crate::shamir::{self, MEMBER_COUNT, QUORUM_SIZE, get_member_point};
 use crate::{Evaluator, Outcome};
+
+/// The challenge of [`start_evaluators`].
+const CHALLENGE: [u8; 32] = [7; 32];
 
 /// The generators of one epoch, linked in memory.
 #[derive(Debug)]
@@ -94,6 +100,27 @@ pub fn share_inputs(inputs: &[Fp], rng: &mut impl RngCore) -> [Vec<Fp>; MEMBER_C
     array::from_fn(|member| sharings.iter().map(|shares| shares[member]).collect())
 }
 
+/// Returns each member's inputs of a loan check. `values` has the application's amounts, the verdict
+/// mask, and the three amounts of each position.
+pub fn share_loan_inputs(values: &[Fp], rng: &mut impl RngCore) -> [Vec<Fp>; MEMBER_COUNT] {
+    let (application, positions) = values.split_at(VERDICT_MASK_INDEX + 1);
+    let mut input_shares = share_inputs(application, rng);
+    for amounts in positions.as_chunks::<AMOUNT_COUNT>().0 {
+        let (seeds, context): ([Seed; SEED_COUNT], _) = rng.random();
+        let corrections = range_proof::prove_amounts(amounts.map(Fp::value), &seeds, &context);
+        for (member, shares) in input_shares.iter_mut().enumerate() {
+            let seeds = list_seed_indexes(member).map(|index| seeds[index]);
+            shares.extend(*range_proof::derive_inputs(
+                member,
+                &seeds,
+                &context,
+                &corrections,
+            ));
+        }
+    }
+    input_shares
+}
+
 /// Starts each member's evaluator on the blocks from `offset` of the concatenated `batches`.
 pub fn start_evaluators(
     circuit: &Arc<Circuit>,
@@ -108,8 +135,13 @@ pub fn start_evaluators(
             .collect();
         let blocks = BlockRange::new(batches, offset, circuit.get_block_count() as usize)
             .expect("enough blocks");
-        Evaluator::new(Arc::clone(circuit), input_shares[member].clone(), blocks)
-            .expect("matching inputs")
+        Evaluator::new(
+            Arc::clone(circuit),
+            input_shares[member].clone(),
+            blocks,
+            CHALLENGE,
+        )
+        .expect("matching inputs")
     })
 }
 

@@ -123,6 +123,7 @@ fn wrong_counts_are_refused() {
             Arc::clone(&circuit),
             vec![Fp::ONE; input_count],
             select(0, block_count).unwrap(),
+            [0; 32],
         )
     };
     assert!(matches!(

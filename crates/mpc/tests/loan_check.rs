@@ -7,7 +7,8 @@ use bulwark_mpc::field::Fp;
 use bulwark_mpc::loan::{self, LoanPolicy, MAX_AMOUNT, MAX_CONTRIBUTOR_COUNT, Scenario};
 use bulwark_mpc::shamir::Polynomial;
 use bulwark_mpc::testing::{
-    LocalCommittee, finish_evaluation, generate_batches, open_round, share_inputs, start_evaluators,
+    LocalCommittee, finish_evaluation, generate_batches, open_round, share_loan_inputs,
+    start_evaluators,
 };
 use bulwark_mpc::{BLOCK_TRIPLE_COUNT, Evaluator, EvaluatorError, Outcome};
 use rand::{Rng, SeedableRng};
@@ -79,7 +80,7 @@ fn start_check(policy: &LoanPolicy, amounts: &Amounts, rng: &mut ChaCha8Rng) -> 
         .collect();
     start_evaluators(
         &circuit,
-        &share_inputs(&get_inputs(amounts), rng),
+        &share_loan_inputs(&get_inputs(amounts), rng),
         &batches,
         offset,
     )
@@ -95,7 +96,7 @@ fn evaluate_application(application: [u64; 4], position: [u64; 3]) -> Option<u64
             .into_iter()
             .map(Fp::new),
     );
-    let input_shares = share_inputs(&inputs, &mut ChaCha8Rng::seed_from_u64(10));
+    let input_shares = share_loan_inputs(&inputs, &mut ChaCha8Rng::seed_from_u64(10));
     let mut evaluators = start_evaluators(&circuit, &input_shares, &batches, 0);
     unmask_verdict(finish_evaluation(&mut evaluators, [0, 2, 4]))
 }
@@ -143,14 +144,11 @@ fn default_policy_consumes_just_over_50_000_triples() {
         policy.scenarios.len()
     );
     // The block that supplies only two masks does not count toward the workload.
-    let sign_test_triple_count = (loan::count_blocks(&policy, 1) - 1) * BLOCK_TRIPLE_COUNT;
+    let sign_test_triple_count = (loan::count_blocks(&policy) - 1) * BLOCK_TRIPLE_COUNT;
     assert_eq!(sign_test_triple_count, 50_490);
     for contributor_count in [0, 1, 2, 60, MAX_CONTRIBUTOR_COUNT] {
         let circuit = loan::build_circuit(&policy, contributor_count);
-        assert_eq!(
-            circuit.get_block_count(),
-            loan::count_blocks(&policy, contributor_count)
-        );
+        assert_eq!(circuit.get_block_count(), loan::count_blocks(&policy));
         assert_eq!(
             circuit.get_input_count(),
             loan::count_inputs(contributor_count)
@@ -333,6 +331,63 @@ fn any_amount_out_of_range_is_invalid() {
     }
 }
 
+/// The totals are in range in every case, so only the range proofs reject these.
+#[test]
+fn validity_does_not_depend_on_the_amounts_of_other_banks() {
+    let (policy, mut rng) = (build_small_policy(), ChaCha8Rng::seed_from_u64(11));
+    for index in 0..3 {
+        for (amount, other_amount) in [
+            (Fp::MODULUS - 1, 1),
+            (Fp::MODULUS - 1000, 1000),
+            (Fp::MODULUS - MAX_AMOUNT, MAX_AMOUNT),
+            (MAX_AMOUNT + 1, 0),
+            // Two dishonest banks whose amounts wrap around together.
+            (Fp::MODULUS / 2, Fp::MODULUS / 2 + 1),
+        ] {
+            let mut amounts = [[5; 3]; 4];
+            (amounts[1][index], amounts[3][index]) = (amount, other_amount);
+            assert_eq!(assert_verdict(&policy, &amounts, &mut rng), None);
+        }
+    }
+}
+
+#[test]
+fn one_amount_out_of_range_among_the_most_contributors_is_invalid() {
+    let (policy, mut rng) = (build_small_policy(), ChaCha8Rng::seed_from_u64(12));
+    for index in [1, 2, 64, MAX_CONTRIBUTOR_COUNT] {
+        let mut amounts = vec![[5; 3]; 1 + MAX_CONTRIBUTOR_COUNT];
+        amounts[index][index % 3] = MAX_AMOUNT + 1;
+        assert_eq!(assert_verdict(&policy, &amounts, &mut rng), None);
+    }
+}
+
+#[test]
+fn proof_errors_cancel_neither_each_other_nor_a_failed_sign_test() {
+    let circuit = Arc::new(loan::build_circuit(&build_small_policy(), 2));
+    let batches = [generate_batches(13, circuit.get_block_count() as usize)];
+    // The two coordinates of a proof's claim precede those of its weight, which end its inputs.
+    let [first, second] = [1, 2].map(|count| loan::count_inputs(count) - 4);
+    let evaluate = |income, changes: &[(usize, i64)]| {
+        let inputs = get_inputs(&[[income, 5, 5], [5; 3], [5; 3]]);
+        let mut input_shares = share_loan_inputs(&inputs, &mut ChaCha8Rng::seed_from_u64(13));
+        for shares in &mut input_shares {
+            for &(index, change) in changes {
+                shares[index] += Fp::from_signed(change);
+            }
+        }
+        finish_evaluation(
+            &mut start_evaluators(&circuit, &input_shares, &batches, 0),
+            [1, 2, 3],
+        )
+    };
+    assert_ne!(evaluate(5, &[]), Outcome::Invalid);
+    for other in [first + 1, second, second + 1] {
+        assert_eq!(evaluate(5, &[(other, 1)]), Outcome::Invalid);
+        assert_eq!(evaluate(5, &[(first, 1), (other, -1)]), Outcome::Invalid);
+        assert_eq!(evaluate(MAX_AMOUNT + 1, &[(other, -1)]), Outcome::Invalid);
+    }
+}
+
 #[test]
 fn invalid_inputs_never_release_a_verdict_share() {
     let amounts = [[5; 3], [Fp::MODULUS - 5, 5, 5]];
@@ -400,11 +455,10 @@ fn consistency_check_detects_any_share_off_the_polynomial() {
     let mut rng = ChaCha8Rng::seed_from_u64(9);
     let circuit = Arc::new(loan::build_circuit(&build_small_policy(), 1));
     let batches = [generate_batches(9, circuit.get_block_count() as usize)];
-    let honest_shares = share_inputs(&get_inputs(&[[5; 3]; 2]), &mut rng);
-    let mut count_consistent_quorums = |input_shares: &[Vec<Fp>; 5]| {
-        let challenge = rng.random();
+    let honest_shares = share_loan_inputs(&get_inputs(&[[5; 3]; 2]), &mut rng);
+    let count_consistent_quorums = |input_shares: &[Vec<Fp>; 5]| {
         let shares = start_evaluators(&circuit, input_shares, &batches, 0)
-            .map(|evaluator| evaluator.get_consistency_share(&challenge));
+            .map(|evaluator| evaluator.get_consistency_share());
         let polynomials = QUORUMS.map(|quorum| {
             Polynomial::interpolate(quorum.map(|member| (member, shares[member]))).unwrap()
         });
@@ -417,12 +471,12 @@ fn consistency_check_detects_any_share_off_the_polynomial() {
     };
     assert_eq!(count_consistent_quorums(&honest_shares), 10);
     for member in 0..5 {
-        for input in 0..8 {
+        for input in 0..circuit.get_input_count() {
             let mut input_shares = honest_shares.clone();
             input_shares[member][input] += Fp::ONE;
             assert_eq!(count_consistent_quorums(&input_shares), 0);
             // Errors that cancel in a plain sum are detected too.
-            input_shares[member][(input + 1) % 8] -= Fp::ONE;
+            input_shares[member][(input + 1) % circuit.get_input_count()] -= Fp::ONE;
             assert_eq!(count_consistent_quorums(&input_shares), 0);
         }
     }

@@ -129,9 +129,9 @@ impl Policy {
         }
     }
 
-    /// Returns the `block_count` of a job with `contributor_count` contributors.
-    pub fn count_blocks(&self, contributor_count: usize) -> u64 {
-        loan::count_blocks(&self.rules, contributor_count)
+    /// Returns the `block_count` of a job, which does not depend on its contributors.
+    pub fn count_blocks(&self) -> u64 {
+        loan::count_blocks(&self.rules)
     }
 }
 

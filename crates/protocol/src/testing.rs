@@ -179,7 +179,7 @@ impl TestCluster {
             })
             .collect::<Result<_, _>>()?;
         Ok(Job {
-            block_count: policy.count_blocks(header.contributors.len()),
+            block_count: policy.count_blocks(),
             header,
             application,
             contributions,

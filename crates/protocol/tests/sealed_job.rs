@@ -2,7 +2,7 @@
 #![allow(clippy::unwrap_used)]
 
 use aws_lc_rs::signature::{Ed25519KeyPair, KeyPair};
-use bulwark_mpc::{field::Fp, loan::VERDICT_MASK_INDEX, shamir};
+use bulwark_mpc::{field::Fp, loan::VERDICT_MASK_INDEX, range_proof, shamir};
 use bulwark_protocol::{
     MAX_AMOUNT_CENTS,
     document::{CheckRequest, JobDocument, VerifyError},
@@ -58,6 +58,7 @@ fn get_subject(job: &mut Job) -> &mut JobSubject {
     job.header.subject.as_mut().unwrap()
 }
 
+/// Returns the application, the mask and the amounts of each position.
 fn reconstruct_inputs(cluster: &TestCluster, job: &Job, group: u16, attempt: u8) -> Vec<u64> {
     let inputs = [0, 2, 4].map(|member| {
         (
@@ -70,7 +71,12 @@ fn reconstruct_inputs(cluster: &TestCluster, job: &Job, group: u16, attempt: u8)
             .each_ref()
             .map(|(member, input)| (*member, &input.shares[..])),
     );
-    values.unwrap().into_iter().map(Fp::value).collect()
+    let values = values.unwrap();
+    let (application, positions) = values.split_at(VERDICT_MASK_INDEX + 1);
+    let amounts = (positions.chunks(range_proof::INPUT_COUNT)).flat_map(|inputs| &inputs[..3]);
+    (application.iter().chain(amounts))
+        .map(|value| value.value())
+        .collect()
 }
 
 #[test]

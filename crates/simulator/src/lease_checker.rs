@@ -11,6 +11,7 @@ use bulwark_protocol::{
     ids::{FencingToken, JobId, WorkerId},
     job::{Lease, SignedResult},
     ledger_api::{GroupRequest, GroupResponse},
+    sealing::trim_lease,
     wire,
 };
 use bulwark_worker::message::{Answer, Message, Opening, Signers, Transcript};
@@ -176,8 +177,10 @@ impl LeaseChecker {
         );
         match message {
             Message::Start(lease) | Message::PlannedStart(lease, _) => {
+                let granted_lease = (self.leases.get(&lease.token))
+                    .map(|granted_lease| trim_lease(granted_lease, Some(recipient.member)));
                 assert!(
-                    self.leases.get(&lease.token) == Some(lease),
+                    granted_lease.as_ref() == Some(lease),
                     "P10: the ledger did not grant lease {}",
                     lease.token
                 );

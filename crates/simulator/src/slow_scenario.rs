@@ -88,10 +88,7 @@ pub fn run_slow_seed(seed: u64, conditions: SlowConditions) -> Summary {
     run_in_virtual_time(async {
         let mut world = World::new(seed);
         let default_policy = Policy::new(PolicyFile::default()).expect("the policy is valid");
-        // A job has one or two contributors.
-        let count_blocks =
-            |policy: &Policy| (policy.count_blocks(1) + policy.count_blocks(2)) as f64;
-        let bulk_weight = count_blocks(&default_policy) / count_blocks(&world.policy);
+        let bulk_weight = default_policy.count_blocks() as f64 / world.policy.count_blocks() as f64;
         let config = WorkerConfig::default();
         world.worker_config = Some(WorkerConfig {
             batch_block_count: (f64::from(config.batch_block_count) / bulk_weight) as u32,

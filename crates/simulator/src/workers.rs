@@ -145,7 +145,7 @@ impl World {
             return;
         }
         *host.memory.lock() = Some(Memory::default());
-        let job_block_count = self.policy.count_blocks(1);
+        let job_block_count = self.policy.count_blocks();
         let setup = WorkerSetup {
             id: host.id,
             config: self.worker_config.clone().unwrap_or_else(|| WorkerConfig {

@@ -5,7 +5,6 @@ use std::sync::Arc;
 use bulwark_mpc::{
     field::Fp,
     loan::{LoanPolicy, Scenario},
-    shamir,
 };
 use bulwark_protocol::{
     GROUP_SIZE, MAX_AMOUNT_CENTS,
@@ -132,13 +131,14 @@ impl World {
                     .sealers
                     .get_mut(&job.header.contributors[0])
                     .expect("the bank exists");
-                let input = sealer.seal_shares(&self.topology, &job.header, rng, |rng| {
-                    let mut shares = positions[0].map(|value| {
-                        shamir::share(Fp::new(value), [Fp::random(rng), Fp::random(rng)])
-                    });
-                    shares[0][rng.random_range(0..GROUP_SIZE)] = Fp::random(rng);
-                    shares
-                });
+                let wrong_member = rng.random_range(0..GROUP_SIZE);
+                let input = sealer.seal_position_with_seeds(
+                    &self.topology,
+                    &job.header,
+                    positions[0],
+                    rng,
+                    |member, seed| seed.map(|byte| byte ^ u8::from(member == wrong_member)),
+                );
                 job.contributions[0] = input.expect("the candidates exist");
             }
             _ => {}

@@ -140,8 +140,8 @@ fn any_altered_byte_of_a_contribution_is_invalid() {
 /// Three shares always pass the consistency check, so only the MACs protect the input.
 #[test]
 fn three_members_evaluate_only_an_unaltered_contribution() {
-    // Three members generate nothing, so the pool holds all 33 jobs.
-    let mut world = World::start_with_pool(11, 1, 33);
+    // Three members generate nothing, so the pool holds all 78 jobs.
+    let mut world = World::start_with_pool(11, 1, 78);
     let dead_members = [1, 3].map(|offset| world.get_follower(offset));
     for worker in dead_members {
         world.kill_worker(worker);

@@ -78,7 +78,7 @@ impl PolicyDocument {
             max_exposure_months: rules.max_exposure_months,
             min_passed_scenarios: rules.min_passed_scenarios,
             scenarios: scenarios.collect(),
-            triple_count: policy.count_blocks(1) * BLOCK_TRIPLE_COUNT,
+            triple_count: policy.count_blocks() * BLOCK_TRIPLE_COUNT,
         }
     }
 }

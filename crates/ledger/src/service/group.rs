@@ -4,6 +4,7 @@ use bulwark_protocol::{
     ids::{FencingToken, GroupId, WorkerId},
     job::{Lease, SignedResult},
     ledger_api::{GroupRequest, GroupResponse},
+    sealing::trim_lease,
 };
 use tokio::time::Instant;
 
@@ -33,6 +34,17 @@ fn collect_leases(state: &LedgerState, group: GroupId, after_token: FencingToken
         .collect()
 }
 
+/// Removes what only the other candidate reads. It copies the inputs, so it runs outside the lock.
+fn trim_leases(mut response: GroupResponse) -> GroupResponse {
+    if let GroupResponse::Leases(leases) | GroupResponse::LaterLeases { leases, .. } = &mut response
+    {
+        for lease in leases {
+            *lease = trim_lease(lease, None);
+        }
+    }
+    response
+}
+
 impl Ledger {
     pub(super) async fn handle_group_request(
         &self,
@@ -58,7 +70,8 @@ impl Ledger {
                 after_token,
                 wait_ms,
             } => {
-                return self.poll_leases(group, term, after_token, wait_ms).await;
+                let response = self.poll_leases(group, term, after_token, wait_ms).await;
+                return response.map(trim_leases);
             }
             GroupRequest::RegisterKey(key) => {
                 check_key(&key)?;

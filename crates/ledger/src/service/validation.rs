@@ -120,7 +120,7 @@ pub(super) fn check_header(
             subject.policy, header.policy_digest
         )));
     };
-    let expected_count = policy.count_blocks(contributors.len());
+    let expected_count = policy.count_blocks();
     require!(
         block_count == expected_count,
         "block_count is {block_count}, and policy {:?} needs {expected_count}",

@@ -10,7 +10,7 @@ use super::{BlockBatch, GeneratorError};
 use crate::field::{Fp, check_words};
 use crate::shamir::Polynomial;
 use crate::simd::LEVEL;
-use crate::testing::{LocalCommittee, finish_evaluation, share_inputs, start_evaluators};
+use crate::testing::{LocalCommittee, finish_evaluation, share_loan_inputs, start_evaluators};
 use crate::{Outcome, loan};
 
 /// Reconstructs every column of `block`, and asserts that all five shares lie on one polynomial.
@@ -145,7 +145,7 @@ fn list_levels() -> Vec<Level> {
 fn every_instruction_set_gives_the_same_transcript() {
     let circuit = Arc::new(loan::build_circuit(&loan::build_default_policy(), 1));
     let inputs = [650_000, 2_500_000, 48_000, 0, 1000, 18_000_000, 0, 120_000].map(Fp::new);
-    let input_shares = share_inputs(
+    let input_shares = share_loan_inputs(
         &inputs,
         &mut <rand_chacha::ChaCha8Rng as rand::SeedableRng>::seed_from_u64(1),
     );

@@ -1,14 +1,14 @@
-//! The bytes of a sealed input. The input's kind and the job's candidate count fix every length,
-//! so no length depends on a share, and a worker reads its part without decoding the rest.
+//! The preamble of a sealed input, and the bytes of an application. The job's candidate count fixes every
+//! length, so no length depends on a share, and a worker reads its part without decoding the rest.
 //!
 //! | Part | Content |
 //! |---|---|
 //! | Preamble | Version, sender key, the bank's signature of that key, nonce |
-//! | One section for each candidate | The digests of an application, then a ciphertext for each member |
+//! | One section for each candidate | The digests, then a ciphertext for each member |
 //! | MACs | For each candidate and member, a MAC of the preamble and all sections |
 //!
-//! A position's plaintext holds a share of each amount. An application's holds a salt and a share of
-//! each amount, then a salt and a share for each mask; its section starts with five digests for the
+//! A plaintext holds a salt and a share of
+//! each amount, then a salt and a share for each mask. A section starts with five digests for the
 //! amounts and five for each mask. Shares are 8 bytes, little-endian.
 
 use std::slice::Chunks;
@@ -16,7 +16,6 @@ use std::slice::Chunks;
 use aws_lc_rs::aead::NONCE_LEN;
 use bulwark_mpc::loan::APPLICATION_AMOUNT_COUNT;
 
-use super::VALUE_COUNT;
 use crate::{
     GROUP_SIZE, MAX_ATTEMPT_COUNT,
     ids::{Digest, PublicKey},
@@ -27,12 +26,14 @@ use crate::{
 
 const ENVELOPE_VERSION: u8 = 3;
 const SIGNATURE_LENGTH: usize = 64;
-const PREAMBLE_LENGTH: usize = 1 + size_of::<PublicKey>() + SIGNATURE_LENGTH + NONCE_LEN;
+pub(super) const PREAMBLE_LENGTH: usize = 1 + size_of::<PublicKey>() + SIGNATURE_LENGTH + NONCE_LEN;
 const AMOUNT_SHARES_LENGTH: usize = SaltedShares::<APPLICATION_AMOUNT_COUNT>::ENCODED_LENGTH;
 const MASK_SHARE_LENGTH: usize = SaltedShares::<1>::ENCODED_LENGTH;
 const GCM_TAG_LENGTH: usize = 16;
 pub(super) const MAC_LENGTH: usize = 16;
-pub(super) const MAX_CIPHERTEXT_LENGTH: usize = InputKind::Application.get_ciphertext_length();
+pub(super) const CIPHERTEXT_LENGTH: usize = locate_mask_share(MAX_ATTEMPT_COUNT) + GCM_TAG_LENGTH;
+const DIGESTS_LENGTH: usize = (1 + MAX_ATTEMPT_COUNT) * GROUP_SIZE * size_of::<Digest>();
+const SECTION_LENGTH: usize = DIGESTS_LENGTH + GROUP_SIZE * CIPHERTEXT_LENGTH;
 
 /// Which of a job's inputs an envelope is.
 #[derive(Clone, Copy)]
@@ -54,29 +55,10 @@ impl InputKind {
         };
         Digest(blake3::derive_key(context, &fields))
     }
+}
 
-    pub(super) fn get_envelope_length(self, candidate_count: usize) -> usize {
-        PREAMBLE_LENGTH + candidate_count * (self.get_section_length() + GROUP_SIZE * MAC_LENGTH)
-    }
-
-    const fn get_ciphertext_length(self) -> usize {
-        let plaintext_length = match self {
-            Self::Application => locate_mask_share(MAX_ATTEMPT_COUNT),
-            Self::Position => VALUE_COUNT * size_of::<u64>(),
-        };
-        plaintext_length + GCM_TAG_LENGTH
-    }
-
-    fn get_digests_length(self) -> usize {
-        match self {
-            Self::Application => (1 + MAX_ATTEMPT_COUNT) * GROUP_SIZE * size_of::<Digest>(),
-            Self::Position => 0,
-        }
-    }
-
-    fn get_section_length(self) -> usize {
-        self.get_digests_length() + GROUP_SIZE * self.get_ciphertext_length()
-    }
+pub(super) fn get_application_length(candidate_count: usize) -> usize {
+    PREAMBLE_LENGTH + candidate_count * (SECTION_LENGTH + GROUP_SIZE * MAC_LENGTH)
 }
 
 /// The fields that all recipients share.
@@ -97,7 +79,7 @@ impl<'a> Preamble<'a> {
     }
 
     /// Returns the preamble and the bytes after it.
-    fn parse(bytes: &'a [u8]) -> Option<(Self, &'a [u8])> {
+    pub(super) fn parse(bytes: &'a [u8]) -> Option<(Self, &'a [u8])> {
         let rest = bytes.strip_prefix(&[ENVELOPE_VERSION])?;
         let (&sender_key, rest) = rest.split_first_chunk()?;
         let (key_signature, rest) = rest.split_at_checked(SIGNATURE_LENGTH)?;
@@ -111,8 +93,8 @@ impl<'a> Preamble<'a> {
     }
 }
 
-/// The parts of an envelope that one member of one candidate reads.
-pub(super) struct MemberView<'a> {
+/// The parts of an application that one member of one candidate reads.
+pub(super) struct ApplicationView<'a> {
     pub(super) preamble: Preamble<'a>,
     /// The sections of all candidates.
     sections: Chunks<'a, u8>,
@@ -123,29 +105,28 @@ pub(super) struct MemberView<'a> {
     pub(super) mac: &'a [u8],
 }
 
-impl<'a> MemberView<'a> {
+impl<'a> ApplicationView<'a> {
     /// Returns `None` if `envelope` has another length or version, or an index is out of range.
     pub(super) fn parse(
         envelope: &'a [u8],
-        kind: InputKind,
         candidate_count: usize,
         candidate_index: usize,
         member: usize,
     ) -> Option<Self> {
-        if envelope.len() != kind.get_envelope_length(candidate_count) {
+        if envelope.len() != get_application_length(candidate_count) {
             return None;
         }
         let (body, macs) =
             envelope.split_at(envelope.len() - candidate_count * GROUP_SIZE * MAC_LENGTH);
         let (preamble, sections) = Preamble::parse(body)?;
-        let sections = sections.chunks(kind.get_section_length());
+        let sections = sections.chunks(SECTION_LENGTH);
         let section = sections.clone().nth(candidate_index)?;
-        let ciphertexts = &section[kind.get_digests_length()..];
+        let ciphertexts = &section[DIGESTS_LENGTH..];
         Some(Self {
             preamble,
             sections,
             section,
-            ciphertext: (ciphertexts.chunks(kind.get_ciphertext_length())).nth(member)?,
+            ciphertext: (ciphertexts.chunks(CIPHERTEXT_LENGTH)).nth(member)?,
             body,
             mac: (macs.chunks(MAC_LENGTH)).nth(candidate_index * GROUP_SIZE + member)?,
         })

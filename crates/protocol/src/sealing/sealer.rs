@@ -3,13 +3,14 @@
 use std::collections::BTreeMap;
 
 use aws_lc_rs::signature::{Ed25519KeyPair, Signature};
-use bulwark_mpc::{field::Fp, shamir};
+use bulwark_mpc::seeded_sharing::Seed;
 use rand::{CryptoRng, Rng};
 use zeroize::Zeroizing;
 
 use super::{
     VALUE_COUNT,
-    envelope::{InputKind, Preamble},
+    envelope::{InputKind, Preamble, get_application_length},
+    position::{self, PositionView},
     share_keys::{KeyContext, ShareKeys, build_key_message},
 };
 use crate::{
@@ -18,7 +19,7 @@ use crate::{
     ids::{BankId, GroupId, PublicKey, WorkerId},
     job::{JobHeader, SealedInput},
     keys::{AgreementKey, RootSecret, compute_sha256},
-    salted_shares::{SaltedShares, append_elements},
+    salted_shares::SaltedShares,
     topology::Topology,
     verdict::Mask,
 };
@@ -72,6 +73,14 @@ impl Sender {
         }
     }
 
+    fn draw_preamble(&self, rng: &mut impl CryptoRng) -> Preamble<'_> {
+        Preamble {
+            sender_key: self.key.public_key,
+            key_signature: self.key_signature.as_ref(),
+            nonce: rng.random(),
+        }
+    }
+
     /// Agrees on keys with the members of `group`, unless those for `sealing_keys` are cached.
     fn update_group_keys(
         &mut self,
@@ -102,13 +111,6 @@ impl Sender {
     }
 }
 
-fn share_values(
-    values: [u64; VALUE_COUNT],
-    rng: &mut impl CryptoRng,
-) -> [[Fp; GROUP_SIZE]; VALUE_COUNT] {
-    values.map(|value| shamir::share(Fp::new(value), [Fp::random(rng), Fp::random(rng)]))
-}
-
 impl Sealer {
     /// Creates the sealer of `bank`.
     pub fn new(bank: BankId, secret: &RootSecret, rng: &mut impl CryptoRng) -> Self {
@@ -132,30 +134,39 @@ impl Sealer {
     ) -> Result<SealedInput, SealError> {
         let request_key = secret.derive_request_key(header);
         let verdict_key = secret.derive_verdict_key(header);
-        self.seal_sections(
-            topology,
-            header,
-            InputKind::Application,
-            rng,
-            |group, envelope, _| {
-                let amounts = request_key.share_application(application, group);
-                let masks: [Mask; MAX_ATTEMPT_COUNT] =
-                    std::array::from_fn(|attempt| verdict_key.derive_mask(group, attempt as u8));
-                let mask_shares = masks.iter().flat_map(|mask| mask.sharing.iter());
-                let digests = (amounts.iter().map(SaltedShares::compute_digest))
-                    .chain(mask_shares.map(SaltedShares::compute_digest));
-                envelope.extend(digests.flat_map(|digest| digest.0));
-                move |member: usize, envelope: &mut Vec<u8>| {
-                    amounts[member].append_to(envelope);
-                    for mask in &masks {
-                        mask.sharing[member].append_to(envelope);
-                    }
+        self.prepare_keys(topology, header, rng)?;
+        let sender = &self.sender;
+        let binding = InputKind::Application.compute_binding(header);
+        let preamble = sender.draw_preamble(rng);
+        // The capacity is exact, so no reallocation leaves a copy of a plaintext behind.
+        let mut envelope = Vec::with_capacity(get_application_length(header.candidates.len()));
+        preamble.append_to(&mut envelope);
+        for &group in &header.candidates {
+            let amounts = request_key.share_application(application, group);
+            let masks: [Mask; MAX_ATTEMPT_COUNT] =
+                std::array::from_fn(|attempt| verdict_key.derive_mask(group, attempt as u8));
+            let mask_shares = masks.iter().flat_map(|mask| mask.sharing.iter());
+            let digests = (amounts.iter().map(SaltedShares::compute_digest))
+                .chain(mask_shares.map(SaltedShares::compute_digest));
+            envelope.extend(digests.flat_map(|digest| digest.0));
+            for (member, keys) in sender.groups[&group].share_keys.iter().enumerate() {
+                let start = envelope.len();
+                amounts[member].append_to(&mut envelope);
+                for mask in &masks {
+                    mask.sharing[member].append_to(&mut envelope);
                 }
-            },
-        )
+                keys.encrypt_suffix(preamble.nonce, &binding, &mut envelope, start);
+            }
+        }
+        let body_digest = compute_sha256(&envelope);
+        for keys in (header.candidates.iter()).flat_map(|group| &sender.groups[group].share_keys) {
+            envelope.extend_from_slice(&keys.compute_mac(&binding, &body_digest, &[]));
+        }
+        Ok(SealedInput(envelope.into()))
     }
 
-    /// Seals `[balance, variable_rate_balance, monthly_payment]`.
+    /// Seals `[balance, variable_rate_balance, monthly_payment]` with a range proof. Neither the
+    /// length nor the time depends on `values`, even if they are out of range.
     pub fn seal_position(
         &mut self,
         topology: &Topology,
@@ -163,61 +174,47 @@ impl Sealer {
         values: [u64; VALUE_COUNT],
         rng: &mut impl CryptoRng,
     ) -> Result<SealedInput, SealError> {
-        self.seal_shares(topology, header, rng, |rng| share_values(values, rng))
+        self.seal_position_with_seeds(topology, header, values, rng, |_, seed| seed)
     }
 
-    /// Seals as a position the sharings that `draw_shares` returns, once for each candidate.
-    pub fn seal_shares<R: CryptoRng>(
+    /// Seals a position, and sends each member `deal_seed(member, seed)` for each seed that is not its own.
+    pub fn seal_position_with_seeds(
         &mut self,
         topology: &Topology,
         header: &JobHeader,
-        rng: &mut R,
-        mut draw_shares: impl FnMut(&mut R) -> [[Fp; GROUP_SIZE]; VALUE_COUNT],
-    ) -> Result<SealedInput, SealError> {
-        self.seal_sections(topology, header, InputKind::Position, rng, |_, _, rng| {
-            let sharings = Zeroizing::new(draw_shares(rng));
-            move |member: usize, envelope: &mut Vec<u8>| {
-                append_elements(
-                    envelope,
-                    &sharings.each_ref().map(|sharing| sharing[member]),
-                );
-            }
-        })
-    }
-
-    /// For each candidate, `start_section` appends the section's digests to the envelope, and
-    /// returns the function that appends a member's plaintext.
-    fn seal_sections<R: CryptoRng, F: Fn(usize, &mut Vec<u8>)>(
-        &mut self,
-        topology: &Topology,
-        header: &JobHeader,
-        kind: InputKind,
-        rng: &mut R,
-        mut start_section: impl FnMut(GroupId, &mut Vec<u8>, &mut R) -> F,
+        values: [u64; VALUE_COUNT],
+        rng: &mut impl CryptoRng,
+        deal_seed: impl Fn(usize, Seed) -> Seed,
     ) -> Result<SealedInput, SealError> {
         self.prepare_keys(topology, header, rng)?;
         let sender = &self.sender;
-        let binding = kind.compute_binding(header);
-        let preamble = Preamble {
-            sender_key: sender.key.public_key,
-            key_signature: sender.key_signature.as_ref(),
-            nonce: rng.random(),
-        };
-        // The capacity is exact, so no reallocation leaves a copy of a plaintext behind.
-        let mut envelope = Vec::with_capacity(kind.get_envelope_length(header.candidates.len()));
+        let binding = InputKind::Position.compute_binding(header);
+        let preamble = sender.draw_preamble(rng);
+        let mut envelope = Vec::with_capacity(position::get_length(header.candidates.len()));
         preamble.append_to(&mut envelope);
         for group in &header.candidates {
-            let append_plaintext = start_section(*group, &mut envelope, rng);
+            let keys = &sender.groups[group].share_keys;
+            position::append_section(
+                &mut envelope,
+                keys,
+                preamble.nonce,
+                &binding,
+                values,
+                &deal_seed,
+            );
+        }
+        let body_length = envelope.len();
+        envelope.resize(position::get_length(header.candidates.len()), 0);
+        let mut macs = Vec::with_capacity(envelope.len() - body_length);
+        for (index, group) in header.candidates.iter().enumerate() {
+            let view = PositionView::parse(&envelope, header.candidates.len(), index)
+                .expect("the envelope has the length of the whole form");
+            let body_digest = view.compute_body_digest();
             for (member, keys) in sender.groups[group].share_keys.iter().enumerate() {
-                let start = envelope.len();
-                append_plaintext(member, &mut envelope);
-                keys.encrypt_suffix(preamble.nonce, &binding, &mut envelope, start);
+                macs.extend(keys.compute_mac(&binding, &body_digest, view.get_record(member)));
             }
         }
-        let body_digest = compute_sha256(&envelope);
-        for keys in (header.candidates.iter()).flat_map(|group| &sender.groups[group].share_keys) {
-            envelope.extend_from_slice(&keys.compute_mac(&binding, &body_digest));
-        }
+        envelope[body_length..].copy_from_slice(&macs);
         Ok(SealedInput(envelope.into()))
     }
 

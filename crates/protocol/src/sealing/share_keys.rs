@@ -3,6 +3,7 @@
 use aws_lc_rs::{
     aead::{AES_256_GCM, Aad, LessSafeKey, NONCE_LEN, Nonce, UnboundKey},
     agreement::{self, X25519},
+    constant_time::verify_slices_are_equal,
 };
 use serde::Serialize;
 use zeroize::Zeroizing;
@@ -43,6 +44,7 @@ impl KeyContext {
             let encryption_key = UnboundKey::new(&AES_256_GCM, &*encryption_key).map_err(drop)?;
             Ok(ShareKeys {
                 encryption_key: LessSafeKey::new(encryption_key),
+                pad_key: derive_key("bulwark v2 seed pad key"),
                 mac_key: derive_key("bulwark v2 input mac key"),
             })
         })
@@ -52,6 +54,7 @@ impl KeyContext {
 
 pub(super) struct ShareKeys {
     encryption_key: LessSafeKey,
+    pad_key: Zeroizing<[u8; 32]>,
     mac_key: Zeroizing<[u8; 32]>,
 }
 
@@ -85,9 +88,36 @@ impl ShareKeys {
             .ok()
     }
 
-    /// Returns the first 128 bits of keyed BLAKE3 over `binding` and the SHA-256 of the envelope's body.
-    pub(super) fn compute_mac(&self, binding: &Digest, body_digest: &Digest) -> [u8; MAC_LENGTH] {
-        let hash = blake3::keyed_hash(&self.mac_key, [binding.0, body_digest.0].as_flattened());
+    /// Fills `pad` with the output of keyed BLAKE3 over `binding` and `nonce`.
+    pub(super) fn fill_pad(&self, nonce: [u8; NONCE_LEN], binding: &Digest, pad: &mut [u8]) {
+        let mut hasher = blake3::Hasher::new_keyed(&self.pad_key);
+        (hasher.update(&binding.0).update(&nonce).finalize_xof()).fill(pad);
+    }
+
+    /// Compares `mac` with [`Self::compute_mac`] in constant time.
+    pub(super) fn is_valid_mac(
+        &self,
+        binding: &Digest,
+        body_digest: &Digest,
+        record: &[u8],
+        mac: &[u8],
+    ) -> bool {
+        let expected_mac = self.compute_mac(binding, body_digest, record);
+        verify_slices_are_equal(&expected_mac, mac).is_ok()
+    }
+
+    /// Returns the first 128 bits of keyed BLAKE3 over `binding`, the digest of the envelope's body and
+    /// the member's `record` of a position, which a king separates from that body.
+    pub(super) fn compute_mac(
+        &self,
+        binding: &Digest,
+        body_digest: &Digest,
+        record: &[u8],
+    ) -> [u8; MAC_LENGTH] {
+        let hash = blake3::keyed_hash(
+            &self.mac_key,
+            &[&binding.0, &body_digest.0, record].concat(),
+        );
         std::array::from_fn(|index| hash.as_bytes()[index])
     }
 }

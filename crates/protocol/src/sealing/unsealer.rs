@@ -2,7 +2,6 @@
 
 use std::collections::{HashMap, hash_map::Entry};
 
-use aws_lc_rs::constant_time::verify_slices_are_equal;
 use bulwark_mpc::{
     field::Fp,
     loan::{self, APPLICATION_AMOUNT_COUNT},
@@ -10,15 +9,15 @@ use bulwark_mpc::{
 use zeroize::Zeroizing;
 
 use super::{
-    VALUE_COUNT,
-    envelope::{InputKind, MAX_CIPHERTEXT_LENGTH, MemberView, Preamble, locate_mask_share},
+    envelope::{ApplicationView, CIPHERTEXT_LENGTH, InputKind, Preamble, locate_mask_share},
+    position::{self, PositionView},
     share_keys::{KeyContext, ShareKeys, build_key_message},
 };
 use crate::{
     ids::{BankId, Digest, PublicKey, WorkerId},
-    job::{Job, SealedInput},
+    job::Job,
     keys::{AgreementKey, RootSecret, compute_sha256, is_valid_signature},
-    salted_shares::{SaltedShares, combine_digests, read_elements},
+    salted_shares::{SaltedShares, combine_digests},
     topology::Topology,
     verdict::INCOMPLETE_OFFSET,
 };
@@ -66,10 +65,10 @@ impl Unsealer {
     }
 
     /// Returns this worker's shares of all inputs of `job`, with the verdict mask of `attempt`.
-    pub fn unseal_job<'a>(
+    pub fn unseal_job(
         &mut self,
         topology: &Topology,
-        job: &'a Job,
+        job: &Job,
         attempt: u8,
     ) -> Result<InputShares, UnsealError> {
         let header = &job.header;
@@ -81,17 +80,22 @@ impl Unsealer {
         let candidate_index = (header.candidates.iter())
             .position(|&group| group == self.worker.group)
             .ok_or(invalid)?;
-        let parse_input = |input: &'a SealedInput, kind, bank| {
-            let candidate_count = header.candidates.len();
-            MemberView::parse(&input.0, kind, candidate_count, candidate_index, member)
-                .ok_or(UnsealError::Invalid(bank))
-        };
-        let mut buffer = Zeroizing::new([0; MAX_CIPHERTEXT_LENGTH]);
+        let candidate_count = header.candidates.len();
 
-        let view = parse_input(&job.application, InputKind::Application, header.submitter)?;
+        let view =
+            ApplicationView::parse(&job.application.0, candidate_count, candidate_index, member)
+                .ok_or(invalid)?;
         let binding = InputKind::Application.compute_binding(header);
-        let plaintext =
-            self.open_input(topology, header.submitter, &binding, &view, &mut buffer)?;
+        let keys = self.get_share_keys(topology, header.submitter, &view.preamble)?;
+        let mut buffer = Zeroizing::new([0; CIPHERTEXT_LENGTH]);
+        buffer.copy_from_slice(view.ciphertext);
+        // Decryption comes first: once it proves the keys right, a wrong MAC proves an alteration.
+        let plaintext = keys
+            .decrypt_in_place(view.preamble.nonce, &binding, &mut *buffer)
+            .ok_or(UnsealError::Unreadable(header.submitter))?;
+        if !keys.is_valid_mac(&binding, &compute_sha256(view.body), &[], view.mac) {
+            return Err(invalid);
+        }
         let subject = header.get_valid_subject().map_err(|_| invalid)?;
         if view.compute_application_commitment() != subject.application_commitment {
             return Err(invalid);
@@ -112,35 +116,23 @@ impl Unsealer {
 
         let binding = InputKind::Position.compute_binding(header);
         for (&bank, input) in header.contributors.iter().zip(&job.contributions) {
-            let view = parse_input(input, InputKind::Position, bank)?;
-            let plaintext = self.open_input(topology, bank, &binding, &view, &mut buffer)?;
-            shares.extend(read_elements::<VALUE_COUNT>(plaintext));
+            let invalid = UnsealError::Invalid(bank);
+            let view =
+                PositionView::parse(&input.0, candidate_count, candidate_index).ok_or(invalid)?;
+            let (preamble, _) = Preamble::parse(view.preamble).ok_or(invalid)?;
+            let keys = self.get_share_keys(topology, bank, &preamble)?;
+            let (record, mac) = (view.get_record(member), view.get_mac(member));
+            let seeds = position::decrypt_seeds(keys, preamble.nonce, &binding, record)
+                .ok_or(UnsealError::Unreadable(bank))?;
+            if !keys.is_valid_mac(&binding, &view.compute_body_digest(), record, mac) {
+                return Err(invalid);
+            }
+            shares.extend_from_slice(&*position::derive_inputs(&view, &binding, member, &seeds));
         }
         Ok(InputShares {
             shares,
             mask_commitment: combine_digests(mask_digests),
         })
-    }
-
-    /// Authenticates the whole input of `bank`, and decrypts this worker's ciphertext into `buffer`.
-    fn open_input<'a>(
-        &mut self,
-        topology: &Topology,
-        bank: BankId,
-        binding: &Digest,
-        view: &MemberView,
-        buffer: &'a mut [u8; MAX_CIPHERTEXT_LENGTH],
-    ) -> Result<&'a [u8], UnsealError> {
-        let keys = self.get_share_keys(topology, bank, &view.preamble)?;
-        let ciphertext = &mut buffer[..view.ciphertext.len()];
-        ciphertext.copy_from_slice(view.ciphertext);
-        // Decryption comes first: once it proves the keys right, a wrong MAC proves an alteration.
-        let plaintext = keys
-            .decrypt_in_place(view.preamble.nonce, binding, ciphertext)
-            .ok_or(UnsealError::Unreadable(bank))?;
-        let expected_mac = keys.compute_mac(binding, &compute_sha256(view.body));
-        verify_slices_are_equal(&expected_mac, view.mac).map_err(|_| UnsealError::Invalid(bank))?;
-        Ok(plaintext)
     }
 
     /// Fails unless `preamble` holds a usable sender key that `bank` has certified.

@@ -7,7 +7,9 @@
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use bulwark_mpc::{field::Fp, shamir::Polynomial};
-use bulwark_protocol::{GROUP_QUORUM, GROUP_SIZE, job::Lease, ledger_api::ReleaseReason};
+use bulwark_protocol::{
+    GROUP_QUORUM, GROUP_SIZE, job::Lease, ledger_api::ReleaseReason, sealing::trim_lease,
+};
 use bulwark_signing::{Commitment, KeyShare};
 
 use super::signing::Signing;
@@ -494,9 +496,10 @@ impl LeaseRun {
             pending_members = pending_members - environment.slow_members;
         }
         for member in pending_members.iter() {
+            let lease = Arc::new(trim_lease(&self.lease, Some(member)));
             let message = match self.plan {
-                Some(plan) => Message::PlannedStart(self.lease.clone(), plan),
-                None => Message::Start(self.lease.clone()),
+                Some(plan) => Message::PlannedStart(lease, plan),
+                None => Message::Start(lease),
             };
             environment.context.send_to_member(member, message);
         }

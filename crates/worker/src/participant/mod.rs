@@ -183,11 +183,12 @@ impl Participant {
             })?;
         let blocks = store.bind_range(lease.blocks).ok_or(Abstention::NoBlocks)?;
         let round_count = circuit.get_round_count();
-        let evaluator = Evaluator::new(circuit, std::mem::take(&mut *inputs.shares), blocks)
+        let shares = std::mem::take(&mut *inputs.shares);
+        let evaluator = Evaluator::new(circuit, shares, blocks, lease.challenge.0)
             .map_err(|_| Abstention::Unsupported)?;
         Ok(Evaluation {
             first_shares: FirstShares {
-                consistency_share: evaluator.get_consistency_share(&lease.challenge.0),
+                consistency_share: evaluator.get_consistency_share(),
                 shares: field::encode_elements(
                     &evaluator
                         .get_shares(0)

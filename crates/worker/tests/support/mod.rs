@@ -12,7 +12,7 @@ use std::{
     time::Duration,
 };
 
-use bulwark_mpc::{field::Fp, shamir};
+use bulwark_mpc::field::Fp;
 use bulwark_protocol::{
     ids::{BankId, FencingToken, GroupId, JobId, NodeId, WorkerId},
     job::{Job, JobHeader, Outcome},
@@ -94,7 +94,7 @@ impl World {
         file.rules.scenarios.truncate(2);
         file.rules.min_passed_scenarios = 1;
         let policy = Policy::new(file).unwrap();
-        let job_block_count = policy.count_blocks(CONTRIBUTOR_COUNT.into());
+        let job_block_count = policy.count_blocks();
         let config = WorkerConfig {
             batch_block_count: 88,
             pool_block_count: pool_job_count * job_block_count,
@@ -228,14 +228,13 @@ impl World {
             .sealers
             .get_mut(&BankId(0))
             .expect("bank 0 exists");
-        let sealed =
-            sealer.seal_shares(&self.cluster.topology, &job.header, &mut self.rng, |rng| {
-                let mut shares = shamir::share(value, [Fp::random(rng), Fp::random(rng)]);
-                if let Some(member) = wrong_member {
-                    shares[usize::from(member)] += Fp::ONE;
-                }
-                [shares; 3]
-            });
+        let sealed = sealer.seal_position_with_seeds(
+            &self.cluster.topology,
+            &job.header,
+            [value.value(); 3],
+            &mut self.rng,
+            |member, seed| seed.map(|byte| byte ^ u8::from(wrong_member == Some(member as u8))),
+        );
         job.contributions[0] = sealed.expect("the header is valid");
         job
     }

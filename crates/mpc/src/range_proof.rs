@@ -1,0 +1,205 @@
+//! A bank's sharing of a position, with a proof that each amount is in `0..2^34`.
+//!
+//! An amount is shared as eleven octal digits and a top bit. Let `P_j` be the polynomial whose roots
+//! are the valid values of digit `d_j`, and `s_j` a random sharing. For a hashed `weight`, the bank
+//! shares the coefficients of
+//!
+//! ```text
+//! G(X) = sum(weight^j * P_j(d_j + s_j * X))
+//! ```
+//!
+//! except the constant one, which is zero for valid digits. At a hashed `point`, the members open
+//! each `d_j + s_j * point`, and compare the right-hand side with their sharing of `G(point)`.
+//! `docs/inputs.md` has the privacy and soundness argument.
+
+#[cfg(test)]
+mod tests;
+
+use std::array;
+use std::ops::Range;
+
+use zeroize::Zeroizing;
+
+use crate::extension_field::Fp2;
+use crate::field::{Fp, encode_elements};
+use crate::seeded_sharing::{
+    self, MEMBER_SEED_COUNT, Masks, SEED_COUNT, SHARING_COUNT, Seed, expand_shares,
+};
+
+/// The amounts of a position: balance, variable-rate balance and monthly payment.
+pub const AMOUNT_COUNT: usize = 3;
+/// The number of public values that turn a position's random sharings into its digits and proof.
+pub const CORRECTION_COUNT: usize = COEFFICIENTS.end;
+/// The number of circuit inputs of a position. Its amounts come first.
+pub const INPUT_COUNT: usize = WEIGHT_INPUTS.end;
+
+const DIGIT_BIT_COUNT: usize = 3;
+/// The number of values of an octal digit, and so the degree of `G`.
+const RADIX: usize = 1 << DIGIT_BIT_COUNT;
+/// The octal digits and the top bit of one amount, from the least significant.
+const AMOUNT_DIGIT_COUNT: usize = 12;
+const DIGIT_COUNT: usize = AMOUNT_COUNT * AMOUNT_DIGIT_COUNT;
+
+/// The number of bits of a valid amount.
+pub(crate) const AMOUNT_BIT_COUNT: usize = DIGIT_BIT_COUNT * (AMOUNT_DIGIT_COUNT - 1) + 1;
+
+/// The sharings that become the digits.
+const DIGITS: Range<usize> = 0..DIGIT_COUNT;
+/// The sharings that become the coefficients of `G`, from the linear one up.
+const COEFFICIENTS: Range<usize> = DIGITS.end..DIGITS.end + 2 * RADIX;
+/// The sharings that are the slopes `s_j`.
+pub(crate) const SLOPES: Range<usize> = COEFFICIENTS.end..COEFFICIENTS.end + 2 * DIGIT_COUNT;
+const _: () = assert!(SLOPES.end <= SHARING_COUNT);
+
+/// The inputs `d_j + s_j * point`, which are opened.
+pub(crate) const MASKED_DIGIT_INPUTS: Range<usize> = AMOUNT_COUNT..AMOUNT_COUNT + 2 * DIGIT_COUNT;
+/// The inputs `G(point)`.
+const CLAIM_INPUTS: Range<usize> = MASKED_DIGIT_INPUTS.end..MASKED_DIGIT_INPUTS.end + 2;
+/// The inputs `weight`. It is public, so each member's share is the value itself.
+const WEIGHT_INPUTS: Range<usize> = CLAIM_INPUTS.end..CLAIM_INPUTS.end + 2;
+
+/// The differences between a position's digits and proof, and the secrets of their random sharings.
+pub type Corrections = [Fp; CORRECTION_COUNT];
+
+/// Returns the corrections of `amounts`, in time that does not depend on them. An amount out of
+/// range gives corrections of the same distribution, whose proof fails.
+///
+/// `seeds` must be fresh, and `context` must be a hash of all that determines each member's seeds.
+pub fn prove_amounts(
+    amounts: [u64; AMOUNT_COUNT],
+    seeds: &[Seed; SEED_COUNT],
+    context: &[u8; 32],
+) -> Corrections {
+    let masks = seeded_sharing::expand_secrets(seeds, context);
+    prove_digits(&split_amounts(amounts), &masks, context)
+}
+
+/// Returns the circuit inputs of `member`, from its `seeds` in the order of
+/// [`seeded_sharing::list_seed_indexes`].
+pub fn derive_inputs(
+    member: usize,
+    seeds: &[Seed; MEMBER_SEED_COUNT],
+    context: &[u8; 32],
+    corrections: &Corrections,
+) -> Zeroizing<[Fp; INPUT_COUNT]> {
+    query_proof(expand_shares(member, seeds, context), context, corrections)
+}
+
+/// Returns a member's share of an error that is zero if the proof holds, from its `inputs` of the
+/// position and the opened `masked_digits`.
+pub(crate) fn compute_error_share(inputs: &[Fp], masked_digits: &[Fp]) -> [Fp; 2] {
+    let [claim, weight] = [CLAIM_INPUTS, WEIGHT_INPUTS]
+        .map(|range| Fp2([0, 1].map(|index| inputs[range.start + index])));
+    let values = Fp2::read_all(masked_digits).enumerate().rev();
+    let expected = values.fold(Fp2::ZERO, |sum, (index, value)| {
+        sum * weight + evaluate_digit_polynomial(index, value)
+    });
+    (claim - expected).0
+}
+
+fn is_top_bit(digit_index: usize) -> bool {
+    digit_index % AMOUNT_DIGIT_COUNT == AMOUNT_DIGIT_COUNT - 1
+}
+
+/// The top bit takes all the remaining bits of an amount that is out of range.
+fn split_amounts(amounts: [u64; AMOUNT_COUNT]) -> Zeroizing<[i64; DIGIT_COUNT]> {
+    Zeroizing::new(array::from_fn(|index| {
+        let shift = DIGIT_BIT_COUNT * (index % AMOUNT_DIGIT_COUNT);
+        let rest = (amounts[index / AMOUNT_DIGIT_COUNT] >> shift).cast_signed();
+        match is_top_bit(index) {
+            true => rest,
+            false => rest & (RADIX as i64 - 1),
+        }
+    }))
+}
+
+/// Returns `P_j(value)` for `j = digit_index`.
+fn evaluate_digit_polynomial(digit_index: usize, value: Fp2) -> Fp2 {
+    if is_top_bit(digit_index) {
+        return value * (value + -Fp::ONE);
+    }
+    // The roots `k` and `7 - k` give the factor `outer + k * (7 - k)`.
+    let outer = value * (value + -Fp::new(7));
+    (outer * (outer + Fp::new(6))) * ((outer + Fp::new(10)) * (outer + Fp::new(12)))
+}
+
+/// Returns the coefficients of `P_j(digit + X)` for `j = digit_index`, from the constant one up.
+fn expand_digit_polynomial(digit_index: usize, digit: i64) -> [i64; RADIX + 1] {
+    let root_count = if is_top_bit(digit_index) { 2 } else { RADIX };
+    let mut coefficients = [0; RADIX + 1];
+    coefficients[0] = 1;
+    for root in 0..root_count {
+        let constant = digit - root as i64;
+        for degree in (1..=root + 1).rev() {
+            coefficients[degree] = coefficients[degree] * constant + coefficients[degree - 1];
+        }
+        coefficients[0] *= constant;
+    }
+    coefficients
+}
+
+/// Reduces `value > -p` without a branch.
+fn reduce_signed(value: i64) -> Fp {
+    Fp::new(Fp::MODULUS.wrapping_add_signed(value))
+}
+
+/// Returns the hash of `previous_hash` and `corrections`, which gives the next challenge.
+fn hash_corrections(previous_hash: &[u8; 32], corrections: &[Fp]) -> blake3::Hash {
+    blake3::keyed_hash(previous_hash, &encode_elements(corrections))
+}
+
+fn prove_digits(digits: &[i64; DIGIT_COUNT], masks: &Masks, context: &[u8; 32]) -> Corrections {
+    let mut corrections: Corrections = array::from_fn(|index| -masks[index]);
+    for (correction, digit) in corrections[DIGITS].iter_mut().zip(digits) {
+        *correction += reduce_signed(*digit);
+    }
+    let weight = Fp2::from_hash(&hash_corrections(context, &corrections[DIGITS]));
+    let mut weight_power = Fp2::ONE;
+    // Each digit's term is a running product. Advancing all of them together hides its latency.
+    let mut terms = Zeroizing::new([(); DIGIT_COUNT].map(|()| {
+        let next_power = weight_power * weight;
+        std::mem::replace(&mut weight_power, next_power)
+    }));
+    let polynomials: Zeroizing<[_; DIGIT_COUNT]> = Zeroizing::new(array::from_fn(|index| {
+        expand_digit_polynomial(index, digits[index])
+    }));
+    let (coefficient_corrections, _) = corrections[COEFFICIENTS].as_chunks_mut();
+    for (degree, correction) in (1..).zip(coefficient_corrections) {
+        let mut sum = Fp2(*correction);
+        for (index, slope) in Fp2::read_all(&masks[SLOPES]).enumerate() {
+            terms[index] = terms[index] * slope;
+            sum = sum + terms[index] * reduce_signed(polynomials[index][degree]);
+        }
+        *correction = sum.0;
+    }
+    corrections
+}
+
+/// Returns the circuit inputs of the member with the `shares` of the random sharings.
+pub(crate) fn query_proof(
+    mut shares: Masks,
+    context: &[u8; 32],
+    corrections: &Corrections,
+) -> Zeroizing<[Fp; INPUT_COUNT]> {
+    let digit_hash = hash_corrections(context, &corrections[DIGITS]);
+    let proof_hash = hash_corrections(digit_hash.as_bytes(), &corrections[COEFFICIENTS]);
+    let point = Fp2::from_hash(&proof_hash);
+    for (share, correction) in shares.iter_mut().zip(corrections) {
+        *share += *correction;
+    }
+    let mut inputs = Zeroizing::new([Fp::ZERO; INPUT_COUNT]);
+    for (amount, digits) in (inputs.iter_mut()).zip(shares[DIGITS].chunks(AMOUNT_DIGIT_COUNT)) {
+        *amount =
+            (digits.iter().rev()).fold(Fp::ZERO, |sum, digit| sum * Fp::new(RADIX as u64) + *digit);
+    }
+    let (masked_digits, _) = inputs[MASKED_DIGIT_INPUTS].as_chunks_mut();
+    let lines = shares[DIGITS].iter().zip(Fp2::read_all(&shares[SLOPES]));
+    for (masked_digit, (digit, slope)) in masked_digits.iter_mut().zip(lines) {
+        *masked_digit = (slope * point + *digit).0;
+    }
+    let claim = (Fp2::read_all(&shares[COEFFICIENTS]).rev())
+        .fold(Fp2::ZERO, |sum, coefficient| (sum + coefficient) * point);
+    inputs[CLAIM_INPUTS].copy_from_slice(&claim.0);
+    inputs[WEIGHT_INPUTS].copy_from_slice(&Fp2::from_hash(&digit_hash).0);
+    inputs
+}

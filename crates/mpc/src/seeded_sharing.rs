@@ -1,0 +1,120 @@
+//! Random sharings that a bank deals by sending ten seeds, each to a set of three members.
+//!
+//! A sharing is the sum, over the sets, of the set's pseudorandom value times a polynomial that is
+//! zero at the other two members. So the bank knows the secrets, and two members lack one seed.
+
+use zeroize::Zeroizing;
+
+use crate::field::{ELEMENT_LENGTH, Fp};
+use crate::shamir::{MEMBER_COUNT, get_member_point};
+
+/// The seed of one set of three members.
+pub type Seed = [u8; 16];
+
+/// The number of sets of three members.
+pub const SEED_COUNT: usize = 10;
+/// The number of sets that contain one member.
+pub const MEMBER_SEED_COUNT: usize = 6;
+/// The number of sets that start at one member.
+pub const OWN_SEED_COUNT: usize = SEED_COUNT / MEMBER_COUNT;
+/// The number of sharings that one set of seeds gives.
+pub(crate) const SHARING_COUNT: usize = 128;
+
+/// One member's shares of the random sharings, or their secrets.
+pub(crate) type Masks = Zeroizing<[Fp; SHARING_COUNT]>;
+
+/// Returns the indexes of the seeds of `member`. The first [`OWN_SEED_COUNT`] are its own.
+///
+/// Seed `2m` is that of the members `m`, `m + 1` and `m + 2`, and seed `2m + 1` is that of `m`,
+/// `m + 1` and `m + 3`, modulo 5. Both are the own seeds of `m`.
+pub fn list_seed_indexes(member: usize) -> [usize; MEMBER_SEED_COUNT] {
+    [0, 1, 8, 9, 6, 5].map(|offset| (OWN_SEED_COUNT * member + offset) % SEED_COUNT)
+}
+
+/// Evaluates at `point` the polynomial that is zero at the two members that lack seed `index`.
+fn compute_weight(index: usize, point: Fp) -> Fp {
+    let [first, second] = [3 - index % OWN_SEED_COUNT, 4]
+        .map(|offset| get_member_point((index / OWN_SEED_COUNT + offset) % MEMBER_COUNT));
+    (point - first) * (point - second)
+}
+
+/// Returns the secrets of the sharings that `seeds` give in `context`.
+pub(crate) fn expand_secrets(seeds: &[Seed; SEED_COUNT], context: &[u8; 32]) -> Masks {
+    expand_at_point((0..).zip(seeds), context, Fp::ZERO)
+}
+
+/// Returns the shares of `member`, whose `seeds` are in the order of [`list_seed_indexes`].
+pub(crate) fn expand_shares(
+    member: usize,
+    seeds: &[Seed; MEMBER_SEED_COUNT],
+    context: &[u8; 32],
+) -> Masks {
+    let seeds = list_seed_indexes(member).into_iter().zip(seeds);
+    expand_at_point(seeds, context, get_member_point(member))
+}
+
+/// A seed's values are the output of BLAKE3, keyed with the seed and the first half of `context`.
+fn expand_at_point<'a>(
+    seeds: impl Iterator<Item = (usize, &'a Seed)>,
+    context: &[u8; 32],
+    point: Fp,
+) -> Masks {
+    let mut key = Zeroizing::new(*context);
+    let mut words = Zeroizing::new([[0; ELEMENT_LENGTH]; SHARING_COUNT]);
+    let mut sums = Zeroizing::new([0; SHARING_COUNT]);
+    for (index, seed) in seeds {
+        key[size_of::<Seed>()..].copy_from_slice(seed);
+        (blake3::Hasher::new_keyed(&key).finalize_xof()).fill(words.as_flattened_mut());
+        let weight = compute_weight(index, point);
+        for (sum, word) in sums.iter_mut().zip(words.iter()) {
+            *sum += Fp::from_random_bytes(*word).multiply_wide(weight);
+        }
+    }
+    Zeroizing::new(std::array::from_fn(|index| Fp::from_wide(sums[index])))
+}
+
+#[cfg(test)]
+mod tests {
+    use std::{array, collections::HashSet};
+
+    use rand::{Rng, SeedableRng};
+
+    use super::*;
+    use crate::rank::{list_pairs, share_hidden_one};
+
+    fn expand_all_shares(seeds: &[Seed; SEED_COUNT]) -> [Masks; MEMBER_COUNT] {
+        array::from_fn(|member| {
+            let seeds = list_seed_indexes(member).map(|index| seeds[index]);
+            expand_shares(member, &seeds, &[3; 32])
+        })
+    }
+
+    /// So, given a pair's seeds, the secrets are uniform and independent.
+    #[test]
+    fn the_seed_that_a_pair_lacks_moves_each_secret_by_its_own_value() {
+        let rng = &mut rand_chacha::ChaCha8Rng::seed_from_u64(1);
+        for pair in list_pairs(MEMBER_COUNT) {
+            let known_indexes = pair.map(list_seed_indexes).concat();
+            let hidden_indexes =
+                Vec::from_iter((0..SEED_COUNT).filter(|index| !known_indexes.contains(index)));
+            assert_eq!(hidden_indexes.len(), 1, "pair {pair:?}");
+            let seeds: [Seed; SEED_COUNT] = rng.random();
+            let mut changed_seeds = seeds;
+            changed_seeds[hidden_indexes[0]] = rng.random();
+            let [secrets, changed_secrets] =
+                [&seeds, &changed_seeds].map(|seeds| expand_secrets(seeds, &[3; 32]));
+            let [shares, changed_shares] = [&seeds, &changed_seeds].map(expand_all_shares);
+            let hidden_one =
+                share_hidden_one(array::from_fn(get_member_point), pair.map(get_member_point));
+            let mut changes = HashSet::from([Fp::ZERO]);
+            for index in 0..SHARING_COUNT {
+                let change = changed_secrets[index] - secrets[index];
+                assert!(changes.insert(change));
+                for member in 0..MEMBER_COUNT {
+                    let share_change = changed_shares[member][index] - shares[member][index];
+                    assert_eq!(share_change, change * hidden_one[member]);
+                }
+            }
+        }
+    }
+}
