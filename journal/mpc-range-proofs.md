@@ -42,7 +42,7 @@ Bytes per job with 60 contributors, from `bulwark bench --groups 2 --trace`, 715
 | a3fc69a | 6.76 | Measured |
 | Proofs, with whole envelopes in leases | 4.40 | Counted from the next row |
 | The ledger replaces the other candidate's section by a digest | 4.16 and 4.18 | Measured |
-| The king does the same with other members' records (73 kB), and corrections take 61 bits (19 kB) | 3.99 | Measured. The host was less loaded in this run, with fewer round timeouts, which explains the rest. |
+| The king does the same with other members' records (73 kB), and corrections take 61 bits (19 kB) | 3.99 | Measured. The host was less loaded in this run, with fewer round timeouts, which probably explains the rest. |
 
 MEASUREMENTS
 
@@ -63,9 +63,9 @@ corrections, three forms and MACs can stay. The work is:
 
 1. Import the 36 digits into authenticated stock (open `d - ρ`), and check `P(d) = 0` from preprocessed powers of `ρ`, with coefficients drawn after the import.
    Octal needs 7 products for each digit, 12 kB per bank; base 4 needs 51 digits and 7 kB, and is a constant in `range_proof.rs` plus the digit polynomial.
-   Step 6 of `docs/inputs.md` stays. The 16 coefficients and the 72 openings go, which saves 5.5 kB per bank.
+   Step 6 of `docs/inputs.md` stays. The 16 coefficients and the 72 openings go, which saves 5.5 kB per bank; base 4 adds 15 corrections.
 2. Add the manipulation-detection tag, one correction for each attempt, with its key from the unused sharings. Without it a shifted digit of an honest bank
    leaks through validity, as a shifted share does today.
 3. The records' digest in the member form is the king's word. That is harmless once nothing is hashed from it, and a member's own record is under its MAC.
-4. Expect about 4.3 MB with 60 banks in base 4. Registering the seeds would take off 0.25 MB. Compare the masked bits of the table above, which need no check
+4. Expect about 4.4 MB with 60 banks in base 4. Registering the seeds would take off 0.25 MB. Compare the masked bits of the table above, which need no check
    on the digits at all.
