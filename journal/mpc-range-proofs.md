@@ -44,8 +44,6 @@ Bytes per job with 60 contributors, from `bulwark bench --groups 2 --trace`, 715
 | The ledger replaces the other candidate's section by a digest | 4.16 and 4.18 | Measured |
 | The king does the same with other members' records (73 kB), and corrections take 61 bits (19 kB) | 3.99 | Measured. The host was less loaded in this run, with fewer round timeouts, which probably explains the rest. |
 
-MEASUREMENTS
-
 ## Wrong guesses
 
 - I expected trimming at the ledger to suffice, from a count of 4.10 MB. Heartbeats, framing and replays after timeouts were not in the count.
