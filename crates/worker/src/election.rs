@@ -72,8 +72,7 @@ impl Election {
     /// Claims the next term once three live members need a coordinator and it is this member's turn.
     ///
     /// Requiring three keeps a member that alone cannot hear the coordinator from deposing it.
-    /// Returns whether it has sent a claim.
-    pub(crate) fn advance(&mut self, context: &mut Context, liveness: &Liveness) -> bool {
+    pub(crate) fn advance(&mut self, context: &mut Context, liveness: &Liveness) {
         let get_state = |member| liveness.get_heartbeat(member).state;
         let voters = liveness.get_live_members().filter(|member| {
             get_state(member).needs_coordinator
@@ -90,7 +89,7 @@ impl Election {
         let own_member = context.id.member;
         if !voters.is_quorum() || !candidates.contains(own_member) {
             self.next_claim_time = None;
-            return false;
+            return;
         }
         // The order starts after the previous coordinator. The first order differs between groups.
         let previous = match self.leadership.term {
@@ -105,14 +104,15 @@ impl Election {
         let next_claim_time = self
             .next_claim_time
             .get_or_insert(context.get_now() + context.config.claim_stagger * rank);
-        let is_due = (context.clock).check_interval(next_claim_time, CLAIM_RETRY_INTERVAL);
-        if is_due {
+        if context
+            .clock
+            .check_interval(next_claim_time, CLAIM_RETRY_INTERVAL)
+        {
             self.claim_time = Some(context.get_now());
             context.call_ledger(GroupRequest::ClaimCoordinator {
                 previous_term: self.ledger_term,
                 incarnation: context.incarnation,
             });
         }
-        is_due
     }
 }

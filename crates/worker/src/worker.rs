@@ -376,8 +376,7 @@ impl Worker {
     fn observe_leadership(&mut self, leadership: Leadership) {
         if self.election.observe_leadership(leadership) {
             self.coordinator = None;
-            self.king
-                .handle_new_term(leadership.member == self.context.id.member);
+            self.king.drop_all_runs();
         }
     }
 
@@ -400,14 +399,11 @@ impl Worker {
             // A forced recovery can make the ledger forget leases, whose blocks must not be offered again.
             record.leased_ends.extend(self.store.list_used_ends());
             self.context.counters.term_count += 1;
-            let slow_members = self.liveness.get_slow_members();
-            let mut coordinator = Coordinator::new(&self.context, record.term, slow_members);
-            for lease in self.participant.list_leases() {
-                if record.live_leases.contains(&(lease.token, lease.blocks)) {
-                    coordinator.resume_lease(lease);
-                }
-            }
-            self.coordinator = Some(coordinator);
+            self.coordinator = Some(Coordinator::new(
+                &self.context,
+                record.term,
+                self.liveness.get_slow_members(),
+            ));
         }
         if let Some(coordinator) = &mut self.coordinator {
             coordinator.handle_record(record);
@@ -431,13 +427,9 @@ impl Worker {
             self.next_measurement_time = now + MEASUREMENT_INTERVAL;
             self.update_own_measurements();
         }
-        let has_claimed = self.election.advance(&mut self.context, &self.liveness);
+        self.election.advance(&mut self.context, &self.liveness);
         if let Some(key) = self.keys.get_key_share() {
             let coordinator = self.election.get_leadership().member;
-            // The ledger may be failing over too, and its answer is not needed to evaluate.
-            if has_claimed && !self.liveness.get_live_members().contains(coordinator) {
-                self.king.adopt_leases(self.participant.list_leases());
-            }
             self.king.advance(
                 &mut self.context,
                 &mut self.participant,

@@ -6,10 +6,7 @@ use std::{cell::Cell, rc::Rc, time::Duration};
 
 use bulwark_mpc::field::Fp;
 use bulwark_protocol::job::{FailureReason, Outcome};
-use bulwark_worker::{
-    Message,
-    message::{Answer, Conclusion},
-};
+use bulwark_worker::{Message, message::Answer};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use support::{World, to_duration};
@@ -119,30 +116,4 @@ fn planned_leases_finish_despite_loss_and_reordering() {
         world.assert_no_double_work(1500);
         assert!(plan_count.get() > 200);
     }
-}
-
-#[test]
-fn claimant_finishes_a_dead_coordinators_lease_before_the_ledger_answers() {
-    let mut world = start_distant_world(5, HOP_MS);
-    let job = world.build_job();
-    world.submit_job(job);
-    world.run_for(to_duration(4 * HOP_MS));
-    world.kill_worker(world.get_coordinator());
-    let followers = [1, 2, 3, 4].map(|offset| world.get_follower(offset));
-    for follower in followers {
-        world.get_node(follower).is_cut_off_from_ledger = true;
-    }
-    let has_signed = Rc::new(Cell::new(false));
-    let flag = has_signed.clone();
-    world.filter = Box::new(move |_, _, message| {
-        flag.set(flag.get() || matches!(message, Message::Conclusion(_, Conclusion::Completed(_))));
-        true
-    });
-    world.run_for(to_duration(600));
-    assert!(has_signed.get());
-
-    for follower in followers {
-        world.get_node(follower).is_cut_off_from_ledger = false;
-    }
-    world.assert_no_double_work(1000);
 }

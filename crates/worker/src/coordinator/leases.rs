@@ -83,12 +83,8 @@ impl Leases {
         tracing::debug!(target: "timeline", job = %lease.job.header.job_id, "lease received");
         self.lease_rate = self.get_rate(now) + 1.0 / RATE_WINDOW.as_secs_f64();
         self.rate_time = now;
-        self.resume(Arc::new(lease));
-    }
-
-    /// Adds `lease` unless it is known.
-    pub(super) fn resume(&mut self, lease: Arc<Lease>) {
-        (self.states.entry(lease.token)).or_insert((lease, State::Unassigned));
+        self.states
+            .insert(lease.token, (Arc::new(lease), State::Unassigned));
     }
 
     pub(super) fn list_ranges(&self) -> impl Iterator<Item = (FencingToken, BlockRange)> + Clone {

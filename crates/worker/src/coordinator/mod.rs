@@ -8,7 +8,7 @@ mod polls;
 mod slow_members;
 mod stock;
 
-use std::{sync::Arc, time::Duration};
+use std::time::Duration;
 
 use bulwark_protocol::{
     ids::{EpochId, FencingToken, WorkerId},
@@ -141,11 +141,6 @@ impl Coordinator {
         self.unpolled_leases = record.live_leases;
         self.unpolled_leases
             .retain(|(token, _)| *token > self.last_token);
-    }
-
-    /// Continues a live lease that this member already has, without waiting for the first poll.
-    pub(crate) fn resume_lease(&mut self, lease: Arc<Lease>) {
-        self.leases.resume(lease);
     }
 
     /// Accepts `leases` unless a response with the leases up to `previous_token` is missing.

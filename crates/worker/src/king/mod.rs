@@ -59,12 +59,6 @@ impl King {
         }
     }
 
-    /// Leads `leases` ahead of their assignment, while this member claims an absent coordinator's role.
-    pub(crate) fn adopt_leases(&mut self, leases: impl Iterator<Item = Arc<Lease>>) {
-        (self.new_leases)
-            .extend(leases.filter(|lease| !self.conclusions.contains_key(&lease.token)));
-    }
-
     pub(crate) fn handle_answer(&mut self, member: u8, token: FencingToken, answer: Answer) {
         if let Some(run) = self.runs.get_mut(&token) {
             run.handle_answer(member, answer);
@@ -84,13 +78,10 @@ impl King {
             .retain(|&token, _| retention.is_live(token));
     }
 
-    /// Abandons all unfinished leases, since another new coordinator assigns them again. Releases
-    /// belong to the previous term in either case.
-    pub(crate) fn handle_new_term(&mut self, is_own_term: bool) {
-        if !is_own_term {
-            self.new_leases.clear();
-            self.runs.clear();
-        }
+    /// Abandons all unfinished leases, since a new coordinator assigns them again.
+    pub(crate) fn drop_all_runs(&mut self) {
+        self.new_leases.clear();
+        self.runs.clear();
         self.conclusions
             .retain(|_, conclusion| matches!(conclusion, Conclusion::Completed(_)));
     }

@@ -245,10 +245,3 @@ impl Session {
         }))
     }
 }
-
-impl super::Participant {
-    /// Iterates over the leases whose inputs this member holds.
-    pub(crate) fn list_leases(&self) -> impl Iterator<Item = Arc<Lease>> {
-        self.sessions.values().map(|session| session.lease.clone())
-    }
-}
