@@ -60,6 +60,23 @@ that needs no handling of gaps. We judged the repetition small: rate times round
 is the Mathis bound of each coordinator's connection; more delay caused more repetition; reports queued behind it and leases expired. The on-time share fell from 93% to
 33 to 52%, at 1.7 to 2.4 leases per job. Now a response continues from the previous one and names that token, and a coordinator that sees a gap asks for a repetition (c84ae8e).
 
+**Evaluating an absent coordinator's leases while claiming its role** (2bf5fb1, reverted in 7748bc7). When a site takes the ledger's leader and every coordinator with it, the slowest job
+had this timeline (a7aa4c6; ms from its arrival, clocks aligned by the known delays):
+
+| ms | Event |
+|---|---|
+| 283 | The group has signed. The cut falls before the result commits |
+| 490 | A replica wins the election |
+| 523 | The next member suspects the coordinator |
+| 679 | Its claim is committed, on the new leader's cold connections |
+| 743 | Its first poll returns the live leases |
+| 909 | The group has signed again |
+| 975 | The callback starts |
+
+The members still hold their leases at 523 ms, so we let the claimant lead them at once. The slowest job took 907 and 912 ms against 976, not the 760 we expected: the second claimant adopted them too, and two kings
+timed each other out. Then range proofs landed, with which a member receives only its own part of each position. A claimant would have forwarded that part to members that lacked the lease, and three abstentions would have signed
+`input_invalid` for a valid job. No test failed; we and the reviewing model each found it by reading. Do not ship e12934a up to 7748bc7. A safe version needs a start message without inputs, and only the first claimant.
+
 ## Why plans are safe
 
 A planned peer derives exactly the step that the king would have sent, and passes it through the same guards. It opens round 0 only if all five consistency
