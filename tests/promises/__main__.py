@@ -10,7 +10,8 @@ import tempfile
 from collections import Counter
 from pathlib import Path
 
-from .checks import CHECKS, MAX_LOAD_PER_CORE, find_violations, measure_outage, measure_timeliness
+from . import scenarios
+from .checks import CHECKS, find_violations, measure_outage, measure_timeliness
 from .history import History
 from .record import UNLIMITED_QUERY_BUDGET, Record
 from .run import DEFAULT_QUERY_BUDGET, Options, Run, record_run
@@ -21,6 +22,13 @@ SCENARIOS = {
     "faults": (Run.run_all_phases, UNLIMITED_QUERY_BUDGET),
     "failover": (Run.run_failovers, UNLIMITED_QUERY_BUDGET),
     "budget": (Run.run_budget_probes, DEFAULT_QUERY_BUDGET),
+    "refunds": (scenarios.run_refund_probes, DEFAULT_QUERY_BUDGET),
+    "slow": (scenarios.run_with_slow_nodes, UNLIMITED_QUERY_BUDGET),
+    "exclusion": (scenarios.run_with_absent_replica, UNLIMITED_QUERY_BUDGET),
+    "forced-recovery": (scenarios.run_forced_recovery, UNLIMITED_QUERY_BUDGET),
+    "retention": (scenarios.run_with_retention, UNLIMITED_QUERY_BUDGET),
+    "books": (scenarios.run_with_book_changes, UNLIMITED_QUERY_BUDGET),
+    "consortium": (scenarios.run_with_missing_banks, UNLIMITED_QUERY_BUDGET),
 }
 
 
@@ -34,8 +42,12 @@ def print_summary(history: History) -> None:
     print(f"{len(history.jobs)} jobs: {dict(states)}")
     for phase, load in record.load_per_core.items():
         if (counts := measure_timeliness(history, phase)).offered_count:
-            note = ", too high to judge timing" * (load > MAX_LOAD_PER_CORE)
+            note = ", too high to judge timing" * (not history.is_timing_judged(phase))
             print(f"{phase}: {counts}, load average per core {load:.2f}{note}")
+    if missing_count := sum(
+        bool(result.document.get("missing_contributors")) for _, result in history.list_results()
+    ):
+        print(f"{missing_count} jobs with a missing contributor")
     if outage := measure_outage(history):
         print(f"longest wait for an acknowledgement: {outage:.3f} s")
     if refusal_count := sum(exchange.is_over_budget for exchange in record.exchanges):

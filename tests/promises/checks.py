@@ -10,24 +10,33 @@ from dataclasses import dataclass
 
 import jwt
 
+from .book_checks import check_book_refusals, check_missing_banks, check_verdicts
+from .budget_checks import check_query_budgets
 from .history import (
+    CLOCK_SKEW_SECONDS,
     DEFAULT_TIMEOUT_MS,
     TERMINAL_RANK,
     History,
     Job,
     canonicalize_request,
+    list_asked_banks,
     parse_time,
 )
-from .oracle import MODULUS, compute_commitments, compute_verdict, derive_mask, encode_verdict
-from .record import Exchange, Json, Record
+from .oracle import MODULUS, compute_commitments, derive_mask, encode_verdict
+from .record import Json, Record
 
-CLOCK_SKEW_SECONDS = 0.1
 MIN_ON_TIME_FRACTION = 0.99
-# Above this load average per core, the machine and not the service decides what is on time.
-MAX_LOAD_PER_CORE = 1.0
 MAX_FAILOVER_SECONDS = 0.5
-# A crash may charge this fraction of a budget.
-RESERVED_BUDGET_FRACTION = 0.2
+# Phases in which a refusal counts as a miss, and phases in which it does not.
+ADMITTED_LOAD_PHASES = (
+    "one_down",
+    "slow_member",
+    "slow_leader",
+    "bank_dead",
+    "bank_paused",
+    "recovered",
+)
+OVERLOAD_PHASES = ("two_down", "burst")
 FEES = {"succeeded": "charged", "failed": "refunded", "expired": "refunded"}
 EXPECTED_STATUSES = {
     "submit": (202, 422, 424, 429),
@@ -41,7 +50,8 @@ def check_durability(history: History) -> Iterator[str]:
         job = history.jobs.get(exchange.subject)
         is_owner = job and job.bank == exchange.bank
         is_after = job and job.acknowledgement.ended_at < exchange.started_at
-        if exchange.status == 404 and is_owner and is_after:
+        is_retained = job and exchange.ended_at < history.compute_removal_time(job)
+        if exchange.status == 404 and is_owner and is_after and is_retained:
             yield f"acknowledged job {exchange.subject} is not found"
     for job in history.jobs.values():
         if len(deadlines := {item.document["deadline"] for item in job.observations}) > 1:
@@ -52,7 +62,8 @@ def check_durability(history: History) -> Iterator[str]:
         counts = Counter(document["job_id"] for document in export.response)
         for job, result in results:
             is_expected = job.bank == export.bank and result.ended_at < export.started_at
-            if is_expected and counts[job.job_id] != 1:
+            min_count = int(export.ended_at < history.compute_removal_time(job))
+            if is_expected and not min_count <= counts[job.job_id] <= 1:
                 yield f"an export lists job {job.job_id} {counts[job.job_id]} times, expected 1"
     for bank in history.record.books.keys() - {export.bank for export in exports}:
         yield f"the record has no export of {bank}"
@@ -137,10 +148,11 @@ def check_receipts(history: History) -> Iterator[str]:
 
 def _build_expected_payload(record: Record, job: Job, document: Json, payload: Json) -> Json:
     request = job.acknowledgement.request or {}
+    missing = document.get("missing_contributors", [])
     names = ("job_id", "state", "deadline", "error", "policy", "missing_contributors")
     expected = {name: document.get(name) for name in names} | {
         "submitter": job.bank,
-        "contributors": sorted(request["contributors"]),
+        "contributors": [bank for bank in list_asked_banks(record, request) if bank not in missing],
         "policy_digest": record.policy["digest"],
         "masked_verdict": None,
         **compute_commitments(document["request_key"], request, payload["candidates"]),
@@ -152,19 +164,6 @@ def _build_expected_payload(record: Record, job: Job, document: Json, payload: J
         masked_verdict = (mask + encode_verdict(document["verdict"])) % MODULUS
         expected |= {"mask_commitment": commitment, "masked_verdict": f"{masked_verdict:016x}"}
     return expected
-
-
-def check_verdicts(history: History) -> Iterator[str]:
-    record = history.record
-    for job, result in history.list_results():
-        if result.document["state"] != "expired":
-            verdict = compute_verdict(
-                record.policy, record.books, job.acknowledgement.request or {}
-            )
-            expected = verdict or "input_out_of_range"
-            actual = result.document.get("verdict", result.document.get("error"))
-            if actual != expected:
-                yield f"job {job.job_id} has the result {actual}, expected {expected}"
 
 
 def check_privacy(history: History) -> Iterator[str]:
@@ -207,6 +206,10 @@ def check_fees(history: History) -> Iterator[str]:
     bounds = {
         key: [sorted(x) for x in zip(*items, strict=True)] for key, items in intervals.items()
     }
+    removal_times: dict[tuple[str, str], list[float]] = defaultdict(list)
+    for job, result in history.list_results():
+        fee = FEES[result.document["state"]]
+        removal_times[job.bank, fee].append(history.compute_removal_time(job))
     for exchange in history.list_exchanges("account", "statement"):
         if exchange.status != 200:
             continue
@@ -223,6 +226,8 @@ def check_fees(history: History) -> Iterator[str]:
         for name, count in counts.items():
             start_times, end_times = bounds.get((exchange.bank, name), [[], []])
             minimum = bisect_left(end_times, exchange.started_at)
+            if exchange.route == "statement":
+                minimum -= sum(x <= exchange.ended_at for x in removal_times[exchange.bank, name])
             maximum = bisect_left(start_times, exchange.ended_at)
             if not minimum <= count <= maximum:
                 yield f"{prefix} has {count} {name} jobs, expected {minimum} to {maximum}"
@@ -255,27 +260,6 @@ def check_idempotency(history: History) -> Iterator[str]:
         yield f"job {job_id} exists, and every request under its key was refused"
 
 
-def check_query_budgets(history: History) -> Iterator[str]:
-    """A run is far shorter than a budget's window, so no query is restored during it."""
-    budget = history.record.query_budget
-    min_budget = budget - int(budget * RESERVED_BUDGET_FRACTION)
-    queries: dict[tuple[str, str, str], list[Exchange]] = defaultdict(list)
-    for exchange in history.list_exchanges("submit"):
-        request = exchange.request or {}
-        for contributor in request["contributors"]:
-            queries[exchange.bank, contributor, request["borrower_id"]].append(exchange)
-    for (bank, contributor, borrower_id), exchanges in queries.items():
-        prefix = f"{contributor} gave {bank}, for {borrower_id},"
-        job_count = len({item.subject for item in exchanges if item.status == 202})
-        if job_count > budget and contributor != bank:
-            yield f"{prefix} {job_count} contributions, expected at most {budget}"
-        for refusal in exchanges:
-            if refusal.is_over_budget and refusal.response["bank"] == contributor:
-                keys = {item.subject for item in exchanges if item.started_at < refusal.ended_at}
-                if len(keys) <= min_budget or contributor == bank:
-                    yield f"{prefix} a refusal for its budget after {len(keys) - 1} other checks"
-
-
 def measure_outage(history: History) -> float:
     """Returns the longest time from a submission in phase `failover` to the next 202 of any key."""
     submissions = [item for item in history.list_exchanges("submit") if item.phase == "failover"]
@@ -286,8 +270,8 @@ def measure_outage(history: History) -> float:
 
 
 def check_failover(history: History) -> Iterator[str]:
-    is_judged = history.record.load_per_core.get("failover", 0) <= MAX_LOAD_PER_CORE
-    if is_judged and (outage := measure_outage(history)) > MAX_FAILOVER_SECONDS:
+    outage = measure_outage(history)
+    if history.is_timing_judged("failover") and outage > MAX_FAILOVER_SECONDS:
         yield f"no submission was acknowledged for {outage:.3f} s"
 
 
@@ -325,12 +309,10 @@ def measure_timeliness(history: History, phase: str) -> Timeliness:
 
 
 def check_timeliness(history: History) -> Iterator[str]:
-    """Counts refusals as misses, except in a burst and with two members down."""
-    for phase in "one_down", "two_down", "recovered", "burst":
+    for phase in ADMITTED_LOAD_PHASES + OVERLOAD_PHASES:
         counts = measure_timeliness(history, phase)
-        may_refuse = phase in ("two_down", "burst")
-        total = counts.admitted_count if may_refuse else counts.offered_count
-        is_judged = history.record.load_per_core.get(phase, 0) <= MAX_LOAD_PER_CORE
+        total = counts.admitted_count if phase in OVERLOAD_PHASES else counts.offered_count
+        is_judged = history.is_timing_judged(phase)
         is_late = is_judged and counts.on_time_count < MIN_ON_TIME_FRACTION * total
         if is_late or (counts.offered_count and not counts.on_time_count):
             yield f"phase {phase} has {counts}"
@@ -347,7 +329,9 @@ CHECKS: dict[str, Callable[[History], Iterator[str]]] = {
     "P8": check_timeliness,
     "P9": check_fees,
     "P10": check_single_use,
-    "verdicts": check_verdicts,
+    "P11": check_verdicts,
+    "absences": check_missing_banks,
+    "books": check_book_refusals,
     "idempotency": check_idempotency,
     "budget": check_query_budgets,
     "failover": check_failover,

@@ -6,7 +6,8 @@ import itertools
 from collections.abc import Container
 from random import Random
 
-from .record import Exchange, Json, Route
+from .history import REFUND_DELAY_SECONDS
+from .record import ERASED_PHASE, Exchange, Json, Route
 from .recorder import Recorder
 from .workload import BORROWER_PREFIX, Workload
 
@@ -41,14 +42,26 @@ class Clients:
                 run_check = self._run_varied_check if is_varied else self._run_plain_check
                 tasks.create_task(run_check(Random(random.random())))
 
-    async def probe_budgets(self, rate: float, duration: float) -> None:
-        """Starts about `rate` checks per second, in series that ask about one borrower each."""
+    async def probe_budgets(
+        self, rate: float, duration: float, stopped_bank: str | None = None
+    ) -> None:
+        """Starts about `rate` checks per second, in series that ask about one borrower each.
+
+        With `stopped_bank`, a series first spends its budget on checks that this bank makes fail.
+        """
         random, probe_count = Random(self._random.random()), 2 * self.recorder.record.query_budget
 
         async def probe_borrower(random: Random, borrower_id: str) -> None:
             bank, _, body = self._draw_submission(random)
             # The refusal of a second contributor would hide that the first has lost its count.
             body |= {"borrower_id": borrower_id, "contributors": body["contributors"][:1]}
+            if stopped_bank:
+                contributor = random.choice(self._workload.submitters)
+                body["contributors"] = [contributor]
+                changes = {"contributors": [contributor, stopped_bank], "timeout_ms": 500}
+                for _ in range(self.recorder.record.query_budget):
+                    await self._submit(bank, self._draw_key(), body | changes)
+                await asyncio.sleep(0.5 + REFUND_DELAY_SECONDS)
             for _ in range(probe_count):
                 await self._submit(bank, self._draw_key(), body)
                 await asyncio.sleep(random.choice(POLL_DELAYS_SECONDS))
@@ -108,7 +121,7 @@ class Clients:
 
     def _draw_submission(self, random: Random) -> tuple[str, str, Json]:
         body = self._workload.draw_request(random, self.recorder.record.policy)
-        return random.choice(self._workload.banks), self._draw_key(), body
+        return random.choice(self._workload.submitters), self._draw_key(), body
 
     def _remember_job(self, exchange: Exchange) -> None:
         if exchange.route == "submit" and exchange.status == 202:
@@ -117,6 +130,8 @@ class Clients:
 
     async def _submit(self, bank: str, key: str, body: Json) -> Exchange:
         exchange = await self.recorder.send_request("submit", bank, key, body)
+        if exchange.phase == ERASED_PHASE:
+            return exchange
         self._remember_job(exchange)
         if exchange.status is None or exchange.status >= 500:
             self._unanswered.append(exchange)

@@ -3,6 +3,7 @@
 import asyncio
 import json
 import os
+import re
 import select
 import signal
 import subprocess
@@ -26,6 +27,7 @@ class Process:
     def __init__(self, entry: Json) -> None:
         self.name: str = entry["name"]
         self.data_directory = Path(entry["data_directory"])
+        self.config_file = Path(entry["config_file"])
         self.log_file = Path(entry["log_file"])
         self.admin_url: str = entry["admin_url"]
         self.should_run = True
@@ -42,6 +44,19 @@ class Process:
         poller = select.poll()
         poller.register(self._pidfd, select.POLLIN)
         return bool(poller.poll(0))
+
+    def describe_exit(self) -> str:
+        """Returns how the exited process ended. `bulwark up` logs that for its own children."""
+        if not self._child:
+            return "a status that is in up.log"
+        status = self._child.wait()
+        return signal.Signals(-status).name if status < 0 else f"status {status}"
+
+    async def run_command(self, *arguments: str) -> str | None:
+        """Runs `bulwark ARGUMENTS` with this node's configuration. Returns its error, if any."""
+        command = [self._command[0], *arguments, f"--config={self.config_file}"]
+        result = await asyncio.to_thread(subprocess.run, command, capture_output=True, text=True)
+        return result.stderr if result.returncode else None
 
     def restart(self) -> None:
         """Runs the process's command. The previous process must have exited."""
@@ -87,11 +102,28 @@ class Cluster:
     async def find_leader(self) -> Process | None:
         """Returns the running replica that most recently reported itself as the leader."""
         replicas = self.list_processes("ledger:")
-        pages = await asyncio.gather(*(self._get_page(replica, "metrics") for replica in replicas))
-        for replica, page in zip(replicas, pages, strict=True):
-            if page and "bulwark_ledger_is_leader 1" in page.splitlines():
-                return replica
-        return None
+        return await self.find_process(replicas, "bulwark_ledger_is_leader")
+
+    async def find_process(self, processes: list[Process], gauge: str) -> Process | None:
+        """Returns the first of `processes` whose `gauge` is 1."""
+        values = await self.read_metric(processes, gauge)
+        return next((x for x, value in zip(processes, values, strict=True) if value == 1), None)
+
+    async def read_metric(self, processes: list[Process], name: str) -> list[float | None]:
+        """Returns the metric `name` of each of `processes`, or None if it does not report one."""
+        pages = await asyncio.gather(*(self._get_page(item, "metrics") for item in processes))
+        matches = [re.search(rf"^{name} (\S+)$", page or "", re.MULTILINE) for page in pages]
+        return [float(match[1]) if match else None for match in matches]
+
+    def set_retention(self, seconds: int) -> None:
+        """Installs the next revision of the topology, with `retention_seconds` set."""
+        for process in self.processes:
+            path = process.config_file.with_name("topology.json")
+            topology = json.loads(path.read_text())
+            topology["revision"] += 1
+            topology["settings"]["retention_seconds"] = seconds
+            path.with_suffix(".next").write_text(json.dumps(topology))
+            path.with_suffix(".next").rename(path)
 
     async def wait_until_ready(self, processes: list[Process], timeout: float) -> list[Process]:
         """Returns those of `processes` whose /readyz has not succeeded within `timeout` seconds."""

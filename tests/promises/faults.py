@@ -9,12 +9,14 @@ from collections.abc import Iterator
 from contextlib import AsyncExitStack
 from pathlib import Path
 from random import Random
-from typing import get_args
+from typing import TypeVar, get_args
 
 from .cluster import Cluster, Process, stop_processes
 from .leaks import find_leaks
 from .record import EventKind
 from .recorder import Recorder, WebhookFault
+
+Fault = TypeVar("Fault")
 
 RECOVERY_TIMEOUT_SECONDS = 60
 MAX_DAMAGED_COUNT = 2
@@ -33,9 +35,7 @@ AGENT_FAULTS = (
 )
 
 
-def shuffle_forever(
-    random: Random, faults: tuple[tuple[str, int, int], ...]
-) -> Iterator[tuple[str, int, int]]:
+def shuffle_forever(random: Random, faults: tuple[Fault, ...]) -> Iterator[Fault]:
     """Yields every fault once before it repeats any."""
     while True:
         yield from random.sample(faults, len(faults))
@@ -104,7 +104,7 @@ class FaultInjector:
         while self._recorder.get_time() < end_time:
             if leader := await self._cluster.find_leader():
                 targets = list({leader, random.choice(replicas)})
-                await self._inject_fault("pause", targets, [], random, random.uniform(0.2, 0.6))
+                await self.inject_fault("pause", targets, [], random, random.uniform(0.2, 0.6))
             await asyncio.sleep(random.uniform(0, 0.3))
 
     async def fail_leaders(self, random: Random, duration: float) -> None:
@@ -115,18 +115,32 @@ class FaultInjector:
             if self._recorder.get_time() > end_time:
                 return
             if leader := await self._cluster.find_leader():
-                await self._inject_fault(action, [leader], [], random, 1.5)
+                await self.inject_fault(action, [leader], [], random, 1.5)
                 await self.wait_for_recovery([leader])
 
     async def restart_agents(self, random: Random, duration: float) -> None:
-        """Kills or terminates one agent at a time, for `duration` seconds."""
+        """Kills or terminates one running agent at a time, for `duration` seconds."""
+        agents = [agent for agent in self._cluster.list_processes("bank:") if agent.should_run]
         end_time = self._recorder.get_time() + duration
         while self._recorder.get_time() < end_time:
             await asyncio.sleep(random.uniform(0, 0.5))
-            agent = random.choice(self._cluster.list_processes("bank:"))
+            agent = random.choice(agents)
             action = random.choice(["kill", "kill", "terminate"])
-            await self._inject_fault(action, [agent], [], random, 0.05)
+            await self.inject_fault(action, [agent], [], random, 0.05)
             await self.wait_for_recovery([agent])
+
+    async def throttle_forever(self, processes: list[Process]) -> None:
+        """Lets `processes` run for a tenth of every 100 ms, as a CPU quota does."""
+        self._recorder.add_event("fault", f"throttle {', '.join(x.name for x in processes)}")
+        try:
+            while True:
+                for number, delay in (signal.SIGSTOP, 0.09), (signal.SIGCONT, 0.01):
+                    for process in processes:
+                        process.send_signal(number)
+                    await asyncio.sleep(delay)
+        finally:
+            for process in processes:
+                process.send_signal(signal.SIGCONT)
 
     async def restart_exited_forever(self) -> None:
         """Acts as the service manager. Only a process with a corrupt file may exit by itself."""
@@ -135,8 +149,11 @@ class FaultInjector:
             for process in self._cluster.processes:
                 if process.should_run and process.has_exited():
                     last_line = process.log_file.read_text(errors="replace").splitlines()[-1:]
+                    cause = process.describe_exit()
                     kind: EventKind = "fault" if process in self._corrupted else "exit"
-                    self._recorder.add_event(kind, f"{process.name} exited: {last_line!s:.300}")
+                    self._recorder.add_event(
+                        kind, f"{process.name} exited with {cause}: {last_line!s:.300}"
+                    )
                     process.restart()
 
     async def delete_files(self, processes: list[Process], pattern: str) -> None:
@@ -179,9 +196,7 @@ class FaultInjector:
                 damaged = self._select_damaged(targets, damaged_count)
                 targets = (damaged + [item for item in targets if item not in damaged])[:count]
                 duration = random.choice(FAULT_DURATIONS_SECONDS)
-                await self._inject_fault(
-                    action, targets, damaged, Random(random.random()), duration
-                )
+                await self.inject_fault(action, targets, damaged, Random(random.random()), duration)
                 await self.wait_for_recovery(processes)
                 if action == "corrupt" and prefix == "bank:":
                     await self._reset_query_budget(damaged[0])
@@ -201,7 +216,7 @@ class FaultInjector:
         others = [process for process in processes if process not in self._corrupted]
         return (others[: MAX_DAMAGED_COUNT - len(corrupted)] + corrupted)[:count]
 
-    async def _inject_fault(
+    async def inject_fault(
         self,
         action: str,
         targets: list[Process],

@@ -3,14 +3,19 @@
 import json
 import math
 from collections import defaultdict
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from datetime import datetime
 
-from .record import Callback, Exchange, Json, Record
+from .record import ERASED_PHASE, Callback, Exchange, Json, Record
 
 STATE_RANKS = {"queued": 0, "leased": 1, "succeeded": 2, "failed": 2, "expired": 2}
 TERMINAL_RANK = 2
 DEFAULT_TIMEOUT_MS = 3000
+CLOCK_SKEW_SECONDS = 0.1
+# By this long after a deadline, a shard with a leader has committed a later entry.
+REFUND_DELAY_SECONDS = 2
+# Above this load average per core, the machine and not the service decides what is on time.
+MAX_LOAD_PER_CORE = 1.0
 
 
 def parse_time(text: str) -> float:
@@ -20,8 +25,24 @@ def parse_time(text: str) -> float:
 def canonicalize_request(request: Json | None) -> str:
     """Returns the part of `request` that an idempotency key binds."""
     assert request is not None
-    bound = [request["borrower_id"], sorted(request["contributors"]), request["application"]]
+    contributors = sorted(request.get("contributors", []))
+    bound = [request["borrower_id"], contributors, request["application"]]
     return json.dumps(bound, sort_keys=True)
+
+
+def list_asked_banks(record: Record, request: Json) -> list[str]:
+    """A request without `contributors` asks every bank."""
+    return sorted(request.get("contributors", record.books))
+
+
+def _remove_erased_jobs(record: Record) -> Record:
+    erased = [item for item in record.exchanges if item.phase == ERASED_PHASE]
+    job_ids = {item.response["job_id"] for item in erased if item.status == 202}
+    return replace(
+        record,
+        exchanges=[item for item in record.exchanges if item.phase != ERASED_PHASE],
+        callbacks=[x for x in record.callbacks if x.headers["webhook-id"] not in job_ids],
+    )
 
 
 @dataclass
@@ -69,7 +90,7 @@ class Job:
 
 class History:
     def __init__(self, record: Record) -> None:
-        self.record = record
+        self.record = record = _remove_erased_jobs(record)
         self.submissions: dict[tuple[str, str], list[Exchange]] = defaultdict(list)
         self.jobs: dict[str, Job] = {}
         # Documents of jobs that no 202 named.
@@ -97,6 +118,18 @@ class History:
 
     def list_exchanges(self, *routes: str) -> list[Exchange]:
         return [exchange for exchange in self.record.exchanges if exchange.route in routes]
+
+    def is_timing_judged(self, phase: str) -> bool:
+        return self.record.load_per_core.get(phase, 0) <= MAX_LOAD_PER_CORE
+
+    def compute_removal_time(self, job: Job) -> float:
+        """Returns the earliest time at which retention may remove `job`."""
+        result = job.find_terminal_observation()
+        delivery_times = [item.received_at for item in job.callbacks if item.is_accepted]
+        if not result or not delivery_times:
+            return math.inf
+        retained_until = parse_time(result.document["decided_at"]) + self.record.retention_seconds
+        return max(min(delivery_times), max(retained_until, job.deadline) - CLOCK_SKEW_SECONDS)
 
     def list_results(self) -> list[tuple[Job, Observation]]:
         """Returns each terminal job with the earliest observation of its result."""

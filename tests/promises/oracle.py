@@ -44,7 +44,8 @@ def compute_verdict(policy: Json, books: Books, request: Json) -> Json | None:
 
 def encode_verdict(verdict: Json) -> int:
     """Returns the field element that the workers mask."""
-    return int(verdict["dti_ok"] + 2 * verdict["exposure_ok"] + 4 * verdict["stress_ok"])
+    test_bits = verdict["dti_ok"] + 2 * verdict["exposure_ok"] + 4 * verdict["stress_ok"]
+    return int(test_bits + 8 * (not verdict["complete"]))
 
 
 def derive_mask(verdict_key: str, group: int, attempt: int) -> tuple[int, str]:

@@ -1,18 +1,22 @@
 """Everything that the banks sent and received in one run. Times are Unix seconds."""
 
 import json
+import math
 from dataclasses import asdict, dataclass, field
 from pathlib import Path
 from typing import Any, Literal
 
 Json = dict[str, Any]
-# Maps a bank and a borrower ID to rows of (balance, variable-rate balance, monthly payment).
-Books = dict[str, dict[str, list[list[int]]]]
+# Maps a borrower ID to rows of (balance, variable-rate balance, monthly payment).
+Book = dict[str, list[list[int]]]
+Books = dict[str, Book]
 Route = Literal["submit", "read", "redeliver", "account", "export", "statement", "jwks"]
-EventKind = Literal["fault", "exit", "not_ready", "leak", "leader"]
+EventKind = Literal["fault", "exit", "not_ready", "leak", "leader", "outage_start", "outage_end"]
 
-FORMAT_VERSION = 1
+FORMAT_VERSION = 2
 UNLIMITED_QUERY_BUDGET = 2**32 - 1
+# Every disk that holds a job of this phase is erased before a forced recovery.
+ERASED_PHASE = "erased"
 
 
 @dataclass
@@ -48,11 +52,27 @@ class Callback:
 
 @dataclass
 class Event:
-    """A fault, or something that the recorder observed outside the HTTP API."""
+    """A fault, or something that the recorder observed outside the HTTP API.
+
+    The `detail` of an `outage_start` or `outage_end` is the bank whose agent is stopped.
+    """
 
     time: float
     kind: EventKind
     detail: str
+
+
+@dataclass
+class BookChange:
+    """A change of a bank's file, at some time from `started_at` to `ended_at`.
+
+    `book` is None if the agent must refuse the new file.
+    """
+
+    bank: str
+    started_at: float
+    ended_at: float
+    book: Book | None
 
 
 @dataclass
@@ -68,6 +88,9 @@ class Record:
     # The highest one-minute load average in each phase, divided by the number of cores.
     load_per_core: dict[str, float] = field(default_factory=dict)
     query_budget: int = UNLIMITED_QUERY_BUDGET
+    # The changes to `books`, in order.
+    book_changes: list[BookChange] = field(default_factory=list)
+    retention_seconds: float = math.inf
 
     def save(self, path: Path) -> None:
         path.write_text(json.dumps({"format_version": FORMAT_VERSION, **asdict(self)}))
@@ -77,6 +100,11 @@ class Record:
         fields = json.loads(path.read_text())
         if (version := fields.pop("format_version", None)) != FORMAT_VERSION:
             raise ValueError(f"{path} has format_version {version}, expected {FORMAT_VERSION}")
-        for name, item_type in ("exchanges", Exchange), ("callbacks", Callback), ("events", Event):
+        for name, item_type in (
+            ("exchanges", Exchange),
+            ("callbacks", Callback),
+            ("events", Event),
+            ("book_changes", BookChange),
+        ):
             fields[name] = [item_type(**item) for item in fields[name]]
         return cls(**fields)

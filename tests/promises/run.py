@@ -44,7 +44,7 @@ async def record_run(options: Options, scenario: Callable[["Run"], Awaitable[Non
     random = Random(options.seed)
     workload = Workload(random, BANK_COUNT)
     workload.write_books(options.directory / "positions")
-    record = Record(workload.books, query_budget=options.query_budget)
+    record = Record(dict(workload.books), query_budget=options.query_budget)
     async with aiohttp.ClientSession(connector=aiohttp.TCPConnector(limit=0)) as session:
         recorder = Recorder(record, session)
         application = web.Application()
@@ -76,149 +76,150 @@ class Run:
         cluster: Cluster,
         recorder: Recorder,
     ) -> None:
-        self._options = options
-        self._random = random
-        self._cluster = cluster
-        self._recorder = recorder
-        self._clients = Clients(recorder, workload, Random(random.random()))
+        self.options = options
+        self.random = random
+        self.workload = workload
+        self.cluster = cluster
+        self.recorder = recorder
+        self.clients = Clients(recorder, workload, Random(random.random()))
         patterns = build_patterns(workload.canary_amounts, BORROWER_PREFIX)
-        self._faults = FaultInjector(cluster, recorder, options.directory, patterns)
+        self.faults = FaultInjector(cluster, recorder, options.directory, patterns)
 
     async def run_scenario(self, scenario: Callable[["Run"], Awaitable[None]]) -> None:
         try:
             async with asyncio.TaskGroup() as tasks:
                 monitors = [
-                    tasks.create_task(self._faults.restart_exited_forever()),
+                    tasks.create_task(self.faults.restart_exited_forever()),
                     tasks.create_task(self._sample_load_forever()),
                 ]
-                await self._clients.retry_request("jwks", next(iter(self._cluster.banks)))
-                await self._faults.back_up_all()
+                await self.clients.retry_request("jwks", next(iter(self.cluster.banks)))
+                await self.faults.back_up_all()
                 await scenario(self)
                 await self._audit_each_leader()
                 for monitor in monitors:
                     monitor.cancel()
         except* TimeoutError as errors:
-            self._recorder.add_event("not_ready", f"the run ended early: {errors.exceptions}")
-        await stop_processes(self._cluster.processes)
-        await asyncio.gather(*map(self._faults.scan_for_leaks, self._cluster.processes))
+            self.recorder.add_event("not_ready", f"the run ended early: {errors.exceptions}")
+        await stop_processes(self.cluster.processes)
+        await asyncio.gather(*map(self.faults.scan_for_leaks, self.cluster.processes))
 
     async def run_all_phases(self) -> None:
         """At the default duration, no replica restarts before it has taken its first snapshot."""
         await self._run_with_members_down()
-        await self._run_with_faults("elections", self._faults.pause_leaders, 0.15)
-        await self._run_with_faults("random_faults", self._faults.inject_faults, 0.55)
+        await self.run_with_faults("elections", self.faults.pause_leaders, 0.15)
+        await self.run_with_faults("random_faults", self.faults.inject_faults, 0.55)
         await self._run_without_faults()
 
     async def run_failovers(self) -> None:
         """Kills, pauses and terminates leaders under plain load."""
-        await self._faults.wait_for_recovery(self._cluster.processes)
-        self._start_phase("failover")
-        random = Random(self._random.random())
+        await self.faults.wait_for_recovery(self.cluster.processes)
+        self.start_phase("failover")
+        random = Random(self.random.random())
         async with asyncio.TaskGroup() as tasks:
-            tasks.create_task(self._faults.fail_leaders(random, self._options.duration))
-            await self._generate_plain_load(1)
-        await self._drain()
+            tasks.create_task(self.faults.fail_leaders(random, self.options.duration))
+            await self.generate_plain_load(1)
+        await self.drain()
 
     async def run_budget_probes(self) -> None:
         """Exceeds one query budget after another while agents restart with intact disks."""
-        self._start_phase("query_budget")
-        random, duration = Random(self._random.random()), self._options.duration
+        self.start_phase("query_budget")
+        random, duration = Random(self.random.random()), self.options.duration
         async with asyncio.TaskGroup() as tasks:
-            tasks.create_task(self._faults.restart_agents(random, duration))
-            await self._clients.probe_budgets(self._options.rate, duration)
-        await self._drain()
+            tasks.create_task(self.faults.restart_agents(random, duration))
+            await self.clients.probe_budgets(self.options.rate, duration)
+        await self.drain()
 
     async def delete_after_snapshot(self, pattern: str) -> None:
         """Deletes the files that match `pattern` on two replicas, once they have snapshots.
 
         Elections prefer the highest index, so these replicas lead during the audit.
         """
-        self._start_phase("deletion")
-        replicas = self._cluster.list_processes("ledger:")[-2:]
+        self.start_phase("deletion")
+        replicas = self.cluster.list_processes("ledger:")[-2:]
         while not all(any(item.data_directory.rglob("snapshot.v1")) for item in replicas):
-            await self._clients.generate_load(self._options.rate, 1, is_varied=False)
-        await self._clients.resolve_unanswered()
-        await self._wait_for_callbacks()
-        await self._faults.delete_files(replicas, pattern)
+            await self.clients.generate_load(self.options.rate, 1, is_varied=False)
+        await self.clients.resolve_unanswered()
+        await self.wait_for_callbacks()
+        await self.faults.delete_files(replicas, pattern)
 
-    def _start_phase(self, name: str) -> None:
-        self._recorder.phase = name
+    def start_phase(self, name: str) -> None:
+        self.recorder.phase = name
         print(f"phase {name}, load average {os.getloadavg()[0]:.0f}", flush=True)
 
     async def _sample_load_forever(self) -> None:
-        peaks = self._recorder.record.load_per_core
+        peaks = self.recorder.record.load_per_core
         while True:
             load = os.getloadavg()[0] / (os.cpu_count() or 1)
-            peaks[self._recorder.phase] = max(peaks.get(self._recorder.phase, 0.0), load)
+            peaks[self.recorder.phase] = max(peaks.get(self.recorder.phase, 0.0), load)
             await asyncio.sleep(0.2)
 
-    async def _generate_plain_load(self, duration_fraction: float) -> None:
-        duration = self._options.duration * duration_fraction
-        await self._clients.generate_load(self._options.rate, duration, is_varied=False)
-        await self._wait_for_callbacks()
+    async def generate_plain_load(self, duration_fraction: float) -> None:
+        duration = self.options.duration * duration_fraction
+        await self.clients.generate_load(self.options.rate, duration, is_varied=False)
+        await self.wait_for_callbacks()
 
     async def _run_with_members_down(self) -> None:
         """Kills one member of every group under load, then a second one."""
         groups = [
-            self._random.sample(self._cluster.list_processes(f"worker:{group}:"), 2)
+            self.random.sample(self.cluster.list_processes(f"worker:{group}:"), 2)
             for group in range(GROUP_COUNT)
         ]
-        await self._faults.wait_for_recovery(self._cluster.processes)
+        await self.faults.wait_for_recovery(self.cluster.processes)
         for index, (phase, duration_fraction) in enumerate([("one_down", 0.2), ("two_down", 0.05)]):
-            self._start_phase(phase)
-            load = asyncio.create_task(self._generate_plain_load(duration_fraction))
+            self.start_phase(phase)
+            load = asyncio.create_task(self.generate_plain_load(duration_fraction))
             await asyncio.sleep(0.5)
             targets = [members[index] for members in groups]
-            self._recorder.add_event("fault", f"kill {', '.join(item.name for item in targets)}")
+            self.recorder.add_event("fault", f"kill {', '.join(item.name for item in targets)}")
             await stop_processes(targets)
             await load
         for members in groups:
             for member in members:
                 member.restart()
-        await self._faults.wait_for_recovery(self._cluster.processes)
+        await self.faults.wait_for_recovery(self.cluster.processes)
 
-    async def _run_with_faults(
+    async def run_with_faults(
         self,
         phase: str,
         inject_faults: Callable[[Random, float], Coroutine[None, None, None]],
         duration_fraction: float,
     ) -> None:
-        self._start_phase(phase)
-        duration = self._options.duration * duration_fraction
+        self.start_phase(phase)
+        duration = self.options.duration * duration_fraction
         async with asyncio.TaskGroup() as tasks:
-            tasks.create_task(inject_faults(Random(self._random.random()), duration))
-            await self._clients.generate_load(self._options.rate, duration, is_varied=True)
-        await self._faults.wait_for_recovery(self._cluster.processes)
-        await self._clients.resolve_unanswered()
-        await self._wait_for_callbacks()
+            tasks.create_task(inject_faults(Random(self.random.random()), duration))
+            await self.clients.generate_load(self.options.rate, duration, is_varied=True)
+        await self.faults.wait_for_recovery(self.cluster.processes)
+        await self.clients.resolve_unanswered()
+        await self.wait_for_callbacks()
 
     async def _run_without_faults(self) -> None:
-        self._start_phase("recovered")
-        await self._generate_plain_load(0.05)
-        self._start_phase("burst")
-        await self._clients.send_burst(BURST_COUNT)
-        await self._drain()
+        self.start_phase("recovered")
+        await self.generate_plain_load(0.05)
+        self.start_phase("burst")
+        await self.clients.send_burst(BURST_COUNT)
+        await self.drain()
 
-    async def _drain(self) -> None:
-        self._start_phase("drain")
-        await self._clients.resolve_unanswered()
-        await self._wait_for_callbacks()
+    async def drain(self) -> None:
+        self.start_phase("drain")
+        await self.clients.resolve_unanswered()
+        await self.wait_for_callbacks()
 
-    async def _wait_for_callbacks(self) -> None:
+    async def wait_for_callbacks(self) -> None:
         """Returns at a timeout too, since the checker reports each missing callback."""
-        deadline = self._recorder.get_time() + CALLBACK_TIMEOUT_SECONDS
-        while self._recorder.get_time() < deadline:
-            if self._clients.submitters.keys() <= self._recorder.delivered_job_ids:
+        deadline = self.recorder.get_time() + CALLBACK_TIMEOUT_SECONDS
+        while self.recorder.get_time() < deadline:
+            if self.clients.submitters.keys() <= self.recorder.delivered_job_ids:
                 return
             await asyncio.sleep(0.1)
 
     async def _audit_each_leader(self) -> None:
         """Reads the history under different leaders, since only the leader's copy is visible."""
-        self._start_phase("audit")
-        replicas = self._cluster.list_processes("ledger:")
+        self.start_phase("audit")
+        replicas = self.cluster.list_processes("ledger:")
         audited: list[Process] = []
         for _ in range(MAX_AUDIT_ROUND_COUNT):
-            paused = audited[-1:] + self._random.sample(audited[:-1], min(1, len(audited[:-1])))
+            paused = audited[-1:] + self.random.sample(audited[:-1], min(1, len(audited[:-1])))
             for replica in paused:
                 replica.send_signal(signal.SIGSTOP)
             restart_count = count_restarts(replicas)
@@ -226,24 +227,24 @@ class Run:
             # A replica that finds a corrupt file restarts, and then needs the paused replicas.
             while not reading.done() and count_restarts(replicas) == restart_count:
                 await asyncio.wait([reading], timeout=0.1)
-            leader = await self._cluster.find_leader() if reading.done() else None
+            leader = await self.cluster.find_leader() if reading.done() else None
             for replica in paused:
                 replica.send_signal(signal.SIGCONT)
             await reading
-            await self._faults.wait_for_recovery(replicas)
+            await self.faults.wait_for_recovery(replicas)
             if leader:
-                self._recorder.add_event("leader", leader.name)
+                self.recorder.add_event("leader", leader.name)
                 audited = [replica for replica in audited if replica is not leader] + [leader]
             if len(audited) == len(replicas):
                 return
 
     async def _read_history(self) -> None:
-        retry_request = self._clients.retry_request
-        jobs = list(self._clients.submitters.items())
-        sample = self._random.sample(jobs, min(len(jobs), AUDITED_JOB_COUNT))
+        retry_request = self.clients.retry_request
+        jobs = list(self.clients.submitters.items())
+        sample = self.random.sample(jobs, min(len(jobs), AUDITED_JOB_COUNT))
         async with asyncio.TaskGroup() as tasks:
             for job_id, bank in sample:
                 tasks.create_task(retry_request("read", bank, job_id))
-            for bank in self._cluster.banks:
+            for bank in self.cluster.banks:
                 for route in "export", "statement", "account", "jwks":
                     tasks.create_task(retry_request(route, bank))

@@ -214,7 +214,7 @@ WRONG_RECORDS: dict[str, Callable[[], Record]] = {
     "P9 still held": lambda: add_exchange("account", 105, 200, build_account(held=1)),
     "P9 refunded success": lambda: build_record(build_success(fee="refunded")),
     "P10 repeated nonce": add_second_job,
-    "verdicts wrong bit": lambda: build_record(build_success(bits=7, verdict=APPROVAL)),
+    "P11 wrong bit": lambda: build_record(build_success(bits=7, verdict=APPROVAL)),
     "idempotency two bodies": lambda: add_exchange(
         "submit", 100.1, 202, QUEUED, request=OTHER_REQUEST
     ),

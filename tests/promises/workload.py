@@ -1,25 +1,28 @@
 """Seeded books and loan checks. Most applications are within one cent of a limit."""
 
-import csv
 from bisect import bisect_left
 from pathlib import Path
 from random import Random
 
 from .oracle import MAX_AMOUNT, compute_verdict, sum_positions
-from .record import Books, Json
+from .record import Book, Books, Json
 
 BORROWER_PREFIX = "borrower-q7z-"
 BORROWER_COUNT = 200
 CANARY_BORROWER = f"{BORROWER_PREFIX}canary"
 OUT_OF_RANGE_BORROWER = f"{BORROWER_PREFIX}out-of-range"
+BOOK_HEADER = "borrower_id,balance_cents,variable_rate_balance_cents,monthly_payment_cents"
 APPLICATION_FIELDS = ("monthly_income_cents", "requested_amount_cents", "monthly_payment_cents")
 
 
 class Workload:
-    """Draws requests over fixed books. `canary_amounts` are too random to occur by chance."""
+    """Draws requests over the current books. `canary_amounts` cannot occur by chance."""
 
     def __init__(self, random: Random, bank_count: int) -> None:
         self.banks = [f"bank-{index:02}" for index in range(bank_count)]
+        self.submitters = self.banks
+        # The fraction of requests that omit `contributors`.
+        self.consortium_wide_fraction = 0.0
         self.books: Books = {bank: _draw_book(random) for bank in self.banks}
         canaries = [[random.randrange(2**33, MAX_AMOUNT) for _ in range(3)] for _ in range(3)]
         self.canary_amounts = [amount for row in canaries for amount in row]
@@ -30,12 +33,12 @@ class Workload:
 
     def write_books(self, directory: Path) -> None:
         directory.mkdir()
-        amounts = ["balance_cents", "variable_rate_balance_cents", "monthly_payment_cents"]
         for bank, book in self.books.items():
-            with (directory / f"{bank}.csv").open("w", newline="") as file:
-                writer = csv.writer(file)
-                writer.writerow(["borrower_id", *amounts])
-                writer.writerows([name, *row] for name, rows in book.items() for row in rows)
+            (directory / f"{bank}.csv").write_bytes(encode_book(book, has_totals=False))
+
+    def draw_next_book(self, random: Random, bank: str) -> Book:
+        """Returns the book of `bank` with new rows for every ordinary borrower."""
+        return self.books[bank] | _draw_book(random)
 
     def draw_request(self, random: Random, policy: Json) -> Json:
         """Returns a body for POST /v1/checks, without `timeout_ms`."""
@@ -46,8 +49,13 @@ class Workload:
             "contributors": random.sample(self.banks, random.randint(1, len(self.banks))),
             "application": dict(self._canary_application),
         }
+        fraction = self.consortium_wide_fraction
+        if is_consortium_wide := bool(fraction) and random.random() < fraction:
+            request["contributors"] = self.banks
         if request["borrower_id"] == ordinary_borrower:
             self._draw_application(random, policy, request)
+        if is_consortium_wide:
+            del request["contributors"]
         return request
 
     def _draw_application(self, random: Random, policy: Json, request: Json) -> None:
@@ -72,7 +80,17 @@ class Workload:
         application["monthly_income_cents"] = max(0, lowest_income - random.randint(0, 1))
 
 
-def _draw_book(random: Random) -> dict[str, list[list[int]]]:
+def encode_book(book: Book, *, has_totals: bool) -> bytes:
+    """Returns a CSV file. With `has_totals`, control totals follow the header."""
+    named_rows = [(borrower_id, row) for borrower_id, rows in book.items() for row in rows]
+    if has_totals:
+        totals = [sum(row[column] for _, row in named_rows) for column in range(3)]
+        named_rows.insert(0, ("Total", totals))
+    lines = [BOOK_HEADER] + [",".join([name, *map(str, row)]) for name, row in named_rows]
+    return "".join(f"{line}\r\n" for line in lines).encode()
+
+
+def _draw_book(random: Random) -> Book:
     def draw_row() -> list[int]:
         balance = random.randrange(30_000_000)
         return [balance, random.choice([0, balance]), random.randrange(200_000)]

@@ -1,0 +1,91 @@
+"""Checks that each result is computed from the current book of every bank that was asked."""
+
+import itertools
+import math
+from collections.abc import Iterator
+
+from .history import History, Job, list_asked_banks
+from .oracle import compute_verdict
+from .record import Book, Json, Record
+
+# A bank that has just returned may still be known as down.
+REJOIN_SECONDS = 1
+
+
+def list_current_books(
+    record: Record, bank: str, start_time: float, end_time: float
+) -> list[Book | None]:
+    """Returns each book that `bank` may have had in a period. None is a file to be refused."""
+    changes = [change for change in record.book_changes if change.bank == bank]
+    books = [record.books[bank], *(change.book for change in changes)]
+    valid_from = [-math.inf, *(change.started_at for change in changes)]
+    valid_until = [*(change.ended_at for change in changes), math.inf]
+    return [
+        book
+        for book, first_time, last_time in zip(books, valid_from, valid_until, strict=True)
+        if first_time <= end_time and start_time <= last_time
+    ]
+
+
+def _list_allowed_results(record: Record, job: Job, missing: list[str]) -> list[Json | str]:
+    request = job.acknowledgement.request or {}
+    banks = [bank for bank in list_asked_banks(record, request) if bank not in missing]
+    period = job.submitted_at, job.acknowledgement.ended_at
+    choices = [
+        [book for book in list_current_books(record, bank, *period) if book is not None]
+        for bank in banks
+    ]
+    results: list[Json | str] = []
+    for books in itertools.product(*choices):
+        verdict = compute_verdict(
+            record.policy, dict(zip(banks, books, strict=True)), request | {"contributors": banks}
+        )
+        if verdict and missing:
+            verdict |= {"approved": False, "complete": False}
+        results.append(verdict or "input_out_of_range")
+    return results
+
+
+def check_verdicts(history: History) -> Iterator[str]:
+    """Each contributor must have read a book that was current between submission and 202."""
+    for job, result in history.list_results():
+        if result.document["state"] != "expired":
+            missing = result.document.get("missing_contributors", [])
+            allowed = _list_allowed_results(history.record, job, missing)
+            actual = result.document.get("verdict", result.document.get("error"))
+            if actual not in allowed:
+                yield f"job {job.job_id} has the result {actual}, expected one of {allowed}"
+
+
+def _has_outage(record: Record, bank: str, start_time: float, end_time: float) -> bool:
+    start_time -= REJOIN_SECONDS
+    events = [event for event in record.events if event.detail == bank]
+    start_count = sum(x.kind == "outage_start" and x.time <= end_time for x in events)
+    end_count = sum(x.kind == "outage_end" and x.time < start_time for x in events)
+    return start_count > end_count or None in list_current_books(record, bank, start_time, end_time)
+
+
+def check_missing_banks(history: History) -> Iterator[str]:
+    """Only a consortium-wide check omits banks: at most a tenth, and only those with an outage."""
+    record = history.record
+    for job, result in history.list_results():
+        missing = result.document.get("missing_contributors", [])
+        is_consortium_wide = "contributors" not in (job.acknowledgement.request or {})
+        max_count = math.ceil(len(record.books) / 10) if is_consortium_wide else 0
+        if len(missing) > max_count:
+            yield f"job {job.job_id} omits {missing}, expected at most {max_count} banks"
+        period = job.submitted_at, job.acknowledgement.ended_at
+        is_judged = history.is_timing_judged(job.acknowledgement.phase)
+        for bank in missing:
+            if is_judged and not _has_outage(record, bank, *period):
+                yield f"job {job.job_id} omits {bank}, which had no outage"
+
+
+def check_book_refusals(history: History) -> Iterator[str]:
+    """A change from one valid book to another fails no check."""
+    for exchange in history.list_exchanges("submit"):
+        if exchange.status == 424 and exchange.response.get("reason") == "source_unavailable":
+            bank, period = exchange.response["bank"], (exchange.started_at, exchange.ended_at)
+            is_judged = history.is_timing_judged(exchange.phase)
+            if is_judged and None not in list_current_books(history.record, bank, *period):
+                yield f"{bank} refused key {exchange.subject}, although its book was valid"

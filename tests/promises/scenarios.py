@@ -1,0 +1,269 @@
+"""Scenarios that each replace the default phases of a run."""
+
+import asyncio
+import signal
+from collections.abc import AsyncIterator, Awaitable, Callable
+from contextlib import asynccontextmanager
+from random import Random
+
+from .books import INVALID_CHANGES, VALID_CHANGES, BookWriter
+from .cluster import Process, stop_processes
+from .faults import FAULT_DURATIONS_SECONDS, RECOVERY_TIMEOUT_SECONDS, shuffle_forever
+from .history import DEFAULT_TIMEOUT_MS
+from .record import ERASED_PHASE
+from .run import GROUP_COUNT, Run
+
+RETENTION_SECONDS = 1
+# An action, the number of the four replicas that it restarts, and the number of disks it damages.
+EXCLUSION_FAULTS = (
+    ("kill", 4, 0),
+    ("terminate", 4, 0),
+    ("kill", 2, 0),
+    *((action, count, 2) for action in ("wipe", "rollback") for count in (2, 4)),
+)
+RESTARTS_PER_ABSENCE = 4
+
+
+async def wait_until(condition: Callable[[], Awaitable[bool]], description: str) -> None:
+    try:
+        async with asyncio.timeout(RECOVERY_TIMEOUT_SECONDS):
+            while not await condition():
+                await asyncio.sleep(0.1)
+    except TimeoutError:
+        raise TimeoutError(f"not within {RECOVERY_TIMEOUT_SECONDS} s: {description}") from None
+
+
+async def wait_for_gauge(run: Run, processes: list[Process], gauge: str, value: int) -> None:
+    async def has_value() -> bool:
+        return set(await run.cluster.read_metric(processes, gauge)) == {value}
+
+    await wait_until(has_value, f"{gauge} is {value} at {[item.name for item in processes]}")
+
+
+async def find_role_holder(run: Run, name_prefix: str, gauge: str) -> Process:
+    processes = run.cluster.list_processes(name_prefix)
+    async with asyncio.timeout(RECOVERY_TIMEOUT_SECONDS):
+        while not (process := await run.cluster.find_process(processes, gauge)):
+            await asyncio.sleep(0.1)
+    return process
+
+
+async def run_after_recovery(run: Run) -> None:
+    await run.faults.wait_for_recovery(run.cluster.processes)
+    await run.drain()
+    run.start_phase("recovered")
+    await run.generate_plain_load(0.1)
+    await run.drain()
+
+
+async def run_with_slow_nodes(run: Run) -> None:
+    """Throttles the ledger leader, then a member of every group, then every coordinator."""
+
+    async def run_phase(phase: str, processes: list[Process]) -> None:
+        run.start_phase(phase)
+        throttle = asyncio.create_task(run.faults.throttle_forever(processes))
+        await run.generate_plain_load(0.3)
+        throttle.cancel()
+        # A group with a member that is still unseated would have two faults in the next phase.
+        await wait_for_gauge(run, workers, "bulwark_worker_slow_members", 0)
+
+    workers = run.cluster.list_processes("worker:")
+    prefixes = [f"worker:{group}:" for group in range(GROUP_COUNT)]
+    await run.faults.wait_for_recovery(run.cluster.processes)
+    await run_phase(
+        "slow_leader", [await find_role_holder(run, "ledger:", "bulwark_ledger_is_leader")]
+    )
+    await run_phase(
+        "slow_member", [run.random.choice(run.cluster.list_processes(x)) for x in prefixes]
+    )
+    gauge = "bulwark_worker_is_coordinator"
+    await run_phase("slow_member", [await find_role_holder(run, x, gauge) for x in prefixes])
+    await run_after_recovery(run)
+
+
+async def run_with_absent_replica(run: Run) -> None:
+    """Restarts up to four replicas, with up to two damaged disks, while the fifth stays down."""
+    replicas = run.cluster.list_processes("ledger:")
+    gauge = "bulwark_ledger_has_excluded_replica"
+
+    async def inject_faults(random: Random, duration: float) -> None:
+        end_time = run.recorder.get_time() + duration
+        faults = shuffle_forever(random, EXCLUSION_FAULTS)
+        while run.recorder.get_time() < end_time:
+            absent, *others = random.sample(replicas, len(replicas))
+            run.recorder.add_event("fault", f"kill {absent.name} until further notice")
+            await stop_processes([absent])
+            for _ in range(RESTARTS_PER_ABSENCE):
+                await wait_for_gauge(run, others, gauge, 1)
+                await asyncio.sleep(random.uniform(0, 1.5))
+                action, count, damaged_count = next(faults)
+                targets = random.sample(others, count)
+                downtime = random.choice(FAULT_DURATIONS_SECONDS[:-1])
+                damaged = targets[:damaged_count]
+                await run.faults.inject_fault(action, targets, damaged, random, downtime)
+                await run.faults.wait_for_recovery(others)
+            # The replica returns with the disk that it had, or with an empty or older one.
+            action = random.choice(["kill", "wipe", "rollback"])
+            await run.faults.inject_fault(
+                action, [absent], [absent] * (action != "kill"), random, 0
+            )
+            await run.faults.wait_for_recovery(replicas)
+            await wait_for_gauge(run, replicas, gauge, 0)
+
+    await run.run_with_faults("exclusion", inject_faults, 0.9)
+    await run_after_recovery(run)
+
+
+async def generate_undelivered_load(run: Run, phase: str, duration_fraction: float) -> None:
+    """Returns when every job has ended. Half of the webhooks keep failing."""
+    run.start_phase(phase)
+    for bank in run.workload.banks[::2]:
+        run.recorder.add_event("fault", f"webhook error at {bank}")
+        run.recorder.webhook_faults[bank] = "error"
+    duration = run.options.duration * duration_fraction
+    await run.clients.generate_load(run.options.rate, duration, is_varied=False)
+    await run.clients.resolve_unanswered()
+    await asyncio.sleep(DEFAULT_TIMEOUT_MS / 1000)
+    await wait_for_gauge(run, run.cluster.list_processes("ledger:"), "bulwark_ledger_live_jobs", 0)
+
+
+async def run_forced_recovery(run: Run) -> None:
+    """Forces a recovery from two older disks, whose outboxes have undelivered callbacks."""
+    replicas = run.random.sample(run.cluster.list_processes("ledger:"), 5)
+    older, erased = replicas[:2], replicas[2:]
+    await generate_undelivered_load(run, "kept", 0.3)
+    gauge = "bulwark_ledger_applied_index"
+    # Gauges lag, so the index is read after the last job's entry has reached them.
+    await asyncio.sleep(1)
+    last_index = max(index or 0 for index in await run.cluster.read_metric(replicas, gauge))
+
+    async def has_every_job() -> bool:
+        return all((x or 0) >= last_index for x in await run.cluster.read_metric(older, gauge))
+
+    await wait_until(has_every_job, f"the older disks have entry {last_index}")
+    run.recorder.add_event("fault", f"kill {', '.join(item.name for item in older)}")
+    await stop_processes(older)
+    run.start_phase(ERASED_PHASE)
+    await run.clients.generate_load(run.options.rate, 0.3 * run.options.duration, is_varied=False)
+    await run.faults.inject_fault("wipe", erased, erased, run.random, 0)
+    for replica in older:
+        replica.restart()
+    for replica in replicas:
+        if error := await replica.run_command("ledger", "force-recovery", "--accept-data-loss"):
+            run.recorder.add_event("exit", f"force-recovery at {replica.name} failed: {error}")
+    await run.faults.wait_for_recovery(replicas)
+    run.start_phase("after_forced_recovery")
+    # New callbacks reuse the erased jobs' outbox numbers while the old ones are delivered.
+    asyncio.get_running_loop().call_later(1, run.recorder.webhook_faults.clear)
+    await run.generate_plain_load(0.3)
+    await run_after_recovery(run)
+
+
+async def run_with_retention(run: Run) -> None:
+    """Keeps callbacks undelivered beyond `retention_seconds`, across a restart of every process."""
+    run.recorder.record.retention_seconds = RETENTION_SECONDS
+    run.cluster.set_retention(RETENTION_SECONDS)
+    await generate_undelivered_load(run, "retention", 0.9)
+
+    async def has_removed_jobs() -> bool:
+        banks = run.workload.banks[1::2]
+        exports = [await run.recorder.send_request("export", bank) for bank in banks]
+        return all(export.status == 200 and not export.response for export in exports)
+
+    await wait_until(has_removed_jobs, "retention has removed the delivered jobs")
+    processes = run.cluster.processes
+    damaged = run.random.sample(run.cluster.list_processes("ledger:"), 2)
+    await run.faults.inject_fault("wipe", processes, damaged, run.random, 0)
+    await run.faults.wait_for_recovery(processes)
+    run.recorder.webhook_faults.clear()
+    await run.drain()
+
+
+@asynccontextmanager
+async def stop_bank(run: Run, bank: str, action: str) -> AsyncIterator[None]:
+    """Kills or pauses the agent of `bank`, which must have no undelivered job and submits none."""
+    [agent] = run.cluster.list_processes(f"bank:{bank}")
+    submitters = run.workload.submitters
+    run.workload.submitters = [name for name in submitters if name != bank]
+    run.recorder.add_event("fault", f"{action} {agent.name}")
+    run.recorder.add_event("outage_start", bank)
+    if action == "kill":
+        await stop_processes([agent])
+    else:
+        agent.send_signal(signal.SIGSTOP)
+    yield
+    if action == "kill":
+        agent.restart()
+    else:
+        agent.send_signal(signal.SIGCONT)
+    await run.faults.wait_for_recovery([agent])
+    run.recorder.add_event("outage_end", bank)
+    run.workload.submitters = submitters
+
+
+async def run_refund_probes(run: Run) -> None:
+    """Spends budgets on checks that a dead bank fails, while agents and ledger leaders restart."""
+    run.start_phase("refunds")
+    bank, duration = run.random.choice(run.workload.banks), run.options.duration
+    async with stop_bank(run, bank, "kill"), asyncio.TaskGroup() as tasks:
+        tasks.create_task(run.faults.restart_agents(Random(run.random.random()), duration))
+        tasks.create_task(run.faults.fail_leaders(Random(run.random.random()), duration))
+        await run.clients.probe_budgets(run.options.rate, duration, bank)
+    await run.drain()
+
+
+async def run_with_missing_banks(run: Run) -> None:
+    """Runs consortium-wide checks with a bank dead, with one paused, and with both."""
+    run.workload.consortium_wide_fraction = 1
+    await run.faults.wait_for_recovery(run.cluster.processes)
+    for phase, action in ("bank_dead", "kill"), ("bank_paused", "pause"):
+        run.start_phase(phase)
+        async with stop_bank(run, run.random.choice(run.workload.banks), action):
+            await run.generate_plain_load(0.25)
+    run.start_phase("bank_and_leader_down")
+    run.workload.consortium_wide_fraction = 0.7
+    first_bank, second_bank = run.random.sample(run.workload.banks, 2)
+    async with stop_bank(run, first_bank, "pause"):
+        random, duration = Random(run.random.random()), 0.3 * run.options.duration
+        await asyncio.gather(
+            run.faults.fail_leaders(random, duration), run.generate_plain_load(0.3)
+        )
+        run.start_phase("two_banks_down")
+        async with stop_bank(run, second_bank, "kill"):
+            await run.generate_plain_load(0.1)
+    await run_after_recovery(run)
+
+
+async def run_with_book_changes(run: Run) -> None:
+    """Replaces, truncates, ages and deletes books under load, and restarts their agents."""
+    run.workload.consortium_wide_fraction = 0.0
+    end_time = run.recorder.get_time() + 0.9 * run.options.duration
+
+    async def change_books(writer: BookWriter, random: Random) -> None:
+        await writer.change_book(random, "rename")
+        for action in shuffle_forever(random, 4 * VALID_CHANGES + INVALID_CHANGES):
+            await asyncio.sleep(random.uniform(0, 1.5))
+            if run.recorder.get_time() > end_time:
+                return
+            await writer.change_book(random, action)
+            # An agent does not start without its file.
+            if action != "delete" and random.random() < 0.1:
+                run.recorder.add_event("outage_start", writer.bank)
+                await run.faults.inject_fault("kill", [writer.agent], [], random, 0.05)
+                await asyncio.sleep(1)
+                await writer.change_book(random, "rename")
+                await run.faults.wait_for_recovery([writer.agent])
+                run.recorder.add_event("outage_end", writer.bank)
+            elif action in INVALID_CHANGES:
+                await asyncio.sleep(random.uniform(0.2, 1.5))
+                await writer.change_book(random, "rename")
+
+    run.start_phase("book_changes")
+    async with asyncio.TaskGroup() as tasks:
+        for agent in run.cluster.list_processes("bank:"):
+            writer = BookWriter(
+                agent, run.options.directory / "positions", run.workload, run.recorder
+            )
+            tasks.create_task(change_books(writer, Random(run.random.random())))
+        await run.generate_plain_load(0.9)
+    await run_after_recovery(run)
