@@ -4,9 +4,9 @@ import itertools
 import math
 from collections.abc import Iterator
 
-from .history import History, Job, list_asked_banks
+from .history import History, Job, canonicalize_request, list_asked_banks
 from .oracle import compute_verdict
-from .record import Book, Json, Record
+from .record import Book, Exchange, Json, Record
 
 # A bank that has just returned may still be known as down.
 REJOIN_SECONDS = 1
@@ -27,10 +27,12 @@ def list_current_books(
     ]
 
 
-def _list_allowed_results(record: Record, job: Job, missing: list[str]) -> list[Json | str]:
-    request = job.acknowledgement.request or {}
+def _list_allowed_results(
+    record: Record, submission: Exchange, missing: list[str]
+) -> list[Json | str]:
+    request = submission.request or {}
     banks = [bank for bank in list_asked_banks(record, request) if bank not in missing]
-    period = job.submitted_at, job.acknowledgement.ended_at
+    period = submission.started_at, submission.ended_at
     choices = [
         [book for book in list_current_books(record, bank, *period) if book is not None]
         for bank in banks
@@ -46,12 +48,28 @@ def _list_allowed_results(record: Record, job: Job, missing: list[str]) -> list[
     return results
 
 
+def _list_possible_origins(job: Job) -> list[Exchange]:
+    """Returns the submissions that may have collected the contributions of `job`."""
+    first = job.acknowledgement
+    return [
+        item
+        for item in job.submissions
+        if item.status in (None, 202, 503)
+        and item.started_at < first.ended_at
+        and canonicalize_request(item.request) == canonicalize_request(first.request)
+    ]
+
+
 def check_verdicts(history: History) -> Iterator[str]:
-    """Each contributor must have read a book that was current between submission and 202."""
+    """Each contributor must have read a book that was current during the job's submission."""
     for job, result in history.list_results():
         if result.document["state"] != "expired":
             missing = result.document.get("missing_contributors", [])
-            allowed = _list_allowed_results(history.record, job, missing)
+            allowed = [
+                allowed_result
+                for submission in _list_possible_origins(job)
+                for allowed_result in _list_allowed_results(history.record, submission, missing)
+            ]
             actual = result.document.get("verdict", result.document.get("error"))
             if actual not in allowed:
                 yield f"job {job.job_id} has the result {actual}, expected one of {allowed}"

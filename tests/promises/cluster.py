@@ -8,7 +8,7 @@ import select
 import signal
 import subprocess
 import time
-from collections.abc import AsyncIterator, Iterable
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterable
 from contextlib import asynccontextmanager, suppress
 from pathlib import Path
 
@@ -17,7 +17,9 @@ import aiohttp
 from .record import Json
 
 START_TIMEOUT_SECONDS = 180
+RECOVERY_TIMEOUT_SECONDS = 60
 POLL_INTERVAL_SECONDS = 0.05
+GAUGE_LAG_SECONDS = 0.6
 ADMIN_TIMEOUT = aiohttp.ClientTimeout(total=1)
 
 
@@ -88,6 +90,14 @@ async def stop_processes(
         await asyncio.sleep(POLL_INTERVAL_SECONDS)
 
 
+async def wait_until(condition: Callable[[], Awaitable[bool]], description: str) -> None:
+    deadline = time.monotonic() + RECOVERY_TIMEOUT_SECONDS
+    while not await condition():
+        if time.monotonic() > deadline:
+            raise TimeoutError(f"not within {RECOVERY_TIMEOUT_SECONDS} s: {description}")
+        await asyncio.sleep(POLL_INTERVAL_SECONDS)
+
+
 class Cluster:
     """A running cluster with one shard."""
 
@@ -114,6 +124,17 @@ class Cluster:
         pages = await asyncio.gather(*(self._get_page(item, "metrics") for item in processes))
         matches = [re.search(rf"^{name} (\S+)$", page or "", re.MULTILINE) for page in pages]
         return [float(match[1]) if match else None for match in matches]
+
+    async def wait_for_replication(self) -> None:
+        """Waits until every replica has applied what any has now. An excluded one gets no entry."""
+        await asyncio.sleep(GAUGE_LAG_SECONDS)
+        replicas, gauge = self.list_processes("ledger:"), "bulwark_ledger_applied_index"
+        last_index = max(index or 0 for index in await self.read_metric(replicas, gauge))
+
+        async def has_applied() -> bool:
+            return all((x or 0) >= last_index for x in await self.read_metric(replicas, gauge))
+
+        await wait_until(has_applied, f"every replica has applied entry {last_index}")
 
     def set_retention(self, seconds: int) -> None:
         """Installs the next revision of the topology, with `retention_seconds` set."""

@@ -11,14 +11,13 @@ from pathlib import Path
 from random import Random
 from typing import TypeVar, get_args
 
-from .cluster import Cluster, Process, stop_processes
+from .cluster import RECOVERY_TIMEOUT_SECONDS, Cluster, Process, stop_processes
 from .leaks import find_leaks
 from .record import EventKind
 from .recorder import Recorder, WebhookFault
 
 Fault = TypeVar("Fault")
 
-RECOVERY_TIMEOUT_SECONDS = 60
 MAX_DAMAGED_COUNT = 2
 FAULT_DURATIONS_SECONDS = (0.05, 0.15, 0.3, 0.6, 1.5, 3.5)
 DAMAGING_ACTIONS = ("wipe", "rollback", "corrupt")

@@ -219,6 +219,8 @@ class Run:
         replicas = self.cluster.list_processes("ledger:")
         audited: list[Process] = []
         for _ in range(MAX_AUDIT_ROUND_COUNT):
+            # A replica that was paused may be excluded, and then completes no majority.
+            await self.cluster.wait_for_replication()
             paused = audited[-1:] + self.random.sample(audited[:-1], min(1, len(audited[:-1])))
             for replica in paused:
                 replica.send_signal(signal.SIGSTOP)

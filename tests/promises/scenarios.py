@@ -2,13 +2,13 @@
 
 import asyncio
 import signal
-from collections.abc import AsyncIterator, Awaitable, Callable
+from collections.abc import AsyncIterator
 from contextlib import asynccontextmanager
 from random import Random
 
 from .books import INVALID_CHANGES, VALID_CHANGES, BookWriter
-from .cluster import Process, stop_processes
-from .faults import FAULT_DURATIONS_SECONDS, RECOVERY_TIMEOUT_SECONDS, shuffle_forever
+from .cluster import RECOVERY_TIMEOUT_SECONDS, Process, stop_processes, wait_until
+from .faults import FAULT_DURATIONS_SECONDS, shuffle_forever
 from .history import DEFAULT_TIMEOUT_MS
 from .record import ERASED_PHASE
 from .run import GROUP_COUNT, Run
@@ -22,15 +22,6 @@ EXCLUSION_FAULTS = (
     *((action, count, 2) for action in ("wipe", "rollback") for count in (2, 4)),
 )
 RESTARTS_PER_ABSENCE = 4
-
-
-async def wait_until(condition: Callable[[], Awaitable[bool]], description: str) -> None:
-    try:
-        async with asyncio.timeout(RECOVERY_TIMEOUT_SECONDS):
-            while not await condition():
-                await asyncio.sleep(0.1)
-    except TimeoutError:
-        raise TimeoutError(f"not within {RECOVERY_TIMEOUT_SECONDS} s: {description}") from None
 
 
 async def wait_for_gauge(run: Run, processes: list[Process], gauge: str, value: int) -> None:
@@ -132,15 +123,7 @@ async def run_forced_recovery(run: Run) -> None:
     replicas = run.random.sample(run.cluster.list_processes("ledger:"), 5)
     older, erased = replicas[:2], replicas[2:]
     await generate_undelivered_load(run, "kept", 0.3)
-    gauge = "bulwark_ledger_applied_index"
-    # Gauges lag, so the index is read after the last job's entry has reached them.
-    await asyncio.sleep(1)
-    last_index = max(index or 0 for index in await run.cluster.read_metric(replicas, gauge))
-
-    async def has_every_job() -> bool:
-        return all((x or 0) >= last_index for x in await run.cluster.read_metric(older, gauge))
-
-    await wait_until(has_every_job, f"the older disks have entry {last_index}")
+    await run.cluster.wait_for_replication()
     run.recorder.add_event("fault", f"kill {', '.join(item.name for item in older)}")
     await stop_processes(older)
     run.start_phase(ERASED_PHASE)
@@ -236,7 +219,7 @@ async def run_with_missing_banks(run: Run) -> None:
 
 async def run_with_book_changes(run: Run) -> None:
     """Replaces, truncates, ages and deletes books under load, and restarts their agents."""
-    run.workload.consortium_wide_fraction = 0.0
+    run.workload.consortium_wide_fraction = 0.4
     end_time = run.recorder.get_time() + 0.9 * run.options.duration
 
     async def change_books(writer: BookWriter, random: Random) -> None:

@@ -18,7 +18,7 @@ from .checks import find_violations
 from .history import History
 from .leaks import build_patterns, find_leaks
 from .oracle import MODULUS, compute_commitments, derive_mask
-from .record import Callback, Event, Exchange, Json, Record, Route
+from .record import Book, BookChange, Callback, Event, Exchange, Json, Record, Route
 
 GROUP_KEY = Ed25519PrivateKey.from_private_bytes(bytes(32))
 WEBHOOK_SECRET = f"whsec_{base64.b64encode(bytes(24)).decode()}"
@@ -71,6 +71,7 @@ def build_success(key: Ed25519PrivateKey = GROUP_KEY, bits: int = 3, **changes: 
         "deadline": QUEUED["deadline"],
         "submitter": BANK,
         "contributors": [BANK],
+        "consortium_wide": False,
         "policy_digest": "aa",
         "group": 0,
         "attempt": 0,
@@ -179,6 +180,38 @@ def delay_acknowledgement(outage: float) -> Record:
     )
 
 
+def change_book(book: Book | None, time: float, record: Record | None = None) -> Record:
+    change = BookChange(BANK, time, time + 0.01, book)
+    return replace(record or build_record(), book_changes=[change])
+
+
+def omit_banks(missing: list[str], request: Json, *, is_approved: bool = False) -> Record:
+    """The consortium has two more banks, of which the first has an outage."""
+    verdict = {**VERDICT, "complete": False, "approved": is_approved}
+    record = build_record(build_success(verdict=verdict, missing_contributors=missing))
+    record.books |= {"bank-01": {}, "bank-02": {}}
+    record.exchanges[1].request = request
+    return extend_record(Event(99, "outage_start", "bank-01"), record=record)
+
+
+def remove_job(time: float, callback_time: float = 101) -> Record:
+    """With a retention of 5 s, a read at `time` finds no job."""
+    record = replace(build_record(callback_time=callback_time), retention_seconds=5)
+    return extend_record(build_exchange("read", time, 404, {}), record=record)
+
+
+def refuse_after_failures(delay: float) -> Record:
+    """Five checks with a timeout of 3 s get a 424, and the budget is exhausted `delay` later."""
+    record = refuse_for_budget(5)
+    *failures, refusal = record.exchanges[-6:]
+    for exchange in failures:
+        exchange.status, exchange.started_at, exchange.ended_at = 424, 101, 101.1
+    refusal.started_at, refusal.ended_at = 101.1 + delay, 101.2 + delay
+    return record
+
+
+WIDE_REQUEST = {"borrower_id": "b", "application": APPLICATION}
+SOURCE_PROBLEM = {"bank": BANK, "reason": "source_unavailable"}
 OTHER_REQUEST = {**REQUEST, "borrower_id": "c"}
 APPROVAL = dict.fromkeys(VERDICT, True)
 OTHER_KEY = Ed25519PrivateKey.from_private_bytes(bytes([1] * 32))
@@ -188,6 +221,8 @@ WRONG_RECORDS: dict[str, Callable[[], Record]] = {
     "P1 admitted again": lambda: add_exchange(
         "submit", 100.1, 202, {**QUEUED, "deadline": format_time(103.1)}
     ),
+    "P1 removed before its retention": lambda: remove_job(105),
+    "P1 removed before its callback": lambda: remove_job(107, callback_time=108),
     "P2 two terminal states": lambda: add_exchange("read", 104, 200, EXPIRED),
     "P2 expired with a receipt": lambda: build_record({**EXPIRED, "receipt": "a.b.cc"}, 103),
     "P3 late success": lambda: build_record(build_success(decided_at=format_time(103)), 104),
@@ -215,6 +250,13 @@ WRONG_RECORDS: dict[str, Callable[[], Record]] = {
     "P9 refunded success": lambda: build_record(build_success(fee="refunded")),
     "P10 repeated nonce": add_second_job,
     "P11 wrong bit": lambda: build_record(build_success(bits=7, verdict=APPROVAL)),
+    "P11 replaced book": lambda: change_book({}, 99),
+    "P11 refused book": lambda: change_book(None, 99),
+    "P11 incomplete approval": lambda: omit_banks(["bank-01"], WIDE_REQUEST, is_approved=True),
+    "absences listed contributor": lambda: omit_banks(["bank-01"], REQUEST),
+    "absences two of three": lambda: omit_banks(["bank-01", "bank-02"], WIDE_REQUEST),
+    "absences no outage": lambda: omit_banks(["bank-02"], WIDE_REQUEST),
+    "books valid but refused": lambda: add_exchange("submit", 102, 424, SOURCE_PROBLEM),
     "idempotency two bodies": lambda: add_exchange(
         "submit", 100.1, 202, QUEUED, request=OTHER_REQUEST
     ),
@@ -225,6 +267,7 @@ WRONG_RECORDS: dict[str, Callable[[], Record]] = {
     ),
     "budget exceeded": exceed_budget,
     "budget exhausted early": lambda: refuse_for_budget(3),
+    "budget not refunded": lambda: refuse_after_failures(5.1),
     "failover too long": lambda: delay_acknowledgement(0.51),
     "recovery crash": lambda: extend_record(Event(101, "exit", "worker:0:0 exited")),
     "recovery internal error": lambda: add_exchange("read", 102, 500, {}),
@@ -246,6 +289,13 @@ def test_correct_record_passes_after_saving(tmp_path: Path) -> None:
 
 def test_records_at_the_limits_pass() -> None:
     assert "budget" not in find_violations(History(refuse_for_budget(4)))
+    assert "budget" not in find_violations(History(refuse_after_failures(4.9)))
+    assert "P1" not in find_violations(History(remove_job(106)))
+    assert "P11" not in find_violations(History(change_book(None, 100.05)))
+    incomplete = omit_banks(["bank-01"], WIDE_REQUEST)
+    assert not {"P11", "absences"} & find_violations(History(incomplete)).keys()
+    refusal = change_book(None, 101, add_exchange("submit", 102, 424, SOURCE_PROBLEM))
+    assert "books" not in find_violations(History(refusal))
     assert "failover" not in find_violations(History(delay_acknowledgement(0.49)))
 
 
