@@ -36,13 +36,22 @@ def list_asked_banks(record: Record, request: Json) -> list[str]:
 
 
 def _remove_erased_jobs(record: Record) -> Record:
+    """Removes the requests of `ERASED_PHASE`, and the callbacks of the jobs that they saved."""
     erased = [item for item in record.exchanges if item.phase == ERASED_PHASE]
-    job_ids = {item.response["job_id"] for item in erased if item.status == 202}
-    return replace(
-        record,
-        exchanges=[item for item in record.exchanges if item.phase != ERASED_PHASE],
-        callbacks=[x for x in record.callbacks if x.headers["webhook-id"] not in job_ids],
-    )
+    kept = [item for item in record.exchanges if item.phase != ERASED_PHASE]
+    kept_job_ids = {item.response["job_id"] for item in kept if item.status == 202}
+
+    def is_erased(callback: Callback) -> bool:
+        # A request with an unknown outcome names no job ID, so the deadline identifies the phase.
+        document = json.loads(callback.body)
+        arrival_time = parse_time(document["deadline"]) - DEFAULT_TIMEOUT_MS / 1000
+        return document["job_id"] not in kept_job_ids and any(
+            x.started_at - CLOCK_SKEW_SECONDS <= arrival_time <= x.ended_at + CLOCK_SKEW_SECONDS
+            for x in erased
+        )
+
+    callbacks = [callback for callback in record.callbacks if not is_erased(callback)]
+    return replace(record, exchanges=kept, callbacks=callbacks)
 
 
 @dataclass

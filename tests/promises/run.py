@@ -24,7 +24,6 @@ GROUP_COUNT = 2
 BANK_COUNT = 6
 BURST_COUNT = 400
 CALLBACK_TIMEOUT_SECONDS = 60
-MAX_AUDIT_ROUND_COUNT = 8
 AUDITED_JOB_COUNT = 100
 DEFAULT_QUERY_BUDGET = 5
 
@@ -37,6 +36,7 @@ class Options:
     duration: float
     rate: float
     query_budget: int = UNLIMITED_QUERY_BUDGET
+    max_audit_round_count: int = 8
 
 
 async def record_run(options: Options, scenario: Callable[["Run"], Awaitable[None]]) -> Record:
@@ -218,7 +218,7 @@ class Run:
         self.start_phase("audit")
         replicas = self.cluster.list_processes("ledger:")
         audited: list[Process] = []
-        for _ in range(MAX_AUDIT_ROUND_COUNT):
+        for _ in range(self.options.max_audit_round_count):
             # A replica that was paused may be excluded, and then completes no majority.
             await self.cluster.wait_for_replication()
             paused = audited[-1:] + self.random.sample(audited[:-1], min(1, len(audited[:-1])))

@@ -18,7 +18,7 @@ from .checks import find_violations
 from .history import History
 from .leaks import build_patterns, find_leaks
 from .oracle import MODULUS, compute_commitments, derive_mask
-from .record import Book, BookChange, Callback, Event, Exchange, Json, Record, Route
+from .record import ERASED_PHASE, Book, BookChange, Callback, Event, Exchange, Json, Record, Route
 
 GROUP_KEY = Ed25519PrivateKey.from_private_bytes(bytes(32))
 WEBHOOK_SECRET = f"whsec_{base64.b64encode(bytes(24)).decode()}"
@@ -296,6 +296,9 @@ def test_records_at_the_limits_pass() -> None:
     assert not {"P11", "absences"} & find_violations(History(incomplete)).keys()
     refusal = change_book(None, 101, add_exchange("submit", 102, 424, SOURCE_PROBLEM))
     assert "books" not in find_violations(History(refusal))
+    erased = build_exchange("submit", 100, 503, {}, subject="erased", phase=ERASED_PHASE)
+    erased_callback = build_callback({**EXPIRED, "job_id": "erased"}, 104)
+    assert find_violations(History(extend_record(erased, erased_callback))) == {}
     assert "failover" not in find_violations(History(delay_acknowledgement(0.49)))
 
 

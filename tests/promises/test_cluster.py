@@ -33,7 +33,8 @@ def record_short_run(
     directory: Path, scenario: Callable[[Run], Awaitable[None]], duration: float
 ) -> History:
     """Fails on any violation but those that depend on the machine's speed."""
-    options = Options(Path(os.environ["BULWARK_BINARY"]), directory, 1, duration, rate=5)
+    binary = Path(os.environ["BULWARK_BINARY"])
+    options = Options(binary, directory, 1, duration, rate=5, max_audit_round_count=2)
     history = History(asyncio.run(record_run(options, scenario)))
     assert find_violations(history).keys() <= {"P8"}, find_violations(history)
     return history
