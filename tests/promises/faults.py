@@ -72,6 +72,7 @@ class FaultInjector:
     ) -> None:
         self._cluster = cluster
         self._recorder = recorder
+        self._positions_directory = directory / "positions"
         self._backup_directory = directory / "backups"
         self._backup_directory.mkdir()
         self._patterns = patterns
@@ -196,9 +197,18 @@ class FaultInjector:
                 targets = (damaged + [item for item in targets if item not in damaged])[:count]
                 duration = random.choice(FAULT_DURATIONS_SECONDS)
                 await self.inject_fault(action, targets, damaged, Random(random.random()), duration)
+                is_corrupt_agent = action == "corrupt" and prefix == "bank:"
+                if is_corrupt_agent:
+                    self._confirm_book(damaged[0])
                 await self.wait_for_recovery(processes)
-                if action == "corrupt" and prefix == "bank:":
+                if is_corrupt_agent:
                     await self._reset_query_budget(damaged[0])
+
+    def _confirm_book(self, agent: Process) -> None:
+        """Acts as the bank's operator. With a corrupt book-baseline.json, an agent needs this."""
+        path = self._positions_directory / f"{agent.name.removeprefix('bank:')}.csv"
+        row_count = len(path.read_bytes().splitlines()) - 1
+        Path(f"{path}.confirm").write_text(f"{row_count}\n")
 
     async def _reset_query_budget(self, agent: Process) -> None:
         """Acts as the bank's operator. With a corrupt budget, an agent refuses to contribute."""
