@@ -44,6 +44,36 @@ Bytes per job with 60 contributors, from `bulwark bench --groups 2 --trace`, 715
 | The ledger replaces the other candidate's section by a digest | 4.16 and 4.18 | Measured |
 | The king does the same with other members' records (73 kB), and corrections take 61 bits (19 kB) | 3.99 | Measured. The host was less loaded in this run, with fewer round timeouts, which probably explains the rest. |
 
+## Against a3fc69a
+
+`bulwark bench --groups 4 --trace`, 7 s at 150 jobs/s, on an otherwise idle 32-core EPYC; release builds without LTO, alternately, three runs each. Every job
+was on time with the right verdict. The new side is 7748bc7, which has all other changes since a3fc69a too, and does not batch contribution requests.
+
+| Per job | 60 banks, a3fc69a | 60 banks, new | 2 to 8, a3fc69a | 2 to 8, new |
+|---|---|---|---|---|
+| MB | 6.77, 6.75, 6.76 | 4.04, 4.04, 4.03 | 3.17, 3.20, 3.19 | 3.03, 3.03, 3.04 |
+| Workers' CPU-ms | 32.3, 31.3, 28.3 | 22.3, 21.7, 20.1 | 16.5, 16.4, 15.4 | 16.7, 16.2, 15.0 |
+| Agents' CPU-ms | 27.5, 23.3, 20.9 | 28.8, 27.4, 25.8 | 6.5, 6.5, 5.9 | 7.9, 7.7, 6.9 |
+| Ledger's CPU-ms | 7.7, 6.8, 5.7 | 8.3, 7.5, 6.9 | 4.9, 4.9, 4.3 | 5.8, 5.6, 4.9 |
+| All CPU-ms | 67.5, 61.4, 54.9 | 59.4, 56.5, 52.8 | 27.9, 27.9, 25.6 | 30.4, 29.4, 26.8 |
+| p50, ms | 45, 41, 34 | 38, 32, 29 | 24.6, 25.0, 23.3 | 25.3, 24.8, 22.3 |
+| p99, ms | 259, 153, 136 | 148, 136, 134 | 79, 79, 78 | 73, 76, 73 |
+
+The bytes meet the target. **The CPU does not**: 92% of a3fc69a's, against 50%. Sixty banks cost the workers 5.5 ms more than a small check, down from 14.8.
+Small checks have the same latency and workers' CPU, but 5% more CPU in all, in the agents and the ledger; I did not separate this change's part of that.
+
+The proofs move work to the banks and bytes to the ledger. On a loaded host, sealing a position takes 33 µs (about 6 before) and unsealing 6 µs at each member, so 2.0 and 1.8 ms
+for a job of 60. The profile is flat: BLAKE3 35%, field arithmetic 33%, SHA-256 14%. The ledger replicates 105 kB for such a job, instead of about 40.
+
+**Worse runs.** On a shared host at a load average of 55 to 107, the same rate with 60 banks overloaded both builds, and the new one more: 445, 91 and 132 of
+1,139 jobs on time, against 928, 827 and 767. Small checks had a higher p50 there too (486, 826 and 580 ms, against 314, 191 and 361). That build had no LTO, and
+a3fc69a's did. I did not find the cause; larger log entries are a candidate.
+
+## What failed
+
+A member's form of a lease is useless to any other member. A change that landed a minute before this one let a claimant forward the leases that it held, and
+together they signed `input_invalid` for honest jobs. The simulator's lease checker caught it at seed 0, and that change was reverted (7748bc7).
+
 ## Wrong guesses
 
 - I expected trimming at the ledger to suffice, from a count of 4.10 MB. Heartbeats, framing and replays after timeouts were not in the count.
