@@ -16,12 +16,15 @@ use bulwark_protocol::{
 };
 use bulwark_transport::{LedgerClient, Network};
 use parking_lot::Mutex;
-use tokio::sync::{Semaphore, watch};
+use tokio::{
+    sync::{Semaphore, watch},
+    time::Instant,
+};
 use tokio_util::sync::CancellationToken;
 
 use crate::{
-    agent_metrics::AgentMetrics, contributor::Contributor, ledger::Ledger, shard::Shard,
-    submission::PendingSubmissions,
+    agent_metrics::AgentMetrics, batch_schedule::BatchSchedule, contributor::Contributor,
+    ledger::Ledger, shard::Shard, submission::PendingSubmissions,
 };
 
 /// Concurrent exports and statements.
@@ -35,6 +38,7 @@ pub struct Agent {
     pub shards: BTreeMap<ShardId, Shard>,
     pub contributor: Contributor,
     pub pending_submissions: PendingSubmissions,
+    pub batch_schedule: BatchSchedule,
     pub scan_permits: Arc<Semaphore>,
     pub metrics: AgentMetrics,
     pub shutdown: CancellationToken,
@@ -57,6 +61,7 @@ impl Agent {
             shards: topology.shards.keys().map(connect_shard).collect(),
             contributor,
             pending_submissions: PendingSubmissions::default(),
+            batch_schedule: BatchSchedule::new(Instant::now()),
             scan_permits: Semaphore::new(MAX_SCAN_COUNT).into(),
             metrics: AgentMetrics::register(),
             shutdown: context.shutdown.clone(),

@@ -136,8 +136,9 @@ pub async fn answer_request(
     sender: BankId,
     request: &ContributionRequest,
 ) -> ContributionResponse {
-    let measurement = (agent.contributor.delay_meter).start_measurement(Instant::now());
-    let header = &request.header;
+    let (header, now) = (&request.header, Instant::now());
+    agent.batch_schedule.record_request(header, now);
+    let measurement = agent.contributor.delay_meter.start_measurement(now);
     match contribute_position(agent, sender, request).await {
         Ok(contribution) => {
             measurement.finish(false, Instant::now());
@@ -178,8 +179,8 @@ async fn contribute_position(
         outcome,
     };
     let audit_log = &contributor.audit_log;
-    let appended =
-        (audit_log.append_record(&record)).map_err(|error| contributor.log_audit_error(error));
+    let appended = (audit_log.append_record(&record).await)
+        .map_err(|error| contributor.log_audit_error(error));
     // A refusal comes first, so that an exhausted budget never reads as an outage.
     let (contribution, charge) = result?;
     appended?;

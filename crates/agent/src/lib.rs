@@ -5,6 +5,7 @@
 
 mod agent;
 mod agent_metrics;
+mod batch_schedule;
 mod callbacks;
 mod candidates;
 mod config;

@@ -2,13 +2,15 @@
 
 use std::{
     fs::{self, File, OpenOptions},
+    future::poll_fn,
     io::{self, Write},
     os::unix::fs::{FileExt, OpenOptionsExt},
     path::{Path, PathBuf},
     sync::{
-        Arc,
+        Arc, OnceLock,
         atomic::{AtomicBool, Ordering},
     },
+    task::Poll,
 };
 
 use bulwark_protocol::{
@@ -85,9 +87,36 @@ impl DayFile {
     }
 }
 
+/// The records that wait for one write.
+#[derive(Default)]
+struct Batch {
+    lines: Vec<u8>,
+    /// The time of the last record.
+    time: Timestamp,
+    result: Arc<OnceLock<Result<(), Arc<io::Error>>>>,
+}
+
+fn get_day(time: Timestamp) -> u64 {
+    time.0 / (24 * 3600 * 1000)
+}
+
+/// Lets the tasks that are ready run first. `tokio::task::yield_now` would also poll the sockets.
+async fn yield_to_ready_tasks() {
+    let mut has_yielded = false;
+    poll_fn(|context| match std::mem::replace(&mut has_yielded, true) {
+        true => Poll::Ready(()),
+        false => {
+            context.waker().wake_by_ref();
+            Poll::Pending
+        }
+    })
+    .await;
+}
+
 pub struct AuditLog {
     directory: PathBuf,
     file: Arc<Mutex<Option<Arc<DayFile>>>>,
+    batch: Mutex<Batch>,
     record_appended: Notify,
     group_commit: GroupCommit,
 }
@@ -97,17 +126,45 @@ impl AuditLog {
         Self {
             directory,
             file: Arc::default(),
+            batch: Mutex::default(),
             record_appended: Notify::new(),
             group_commit: GroupCommit::default(),
         }
     }
 
-    /// Appends `record` with one write, so that it outlasts a crash of the agent.
-    pub fn append_record(&self, record: &AuditRecord) -> io::Result<()> {
-        let mut line = Vec::with_capacity(384);
-        serde_json::to_writer(&mut line, record)?;
-        line.push(b'\n');
-        let day = record.time.0 / (24 * 3600 * 1000);
+    /// Returns once `record` would outlast a crash of the agent. The records of all tasks that are
+    /// ready share one write.
+    pub async fn append_record(&self, record: &AuditRecord) -> Result<(), Arc<io::Error>> {
+        let result = {
+            let mut batch = self.batch.lock();
+            if !batch.lines.is_empty() && get_day(batch.time) != get_day(record.time) {
+                self.write_batch(&mut batch);
+            }
+            serde_json::to_writer(&mut batch.lines, record).map_err(io::Error::from)?;
+            batch.lines.push(b'\n');
+            batch.time = record.time;
+            batch.result.clone()
+        };
+        // Also writes the record of a request that is cancelled meanwhile.
+        let guard = scopeguard::guard((), |()| {
+            let mut batch = self.batch.lock();
+            if result.get().is_none() {
+                self.write_batch(&mut batch);
+            }
+        });
+        yield_to_ready_tasks().await;
+        drop(guard);
+        result.wait().clone()
+    }
+
+    fn write_batch(&self, batch: &mut Batch) {
+        let result = self.write_lines(&batch.lines, batch.time).map_err(Arc::new);
+        batch.lines.clear();
+        std::mem::take(&mut batch.result).get_or_init(|| result);
+    }
+
+    fn write_lines(&self, lines: &[u8], time: Timestamp) -> io::Result<()> {
+        let day = get_day(time);
         let mut open_file = self.file.lock();
         let file = match open_file.take() {
             Some(file) if file.day == day => file,
@@ -115,12 +172,12 @@ impl AuditLog {
                 previous_file.map_or(Ok(()), |file| file.sync_to_disk(&self.directory))?;
                 Arc::new(DayFile {
                     day,
-                    file: self.open_file(record.time)?,
+                    file: self.open_file(time)?,
                     is_name_synced: false.into(),
                 })
             }
         };
-        (&file.file).write_all(&line)?;
+        (&file.file).write_all(lines)?;
         *open_file = Some(file);
         self.record_appended.notify_one();
         Ok(())
@@ -168,6 +225,19 @@ impl AuditLog {
 mod tests {
     use super::*;
 
+    fn build_record(time_ms: u64) -> AuditRecord {
+        AuditRecord {
+            version: AUDIT_FORMAT_VERSION,
+            time: Timestamp(time_ms),
+            submitter: BankId(1),
+            job_id: JobId([0; 16]),
+            borrower_digest: Digest::default(),
+            spelling_digest: None,
+            policy_digest: Digest::default(),
+            outcome: "contributed",
+        }
+    }
+
     #[test]
     fn version_1_is_remembered_after_its_files_are_removed() {
         let parent = tempfile::tempdir().unwrap();
@@ -182,24 +252,22 @@ mod tests {
     }
 
     #[tokio::test]
+    async fn failed_write_fails_every_record_of_its_batch() {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        let (log, record) = (AuditLog::new(file.path().join("audit")), build_record(0));
+        let (first, second) = tokio::join!(log.append_record(&record), log.append_record(&record));
+        assert!(Arc::ptr_eq(&first.unwrap_err(), &second.unwrap_err()));
+    }
+
+    #[tokio::test]
     async fn records_start_on_their_own_line_in_the_file_of_their_date() {
         let directory = tempfile::tempdir().unwrap();
         let get_path = |date: &str| directory.path().join(format!("{date}.jsonl"));
         fs::write(get_path("1970-01-01"), r#"{"version":1,"ti"#).unwrap();
         let log = AuditLog::new(directory.path().to_owned());
-        for time in [0, 1, 24 * 3600 * 1000].map(Timestamp) {
-            let record = AuditRecord {
-                version: AUDIT_FORMAT_VERSION,
-                time,
-                submitter: BankId(1),
-                job_id: JobId([0; 16]),
-                borrower_digest: Digest::default(),
-                spelling_digest: None,
-                policy_digest: Digest::default(),
-                outcome: "contributed",
-            };
-            log.append_record(&record).unwrap();
-        }
+        let records = [0, 1, 24 * 3600 * 1000].map(build_record);
+        let appends = records.iter().map(|record| log.append_record(record));
+        futures::future::try_join_all(appends).await.unwrap();
         log.sync_to_disk().await.unwrap();
         let check_lines = |date| {
             let text = fs::read_to_string(get_path(date)).unwrap();

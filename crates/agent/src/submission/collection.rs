@@ -5,7 +5,7 @@ use std::{
     ops::Range,
     pin::pin,
     sync::Arc,
-    time::Duration,
+    time::{Duration, SystemTime},
 };
 
 use bulwark_protocol::{
@@ -37,6 +37,8 @@ pub struct Collection<'a> {
     /// From the check's arrival to the end of the wait.
     period: Range<Instant>,
     is_extended: bool,
+    /// When the requests leave, if they wait for a batch.
+    send_time: Option<Instant>,
     /// The banks without an answer.
     open_banks: BTreeSet<BankId>,
     /// Those of `open_banks` that are not known to be late.
@@ -54,9 +56,13 @@ impl<'a> Collection<'a> {
         agent: &'a Agent,
         header: &'a JobHeader,
         borrower_id: &str,
-        period: Range<Instant>,
+        mut period: Range<Instant>,
         late_banks: Vec<BankId>,
     ) -> Self {
+        let (collection_time, now) = (period.end - period.start, Instant::now());
+        let send_delay =
+            (agent.batch_schedule).get_send_delay(header, collection_time, now, SystemTime::now());
+        period.end += send_delay;
         let request = ContributionRequest {
             header: header.clone(),
             borrower_id: borrower_id.to_owned(),
@@ -73,6 +79,7 @@ impl<'a> Collection<'a> {
             requests: header.contributors.iter().map(ask_bank).collect(),
             period,
             is_extended: false,
+            send_time: (!send_delay.is_zero()).then(|| now + send_delay),
             awaited_banks: &open_banks - &BTreeSet::from_iter(late_banks),
             open_banks,
             contributions: BTreeMap::new(),
@@ -84,6 +91,10 @@ impl<'a> Collection<'a> {
 
     /// Waits until the job can be submitted, or fails as soon as it cannot.
     pub async fn wait_for_answers(&mut self) -> Result<(), SubmitError> {
+        // No request is sent before it is polled.
+        if let Some(time) = self.send_time.take() {
+            sleep_until(time).await;
+        }
         self.receive_until(self.period.end, |this| this.awaited_banks.is_empty())
             .await?;
         let now = Instant::now();

@@ -5,6 +5,7 @@
 //! then holds `n` only if commit `n` exists, and is ordered after commit `n - 1`.
 
 use std::{
+    collections::BTreeMap,
     path::Path,
     sync::{
         Arc,
@@ -13,6 +14,7 @@ use std::{
 };
 
 use bulwark_protocol::time::Timestamp;
+use bytes::Bytes;
 use fjall::{
     Database, Keyspace, KeyspaceCreateOptions, PersistMode,
     compaction::filter::{
@@ -36,6 +38,8 @@ const MEMTABLE_BYTES: u64 = 8 << 20;
 const WORKER_THREAD_COUNT: usize = 2;
 /// More than the commits that only journals hold: five memtables at 200 bytes or more per commit.
 pub const LINK_COUNT: u64 = 1 << 18;
+/// Charges that share a commit, and so its two links.
+const MAX_STAGED_COUNT: usize = 64;
 /// No bucket's key starts like this: a bank's number, and 48 bits of a keyed hash.
 const LINK_PREFIX: [u8; 8] = [0xff; 8];
 
@@ -100,6 +104,8 @@ pub struct ChainedBuckets {
     database: Database,
     keyspace: Keyspace,
     commit_count: u64,
+    /// Encoded buckets that the next commit writes. Like a commit without a sync, a crash loses them.
+    staged_buckets: BTreeMap<BucketKey, Bytes>,
 }
 
 impl ChainedBuckets {
@@ -131,6 +137,7 @@ impl ChainedBuckets {
             database,
             keyspace,
             commit_count,
+            staged_buckets: BTreeMap::new(),
         })
     }
 
@@ -139,19 +146,42 @@ impl ChainedBuckets {
     }
 
     pub fn read_bucket(&self, key: &BucketKey) -> Result<Option<Bucket>, BudgetError> {
+        if let Some(bytes) = self.staged_buckets.get(key) {
+            return Ok(Some(decode_bucket(bytes)?));
+        }
         let bytes = self.keyspace.get(key)?;
         Ok(bytes.map(|bytes| decode_bucket(&bytes)).transpose()?)
     }
 
-    /// Writes the buckets and removes `removed_keys`, atomically and without a sync.
+    /// Makes `bucket` visible to reads at once, and part of the next commit.
+    pub fn stage_bucket(&mut self, key: &BucketKey, bucket: &Bucket) -> Result<(), BudgetError> {
+        self.staged_buckets.insert(*key, encode_bucket(bucket));
+        match self.staged_buckets.len() < MAX_STAGED_COUNT {
+            true => Ok(()),
+            false => self.commit_staged_buckets(),
+        }
+    }
+
+    fn commit_staged_buckets(&mut self) -> Result<(), BudgetError> {
+        match self.staged_buckets.is_empty() {
+            true => Ok(()),
+            false => self.commit_buckets([], &[]),
+        }
+    }
+
+    /// Writes the staged buckets and `buckets`, and removes `removed_keys`, atomically and without a sync.
     pub fn commit_buckets<'a>(
         &mut self,
         buckets: impl IntoIterator<Item = (&'a BucketKey, &'a Bucket)>,
         removed_keys: &[BucketKey],
     ) -> Result<(), BudgetError> {
         let mut batch = self.database.batch();
-        for (key, bucket) in buckets {
-            batch.insert(&self.keyspace, key, &*encode_bucket(bucket));
+        // A batch must have each key once, since its entries share one sequence number.
+        let mut entries = std::mem::take(&mut self.staged_buckets);
+        entries.extend((buckets.into_iter()).map(|(key, bucket)| (*key, encode_bucket(bucket))));
+        entries.retain(|key, _| !removed_keys.contains(key));
+        for (key, bytes) in &entries {
+            batch.insert(&self.keyspace, key, &**bytes);
         }
         for key in removed_keys {
             batch.remove(&self.keyspace, key);
@@ -165,13 +195,15 @@ impl ChainedBuckets {
         Ok(())
     }
 
-    pub fn sync_to_disk(&self) -> Result<(), BudgetError> {
+    pub fn sync_to_disk(&mut self) -> Result<(), BudgetError> {
+        self.commit_staged_buckets()?;
         Ok(self.database.persist(PersistMode::SyncData)?)
     }
 
     /// Moves every commit from memory to a table, and with `is_compacted` merges all tables.
     #[cfg(test)]
-    pub fn flush_memtable(&self, is_compacted: bool) {
+    pub fn flush_memtable(&mut self, is_compacted: bool) {
+        self.commit_staged_buckets().unwrap();
         self.keyspace.rotate_memtable_and_wait().unwrap();
         if is_compacted {
             self.keyspace.major_compact().unwrap();

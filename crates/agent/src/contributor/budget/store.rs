@@ -150,7 +150,7 @@ impl Store {
         let mut bucket = self.load_bucket(query, floor.time)?;
         let result = bucket.charge_job(&query.request, floor, self.config);
         if is_committed && result.is_ok() {
-            self.buckets.commit_buckets([(&query.key, &bucket)], &[])?;
+            self.buckets.stage_bucket(&query.key, &bucket)?;
         }
         // This also holds for a retry, which can extend a deadline or overtake the first request's sync.
         let reserved_count = f64::from(self.checkpoint.reserved_query_count);

@@ -24,6 +24,8 @@ fn create_exhausted_store() -> TempDir {
         for borrower in 0..BORROWER_COUNT {
             let charge = store.charge_query(&build_query(borrower, job), true, START);
             assert!(charge.unwrap().is_ok());
+            // Each charge gets a journal record of its own.
+            store.buckets.commit_buckets([], &[]).unwrap();
         }
         if job == 1 {
             store.buckets.flush_memtable(false);
