@@ -327,3 +327,22 @@ fn stored_formats_keep_their_bytes() {
     );
     assert_eq!(stored::decode_checkpoint(&bytes).unwrap(), checkpoint);
 }
+
+#[tokio::test]
+async fn charges_that_share_a_commit_count_at_once_and_after_a_restart() {
+    const BORROWER_COUNT: u32 = 150;
+    let directory = tempdir().unwrap();
+    let budget = QueryBudget::open(directory.path(), CONFIG, START).await;
+    for borrower in 0..BORROWER_COUNT {
+        let charge = charge_job(&budget, borrower, 0, START).await;
+        assert_eq!(charge, Some(WithinReservation));
+    }
+    assert_eq!(exhaust_budget(&budget, BORROWER_COUNT - 1, START).await, 4);
+    let charge = charge_job(&budget, BORROWER_COUNT, 0, START).await;
+    assert_eq!(charge, Some(WithinReservation));
+    budget.close(START).await.unwrap();
+    let budget = QueryBudget::open(directory.path(), CONFIG, START).await;
+    for (borrower, expected) in [(0, 4), (100, 4), (149, 0), (150, 4), (151, 5)] {
+        assert_eq!(exhaust_budget(&budget, borrower, START).await, expected);
+    }
+}
