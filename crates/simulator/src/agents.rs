@@ -10,7 +10,7 @@ use bulwark_protocol::{
 };
 use bulwark_simulation_runtime::{is_on_majority, sleep_ms};
 
-use crate::{ledger_client::LedgerClient, world::World};
+use crate::{ledger_client::LedgerClient, workload::TestJob, world::World};
 
 const REQUEST_TIMEOUT_MS: u64 = 1000;
 
@@ -33,6 +33,13 @@ impl Agent {
         }
     }
 
+    /// Returns an agent of `bank` that shares this one's host.
+    pub fn clone_as_bank(&self, bank: BankId) -> Self {
+        let mut agent = self.clone();
+        (agent.bank, agent.client.node) = (bank, NodeId::Bank(bank));
+        agent
+    }
+
     pub async fn request(&self, request: BankRequest) -> Option<BankResponse> {
         match self
             .client
@@ -52,8 +59,13 @@ impl Agent {
         candidates: Option<Vec<GroupId>>,
         must_finish: bool,
     ) -> bool {
+        let test_job = (self.client.world).draw_job(self.bank, timeout_ms, candidates);
+        self.run_test_job(test_job, timeout_ms, must_finish).await
+    }
+
+    /// Like [`Self::run_job`], for a job whose deadline is `timeout_ms` from now.
+    pub async fn run_test_job(self, test_job: TestJob, timeout_ms: u64, must_finish: bool) -> bool {
         let world = self.client.world.clone();
-        let test_job = world.draw_job(self.bank, timeout_ms, candidates);
         let (job, job_id) = (test_job.job.clone(), test_job.job.header.job_id);
         tracing::debug!(%job_id, timeout_ms, must_finish, candidates = ?job.header.candidates, defect = ?test_job.defect, "submitting");
         world.jobs.lock().add_job(test_job, must_finish);
@@ -107,7 +119,12 @@ impl Agent {
                 world.jobs.lock().observe_response(start, None);
                 (!had_unknown_outcome).then_some(false)
             }
-            (None, had_unknown_outcome) => (!had_unknown_outcome).then_some(false),
+            // Unlike `Overloaded`, this does not prove that no job has the ID.
+            (
+                Some(LedgerResponse::Bank(BankResponse::UnconfirmedAbsences(_))),
+                had_unknown_outcome,
+            )
+            | (None, had_unknown_outcome) => (!had_unknown_outcome).then_some(false),
             (Some(response), _) => {
                 panic!("the ledger answered a correct submission with {response:?}")
             }

@@ -1,4 +1,4 @@
-//! Checks what the agents observe against P1 to P5, P7, P8 and P9.
+//! Checks what the agents observe against P1 to P5, P7 to P9, and P11.
 
 use std::collections::BTreeMap;
 
@@ -245,13 +245,20 @@ impl TrackedJob {
                 },
                 None | Some(InputDefect::InconsistentShare),
             ) => {
-                verdict_key.unmask_verdict(
+                let missing_banks = job.header.get_missing_contributors();
+                let verdict = verdict_key.unmask_verdict(
                     result.group,
                     result.attempt,
                     masked_verdict,
                     mask_commitment,
-                    Some(true),
-                ) == Ok(*expected_verdict)
+                    Some(missing_banks.is_empty()),
+                );
+                assert!(
+                    missing_banks.is_empty() || !verdict.is_ok_and(|verdict| verdict.approved),
+                    "P11: job {} is approved without {missing_banks:?}",
+                    job.header.job_id
+                );
+                verdict == Ok(*expected_verdict)
             }
             (Outcome::Failed(_), Some(InputDefect::InconsistentShare))
             | (Outcome::Failed(FailureReason::InputOutOfRange), Some(InputDefect::OutOfRange))

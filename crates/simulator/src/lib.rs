@@ -11,6 +11,7 @@ mod job_checker;
 mod lease_checker;
 mod ledger_client;
 mod network;
+mod outage_scenario;
 mod performance;
 mod replicas;
 mod scenario;
@@ -20,6 +21,7 @@ mod workload;
 mod world;
 
 pub use corruption::fuzz_seed;
+pub use outage_scenario::run_outage_seed;
 pub use performance::Impairment;
 pub use scenario::{Summary, run_seed};
 pub use slow_scenario::{SlowConditions, Target, run_slow_seed};

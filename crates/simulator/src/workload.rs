@@ -52,7 +52,7 @@ pub fn build_policy() -> Policy {
     .expect("the policy is valid")
 }
 
-fn evaluate_plaintext(
+pub fn evaluate_plaintext(
     policy: &LoanPolicy,
     [income, amount, payment]: [u64; 3],
     positions: &[[u64; 3]],
