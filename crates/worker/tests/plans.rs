@@ -117,3 +117,24 @@ fn planned_leases_finish_despite_loss_and_reordering() {
         assert!(plan_count.get() > 200);
     }
 }
+
+/// A member holds only its own part of each position, which no other member can read.
+#[test]
+fn new_coordinator_finishes_a_lease_that_only_some_members_have_received() {
+    for (hop_ms, recipient_count) in [(1, 1), (1, 2), (HOP_MS, 1), (HOP_MS, 2)] {
+        let mut world = start_distant_world(6, hop_ms);
+        let coordinator = world.get_coordinator();
+        let recipients =
+            Vec::from_iter((1..=recipient_count).map(|offset| world.get_follower(offset)));
+        world.filter = Box::new(move |sender, recipient, message| {
+            sender != coordinator
+                || recipients.contains(&recipient)
+                || !matches!(message, Message::Start(_) | Message::PlannedStart(..))
+        });
+        let job = world.build_job();
+        world.submit_job(job);
+        world.run_for(to_duration(4 * hop_ms));
+        world.kill_worker(coordinator);
+        world.assert_no_double_work(1000);
+    }
+}

@@ -19,13 +19,7 @@ const LABEL: Label = Label {
     batch_index: 0,
     index: 0,
 };
-/// The evaluation points, and the light seats.
-const COMMITTEES: [([u64; 5], [bool; 5]); 4] = [
-    ([1, 2, 3, 4, 5], [false; 5]),
-    ([17, 2, 5, 4, 401], [false; 5]),
-    ([1, 2, 9, 4, 5], [false, false, true, false, false]),
-    ([17, 2, 5, 4, 401], [true, false, false, true, false]),
-];
+const COMMITTEES: [[u64; 5]; 3] = [[1, 2, 3, 4, 5], [1, 2, 9, 4, 5], [17, 2, 5, 4, 401]];
 
 /// One value for each set's stream.
 type Masks = [Fp; ALL_SEATS];
@@ -54,12 +48,18 @@ struct Case {
     is_opening: bool,
 }
 
+/// Iterates over the rings of every valid set of light seats.
+fn list_rings() -> impl Iterator<Item = Rings> {
+    (0..=ALL_SEATS).filter_map(|set| Rings::new(array::from_fn(|seat| set >> seat & 1 == 1)))
+}
+
 fn list_cases(is_opening: bool) -> impl Iterator<Item = Case> {
-    COMMITTEES.into_iter().flat_map(move |(points, is_light)| {
+    let committees = list_rings().flat_map(|rings| COMMITTEES.map(|points| (points, rings)));
+    committees.flat_map(move |(points, rings)| {
         (0..5).flat_map(move |king| {
             list_pairs(5).map(move |pair| Case {
                 points: points.map(Fp::new),
-                rings: Rings::new(is_light).unwrap(),
+                rings,
                 king,
                 pair,
                 is_opening,
@@ -233,6 +233,15 @@ impl SharedRandomness for RecordingRandomness {
 
 #[test]
 fn no_seat_reads_a_pseudorandom_word_twice() {
+    let word_counts = count_words_read(Rings::new([false; 5]).unwrap());
+    assert!(word_counts.iter().all(|&count| count > 8 * 5 * 1000));
+    let totals =
+        Vec::<usize>::from_iter(list_rings().map(|rings| count_words_read(rings).iter().sum()));
+    assert_eq!(totals, [word_counts.iter().sum::<usize>(); 16]);
+}
+
+/// Returns how many pseudorandom words each seat reads in eight batches. Panics if it reads one twice.
+fn count_words_read(rings: Rings) -> [usize; 5] {
     let (mut rng, mut dealt_keys) = (ChaCha8Rng::seed_from_u64(1), Vec::new());
     let mut seats: [_; 5] = array::from_fn(|seat| {
         let mut keys = EpochKeys::deal(seat, &mut rng, |recipient, keys| {
@@ -247,7 +256,7 @@ fn no_seat_reads_a_pseudorandom_word_twice() {
         Seat::new(
             seat,
             array::from_fn(get_member_point),
-            Rings::new([false; 5]).unwrap(),
+            rings,
             5,
             RecordingRandomness(keys, HashSet::new()),
         )
@@ -273,9 +282,5 @@ fn no_seat_reads_a_pseudorandom_word_twice() {
             }
         }
     }
-    assert!(
-        seats
-            .iter()
-            .all(|seat| seat.randomness.1.len() > 8 * 5 * 1000)
-    );
+    seats.map(|seat| seat.randomness.1.len())
 }
