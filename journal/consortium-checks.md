@@ -40,3 +40,18 @@ within two thirds of their timeout. For the same reason a consortium-wide check 
 
 A pitfall found while writing it: the submitter's own contribution waits for a fair async mutex. A collection that is not polled during the ledger's
 round trip can be handed that lock and block every other contribution, so the collection is polled throughout.
+
+## One bank out of 60
+
+`bench --consortium-wide --groups 3 --rate 30` with the default timeout, and `bank-17` faulty from 5 s to 15 s. One run each, with a development
+build on a machine with a load average of 75 to 110 from other work, so the latencies say little. No run had a violation. The other banks' checks:
+
+| Fault | First 3 s: on time | From 3 s after the onset: on time, naming exactly that bank | Their p50 and maximum, in ms |
+|---|---|---|---|
+| Killed | 49 of 80; 9 got 429 | 137 of 137 | 743, 1,891 |
+| Paused | 80 of 80 | 137 of 137 | 280, 889 |
+| Everything that it sends is delayed by 2.5 s | 80 of 80 | 137 of 137 | 132, 431 |
+
+The target of p99 300 ms is **not shown**: healthy checks took up to 375 ms in the same runs. A check at the onset has only a third of its
+timeout left after the wait, which the busy machine did not always meet. After the delay ended, 16 of the 40 checks in the second and third second still lacked the bank, probably
+because its delayed packets were still queued.
