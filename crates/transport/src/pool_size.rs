@@ -13,6 +13,12 @@ use crate::Channel;
 
 /// The round-trip time above 5/4 of the minimum at which growth stops. At twice this, the count falls.
 const QUEUE_DELAY_MARGIN: Duration = Duration::from_millis(12);
+/// The margin on a lossy link. Its small windows need the connections most while a busy host delays
+/// acknowledgements, and that delay does not fall with the count.
+const LOSSY_QUEUE_DELAY_MARGIN: Duration = Duration::from_millis(100);
+/// A link is lossy if it lost 0.4% of its last sample, which has at least this many segments.
+const LOSS_SAMPLE_SEGMENT_COUNT: u32 = 1000;
+const MAX_SEGMENTS_PER_LOSS: u32 = 250;
 /// The count falls by one after each such interval in which no frame needed it.
 const SHRINK_INTERVAL: Duration = Duration::from_secs(5);
 /// A delay that lasts this long with one connection and a small window is taken for a longer route.
@@ -36,6 +42,9 @@ pub(crate) struct PoolSize {
     count: u8,
     channel: Channel,
     base_rtt: Duration,
+    queue_delay_margin: Duration,
+    /// The totals of the sent and of the lost segments when the current loss sample began.
+    sample_start_counts: (u32, u32),
     /// The count changes at most once in a round trip.
     next_change_time: Instant,
     next_shrink_time: Instant,
@@ -51,6 +60,8 @@ impl PoolSize {
             count: 1,
             channel,
             base_rtt: Duration::MAX,
+            queue_delay_margin: QUEUE_DELAY_MARGIN,
+            sample_start_counts: (0, 0),
             next_change_time: now,
             next_shrink_time: now,
             rebase_start_time: now,
@@ -61,6 +72,19 @@ impl PoolSize {
 
     pub(crate) fn get_count(&self) -> usize {
         self.count.into()
+    }
+
+    /// Takes the primary connection's totals of the sent and of the lost segments.
+    pub(crate) fn record_segment_counts(&mut self, sent_total: u32, lost_total: u32) {
+        let sent_count = sent_total.wrapping_sub(self.sample_start_counts.0);
+        let lost_count = lost_total.saturating_sub(self.sample_start_counts.1);
+        if sent_count >= LOSS_SAMPLE_SEGMENT_COUNT {
+            self.sample_start_counts = (sent_total, lost_total);
+            self.queue_delay_margin = match lost_count >= sent_count / MAX_SEGMENTS_PER_LOSS {
+                true => LOSSY_QUEUE_DELAY_MARGIN,
+                false => QUEUE_DELAY_MARGIN,
+            };
+        }
     }
 
     /// Takes the current `rtt` and `demand`, and the primary connection's congestion `window` in segments.
@@ -76,7 +100,7 @@ impl PoolSize {
             Channel::WorkerBulk => rtt.saturating_sub(self.base_rtt * 5 / 4),
             _ => Duration::ZERO,
         };
-        let has_queue = queue_delay > QUEUE_DELAY_MARGIN;
+        let has_queue = queue_delay > self.queue_delay_margin;
         if !has_queue || self.count > 1 || window > MAX_REBASE_WINDOW {
             self.rebase_start_time = now;
         } else if now >= self.rebase_start_time + self.rebase_interval {
@@ -88,7 +112,7 @@ impl PoolSize {
         if now < self.next_change_time {
             return;
         }
-        let count = if queue_delay > 2 * QUEUE_DELAY_MARGIN {
+        let count = if queue_delay > 2 * self.queue_delay_margin {
             self.count - self.count.div_ceil(4)
         } else if demand == Demand::Unmet && !has_queue {
             self.count + self.count.div_ceil(2)
@@ -151,6 +175,19 @@ mod tests {
         let get_rtt_ms = |count| 20 + 30 * count;
         assert_eq!(run_updates(size, now, 3000, Demand::Unmet, get_rtt_ms), 1);
         assert!(run_updates(size, now, 60_000, Demand::Unmet, get_rtt_ms) <= 2);
+    }
+
+    #[test]
+    fn a_lossy_link_keeps_its_connections_on_a_busy_host() {
+        let now = &mut Instant::now();
+        let size = &mut PoolSize::new(*now, Channel::WorkerBulk);
+        size.record_segment_counts(1000, 10);
+        assert_eq!(run_updates(size, now, 200, Demand::Unmet, |_| 20), 16);
+        assert_eq!(run_updates(size, now, 1000, Demand::Unmet, |_| 70), 16);
+        let get_rtt_ms = |count| 20 + 30 * count;
+        assert!(run_updates(size, now, 3000, Demand::Unmet, get_rtt_ms) <= 6);
+        size.record_segment_counts(2000, 11);
+        assert_eq!(run_updates(size, now, 1000, Demand::Unmet, get_rtt_ms), 1);
     }
 
     #[test]

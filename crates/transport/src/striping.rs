@@ -242,6 +242,7 @@ impl<'a> Sender<'a> {
         let rtt = busy_states.map(|state| state.rtt).min();
         let demand = self.estimate_demand(now, is_window_limited);
         let state = self.primary.state;
+        (self.pool_size).record_segment_counts(state.sent_segment_count, state.lost_segment_count);
         (self.pool_size).update_count(
             now,
             rtt.unwrap_or(state.rtt),
