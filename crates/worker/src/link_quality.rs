@@ -13,6 +13,12 @@ const LOSS_MARGIN_PERMILLE: u32 = 25;
 /// How long that must last, and the longest interruption that does not restart it.
 const MIN_IMPAIRED_DURATION: Duration = Duration::from_millis(200);
 const MAX_IMPAIRED_GAP: Duration = Duration::from_millis(100);
+/// From this typical loss on, retransmissions delay heartbeats on every link.
+pub(crate) const LOSSY_NETWORK_PERMILLE: u16 = 4;
+/// There the round trip's margin grows by Linux's minimum retransmission timeout,
+const RETRANSMISSION_TIMEOUT: Duration = Duration::from_millis(200);
+/// and an impairment must outlast two successive timeouts, of which the second is doubled.
+const MIN_LOSSY_IMPAIRED_DURATION: Duration = Duration::from_millis(800);
 /// The time constant of the loss.
 const LOSS_SECONDS: f64 = 0.7;
 /// Fewer recent segments count as this many, so that a few losses on an idle link are no rate.
@@ -81,14 +87,20 @@ impl LinkQuality {
         typical: LinkFigures,
     ) -> bool {
         (self.impaired_times).take_if(|(_, last_time)| now > *last_time + MAX_IMPAIRED_GAP);
-        let is_distant =
-            self.median.max(inbound.round_trip) > typical.round_trip * 2 + ROUND_TRIP_MARGIN;
+        let (margin, min_duration) = match typical.loss_permille >= LOSSY_NETWORK_PERMILLE {
+            true => (
+                ROUND_TRIP_MARGIN + RETRANSMISSION_TIMEOUT,
+                MIN_LOSSY_IMPAIRED_DURATION,
+            ),
+            false => (ROUND_TRIP_MARGIN, MIN_IMPAIRED_DURATION),
+        };
+        let is_distant = self.median.max(inbound.round_trip) > typical.round_trip * 2 + margin;
         let is_lossy = u32::from(self.get_loss_permille().max(inbound.loss_permille))
             > u32::from(typical.loss_permille) * 2 + LOSS_MARGIN_PERMILLE;
         if !typical.round_trip.is_zero() && (is_distant || is_lossy) {
             self.impaired_times.get_or_insert((now, now)).1 = now;
         }
-        (self.impaired_times).is_some_and(|(first, last)| last >= first + MIN_IMPAIRED_DURATION)
+        (self.impaired_times).is_some_and(|(first, last)| last >= first + min_duration)
     }
 
     /// Returns the peer's newest timestamp plus the time since its arrival.
@@ -108,5 +120,44 @@ impl LinkQuality {
         let mut sorted = self.samples;
         sorted.sort_unstable();
         self.median = sorted[SAMPLE_COUNT / 2];
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Returns when a link whose inbound figures are `round_trip_ms` and `loss_permille` is first
+    /// impaired, among 20 ms links that lose `typical_loss_permille`. It gives up after 5 s.
+    fn find_impairment_ms(
+        typical_loss_permille: u16,
+        round_trip_ms: u64,
+        loss_permille: u16,
+    ) -> Option<u64> {
+        let typical = LinkFigures {
+            round_trip: Duration::from_millis(20),
+            loss_permille: typical_loss_permille,
+        };
+        let inbound = LinkFigures {
+            round_trip: Duration::from_millis(round_trip_ms),
+            loss_permille,
+        };
+        let mut link = LinkQuality::default();
+        (0..5000)
+            .step_by(50)
+            .find(|&now_ms| link.check_impairment(Duration::from_millis(now_ms), inbound, typical))
+    }
+
+    #[test]
+    fn delay_of_one_retransmission_timeout_is_an_impairment_only_without_uniform_loss() {
+        assert_eq!(find_impairment_ms(1, 120, 1), Some(200));
+        assert_eq!(find_impairment_ms(10, 240, 10), None);
+        assert_eq!(find_impairment_ms(10, 400, 10), Some(800));
+    }
+
+    #[test]
+    fn loss_of_five_percent_is_an_impairment_also_under_uniform_loss() {
+        assert_eq!(find_impairment_ms(0, 20, 50), Some(200));
+        assert_eq!(find_impairment_ms(10, 20, 60), Some(800));
     }
 }
