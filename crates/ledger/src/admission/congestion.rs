@@ -9,8 +9,8 @@ const WINDOW_MS: u64 = 500;
 const RELEASE_DELAY_MS: u64 = 2000;
 
 /// The shard is congested after two successive overloaded windows. In such a window a heavy bank was
-/// refused, or the shortest predicted wait was above the target and above the previous window's.
-/// The backlog of a pause rises once and then falls.
+/// refused, or the demand was not sustainable and the shortest predicted wait was above the target
+/// and above the previous window's. The backlog of a pause rises once and then falls.
 #[derive(Default)]
 pub(super) struct CongestionDetector {
     window_end: Timestamp,
@@ -23,10 +23,10 @@ pub(super) struct CongestionDetector {
 
 impl CongestionDetector {
     /// Records a predicted wait, and returns whether the shard is congested.
-    pub fn observe_wait(&mut self, wait_ms: f64, now: Timestamp) -> bool {
+    pub fn observe_wait(&mut self, wait_ms: f64, is_sustainable: bool, now: Timestamp) -> bool {
         if now >= self.window_end {
             let is_rising = self.min_wait_ms > TARGET_WAIT_MS.max(self.previous_min_wait_ms);
-            if std::mem::take(&mut self.has_refusal) || is_rising {
+            if std::mem::take(&mut self.has_refusal) || (is_rising && !is_sustainable) {
                 self.overloaded_window_count += 1;
             } else {
                 self.overloaded_window_count = 0;

@@ -203,7 +203,11 @@ impl Admission {
         );
         // A deferrable job's wait delays no other, so it is no sign of congestion.
         let is_deferrable = state.is_deferrable(applicant.cutoff, now);
-        let is_congested = !is_deferrable && self.congestion.observe_wait(wait_ms, now);
+        // Packet loss makes waits rise and fall at any load, so with a sustainable demand only
+        // refusals start congestion.
+        let is_sustainable = self.saturation.is_demand_sustainable(now);
+        let is_congested =
+            !is_deferrable && self.congestion.observe_wait(wait_ms, is_sustainable, now);
         // An idle group is never refused work, so an outdated service time gets a new sample.
         if is_idle && wait_ms == 0.0 {
             return Ok(group);
@@ -213,11 +217,16 @@ impl Admission {
         if wait_ms > MAX_SLACK_FRACTION * slack_ms {
             return Err(Refusal::new("deadline", wait_ms));
         }
-        let max_service_ms = match self.saturation.is_demand_sustainable(now) {
+        let max_service_ms = match is_sustainable {
             true => MAX_UNLOADED_SERVICE_MS.max(unloaded_ms.clamp(network_ms, MAX_NETWORK_MS)),
             false => MAX_UNLOADED_SERVICE_MS,
         };
-        let delay_ms = wait_ms + (service_ms - max_service_ms).max(0.0);
+        let excess_ms = (service_ms - max_service_ms).max(0.0);
+        let delay_ms = match is_sustainable {
+            // The shard's saturation wait and the group's excess measure the same slow evaluations.
+            true => wait_ms.max(forecast.wait_ms + excess_ms),
+            false => wait_ms + excess_ms,
+        };
         if delay_ms > 0.0
             && let Some(share_ratio) = self.shares.compare_with_share(bank, now)
         {

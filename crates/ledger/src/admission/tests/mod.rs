@@ -213,3 +213,20 @@ fn saturation_that_also_slows_commits_is_refused() {
     assert_eq!(outcome.expired_count, 0);
     assert!(outcome.goodput >= 0.95 * CAPACITY);
 }
+
+#[test]
+fn delay_that_leaves_enough_slack_refuses_nothing_at_a_sustainable_rate() {
+    // As under packet loss, evaluations become slow while the shortest commit does not.
+    let outcome = run_scenario(&Scenario {
+        slot_count: 64,
+        min_service_ms: 300.0,
+        distant_ms: 5000..9000,
+        distant_service_ms: 900.0,
+        commit_ms: 22,
+        ..Scenario::default()
+    });
+    assert_eq!(
+        (outcome.ordinary_refused_count, outcome.expired_count),
+        (0, 0)
+    );
+}
