@@ -8,7 +8,9 @@ use std::time::Duration;
 use bulwark_protocol::GROUP_SIZE;
 
 use super::pipeline::Pipeline;
-use crate::{MemberSet, context::Context, liveness::Liveness};
+use crate::{
+    MemberSet, context::Context, link_quality::LOSSY_NETWORK_PERMILLE, liveness::Liveness,
+};
 
 /// The wait before a slow member's first test. Each further verdict doubles it, up to 16 s.
 const INITIAL_BACKOFF: Duration = Duration::from_secs(4);
@@ -97,6 +99,13 @@ impl SlowMembers {
         };
         let now = context.get_now();
         let staying_members = liveness.get_staying_members();
+        // Under uniform loss some seat is always the last, and a new epoch with a guest produces
+        // less for seconds. So a straggler keeps its seat for as long as the stock lasts.
+        let lossy_members = staying_members.filter(|member| {
+            liveness.get_heartbeat(member).measurements.loss_permille >= LOSSY_NETWORK_PERMILLE
+        });
+        let stragglers = stragglers
+            .filter(|_| !lossy_members.is_quorum() || pipeline.is_stock_low(&context.config));
         for member in MemberSet::ALL.iter() {
             let witnesses = staying_members - self.members - MemberSet::from_member(member);
             let is_slow = self.members.contains(member);
