@@ -146,3 +146,36 @@ kept. With a silent first nameserver and a working second one on loopback, a3fc6
 now all 10 are after 6.2 s.
 
 The 1.5 s acknowledgement timeout stayed. With it, one lost keepalive probe closes an idle connection, which then reopens.
+
+## Why one run in five failed at 1%
+
+The stock drained first, and the evictions followed. In a traced run it fell from 25 to 7 million triples before any verdict. The workers'
+cores were 1 to 45% idle (the coordinators' mostly under 10%), with 13% stolen, at 31,000 segments/s. I infer that the delay of such a host looked like a
+full bottleneck and lowered the bulk connection count; I did not trace the count. Then the busiest seat became a straggler, and the next epoch produced less still.
+
+One run each, at 100 jobs/s for 16 to 24 s. A job that was late only by the machines' clock drift counts as on time.
+
+| Variant | On time | p50 / p99, ms | Stock by quarter, million triples | Verdicts |
+|---|---|---|---|---|
+| Before | 97.1% | 854 / 1,905 | 17, 12, 8, 3 | 3 |
+| Wider link margins, and a first version of the admission change (also in the next five) | 100% | 751 / 1,746 | 25, 16, 12, 10 | 1 |
+| Twice the window, pacing at 1.6 | 82.9%; 99.1% | 835 / 1,723; 716 / 1,676 | 25, 10, 2, 7; 28, 18, 17, 22 | 1; 0 |
+| Twice the window, idle connections first, no bulk writes below 6 kB | 96.6% | 723 / 2,129 | 26, 18, 12, 5 | 1 |
+| The count ignores the delay, no bulk writes below 6 kB | 100% | 648 / 1,218 | 26, 17, 16, 16 | 0 |
+| The count ignores the delay, idle connections first | 97.7% | 724 / 1,736 | 26, 18, 15, 6 | 3 |
+| Kept, with range proofs: a 100 ms queue margin on lossy links, and a straggler stays while the stock lasts | 99.92%; 99.87% | 844 / 2,065; 808 / 1,628 | 29, 23, 22, 23; 25, 21, 20, 23 | 0; 0 |
+| The same, with kings rotating at any rate | 99.83%; 99.11% | 659 / 1,465; 715 / 2,090 | 25, 23, 23, 24; 23, 15, 17, 18 | 0; 1 |
+
+Round timeouts were a wrong guess: only 54 of 2,002 jobs had one.
+
+In the last four runs every refusal came in the first two seconds. The rate of results is a decayed sum, which is too low until it covers its
+window, so admission predicted a wait that did not exist. It now corrects for that. With a sustainable demand it also no longer counts slow
+evaluations twice or takes a rising wait for congestion, and it allows a heavy bank half of its slack if little queues. Allowing that beside a queue
+cost ordinary banks 4 refusals in the burst test. The correction and the half were tested only against models. There a step of the service
+time from 300 to 750 ms refuses nothing, but one to 900 ms still refuses 3 of 1,939 jobs.
+
+With a further 5% loss on one member of every group, all four were evicted within 4 s. But these machines then have no room for guests: the
+stock ran out, and 72% of jobs were on time (one run).
+
+The p99 target is missed by a factor of two or more. With range proofs a lease has about 10 kB, and the leader sent 3.7 Mbit/s for each group on
+`ledger`, whose one connection per peer carries about 7. Up to 4% of leases expired, probably for that reason. Striping its responses is the next step.

@@ -28,6 +28,8 @@ use crate::state::{Event, LedgerState};
 const MAX_SLACK_FRACTION: f64 = 0.6;
 /// The same for a bank above its fair share, so that the others still have room at a burst's start.
 const HEAVY_SLACK_FRACTION: f64 = 0.3;
+/// The same while the demand is sustainable and little queues, so that the delay is the network's.
+const SUSTAINABLE_SLACK_FRACTION: f64 = 0.5;
 /// The range of that part for a heavy bank's deferrable jobs. While a burst is being collected,
 /// the queue drains more slowly than it will afterwards.
 const DEFERRED_SLACK_FRACTIONS: (f64, f64) = (0.5, 0.55);
@@ -238,6 +240,8 @@ impl Admission {
                 limit_ms = max_fraction.min(min_fraction * tolerance) * slack_ms;
             } else if is_congested {
                 limit_ms = limit_ms.min(TARGET_WAIT_MS * tolerance);
+            } else if is_sustainable && forecast.wait_ms < TARGET_WAIT_MS {
+                limit_ms = SUSTAINABLE_SLACK_FRACTION * slack_ms;
             }
             if delay_ms > limit_ms {
                 if !is_deferrable {

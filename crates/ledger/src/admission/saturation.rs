@@ -25,6 +25,10 @@ const DEMAND_WINDOW_MS: f64 = 1000.0;
 const MAX_SUSTAINED_DEMAND: f64 = 1.25;
 /// Fewer results do not give a rate.
 const MIN_RESULT_COUNT: f64 = 16.0;
+/// A sum below this, including the newest result, follows an idle period.
+const MAX_IDLE_RESULT_COUNT: f64 = 1.1;
+/// The least part of its steady value that a young sum is assumed to have reached.
+const MIN_WINDOW_FRACTION: f64 = 0.25;
 
 /// Exponentially decayed sums over the shard's results.
 #[derive(Default)]
@@ -32,6 +36,8 @@ pub(super) struct SaturationEstimator {
     updated_at: Timestamp,
     result_count: f64,
     peak_result_count: f64,
+    /// The time of the first result after an idle period.
+    first_result_at: Timestamp,
     slow_count: f64,
     unloaded_ms: f64,
     /// Since when every result has exceeded [`MAX_CONTROLLED_EXCESS_MS`], if no overload began that.
@@ -55,6 +61,10 @@ impl SaturationEstimator {
         *self = Self {
             updated_at: now,
             result_count,
+            first_result_at: match result_count < MAX_IDLE_RESULT_COUNT {
+                true => now,
+                false => self.first_result_at,
+            },
             peak_result_count: self.get_peak_count(now).max(result_count),
             slow_count: self.slow_count * decay + f64::from(u8::from(is_slow)),
             unloaded_ms: self.unloaded_ms * decay + unloaded_ms,
@@ -98,11 +108,32 @@ impl SaturationEstimator {
         if self.is_demand_sustainable(now) {
             (result_count, unloaded_ms) = (self.get_peak_count(now), unloaded_ms.max(network_ms));
         }
-        let duration_ms = running_count as f64 * WINDOW_MS / result_count.max(MIN_RESULT_COUNT);
+        // After an idle period the sum covers only a part of its window.
+        let window_fraction = 1.0 - get_decay(self.first_result_at, now, WINDOW_MS);
+        let window_ms = WINDOW_MS * window_fraction.max(MIN_WINDOW_FRACTION);
+        let duration_ms = running_count as f64 * window_ms / result_count.max(MIN_RESULT_COUNT);
         (duration_ms - unloaded_ms - TOLERATED_EXCESS_MS).max(0.0)
     }
 }
 
 fn get_decay(since: Timestamp, now: Timestamp, window_ms: f64) -> f64 {
     (-(now.get_ms_since(since) as f64) / window_ms).exp()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn first_results_after_an_idle_period_give_the_true_rate() {
+        // 100 results/s of 500 ms each keep 50 leases running.
+        let mut estimator = SaturationEstimator::default();
+        let start = Timestamp::default().add_ms(60_000);
+        for elapsed_ms in (0..2000).step_by(10) {
+            let now = start.add_ms(elapsed_ms);
+            estimator.observe_result(500.0, 300.0, now);
+            assert_eq!(estimator.predict_wait_ms(50, 0.0, now), 0.0);
+        }
+        assert!(estimator.predict_wait_ms(100, 0.0, start.add_ms(2000)) > 400.0);
+    }
 }

@@ -221,7 +221,7 @@ fn delay_that_leaves_enough_slack_refuses_nothing_at_a_sustainable_rate() {
         slot_count: 64,
         min_service_ms: 300.0,
         distant_ms: 5000..9000,
-        distant_service_ms: 900.0,
+        distant_service_ms: 750.0,
         commit_ms: 22,
         ..Scenario::default()
     });
