@@ -221,7 +221,12 @@ impl CsvFile {
                 && version.get_age() < WRITE_SETTLE_TIME
             {
                 std::thread::sleep(WRITE_SETTLE_TIME);
-                if FileVersion::read(&self.guard.config.path)? != version {
+                let next_version = FileVersion::read(&self.guard.config.path)?;
+                if !next_version.is_same_file(version) {
+                    previous_version = None;
+                    continue;
+                }
+                if next_version != version {
                     return Err(self.build_error("the file is being written in place"));
                 }
             }

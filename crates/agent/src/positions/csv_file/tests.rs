@@ -211,3 +211,35 @@ async fn staged_book_replaces_the_current_one_only_if_valid_and_without_a_load()
     file.update_staged_book();
     assert!(Arc::ptr_eq(&file.get_book().await.unwrap(), &staged_book));
 }
+
+#[tokio::test]
+async fn rename_during_the_wait_for_a_write_fails_no_lookup() {
+    let fixture = Fixture::new();
+    fixture.replace_book(&build_rows(1));
+    let file = fixture.open_file().unwrap();
+    assert_eq!(get_balance(&file).await, Ok(1));
+    fs::write(&fixture.config.path, format!("{HEADER}\n{}", build_rows(2))).unwrap();
+    let replace_book = async {
+        tokio::time::sleep(WRITE_SETTLE_TIME / 5).await;
+        fixture.replace_book(&build_rows(3));
+    };
+    let (balance, ()) = tokio::join!(get_balance(&file), replace_book);
+    assert!(matches!(balance, Ok(2 | 3)), "{balance:?}");
+}
+
+#[test]
+fn file_with_a_reused_inode_is_another_file() {
+    let fixture = Fixture::new();
+    let path = &fixture.config.path;
+    fixture.replace_book(&build_rows(1));
+    let first_version = FileVersion::read(path).unwrap();
+    // File times advance once per timer tick, which is at most 10 ms.
+    std::thread::sleep(Duration::from_millis(20));
+    // On ext4, the second of these files gets the first one's inode.
+    for _ in 0..2 {
+        fixture.replace_book(&build_rows(1));
+    }
+    let has_creation_time = fs::metadata(path).unwrap().created().is_ok();
+    let is_same_file = FileVersion::read(path).unwrap().is_same_file(first_version);
+    assert!(!(has_creation_time && is_same_file));
+}

@@ -16,6 +16,8 @@ use crate::positions::CsvError;
 pub struct FileVersion {
     device: u64,
     inode: u64,
+    /// Tells apart files that get the same inode in turn. Not every file system records it.
+    created_at: Option<SystemTime>,
     length: u64,
     modified_at: (i64, i64),
     changed_at: (i64, i64),
@@ -27,6 +29,7 @@ impl FileVersion {
         Ok(Self {
             device: metadata.dev(),
             inode: metadata.ino(),
+            created_at: metadata.created().ok(),
             length: metadata.len(),
             modified_at: (metadata.mtime(), metadata.mtime_nsec()),
             changed_at: (metadata.ctime(), metadata.ctime_nsec()),
@@ -34,7 +37,7 @@ impl FileVersion {
     }
 
     pub fn is_same_file(self, other: Self) -> bool {
-        (self.device, self.inode) == (other.device, other.inode)
+        (self.device, self.inode, self.created_at) == (other.device, other.inode, other.created_at)
     }
 
     /// Returns whether the versions differ at most by a rename, which sets the change time.
