@@ -50,6 +50,19 @@ the limit is now under P8 in `docs/guarantees.md`.
 The audit assumed that any three replicas serve. Before each round it now waits until all five have applied the highest index. Its pauses and
 timeouts are unchanged. An operator has no better signal: `/readyz` succeeds, and `bulwark_ledger_has_excluded_replica` shows only a full exclusion.
 
+### Valid books that failed a check
+
+In `books`, seed 5 at `a335a38`, one check got `source_unavailable` although the file was valid throughout. After two renames without a load
+between them, the file had the inode of the loaded book. The agent took that for a write in place and waited 0.5 s, and a third rename in that
+time failed the lookup. A file's identity now includes its creation time, and a rename during the wait starts the load again. Each has a unit test
+that failed before.
+
+### A corrupt `book-baseline.json` stops a bank's contributions
+
+In `faults`, seed 23 at `a335a38`, a flipped bit in that file made the agent refuse its book, which had no control totals, and the run ended after
+60 s without `/readyz`. The refusal is intended, and the log gives the remedy, but `docs/csv-books.md` did not mention it. It does now, and the checker
+confirms the book after it corrupts an agent's file, as it already resets the query budget. That is an operator's action, not a recovery by the service.
+
 ### A corrupted snapshot made a replica panic
 
 The replication fuzzer failed at `f2d335e`, within seeds 0 to 499: a snapshot's last log ID had a higher term than a committed entry at the same
@@ -76,14 +89,17 @@ All on 32 shared cores, with a load average of 0.6 to 6 per core, at 20 checks p
 | `books` | 1, 2, 3 | 994 | 509 | Passed |
 | `consortium` | 2, 3 | 1,016 | 13 | Passed. 610 of 610 checks with one bank dead or paused were on time. |
 
-Seed 3 ran with the timed checks enforced at any load.
+Seed 3 ran with the timed checks enforced at any load. So did three runs at `a335a38`, with range proofs: `consortium` passed with seed 5, and the
+other two are findings above.
 
 | Simulator | Commit | Seeds | Failed |
 |---|---|---|---|
 | Shard, random faults | `f2d335e` | 0 to 599 | 0 |
+| Shard, random faults | `6b5c2e7` | 1,000 to 1,799 | 0 |
 | Shard, `--fuzz` | `f2d335e` | 0 to 199 | 0 |
 | Shard, `--slow` | `f2d335e` | 0 to 159 | 0 |
 | Replication, `random_faults` | `f2d335e` | 0 to 1,499 | 0 |
+| Replication, `random_faults` | `6b5c2e7` | 1,500 to 2,999 | 0 |
 | Replication, `random_absences` | `f2d335e` | 0 to 999 | 0 |
 | Replication, `fuzzing` | `6b5c2e7` | 0 to 2,999 | 0 |
 

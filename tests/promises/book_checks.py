@@ -76,7 +76,6 @@ def check_verdicts(history: History) -> Iterator[str]:
 
 
 def _has_outage(record: Record, bank: str, start_time: float, end_time: float) -> bool:
-    start_time -= REJOIN_SECONDS
     events = [event for event in record.events if event.detail == bank]
     start_count = sum(x.kind == "outage_start" and x.time <= end_time for x in events)
     end_count = sum(x.kind == "outage_end" and x.time < start_time for x in events)
@@ -92,7 +91,7 @@ def check_missing_banks(history: History) -> Iterator[str]:
         max_count = math.ceil(len(record.books) / 10) if is_consortium_wide else 0
         if len(missing) > max_count:
             yield f"job {job.job_id} omits {missing}, expected at most {max_count} banks"
-        period = job.submitted_at, job.acknowledgement.ended_at
+        period = job.submitted_at - REJOIN_SECONDS, job.acknowledgement.ended_at
         is_judged = history.is_timing_judged(job.acknowledgement.phase)
         for bank in missing:
             if is_judged and not _has_outage(record, bank, *period):
@@ -105,5 +104,5 @@ def check_book_refusals(history: History) -> Iterator[str]:
         if exchange.status == 424 and exchange.response.get("reason") == "source_unavailable":
             bank, period = exchange.response["bank"], (exchange.started_at, exchange.ended_at)
             is_judged = history.is_timing_judged(exchange.phase)
-            if is_judged and None not in list_current_books(history.record, bank, *period):
+            if is_judged and not _has_outage(history.record, bank, *period):
                 yield f"{bank} refused key {exchange.subject}, although its book was valid"

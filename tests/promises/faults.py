@@ -196,17 +196,21 @@ class FaultInjector:
                 damaged = self._select_damaged(targets, damaged_count)
                 targets = (damaged + [item for item in targets if item not in damaged])[:count]
                 duration = random.choice(FAULT_DURATIONS_SECONDS)
-                await self.inject_fault(action, targets, damaged, Random(random.random()), duration)
                 is_corrupt_agent = action == "corrupt" and prefix == "bank:"
+                bank = targets[0].name.removeprefix("bank:")
                 if is_corrupt_agent:
-                    self._confirm_book(damaged[0])
+                    self._recorder.add_event("outage_start", bank)
+                await self.inject_fault(action, targets, damaged, Random(random.random()), duration)
+                if is_corrupt_agent:
+                    self._confirm_book(bank)
                 await self.wait_for_recovery(processes)
                 if is_corrupt_agent:
                     await self._reset_query_budget(damaged[0])
+                    self._recorder.add_event("outage_end", bank)
 
-    def _confirm_book(self, agent: Process) -> None:
+    def _confirm_book(self, bank: str) -> None:
         """Acts as the bank's operator. With a corrupt book-baseline.json, an agent needs this."""
-        path = self._positions_directory / f"{agent.name.removeprefix('bank:')}.csv"
+        path = self._positions_directory / f"{bank}.csv"
         row_count = len(path.read_bytes().splitlines()) - 1
         Path(f"{path}.confirm").write_text(f"{row_count}\n")
 

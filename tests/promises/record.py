@@ -54,7 +54,7 @@ class Callback:
 class Event:
     """A fault, or something that the recorder observed outside the HTTP API.
 
-    The `detail` of an `outage_start` or `outage_end` is the bank whose agent is stopped.
+    The `detail` of an `outage_start` or `outage_end` is the bank whose agent is stopped or damaged.
     """
 
     time: float
