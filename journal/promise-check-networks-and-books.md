@@ -90,7 +90,7 @@ All on 32 shared cores, with a load average of 0.6 to 6 per core, at 20 checks p
 | `consortium` | 2, 3 | 1,016 | 13 | Passed. 610 of 610 checks with one bank dead or paused were on time. |
 
 Seed 3 ran with the timed checks enforced at any load. So did three runs at `a335a38`, with range proofs: `consortium` passed with seed 5, and the
-other two are findings above.
+other two are findings above. Both passed with the same seeds after their fixes.
 
 | Simulator | Commit | Seeds | Failed |
 |---|---|---|---|
@@ -101,6 +101,7 @@ other two are findings above.
 | Replication, `random_faults` | `f2d335e` | 0 to 1,499 | 0 |
 | Replication, `random_faults` | `6b5c2e7` | 1,500 to 2,999 | 0 |
 | Replication, `random_absences` | `f2d335e` | 0 to 999 | 0 |
+| Replication, `random_absences` | `6b5c2e7` | 1,000 to 1,999 | 0 |
 | Replication, `fuzzing` | `6b5c2e7` | 0 to 2,999 | 0 |
 
 ## Not checked
