@@ -1,6 +1,12 @@
 //! Starts and stops an agent's tasks.
 
-use std::sync::Arc;
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
+    time::Duration,
+};
 
 use anyhow::{Context, bail};
 use bulwark_node::{NodeContext, convert_toml};
@@ -9,8 +15,8 @@ use bulwark_protocol::{
     ids::NodeId,
     wire,
 };
-use bulwark_transport::{Inbox, Incoming};
-use tokio::task::JoinSet;
+use bulwark_transport::{Channel, Inbox, Incoming};
+use tokio::{task::JoinSet, time::timeout};
 
 use crate::{
     agent::Agent,
@@ -28,6 +34,8 @@ use crate::{
 
 /// Well above a valid request, so that a request in progress holds little memory.
 const MAX_REQUEST_BYTES: usize = 2048;
+/// How long readiness waits for the connections to other agents, of which some may be paused.
+const CONNECTION_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// Runs the agent of `context` until its shutdown.
 pub async fn run(mut context: NodeContext) -> anyhow::Result<()> {
@@ -52,14 +60,27 @@ pub async fn run(mut context: NodeContext) -> anyhow::Result<()> {
     background_tasks.spawn(sync_audit_log_forever(agent.clone()));
     background_tasks.spawn(positions.report_health_forever(context.readiness.clone()));
     background_tasks.spawn(report_policies_forever(agent.clone()));
+    let is_connected = Arc::new(AtomicBool::new(false));
+    let update_readiness = {
+        let (agent, is_connected) = (agent.clone(), is_connected.clone());
+        move || {
+            update_policy_fault(&agent, &context.readiness);
+            let are_shards_ready = agent.shards.values().all(Shard::is_ready);
+            (context.readiness).set_ready(is_connected.load(Ordering::SeqCst) && are_shards_ready);
+        }
+    };
+    // Otherwise the first load pays for a handshake between each pair of banks.
+    let first_attempts = context.network.open_channel(Channel::Agent);
+    let on_connected = update_readiness.clone();
+    background_tasks.spawn(async move {
+        drop(timeout(CONNECTION_TIMEOUT, first_attempts).await);
+        is_connected.store(true, Ordering::SeqCst);
+        on_connected();
+    });
     for &shard_id in agent.shards.keys() {
         background_tasks.spawn(send_heartbeats_forever(agent.clone(), shard_id));
-        let (poller, readiness) = (agent.clone(), context.readiness.clone());
+        let (poller, update_readiness) = (agent.clone(), update_readiness.clone());
         background_tasks.spawn(async move {
-            let update_readiness = || {
-                update_policy_fault(&poller, &readiness);
-                readiness.set_ready(poller.shards.values().all(Shard::is_ready));
-            };
             poller.shards[&shard_id]
                 .poll_directory(update_readiness)
                 .await;

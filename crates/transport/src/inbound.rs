@@ -9,7 +9,7 @@ use tokio::{
     io::AsyncRead,
     net::{TcpListener, TcpStream},
     runtime::Handle,
-    sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot, watch},
+    sync::{Notify, OwnedSemaphorePermit, Semaphore, mpsc, oneshot, watch},
     task::JoinSet,
 };
 
@@ -129,6 +129,8 @@ pub(crate) struct Server {
     intakes: Mutex<HashMap<(NodeId, Channel), Intake>>,
     /// By peer, channel and stripe index.
     connections: Mutex<HashMap<(NodeId, Channel, u8), ClientConnection>>,
+    /// Each gets a permit when its peer opens a connection on its channel.
+    client_signals: Mutex<HashMap<(NodeId, Channel), Arc<Notify>>>,
     pub(crate) dialer: Dialer,
     pub(crate) read_tcp_state: TcpStateReader,
     /// Whether any connection has led to a distant peer.
@@ -152,6 +154,7 @@ impl Server {
                 routes: Mutex::default(),
                 intakes: Mutex::default(),
                 connections: Mutex::default(),
+                client_signals: Mutex::default(),
                 dialer,
                 read_tcp_state,
                 is_on_wan: watch::Sender::new(false),
@@ -178,6 +181,16 @@ impl Server {
             .entry((node, channel))
             .or_default())
         .clone()
+    }
+
+    /// Waits until `node` has opened a connection on `channel` since the previous such wait ended.
+    pub(crate) async fn wait_for_client(&self, node: NodeId, channel: Channel) {
+        self.get_client_signal(node, channel).notified().await;
+    }
+
+    fn get_client_signal(&self, node: NodeId, channel: Channel) -> Arc<Notify> {
+        let mut signals = self.client_signals.lock();
+        signals.entry((node, channel)).or_default().clone()
     }
 
     /// Opens connection `stripe` of `channel` to `node`.
@@ -234,6 +247,7 @@ impl Server {
     async fn serve_connection(self: Arc<Self>, stream: Stream, peer: Peer) {
         let link = Link::new(peer.channel.get_max_response_length());
         let replaced = self.register_connection(peer, &link);
+        self.get_client_signal(peer.node, peer.channel).notify_one();
         let connection = Connection {
             stream,
             peer,

@@ -9,7 +9,7 @@ use std::{
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio::{
-    sync::{Notify, oneshot},
+    sync::{Notify, oneshot, watch},
     time::{Instant, timeout_at},
 };
 
@@ -51,6 +51,8 @@ pub(crate) struct Link {
     max_length: usize,
     state: Mutex<State>,
     has_frames: Notify,
+    /// Whether a connection attempt has ended, with either result.
+    has_attempt_ended: watch::Sender<bool>,
 }
 
 impl Link {
@@ -60,6 +62,7 @@ impl Link {
             max_length,
             state: Mutex::default(),
             has_frames: Notify::new(),
+            has_attempt_ended: watch::Sender::new(false),
         })
     }
 
@@ -135,6 +138,19 @@ impl Link {
     pub(crate) fn keep_open(&self) {
         self.state.lock().is_kept_open = true;
         self.has_frames.notify_one();
+    }
+
+    pub(crate) fn is_kept_open(&self) -> bool {
+        self.state.lock().is_kept_open
+    }
+
+    pub(crate) fn record_attempt(&self) {
+        self.has_attempt_ended.send_replace(true);
+    }
+
+    pub(crate) async fn wait_for_first_attempt(&self) {
+        let mut receiver = self.has_attempt_ended.subscribe();
+        drop(receiver.wait_for(|&has_ended| has_ended).await);
     }
 
     pub(crate) fn get_queued_cost(&self) -> usize {

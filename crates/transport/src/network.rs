@@ -8,7 +8,7 @@ use std::{
 
 use bulwark_protocol::{ids::NodeId, topology::Topology};
 use bytes::Bytes;
-use parking_lot::RwLock;
+use parking_lot::{Mutex, RwLock};
 use tokio::{net::TcpListener, runtime::Handle, sync::watch, task::AbortHandle, time::Instant};
 
 use crate::{
@@ -32,6 +32,8 @@ struct Shared {
     server: Arc<Server>,
     runtime: Handle,
     links: RwLock<HashMap<(NodeId, Channel), LinkEntry>>,
+    /// The arguments of [`Network::open_channel`].
+    open_channels: Mutex<Vec<Channel>>,
     server_task: AbortHandle,
 }
 
@@ -66,6 +68,7 @@ impl Network {
             server: server.clone(),
             runtime: Handle::current(),
             links: RwLock::default(),
+            open_channels: Mutex::default(),
             server_task: tokio::spawn(server.run(listener)).abort_handle(),
         };
         let shared = Arc::new(shared);
@@ -81,6 +84,31 @@ impl Network {
     /// their frames. A peer that has connected before this call keeps the first inbox.
     pub fn route_channel(&self, channel: Channel, runtime: Handle) -> Inbox {
         self.0.server.add_route(channel, runtime)
+    }
+
+    /// Keeps a connection on `channel` open to every allowed peer, including those of later
+    /// topologies. The result ends when each current peer's first attempt has succeeded or failed.
+    pub fn open_channel(&self, channel: Channel) -> impl Future<Output = ()> + Send + use<> {
+        self.0.open_channels.lock().push(channel);
+        let topology = self.0.server.topology.borrow().clone();
+        let links: Vec<_> = (topology.list_endpoints())
+            .filter_map(|(peer, _)| self.keep_link_open(peer, channel))
+            .collect();
+        async move {
+            for link in links {
+                link.wait_for_first_attempt().await;
+            }
+        }
+    }
+
+    /// Returns `None` if `peer` is this process, or `channel` to it is not allowed.
+    fn keep_link_open(&self, peer: NodeId, channel: Channel) -> Option<Arc<Link>> {
+        if peer == self.get_node() {
+            return None;
+        }
+        let link = self.get_link(peer, channel).ok()?;
+        link.keep_open();
+        Some(link)
     }
 
     /// Returns this process's name.
@@ -184,12 +212,10 @@ async fn prepare_links(
             let is_allowed = |channel: &Channel| channel.is_allowed(&current_topology, node, peer);
             for channel in Channel::ALL.into_iter().filter(is_allowed) {
                 network.0.server.dialer.prefetch_name(&endpoint.address);
-                if keeps_links_open
-                    && peer != node
-                    && !matches!(peer, NodeId::Worker(_))
-                    && let Ok(link) = network.get_link(peer, channel)
+                if (keeps_links_open && !matches!(peer, NodeId::Worker(_)))
+                    || network.0.open_channels.lock().contains(&channel)
                 {
-                    link.keep_open();
+                    network.keep_link_open(peer, channel);
                 }
             }
         }

@@ -28,13 +28,16 @@ pub(crate) async fn run_link(server: &Arc<Server>, node: NodeId, channel: Channe
     let mut is_failure_logged = false;
     let mut idle_retry_time = Instant::now();
     loop {
-        link.wait_for_demand(idle_retry_time).await;
+        tokio::select! {
+            () = link.wait_for_demand(idle_retry_time) => {}
+            // The peer has started, so a link that is kept open need not wait for its retry time.
+            () = server.wait_for_client(node, channel), if link.is_kept_open() => {}
+        }
         let started_at = Instant::now();
         idle_retry_time = started_at + IDLE_RECONNECT_INTERVAL;
-        match server
-            .connect(node, channel, StripeId::create_primary())
-            .await
-        {
+        let result = (server.connect(node, channel, StripeId::create_primary())).await;
+        link.record_attempt();
+        match result {
             Ok((stream, peer)) => {
                 link.drop_stale_messages();
                 let connection = Connection {

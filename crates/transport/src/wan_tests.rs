@@ -230,6 +230,21 @@ async fn an_agent_on_a_wan_connects_to_other_agents_before_it_calls_them_and_rec
 }
 
 #[tokio::test]
+async fn an_open_channel_connects_on_a_lan_before_its_first_frame_and_reconnects() {
+    let cluster = build_cluster();
+    let [client, peer] = ["bank:bank-00", "bank:bank-01"].map(parse_node);
+    let agent = start_model_node(&cluster, client, 0, Dialer::default());
+    let mut first_attempts = Box::pin(agent.network.open_channel(Channel::Agent));
+    assert!((timeout(Duration::ZERO, &mut first_attempts).await).is_err());
+    for _ in 0..2 {
+        let (_, accepted) = accept_connection(&cluster, peer).await;
+        assert_eq!((accepted.node, accepted.channel), (client, Channel::Agent));
+    }
+    // The other agents never answer, and a failed attempt ends the wait too.
+    timeout(TIMEOUT, first_attempts).await.unwrap();
+}
+
+#[tokio::test]
 async fn a_link_opens_when_resolution_takes_longer_than_the_connect_timeout() {
     let cluster = build_cluster();
     let server = parse_node("bank:bank-01");
