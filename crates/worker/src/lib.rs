@@ -18,6 +18,7 @@ mod link_quality;
 mod liveness;
 mod member_set;
 pub mod message;
+mod min_round_trip;
 mod opening;
 mod participant;
 mod probes;

@@ -9,6 +9,7 @@ use crate::{
     context::Context,
     link_quality::{LinkFigures, LinkQuality, encode_timestamp},
     message::{Heartbeat, Measurements, MemberState, Retention},
+    min_round_trip::MinRoundTrip,
 };
 
 /// A peer is suspected no sooner than this many of its announced intervals.
@@ -34,6 +35,7 @@ struct Peer {
     suspicion_time: Option<Duration>,
     next_send_time: Duration,
     link: LinkQuality,
+    min_round_trip: MinRoundTrip,
 }
 
 /// This member's view of the other members.
@@ -109,6 +111,18 @@ impl Liveness {
             LinkQuality::get_round_trip,
         )
         .round_trip
+    }
+
+    /// Returns the round trip without queueing within which this member reaches `member_count` live
+    /// members, itself included, or else zero. It follows a new delay within 2 s.
+    pub(crate) fn get_min_round_trip(&self, member_count: usize) -> Duration {
+        let mut round_trips = [Duration::ZERO; GROUP_SIZE];
+        for (index, member) in self.live_members.iter().enumerate() {
+            let minimum = self.peers[usize::from(member)].min_round_trip.get_value();
+            round_trips[index] = minimum.min(self.get_round_trip(member));
+        }
+        round_trips[..self.live_members.len()].sort_unstable();
+        round_trips[member_count.saturating_sub(1)]
     }
 
     /// Returns the round trip and the loss at `index` among those to `members` in ascending order, or
@@ -199,6 +213,10 @@ impl Liveness {
         let peer = &mut self.peers[usize::from(member)];
         peer.is_heard = true;
         (peer.link).record_heartbeat(now, heartbeat.time_us, heartbeat.echo_us);
+        if let Some(echo_us) = heartbeat.echo_us {
+            let sample_us = encode_timestamp(now).wrapping_sub(echo_us);
+            (peer.min_round_trip).record_sample(now, Duration::from_micros(sample_us.into()));
+        }
         (peer.heartbeat, peer.heartbeat_time, peer.heard_time) = (heartbeat, now, now);
         true
     }

@@ -11,6 +11,7 @@ mod stock;
 use std::time::Duration;
 
 use bulwark_protocol::{
+    GROUP_QUORUM,
     ids::{EpochId, FencingToken, WorkerId},
     job::{BlockRange, Lease},
     ledger_api::{GroupHealth, GroupRecord, GroupReport, GroupRequest, Offer},
@@ -209,6 +210,7 @@ impl Coordinator {
             (signers & seated_members) - liveness.get_slow_members(),
         );
         let round_trip = liveness.get_quorum_round_trip();
+        let min_round_trip = liveness.get_min_round_trip(GROUP_QUORUM);
         let lease_rate = self.leases.get_rate(context.get_now());
         (self.polls).send_polls(context, self.term, self.last_token, lease_rate, round_trip);
         if context
@@ -230,7 +232,7 @@ impl Coordinator {
         let offer = match signers.is_quorum() {
             true => Offer {
                 ranges: assessment.ranges,
-                max_lease_count: count_lease_slots(&context.config, round_trip),
+                max_lease_count: count_lease_slots(&context.config, min_round_trip),
             },
             false => Offer::default(),
         };
