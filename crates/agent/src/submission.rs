@@ -29,6 +29,7 @@ use crate::{
     ledger::{Admission, LedgerError},
     policies::PolicyUnavailable,
     shard::{Shard, ShardView},
+    throttle::wait_for_token,
     validation::Check,
 };
 
@@ -267,7 +268,8 @@ impl Submission {
         if self.check_backlog().is_err() {
             return Err(SubmitError::BUSY);
         }
-        if !shard.throttle.lock().take_token(Instant::now()) {
+        let timeout = Duration::from_millis(self.check.timeout_ms.into());
+        if !wait_for_token(&shard.throttle, self.arrived_at, timeout).await {
             let retry_after_ms = BUSY_RETRY_AFTER_MS;
             return resolve_admission(shard, Admission::Overloaded { retry_after_ms });
         }

@@ -1,4 +1,4 @@
-//! Limits the contributions that are collected in vain while a shard is overloaded. No clock.
+//! Limits the contributions that are collected in vain while a shard is overloaded.
 //!
 //! `CheckAdmission` reserves nothing, so when capacity for one job frees up, every request of a
 //! burst passes it, and all but one are refused after their collection. So under overload a
@@ -7,7 +7,8 @@
 
 use std::time::Duration;
 
-use tokio::time::Instant;
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep};
 
 /// How long after the last refusal a shard counts as overloaded.
 const OVERLOAD_MEMORY: Duration = Duration::from_secs(2);
@@ -15,6 +16,28 @@ const MAX_TOKEN_COUNT: f64 = 64.0;
 const TOKENS_PER_SECOND: f64 = 10.0;
 /// The surplus lets the number of concurrent collections grow while the ledger admits them.
 const TOKENS_PER_RETURN: f64 = 1.125;
+/// A job waits for a token for a tenth of its timeout beyond this one.
+const MAX_URGENT_TIMEOUT: Duration = Duration::from_secs(4);
+/// Half of the longest collection time, which the wait shortens.
+const MAX_TOKEN_WAIT: Duration = Duration::from_secs(5);
+const TOKEN_POLL_INTERVAL: Duration = Duration::from_millis(50);
+
+/// Returns whether a job with `timeout` got a token. A job with a long timeout waits for one, so that
+/// one refusal does not refuse the rest of a burst for which the ledger has time.
+pub async fn wait_for_token(
+    throttle: &Mutex<Throttle>,
+    arrived_at: Instant,
+    timeout: Duration,
+) -> bool {
+    let deadline = arrived_at + MAX_TOKEN_WAIT.min(timeout.saturating_sub(MAX_URGENT_TIMEOUT) / 10);
+    while !throttle.lock().take_token(Instant::now()) {
+        if Instant::now() >= deadline {
+            return false;
+        }
+        sleep(TOKEN_POLL_INTERVAL).await;
+    }
+    true
+}
 
 pub struct Throttle {
     refused_at: Option<Instant>,
@@ -80,6 +103,21 @@ mod tests {
             discarded_count += started_count.saturating_sub(capacity);
         }
         (admitted_count, discarded_count)
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn only_a_job_with_a_long_timeout_waits_for_a_token() {
+        let start_time = Instant::now();
+        let throttle = Mutex::new(Throttle::new(start_time));
+        while throttle.lock().take_token(start_time) {}
+        assert!(!wait_for_token(&throttle, start_time, Duration::from_secs(3)).await);
+        assert_eq!(Instant::now(), start_time);
+        let mut token_count = 0;
+        while wait_for_token(&throttle, start_time, Duration::from_secs(60)).await {
+            token_count += 1;
+        }
+        assert!((49..=50).contains(&token_count), "{token_count}");
+        assert_eq!(start_time.elapsed(), MAX_TOKEN_WAIT);
     }
 
     #[test]
