@@ -30,11 +30,17 @@ pub(super) struct Forecast {
     pub is_idle: bool,
 }
 
+/// Admitted submissions that are still in the log.
+#[derive(Default)]
+pub(super) struct ReservedWork {
+    pub job_count: u64,
+    pub block_count: u64,
+}
+
 #[derive(Default)]
 pub(super) struct GroupEstimator {
-    /// Admitted submissions that are still in the log.
-    pub reserved_count: u64,
-    pub reserved_block_count: u64,
+    /// Indexed by whether the jobs are deferrable. Those delay only other deferrable jobs.
+    pub reserved: [ReservedWork; 2],
     service_ms: Option<f64>,
     /// The shortest recent service time, and the time of its last update.
     unloaded: Option<(f64, Timestamp)>,
@@ -98,13 +104,17 @@ impl GroupEstimator {
         load: &GroupLoad,
         overdue_ms: u64,
         block_count: u64,
+        is_deferrable: bool,
     ) -> Option<Forecast> {
         if overdue_ms > MAX_OVERDUE_MS || !load.has_quorum || load.max_lease_count == 0 {
             return None;
         }
         let service_ms = self.service_ms.unwrap_or(INITIAL_SERVICE_MS);
-        let waiting_count = load.queued_count + self.reserved_count as f64;
-        let waiting_blocks = load.queued_block_count + self.reserved_block_count as f64;
+        let (mut waiting_count, mut waiting_blocks) = (load.queued_count, load.queued_block_count);
+        for reserved in &self.reserved[..=usize::from(is_deferrable)] {
+            waiting_count += reserved.job_count as f64;
+            waiting_blocks += reserved.block_count as f64;
+        }
 
         let slot_count = f64::from(load.max_lease_count);
         let missing_slots = waiting_count + f64::from(load.leased_count) + 1.0 - slot_count;
@@ -134,5 +144,32 @@ impl GroupEstimator {
     fn get_production_rate(&self, load: &GroupLoad) -> Option<u64> {
         let (rate, reported_at) = self.production?;
         (load.reported_at.get_ms_since(reported_at) <= GRACE_PERIOD_MS).then_some(rate)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn deferrable_jobs_in_the_log_delay_only_deferrable_jobs() {
+        let load = GroupLoad {
+            has_quorum: true,
+            max_lease_count: 32,
+            stock_block_count: 1000,
+            production_blocks_per_second: 1000,
+            ..GroupLoad::default()
+        };
+        let mut estimator = GroupEstimator::default();
+        estimator.observe_offer(&load);
+        estimator.reserved[usize::from(true)] = ReservedWork {
+            job_count: 500,
+            block_count: 5990,
+        };
+        let waits_ms = [false, true].map(|is_deferrable| {
+            let forecast = estimator.forecast_job(&load, 0, 10, is_deferrable);
+            forecast.unwrap().wait_ms
+        });
+        assert_eq!(waits_ms, [0.0, 5000.0]);
     }
 }

@@ -71,6 +71,7 @@ pub(crate) struct Reservation {
     group: GroupId,
     block_count: u64,
     byte_count: u64,
+    is_deferrable: bool,
 }
 
 #[derive(Default)]
@@ -80,6 +81,7 @@ pub(crate) struct Admission {
     congestion: CongestionDetector,
     saturation: SaturationEstimator,
     commit_latency: CommitLatency,
+    /// Without deferrable jobs, which will queue and not add to the running leases.
     reserved_count: usize,
     reserved_bytes: u64,
     pub refused_count: u64,
@@ -147,6 +149,7 @@ impl Admission {
     /// Admits `applicant` to `group`. The caller releases the reservation when its proposal ends.
     pub fn reserve_capacity(
         &mut self,
+        state: &LedgerState,
         applicant: Applicant<'_>,
         group: GroupId,
         byte_count: u64,
@@ -155,22 +158,26 @@ impl Admission {
         let block_count = applicant.block_count;
         (self.shares).record_request(applicant.header.submitter, block_count, true, now);
         let estimator = self.groups.entry(group).or_default();
-        estimator.reserved_count += 1;
-        estimator.reserved_block_count += block_count;
-        self.reserved_count += 1;
+        let is_deferrable = state.is_deferrable(applicant.cutoff, now);
+        let reserved = &mut estimator.reserved[usize::from(is_deferrable)];
+        reserved.job_count += 1;
+        reserved.block_count += block_count;
+        self.reserved_count += usize::from(!is_deferrable);
         self.reserved_bytes += byte_count;
         Reservation {
             group,
             block_count,
             byte_count,
+            is_deferrable,
         }
     }
 
     pub fn release_reservation(&mut self, reservation: Reservation) {
         let estimator = self.groups.entry(reservation.group).or_default();
-        estimator.reserved_count -= 1;
-        estimator.reserved_block_count -= reservation.block_count;
-        self.reserved_count -= 1;
+        let reserved = &mut estimator.reserved[usize::from(reservation.is_deferrable)];
+        reserved.job_count -= 1;
+        reserved.block_count -= reservation.block_count;
+        self.reserved_count -= usize::from(!reservation.is_deferrable);
         self.reserved_bytes -= reservation.byte_count;
     }
 
@@ -259,6 +266,7 @@ impl Admission {
         applicant: Applicant<'_>,
         now: Timestamp,
     ) -> Option<(GroupId, Forecast)> {
+        let is_deferrable = state.is_deferrable(applicant.cutoff, now);
         (applicant.header.candidates.iter())
             .filter_map(|&group| {
                 let load = state.measure_load_until(group, applicant.cutoff);
@@ -267,7 +275,12 @@ impl Admission {
                 let estimator = self.groups.entry(group).or_default();
                 Some((
                     group,
-                    estimator.forecast_job(&load, overdue_ms, applicant.block_count)?,
+                    estimator.forecast_job(
+                        &load,
+                        overdue_ms,
+                        applicant.block_count,
+                        is_deferrable,
+                    )?,
                 ))
             })
             .min_by(|(_, left), (_, right)| {

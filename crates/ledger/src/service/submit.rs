@@ -166,9 +166,10 @@ impl Ledger {
         byte_count: u64,
         now: Timestamp,
     ) -> Result<ReservationGuard<'_>, Refusal> {
-        let mut core = self.shared.core.lock();
-        let group = check_applicant(&mut core, applicant, now)?;
-        let reservation = (core.admission).reserve_capacity(applicant, group, byte_count, now);
+        let core = &mut *self.shared.core.lock();
+        let group = check_applicant(core, applicant, now)?;
+        let reservation =
+            (core.admission).reserve_capacity(&core.state, applicant, group, byte_count, now);
         Ok(ReservationGuard(&self.shared, reservation))
     }
 

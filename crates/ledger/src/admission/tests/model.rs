@@ -240,9 +240,9 @@ impl Model<'_> {
                 u64::from(decision.is_ok());
             self.outcome.burst_refused_count += u64::from(decision.is_err());
         }
-        let reservation = self
-            .admission
-            .reserve_capacity(applicant, decision.ok()?, 0, now);
+        let reservation =
+            self.admission
+                .reserve_capacity(&self.log.state, applicant, decision.ok()?, 0, now);
         Some((Command::Submit(submission), reservation))
     }
 
