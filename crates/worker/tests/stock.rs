@@ -43,6 +43,27 @@ fn window_and_pool_grow_on_a_distant_network() {
 }
 
 #[test]
+fn the_pool_does_not_grow_with_queueing_on_a_lan() {
+    let mut world = World::start(3, 1);
+    world.config.pool_block_count *= 2;
+    (0..5).for_each(|member| world.boot_worker(get_member(member)));
+    // As on a saturated host, most round trips are long and a few are not.
+    for _ in 0..15 {
+        world.delay = to_duration(20)..=to_duration(30);
+        world.run_for(to_duration(700));
+        world.delay = to_duration(0)..=to_duration(1);
+        world.run_for(to_duration(130));
+    }
+    let stock_block_count = world.get_status(world.get_coordinator()).stock_block_count;
+    let pool_block_count = world.config.pool_block_count;
+    assert!(stock_block_count >= pool_block_count);
+    assert!(
+        stock_block_count < pool_block_count * 9 / 8,
+        "{stock_block_count}"
+    );
+}
+
+#[test]
 fn sudden_delay_of_the_whole_network_evicts_nobody() {
     for seed in 0..8 {
         let mut world = World::start(seed, 2);

@@ -105,6 +105,8 @@ impl Committee {
     /// committee can be improved.
     pub(super) fn update_epoch(&mut self, context: &mut Context, liveness: &Liveness) {
         self.guests.update_timeouts(context, liveness);
+        let live_count = liveness.get_live_members().len();
+        (self.pipeline).set_min_round_trip(liveness.get_min_round_trip(live_count));
         let stragglers = self.find_stragglers(liveness);
         self.record_progress(context, liveness, stragglers);
         if let Some(reason) = self.find_absence(liveness) {

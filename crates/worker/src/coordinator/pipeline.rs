@@ -13,6 +13,10 @@ const DEMAND_SECONDS: f64 = 1.5;
 const MIN_BATCH_ROUND_TRIP_COUNT: u32 = 8;
 /// What new connections add to a batch: the handshakes, and slow start up to its largest message.
 const COLD_START_ROUND_TRIP_COUNT: u32 = 12;
+/// Up to this round trip without queueing, a long batch latency is a wait for the CPU.
+const MAX_LAN_ROUND_TRIP: Duration = Duration::from_millis(4);
+/// The network explains a batch latency of at most this many times the round trip beyond a LAN's.
+const MAX_BATCH_ROUND_TRIP_COUNT: u32 = 100;
 /// The window holds this many times the batches that the demand keeps in flight.
 const WINDOW_FACTOR: f64 = 1.5;
 /// How long `pool_block_count` lasts at the rate for which a group is sized.
@@ -45,6 +49,8 @@ pub(super) struct Pipeline {
     /// The latency in seconds that the pool is sized for.
     pool_latency: f64,
     round_trip: Duration,
+    /// The longest batch latency for which the window and the pool grow.
+    max_network_latency: Duration,
     stock_block_count: u64,
     /// The earliest start of the next paced batch.
     next_batch_time: Duration,
@@ -53,6 +59,13 @@ pub(super) struct Pipeline {
 impl Pipeline {
     pub(super) fn record_lease(&mut self, range: BlockRange) {
         self.leased_block_count += range.end.saturating_sub(range.start) as f64;
+    }
+
+    /// Takes the round trip to the most distant member, without queueing. A larger window or pool
+    /// only adds work to a saturated host.
+    pub(super) fn set_min_round_trip(&mut self, round_trip: Duration) {
+        self.max_network_latency =
+            round_trip.saturating_sub(MAX_LAN_ROUND_TRIP) * MAX_BATCH_ROUND_TRIP_COUNT;
     }
 
     /// Ages the demand. Without stock, leases show the production, so the demand is not lowered.
@@ -77,6 +90,7 @@ impl Pipeline {
             false => (seconds / POOL_LATENCY_SECONDS).min(1.0),
         };
         self.pool_latency += gain * (self.get_latency().as_secs_f64() - self.pool_latency);
+        self.pool_latency = (self.pool_latency).min(self.max_network_latency.as_secs_f64());
     }
 
     pub(super) fn is_stock_empty(&self, config: &WorkerConfig) -> bool {
@@ -147,7 +161,8 @@ impl Pipeline {
     /// demand times the latency.
     pub(super) fn get_window(&self, config: &WorkerConfig) -> u64 {
         let (min_count, max_count) = config.running_batch_count_bounds.clone().into_inner();
-        let block_count = WINDOW_FACTOR * self.get_demand() * self.get_latency().as_secs_f64();
+        let latency = self.get_latency().min(self.max_network_latency);
+        let block_count = WINDOW_FACTOR * self.get_demand() * latency.as_secs_f64();
         ((block_count / f64::from(config.batch_block_count)) as u64)
             .saturating_add(2)
             .clamp(min_count, max_count)
