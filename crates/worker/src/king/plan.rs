@@ -14,7 +14,7 @@ pub(super) fn plan_lease(
     responsive_members: MemberSet,
     blocks: BlockRange,
 ) -> Option<Plan> {
-    if liveness.get_min_round_trip(GROUP_QUORUM) < context.config.min_planned_round_trip {
+    if liveness.get_quorum_round_trip() < context.config.min_planned_round_trip {
         return None;
     }
     let holders = responsive_members.filter(|member| {
