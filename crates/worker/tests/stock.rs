@@ -49,10 +49,10 @@ fn the_pool_does_not_grow_with_queueing_on_a_lan() {
     (0..5).for_each(|member| world.boot_worker(get_member(member)));
     // As on a saturated host, most round trips are long and a few are not.
     for _ in 0..15 {
-        world.delay = to_duration(20)..=to_duration(30);
-        world.run_for(to_duration(700));
         world.delay = to_duration(0)..=to_duration(1);
-        world.run_for(to_duration(130));
+        world.run_for(to_duration(200));
+        world.delay = to_duration(20)..=to_duration(30);
+        world.run_for(to_duration(600));
     }
     let stock_block_count = world.get_status(world.get_coordinator()).stock_block_count;
     let pool_block_count = world.config.pool_block_count;

@@ -52,8 +52,9 @@ impl FairShares {
     pub fn compare_with_share(&mut self, bank: BankId, now: Timestamp) -> Option<f64> {
         self.update_share(now);
         let demand = self.demands.get(&bank)?;
+        // The maximum is up to `UPDATE_INTERVAL_MS` old, in which a new burst multiplies `admitted`.
         self.is_heavy(demand)
-            .then(|| demand.admitted / self.max_heavy_admitted.max(1.0))
+            .then(|| demand.admitted / self.max_heavy_admitted.max(demand.admitted).max(1.0))
     }
 
     fn is_heavy(&self, demand: &Demand) -> bool {
@@ -85,5 +86,19 @@ impl FairShares {
         }
         let heavy_demands = self.demands.values().filter(|demand| self.is_heavy(demand));
         self.max_heavy_admitted = heavy_demands.fold(0.0, |max, demand| demand.admitted.max(max));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_new_burst_does_not_exceed_the_highest_rate() {
+        let (mut shares, now) = (FairShares::default(), Timestamp(1000));
+        for _ in 0..20 {
+            shares.record_request(BankId(0), 100, true, now);
+        }
+        assert_eq!(shares.compare_with_share(BankId(0), now), Some(1.0));
     }
 }
