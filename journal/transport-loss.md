@@ -168,14 +168,17 @@ One run each, at 100 jobs/s for 16 to 24 s. A job that was late only by the mach
 
 Round timeouts were a wrong guess: only 54 of 2,002 jobs had one.
 
-In the last four runs every refusal came in the first two seconds. The rate of results is a decayed sum, which is too low until it covers its
+In the last four runs nearly every refusal came in the first two seconds. The rate of results is a decayed sum, which is too low until it covers its
 window, so admission predicted a wait that did not exist. It now corrects for that. With a sustainable demand it also no longer counts slow
 evaluations twice or takes a rising wait for congestion, and it allows a heavy bank half of its slack if little queues. Allowing that beside a queue
-cost ordinary banks 4 refusals in the burst test. The correction and the half were tested only against models. There a step of the service
+cost ordinary banks 4 refusals in the burst test. In the model a step of the service
 time from 300 to 750 ms refuses nothing, but one to 900 ms still refuses 3 of 1,939 jobs.
 
 With a further 5% loss on one member of every group, all four were evicted within 4 s. But these machines then have no room for guests: the
 stock ran out, and 72% of jobs were on time (one run).
 
-The p99 target is missed by a factor of two or more. With range proofs a lease has about 10 kB, and the leader sent 3.7 Mbit/s for each group on
-`ledger`, whose one connection per peer carries about 7. Up to 4% of leases expired, probably for that reason. Striping its responses is the next step.
+Two runs of the final code (3d8cdd2) had no verdict and no refusal at the start. One had 100% on time, p50 789 and p99 1,521 ms. The other had
+**85.2%** and p99 2,937 ms: 443 of 2,599 leases expired, and from second 12 jobs were refused with stock in hand. So the on-time share at 1% is
+still not reliable, and the p99 target is missed by a factor of about two. With range proofs a lease has about 10 kB, and the leader sent 3.7 Mbit/s for each group on
+`ledger`, whose one connection per peer carries about 7. I suspect, without a trace, that leases expire while they wait
+on it, and that each new lease adds to that queue. Striping its responses is the next step.
