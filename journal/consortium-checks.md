@@ -52,6 +52,9 @@ build on a machine with a load average of 75 to 110 from other work, so the late
 | Paused | 80 of 80 | 137 of 137 | 280, 889 |
 | Everything that it sends is delayed by 2.5 s | 80 of 80 | 137 of 137 | 132, 431 |
 
-The target of p99 300 ms is **not shown**: healthy checks took up to 375 ms in the same runs. A check at the onset has only a third of its
+Healthy checks took up to 375 ms in the same runs. A check at the onset has only a third of its
 timeout left after the wait, which the busy machine did not always meet. After the delay ended, 16 of the 40 checks in the second and third second still lacked the bank, probably
 because its delayed packets were still queued.
+
+The same three runs later (1314685), with a load average of 38 to 71, had every check on time and exact in both periods. From 3 s after the onset, p50 and
+maximum were 49 and 156 ms (killed), 61 and 172 ms (paused), and 53 and 182 ms (delayed), against a target of p99 300 ms. 137 checks cannot show 99.9%.
