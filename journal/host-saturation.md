@@ -62,3 +62,44 @@ With 300 runnable processes the machine was still 11% idle. Alternating 20 s run
 I expected a shared cache to make the workers cheaper, and one noisy run suggested 22%. It does not: the gain is the idle time. Affinity limits
 a group to one core, so a local cluster uses it only from two groups per core. Both settings belong to `up` and `bench`; a worker on its own
 machine needs neither.
+
+## CPU queueing is not a slow network
+
+After the work on distant networks, 16 groups overloaded on four cores finished fewer jobs than a3fc69a, at a higher cost for each. The workers' own metric
+showed why: on loopback, `round_trip_seconds` was 20 to 70 ms under load, since a heartbeat waits in the run queue at both ends. So the lease slots
+doubled, the window grew, and the stock was 70 to 82 million triples instead of 55, with workers of up to 118 to 148 MB instead of about 90. A profile of the
+first seconds of load had a fifth to a third of the samples in zeroing new pages.
+
+| Option | Result |
+|---|---|
+| The kernel's minimum round trip | Not built: it is five minutes stale, and sees no delay that a proxy adds |
+| The worker's own utilization | It was already there, and below 80% on most workers: a starved worker mostly waits for its peers |
+| **The shortest heartbeat round trip of 1 to 2 s, for slots, window and pool** | The stock is 55 million again. Timeouts still follow the median, as they should under load |
+| The same for planning leases | Reverted: with hops of 2 to 15 ms the plans stopped, and a test requires them. A saturated host still pays for their messages |
+
+The first second of load also opened up to 3,540 connections between agents, each with a handshake, in a3fc69a too. Agents now connect before they are ready.
+On four cores the agents' CPU per job over a cold 10 s run fell from 7.6 to between 3.2 and 4.3 ms. That change alone, in one run beside a compiler, was far worse
+(1,013 expired): nothing slowed the first second any more, and the doubled slots took all of it.
+
+`--groups 16 --rate 500 --duration 10 --seed 1` on four cores of a host at load average 60 to 90, 5,032 jobs. The changes were not measured one by one.
+
+| Build | On time | Expired | CPU-ms per job |
+|---|---|---|---|
+| Before, one run | 30% | 12 | 24.5 |
+| a3fc69a, just before that run | 35% | 38 | 21.4 |
+| With minimum round trips for plans too, two runs | 21, 41% | 138, 12 | 37.4, 19.3 |
+| a3fc69a, on four other cores meanwhile | 29% | 154 | 25.8 |
+| After, two runs | 43, 54% | 41, 0 | 19.3, 15.0 |
+| a3fc69a, alternately | 36, 27% | 240, 1,223 | 22.5, 29.8 |
+
+Still open: admission has no rate of results in the first second of a cold overload, so it admits nearly all of that second. I believe that most expiries are those jobs.
+
+## A burst with a long timeout
+
+1,958 jobs in 2 s with `timeout_ms` 60000, and 20 ordinary jobs/s, on two groups. The `retry_after_ms` of a refusal tells the agent's throttle (500) from the ledger.
+
+| Build, one run each | Refused | Cause |
+|---|---|---|
+| Before, four shared cores | 1,043, of which 4 were other banks' | 876 by the throttle: after one refusal only 64 collections run at once, and each of its own refusals prolongs that. Hundreds of deferrable submissions in the log also counted as running leases |
+| Long timeouts wait for a token, and deferrable submissions count only against each other | 321, none of other banks | The starved cores needed 27 s, which is the limit. But 10 came in the burst's first moment: the highest admitted rate was 20 ms old, so the bank's ratio to it was far above 1 and its limit near zero |
+| That ratio is at most 1; eight shared cores | 0 | |
