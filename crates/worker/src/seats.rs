@@ -229,6 +229,7 @@ impl SeatState {
         let mut has_finished_batch = false;
         while let Some((index, batch)) = generator.poll_batch() {
             has_finished_batch = true;
+            self.stragglers.record_finished_batch();
             if self.plan.group == context.id.group {
                 context.counters.generated_block_count += batch.get_block_count() as u64;
                 store.insert_batch(self.plan.epoch, index, batch);

@@ -16,8 +16,14 @@ const DECAY_SECONDS: f64 = 0.7;
 const MIN_WAIT_FRACTION: f64 = 0.5;
 const MIN_WAIT_SECONDS: f64 = 0.1;
 
+/// After this silence before an epoch's first batch, the lowest awaited seat is the cause: it deals
+/// keys to all higher seats, which cannot contribute without them.
+const KEY_TIMEOUT: Duration = Duration::from_millis(300);
+
 #[derive(Default)]
 pub(crate) struct Stragglers {
+    has_finished_batch: bool,
+    message_time: Duration,
     /// For each unfinished batch that this member leads, the seats whose contributions are missing.
     awaited_seats: Vec<MemberSet>,
     update_time: Duration,
@@ -30,6 +36,7 @@ impl Stragglers {
     /// Notes what `generator` waits for from `now` on.
     pub(crate) fn observe_generator(&mut self, now: Duration, generator: &Generator) {
         self.add_waiting_time(now);
+        self.message_time = now;
         self.awaited_seats.clear();
         self.awaited_seats.extend(
             (generator.list_awaited_seats())
@@ -37,9 +44,18 @@ impl Stragglers {
         );
     }
 
+    pub(crate) fn record_finished_batch(&mut self) {
+        self.has_finished_batch = true;
+    }
+
     /// Returns the seats that cause most of the recent waiting.
     pub(crate) fn find_seats(&mut self, now: Duration) -> MemberSet {
         self.add_waiting_time(now);
+        if !self.has_finished_batch && now >= self.message_time + KEY_TIMEOUT {
+            for seats in &mut self.awaited_seats {
+                *seats = seats.iter().take(1).collect();
+            }
+        }
         let min_seconds = MIN_WAIT_SECONDS.max(MIN_WAIT_FRACTION * self.total_seconds);
         MemberSet::ALL.filter(|seat| self.seat_seconds[usize::from(seat)] >= min_seconds)
     }
