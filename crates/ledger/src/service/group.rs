@@ -130,7 +130,7 @@ impl Ledger {
     }
 
     /// Of several waiting polls, one returns for each new lease, and continues where the previous
-    /// response ended. A poll whose time is up repeats all leases above its `after_token`.
+    /// response ended. Only a `wait_ms` of 0 repeats the leases above `after_token`.
     async fn poll_leases(
         &self,
         group: GroupId,
@@ -147,15 +147,14 @@ impl Ledger {
                 }
                 let is_due = Instant::now() >= deadline;
                 let previous_token = match core.polled_leases.get(&group) {
-                    Some(&(polled_term, token)) if polled_term == term && !is_due => {
+                    Some(&(polled_term, token)) if polled_term == term && wait_ms > 0 => {
                         token.max(after_token)
                     }
                     _ => after_token,
                 };
                 let leases = collect_leases(&core.state, group, previous_token);
-                if let Some(lease) = leases.last() {
-                    core.polled_leases.insert(group, (term, lease.token));
-                }
+                let last_token = leases.last().map_or(previous_token, |lease| lease.token);
+                core.polled_leases.insert(group, (term, last_token));
                 if is_due || !leases.is_empty() {
                     return Ok(match previous_token == after_token {
                         true => GroupResponse::Leases(leases),

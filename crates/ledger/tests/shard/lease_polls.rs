@@ -37,3 +37,22 @@ async fn each_lease_answers_one_of_the_waiting_polls() {
         last_token = leases.last().expect("the poll has a lease").token;
     }
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn poll_that_times_out_names_the_last_lease_and_repeats_none() {
+    let client = Client::create().await;
+    client.submit_job(0, 60_000).await;
+    let request = GroupRequest::PollLeases {
+        term: 1,
+        after_token: FencingToken(0),
+        wait_ms: 10,
+    };
+    let response = client.call_as_worker(request.clone()).await;
+    let expected_token = expect_variant!(response, GroupResponse::Leases)[0].token;
+    let response = client.call_as_worker(request).await;
+    assert!(matches!(
+        response,
+        GroupResponse::LaterLeases { previous_token, leases }
+            if previous_token == expected_token && leases.is_empty()
+    ));
+}
