@@ -103,3 +103,20 @@ Still open: admission has no rate of results in the first second of a cold overl
 | Before, four shared cores | 1,043, of which 4 were other banks' | 876 by the throttle: after one refusal only 64 collections run at once, and each of its own refusals prolongs that. Hundreds of deferrable submissions in the log also counted as running leases |
 | Long timeouts wait for a token, and deferrable submissions count only against each other | 321, none of other banks | The starved cores needed 27 s, which is the limit. But 10 came in the burst's first moment: the highest admitted rate was 20 ms old, so the bank's ratio to it was far above 1 and its limit near zero |
 | That ratio is at most 1; eight shared cores | 0 | |
+
+## On an idle VM, against a3fc69a
+
+3077482 and a3fc69a, alternately, three runs each on 32 cores, without link-time optimization. [The table](../docs/performance.md#one-machine) has the ranges.
+The burst is never refused, and at light load CPU per job is unchanged. 80 groups at 2,000 jobs/s (39,713 jobs) exceed this VM in both builds:
+
+| Build | On time | Late | Expired | Refused in seconds 0, 1, 2 and 3 | Slowest 202 | CPU-ms: workers, agents, ledger |
+|---|---|---|---|---|---|---|
+| 3077482 | 24,274 | 705 | 45 | 0, 1, 437, 1,062 | 2.8 s | 19.6, 2.9, 2.9 |
+| | 22,036 | 678 | 42 | 0, 3, 395, 1,051 | 3.2 s | 19.9, 3.3, 3.3 |
+| | 21,640 | 1,180 | 3 | 0, 21, 348, 1,173 | 3.3 s | 20.1, 3.3, 3.3 |
+| a3fc69a | 24,489 | 9 | 32 | 301, 990, 1,210, 1,075 | 1.7 s | 21.2, 2.2, 2.1 |
+| | 23,422 | 1 | 3 | 45, 478, 928, 999 | 2.1 s | 21.1, 2.3, 2.0 |
+| | 26,367 | 6 | 0 | 71, 494, 801, 947 | 1.8 s | 19.9, 2.0, 1.8 |
+
+**The late jobs are a regression, and it is not fixed.** In two runs the refusals of five successive seconds were identical while the median latency was 175 to 415 ms.
+So every job of some fixed set was refused beside idle workers, which suggests one backlogged agent rather than admission.
