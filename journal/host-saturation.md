@@ -120,3 +120,10 @@ The burst is never refused, and at light load CPU per job is unchanged. 80 group
 
 **The late jobs are a regression, and it is not fixed.** In two runs the refusals of five successive seconds were identical while the median latency was 175 to 415 ms.
 So every job of some fixed set was refused beside idle workers, which suggests one backlogged agent rather than admission.
+
+One more run of 15 s confirmed that. Of 12,117 refusals, only 425 were for overload, and the others were 424s for `bank-00`, which "did not answer in time". That bank had 6,012 of its
+6,269 jobs admitted and 1,787 of the 1,795 late ones, while the next seven banks had half admitted. No agent got more than 0.34 cores, and the busiest needs 0.28 at half the rate.
+So the starved agent keeps accepting its own checks while its contributions time out, and the 424s keep the load below what admission would refuse. Not tried: a 429 for
+the bank's own checks while its contributor's delay is high. Which change since a3fc69a exposed this was not isolated; connecting early is a candidate.
+
+Below capacity a cold start costs no job: `--groups 80 --rate 1000 --duration 6` had 5,984 of 5,984 on time in both of two runs, and the slowest 202 took 123 and 135 ms.
