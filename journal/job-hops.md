@@ -75,7 +75,7 @@ had this timeline (a7aa4c6; ms from its arrival, clocks aligned by the known del
 
 The members still hold their leases at 523 ms, so we let the claimant lead them at once. The slowest job took 907 and 912 ms against 976, not the 760 we expected: the second claimant adopted them too, and two kings
 timed each other out. Then range proofs landed, with which a member receives only its own part of each position. A claimant would have forwarded that part to members that lacked the lease, and three abstentions would have signed
-`input_invalid` for a valid job. No test failed; we and the reviewing model each found it by reading. Do not ship e12934a up to 7748bc7. A safe version needs a start message without inputs, and only the first claimant.
+`input_invalid` for a valid job. We and the reviewing model each found it by reading. The shard simulator also fails on those commits, but each change had passed it on its own base. Do not ship e12934a up to 7748bc7. A safe version needs a start message without inputs, and only the first claimant.
 
 ## Why plans are safe
 

@@ -41,7 +41,7 @@ These changes to the production code kept honest proofs valid, and each failed a
 The rank tests start from the seeds. That the pads hide the tenth seed rests on the argument and on the sealing tests.
 
 A default job consumes 307 blocks, or 50,655 triples, with one contributor. **990 of them are six sign tests that valid proofs make redundant**; without
-them it has 49,665. `DESIGN.md` asks for more scenarios when a part gets cheaper, so the next version of the default policy should add three.
+them it has 49,665. The workload must not shrink when a part gets cheaper, so the next version of the default policy should add three.
 
 ## Incomplete checks: no counterexample to P11
 

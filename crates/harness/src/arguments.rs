@@ -76,7 +76,7 @@ pub struct BenchArguments {
     pub(crate) pauses: PauseArguments,
 
     /// Write the JSON report to this file
-    #[arg(long, value_name = "FILE", required_unless_present = "part")]
+    #[arg(long, value_name = "FILE")]
     pub(crate) report: Option<PathBuf>,
     /// Write every request, response and callback to this JSON Lines file
     #[arg(long, value_name = "FILE")]

@@ -41,7 +41,7 @@ pub fn run_bench(arguments: BenchArguments) -> Result<ExitCode> {
                 .iter()
                 .map(|path| RunPart::read(path))
                 .collect::<Result<_>>()?;
-            write_report(&parts, create_file(report)?)?
+            write_report(&parts, Some(create_file(report)?))?
         }
         None => {
             rlimit::increase_nofile_limit(u64::MAX)?;
@@ -64,11 +64,13 @@ fn create_file(path: &Path) -> Result<File> {
     File::create(path).with_context(|| format!("cannot create {}", path.display()))
 }
 
-/// Writes the report, prints its summary and returns the number of violations.
-fn write_report(parts: &[RunPart], mut file: File) -> Result<u64> {
+/// Writes the report to `file`, prints its summary and returns the number of violations.
+fn write_report(parts: &[RunPart], file: Option<File>) -> Result<u64> {
     let report = merge_parts(parts)?;
-    file.write_all(&serde_json::to_vec_pretty(&report)?)
-        .context("cannot write the report")?;
+    if let Some(mut file) = file {
+        file.write_all(&serde_json::to_vec_pretty(&report)?)
+            .context("cannot write the report")?;
+    }
     println!("{report}");
     Ok(report.violation_count)
 }
@@ -107,11 +109,11 @@ async fn run_benchmark(arguments: &BenchArguments) -> Result<u64> {
             .context("cannot write the part")?;
     }
     let violation_count = match report_file {
-        Some(file) => write_report(&[part], file)?,
-        None => {
+        None if arguments.remote.part.is_some() => {
             println!("{}", part.violations);
             part.violations.get_count()
         }
+        file => write_report(&[part], file)?,
     };
     let has_useful_logs = violation_count > 0 && arguments.remote.cluster.is_none();
     if let Some(directory) = temporary_directory.filter(|_| has_useful_logs) {
