@@ -108,3 +108,10 @@ other two are findings above. Both passed with the same seeds after their fixes.
 
 - Slow or lossy links, PostgreSQL sources and spellings of IDs have only their authors' tests.
 - P12 is not built.
+
+## After the last fixes
+
+On 3077482, ten scenarios with the new seeds 31 and 32 had 12,685 jobs, 941 fault events and no violation, with the timed checks enforced.
+
+A model that did not write them reviewed the three changes to existing checks. The confirmation of a book and the budget's refunds follow intended changes, and are as strict. The audit's wait for readmission is not: it
+avoids a case that a3fc69a served and this build does not, in which two replicas stop just after an excluded one has returned. That loss of availability is open.
