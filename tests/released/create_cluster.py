@@ -20,6 +20,7 @@ from pathlib import Path
 from typing import Any
 
 BANKS = ["bank-00", "bank-01", "bank-02"]
+CLOCK_OFFSET_DAYS = 730
 MAX_QUERY_COUNT = 5
 # The longest window restores one query in 27 years, so the budgets stay as they were recorded.
 WINDOW_SECONDS = 2**32 - 1
@@ -150,7 +151,10 @@ class Cluster:
 def configure_cluster(directory: Path) -> None:
     """Makes an operator's edits: books by relative path, budgets, and a second policy."""
     for bank in BANKS:
-        (directory / bank / "positions.csv").write_text(CSV_HEADER + BOOKS[bank])
+        book = directory / bank / "positions.csv"
+        book.write_text(CSV_HEADER + BOOKS[bank])
+        exported_at = time.time() - (CLOCK_OFFSET_DAYS + 1) * 86_400
+        os.utime(book, (exported_at, exported_at))
         path = directory / bank / "node.toml"
         text = path.read_text().replace('"none"', '"csv"\npath = "positions.csv"')
         text = re.sub(r"max_query_count = \d+", f"max_query_count = {MAX_QUERY_COUNT}", text)
@@ -167,6 +171,7 @@ def run_jobs(cluster: Cluster, directory: Path) -> None:
             cluster.finish_job(cluster.submit_check(f"budget {borrower} {index}", borrower))
     cluster.finish_job(cluster.submit_check("strict", "b-own", contributors=BANKS, policy="strict"))
     cluster.finish_job(cluster.submit_check('"quoted"', "b-quoted"))
+    cluster.finish_job(cluster.submit_check("reference", "b-reference", reference="loan 7"))
     cluster.run_each_outcome("delivered")
     # An agent acknowledges its callbacks within 5 s.
     time.sleep(6)
@@ -227,8 +232,9 @@ def archive_cluster(binary: Path, directory: Path, archive: Path) -> None:
     subprocess.run(["tar", *options, "-czf", archive, "-C", directory.parent, "."], check=True)
 
 
-def main() -> None:
-    parser = argparse.ArgumentParser(description=__doc__)
+def apply_arguments(description: str | None) -> tuple[Path, Path]:
+    """Sets the clock of child processes, and returns the binary and the output directory."""
+    parser = argparse.ArgumentParser(description=description)
     parser.add_argument("binary", type=Path)
     parser.add_argument("faketime_library", help="the path of libfaketime.so.1")
     parser.add_argument("output_directory", type=Path)
@@ -236,12 +242,16 @@ def main() -> None:
     # Ledger time never decreases, so the data must be older than the clock of any machine.
     os.environ.update(
         LD_PRELOAD=arguments.faketime_library,
-        FAKETIME="-730d",
+        FAKETIME=f"-{CLOCK_OFFSET_DAYS}d",
         FAKETIME_DONT_FAKE_MONOTONIC="1",
         NO_FAKE_STAT="1",
     )
-    binary, output_directory = arguments.binary.resolve(), arguments.output_directory
-    output_directory.mkdir(exist_ok=True)
+    arguments.output_directory.mkdir(exist_ok=True)
+    return arguments.binary.resolve(), arguments.output_directory
+
+
+def main() -> None:
+    binary, output_directory = apply_arguments(__doc__)
     workspace = Path(tempfile.mkdtemp())
     directory, webhook = workspace / "cluster", Webhook()
     Cluster(binary, directory, webhook).stop()
@@ -257,6 +267,8 @@ def main() -> None:
     (workspace / "plan.toml").write_text(PLAN)
     keygen = "keygen --plan plan.toml --process worker:1:0 --directory replacement"
     subprocess.run([binary, *keygen.split()], cwd=workspace, check=True)
+    backup = "ledger backup --config cluster/ledger-0-0/node.toml --output backup"
+    subprocess.run([binary, *backup.split()], cwd=workspace, check=True)
     (output_directory / "answers.json").write_text(json.dumps(answers, indent=1) + "\n")
     archive_cluster(binary, directory, output_directory / "cluster.tar.gz")
     shutil.rmtree(workspace)

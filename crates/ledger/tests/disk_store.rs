@@ -210,3 +210,19 @@ async fn a_reference_finds_its_banks_stored_and_buffered_entries_until_their_del
     persist_range(&store, 0..0, 300).await;
     assert_eq!(find(0..100, 10).await, [7, 9]);
 }
+
+#[tokio::test]
+async fn a_batch_of_only_redeliveries_raises_the_persisted_end() {
+    let directory = TempDir::new().unwrap();
+    let store = open_store(&directory);
+    persist_range(&store, 0..10, 0).await;
+    store.append_entry(Arc::new(TerminalEntry {
+        sequence: 10,
+        bank_sequence: 2,
+        is_redelivery: true,
+        ..build_terminal_entry(5)
+    }));
+    persist_range(&store, 0..0, 0).await;
+    drop(store);
+    assert_eq!(open_store(&directory).get_persisted_end().unwrap(), 11);
+}

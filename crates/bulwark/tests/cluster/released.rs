@@ -164,6 +164,13 @@ async fn released_jobs_are_read_retried_and_delivered() {
     }
 }
 
+#[tokio::test]
+async fn a_released_store_that_ends_in_a_redelivery_opens_whole() {
+    for fixture in ["1cbca2c/redelivered", "b509b2b/redelivered"] {
+        check_released_jobs(fixture).await;
+    }
+}
+
 async fn check_released_jobs(release: &str) {
     let (workspace, answers) = extract_fixture(release).await;
     let (mut up, webhook) = start_fixture(&workspace).await;

@@ -134,7 +134,16 @@ impl Trees {
 
     /// Returns the sequence number after the newest entry that all trees have.
     pub fn get_end(&self) -> Result<u64, StoreError> {
-        (self.list_trees().into_iter()).try_fold(u64::MAX, |end, tree| Ok(end.min(read_end(tree)?)))
+        let end = read_end(&self.entries)?.min(read_end(&self.bank_index)?);
+        // A redelivery has no row in the job index, and releases up to b509b2b did not raise its end for one.
+        let job_index_end = read_end(&self.job_index)?.min(end);
+        for row in (self.entries).range(job_index_end.to_be_bytes()..end.to_be_bytes()) {
+            let entry = TerminalEntry::decode(&row.value()?)?;
+            if !entry.is_redelivery {
+                return Ok(entry.sequence);
+            }
+        }
+        Ok(end)
     }
 
     /// Fails if a background compaction has failed. The library does not keep the cause, so a scan
@@ -189,12 +198,13 @@ impl Trees {
                 .filter(|&&(key, _)| std::ptr::eq(self.select_tree(key), tree))
                 .map(|(key, value)| (encode_key(*key).into(), value.clone()))
                 .collect();
-            if rows.is_empty() {
+            let former_end = read_end(tree)?;
+            if rows.is_empty() && end <= former_end {
                 continue;
             }
             rows.insert(
                 END_KEY.into(),
-                Some(read_end(tree)?.max(end).to_be_bytes().into()),
+                Some(former_end.max(end).to_be_bytes().into()),
             );
             let mut ingestion = tree.start_ingestion()?;
             for (key, value) in rows {
