@@ -22,7 +22,7 @@ use crate::support::{
 };
 
 const FIXTURE_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../tests/released");
-const RELEASES: [&str; 2] = ["a3fc69a", "1cbca2c"];
+const RELEASES: [&str; 3] = ["a3fc69a", "1cbca2c", "b509b2b"];
 
 /// What the released binary answered.
 #[derive(Deserialize)]
