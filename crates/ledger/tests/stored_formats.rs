@@ -18,7 +18,7 @@ use bulwark_protocol::{
 };
 use bytes::Bytes;
 
-const RELEASES: [&str; 2] = ["a3fc69a", "1cbca2c"];
+const RELEASES: [&str; 3] = ["a3fc69a", "1cbca2c", "b509b2b"];
 const GOLDEN_FILE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/format-v3.golden");
 
 fn read_released_file(release: &str, name: &str) -> Vec<u8> {
@@ -169,10 +169,10 @@ fn newest_format_is_unchanged() {
 #[test]
 fn unknown_versions_are_not_taken_for_damage() {
     let mut bytes = build_terminal_entry(1).encode().to_vec();
-    bytes[0] = 4;
+    bytes[0] = 5;
     assert!(matches!(
         TerminalEntry::decode(&bytes),
-        Err(FormatError::UnsupportedVersion(4))
+        Err(FormatError::UnsupportedVersion(5))
     ));
     assert!(matches!(
         TerminalEntry::decode(&[]),

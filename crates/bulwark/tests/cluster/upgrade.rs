@@ -1,10 +1,11 @@
-//! A rolling upgrade to the build of `tests/upgrade/next-version.patch`, which `scripts/test-upgrade` runs.
+//! A rolling upgrade from the previous release to this build, which `scripts/test-upgrade` runs.
 
 use std::{
     env, fs,
+    io::{BufRead, BufReader},
     os::unix::fs::symlink,
     path::{Path, PathBuf},
-    process::Command,
+    process::{Command, Stdio},
     sync::{
         Arc, Mutex,
         atomic::{AtomicBool, Ordering},
@@ -13,17 +14,18 @@ use std::{
 };
 
 use bulwark_deploy::{
-    BankManifest, ClusterOptions, Launcher, LocalCluster,
+    BankManifest, Launcher, LocalCluster,
     files::{self, Access},
 };
 use bulwark_protocol::{
     document::JobDocument, ids::NodeId, policy::PolicyFile, wire::WIRE_VERSION,
 };
 use reqwest::{Client, RequestBuilder};
+use rustix::process::{Pid, Signal, kill_process};
 use tokio::task::JoinSet;
 
 use crate::support::{
-    BINARY, TIMEOUT, Workspace, build_client, build_small_options, connect_desk,
+    BINARY, TIMEOUT, Workspace, build_client, connect_desk,
     desk::{assert_approved, build_request},
     fetch_metric, wait_until,
 };
@@ -74,6 +76,20 @@ async fn run_check(client: &Client, bank: &BankManifest, key: &str) -> JobDocume
     document
 }
 
+/// Has `binary` write the directory `cluster`.
+fn create_cluster(workspace: &Workspace, binary: &Path) {
+    let mut up = Command::new(binary)
+        .args("up --directory cluster --banks 3 --agents-per-bank 2 --query-budget 5".split(' '))
+        .current_dir(&**workspace)
+        .stdout(Stdio::piped())
+        .spawn()
+        .unwrap();
+    let mut lines = BufReader::new(up.stdout.take().unwrap()).lines();
+    assert!(lines.any(|line| line.unwrap().starts_with("ready")));
+    kill_process(Pid::from_child(&up), Signal::TERM).unwrap();
+    assert!(up.wait().unwrap().success());
+}
+
 /// A cluster under load from every bank. Its processes start from the symbolic link `binary_link`.
 struct LoadedCluster {
     cluster: LocalCluster,
@@ -84,14 +100,11 @@ struct LoadedCluster {
 }
 
 impl LoadedCluster {
-    async fn start(workspace: &Workspace) -> Self {
-        let options = ClusterOptions {
-            agents_per_bank: 2,
-            ..build_small_options()
-        };
-        let cluster = LocalCluster::create(&workspace.join("cluster"), &options).unwrap();
+    async fn start(workspace: &Workspace, binary: &Path) -> Self {
+        create_cluster(workspace, binary);
+        let cluster = LocalCluster::open(&workspace.join("cluster")).unwrap();
         let binary_link = workspace.join("bulwark");
-        symlink(BINARY, &binary_link).unwrap();
+        symlink(binary, &binary_link).unwrap();
         cluster
             .start(Launcher::new(&binary_link), TIMEOUT)
             .await
@@ -182,10 +195,10 @@ impl LoadedCluster {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 #[ignore = "needs the second build of scripts/test-upgrade"]
 async fn rolling_upgrade_and_policy_rollout_fail_no_check() {
-    let next_binary = PathBuf::from(env::var_os("BULWARK_NEXT_BINARY").unwrap());
-    let old_binary = Path::new(BINARY);
+    let next_binary = PathBuf::from(BINARY);
+    let old_binary = &PathBuf::from(env::var_os("BULWARK_RELEASED_BINARY").unwrap());
     let workspace = Workspace::acquire().await;
-    let mut run = LoadedCluster::start(&workspace).await;
+    let mut run = LoadedCluster::start(&workspace, old_binary).await;
     let old_fee_cents = run.wait_for_checks().await.fee_cents;
     let nodes = run.cluster.list_running_processes();
     let list_role = |prefix| {
@@ -216,24 +229,15 @@ async fn rolling_upgrade_and_policy_rollout_fail_no_check() {
     let compute_sum = |version: u8| f64::from(version) * replicas.len() as f64;
     assert_eq!(
         run.sum_metric(replicas, "bulwark_ledger_version").await,
-        compute_sum(WIRE_VERSION)
+        compute_sum(WIRE_VERSION - 1)
     );
 
     run.replace_process(last_replica, &next_binary).await;
-    wait_until("the new rule is turned on", async || {
-        run.wait_for_checks().await.fee_cents == old_fee_cents + 1
-            && run.sum_metric(replicas, "bulwark_ledger_version").await
-                == compute_sum(WIRE_VERSION + 1)
+    wait_until("the new version is turned on", async || {
+        run.wait_for_checks().await.fee_cents == old_fee_cents
+            && run.sum_metric(replicas, "bulwark_ledger_version").await == compute_sum(WIRE_VERSION)
     })
     .await;
-    for role in roles {
-        assert!(
-            run.sum_metric(role, "bulwark_test_version_5_messages_total")
-                .await
-                > 0.0,
-            "{role:?}"
-        );
-    }
 
     run.restart_process(last_replica, old_binary).await;
     let mut errors = Vec::new();
@@ -258,23 +262,4 @@ async fn rolling_upgrade_and_policy_rollout_fail_no_check() {
     .await;
     run.wait_for_checks().await;
     run.finish().await;
-}
-
-#[test]
-fn the_patch_of_the_next_version_applies() {
-    let output = Command::new("patch")
-        .args([
-            "-p1",
-            "--forward",
-            "--dry-run",
-            "--input=tests/upgrade/next-version.patch",
-        ])
-        .current_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/../.."))
-        .output()
-        .unwrap();
-    assert!(
-        output.status.success(),
-        "{}",
-        String::from_utf8_lossy(&output.stdout)
-    );
 }

@@ -8,6 +8,7 @@ mod convert;
 mod v1;
 mod v2;
 mod v3;
+mod v4;
 
 use bulwark_consensus::AppliedEntry;
 use bulwark_protocol::{
@@ -24,7 +25,7 @@ use crate::{
     state::{Event, LedgerState, Parameters},
 };
 
-const FORMAT_VERSION: u8 = 3;
+const FORMAT_VERSION: u8 = 4;
 
 /// Bytes are not a value in a format of this build.
 #[derive(Debug, thiserror::Error)]
@@ -59,7 +60,9 @@ fn encode_as<S: Serialize>(version: u8, value: &impl ToStored<S>) -> Option<Byte
 
 macro_rules! encode_in_oldest_version {
     ($name:ident, $value:expr) => {
-        encode_as::<v3::$name>(3, $value).expect("the newest version holds every value")
+        encode_as::<v3::$name>(3, $value)
+            .or_else(|| encode_as::<v4::$name>(4, $value))
+            .expect("the newest version holds every value")
     };
 }
 
@@ -79,6 +82,7 @@ macro_rules! implement_codec {
                     [3, body @ ..] | body @ [] => {
                         Ok(Self::from_stored(wire::decode::<v3::$name>(body)?))
                     }
+                    [4, body @ ..] => Ok(Self::from_stored(wire::decode::<v4::$name>(body)?)),
                     [version, ..] => Err(FormatError::UnsupportedVersion(*version)),
                 }
             }
@@ -97,6 +101,7 @@ pub(crate) fn encode_job(job: &Job) -> Bytes {
 pub(crate) fn decode_job(bytes: &[u8]) -> Result<Job, FormatError> {
     match bytes {
         [3, body @ ..] | body @ [] => Ok(Job::from_stored(wire::decode::<v3::Job>(body)?)),
+        [4, body @ ..] => Ok(Job::from_stored(wire::decode::<v4::Job>(body)?)),
         [version, ..] => Err(FormatError::UnsupportedVersion(*version)),
     }
 }

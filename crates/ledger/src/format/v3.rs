@@ -1,4 +1,4 @@
-//! Format version 3, which this build writes. It can change until a release has written it.
+//! Format version 3, which commit b509b2b released. **The stored fields are frozen.**
 
 use bulwark_protocol::{forwarding, ids, job, ledger_api, policy, reference, subject};
 use bytes::Bytes;
