@@ -95,9 +95,16 @@ fn check_book(
         Some(node) => {
             BookGuard::new(config, &node.config.data_directory).check_book(path, &book)?
         }
-        None => eprintln!(
-            "note: without --config, the book's age is not checked, and it is not compared with the previous book"
-        ),
+        None => {
+            eprintln!(
+                "note: without --config, the book's age is not checked, and it is not compared with the previous book"
+            );
+            if let Err(error) = book.check_controls(path, &config) {
+                eprintln!(
+                    "note: a trial cluster reads this book, but a deployed agent refuses it: {error}"
+                );
+            }
+        }
     }
     ensure!(
         statistics.unusable_borrower_count == 0,

@@ -116,11 +116,10 @@ pub struct CsvConfig {
     /// Refuses a file with more rows. The default is 20 million, which take 0.8 GB of memory.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub max_row_count: Option<NonZeroU64>,
-    /// Refuses a file without control totals or a row count, and so one that is truncated just
-    /// before them. It is off by default because few exports have either; set it if the bank's
-    /// export does (journal/csv-books.md).
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub require_totals: bool,
+    /// Refuses a file unless it has both control totals and a row count, which is the default. With
+    /// `false`, a file that is cut at the end of a line looks whole (journal/bug-csv-losses-approve.md).
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub require_totals: Option<bool>,
     /// Reads a file whose last row has no line break. It is off by default because a truncated file
     /// looks the same; set it if the export always ends so (journal/csv-books.md).
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
@@ -138,12 +137,17 @@ pub struct CsvConfig {
     /// Columns with the ID of a further borrower, who owes the row's amounts in full.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub co_borrower_columns: Vec<String>,
-    /// Columns whose names suggest a further borrower, but that do not count.
+    /// Columns whose names or values suggest a further borrower, but that do not count.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub ignored_columns: Vec<String>,
 }
 
 impl CsvConfig {
+    /// Returns `require_totals` or its default.
+    pub fn requires_totals(&self) -> bool {
+        self.require_totals.unwrap_or(true)
+    }
+
     /// Returns `max_age_seconds` or its default.
     pub fn get_max_age_seconds(&self) -> u64 {
         self.max_age_seconds.map_or(7 * 24 * 3600, NonZeroU64::get)

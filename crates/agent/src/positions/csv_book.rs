@@ -161,6 +161,28 @@ impl Book {
         }
     }
 
+    /// Checks that the book, which was read from `path`, has the controls that `config` requires.
+    pub fn check_controls(&self, path: &Path, config: &CsvConfig) -> Result<(), CsvError> {
+        const TOTALS: &str =
+            "control totals (a row with the ID Total and the sum of each amount column)";
+        const ROW_COUNT: &str =
+            "a row count (a line TRL,N, where N is the number of borrowers' rows)";
+        let missing = match (self.statistics.has_totals, self.statistics.has_row_count) {
+            _ if !config.requires_totals() => return Ok(()),
+            (true, true) => return Ok(()),
+            (true, false) => ROW_COUNT.into(),
+            (false, true) => TOTALS.into(),
+            (false, false) => format!("{TOTALS} and {ROW_COUNT}"),
+        };
+        let cause = format!(
+            "the file may be truncated, since it lacks {missing}; add that to the export, or set require_totals = false in [agent.positions] to accept that lost rows count as no debt"
+        );
+        Err(CsvError {
+            is_transient: false,
+            ..CsvError::new(path, cause)
+        })
+    }
+
     /// Returns the counts of rows and borrowers.
     pub fn get_statistics(&self) -> &BookStatistics {
         &self.statistics

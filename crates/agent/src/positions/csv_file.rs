@@ -64,7 +64,9 @@ impl Loaded {
         let started_at = Instant::now();
         let result =
             Book::read(path, config, format).and_then(|book| match FileVersion::read(path)? {
-                next_version if next_version == version => Ok(Arc::new(book)),
+                next_version if next_version == version => {
+                    book.check_controls(path, config).map(|()| Arc::new(book))
+                }
                 _ => Err(CsvError::new(path, "the file changed while it was read")),
             });
         let (path, duration_ms) = (path.display(), started_at.elapsed().as_millis() as u64);

@@ -124,6 +124,8 @@ async fn a_configured_positions_file_that_is_gone_stops_the_start() {
         .end_with(Signal::TERM)
         .await;
     fs::remove_file(workspace.join("bank-01.csv")).unwrap();
+    let command = "up --directory cluster --positions .";
+    assert_refused(&workspace, command, &["has no bank-01.csv"]).await;
     assert_refused(
         &workspace,
         "up --directory cluster",

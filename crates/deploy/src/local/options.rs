@@ -39,7 +39,7 @@ pub struct ClusterOptions {
     pub bank_count: u16,
     /// The agents of each bank.
     pub agents_per_bank: u8,
-    /// Holds `bank-NN.csv` files. A bank without a file has no positions.
+    /// Holds `bank-NN.csv` files. A bank that has never had a file has no positions.
     pub positions_directory: Option<PathBuf>,
     /// The callback URL of each bank that has one.
     pub callback_urls: BTreeMap<BankId, String>,
@@ -162,19 +162,26 @@ impl ClusterOptions {
         agent: &mut AgentConfig,
     ) -> Result<(), DeployError> {
         if let Some(directory) = &self.positions_directory {
-            agent.positions = match (find_book(directory, bank)?, &agent.positions) {
-                (None, _) => PositionSourceConfig::None,
-                (Some(path), PositionSourceConfig::Csv(config)) => {
-                    PositionSourceConfig::Csv(CsvConfig {
+            match (find_book(directory, bank)?, &mut agent.positions) {
+                (Some(path), PositionSourceConfig::Csv(config)) => config.path = path,
+                (Some(path), source) => {
+                    *source = PositionSourceConfig::Csv(CsvConfig {
                         path,
-                        ..config.clone()
-                    })
+                        ..CsvConfig::default()
+                    });
                 }
-                (Some(path), _) => PositionSourceConfig::Csv(CsvConfig {
-                    path,
-                    ..CsvConfig::default()
-                }),
-            };
+                (None, PositionSourceConfig::Csv(_)) => {
+                    return Err(DeployError::Invalid(format!(
+                        "{bank} has had a book, but {} has no {bank}.csv; restore the file, or declare an empty book with the row Total,0,0,0",
+                        directory.display()
+                    )));
+                }
+                (None, _) => {}
+            }
+        }
+        // A trial cluster reads plain files, unless its operator has chosen otherwise.
+        if let PositionSourceConfig::Csv(config) = &mut agent.positions {
+            config.require_totals.get_or_insert(false);
         }
         if let Some(url) = self.callback_urls.get(&bank) {
             agent.callback_url = Some(expand_callback_url(url, bank));

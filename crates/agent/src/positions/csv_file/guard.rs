@@ -57,6 +57,7 @@ impl BookGuard {
 
     /// Checks that the agent would use `book` if the file at `path` were renamed over its own.
     pub fn check_book(&self, path: &Path, book: &Book) -> Result<(), CsvError> {
+        book.check_controls(path, &self.config)?;
         self.check_profile(path, FileVersion::read(path)?, &book.profile)
     }
 
@@ -92,10 +93,6 @@ impl BookGuard {
         profile: &BookProfile,
     ) -> Result<(), CsvError> {
         self.check_age(path, version)?;
-        if self.config.require_totals && !profile.has_control {
-            let cause = "the file has no Total row with all three sums and no row count, but require_totals is set";
-            return Err(CsvError::new(path, cause));
-        }
         let changes = match read_json_file(&self.baseline_path) {
             Ok(baseline) => profile.list_changes(&baseline),
             Err(error) if error.kind() == io::ErrorKind::NotFound => Vec::new(),

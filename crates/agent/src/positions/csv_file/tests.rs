@@ -22,6 +22,7 @@ impl Fixture {
         Self {
             config: CsvConfig {
                 path: directory.path().join("books/bank-00.csv"),
+                require_totals: Some(false),
                 ..CsvConfig::default()
             },
             directory,
@@ -274,7 +275,7 @@ fn book_that_lost_its_totals_row_is_refused() {
     assert_eq!(get_balance(loader), Ok(1000));
     fixture.replace_book(&build_rows(999));
     assert_refused(loader, "its control totals or row count are gone");
-    fixture.config.require_totals = true;
+    fixture.config.require_totals = Some(true);
     assert_refused(&mut fixture.start_loader(), "require_totals");
 }
 
@@ -342,4 +343,33 @@ fn file_with_a_reused_inode_is_another_file() {
     let has_creation_time = fs::metadata(path).unwrap().created().is_ok();
     let is_same_file = FileVersion::read(path).unwrap().is_same_file(first_version);
     assert!(!(has_creation_time && is_same_file));
+}
+
+#[test]
+fn default_settings_require_totals_and_a_row_count() {
+    let mut fixture = Fixture::new();
+    fixture.config.require_totals = CsvConfig::default().require_totals;
+    let (path, staged_path) = (&fixture.config.path, get_staged_path(&fixture.config.path));
+    for (rows, expected) in [
+        ("b-1,1,0,0", "each amount column) and a row count"),
+        ("Total,1,0,0\nb-1,1,0,0", "lacks a row count"),
+        ("b-1,1,0,0\nTRL,1", "lacks control totals"),
+    ] {
+        fixture.replace_book(rows);
+        let loader = &mut fixture.start_loader();
+        assert_refused(loader, expected);
+        let book = Book::read(path, &fixture.config, None).unwrap();
+        let error = fixture.build_guard().check_book(path, &book).unwrap_err();
+        assert!(error.to_string().contains(expected), "{error}");
+        replace_file(&staged_path, rows);
+        loader.source.update_staged_book();
+        assert!(fixture.switch_book().unwrap_err().contains(expected));
+    }
+    for (rows, balance) in [
+        ("Total,0,0,0\nTRL,0", 0),
+        ("Total,1,0,0\nb-1,1,0,0\nTRL,1", 1),
+    ] {
+        fixture.replace_book(rows);
+        assert_eq!(get_balance(&mut fixture.start_loader()), Ok(balance));
+    }
 }
