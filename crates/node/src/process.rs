@@ -8,7 +8,9 @@ use tokio::{
     runtime::{Builder, Runtime},
     signal::unix::{SignalKind, signal},
 };
-use tracing_subscriber::EnvFilter;
+use tracing_subscriber::{
+    EnvFilter, filter::filter_fn, layer::SubscriberExt, util::SubscriberInitExt,
+};
 
 use crate::{ConfigFile, NodeContext, admin, context::bind_listener};
 
@@ -17,6 +19,9 @@ const LOG_FILTER_VARIABLE: &str = "BULWARK_LOG";
 /// The storage libraries log a dozen routine lines at each start. openraft logs every snapshot, purge
 /// and failed request; a replica logs its own changes of role, absent peers and failures.
 const DEFAULT_LOG_FILTER: &str = "info,fjall=warn,lsm_tree=error,openraft=off";
+/// Never logged, whatever the filter says: the PostgreSQL driver and its pool log the server's notices
+/// and errors, which can quote borrower IDs and amounts.
+const CONFIDENTIAL_TARGET_PREFIXES: [&str; 2] = ["tokio_postgres", "deadpool"];
 /// The environment variable that overrides an agent's thread count.
 pub const AGENT_THREAD_COUNT_VARIABLE: &str = "BULWARK_AGENT_THREAD_COUNT";
 /// Further threads cost CPU time, but keep refusals fast during a burst. See `journal/agent-cpu.md`.
@@ -70,6 +75,11 @@ fn install_logger() -> Result<()> {
         .with_writer(std::io::stderr)
         // Reporting a failed write (a full disk) to the same stream would panic.
         .log_internal_errors(false)
+        .finish()
+        .with(filter_fn(|metadata| {
+            !(CONFIDENTIAL_TARGET_PREFIXES.iter())
+                .any(|prefix| metadata.target().starts_with(prefix))
+        }))
         .try_init()
         .map_err(|error| anyhow!(error))
 }

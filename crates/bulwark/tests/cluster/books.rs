@@ -400,7 +400,7 @@ async fn check_switch_and_rename_ask_to_confirm_the_same_books() {
         (build_rows(510), "the row count is 51%"),
         (
             rows.replace(",100,", ",1,").replace(DEBT, "400000,0,3000"),
-            "the sum of balance_cents is 1%",
+            "the sum of balance_cents is below 90%",
         ),
         (rows.replace('-', "-x"), "the number of remaining IDs is 0%"),
         (

@@ -1,7 +1,7 @@
 //! Describes a book without its rows, and compares it with its predecessor.
 
 use bulwark_protocol::sealing::VALUE_COUNT;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Serialize, Serializer};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::positions::AMOUNT_COLUMNS;
@@ -65,8 +65,21 @@ pub struct Contents {
     pub borrower_count: usize,
     pub unusable_count: usize,
     /// Of the usable positions.
+    #[serde(serialize_with = "serialize_rounded_sums")]
     pub sums: [u64; VALUE_COUNT],
     pub id_sketch: Vec<u8>,
+}
+
+/// Stores three significant digits, since the sum of a column with one nonzero row is a borrower's amount.
+fn serialize_rounded_sums<S: Serializer>(
+    sums: &[u64; VALUE_COUNT],
+    serializer: S,
+) -> Result<S::Ok, S::Error> {
+    let round_sum = |sum: u64| {
+        let unit = 10_u64.pow(sum.max(1).ilog10().saturating_sub(2));
+        sum.saturating_add(unit / 2) / unit * unit
+    };
+    sums.map(round_sum).serialize(serializer)
 }
 
 impl Contents {
@@ -89,38 +102,65 @@ impl BookProfile {
         if previous.has_control && !self.has_control {
             changes.push("its control totals or row count are gone".into());
         }
-        let mut compare_figures = |name: &str, old: f64, new: f64| {
+        let find_change = |old: f64, new: f64| {
             let percent = 100.0 * new / old.max(1.0);
-            if new != old && !(MIN_PERCENT..=MAX_PERCENT).contains(&percent) {
-                changes.push(format!("{name} is {}% of the previous", percent.floor()));
-            }
+            (new != old && !(MIN_PERCENT..=MAX_PERCENT).contains(&percent)).then_some(percent)
         };
-        compare_figures(
+        let compare_figures = |name: &str, old: f64, new: f64| {
+            let percent = find_change(old, new)?.floor();
+            Some(format!("{name} is {percent}% of the previous"))
+        };
+        changes.extend(compare_figures(
             "the row count",
             previous.row_count as f64,
             self.row_count as f64,
-        );
+        ));
         if let (Some(old), Some(new)) = (&previous.contents, &self.contents) {
             for (index, column) in AMOUNT_COLUMNS.into_iter().enumerate() {
-                compare_figures(
-                    &format!("the sum of {column}"),
-                    old.sums[index] as f64,
-                    new.sums[index] as f64,
-                );
+                // The percentage of a sum can be one borrower's amount.
+                let bound = match find_change(old.sums[index] as f64, new.sums[index] as f64) {
+                    Some(percent) if percent < MIN_PERCENT => format!("below {MIN_PERCENT}%"),
+                    Some(_) => format!("above {MAX_PERCENT}%"),
+                    None => continue,
+                };
+                changes.push(format!("the sum of {column} is {bound} of the previous"));
             }
-            compare_figures(
+            changes.extend(compare_figures(
                 "the number of remaining IDs",
                 old.borrower_count as f64,
                 new.estimate_common_count(old),
-            );
+            ));
             let [old_share, new_share] = [old, new]
                 .map(|book| 1.0 - book.unusable_count as f64 / book.borrower_count.max(1) as f64);
-            compare_figures(
+            changes.extend(compare_figures(
                 "the share of usable borrowers",
                 100.0 * old_share,
                 100.0 * new_share,
-            );
+            ));
         }
         changes
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_amount_of_a_column_is_neither_reported_nor_stored() {
+        let [previous, next] = [0, 2_468_135].map(|cents| BookProfile {
+            row_count: MIN_COMPARED_ROW_COUNT,
+            has_control: false,
+            contents: Some(Contents {
+                sums: [0, cents, 0],
+                ..Contents::default()
+            }),
+        });
+        assert_eq!(
+            next.list_changes(&previous),
+            ["the sum of variable_rate_balance_cents is above 150% of the previous"]
+        );
+        let stored = serde_json::to_value(&next).unwrap();
+        assert_eq!(stored["contents"]["sums"][1], 2_470_000);
     }
 }
