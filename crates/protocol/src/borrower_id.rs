@@ -36,6 +36,8 @@ pub enum BorrowerIdError {
     Placeholder,
     #[error("the ID is a number in scientific notation, which loses digits; store it as text")]
     ScientificNotation,
+    #[error("the ID is a number that ends in a decimal point; omit the point")]
+    DecimalPoint,
     #[error("the ID does not match borrower_id_format.pattern")]
     Pattern,
     #[error("the ID does not have the {0} characters of borrower_id_format.width")]
@@ -43,7 +45,7 @@ pub enum BorrowerIdError {
     #[error("the ID fails borrower_id_format.check_digit")]
     CheckDigit,
     #[error(
-        "several spellings of the ID match borrower_id_format.pattern; the format must declare case or width"
+        "several spellings of the ID match borrower_id_format.pattern; omit its leading zeros, or have the format fix the case and the number of digits"
     )]
     AmbiguousFormat,
 }
@@ -53,6 +55,7 @@ pub enum BorrowerIdError {
 pub struct BorrowerId {
     submitted: String,
     formatted: String,
+    reduced: String,
     key: IdKey<'static>,
 }
 
@@ -70,13 +73,19 @@ impl BorrowerId {
             return Err(BorrowerIdError::InvisibleCharacter);
         }
         let key = IdKey::parse(submitted, format)?.into_owned();
-        let formatted = match format {
-            Some(format) => format.format_request(submitted, &key.canonical)?,
-            None => submitted.to_owned(),
+        let canonical = canonical::canonicalize_spelling(submitted)?;
+        // The audit digest of `1002.` is not that of `1002`.
+        if canonical::is_digits(&canonical) && canonicalize_id(submitted)?.ends_with('.') {
+            return Err(BorrowerIdError::DecimalPoint);
+        }
+        let (formatted, reduced) = match format {
+            Some(format) => format.format_request(submitted, &canonical)?,
+            None => (submitted.to_owned(), submitted.to_owned()),
         };
         Ok(Self {
             submitted: submitted.to_owned(),
             formatted,
+            reduced,
             key,
         })
     }
@@ -89,6 +98,11 @@ impl BorrowerId {
     /// Returns the form for a database query: the declared format, or else the submitted text.
     pub fn as_formatted(&self) -> &str {
         &self.formatted
+    }
+
+    /// Returns [`Self::as_formatted`] without the punctuation that the format does not require.
+    pub fn as_reduced(&self) -> &str {
+        &self.reduced
     }
 
     /// Returns what all spellings of the ID share.

@@ -299,12 +299,13 @@ async fn declared_id_format_applies_to_requests_and_books() {
         ("0799-2739-8713", Declined),
         ("79927398813", Refused(422)),
         ("b-2", Refused(422)),
-        ("18", Approved),
+        ("18", Refused(422)),
+        ("000000000018", Approved),
     ] {
         assert_eq!(fixture.run_check(requested).await, expected, "{requested}");
     }
     fixture.replace_rows(&format!("loan-1,{DEBT}"));
-    assert_eq!(fixture.run_check("18").await, Refused(424));
+    assert_eq!(fixture.run_check("000000000018").await, Refused(424));
     fixture.cluster.stop().await;
 }
 

@@ -3,7 +3,7 @@
 //! Query budgets and audit logs store hashes of the result, so a change here is a change of a stored
 //! format. A plain lowercase ID such as `b-123` is its own canonical form.
 
-use std::borrow::Cow;
+use std::{borrow::Cow, ops::Range};
 
 use icu_casemap::CaseMapper;
 use icu_normalizer::ComposingNormalizer;
@@ -23,6 +23,13 @@ const UUID_HYPHEN_OFFSETS: [usize; 4] = [8, 13, 18, 23];
 /// Returns the form of `text` that books and budgets compare.
 pub(super) fn canonicalize_spelling(text: &str) -> Result<Cow<'_, str>, BorrowerIdError> {
     let canonical = canonicalize_id(text)?;
+    // Db2 exports a decimal without a fraction as `+0001002.`.
+    if let Some(number) = canonical.strip_suffix('.')
+        && let digits = number.strip_prefix('+').unwrap_or(number)
+        && is_digits(digits)
+    {
+        return Ok(trim_leading_zeros(digits).to_owned().into());
+    }
     Ok(remove_grouping(&canonical).map_or(canonical, Cow::Owned))
 }
 
@@ -179,16 +186,7 @@ fn canonicalize_number(text: &str) -> Option<Cow<'_, str>> {
     if !(text.bytes()).all(|byte| byte.is_ascii_digit() || byte.is_ascii_punctuation()) {
         return canonicalize_uuid(text).map(Cow::Owned);
     }
-    let text = text.strip_prefix('+').unwrap_or(text);
-    let integer = match text.rsplit_once(['.', ',']) {
-        None => text,
-        _ if is_grouped_by_thousands(text) => text,
-        Some((integer, fraction)) if is_digits(fraction) && trim_leading_zeros(fraction) == "0" => {
-            let is_integer = is_digits(integer) || is_grouped_by_thousands(integer);
-            if is_integer { integer } else { text }
-        }
-        _ => text,
-    };
+    let integer = remove_zero_fraction(text.strip_prefix('+').unwrap_or(text));
     let mut digits = integer.to_owned();
     digits.retain(|character| character.is_ascii_digit());
     let is_number = digits.len() >= MIN_PUNCTUATED_DIGIT_COUNT
@@ -197,8 +195,35 @@ fn canonicalize_number(text: &str) -> Option<Cow<'_, str>> {
     is_number.then(|| trim_leading_zeros(&digits).to_owned().into())
 }
 
+pub(super) fn remove_zero_fraction(text: &str) -> &str {
+    match text.rsplit_once(['.', ',']) {
+        None => text,
+        _ if is_grouped_by_thousands(text) => text,
+        Some((integer, fraction)) if is_digits(fraction) && trim_leading_zeros(fraction) == "0" => {
+            let is_integer = is_digits(integer) || is_grouped_by_thousands(integer);
+            if is_integer { integer } else { text }
+        }
+        _ => text,
+    }
+}
+
+/// Returns the offsets of the leading zeros of the number in `id`, as in `b-007` and `01234567-K`.
+/// The range is empty if more than a check character follows the number, as in a hexadecimal ID.
+pub(super) fn find_leading_zeros(id: &str) -> Range<usize> {
+    let start = id.bytes().position(|byte| byte.is_ascii_digit());
+    let Some(start) = start.filter(|&start| id.as_bytes()[start] == b'0') else {
+        return 0..0;
+    };
+    let suffix = id[start..].trim_start_matches(|c: char| c.is_ascii_digit());
+    let end = id.len() - suffix.len();
+    match suffix.matches(char::is_alphanumeric).count() {
+        0 | 1 => start..end - trim_leading_zeros(&id[start..end]).len(),
+        _ => 0..0,
+    }
+}
+
 /// Also accepts the Indian grouping, as in `12,34,567`.
-fn is_grouped_by_thousands(text: &str) -> bool {
+pub(super) fn is_grouped_by_thousands(text: &str) -> bool {
     let is_group = |group: &str, length| group.len() == length && is_digits(group);
     [(',', 3), ('.', 3), ('\'', 3), (',', 2)]
         .into_iter()

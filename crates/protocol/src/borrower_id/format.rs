@@ -6,9 +6,14 @@ use regex::Regex;
 use serde::{Deserialize, Serialize};
 
 use super::{
-    BorrowerIdError, CheckDigit,
-    canonical::{canonicalize_spelling, clean_text, is_digits, remove_grouping},
+    BorrowerIdError, CheckDigit, MAX_BORROWER_ID_LENGTH,
+    canonical::{
+        canonicalize_spelling, clean_text, find_leading_zeros, is_digits, is_grouped_by_thousands,
+        remove_grouping, remove_zero_fraction,
+    },
 };
+
+const DIGIT_GROUP_SEPARATORS: [char; 7] = ['-', '.', ',', '\'', '/', '(', ')'];
 
 /// The `borrower_id_format` of the cluster's settings.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -19,8 +24,7 @@ pub struct BorrowerIdFormat {
     /// The case to which letters are converted. Without it, `pattern` must allow only one.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub case: Option<LetterCase>,
-    /// The number of characters of every ID. A shorter number is padded with leading zeros:
-    /// in a book, or in a request if `check_digit` confirms it.
+    /// The number of characters of every ID. A shorter number in a book is padded with leading zeros.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub width: Option<std::num::NonZeroU8>,
     /// The scheme that detects a mistyped ID.
@@ -79,50 +83,96 @@ impl BorrowerIdFormat {
         text: &'a str,
         canonical: &str,
     ) -> Result<Cow<'a, str>, BorrowerIdError> {
-        let is_match = |id: &str| self.pattern.regex.is_match(id);
         // A class such as `\d` or `.` also matches characters that must be converted or removed first.
         let mut id = clean_text(text);
-        if !(id.is_ascii() && is_match(&id) && self.check_width_and_digit(&id).is_ok()) {
+        if !(id.is_ascii() && self.is_valid_id(&id)) {
             id = self.format_id(text, canonical)?.into();
         }
-        if !id.eq_ignore_ascii_case(canonical) && is_match(canonical) {
-            id = canonical.to_owned().into();
-        }
-        if !id.bytes().all(|byte| byte.is_ascii_alphanumeric()) {
-            let bare = id.replace(|c: char| !c.is_alphanumeric(), "");
-            id = if is_match(&bare) { bare.into() } else { id };
-        }
+        let id = self.reduce_id(id, canonical);
         Ok(match id.contains(char::is_uppercase) {
             true => id.to_lowercase().into(),
             false => id,
         })
     }
 
-    /// Returns the ID of a request in this format. A short one has more likely lost any digit than a zero.
+    /// Returns the ID of a request in this format, with and without the punctuation that `pattern`
+    /// does not require.
     pub(super) fn format_request(
         &self,
         text: &str,
         canonical: &str,
-    ) -> Result<String, BorrowerIdError> {
-        let id = self.format_id(text, canonical)?;
-        let count_digits = |text: &str| text.matches(char::is_numeric).count();
-        match self.check_digit.is_none() && count_digits(text) < count_digits(&id) {
-            true => Err(BorrowerIdError::Width(id.len())),
-            false => Ok(id),
+    ) -> Result<(String, String), BorrowerIdError> {
+        // Zeros pass the Luhn formula.
+        if canonical == "0" {
+            return Err(BorrowerIdError::Placeholder);
         }
+        let id = self.format_id(text, canonical)?;
+        let digits = restore_leading_zeros(&clean_text(text), canonical);
+        // A short ID has more likely lost any digit than a zero.
+        if is_digits(&id) && digits.len() < id.len() {
+            return Err(BorrowerIdError::Width(id.len()));
+        }
+        let reduced = self.reduce_id(id.as_str().into(), canonical);
+        if self.width.is_none() {
+            // A database may store the ID with or without an optional zero.
+            let has_optional_zero =
+                find_leading_zeros(&reduced).len() < find_leading_zeros(&id).len();
+            let is_between_lengths = is_digits(&id)
+                && digits.len() > id.len()
+                && (digits.len()..=MAX_BORROWER_ID_LENGTH)
+                    .any(|length| self.is_valid_id(&format!("{digits:0>length$}")));
+            if has_optional_zero || is_between_lengths {
+                return Err(BorrowerIdError::AmbiguousFormat);
+            }
+        }
+        let reduced = match self.case {
+            _ if !self.is_valid_id(&reduced) => id.clone(),
+            Some(LetterCase::Upper) => reduced.to_uppercase(),
+            _ => reduced.into_owned(),
+        };
+        Ok((id, reduced))
+    }
+
+    /// Removes the zeros and the punctuation that `pattern` does not require from `id`, which has
+    /// this format. Query budgets store a hash of the result.
+    fn reduce_id<'a>(&self, mut id: Cow<'a, str>, canonical: &str) -> Cow<'a, str> {
+        let is_match = |id: &str| self.pattern.regex.is_match(id);
+        if !id.eq_ignore_ascii_case(canonical) && is_match(canonical) {
+            // Under `[0-9]{11}|[0-9]{14}`, the zeros of the longer ID are digits like any other.
+            let digits = restore_leading_zeros(&id, canonical);
+            let has_significant_zeros = self.width.is_none()
+                && is_match(&digits)
+                && is_match(&digits.replacen('0', "1", 1));
+            id = match has_significant_zeros {
+                true => digits.into(),
+                false => canonical.to_owned().into(),
+            };
+        }
+        if !id.bytes().all(|byte| byte.is_ascii_alphanumeric()) {
+            let bare = id.replace(|c: char| !c.is_alphanumeric(), "");
+            id = if is_match(&bare) { bare.into() } else { id };
+        }
+        for index in find_leading_zeros(&id).rev() {
+            let shorter = [&id[..index], &id[index + 1..]].concat();
+            if !self.is_valid_id(&shorter) {
+                break;
+            }
+            id = shorter.into();
+        }
+        id
     }
 
     /// Returns the one spelling of `text` that has this format.
     fn format_id(&self, text: &str, canonical: &str) -> Result<String, BorrowerIdError> {
         let text = clean_text(text);
         let ungrouped = remove_grouping(&text);
-        for base in [Some(&*text), ungrouped.as_deref(), Some(canonical)]
-            .into_iter()
-            .flatten()
-        {
+        let digits = restore_leading_zeros(&text, canonical);
+        let joined = (self.can_join_parts(&text, &digits)).then_some([&*digits, canonical]);
+        let bases = [Some(&*text), ungrouped.as_deref()].into_iter().flatten();
+        for base in bases.chain(joined.into_iter().flatten()) {
             let mut spellings = match (is_digits(base), self.width, self.case) {
                 (true, Some(width), _) => vec![format!("{canonical:0>0$}", width.get().into())],
-                (true, None, _) => vec![base.to_owned(), canonical.to_owned()],
+                (true, None, _) => vec![base.to_owned()],
                 (false, _, Some(LetterCase::Upper)) => vec![base.to_uppercase()],
                 (false, _, Some(LetterCase::Lower)) => vec![base.to_lowercase()],
                 (false, _, None) => vec![base.to_owned(), base.to_uppercase(), base.to_lowercase()],
@@ -141,6 +191,31 @@ impl BorrowerIdFormat {
         Err(BorrowerIdError::Pattern)
     }
 
+    /// Returns whether the separators that `joined` lacks only group the characters of `text`. They do
+    /// not in a list (`1001/1002`), a masked ID (`4000****7899`) or one with a suffix (`1234567-1`).
+    fn can_join_parts(&self, text: &str, joined: &str) -> bool {
+        let is_id = |part: &str| {
+            [part, &part.to_uppercase(), &part.to_lowercase()]
+                .iter()
+                .any(|part| self.is_valid_id(part))
+        };
+        if !is_digits(joined) {
+            return !text.contains(' ') || !text.split(' ').any(is_id);
+        }
+        let number = text.strip_prefix('+').unwrap_or(text).replace(' ', "'");
+        let number = remove_zero_fraction(number.strip_suffix('.').unwrap_or(&number));
+        let is_group = |part: &str| part.is_empty() || (is_digits(part) && !is_id(part));
+        // Only a number loses its leading zeros, so no other text is padded.
+        let is_short = (self.width).is_some_and(|width| joined.len() < width.get().into());
+        is_digits(number)
+            || is_grouped_by_thousands(number)
+            || (!is_short && number.split(DIGIT_GROUP_SEPARATORS).all(is_group))
+    }
+
+    fn is_valid_id(&self, id: &str) -> bool {
+        self.pattern.regex.is_match(id) && self.check_width_and_digit(id).is_ok()
+    }
+
     fn check_width_and_digit(&self, id: &str) -> Result<(), BorrowerIdError> {
         let width = self.width.map(|width| usize::from(width.get()));
         match (width, self.check_digit) {
@@ -149,4 +224,14 @@ impl BorrowerIdFormat {
             _ => Ok(()),
         }
     }
+}
+
+/// Returns `canonical`, with the leading zeros of `text` if it is a number.
+fn restore_leading_zeros(text: &str, canonical: &str) -> String {
+    let digits = text.bytes().filter(u8::is_ascii_digit);
+    let zero_count = match is_digits(canonical) && canonical != "0" {
+        true => digits.take_while(|&digit| digit == b'0').count(),
+        false => 0,
+    };
+    "0".repeat(zero_count) + canonical
 }

@@ -6,7 +6,7 @@ use zeroize::Zeroize;
 
 use super::{
     BorrowerIdError, BorrowerIdFormat,
-    canonical::canonicalize_spelling,
+    canonical::{canonicalize_spelling, find_leading_zeros},
     placeholder::{check_placeholder, is_masked},
 };
 
@@ -14,7 +14,7 @@ use super::{
 /// canonical form they are one, and with only the same search key they may be either.
 #[derive(Clone)]
 pub struct IdKey<'a> {
-    /// The form that all spellings of the ID share. It does not depend on the format.
+    /// The form that all spellings of the ID share. A format only removes optional zeros from it.
     pub canonical: Cow<'a, str>,
     /// The search key under a declared format.
     declared: Option<Cow<'a, str>>,
@@ -26,15 +26,23 @@ impl<'a> IdKey<'a> {
         text: &'a str,
         format: Option<&BorrowerIdFormat>,
     ) -> Result<Self, BorrowerIdError> {
-        let canonical = canonicalize_spelling(text)?;
+        let mut canonical = canonicalize_spelling(text)?;
         check_placeholder(text)?;
         if format.is_none() && is_masked(text) {
             return Err(BorrowerIdError::Placeholder);
         }
         let declared = format.map(|format| format.build_search_key(text, &canonical));
+        let declared = declared.transpose()?;
+        if let Some(key) = &declared
+            && let zeros = find_leading_zeros(&canonical)
+            && !zeros.is_empty()
+        {
+            let required_count = find_leading_zeros(key).len().min(zeros.len());
+            (canonical.to_mut()).replace_range(zeros.start + required_count..zeros.end, "");
+        }
         Ok(Self {
-            declared: declared.transpose()?,
             canonical,
+            declared,
         })
     }
 

@@ -22,7 +22,8 @@ pub(super) fn check_placeholder(text: &str) -> Result<(), BorrowerIdError> {
     let is_spreadsheet_error = text.starts_with("Err:")
         || (text.starts_with('#')
             && (text.ends_with('!') || !text.contains(|c: char| c.is_ascii_digit())));
-    if text.as_bytes().contains(&b'?') || is_double_encoded(text) {
+    let is_python_bytes = text.starts_with("b'") && text.ends_with('\'');
+    if text.as_bytes().contains(&b'?') || is_python_bytes || is_double_encoded(text) {
         Err(BorrowerIdError::Encoding)
     } else if is_spreadsheet_error
         || (MISSING_VALUES.iter()).any(|value| value.eq_ignore_ascii_case(text))

@@ -191,14 +191,102 @@ fn format_converts_case_and_width_or_names_the_violated_rule() {
 }
 
 #[test]
-fn check_digit_confirms_the_padding_of_a_short_request() {
+fn request_is_never_padded_and_never_only_zeros() {
     assert_formatted(
         json!({"pattern": "[0-9]+", "width": 9, "check_digit": "luhn"}),
         &[
-            ("12345674", Ok("012345674")),
+            ("012345674", Ok("012345674")),
+            ("12345674", Err(Width(9))),
             ("1234674", Err(BorrowerIdError::CheckDigit)),
+            ("0", Err(Placeholder)),
+            ("000000000", Err(Placeholder)),
         ],
     );
+}
+
+#[test]
+fn request_with_an_optional_leading_zero_is_refused() {
+    for (pattern, id, expected) in [
+        ("b-[0-9]+", "b-01", Err(AmbiguousFormat)),
+        ("b-[0-9]+", "b-0", Ok("b-0")),
+        ("b-[0-9]{4}", "b-0001", Ok("b-0001")),
+        ("[0-9]{4,9}", "00012", Err(AmbiguousFormat)),
+        ("[0-9]{4,9}", "0012", Ok("0012")),
+        ("[0-9]{7,8}-[0-9K]", "01234567-4", Err(AmbiguousFormat)),
+        ("[0-9]{7,8}-[0-9K]", "01234567-K", Err(AmbiguousFormat)),
+        ("[0-9a-f]+", "a01b23", Ok("a01b23")),
+    ] {
+        assert_formatted(json!({"pattern": pattern}), &[(id, expected)]);
+    }
+    assert_formatted(
+        json!({"pattern": "b-[0-9]+", "width": 4}),
+        &[("b-01", Ok("b-01"))],
+    );
+}
+
+#[test]
+fn leading_zeros_select_one_of_two_lengths() {
+    assert_formatted(
+        json!({"pattern": "[0-9]{11}|[0-9]{14}"}),
+        &[
+            ("00.043.069/0001-00", Ok("00043069000100")),
+            ("00043069000100", Ok("00043069000100")),
+            ("430.690.001-00", Ok("43069000100")),
+            ("043069000100", Err(AmbiguousFormat)),
+        ],
+    );
+}
+
+#[test]
+fn lists_masks_and_suffixes_are_not_joined_into_an_id() {
+    let variable = json!({"pattern": "[1-9][0-9]{3,11}"});
+    let padded = json!({"pattern": "[0-9]{12}", "width": 12});
+    for format in [&variable, &padded] {
+        let format: BorrowerIdFormat = serde_json::from_value(format.clone()).unwrap();
+        for text in [
+            "1001/1002",
+            "1003 & 1004",
+            "1005, 1006",
+            "1007 1008",
+            "1009+1010",
+            "4000****7899",
+            "400***789***123",
+            "1234567-1",
+            "-12345678",
+        ] {
+            assert!(IdKey::parse(text, Some(&format)).is_err(), "{text}");
+        }
+        for text in [
+            "10,011,002",
+            "10 011 002",
+            "10.011.002,00",
+            "+010011002.",
+            "10011002.0",
+        ] {
+            let key = IdKey::parse(text, Some(&format)).unwrap();
+            assert_eq!(key.canonical, "10011002", "{text}");
+        }
+    }
+    assert_formatted(json!({"pattern": "[A-Z0-9]+"}), &[("A1 A2", Err(Pattern))]);
+    assert_formatted(json!({"pattern": "b-[0-9]+"}), &[("b - 2", Ok("b-2"))]);
+}
+
+#[test]
+fn cells_of_db2_and_python_exports_hide_no_debt_without_a_format() {
+    assert_eq!(IdKey::parse("+0001002.", None).unwrap().canonical, "1002");
+    assert_eq!(IdKey::parse("b'1002'", None).err(), Some(Encoding));
+    // Its audit digest would not be that of `1002`.
+    assert!(BorrowerId::parse("1002.", None).is_err());
+}
+
+/// BOOK14: only a format can tell a mistyped ID from a new customer's.
+#[test]
+#[should_panic(expected = "a mistyped ID is valid without a format")]
+fn mistyped_id_is_refused_without_a_format() {
+    for id in ["b-02", "unknown", "\u{412}-2"] {
+        let result = BorrowerId::parse(id, None);
+        assert!(result.is_err(), "a mistyped ID is valid without a format");
+    }
 }
 
 #[test]
@@ -231,6 +319,26 @@ fn format_decides_which_ids_are_one_borrower() {
             true,
         ),
         (build_format("[0-9]+"), "0012", "12", true),
+        (build_format("[0-9]{4,9}"), "00012", "0012", true),
+        (build_format("b-[0-9]+"), "b-001", "b-1", true),
+        (
+            build_format("[0-9]{7,8}-[0-9K]"),
+            "01234567-4",
+            "1234567-4",
+            true,
+        ),
+        (
+            build_format("[0-9]{7,8}-[0-9K]"),
+            "01234567-K",
+            "1234567-K",
+            true,
+        ),
+        (
+            build_format("[0-9]{11}|[0-9]{14}"),
+            "00043069000100",
+            "43069000100",
+            false,
+        ),
         (
             build_format("[0-9]{7,8}-[0-9K]"),
             "15.480.014-K",
