@@ -13,7 +13,7 @@ from typing import Any
 import pytest
 from support import WebhookReceiver, generate_id, run_check, start_cluster, submit_check
 
-from bulwark_client import ApiError, Client
+from bulwark_client import ApiError, Client, OutcomeUnknownError
 
 
 def test_client_leaves_a_paused_or_dead_agent(tmp_path: Path, receiver: WebhookReceiver) -> None:
@@ -97,3 +97,68 @@ def test_retry_after_header_applies_without_retry_after_ms(agent: OverloadedAgen
     with client, pytest.raises(ApiError) as raised:
         client.get_jwks()
     assert raised.value.retry_after_ms == 120_000
+
+
+class FixedAgent(HTTPServer):
+    """Answers every request with `status` and the problem `code`."""
+
+    status = 200
+    code = ""
+
+
+class FixedHandler(BaseHTTPRequestHandler):
+    server: FixedAgent
+
+    def do_GET(self) -> None:
+        self.rfile.read(int(self.headers.get("Content-Length", 0)))
+        self.send_response(self.server.status)
+        self.send_header("Content-Type", "application/problem+json")
+        self.end_headers()
+        self.wfile.write(json.dumps({"code": self.server.code}).encode())
+
+    def do_POST(self) -> None:
+        self.do_GET()
+
+    def log_message(self, format: str, *arguments: Any) -> None:
+        pass
+
+
+@pytest.fixture
+def agents() -> Iterator[list[FixedAgent]]:
+    servers = [FixedAgent(("127.0.0.1", 0), FixedHandler) for _ in range(2)]
+    for server in servers:
+        threading.Thread(target=server.serve_forever, args=(0.01,), daemon=True).start()
+    yield servers
+    for server in servers:
+        server.shutdown()
+        server.server_close()
+
+
+def connect_client(agents: list[FixedAgent]) -> Client:
+    urls = [f"http://127.0.0.1:{agent.server_port}" for agent in agents]
+    return Client(urls, "token", max_attempt_count=1)
+
+
+@pytest.mark.parametrize("status", [307, 401, 404, 408, 422, 424, 429])
+def test_refusal_after_an_unknown_outcome_is_no_api_error(
+    agents: list[FixedAgent], status: int
+) -> None:
+    agents[0].status, agents[1].status = 503, status
+    with connect_client(agents) as client:
+        with pytest.raises(OutcomeUnknownError, match=str(status)):
+            submit_check(client, "bank-01")
+        # The refusing agent has not become the preferred one.
+        agents[0].status = 200
+        assert client.get_jwks() == {"code": ""}
+
+
+def test_refusal_of_a_read_is_final_after_an_unknown_outcome(agents: list[FixedAgent]) -> None:
+    agents[0].status, agents[1].status = 503, 404
+    with connect_client(agents) as client, pytest.raises(ApiError):
+        client.get_jwks()
+
+
+def test_conflict_is_final_after_an_unknown_outcome(agents: list[FixedAgent]) -> None:
+    agents[0].status, agents[1].status, agents[1].code = 503, 422, "idempotency_conflict"
+    with connect_client(agents) as client, pytest.raises(ApiError):
+        submit_check(client, "bank-01")

@@ -75,12 +75,13 @@ pub async fn submit_check(
     let find_job = || find_saved_job(agent.get_job_shard(job_id), job_id, request_digest);
     let result = match submission.start() {
         Role::First(pending) => pending.await,
-        // The first request's record may predate this request, so the job is read again.
+        // The first request's read may predate this request, so the job is read again.
         Role::Repeat(pending) => match pending.await {
             Ok(_) => (find_job().await).unwrap_or_else(|| {
                 Err(SubmitError::Unknown("the job is no longer retained".into()))
             }),
-            Err(error) => Err(error),
+            Err(error @ (SubmitError::Unknown(_) | SubmitError::Forwarded(_))) => Err(error),
+            Err(error) => find_job().await.unwrap_or(Err(error)),
         },
     };
     agent

@@ -32,11 +32,6 @@ impl FieldError {
             cause: cause.into(),
         }
     }
-
-    /// Returns whether a saved job can predate the rule that the field violates.
-    pub fn depends_on_settings(&self) -> bool {
-        self.field == BORROWER_ID_FIELD || self.cause == CONSORTIUM_WIDE_REQUIRED
-    }
 }
 
 /// Parses the `borrower_id` of a request, in the format that `topology` declares.

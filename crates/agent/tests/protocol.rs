@@ -2,7 +2,7 @@
 
 mod support;
 
-use std::sync::atomic::Ordering;
+use std::{sync::atomic::Ordering, time::Duration};
 
 use bulwark_protocol::{
     agent_api::{
@@ -322,4 +322,30 @@ async fn contributor_refuses_every_invalid_header() {
     }
     let response = world.call_agent(vec![0xff; 100_000].into()).await.unwrap();
     assert!(matches!(response, ContributionResponse::Refused(_)));
+}
+
+#[tokio::test]
+async fn joined_request_does_not_inherit_a_refusal_whose_read_predates_it() {
+    let mut world = TestWorld::start().await;
+    let first_response = world.post_check("key", "bank-01");
+    let (request, responder) = world.receive_contribution_request().await;
+    responder.respond(encode_refusal(
+        ContributionFailureReason::BudgetExhausted,
+        "",
+    ));
+    // Another agent of the bank saves the job while the responses to these reads are delayed.
+    let mut delayed_reads = vec![world.receive_ledger_call().await];
+    let second_response = world.post_check("key", "bank-01");
+    let delay_reads = async {
+        loop {
+            delayed_reads.push(world.receive_ledger_call().await);
+        }
+    };
+    let _: Result<(), _> = tokio::time::timeout(Duration::from_millis(500), delay_reads).await;
+    let saved_job = build_job_response(&request.header, JobState::Queued);
+    delayed_reads.remove(0).respond(BankResponse::NotFound);
+    (delayed_reads.into_iter()).for_each(|call| call.respond(saved_job.clone()));
+    let responses = join_all([first_response, second_response]);
+    let results = (world.answer_until_finished(responses, |_| saved_job.clone())).await;
+    assert_eq!(results[1].as_ref().unwrap().0, 202);
 }

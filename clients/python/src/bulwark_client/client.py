@@ -184,7 +184,7 @@ class Client:
     def _send_to_agents(
         self, method: str, path: str, wait_seconds: float, arguments: Mapping[str, Any]
     ) -> dict[str, Any]:
-        """Tries the agents in rounds, starting with the one that answered last."""
+        """Tries the agents in rounds, starting with the one that succeeded last."""
         agent_count, first_index = len(self._base_urls), self._agent_index
         cause: Exception | None = None
         may_have_effect = False
@@ -214,13 +214,14 @@ class Client:
                 cause = BulwarkError(f"HTTP {response.status_code}: {problem.get('detail')}")
                 may_have_effect = True
                 continue
-            self._agent_index = index
             if response.is_success:
+                self._agent_index = index
                 document: dict[str, Any] = response.json()
                 return document
-            # A refusal says nothing of an earlier attempt, which may still be saved.
-            if not (may_have_effect and response.status_code in (424, 429)):
-                raise ApiError(response.status_code, problem)
+            cause = refusal = ApiError(response.status_code, problem)
+            # Only a conflict shows that an earlier attempt can no longer be saved.
+            if method == "GET" or not may_have_effect or refusal.code == "idempotency_conflict":
+                raise refusal
         raise OutcomeUnknownError(f"{method} {path} has an unknown outcome: {cause}") from cause
 
 

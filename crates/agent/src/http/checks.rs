@@ -97,8 +97,8 @@ pub async fn submit_check(
             Err(error @ SubmitError::Conflict) => find_repeated_job().await?.ok_or(error)?,
             result => result?,
         },
-        Err(error) if error.depends_on_settings() => find_repeated_job().await?.ok_or(error)?,
-        Err(error) => return Err(error.into()),
+        // The job may have been saved under another revision or release, or with another `timeout_ms`.
+        Err(error) => find_repeated_job().await?.ok_or(error)?,
     };
     let job_id = record.header.job_id;
     let location = [(header::LOCATION, format!("/v1/checks/{job_id}"))];

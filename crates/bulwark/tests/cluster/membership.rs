@@ -401,6 +401,7 @@ async fn checks_are_approved_again_once_a_departed_bank_is_removed() {
     let mut request = build_request("b-1");
     request.as_object_mut().unwrap().remove("contributors");
     let earlier = desk.run_check("earlier", &request).await;
+    let named = desk.run_check("named", &build_request("b-1")).await;
     cluster.stop_process(parse_node("bank:bank-01")).await;
     revise_topology(&cluster, "remove bank-01").await;
     let jwks = desk.fetch_jwks().await;
@@ -411,6 +412,8 @@ async fn checks_are_approved_again_once_a_departed_bank_is_removed() {
         [BankId(0), BankId(2)]
     );
     assert_eq!(desk.run_check("earlier", &request).await, earlier);
+    assert_eq!(desk.run_check("named", &build_request("b-1")).await, named);
+    (desk.assert_unprocessable("new", &build_request("b-1"), "not a member bank")).await;
     let arguments = "authority remove bank-01 --directory authority";
     assert_refused(
         cluster.get_directory(),
