@@ -3,7 +3,7 @@
 mod rotation;
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     path::{Path, PathBuf},
     time::{Duration, SystemTime},
 };
@@ -17,7 +17,7 @@ use bulwark_transport::certificates::{self, CERTIFICATE_VALIDITY, compute_key_di
 use rcgen::PublicKeyData;
 
 use crate::{
-    DeployError, JoinRequest, Plan, PublicBundle,
+    DeployError, JoinRequest, JoinRole, Plan, PublicBundle,
     error::WithPath,
     files::{self, Access},
     join_request::Membership,
@@ -57,6 +57,8 @@ impl Authority {
             spares: BTreeMap::new(),
             shard_table: Vec::new(),
             rotation: None,
+            removed_banks: BTreeMap::new(),
+            revoked_keys: BTreeSet::new(),
         };
         let certificates = insert_processes(&issuer, &mut topology, requests)?;
         topology.shard_table = topology.groups.values().map(|entry| entry.shard).collect();
@@ -142,8 +144,20 @@ impl Authority {
             if let Some(rotation) = &mut topology.rotation {
                 rotation.tls_key_digests.remove(&request.name);
                 if let NodeId::Agent(id) = request.name {
-                    rotation.verifying_keys.remove(&id.bank);
+                    let other_key = rotation.verifying_keys.remove(&id.bank);
+                    (topology.revoked_keys).extend(other_key.filter(|_| !rotation.is_switched));
                 }
+            }
+            if let (
+                NodeId::Agent(id),
+                JoinRole::Bank {
+                    next_verifying_key: Some(key),
+                    ..
+                },
+            ) = (request.name, request.role)
+                && key != topology.banks[&id.bank].verifying_key
+            {
+                topology.revoked_keys.insert(key);
             }
             insert_processes(
                 &self.load_issuer(CERTIFICATE_VALIDITY)?,
@@ -155,9 +169,12 @@ impl Authority {
 
     /// Publishes a revision without the agents of `bank`, which is then no longer a member.
     pub fn remove_bank(&self, bank: BankId) -> Result<(), DeployError> {
-        self.revise_topology(|topology| match topology.banks.remove(&bank) {
-            Some(_) => Ok(BTreeMap::new()),
-            None => Err(DeployError::Invalid(format!("{bank} is not a member"))),
+        self.revise_topology(|topology| {
+            let verifying_keys = topology.list_verifying_keys(bank).collect();
+            (topology.banks.remove(&bank))
+                .ok_or_else(|| DeployError::Invalid(format!("{bank} is not a member")))?;
+            topology.removed_banks.insert(bank, verifying_keys);
+            Ok(BTreeMap::new())
         })
     }
 

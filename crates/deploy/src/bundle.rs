@@ -191,11 +191,7 @@ impl OwnKeys {
         let mut secret = stored_secret.clone();
         let mut has_all_keys = pinned_digests.iter().all(|digest| digests.contains(digest));
         if let NodeId::Agent(id) = node {
-            let own_keys = Vec::from_iter(secret.list_verifying_keys());
-            has_all_keys &=
-                (topology.list_verifying_keys(id.bank)).all(|key| own_keys.contains(&key));
-            (topology.list_verifying_keys(id.bank).take(1))
-                .for_each(|key| secret.activate_version(key));
+            has_all_keys &= topology.activate_root_secret(id.bank, &mut secret);
         }
         // A former key stays for as long as the topology accepts it.
         let first_index = (digests.iter())

@@ -41,6 +41,9 @@ pub enum JoinRole {
     Bank {
         /// Verifies the bank's contributions.
         verifying_key: PublicKey,
+        /// That of the secret's `next` line. A backup from before a switch has the key in use here.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        next_verifying_key: Option<PublicKey>,
     },
     /// A ledger replica.
     Ledger,
@@ -120,7 +123,16 @@ impl Membership {
     ) -> Result<(), DeployError> {
         let name = request.name;
         match (name, request.role) {
-            (NodeId::Agent(id), JoinRole::Bank { verifying_key }) => {
+            (
+                NodeId::Agent(id),
+                JoinRole::Bank {
+                    verifying_key,
+                    next_verifying_key,
+                },
+            ) => {
+                let listed_key = self.agents.get(&id.bank.into()).map(|(_, key)| *key);
+                let verifying_key = (next_verifying_key.filter(|&key| Some(key) == listed_key))
+                    .unwrap_or(verifying_key);
                 self.agents.insert(id, (endpoint, verifying_key));
             }
             (NodeId::Ledger(id), JoinRole::Ledger) => {
@@ -181,6 +193,15 @@ impl Membership {
                 return Err(DeployError::Invalid(format!(
                     "{} is missing: a bank's agents are numbered without gaps",
                     NodeId::Agent(AgentId { index, ..id })
+                )));
+            }
+            if (topology.removed_banks.remove(&id.bank))
+                .is_some_and(|keys| !keys.contains(&verifying_key))
+            {
+                return Err(DeployError::Invalid(format!(
+                    "{} is the number of a removed bank, whose account, jobs and query budgets remain; \
+                     choose an unused number, or pass that bank's secret to `keygen --root-secret`",
+                    id.bank
                 )));
             }
             match topology.banks.get_mut(&id.bank) {

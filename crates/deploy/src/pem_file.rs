@@ -2,6 +2,7 @@
 
 use std::{path::Path, time::SystemTime};
 
+use bulwark_transport::IdentityError;
 use rcgen::KeyPair;
 use x509_parser::pem::parse_x509_pem;
 use zeroize::Zeroizing;
@@ -47,7 +48,7 @@ pub(crate) fn read_keys(path: &Path) -> Result<Zeroizing<Vec<KeyPair>>, DeployEr
     let objects = read_objects(path)?;
     let keys = objects
         .iter()
-        .map(|text| KeyPair::from_pem(text).with_path(path));
+        .map(|text| (KeyPair::from_pem(text).map_err(IdentityError::from)).with_path(path));
     keys.collect::<Result<Vec<_>, _>>().map(Zeroizing::new)
 }
 

@@ -177,6 +177,7 @@ fn build_role(plan: &ProcessPlan, secret: &RootSecret) -> Result<JoinRole, Deplo
     Ok(match plan.name {
         NodeId::Agent(_) => JoinRole::Bank {
             verifying_key: secret.derive_verifying_key(),
+            next_verifying_key: secret.derive_next_verifying_key(),
         },
         NodeId::Ledger(_) => JoinRole::Ledger,
         NodeId::Worker(_) => JoinRole::Worker {

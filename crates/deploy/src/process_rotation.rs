@@ -6,6 +6,7 @@ use bulwark_node::parse_toml;
 use bulwark_protocol::{
     config::{ROOT_SECRET_FILE, TLS_KEY_FILE},
     ids::{NodeId, PublicKey},
+    topology::Topology,
 };
 use bulwark_transport::certificates::build_request;
 use rcgen::{KeyPair, PKCS_ED25519};
@@ -101,7 +102,8 @@ impl ProcessDirectory {
     }
 
     /// Gives the agents in `directories`, which must be of one bank, the same next root secret, and
-    /// returns the request for it. A next secret that the first one has is kept.
+    /// returns the request for it. A next secret that the first one has is kept, unless its topology
+    /// has revoked it.
     pub fn prepare_root_secret(directories: &[Self]) -> Result<RotationRequest, DeployError> {
         let paths: Vec<_> = (directories.iter())
             .map(|directory| directory.locate_identity_file(ROOT_SECRET_FILE))
@@ -113,6 +115,13 @@ impl ProcessDirectory {
             ));
         };
         let mut secret = files::read_root_secret(first_path)?;
+        if let Some(key) = secret.derive_next_verifying_key() {
+            let topology_file = directories[0].read_config()?.node.topology_file;
+            let topology: Topology = files::read_json(&directories[0].path.join(topology_file))?;
+            if topology.revoked_keys.contains(&key) {
+                secret.discard_next_version();
+            }
+        }
         let verifying_key = secret.prepare_next_version(&mut rand::rng());
         for (_, path) in &paths {
             if files::read_root_secret(path)?.derive_verifying_key()

@@ -3,9 +3,11 @@
 
 use std::{fs, path::Path, time::Duration};
 
-use bulwark_deploy::{Authority, ClusterOptions, LocalCluster, ProcessDirectory};
+use bulwark_deploy::{
+    Authority, ClusterOptions, JoinRequest, LocalCluster, ProcessDirectory, ProcessPlan,
+};
 use bulwark_protocol::{
-    ids::{BankId, NodeId},
+    ids::{BankId, NodeId, PublicKey},
     topology::Rotation,
 };
 use bulwark_transport::Identity;
@@ -103,4 +105,84 @@ fn a_local_cluster_renews_expired_certificates() {
         expired_certificate
     );
     Identity::load(NodeId::Agent(BANK.into()), &agent.path.join("identity")).unwrap();
+}
+
+/// Generates the first agent of `BANK` in a new directory, from `secret_text` if there is one.
+fn generate_agent(parent: &Path, secret_text: Option<&str>) -> (ProcessDirectory, JoinRequest) {
+    let plan: ProcessPlan = toml::from_str(
+        "name = 'bank:bank-01'\naddress = '127.0.0.1:1'\nagent.positions = { source = 'none' }",
+    )
+    .unwrap();
+    let agent = ProcessDirectory::new(&parent.join(rand::random::<u64>().to_string()), plan.name);
+    let request = agent.create(&plan, secret_text.map(|text| text.parse().unwrap()));
+    (agent, request.unwrap())
+}
+
+fn read_verifying_key(authority: &Authority) -> PublicKey {
+    authority.bundle.read_topology().unwrap().banks[&BANK].verifying_key
+}
+
+#[test]
+fn a_backup_from_before_the_switch_restores_an_agent_with_the_new_secret() {
+    let directory = tempfile::tempdir().unwrap();
+    let (authority, agents) = create_cluster(directory.path());
+    begin_rotation(&authority, &agents);
+    let backup = read_identity_file(&agents[0], "root-secret");
+    authority.switch_rotation().unwrap();
+    authority.finish_rotation().unwrap();
+    let verifying_key = read_verifying_key(&authority);
+    let (agent, request) = generate_agent(directory.path(), Some(&backup));
+    authority.replace_process(&request).unwrap();
+    assert_eq!(read_verifying_key(&authority), verifying_key);
+    authority.bundle.install_into(&agent).unwrap();
+}
+
+#[test]
+fn no_rotation_uses_a_next_secret_that_a_replaced_agent_held() {
+    for has_begun in [false, true] {
+        let directory = tempfile::tempdir().unwrap();
+        let (authority, agents) = create_cluster(directory.path());
+        let exposed_requests = [ProcessDirectory::prepare_root_secret(&agents).unwrap()];
+        if has_begun {
+            authority.begin_rotation(&exposed_requests, false).unwrap();
+        }
+        let exposed_text = read_identity_file(&agents[0], "root-secret");
+        let (agent, request) = generate_agent(directory.path(), Some(&exposed_text));
+        authority.replace_process(&request).unwrap();
+        if has_begun {
+            authority.switch_rotation().unwrap();
+            authority.finish_rotation().unwrap();
+        }
+        authority.bundle.install_into(&agent).unwrap();
+        assert!(authority.begin_rotation(&exposed_requests, false).is_err());
+        let agents = [agent];
+        begin_rotation(&authority, &agents);
+        let text = read_identity_file(&agents[0], "root-secret");
+        assert!(!exposed_text.contains(text.lines().last().unwrap()));
+    }
+}
+
+#[test]
+fn only_the_removed_bank_itself_gets_its_number_again() {
+    let directory = tempfile::tempdir().unwrap();
+    let (authority, [agent]) = create_cluster(directory.path());
+    authority.remove_bank(BANK).unwrap();
+    let (_, request) = generate_agent(directory.path(), None);
+    let error = authority.add_processes(&[request]).unwrap_err();
+    assert!(error.to_string().contains("removed bank"), "{error}");
+    let secret_text = read_identity_file(&agent, "root-secret");
+    let (_, request) = generate_agent(directory.path(), Some(&secret_text));
+    authority.add_processes(&[request]).unwrap();
+}
+
+#[test]
+fn the_error_for_a_malformed_key_file_has_no_part_of_the_key() {
+    let directory = tempfile::tempdir().unwrap();
+    let (authority, [agent]) = create_cluster(directory.path());
+    let text = read_identity_file(&agent, "tls-key.pem");
+    // The parser takes what precedes an empty line for a header.
+    let malformed_text = text.replace("-----END", "\n-----END");
+    fs::write(agent.path.join("identity/tls-key.pem"), malformed_text).unwrap();
+    let error = authority.bundle.install_into(&agent).unwrap_err();
+    assert!(!format!("{error:?}").contains(text.lines().nth(1).unwrap()));
 }

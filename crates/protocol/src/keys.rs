@@ -134,6 +134,17 @@ impl RootSecret {
         derive_verifying_key(&self.versions[self.versions.len() - 1])
     }
 
+    /// Returns the verifying key of the version that is not in use yet.
+    pub fn derive_next_verifying_key(&self) -> Option<PublicKey> {
+        (self.versions.get(self.get_active_index() + 1)).map(derive_verifying_key)
+    }
+
+    /// Deletes the version that is not in use yet, if there is one.
+    pub fn discard_next_version(&mut self) {
+        self.versions.truncate(self.get_active_index() + 1);
+        self.has_next_version = false;
+    }
+
     /// Starts to use the next version, if `verifying_key` is its.
     pub fn activate_version(&mut self, verifying_key: PublicKey) {
         self.has_next_version &= self.list_verifying_keys().last() != Some(verifying_key);

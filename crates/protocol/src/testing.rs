@@ -142,6 +142,8 @@ impl TestCluster {
             spares: BTreeMap::new(),
             shard_table: vec![ShardId(0)],
             rotation: None,
+            removed_banks: Default::default(),
+            revoked_keys: Default::default(),
         };
         Self {
             topology,

@@ -4,7 +4,10 @@ mod guests;
 mod rotation;
 mod validation;
 
-use std::{collections::BTreeMap, iter};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    iter,
+};
 
 use serde::{Deserialize, Serialize};
 
@@ -49,6 +52,13 @@ pub struct Topology {
     /// Present while keys or the CA are replaced.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub rotation: Option<Rotation>,
+    /// The verifying keys of each former member. They unseal its contributions to jobs that were
+    /// admitted before the shard had the removal, and keep its number from another bank.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub removed_banks: BTreeMap<BankId, Vec<PublicKey>>,
+    /// The verifying keys of next root secrets that a replaced agent held. No rotation may use them.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub revoked_keys: BTreeSet<PublicKey>,
 }
 
 /// Settings on which all processes must agree.
@@ -241,13 +251,18 @@ impl Topology {
         root_secret: &RootSecret,
     ) -> bool {
         (self.list_tls_key_digests(node)).any(|digest| digest == tls_key_digest)
-            && match node {
-                NodeId::Agent(id) => (self.list_verifying_keys(id.bank))
-                    .any(|key| key == root_secret.derive_verifying_key()),
-                NodeId::Worker(id) => (self.get_worker(id))
-                    .is_some_and(|entry| entry.sealing_key == root_secret.derive_sealing_key()),
-                NodeId::Ledger(_) => true,
-            }
+            && self.lists_root_secret(node, root_secret)
+    }
+
+    /// Returns whether `node` is listed with the public key of `root_secret`.
+    pub fn lists_root_secret(&self, node: NodeId, root_secret: &RootSecret) -> bool {
+        match node {
+            NodeId::Agent(id) => (self.list_verifying_keys(id.bank))
+                .any(|key| key == root_secret.derive_verifying_key()),
+            NodeId::Worker(id) => (self.get_worker(id))
+                .is_some_and(|entry| entry.sealing_key == root_secret.derive_sealing_key()),
+            NodeId::Ledger(_) => true,
+        }
     }
 
     /// Returns the entry of `worker`, or `None` if the cluster has no such worker.

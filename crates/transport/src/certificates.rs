@@ -124,5 +124,5 @@ pub(crate) fn parse_certificate(
     pem: &str,
 ) -> Result<CertificateDer<'static>, IdentityError> {
     CertificateDer::from_pem_slice(pem.as_bytes())
-        .map_err(|error| IdentityError::Pem(description, error))
+        .map_err(|error| IdentityError::Pem(description, error.into()))
 }

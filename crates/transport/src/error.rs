@@ -2,6 +2,8 @@
 
 use std::{io, path::PathBuf};
 
+use rustls::pki_types::pem;
+
 /// Why a payload certainly did not reach its recipient.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
 pub enum SendError {
@@ -56,7 +58,7 @@ pub enum IdentityError {
     Read(PathBuf, io::Error),
     /// The text is not the expected PEM object.
     #[error("invalid PEM in the {0}: {1}")]
-    Pem(&'static str, rustls::pki_types::pem::Error),
+    Pem(&'static str, PemError),
     /// The certificate or key is malformed, or they do not match.
     #[error("invalid certificate or key: {0}")]
     Tls(#[from] rustls::Error),
@@ -68,8 +70,41 @@ pub enum IdentityError {
     Authority(#[from] rustls::server::VerifierBuilderError),
     /// A key, request or certificate cannot be generated or parsed.
     #[error("certificate operation failed: {0}")]
-    Generation(#[from] rcgen::Error),
+    Generation(rcgen::Error),
     /// A certificate request does not have exactly the expected name.
     #[error("the certificate request must have exactly one name, {0}")]
     RequestName(String),
+}
+
+impl From<rcgen::Error> for IdentityError {
+    fn from(error: rcgen::Error) -> Self {
+        match error {
+            rcgen::Error::PemError(_) => Self::Pem("key or certificate", PemError::Malformed),
+            error => Self::Generation(error),
+        }
+    }
+}
+
+/// PEM text is unusable. It replaces the parsers' errors, which quote the text, and so can hold a whole key.
+#[derive(Debug, thiserror::Error)]
+pub enum PemError {
+    /// The file cannot be read.
+    #[error(transparent)]
+    Io(io::Error),
+    /// The text has no object of the expected type.
+    #[error("it has no PEM object of the expected type")]
+    NoObject,
+    /// The text is not PEM.
+    #[error("expected a BEGIN line, Base64 lines and an END line, with line breaks between them")]
+    Malformed,
+}
+
+impl From<pem::Error> for PemError {
+    fn from(error: pem::Error) -> Self {
+        match error {
+            pem::Error::Io(error) => Self::Io(error),
+            pem::Error::NoItemsFound => Self::NoObject,
+            _ => Self::Malformed,
+        }
+    }
 }

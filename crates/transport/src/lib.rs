@@ -31,7 +31,7 @@ mod wan_tests;
 mod writer;
 
 pub use channel::Channel;
-pub use error::{CallError, IdentityError, SendError};
+pub use error::{CallError, IdentityError, PemError, SendError};
 pub use inbound::{Inbox, Incoming, Responder};
 pub use input_holders::{HolderSelector, ReplicaCall};
 pub use ledger_client::{LedgerClient, LedgerError, LedgerReply};

@@ -168,7 +168,9 @@ impl Identity {
     ) -> Result<Self, IdentityError> {
         let mut roots = RootCertStore::empty();
         for certificate in CertificateDer::pem_slice_iter(ca_certificate_pem.as_bytes()) {
-            roots.add(certificate.map_err(|error| IdentityError::Pem("CA certificate", error))?)?;
+            roots.add(
+                certificate.map_err(|error| IdentityError::Pem("CA certificate", error.into()))?,
+            )?;
         }
         let roots = Arc::new(roots);
         let certificate = parse_certificate("certificate", certificate_pem)?;
@@ -180,7 +182,7 @@ impl Identity {
         });
         let keys: Vec<_> = (PrivateKeyDer::pem_slice_iter(key_pem.as_bytes())
             .collect::<Result<_, _>>())
-        .map_err(|error| IdentityError::Pem("TLS key", error))?;
+        .map_err(|error| IdentityError::Pem("TLS key", error.into()))?;
         let key = (keys.into_iter())
             .find_map(|key| CertifiedKey::from_der(vec![certificate.clone()], key, &provider).ok())
             .ok_or(IdentityError::KeyMismatch)?;

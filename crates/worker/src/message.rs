@@ -222,7 +222,7 @@ pub enum Abstention {
     NoBlocks,
     /// It lacks the seed table of a position, until its peers have sent it.
     MissingTable,
-    /// It has not approved the policy, or the lease's block count does not fit the policy.
+    /// It lacks the policy or a bank's key, or the lease's block count does not fit the policy.
     Unsupported,
     /// It cannot decrypt its shares.
     Unreadable,

@@ -191,7 +191,7 @@ impl Worker {
 
     /// Replaces the topology.
     pub fn set_topology(&mut self, topology: Arc<Topology>) {
-        self.participant.seeds.exchange.set_topology(&topology);
+        (self.participant).replace_topology(&self.context.topology, &topology);
         self.context.topology = topology;
         if let Some(coordinator) = &mut self.coordinator {
             coordinator.check_topology(&self.context);

@@ -152,6 +152,11 @@ impl Authority {
                     other_digest.is_some_and(|other| other != digest),
                 )
             }
+            (NextKey::VerifyingKey(key), _) if topology.revoked_keys.contains(key) => {
+                return Err(refuse(
+                    &"a replaced agent held its secret; install the newest revision, and repeat `bulwark rotate root-secret`",
+                ));
+            }
             (&NextKey::VerifyingKey(key), NodeId::Agent(id)) => {
                 let other_key = rotation.verifying_keys.insert(id.bank, key);
                 (

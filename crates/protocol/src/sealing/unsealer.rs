@@ -30,9 +30,13 @@ pub enum UnsealError {
     #[error("the input of {0} is invalid")]
     Invalid(BankId),
     /// This worker cannot read the input, though other members may: it was sealed to the key of a
-    /// replaced worker, or its bank is not in this worker's topology yet.
+    /// replaced worker, or under a key that is not the bank's in this worker's topology.
     #[error("the input of {0} is not readable by this worker")]
     Unreadable(BankId),
+    /// The topology lacks the bank, or has retired the key that authenticates the input. That says
+    /// nothing against the input.
+    #[error("the input of {0} needs a key that is not in this worker's topology")]
+    MissingKey(BankId),
     /// The input is authentic, and sealed for a seed table that this worker has lost.
     #[error("the input of {0} needs a seed table that this worker lacks")]
     MissingTable(BankId),
@@ -57,6 +61,8 @@ pub struct Unsealer {
     sealing_key: AgreementKey,
     /// By bank and index of its verifying key, which a topology change can replace. `None` if that is invalid.
     share_keys: HashMap<(BankId, usize), (PublicKey, Option<ShareKeys>)>,
+    /// The keys that each bank's last change of keys has retired. Live jobs can still have them.
+    retired_keys: HashMap<BankId, Vec<ShareKeys>>,
 }
 
 impl Unsealer {
@@ -66,6 +72,32 @@ impl Unsealer {
             worker,
             sealing_key: secret.derive_agreement_key(),
             share_keys: HashMap::new(),
+            retired_keys: HashMap::new(),
+        }
+    }
+
+    /// Remembers the banks' keys that `previous` has and `next` lacks, only to recognize their inputs.
+    pub fn record_retired_keys(&mut self, previous: &Topology, next: &Topology) {
+        for &bank in previous.banks.keys() {
+            let keys = Vec::from_iter(
+                (previous.list_unsealing_keys(bank))
+                    .filter(|&key| next.list_unsealing_keys(bank).all(|other| other != key))
+                    .filter_map(|key| {
+                        (self.build_key_context(bank, key)).agree_as_worker(&self.sealing_key)
+                    }),
+            );
+            if (previous.list_unsealing_keys(bank)).ne(next.list_unsealing_keys(bank)) {
+                self.retired_keys.insert(bank, keys);
+            }
+        }
+    }
+
+    fn build_key_context(&self, bank: BankId, verifying_key: PublicKey) -> KeyContext {
+        KeyContext {
+            bank,
+            verifying_key,
+            worker: self.worker,
+            sealing_key: self.sealing_key.public_key,
         }
     }
 
@@ -169,6 +201,11 @@ impl Unsealer {
         body_digest: &Digest,
         mac: &[u8],
     ) -> Result<&ShareKeys, UnsealError> {
+        let mut retired_keys = self.retired_keys.get(&bank).into_iter().flatten();
+        let is_retired_key = retired_keys.any(|keys| keys.is_valid_mac(body_digest, mac));
+        if is_retired_key {
+            return Err(UnsealError::MissingKey(bank));
+        }
         let is_other_key = (self.get_share_keys(topology, bank, 1))
             .is_ok_and(|keys| keys.is_valid_mac(body_digest, mac));
         self.get_share_keys(topology, bank, is_other_key.into())
@@ -180,14 +217,9 @@ impl Unsealer {
         bank: BankId,
         key_index: usize,
     ) -> Result<&ShareKeys, UnsealError> {
-        let verifying_key = (topology.list_verifying_keys(bank).nth(key_index))
-            .ok_or(UnsealError::Unreadable(bank))?;
-        let context = KeyContext {
-            bank,
-            verifying_key,
-            worker: self.worker,
-            sealing_key: self.sealing_key.public_key,
-        };
+        let verifying_key = (topology.list_unsealing_keys(bank).nth(key_index))
+            .ok_or(UnsealError::MissingKey(bank))?;
+        let context = self.build_key_context(bank, verifying_key);
         let (verifying_key, keys) = self.share_keys.entry((bank, key_index)).or_default();
         if *verifying_key != context.verifying_key {
             *verifying_key = context.verifying_key;

@@ -5,7 +5,10 @@ use std::{collections::BTreeMap, iter, mem};
 use serde::{Deserialize, Serialize};
 
 use super::Topology;
-use crate::ids::{BankId, Digest, NodeId, PublicKey};
+use crate::{
+    ids::{BankId, Digest, NodeId, PublicKey},
+    keys::RootSecret,
+};
 
 /// Keys that are accepted besides those in the topology's entries: the next ones until the switch,
 /// and then the former ones. Operators can therefore install each revision in any order.
@@ -36,6 +39,22 @@ impl Topology {
             (self.rotation.as_ref()).and_then(|rotation| rotation.verifying_keys.get(&bank));
         (self.banks.get(&bank).into_iter())
             .flat_map(move |entry| iter::once(entry.verifying_key).chain(alternative.copied()))
+    }
+
+    /// Iterates over the keys under which workers unseal the inputs of `bank`, which may have been removed.
+    pub fn list_unsealing_keys(&self, bank: BankId) -> impl Iterator<Item = PublicKey> {
+        let former_keys = self.removed_banks.get(&bank).into_iter().flatten();
+        self.list_verifying_keys(bank).chain(former_keys.copied())
+    }
+
+    /// Puts the next version of `secret` into use if the entry of `bank` has switched to it. Returns
+    /// whether `secret` has a version for each of the bank's keys.
+    pub fn activate_root_secret(&self, bank: BankId, secret: &mut RootSecret) -> bool {
+        if let Some(entry) = self.banks.get(&bank) {
+            secret.activate_version(entry.verifying_key);
+        }
+        let own_keys = Vec::from_iter(secret.list_verifying_keys());
+        (self.list_verifying_keys(bank)).all(|key| own_keys.contains(&key))
     }
 
     /// Exchanges the keys of `rotation` with those in the entries.

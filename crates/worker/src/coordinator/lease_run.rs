@@ -108,11 +108,6 @@ impl LeaseRun {
         context: &mut Context,
         planner: &mut Planner,
     ) -> Result<(), ReleaseReason> {
-        // An input of a bank that is not in the topology yet is unreadable, but not invalid.
-        let is_known = |bank| context.topology.banks.contains_key(&bank);
-        if self.plans.is_empty() && !self.lease.job.header.list_banks().all(is_known) {
-            return Err(ReleaseReason::Unsupported);
-        }
         let has_timed_out = context.clock.check_timer(self.timeout_time);
         if has_timed_out {
             (self.abstentions).retain(|&member, reason| {
@@ -125,7 +120,8 @@ impl LeaseRun {
             Some(&reason) => self.is_rejected && reason != Abstention::CannotSign,
             None => true,
         });
-        let must_reject = !self.is_rejected && !candidates.is_quorum() && self.is_input_invalid();
+        let must_reject =
+            !self.is_rejected && !candidates.is_quorum() && self.is_input_invalid(context);
         if must_reject {
             self.is_rejected = true;
             candidates = live_members - self.select_abstainers(Abstention::CannotSign);
@@ -151,9 +147,12 @@ impl LeaseRun {
     }
 
     /// A member that has replaced another cannot read earlier inputs, so two such prove nothing.
-    fn is_input_invalid(&self) -> bool {
+    /// One with wire version 4 also answers `Unreadable` for a bank that it does not know.
+    fn is_input_invalid(&self, context: &Context) -> bool {
+        let is_member = |bank| context.topology.banks.contains_key(&bank);
         !self.select_abstainers(Abstention::InvalidInput).is_empty()
-            || self.select_abstainers(Abstention::Unreadable).len() > GROUP_SIZE - GROUP_QUORUM
+            || (self.select_abstainers(Abstention::Unreadable).len() > GROUP_SIZE - GROUP_QUORUM
+                && self.lease.job.header.list_banks().all(is_member))
     }
 
     /// Waits without a quorum, for a seed table, and for the answers that may show the inputs invalid.

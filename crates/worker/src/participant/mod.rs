@@ -17,6 +17,7 @@ use bulwark_protocol::{
     job::Lease,
     policy::PolicySet,
     sealing::{UnsealError, Unsealer},
+    topology::Topology,
 };
 use bulwark_signing::KeyShare;
 
@@ -52,6 +53,11 @@ impl Participant {
             circuits: BTreeMap::new(),
             sessions: BTreeMap::new(),
         }
+    }
+
+    pub(crate) fn replace_topology(&mut self, previous: &Topology, next: &Topology) {
+        self.unsealer.record_retired_keys(previous, next);
+        self.seeds.exchange.set_topology(next);
     }
 
     pub(crate) fn set_policies(&mut self, policies: Arc<PolicySet>) {
@@ -134,6 +140,7 @@ impl Participant {
                 match error {
                     UnsealError::Invalid(_) => Abstention::InvalidInput,
                     UnsealError::Unreadable(_) => Abstention::Unreadable,
+                    UnsealError::MissingKey(_) => Abstention::Unsupported,
                     UnsealError::MissingTable(_) => Abstention::MissingTable,
                 }
             })?;
