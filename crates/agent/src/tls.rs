@@ -4,6 +4,7 @@ use std::{path::Path, sync::Arc};
 
 use anyhow::Context;
 use bulwark_node::{export_certificate_expiry, reload_on_change};
+use bulwark_transport::PemError;
 use parking_lot::RwLock;
 use rustls::{
     ClientConfig, RootCertStore, ServerConfig,
@@ -18,6 +19,7 @@ use crate::config::TlsConfig;
 pub fn read_certificates(path: &Path) -> anyhow::Result<Vec<CertificateDer<'static>>> {
     let certificates: Vec<_> = CertificateDer::pem_file_iter(path)
         .and_then(Iterator::collect)
+        .map_err(PemError::from)
         .with_context(|| format!("cannot read certificates from {}", path.display()))?;
     anyhow::ensure!(
         !certificates.is_empty(),
@@ -39,6 +41,7 @@ pub fn read_trusted_certificates(
 
 pub fn read_private_key(path: &Path) -> anyhow::Result<PrivateKeyDer<'static>> {
     PrivateKeyDer::from_pem_file(path)
+        .map_err(PemError::from)
         .with_context(|| format!("cannot read a private key from {}", path.display()))
 }
 
@@ -86,7 +89,7 @@ pub fn build_server_config(
         export_certificate_expiry("api", &certificate_file)?;
         Ok(ApiCertificate(Arc::new(RwLock::new(key.into()))))
     };
-    let certificate = reload_on_change(paths.into(), load_certificate, |current, next| {
+    let certificate = reload_on_change(paths.into(), None, load_certificate, |current, next| {
         *current.0.write() = next.0.read().clone();
     })?;
     let server = ServerConfig::builder_with_provider(default_provider().into())

@@ -43,7 +43,7 @@ impl ConfigFile {
             .map(convert_toml)
             .transpose()
             .context("agent must be a table")?;
-        let mut config: NodeConfig = table.try_into()?;
+        let mut config: NodeConfig = convert_toml(table)?;
         ensure!(
             config.format_version == CONFIG_FORMAT_VERSION,
             "format_version is {}, expected {CONFIG_FORMAT_VERSION}",

@@ -2,12 +2,9 @@
 
 use std::{fs, net::SocketAddr, os::unix::fs::DirBuilderExt, path::PathBuf, sync::Arc};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use bulwark_protocol::{
-    config::{NodeConfig, ROOT_SECRET_FILE},
-    keys::RootSecret,
-    policy::PolicySet,
-    topology::Topology,
+    config::NodeConfig, keys::RootSecret, policy::PolicySet, topology::Topology,
 };
 use bulwark_transport::{Inbox, Network};
 use tokio::{
@@ -18,7 +15,7 @@ use tokio_util::sync::CancellationToken;
 
 use crate::{
     AgentTable, ConfigFile, Readiness,
-    identity::{load_root_secret, watch_identity},
+    identity::{check_keys_forever, watch_identity, watch_root_secret},
     reload::{load_policies, load_topology, watch_path},
 };
 
@@ -53,24 +50,19 @@ impl NodeContext {
     /// Loads the files that `file` names and listens for peers, on the current Tokio runtime.
     pub fn open(file: ConfigFile) -> Result<Self> {
         let config = file.config;
-        let identity = watch_identity(config.node, &config.identity_directory)?;
-        let root_secret = watch_path(
-            config.identity_directory.join(ROOT_SECRET_FILE),
-            load_root_secret,
-        )?;
-        let topology = watch_path(config.topology_file.clone(), load_topology)?;
-        ensure!(
-            topology.borrow().lists_keys(
-                config.node,
-                identity.get_key_digest(),
-                &root_secret.borrow()
-            ),
-            "{} does not list the keys in {} for {}",
-            config.topology_file.display(),
-            config.identity_directory.display(),
-            config.node
-        );
-        let policies = watch_path(config.policy_directory.clone(), load_policies)?;
+        let topology = watch_path(config.topology_file.clone(), None, load_topology)?;
+        let identity = watch_identity(config.node, &config.identity_directory, topology.clone())?;
+        let root_secret =
+            watch_root_secret(config.node, &config.identity_directory, topology.clone())?;
+        let readiness = Readiness::default();
+        tokio::spawn(check_keys_forever(
+            config.clone(),
+            identity.clone(),
+            root_secret.clone(),
+            topology.clone(),
+            readiness.clone(),
+        ));
+        let policies = watch_path(config.policy_directory.clone(), None, load_policies)?;
         (fs::DirBuilder::new()
             .recursive(true)
             .mode(0o700)
@@ -85,14 +77,16 @@ impl NodeContext {
         let (network, inbox) = Network::start(identity, topology.clone(), listener);
         Ok(Self {
             config,
-            agent_table: watch_path(file.path, |path, _| Ok(ConfigFile::load(path)?.agent_table))?,
+            agent_table: watch_path(file.path, None, |path, _| {
+                Ok(ConfigFile::load(path)?.agent_table)
+            })?,
             config_directory: file.directory,
             root_secret,
             topology,
             policies,
             network,
             inbox,
-            readiness: Readiness::default(),
+            readiness,
             shutdown: CancellationToken::new(),
         })
     }

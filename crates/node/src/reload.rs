@@ -15,7 +15,7 @@ use anyhow::{Context, Result, ensure};
 use bulwark_protocol::{policy::PolicySet, topology::Topology};
 use tokio::sync::watch;
 
-const POLL_INTERVAL: Duration = Duration::from_secs(1);
+pub(crate) const POLL_INTERVAL: Duration = Duration::from_secs(1);
 
 /// The inode, length and change time of a file, or of each entry of a directory.
 type Fingerprint = Vec<(u64, u64, i64, i64)>;
@@ -37,15 +37,22 @@ fn read_fingerprint(path: &Path) -> Fingerprint {
         .collect()
 }
 
-/// Calls `reload` after each change of one of `paths` since `fingerprints` were read. An error is logged.
+/// Calls `reload` after each change of one of `paths` since `fingerprints` were read, and of
+/// `topology` if the files are checked against it. An error is logged.
 async fn poll_paths(
     paths: Vec<PathBuf>,
     mut fingerprints: Vec<Fingerprint>,
+    mut topology: Option<watch::Receiver<Arc<Topology>>>,
     mut reload: impl FnMut() -> Result<()>,
 ) {
     loop {
-        tokio::time::sleep(POLL_INTERVAL).await;
-        if std::mem::replace(&mut fingerprints, read_fingerprints(&paths)) == fingerprints {
+        let has_new_topology = tokio::select! {
+            () = tokio::time::sleep(POLL_INTERVAL) => false,
+            Some(()) = async { topology.as_mut()?.changed().await.ok() } => true,
+        };
+        if std::mem::replace(&mut fingerprints, read_fingerprints(&paths)) == fingerprints
+            && !has_new_topology
+        {
             continue;
         }
         match reload() {
@@ -59,34 +66,34 @@ fn read_fingerprints(paths: &[PathBuf]) -> Vec<Fingerprint> {
     paths.iter().map(|path| read_fingerprint(path)).collect()
 }
 
-/// Returns the result of `load`. After each change of one of `paths`, passes a clone of that and a
-/// new result to `apply`. A failed reload is logged, and changes nothing.
+/// Returns the result of `load`. After each change of one of `paths` or of `topology`, passes a clone
+/// of that and a new result to `apply`. A failed reload is logged, and changes nothing.
 pub fn reload_on_change<T: Clone + Send + 'static>(
     paths: Vec<PathBuf>,
+    topology: Option<watch::Receiver<Arc<Topology>>>,
     load: impl Fn() -> Result<T> + Send + 'static,
     apply: impl Fn(&T, T) + Send + 'static,
 ) -> Result<T> {
     let fingerprints = read_fingerprints(&paths);
     let value = load()?;
     let current = value.clone();
-    tokio::spawn(poll_paths(paths, fingerprints, move || {
+    tokio::spawn(poll_paths(paths, fingerprints, topology, move || {
         load().map(|value| apply(&current, value))
     }));
     Ok(value)
 }
 
-/// Reads a value from a path. The second argument is the value in use, if any.
-type Loader<T> = fn(&Path, Option<&T>) -> Result<T>;
-
-/// Loads `path` now and after each change. A failed reload is logged and keeps the value in use.
+/// Loads `path` now, and after each change of it or of `topology`. The second argument of `load` is
+/// the value in use, if any. A failed reload is logged and keeps that value.
 pub(crate) fn watch_path<T: PartialEq + Send + Sync + 'static>(
     path: PathBuf,
-    load: Loader<T>,
+    topology: Option<watch::Receiver<Arc<Topology>>>,
+    load: impl Fn(&Path, Option<&T>) -> Result<T> + Send + 'static,
 ) -> Result<watch::Receiver<Arc<T>>> {
     let paths = vec![path.clone()];
     let fingerprints = read_fingerprints(&paths);
     let (sender, receiver) = watch::channel(Arc::new(load(&path, None)?));
-    tokio::spawn(poll_paths(paths, fingerprints, move || {
+    tokio::spawn(poll_paths(paths, fingerprints, topology, move || {
         let current = sender.borrow().clone();
         let value = load(&path, Some(&current))?;
         if value != *current {
@@ -99,7 +106,8 @@ pub(crate) fn watch_path<T: PartialEq + Send + Sync + 'static>(
 
 pub(crate) fn load_topology(path: &Path, current: Option<&Topology>) -> Result<Topology> {
     let parse_file = || {
-        let topology: Topology = serde_json::from_slice(&fs::read(path)?)?;
+        let bytes = fs::read(path).context("`bulwark init` or `bulwark install` writes it")?;
+        let topology: Topology = serde_json::from_slice(&bytes)?;
         match current {
             Some(current) if *current != topology => {
                 ensure!(

@@ -23,13 +23,24 @@ pub fn convert_toml<T: DeserializeOwned>(value: impl Into<toml::Value>) -> Resul
     (value.into().try_into()).map_err(|error| anyhow!(remove_value(&error.to_string())))
 }
 
-/// Shortens serde's `invalid type: string "VALUE", expected X` to `invalid type, expected X`.
+/// Removes the input from serde's `KIND INPUT, expected X`. An unknown field stays if it has the form of a key.
 fn remove_value(message: &str) -> String {
-    match message.trim_end().rsplit_once(", expected ") {
-        Some((start, end)) if start.starts_with("invalid type: ") => {
-            format!("invalid type, expected {end}")
-        }
-        _ => message.trim_end().to_owned(),
+    let message = message.trim_end().replace('\n', " ");
+    let kinds = [
+        "invalid type",
+        "invalid value",
+        "unknown variant",
+        "unknown field",
+    ];
+    let Some(kind) = kinds.into_iter().find(|kind| message.starts_with(kind)) else {
+        return message;
+    };
+    let (start, expectation) =
+        message.split_at(message.rfind(", expected ").unwrap_or(message.len()));
+    let is_key =
+        |name: &str| (name.bytes()).all(|byte| byte.is_ascii_lowercase() || b"_`".contains(&byte));
+    match start.strip_prefix("unknown field ").is_some_and(is_key) {
+        true => message,
+        false => format!("{kind}{expectation}"),
     }
-    .replace('\n', " ")
 }

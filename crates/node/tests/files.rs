@@ -6,10 +6,11 @@ use std::{
     time::{Duration, SystemTime},
 };
 
-use bulwark_node::{ConfigFile, NodeContext};
+use bulwark_node::{ConfigFile, NodeContext, convert_toml, parse_toml};
 use bulwark_protocol::{
     config::{CA_CERTIFICATE_FILE, CERTIFICATE_FILE, ROOT_SECRET_FILE, TLS_KEY_FILE},
-    ids::{AgentId, BankId, NodeId},
+    ids::{AgentId, BankId, Digest, NodeId},
+    keys::RootSecret,
     policy::PolicyFile,
     testing::TestCluster,
     topology::Topology,
@@ -123,19 +124,105 @@ async fn a_new_policy_is_loaded_and_a_malformed_one_changes_nothing() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_root_secret_is_reloaded_only_if_it_keeps_the_former_versions() {
-    let installation = Installation::create();
+async fn a_root_secret_is_reloaded_only_if_it_keeps_the_former_versions_and_is_listed() {
+    let mut installation = Installation::create();
     let context = installation.open_context().unwrap();
-    let first_line = context.root_secret.borrow().to_hex().to_string();
-    let rotated = format!("{first_line}\n{}", "11".repeat(32));
-    for (content, expected) in [
-        (&"11".repeat(32), &first_line),
-        (&rotated, &rotated),
-        (&first_line, &rotated),
-    ] {
+    let get_secret_text = || context.root_secret.borrow().to_hex().to_string();
+    let (first_line, second_line) = (get_secret_text(), "11".repeat(32));
+    let rotated = format!("{first_line}\n{second_line}");
+    for content in [&second_line, &rotated] {
         installation.replace_file(ROOT_SECRET_FILE, content);
         wait_for_reload().await;
-        assert_eq!(&*context.root_secret.borrow().to_hex(), expected);
+        assert_eq!(get_secret_text(), first_line);
+    }
+    let entry = installation.topology.banks.get_mut(&BankId(0)).unwrap();
+    entry.verifying_key = (rotated.parse::<RootSecret>().unwrap()).derive_verifying_key();
+    installation.write_topology(6, 25);
+    wait_for_reload().await;
+    assert_eq!(get_secret_text(), rotated);
+
+    let backup = format!("{first_line}\nnext {second_line}");
+    for content in [&first_line, &second_line, &backup] {
+        installation.replace_file(ROOT_SECRET_FILE, content);
+        wait_for_reload().await;
+        assert_eq!(get_secret_text(), rotated);
+    }
+    let restarted = installation.open_context().unwrap();
+    assert_eq!(*restarted.root_secret.borrow().to_hex(), rotated);
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_unlisted_tls_key_is_not_reloaded_and_one_in_use_is_a_fault() {
+    let mut installation = Installation::create();
+    let context = installation.open_context().unwrap();
+    context.readiness.set_ready(true);
+    let key = generate_key_and_request(NODE).unwrap();
+    let authority = Authority::create().unwrap();
+    let certificate = authority.sign_request(NODE, &key.request_pem).unwrap();
+    installation.replace_file(CA_CERTIFICATE_FILE, &authority.certificate_pem);
+    installation.replace_file(CERTIFICATE_FILE, &certificate);
+    installation.replace_file(TLS_KEY_FILE, &key.key_pem);
+    wait_for_reload().await;
+    assert!(context.readiness.is_ready());
+    for (revision, digest, is_ready) in [
+        (6, Digest([1; 32]), false),
+        (7, compute_key_digest(&certificate).unwrap(), true),
+    ] {
+        (installation.topology.get_endpoint_mut(NODE).unwrap()).tls_key_digest = digest;
+        installation.write_topology(revision, 25);
+        wait_for_reload().await;
+        assert_eq!(context.readiness.is_ready(), is_ready);
+    }
+}
+
+#[tokio::test]
+async fn the_error_for_a_key_without_line_breaks_has_no_part_of_the_key() {
+    for separator in [" ", "\\n", ""] {
+        for name in [TLS_KEY_FILE, CERTIFICATE_FILE, CA_CERTIFICATE_FILE] {
+            let installation = Installation::create();
+            let messages = [(); 2].map(|()| {
+                let key = generate_key_and_request(NODE).unwrap().key_pem;
+                installation.replace_file(name, &key.replace('\n', separator));
+                format!("{:#}", installation.open_context().err().unwrap())
+            });
+            assert_eq!(messages[0], messages[1]);
+            assert!(messages[0].contains("line breaks"), "{}", messages[0]);
+        }
+    }
+}
+
+#[test]
+fn a_toml_error_quotes_no_value() {
+    for (text, expected) in [
+        (
+            "source = 'postgresql://user:73519024@host'",
+            "unknown variant",
+        ),
+        ("count = -73519024", "invalid value"),
+        ("count = '73519024'", "invalid type"),
+        ("b-73519024 = 1", "unknown field"),
+        (
+            "misspelled_key = 73519024",
+            "unknown field `misspelled_key`",
+        ),
+    ] {
+        #[derive(serde::Deserialize)]
+        enum Source {
+            Csv,
+        }
+        #[derive(serde::Deserialize)]
+        #[serde(deny_unknown_fields)]
+        #[expect(dead_code, reason = "only the errors are examined")]
+        struct Config {
+            source: Option<Source>,
+            count: Option<u64>,
+        }
+        let table: toml::Table = text.parse().unwrap();
+        for result in [parse_toml::<Config>(text), convert_toml(table)] {
+            let message = format!("{:#}", result.err().unwrap());
+            assert!(message.contains(expected), "{message}");
+            assert!(!message.contains("73519024"), "{message}");
+        }
     }
 }
 

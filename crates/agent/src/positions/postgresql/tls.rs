@@ -148,6 +148,7 @@ impl TlsOptions {
         if let Some(path) = &self.crl_file {
             revocation_lists = CertificateRevocationListDer::pem_file_iter(path)
                 .and_then(Iterator::collect)
+                .map_err(bulwark_transport::PemError::from)
                 .with_context(|| format!("cannot read sslcrl from {}", path.display()))?;
             ensure!(!revocation_lists.is_empty(), "sslcrl has no PEM CRL");
         }
