@@ -11,6 +11,7 @@ use openraft::storage::{EntryResponder, RaftStateMachine};
 use openraft::{EntryPayload, Membership, RaftSnapshotBuilder};
 use tokio::sync::Mutex;
 
+use crate::history::{describe_recovery, get_ballot_history, get_log_history};
 use crate::queue::CommandQueue;
 use crate::shared::Shared;
 use crate::types::{
@@ -74,19 +75,16 @@ impl Machine {
         queue: Arc<CommandQueue<S::Response>>,
         shared: Arc<Shared>,
     ) -> Self {
-        let applied = shared
-            .snapshots
-            .current
-            .lock()
-            .as_ref()
-            .map(|snapshot| snapshot.applied);
+        let snapshot = shared.snapshots.current.lock().clone();
         let application = Box::new((state_machine, queue));
         let mut machine = Self {
             application,
             applied: AppliedState::default(),
             shared,
         };
-        machine.set_applied(applied.unwrap_or_default());
+        if let Some(snapshot) = snapshot {
+            machine.set_restored(&snapshot);
+        }
         machine
     }
 
@@ -102,14 +100,24 @@ impl Machine {
                 replica_index,
             };
             self.application.restore_snapshot(source).await?;
-            self.set_applied(snapshot.applied);
+            self.set_restored(snapshot);
         }
         Ok(())
     }
 
+    fn set_restored(&mut self, snapshot: &Snapshot) {
+        self.shared.log.lock().lineage = snapshot.lineage.clone();
+        self.set_applied(snapshot.applied);
+    }
+
     fn set_applied(&mut self, applied: AppliedState) {
         self.applied = applied;
-        self.shared.log.lock().applied = applied;
+        let mut log = self.shared.log.lock();
+        log.applied = applied;
+        if let Some(log_id) = applied.last_log_id {
+            log.lineage.record_entry(log_id);
+        }
+        drop(log);
         let index = applied.last_log_id.map_or(0, |log_id| log_id.index);
         self.shared.applied_index.store(index, Ordering::SeqCst);
         self.shared
@@ -130,6 +138,9 @@ impl Machine {
         if let EntryPayload::Normal(batch) = entry.payload {
             let exclusion = batch.get_exclusion();
             let entry = self.convert_batch(entry.log_id, batch)?;
+            if self.applied.batch_ballot.is_none() {
+                self.shared.log.lock().lineage.origin = entry.seed.first_chunk().copied();
+            }
             // Set first, so that a tick requested inside `apply` certifies this entry.
             self.set_applied(AppliedState {
                 last_log_id,
@@ -150,10 +161,14 @@ impl Machine {
 
     fn convert_batch(&self, log_id: LogId, batch: Batch) -> Result<AppliedEntry> {
         let time_ms = batch.time_ms.max(self.applied.time_ms);
+        let is_first_of_history =
+            get_log_history(Some(log_id)) != get_ballot_history(self.applied.batch_ballot);
         Ok(AppliedEntry {
             index: log_id.index,
             term: convert_to_term(log_id.leader_id, self.shared.config.replica_count),
             is_first_of_term: self.applied.batch_ballot != Some(log_id.leader_id),
+            recovery: describe_recovery(self.shared.config.shard_number, log_id.leader_id)
+                .filter(|_| is_first_of_history),
             time_ms,
             seed: batch.seed,
             certification: Certification {
@@ -251,11 +266,13 @@ impl Applier {
     fn capture_state(&self, machine: &mut Machine) -> SnapshotBuilder {
         self.shared.bytes_since_snapshot.store(0, Ordering::Relaxed);
         let (applied, application_state) = (machine.applied, machine.application.build_snapshot());
+        let lineage = self.shared.log.lock().lineage.clone();
         let shared = self.shared.clone();
         let build = async move {
             let application_state = application_state.await.map_err(io::Error::other)?;
             let snapshot = Snapshot {
                 applied,
+                lineage,
                 application_state,
             };
             shared.snapshots.save_snapshot(&snapshot).await?;

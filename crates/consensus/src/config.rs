@@ -15,6 +15,8 @@ pub struct Config {
     pub replica_index: ReplicaIndex,
     /// The number of replicas in the shard.
     pub replica_count: u8,
+    /// Makes the IDs of simultaneous recoveries differ between shards.
+    pub shard_number: u16,
     /// The largest difference between ledger time and true time that callers allow for.
     pub clock_skew_bound: Duration,
     /// The longest time between an entry's application and the snapshot that covers it.
@@ -39,6 +41,7 @@ impl Config {
         Self {
             replica_index,
             replica_count,
+            shard_number: 0,
             clock_skew_bound: Duration::from_millis(100),
             snapshot_interval: Duration::from_secs(30),
             snapshot_threshold_bytes: 64 << 20,

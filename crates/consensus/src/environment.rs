@@ -7,6 +7,7 @@ use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
 use futures::future::BoxFuture;
+use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
 use crate::ReplicaIndex;
@@ -25,6 +26,16 @@ pub struct SegmentCounts {
     pub lost_count: u64,
 }
 
+/// Which process each replica index stands for, in one revision of the cluster's configuration.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Membership {
+    /// Increases with every change of the configuration.
+    pub revision: u64,
+    /// For each index, fingerprints of the keys that the revision accepts. The two differ only
+    /// while the replica rotates its key.
+    pub keys: Vec<[[u8; 4]; 2]>,
+}
+
 /// Authenticated request-response calls to the other replicas of the shard.
 pub trait Network: Send + Sync + 'static {
     /// Passes `request` (at most 4 MiB) to `handle_peer_request` of replica `replica_index`, and
@@ -41,6 +52,11 @@ pub trait Network: Send + Sync + 'static {
     /// Returns the counts for the requests and responses sent to replica `replica_index`.
     fn count_segments(&self, _replica_index: ReplicaIndex) -> SegmentCounts {
         SegmentCounts::default()
+    }
+
+    /// Returns the processes that this network now accepts as the replicas.
+    fn get_membership(&self) -> Membership {
+        Membership::default()
     }
 }
 

@@ -1,7 +1,7 @@
 //! Derives a replica's [`Status`] from what its tasks have observed.
 
 use crate::types::{Ballot, Vote, convert_to_term};
-use crate::{Config, Role, Status};
+use crate::{Config, Fence, Role, Status};
 
 #[derive(Default)]
 pub(crate) struct Leadership {
@@ -11,6 +11,10 @@ pub(crate) struct Leadership {
     pub is_recovered: bool,
     /// No leader (for a follower) or no majority (for a leader) answered within the timeout.
     pub is_contact_lost: bool,
+    /// See [`Fence::Diverged`].
+    pub is_diverged: bool,
+    /// Why the peers refuse this replica's messages.
+    pub peer_fence: Option<Fence>,
     pub is_stopped: bool,
     pub failure: Option<String>,
 }
@@ -21,7 +25,7 @@ impl Leadership {
         self.is_contact_lost = false;
     }
 
-    fn get_live_ballot(&self) -> Option<Ballot> {
+    pub fn get_live_ballot(&self) -> Option<Ballot> {
         let is_live = !self.is_contact_lost && !self.is_stopped;
         self.vote
             .filter(|vote| vote.committed && is_live)
@@ -36,8 +40,11 @@ impl Leadership {
     }
 
     pub fn build_status(&self, config: &Config) -> Status {
+        let fence = (self.peer_fence).or(self.is_diverged.then_some(Fence::Diverged));
         let role = if self.is_stopped {
             Role::Stopped
+        } else if fence.is_some() {
+            Role::Recovering
         } else if self.get_serving_ballot(config).is_some() {
             Role::Leader
         } else if self.is_recovered {
@@ -51,6 +58,7 @@ impl Leadership {
             term: self.vote.map_or(0, |vote| {
                 convert_to_term(vote.leader_id, config.replica_count)
             }),
+            fence,
             failure: self.failure.clone(),
         }
     }

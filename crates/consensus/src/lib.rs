@@ -12,11 +12,13 @@ mod epochs;
 mod error;
 mod exclusion;
 mod handover;
+mod history;
 mod latency;
 mod leader_monitor;
 mod leadership;
 mod ledger_clock;
 mod log_store;
+mod membership;
 mod peer;
 mod proposer;
 mod queue;
@@ -34,19 +36,21 @@ mod types;
 
 pub use config::Config;
 pub use environment::{
-    Clock, Disk, Environment, Executor, Network, NetworkError, SegmentCounts, SystemClock,
-    TokioExecutor,
+    Clock, Disk, Environment, Executor, Membership, Network, NetworkError, SegmentCounts,
+    SystemClock, TokioExecutor,
 };
 pub use error::{NotLeader, ProposeError, StartError};
 pub use queue::Urgency;
 pub use replica::Replica;
 pub use state_machine::{
-    AppliedEntry, Certification, RestoreSource, SnapshotFuture, StateMachine, StateMachineError,
+    AppliedEntry, Certification, RecoveryMark, RestoreSource, SnapshotFuture, StateMachine,
+    StateMachineError,
 };
-pub use status::{Role, Statistics, Status};
+pub use status::{Fence, Role, Statistics, Status};
 pub use storage::{
-    FORCE_MARKER, FileDisk, INTACT_MARKER, OUTAGE_FILE, STORAGE_DIRECTORY, decode_frame,
-    encode_frame, force_recovery, has_storage, initialize, lock_intact_storage, record_data_loss,
+    FORCE_MARKER, FileDisk, INTACT_MARKER, OUTAGE_FILE, RESTORE_MARKER, STORAGE_DIRECTORY,
+    decode_frame, encode_frame, force_recovery, has_storage, initialize, lock_intact_storage,
+    record_data_loss,
 };
 
 /// The position of a replica in its shard, from 0 to `replica_count - 1`.

@@ -17,6 +17,7 @@ use crate::election::{build_raft_config, run_elections};
 use crate::epochs::Epochs;
 use crate::exclusion::Exclusion;
 use crate::handover::hand_over_leadership;
+use crate::history::describe_recovery;
 use crate::latency::Latencies;
 use crate::leader_monitor::monitor_leadership;
 use crate::leadership::Leadership;
@@ -73,6 +74,7 @@ impl<R: Send + 'static> Replica<R> {
         let raft_config = build_raft_config(&config)?;
         let disk = environment.disk.clone();
         let loaded = restore_from_disk(&*disk, &mut state_machine).await?;
+        let is_restored = loaded.is_restored;
         let shared = start_storage(config, environment, network, loaded);
 
         let queue = Arc::new(CommandQueue::new(shared.clone()));
@@ -88,6 +90,7 @@ impl<R: Send + 'static> Replica<R> {
             shared: shared.clone(),
             disk,
             raft_config,
+            is_restored,
         };
         let (read_waiters, reads) = mpsc::channel(MAX_READ_WAITERS);
         let parts = Parts {
@@ -163,10 +166,13 @@ impl<R: Send + 'static> Replica<R> {
         self.0.shared.status.subscribe()
     }
 
-    /// Returns a random ID of this replica's last forced recovery, which may have lost acknowledged
-    /// writes. It is set before the replica votes, also in later boots.
+    /// Returns the ID of the last forced recovery or restore before the current leader's term. It
+    /// may have lost acknowledged writes.
     pub fn get_forced_recovery_id(&self) -> Option<u64> {
-        self.0.shared.recovery.lock().forced_id
+        let shared = &self.0.shared;
+        let ballot = shared.leadership.lock().get_live_ballot();
+        let mark = ballot.and_then(|ballot| describe_recovery(shared.config.shard_number, ballot));
+        (mark.map(|mark| mark.id)).or(shared.recovery.lock().forced_id)
     }
 
     /// Returns this replica's progress.
@@ -283,6 +289,8 @@ fn start_storage(
         }),
         epochs: Mutex::new(Epochs::new(random.random())),
         random: Mutex::new(random),
+        members: Default::default(),
+        foreign_peers: Default::default(),
         contacts: Default::default(),
         latencies: Mutex::new(Latencies::new(&config)),
         competitors: Default::default(),

@@ -1,5 +1,6 @@
 //! The state that a replica's tasks share.
 
+use std::collections::BTreeSet;
 use std::fmt::Display;
 use std::sync::atomic::AtomicU64;
 use std::sync::{Arc, OnceLock};
@@ -22,6 +23,7 @@ use crate::epochs::Epochs;
 use crate::latency::Latencies;
 use crate::leadership::Leadership;
 use crate::ledger_clock::LedgerClock;
+use crate::membership::Members;
 use crate::runtime::TaskGroup;
 use crate::storage::{Log, SnapshotStore, WriteQueue};
 use crate::types::{Ballot, LogId, Types};
@@ -34,7 +36,7 @@ pub(crate) struct RecoveryState {
     pub log_floor: Option<LogId>,
     /// Whether [`crate::INTACT_MARKER`] existed at boot, or has been created since.
     pub is_intact: bool,
-    /// The ID of the last forced recovery.
+    /// The ID of the last forced recovery under a release without histories.
     pub forced_id: Option<u64>,
     /// The end of the time in which this replica tells its peers that it was forced.
     pub announced_until: Option<Instant>,
@@ -59,6 +61,9 @@ pub(crate) struct Shared {
     pub metrics: OnceLock<WatchReceiverOf<Types, RaftDataMetrics<Types>>>,
     pub recovery: Mutex<RecoveryState>,
     pub epochs: Mutex<Epochs>,
+    pub members: Mutex<Members>,
+    /// The peers whose last response named another origin than this replica's log has.
+    pub foreign_peers: Mutex<BTreeSet<ReplicaIndex>>,
     pub contacts: Mutex<Contacts>,
     pub latencies: Mutex<Latencies>,
     pub competitors: Mutex<Competitors>,

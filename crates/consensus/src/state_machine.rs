@@ -15,6 +15,15 @@ pub struct Certification {
     pub time_ms: u64,
 }
 
+/// A forced recovery or a restore.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct RecoveryMark {
+    /// Differs from the ID of every other recovery.
+    pub id: u64,
+    /// Whether committed entries may be missing: it was a restore, or had no majority of intact disks.
+    pub is_lossy: bool,
+}
+
 /// One committed log entry. Every replica sees the same values.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct AppliedEntry {
@@ -24,6 +33,8 @@ pub struct AppliedEntry {
     pub term: u64,
     /// Whether this is the first entry of its term that the state machine sees.
     pub is_first_of_term: bool,
+    /// Set if this is the first entry that the state machine sees after a recovery.
+    pub recovery: Option<RecoveryMark>,
     /// Ledger time in milliseconds since the Unix epoch. It never decreases.
     pub time_ms: u64,
     /// Random bytes, drawn by the leader after it received `commands`.

@@ -15,6 +15,24 @@ pub enum Role {
     Stopped,
 }
 
+/// Why the shard does not accept a replica. The replica keeps its files, and acknowledges no entry.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Fence {
+    /// The replica has committed an entry that the shard's log lacks.
+    #[error(
+        "the data directory holds entries that the shard's log lacks, as after a forced recovery or a restore; stop the replica, move the directory away, and start the replica with an empty one"
+    )]
+    Diverged,
+    /// The logs of a majority began with another entry.
+    #[error(
+        "the data directory holds the log of another shard than its peers; start the replica with its own directory, or with an empty one"
+    )]
+    Foreign,
+    /// A newer configuration gives the replica's index to another process.
+    #[error("a newer topology revision has replaced this replica; stop it")]
+    Replaced,
+}
+
 /// A replica's role and its view of the shard. It does not change with each entry.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Status {
@@ -24,6 +42,8 @@ pub struct Status {
     pub leader: Option<ReplicaIndex>,
     /// The current term. No two leaders have the same one.
     pub term: u64,
+    /// Set while the shard does not accept this replica. Its role is then [`Role::Recovering`].
+    pub fence: Option<Fence>,
     /// The error that halted the replica. The process should exit with it.
     pub failure: Option<String>,
 }

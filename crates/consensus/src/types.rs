@@ -126,10 +126,35 @@ pub(crate) struct AppliedState {
     pub exclusion: Exclusion,
 }
 
+/// Identifies the applied entries, also those that only a snapshot covers.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Lineage {
+    /// From the seed of the shard's first batch. `None` if an earlier release compacted that.
+    pub origin: Option<[u8; 8]>,
+    /// The first known entry of each leader, in order.
+    first_log_ids: Vec<LogId>,
+}
+
+impl Lineage {
+    pub fn record_entry(&mut self, log_id: LogId) {
+        if (self.first_log_ids.last()).is_none_or(|last| last.leader_id != log_id.leader_id) {
+            self.first_log_ids.push(log_id);
+        }
+    }
+
+    /// Returns whether another leader's entry is known at the index of `log_id`, which is applied.
+    pub fn contradicts_entry(&self, log_id: LogId) -> bool {
+        (self.first_log_ids.iter())
+            .rfind(|first| first.index <= log_id.index)
+            .is_some_and(|first| first.leader_id != log_id.leader_id)
+    }
+}
+
 /// The state as of one entry.
 #[derive(Clone)]
 pub(crate) struct Snapshot {
     pub applied: AppliedState,
+    pub lineage: Lineage,
     pub application_state: Bytes,
 }
 

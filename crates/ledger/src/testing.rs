@@ -223,6 +223,7 @@ impl TestLog {
             index: self.index,
             term: 1,
             is_first_of_term: std::mem::take(&mut self.is_new_term),
+            recovery: None,
             time_ms: self.now.0,
             seed: blake3::hash(&self.index.to_le_bytes()).into(),
             certification,

@@ -34,6 +34,7 @@ fn read_released_log(release: &str) -> Vec<AppliedEntry> {
             index,
             term: 1,
             is_first_of_term,
+            recovery: None,
             time_ms,
             seed,
             certification: Certification {

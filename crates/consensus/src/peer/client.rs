@@ -17,13 +17,14 @@ use openraft::raft::{
 use openraft::{EmptyNode, LogIdOptionExt, RaftNetworkFactory, RaftNetworkV2};
 use tokio::time::{Instant, sleep};
 
+use super::fencing::{build_trailer, check_ballot, check_response};
 use super::message::{
-    AppendReply, Refusal, Request, SnapshotChunk, SnapshotReply, VoteReply, decode_message,
-    encode_message,
+    AppendReply, Refusal, Request, SnapshotChunk, SnapshotReply, Trailer, VoteReply,
+    decode_message, encode_message,
 };
 use super::validation::Reply;
 use crate::shared::Shared;
-use crate::types::{Snapshot, Types, Vote};
+use crate::types::{Lineage, Snapshot, Types, Vote};
 use crate::{NetworkError, ReplicaIndex};
 
 /// The number of replication requests in flight to one follower: one for each entry of a round trip.
@@ -38,11 +39,29 @@ pub(super) async fn call_peer<T: Reply>(
     request: &Request,
     timeout: Duration,
 ) -> Result<T, NetworkError> {
-    let payload = encode_message(&shared.config, request);
+    call_with_lineage(shared, index, request, None, timeout).await
+}
+
+async fn call_with_lineage<T: Reply>(
+    shared: &Shared,
+    index: ReplicaIndex,
+    request: &Request,
+    lineage: Option<Lineage>,
+    timeout: Duration,
+) -> Result<T, NetworkError> {
+    let request_trailer = Trailer {
+        lineage,
+        ..build_trailer(shared)
+    };
+    let ballot = request.get_collecting_ballot();
+    ballot.map_or(Ok(()), |ballot| check_ballot(shared, ballot))?;
+    let payload = encode_message(&shared.config, request, &request_trailer);
     shared.contacts.lock().record_call(index);
     let response = shared.network.call(index, payload, timeout).await?;
     shared.contacts.lock().record_response(index);
-    let reply = decode_message::<Result<T, Refusal>>(&shared.config, &response)??;
+    let (reply, trailer) = decode_message::<Result<T, Refusal>>(&shared.config, &response)?;
+    check_response(shared, index, ballot, &request_trailer, &trailer)?;
+    let reply = reply?;
     if !reply.is_valid(&shared.config, request) {
         return Err(NetworkError(format!(
             "the response of replica {index} does not fit its request"
@@ -181,6 +200,7 @@ impl Client {
         let state = snapshot.application_state;
         let mut range = 0..0;
         loop {
+            let lineage = (range.end == state.len()).then(|| snapshot.lineage.clone());
             let chunk = SnapshotChunk {
                 vote,
                 applied: snapshot.applied,
@@ -189,7 +209,14 @@ impl Client {
                 offset: range.start as u64,
                 data: state.slice(range),
             };
-            range = match self.call_target(Request::Snapshot(chunk)).await? {
+            let (request, timeout) = (
+                Request::Snapshot(chunk),
+                self.shared.config.get_disk_timeout(),
+            );
+            self.check_recipient(&request)?;
+            range = match call_with_lineage(&self.shared, self.target, &request, lineage, timeout)
+                .await?
+            {
                 SnapshotReply::Finished(vote) => return Ok(vote),
                 SnapshotReply::Continue(offset) => {
                     let start = state.len().min(offset as usize);

@@ -1,4 +1,4 @@
-//! The wire format: a tag, the sender's `replica_count`, and a postcard value.
+//! The wire format: a tag, the sender's `replica_count`, a postcard value and a [`Trailer`].
 
 use std::time::Duration;
 
@@ -13,8 +13,8 @@ use serde::{Deserialize, Serialize};
 use crate::epochs::Epoch;
 use crate::exclusion::Exclusion;
 use crate::latency::Health;
-use crate::types::{AppliedState, Ballot, LogId, Types, Vote, encode_after};
-use crate::{Config, NetworkError, ReplicaIndex};
+use crate::types::{AppliedState, Ballot, Lineage, LogId, Types, Vote, encode_after};
+use crate::{Config, Membership, NetworkError, ReplicaIndex};
 
 /// Not 0, with which the application's own peer requests start.
 const MESSAGE_TAG: u8 = 2;
@@ -40,10 +40,38 @@ pub(super) enum Request {
     TransferLeader(TransferLeaderRequest<Types>),
 }
 
+impl Request {
+    /// Returns the ballot under which the sender counts the response toward a quorum.
+    pub fn get_collecting_ballot(&self) -> Option<Ballot> {
+        match self {
+            Self::Append(request) => Some(request.vote.leader_id),
+            Self::Vote {
+                request,
+                is_pre_vote: false,
+            } => Some(request.vote.leader_id),
+            Self::Snapshot(chunk) => Some(chunk.vote.leader_id),
+            _ => None,
+        }
+    }
+}
+
+/// Describes the sender of a request or a response. Earlier releases send none, and ignore it.
+#[derive(Default, Serialize, Deserialize)]
+pub(super) struct Trailer {
+    /// See [`Lineage::origin`].
+    pub origin: Option<[u8; 8]>,
+    /// The sender counts no process that this revision has replaced.
+    pub membership: Membership,
+    /// That of the snapshot, if the message is its last chunk.
+    pub lineage: Option<Lineage>,
+}
+
 /// Why a request was not handled. A response is a `Result<Reply, Refusal>`.
 #[derive(Debug, Serialize, Deserialize, thiserror::Error)]
 pub(super) enum Refusal {
-    #[error("the request is malformed, or its tag or replica_count differs")]
+    #[error(
+        "the request is malformed, its tag or replica_count differs, or it involves a replaced replica"
+    )]
     Malformed,
     #[error("the replica is recovering")]
     Recovering,
@@ -144,16 +172,24 @@ pub(super) enum SnapshotReply {
     Finished(Vote),
 }
 
-pub(super) fn encode_message(config: &Config, message: &impl Serialize) -> Bytes {
-    encode_after(&[MESSAGE_TAG, config.replica_count], message).into()
+pub(super) fn encode_message(
+    config: &Config,
+    message: &impl Serialize,
+    trailer: &Trailer,
+) -> Bytes {
+    encode_after(&[MESSAGE_TAG, config.replica_count], &(message, trailer)).into()
 }
 
 pub(super) fn decode_message<T: DeserializeOwned>(
     config: &Config,
     data: &[u8],
-) -> Result<T, Refusal> {
+) -> Result<(T, Trailer), Refusal> {
+    let decode_payload = |payload| match postcard::take_from_bytes(payload).ok()? {
+        (message, []) => Some((message, Trailer::default())),
+        (message, rest) => Some((message, postcard::from_bytes(rest).ok()?)),
+    };
     data.strip_prefix(&[MESSAGE_TAG, config.replica_count])
-        .and_then(|payload| postcard::from_bytes(payload).ok())
+        .and_then(decode_payload)
         .ok_or(Refusal::Malformed)
 }
 

@@ -1,6 +1,7 @@
 //! The protocol between the replicas of a shard.
 
 mod client;
+mod fencing;
 mod message;
 mod pre_vote;
 mod probe;

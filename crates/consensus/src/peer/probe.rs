@@ -7,6 +7,7 @@ use futures::future::join_all;
 use tokio::time::Instant;
 
 use super::client::call_peer;
+use super::fencing::find_fence;
 use super::message::{Report, Request};
 use crate::ReplicaIndex;
 use crate::shared::Shared;
@@ -47,6 +48,8 @@ pub(crate) async fn probe_peers(shared: &Shared) -> Vec<Report> {
     let (due_at, timeout) = (Instant::now(), shared.get_request_timeout());
     let probe = |index| probe_peer(shared, index, due_at, timeout, is_relayed);
     let reports = join_all(shared.config.list_peers().map(probe)).await;
+    let fence = find_fence(shared);
+    shared.update_leadership(|leadership| leadership.peer_fence = fence);
     let (before, wall_time, now) = (Instant::now(), shared.clock.get_wall_time(), Instant::now());
     let mut clock = shared.ledger_clock.lock();
     clock.add_sample(shared.config.replica_index, wall_time, before, now);

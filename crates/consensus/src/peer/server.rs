@@ -13,8 +13,9 @@ use serde::Serialize;
 use tokio::sync::Mutex;
 use tokio::time::Instant;
 
+use super::fencing::{build_trailer, check_collector, check_request};
 use super::message::{
-    AppendReply, Refusal, Report, Request, VoteReply, decode_message, encode_message,
+    AppendReply, Refusal, Report, Request, Trailer, VoteReply, decode_message, encode_message,
 };
 use super::pre_vote::answer_pre_vote;
 use super::probe::{build_report, spawn_probe};
@@ -63,38 +64,60 @@ impl Server {
     }
 
     async fn dispatch_request(&self, from_index: ReplicaIndex, request: Bytes) -> Bytes {
-        match self.decode_request(from_index, request) {
-            Err(refusal) => self.encode_response::<()>(Err(refusal)),
-            Ok(Request::Probe {
+        let (request, mut trailer) = match self.decode_request(from_index, request) {
+            Ok(decoded) => decoded,
+            Err(refusal) => return self.encode_response::<()>(Err(refusal)),
+        };
+        let lineage = trailer.lineage.take().unwrap_or_default();
+        // Repeated after the handler, since a replacement may have polled this replica meanwhile.
+        let check_sender = || check_collector(&self.shared, from_index, &trailer);
+        match request {
+            Request::Probe {
                 boot_id,
                 is_recovered,
                 is_relayed,
-            }) => self.encode_response(Ok(self.handle_probe(
+            } => self.encode_response(Ok(self.handle_probe(
                 from_index,
                 boot_id,
                 is_recovered,
                 is_relayed,
             ))),
-            Ok(Request::Append(request)) => {
+            Request::Append(request) => {
                 let received_at = Instant::now();
                 let reply = self.handle_append(request).await;
-                self.encode_response(reply.map(|reply| (reply, received_at.elapsed())))
+                let reply = reply.map(|reply| (reply, received_at.elapsed()));
+                self.encode_response(check_sender().and(self.record_divergence(reply)))
             }
-            Ok(Request::Vote {
+            Request::Vote {
                 request,
                 is_pre_vote,
-            }) => self.encode_response(self.handle_vote(request, is_pre_vote).await),
-            Ok(Request::Snapshot(chunk)) => self.encode_response(
-                self.get_raft()
-                    .and_then(|raft| self.snapshots.handle_chunk(raft, chunk)),
-            ),
-            Ok(Request::TransferLeader(request)) => {
+            } => {
+                let reply = self.handle_vote(request, is_pre_vote).await;
+                self.encode_response(check_sender().and(reply))
+            }
+            Request::Snapshot(chunk) => {
+                let reply = (self.get_raft())
+                    .and_then(|raft| self.snapshots.handle_chunk(raft, chunk, lineage));
+                self.encode_response(check_sender().and(self.record_divergence(reply)))
+            }
+            Request::TransferLeader(request) => {
                 self.encode_response(self.handle_transfer(request).await)
             }
         }
     }
 
-    fn decode_request(&self, from_index: ReplicaIndex, request: Bytes) -> Result<Request, Refusal> {
+    fn record_divergence<T>(&self, reply: Result<T, Refusal>) -> Result<T, Refusal> {
+        if let Err(Refusal::Diverged) = reply {
+            (self.shared).update_leadership(|leadership| leadership.is_diverged = true);
+        }
+        reply
+    }
+
+    fn decode_request(
+        &self,
+        from_index: ReplicaIndex,
+        request: Bytes,
+    ) -> Result<(Request, Trailer), Refusal> {
         if self.shared.leadership.lock().is_stopped {
             return Err(Refusal::Stopped);
         }
@@ -106,15 +129,19 @@ impl Server {
         {
             return Err(Refusal::Malformed);
         }
-        let request: Request = decode_message(&self.shared.config, &request)?;
+        let (request, trailer) = decode_message::<Request>(&self.shared.config, &request)?;
         if !request.is_valid(&self.shared.config, from_index) {
             return Err(Refusal::Malformed);
         }
-        Ok(request)
+        check_request(&self.shared, &trailer)?;
+        if !matches!(request, Request::Probe { .. }) {
+            check_collector(&self.shared, from_index, &trailer)?;
+        }
+        Ok((request, trailer))
     }
 
     fn encode_response<T: Serialize>(&self, response: Result<T, Refusal>) -> Bytes {
-        encode_message(&self.shared.config, &response)
+        encode_message(&self.shared.config, &response, &build_trailer(&self.shared))
     }
 
     fn get_raft(&self) -> Result<&Raft, Refusal> {
@@ -133,7 +160,15 @@ impl Server {
         for index in self.shared.config.list_peers().filter(|_| is_relayed) {
             spawn_probe(&self.shared, index, Instant::now(), false);
         }
-        build_report(&self.shared)
+        let mut report = build_report(&self.shared);
+        if self.shared.leadership.lock().is_diverged {
+            report.is_intact = false;
+            // Without a floor it has promised nothing in this boot, and so equals an empty disk.
+            if !report.has_floor {
+                (report.ballot, report.stored_ballot, report.last_log_id) = (None, None, None);
+            }
+        }
+        report
     }
 
     async fn handle_append(
@@ -180,6 +215,12 @@ impl Server {
             Ok(log_id) => {
                 let mut log = self.shared.log.lock();
                 log.acknowledged = log.acknowledged.max(log_id.map(|log_id| (ballot, log_id)));
+                drop(log);
+                // This log has an entry of the leader, and so all entries before it.
+                let has_matched = log_id.is_some_and(|log_id| log_id.leader_id == ballot);
+                if has_matched && self.shared.leadership.lock().is_diverged {
+                    (self.shared).update_leadership(|leadership| leadership.is_diverged = false);
+                }
             }
             Err(_) => self.sequencer.record_conflict(),
         }

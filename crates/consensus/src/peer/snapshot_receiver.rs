@@ -9,7 +9,7 @@ use super::validation::merge_snapshot_commit;
 use crate::StateMachineError;
 use crate::applier::{Machine, Raft, wrap_snapshot};
 use crate::shared::Shared;
-use crate::types::{LogId, Snapshot, Vote};
+use crate::types::{Lineage, LogId, Snapshot, Vote};
 
 const MAX_SNAPSHOT_BYTES: u64 = 16 << 30;
 
@@ -45,6 +45,7 @@ impl SnapshotReceiver {
         self: &Arc<Self>,
         raft: &Raft,
         chunk: SnapshotChunk,
+        lineage: Lineage,
     ) -> Result<SnapshotReply, Refusal> {
         if chunk.total_bytes > MAX_SNAPSHOT_BYTES {
             return Err(Refusal::Malformed);
@@ -81,14 +82,14 @@ impl SnapshotReceiver {
         }
         let snapshot = Snapshot {
             applied: chunk.applied,
+            lineage,
             application_state: received.into(),
         };
         if snapshot.compute_checksum() != chunk.checksum {
             *incoming = IncomingSnapshot::default();
             return Err(Refusal::Malformed);
         }
-        let last_log_id = snapshot.applied.last_log_id;
-        if !merge_snapshot_commit(chunk.vote, last_log_id, &mut self.shared.log.lock()) {
+        if !merge_snapshot_commit(chunk.vote, &snapshot, &mut self.shared.log.lock()) {
             *incoming = IncomingSnapshot::default();
             return Err(Refusal::Diverged);
         }

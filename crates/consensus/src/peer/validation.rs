@@ -8,7 +8,7 @@ use openraft::{EntryPayload, LogIdOptionExt};
 
 use super::message::{AppendReply, Report, Request, SnapshotReply, VoteReply};
 use crate::storage::Log;
-use crate::types::{Ballot, LogId, Types, Vote};
+use crate::types::{Ballot, LogId, Snapshot, Types, Vote};
 use crate::{Config, ReplicaIndex};
 
 /// No term or index gets here in a thousand years, and no arithmetic on a smaller one overflows.
@@ -88,10 +88,16 @@ pub(super) fn merge_commits(request: &AppendEntriesRequest<Types>, log: &mut Log
     is_consistent
 }
 
-/// Like [`merge_commits`], for a snapshot up to `log_id` from the leader with `vote`.
-pub(super) fn merge_snapshot_commit(vote: Vote, log_id: Option<LogId>, log: &mut Log) -> bool {
+/// Like [`merge_commits`], for `snapshot` from the leader with `vote`. The state machine keeps what
+/// it has applied, so that must be a prefix of the snapshot.
+pub(super) fn merge_snapshot_commit(vote: Vote, snapshot: &Snapshot, log: &mut Log) -> bool {
     log.forget_missing_commit(vote.leader_id);
-    let is_consistent = can_share_log(log, log_id, log.committed);
+    let log_id = snapshot.applied.last_log_id;
+    let is_contradicted =
+        |own: LogId| Some(own.index) <= log_id.index() && snapshot.lineage.contradicts_entry(own);
+    let is_consistent = [log.committed, log.applied.last_log_id]
+        .into_iter()
+        .all(|own| can_share_log(log, log_id, own) && !own.is_some_and(is_contradicted));
     if is_consistent {
         log.committed = log.committed.max(log_id);
     }

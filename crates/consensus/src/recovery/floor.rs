@@ -34,6 +34,20 @@ pub(super) fn compute_floor(
     })
 }
 
+/// Whether `peers` include a majority with one ballot, which a replica joins without being forced.
+pub(super) fn is_majority_running(config: &Config, peers: &[Report]) -> bool {
+    let log_id = peers.iter().filter_map(|report| report.last_log_id).max();
+    has_common_ballot(peers, log_id, config.get_majority())
+}
+
+/// Whether this replica's disk has a commit, or an entry of a leader, that `peers` do not know.
+/// If [`is_majority_running`], they know all of their own history.
+pub(super) fn is_contradicted(own: &Report, committed: Option<LogId>, peers: &[Report]) -> bool {
+    let leader = own.last_log_id.map(|log_id| log_id.leader_id);
+    peers.iter().all(|peer| peer.last_log_id < committed)
+        || peers.iter().all(|peer| peer.ballot < leader)
+}
+
 /// Whether one peer is missing, and the longest reported log has fully excluded it.
 fn has_all_but_excluded(config: &Config, own: &Report, peers: &[Report]) -> bool {
     let is_missing = |index: &_| peers.iter().all(|peer| peer.replica_index != *index);

@@ -16,14 +16,15 @@ use openraft::raft::VoteRequest;
 use openraft::storage::RaftLogStorage;
 use tokio::time::{Instant, sleep, timeout};
 
-use self::floor::{Floor, compute_floor};
-use self::forcing::{Forcing, STALL_INTERVAL};
+use self::floor::{Floor, compute_floor, is_contradicted, is_majority_running};
+use self::forcing::Forcing;
 use crate::applier::{Applier, Raft};
+use crate::history::{compute_first_term, get_ballot_history, get_log_history};
 use crate::log_store::LogStore;
 use crate::peer::{ClientFactory, Report, build_report, probe_peers};
 use crate::shared::Shared;
-use crate::types::{Ballot, Vote};
-use crate::{Disk, INTACT_MARKER};
+use crate::types::{Ballot, LogId, Vote};
+use crate::{Disk, INTACT_MARKER, RESTORE_MARKER};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
 const CLOCK_PROBE_INTERVAL: Duration = Duration::from_millis(500);
@@ -34,6 +35,8 @@ pub(crate) struct Recovery {
     pub shared: Arc<Shared>,
     pub disk: Arc<dyn Disk>,
     pub raft_config: openraft::Config,
+    /// Whether [`RESTORE_MARKER`] existed at boot.
+    pub is_restored: bool,
 }
 
 impl Recovery {
@@ -43,7 +46,7 @@ impl Recovery {
         let floor = self.wait_for_floor(&mut forcing).await?;
         let raft = self.start_raft(floor, applier).await?;
         on_start(&raft);
-        self.wait_for_catch_up(&raft).await?;
+        self.wait_for_catch_up(&raft, &mut forcing).await?;
         self.shared
             .update_leadership(|leadership| leadership.is_recovered = true);
         // Tells the leader that this replica can succeed it.
@@ -52,35 +55,83 @@ impl Recovery {
             timeout(CLOCK_PROBE_INTERVAL, self.shared.probe_request.notified())
                 .await
                 .ok();
-            let peers = probe_peers(&self.shared).await;
-            forcing.update_override(&peers).await?;
+            self.leave_retired_ballot(&raft).await?;
+            self.check_exclusion(&raft, &mut forcing).await?;
             sleep(POLL_INTERVAL).await;
         }
     }
 
-    async fn poll_floor(&self, is_forced: bool) -> (Option<Floor>, Vec<Report>) {
+    /// Returns this replica's report and its peers'.
+    async fn poll_peers(&self, forcing: &mut Forcing) -> (Report, Vec<Report>) {
         let peers = probe_peers(&self.shared).await;
-        let own = build_report(&self.shared);
-        (
-            compute_floor(&self.shared.config, &own, &peers, is_forced),
-            peers,
-        )
+        forcing.record_round(&peers);
+        forcing.extend_announcement();
+        (build_report(&self.shared), peers)
+    }
+
+    /// Returns a ballot of `term` that this replica can take without being its candidate.
+    fn build_ballot(&self, term: u64) -> Ballot {
+        let node_id = self.shared.config.list_peers().next().unwrap_or_default();
+        Ballot { term, node_id }
+    }
+
+    /// Returns `floor` with a ballot of a new history, and a log ID of at least `log_bound`. That
+    /// needs ledger time.
+    fn start_history(
+        &self,
+        floor: Floor,
+        log_bound: Option<LogId>,
+        own: &Report,
+        peers: &[Report],
+    ) -> Option<Floor> {
+        let time_ms = (self.shared.ledger_clock.lock()).read_time_ms(Instant::now())?;
+        let intact_count = (peers.iter().chain([own]))
+            .filter(|report| report.is_intact)
+            .count();
+        let is_lossy = (self.is_restored && !own.has_floor)
+            || intact_count < self.shared.config.get_majority();
+        let log_id = floor.log_id.max(log_bound);
+        let term = compute_first_term(floor.ballot, log_id.max(own.last_log_id), time_ms, is_lossy);
+        tracing::warn!(term, is_lossy, "starting a new history");
+        let ballot = Some(self.build_ballot(term));
+        Some(Floor { ballot, log_id })
     }
 
     async fn wait_for_floor(&self, forcing: &mut Forcing) -> Result<Floor> {
-        let mut is_forced = false;
+        let (shared, config) = (&self.shared, &self.shared.config);
+        if self.is_restored {
+            // Tells a peer that starts the history first that this intact disk lacks entries.
+            let own = build_report(shared);
+            let term = compute_first_term(own.ballot, own.last_log_id, 0, true);
+            self.store_ballot(Some(self.build_ballot(term))).await?;
+        }
         loop {
-            let (floor, peers) = self.poll_floor(is_forced).await;
+            let (own, peers) = self.poll_peers(forcing).await;
+            let is_joining = is_majority_running(config, &peers);
+            if is_joining {
+                let is_diverged = is_contradicted(&own, shared.snapshots.get_log_id(), &peers);
+                shared.update_leadership(|leadership| leadership.is_diverged = is_diverged);
+            }
+            let forced_bound = (forcing.get_forced_bound(&peers, None)).filter(|_| !is_joining);
+            let is_forced = forced_bound.is_some();
+            let is_later =
+                |peer: &Report| get_ballot_history(peer.ballot) > get_log_history(own.last_log_id);
+            let is_late_restore =
+                is_joining && peers.iter().any(|peer| peer.has_floor && is_later(peer));
+            let mut floor = compute_floor(config, &own, &peers, is_forced)
+                .filter(|_| !shared.leadership.lock().is_diverged);
+            if is_forced || (self.is_restored && !is_late_restore) {
+                floor = floor.and_then(|floor| {
+                    self.start_history(floor, forced_bound.flatten(), &own, &peers)
+                });
+            }
             if let Some(floor) = floor {
                 tracing::info!(?floor, is_forced, "recovery has its floor");
-                if is_forced {
-                    forcing.record_forced_recovery().await?;
-                }
-                forcing.set_outage(false).await?;
+                forcing.record_floor(is_forced);
                 return Ok(floor);
             }
-            if let Some(is_marked) = forcing.poll_marker().await? {
-                is_forced = is_marked;
+            forcing.poll_marker().await?;
+            if forcing.is_warning_due() {
                 tracing::warn!(
                     answering_peers = ?peers.iter().map(|peer| peer.replica_index).collect::<Vec<_>>(),
                     intact_peer_count = peers.iter().filter(|peer| peer.is_intact).count(),
@@ -91,13 +142,20 @@ impl Recovery {
         }
     }
 
+    /// Stores `ballot` before Raft runs.
+    async fn store_ballot(&self, ballot: Option<Ballot>) -> Result<()> {
+        if let Some(ballot) = ballot {
+            let vote = Vote::new(ballot.term, ballot.node_id);
+            LogStore(self.shared.clone()).save_vote(&vote).await?;
+        }
+        Ok(())
+    }
+
     async fn start_raft(&self, floor: Floor, applier: Applier) -> Result<Raft> {
         let shared = &self.shared;
-        let mut log_store = LogStore(shared.clone());
-        if let Some(ballot) = floor.ballot {
-            log_store
-                .save_vote(&Vote::new(ballot.term, ballot.node_id))
-                .await?;
+        self.store_ballot(floor.ballot).await?;
+        if self.is_restored {
+            self.disk.remove_file(RESTORE_MARKER).await?;
         }
         shared.recovery.lock().log_floor = floor.log_id;
         let (index, config) = (
@@ -108,7 +166,7 @@ impl Recovery {
             index,
             config,
             ClientFactory(shared.clone()),
-            log_store,
+            LogStore(shared.clone()),
             applier,
         )
         .await?;
@@ -130,11 +188,60 @@ impl Recovery {
         Ok(self.shared.log.lock().stored_ballot >= ballot)
     }
 
+    /// Ends a leadership that has counted a replaced replica.
+    async fn leave_retired_ballot(&self, raft: &Raft) -> Result<()> {
+        let retired_ballot = self.shared.members.lock().retired_ballot;
+        let ballot = self.shared.log.lock().vote.map(|vote| vote.leader_id);
+        if let Some(ballot) = ballot.filter(|_| ballot == retired_ballot) {
+            (self.raise_ballot(raft, Some(self.build_ballot(ballot.term + 1)))).await?;
+        }
+        Ok(())
+    }
+
+    /// Takes a lower floor if `peers` permit one, or a forced one if the operator does.
+    async fn revise_floor(
+        &self,
+        raft: &Raft,
+        forcing: &mut Forcing,
+        own: &Report,
+        peers: &[Report],
+    ) -> Result<()> {
+        let config = &self.shared.config;
+        let forced_bound = (forcing.get_forced_bound(peers, own.log_floor))
+            .filter(|_| !is_majority_running(config, peers));
+        let floor = compute_floor(config, own, peers, forced_bound.is_some());
+        let floor = match forced_bound {
+            Some(bound) => floor.and_then(|floor| self.start_history(floor, bound, own, peers)),
+            None => floor.filter(|floor| floor.log_id < own.log_floor),
+        };
+        if let Some(floor) = floor
+            && self.raise_ballot(raft, floor.ballot).await?
+        {
+            self.shared.recovery.lock().log_floor = floor.log_id.min(own.log_floor);
+            if forced_bound.is_some() {
+                forcing.record_floor(true);
+            }
+        }
+        Ok(forcing.poll_marker().await?)
+    }
+
+    /// A recovered replica has an outage only while an exclusion blocks a bare majority.
+    async fn check_exclusion(&self, raft: &Raft, forcing: &mut Forcing) -> Result<()> {
+        let (own, peers) = self.poll_peers(forcing).await;
+        let is_blocked = forcing.update_override(&peers);
+        forcing.set_outage(is_blocked).await?;
+        if is_blocked && forcing.is_warning_due() {
+            tracing::warn!(
+                "a majority is present only with an excluded replica; waiting for another replica or a forced recovery"
+            );
+        }
+        self.revise_floor(raft, forcing, &own, &peers).await
+    }
+
     /// Keeps polling, because the floor may be an uncommitted entry that a crash has since lost.
     /// Every floor is valid, so the lowest one counts.
-    async fn wait_for_catch_up(&self, raft: &Raft) -> Result<()> {
+    async fn wait_for_catch_up(&self, raft: &Raft, forcing: &mut Forcing) -> Result<()> {
         let shared = &self.shared;
-        let mut warned_at = Instant::now();
         loop {
             let has_time = shared
                 .ledger_clock
@@ -146,22 +253,20 @@ impl Recovery {
             if has_time && has_log {
                 break;
             }
-            if warned_at.elapsed() >= STALL_INTERVAL {
-                warned_at = Instant::now();
+            if forcing.is_warning_due() {
                 tracing::warn!(
                     has_time,
                     has_log,
-                    "recovery waits for the log or for agreeing clocks"
+                    "recovery waits for the log or for agreeing clocks; if the log's holder is lost, force the recovery, also a second time"
                 );
             }
             sleep(POLL_INTERVAL).await;
-            if let (Some(floor), _) = self.poll_floor(false).await
-                && floor.log_id < log_floor
-                && self.raise_ballot(raft, floor.ballot).await?
-            {
-                shared.recovery.lock().log_floor = floor.log_id;
-            }
+            let (own, peers) = self.poll_peers(forcing).await;
+            let has_leader = shared.status.borrow().leader.is_some();
+            forcing.set_outage(!has_leader).await?;
+            self.revise_floor(raft, forcing, &own, &peers).await?;
         }
+        forcing.set_outage(false).await?;
         // From here on, the replica's own log bounds its votes.
         shared.recovery.lock().log_floor = None;
         shared.write_queue.flush_records().await?;

@@ -1,9 +1,9 @@
 //! [`Disk`] on the file system, and the operator's functions on a data directory.
 
-use std::fs::{self, File, OpenOptions};
+use std::fs::{self, File, OpenOptions, Permissions};
 use std::io;
 use std::ops::Range;
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
@@ -12,7 +12,7 @@ use bytes::Bytes;
 use futures::future::BoxFuture;
 use tokio::time::{Instant, sleep};
 
-use super::{FORCE_MARKER, FORCED_RECOVERY_FILE, INTACT_MARKER, NO_OUTAGE, OUTAGE_FILE, OutageId};
+use super::{FORCE_MARKER, INTACT_MARKER, NO_OUTAGE, OUTAGE_FILE, OutageId, RESTORE_MARKER};
 use crate::{Disk, Environment, StartError, SystemClock, TokioExecutor};
 
 /// The subdirectory of a data directory that holds the log.
@@ -48,11 +48,10 @@ pub fn lock_intact_storage(data_directory: &Path) -> io::Result<File> {
     Ok(directory.handle)
 }
 
-/// Gives the stopped replica in `data_directory` the ID of a new forced recovery.
+/// Makes the stopped replica in `data_directory` start a new history, or join that of its peers.
 pub fn record_data_loss(data_directory: &Path) -> io::Result<()> {
     let directory = Directory::open(data_directory.join(STORAGE_DIRECTORY))?;
-    let id: [u8; 8] = rand::random();
-    directory.write_file(&directory.path.join(FORCED_RECOVERY_FILE), 0, &id)
+    directory.write_file(&directory.path.join(RESTORE_MARKER), 0, &[])
 }
 
 /// Permits the running replica to end its current outage with any majority of the shard, and returns
@@ -66,8 +65,7 @@ pub async fn force_recovery(data_directory: &Path) -> io::Result<bool> {
         match read_outage_id(&path) {
             Ok(Some(NO_OUTAGE)) => return Ok(false),
             Ok(Some(id)) => {
-                let marker = path.join(FORCE_MARKER);
-                Directory::open(path)?.write_file(&marker, 0, &id)?;
+                write_force_marker(&Directory::open(path)?, id)?;
                 return Ok(true);
             }
             Err(error) if error.kind() != io::ErrorKind::NotFound => return Err(error),
@@ -77,6 +75,16 @@ pub async fn force_recovery(data_directory: &Path) -> io::Result<bool> {
     Err(io::Error::other(
         "no replica runs in this data directory; start it, and then force its recovery",
     ))
+}
+
+/// The replica may run as another user than the caller, so it never sees the marker with the
+/// caller's umask.
+fn write_force_marker(directory: &Directory, id: OutageId) -> io::Result<()> {
+    let path = directory.path.join(FORCE_MARKER);
+    let temporary_path = path.with_extension("tmp");
+    directory.write_file(&temporary_path, 0, &id)?;
+    fs::set_permissions(&temporary_path, Permissions::from_mode(0o644))?;
+    fs::rename(temporary_path, path)
 }
 
 /// Returns the contents of [`OUTAGE_FILE`] in `path`, once a running replica has written it.

@@ -8,7 +8,7 @@ use openraft::LogIdOptionExt;
 use super::frame::decode_frame;
 use super::segment::{Record, Segment};
 use super::snapshot::decode_snapshot;
-use super::{FORMAT_SUFFIX, INTACT_MARKER, SNAPSHOT_FILE};
+use super::{FORMAT_SUFFIX, INTACT_MARKER, RESTORE_MARKER, SNAPSHOT_FILE};
 use crate::types::{Ballot, Entry, Snapshot};
 use crate::{Disk, StartError};
 
@@ -18,6 +18,7 @@ const SET_ASIDE_PREFIX: &str = "corrupt-";
 #[derive(Default)]
 pub(crate) struct Loaded {
     pub is_intact: bool,
+    pub is_restored: bool,
     pub ballot: Option<Ballot>,
     pub snapshot: Option<Snapshot>,
     /// The consecutive entries after `snapshot`.
@@ -46,6 +47,7 @@ pub(crate) async fn load_storage(disk: &dyn Disk) -> Result<Loaded, LoadError> {
     }
     let mut loaded = Loaded {
         is_intact: names.iter().any(|name| name == INTACT_MARKER),
+        is_restored: names.iter().any(|name| name == RESTORE_MARKER),
         ..Loaded::default()
     };
     if names.iter().any(|name| name == SNAPSHOT_FILE) {

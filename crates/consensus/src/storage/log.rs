@@ -6,7 +6,7 @@ use std::ops::{Bound, RangeBounds};
 use openraft::EntryPayload;
 
 use crate::exclusion::Exclusion;
-use crate::types::{AppliedState, Ballot, Entry, LogId, Vote, measure_entry};
+use crate::types::{AppliedState, Ballot, Entry, Lineage, LogId, Vote, measure_entry};
 
 /// The vote and the entries. Every change is here before a peer can learn of it.
 pub(crate) struct Log {
@@ -22,6 +22,8 @@ pub(crate) struct Log {
     pub locally_committed: Option<LogId>,
     /// What the state machine has applied or restored. It covers every purged entry.
     pub applied: AppliedState,
+    /// As of `applied`.
+    pub lineage: Lineage,
     pub last_purged: Option<LogId>,
     entries: VecDeque<Entry>,
     pub byte_count: u64,
@@ -35,6 +37,7 @@ impl Log {
             committed: covered,
             acknowledged: None,
             applied: AppliedState::default(),
+            lineage: Lineage::default(),
             locally_committed: covered,
             last_purged: covered,
             byte_count: entries.iter().map(measure_entry).sum(),

@@ -33,7 +33,10 @@ pub(crate) const NO_OUTAGE: OutageId = [0; 8];
 /// See [`force_recovery`].
 pub const FORCE_MARKER: &str = "force-recovery.v1";
 
-/// Holds a random `u64`, little-endian, that identifies this replica's last forced recovery.
+/// An empty file that exists from a restore until the replica has a ballot of the new history.
+pub const RESTORE_MARKER: &str = "restored.v1";
+
+/// Written by earlier releases: a random `u64`, little-endian, that identifies a forced recovery.
 pub(crate) const FORCED_RECOVERY_FILE: &str = "recovery-id.v1";
 
 const FORMAT_SUFFIX: &str = ".v1";

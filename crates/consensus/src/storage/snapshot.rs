@@ -13,7 +13,7 @@ use super::frame::{decode_frame, encode_frame};
 use super::writer::WriteQueue;
 use crate::Disk;
 use crate::exclusion::Exclusion;
-use crate::types::{AppliedState, Ballot, LogId, Snapshot};
+use crate::types::{AppliedState, Ballot, Lineage, LogId, Snapshot};
 
 const SNAPSHOT_SALT: u32 = 1;
 const TEMPORARY_FILE: &str = "snapshot.tmp";
@@ -25,17 +25,17 @@ struct StoredSnapshot {
     time_ms: u64,
     batch_ballot: Option<Ballot>,
     application_state: Bytes,
-    /// Omitted unless a replica is excluded.
-    #[serde(skip_serializing_if = "is_zero", deserialize_with = "read_trailer")]
+    /// Earlier releases end the payload before this field or the next.
+    #[serde(deserialize_with = "read_trailer")]
     exclusion: [u8; 2],
+    #[serde(deserialize_with = "read_trailer")]
+    lineage: Lineage,
 }
 
-fn is_zero(bytes: &[u8; 2]) -> bool {
-    *bytes == [0, 0]
-}
-
-/// Reading bytes fails only at the end of the payload.
-fn read_trailer<'a, D: Deserializer<'a>>(deserializer: D) -> Result<[u8; 2], D::Error> {
+/// The payload has passed its checksum, so reading fails only at its end.
+fn read_trailer<'a, D: Deserializer<'a>, T: Deserialize<'a> + Default>(
+    deserializer: D,
+) -> Result<T, D::Error> {
     Ok(Deserialize::deserialize(deserializer).unwrap_or_default())
 }
 
@@ -46,6 +46,7 @@ fn encode_snapshot(snapshot: &Snapshot) -> Bytes {
         batch_ballot: snapshot.applied.batch_ballot,
         application_state: snapshot.application_state.clone(),
         exclusion: snapshot.applied.exclusion.encode(),
+        lineage: snapshot.lineage.clone(),
     };
     encode_frame(SNAPSHOT_SALT, &stored).into()
 }
@@ -59,6 +60,7 @@ pub(super) fn decode_snapshot(data: &[u8]) -> Option<Snapshot> {
             batch_ballot: stored.batch_ballot,
             exclusion: Exclusion::decode(stored.exclusion)?,
         },
+        lineage: stored.lineage,
         application_state: stored.application_state,
     })
 }

@@ -24,12 +24,18 @@ pub enum Kind {
 }
 
 impl Kind {
-    /// Reads the variant after the two header bytes, and a vote's final `is_pre_vote` flag.
+    /// Reads the variant after the two header bytes, and a vote's `is_pre_vote` flag.
     fn classify_request(request: &[u8]) -> Self {
+        type Vote = (u64, u8, bool);
+        type VoteRequest = (Vote, Option<(u64, u8, u64)>, Option<Vote>);
         match request {
             [_, _, 0, ..] => Self::Probe,
-            [_, _, 2, .., 1] => Self::PreVote,
-            [_, _, 2, ..] => Self::Vote,
+            [_, _, 2, fields @ ..] => {
+                match postcard::from_bytes::<(VoteRequest, bool)>(fields).expect("a vote request") {
+                    (_, true) => Self::PreVote,
+                    (_, false) => Self::Vote,
+                }
+            }
             [_, _, 4, ..] => Self::Transfer,
             _ => Self::Replication,
         }

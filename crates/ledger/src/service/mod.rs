@@ -172,7 +172,10 @@ impl Ledger {
         let inputs = InputStore::open(options.input_disk).await?;
         let executor = options.environment.executor.clone();
         let replica = Replica::start(
-            options.config.clone(),
+            Config {
+                shard_number: options.shard.0,
+                ..options.config.clone()
+            },
             options.environment,
             options.network.clone(),
             machine,

@@ -1,0 +1,107 @@
+//! Builds the trailer of each message, and by it refuses peers that are foreign or replaced.
+
+use parking_lot::MutexGuard;
+
+use super::message::{Refusal, Trailer};
+use crate::membership::Members;
+use crate::shared::Shared;
+use crate::types::Ballot;
+use crate::{Fence, NetworkError, ReplicaIndex};
+
+fn lock_members(shared: &Shared) -> MutexGuard<'_, Members> {
+    let mut members = shared.members.lock();
+    members.set_installed(shared.network.get_membership());
+    members
+}
+
+pub(super) fn build_trailer(shared: &Shared) -> Trailer {
+    let origin = shared.log.lock().lineage.origin;
+    Trailer {
+        origin,
+        membership: lock_members(shared).newest.clone(),
+        lineage: None,
+    }
+}
+
+/// Returns whether the sender of `trailer` holds a log that began with another entry.
+fn is_foreign(shared: &Shared, trailer: &Trailer) -> bool {
+    let origins = shared.log.lock().lineage.origin.zip(trailer.origin);
+    origins.is_some_and(|(own, other)| own != other)
+}
+
+/// Checks any request with `trailer`.
+pub(super) fn check_request(shared: &Shared, trailer: &Trailer) -> Result<(), Refusal> {
+    if is_foreign(shared, trailer) {
+        return Err(Refusal::Diverged);
+    }
+    lock_members(shared).record_membership(&trailer.membership);
+    Ok(())
+}
+
+/// Checks that peer `index`, which sent `trailer`, may get a vote or an acknowledgement now.
+pub(super) fn check_collector(
+    shared: &Shared,
+    index: ReplicaIndex,
+    trailer: &Trailer,
+) -> Result<(), Refusal> {
+    check_members(shared, &lock_members(shared), index, trailer)
+}
+
+fn check_members(
+    shared: &Shared,
+    members: &Members,
+    index: ReplicaIndex,
+    request_trailer: &Trailer,
+) -> Result<(), Refusal> {
+    let is_refused = members.is_outdated(&request_trailer.membership)
+        || members.is_replaced(index)
+        || members.is_replaced(shared.config.replica_index);
+    (!is_refused).then_some(()).ok_or(Refusal::Malformed)
+}
+
+/// Checks that a request under `ballot` may be sent. Call it after [`build_trailer`].
+pub(super) fn check_ballot(shared: &Shared, ballot: Ballot) -> Result<(), NetworkError> {
+    if Some(ballot) <= shared.members.lock().retired_ballot {
+        // Recovery then ends this replica's leadership.
+        shared.probe_request.notify_one();
+        return Err(NetworkError(format!(
+            "ballot {ballot} has counted a replaced replica"
+        )));
+    }
+    Ok(())
+}
+
+/// Checks the response of peer `index` to a request under `ballot`.
+pub(super) fn check_response(
+    shared: &Shared,
+    index: ReplicaIndex,
+    ballot: Option<Ballot>,
+    request_trailer: &Trailer,
+    trailer: &Trailer,
+) -> Result<(), NetworkError> {
+    if is_foreign(shared, trailer) {
+        if shared.foreign_peers.lock().insert(index) {
+            tracing::error!(
+                index,
+                "this replica and a peer hold the logs of different shards"
+            );
+        }
+        return Err(Refusal::Diverged.into());
+    }
+    shared.foreign_peers.lock().remove(&index);
+    let mut members = lock_members(shared);
+    members.record_membership(&trailer.membership);
+    check_members(shared, &members, index, request_trailer)?;
+    if let Some(ballot) = ballot {
+        members.record_answer(index, ballot);
+    }
+    Ok(())
+}
+
+/// Returns why the shard refuses this replica's trailer, if it does.
+pub(super) fn find_fence(shared: &Shared) -> Option<Fence> {
+    if lock_members(shared).is_replaced(shared.config.replica_index) {
+        return Some(Fence::Replaced);
+    }
+    (shared.foreign_peers.lock().len() >= shared.config.get_majority()).then_some(Fence::Foreign)
+}
