@@ -50,7 +50,7 @@ pub use status::{Fence, Role, Statistics, Status};
 pub use storage::{
     FORCE_MARKER, FileDisk, INTACT_MARKER, OUTAGE_FILE, RESTORE_MARKER, STORAGE_DIRECTORY,
     decode_frame, encode_frame, force_recovery, has_storage, initialize, lock_intact_storage,
-    record_data_loss,
+    read_snapshot, record_data_loss,
 };
 
 /// The position of a replica in its shard, from 0 to `replica_count - 1`.

@@ -12,7 +12,10 @@ use bytes::Bytes;
 use futures::future::BoxFuture;
 use tokio::time::{Instant, sleep};
 
-use super::{FORCE_MARKER, INTACT_MARKER, NO_OUTAGE, OUTAGE_FILE, OutageId, RESTORE_MARKER};
+use super::snapshot::decode_snapshot;
+use super::{
+    FORCE_MARKER, INTACT_MARKER, NO_OUTAGE, OUTAGE_FILE, OutageId, RESTORE_MARKER, SNAPSHOT_FILE,
+};
 use crate::{Disk, Environment, StartError, SystemClock, TokioExecutor};
 
 /// The subdirectory of a data directory that holds the log.
@@ -33,6 +36,12 @@ pub fn initialize(data_directory: &Path) -> Result<(), StartError> {
 /// Returns whether a replica has been initialized or started in `data_directory`.
 pub fn has_storage(data_directory: &Path) -> bool {
     data_directory.join(STORAGE_DIRECTORY).exists()
+}
+
+/// Returns the state machine's snapshot in `data_directory`, if there is a readable one.
+pub fn read_snapshot(data_directory: &Path) -> Option<Bytes> {
+    let data = fs::read(data_directory.join(STORAGE_DIRECTORY).join(SNAPSHOT_FILE)).ok()?;
+    Some(decode_snapshot(&data)?.application_state)
 }
 
 /// Keeps the stopped replica in `data_directory` from starting until the result is dropped. Fails

@@ -10,7 +10,7 @@ mod writer;
 
 pub use file_disk::{
     FileDisk, STORAGE_DIRECTORY, force_recovery, has_storage, initialize, lock_intact_storage,
-    record_data_loss,
+    read_snapshot, record_data_loss,
 };
 pub use frame::{decode_frame, encode_frame};
 pub(crate) use load::{LoadError, Loaded, load_storage, set_aside_storage};

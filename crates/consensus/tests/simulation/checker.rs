@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::hash::{DefaultHasher, Hash, Hasher};
 
-use bulwark_consensus::AppliedEntry;
+use bulwark_consensus::{AppliedEntry, RecoveryMark};
 use bytes::Buf;
 use serde::{Deserialize, Serialize};
 
@@ -15,7 +15,7 @@ pub struct State {
     pub index: u64,
     pub command_count: u64,
     term: u64,
-    time_ms: u64,
+    pub time_ms: u64,
     /// A hash of all applied entries.
     pub digest: u64,
 }
@@ -80,6 +80,13 @@ pub struct Checker {
     pub unknown_count: u64,
     pub read_count: u64,
     pub peer_restore_count: u64,
+    /// While set, the next history may lack the entries after this index.
+    kept_index: Option<u64>,
+    /// The digests of the states that a new history has lost.
+    lost_digests: BTreeSet<u64>,
+    pub recovery_ids: BTreeSet<u64>,
+    /// Whether a replica may boot from a snapshot that this shard never had.
+    pub has_foreign_disk: bool,
 }
 
 impl Checker {
@@ -88,6 +95,33 @@ impl Checker {
             .last_key_value()
             .map(|(_, (state, _))| *state)
             .unwrap_or_default()
+    }
+
+    /// Lets the next forced recovery or restore lose the entries after `kept_index`.
+    pub fn permit_loss(&mut self, kept_index: u64) {
+        self.kept_index = Some(kept_index);
+    }
+
+    /// Continues the history from `previous`.
+    fn check_recovery(&mut self, previous: State, mark: RecoveryMark) {
+        self.check_state(previous);
+        let kept_index = self.kept_index.take();
+        let lost_states = self.states.split_off(&(previous.index + 1));
+        assert!(
+            lost_states.is_empty()
+                || (mark.is_lossy && kept_index.is_some_and(|index| index <= previous.index)),
+            "VIOLATION: {mark:?} lost the entries after index {}",
+            previous.index
+        );
+        (self.lost_digests).extend(lost_states.values().map(|(state, _)| state.digest));
+        self.observed_position = self.observed_position.min(previous.command_count);
+    }
+
+    /// Checks a state from a replica's own disk, which may be of a former history.
+    pub fn check_local_state(&self, state: State) {
+        if !self.has_foreign_disk && !self.lost_digests.contains(&state.digest) {
+            self.check_state(state);
+        }
     }
 
     pub fn record_proposal(&mut self, now_ms: u64) -> u64 {
@@ -102,6 +136,11 @@ impl Checker {
         now_ms: u64,
     ) -> State {
         let state = previous.apply_entry(entry);
+        if let Some(mark) = entry.recovery
+            && self.recovery_ids.insert(mark.id)
+        {
+            self.check_recovery(previous, mark);
+        }
         if self.states.contains_key(&entry.index) {
             self.check_state(state);
             return state;

@@ -44,6 +44,7 @@ impl World {
             return;
         };
         let (world, expected_minimum) = (self.clone(), self.checker.lock().observed_position);
+        let recovery_ids = self.checker.lock().recovery_ids.clone();
         let read = async move {
             if world.conditions.lock().is_history_unchecked() {
                 return replica.wait_for_linearizable_read().await.unwrap_or(());
@@ -51,7 +52,10 @@ impl World {
             if let Some(time_ms) = replica.get_ledger_time() {
                 check_time(time_ms, world.get_time_ms(), world.get_time_ms());
             }
-            if replica.wait_for_linearizable_read().await.is_ok() {
+            // Like the ledger, this serves no read that began before the recovery was logged.
+            if replica.wait_for_linearizable_read().await.is_ok()
+                && (replica.get_forced_recovery_id()).is_none_or(|id| recovery_ids.contains(&id))
+            {
                 let position = world.lock_node(index).state.command_count;
                 world.checker.lock().check_read(expected_minimum, position);
             }

@@ -70,7 +70,8 @@ impl StateMachine for Machine {
             return Ok(());
         }
         let conditions = self.get_conditions();
-        if matches!(source, RestoreSource::Peer { .. }) {
+        let is_from_peer = matches!(source, RestoreSource::Peer { .. });
+        if is_from_peer {
             sleep_ms(conditions.restore_ms).await;
             if self
                 .0
@@ -87,7 +88,14 @@ impl StateMachine for Machine {
                 postcard::from_bytes(&snapshot).expect("an intact snapshot")
             }
         };
-        self.0.checker.lock().check_state(state);
+        if is_from_peer {
+            // The ledger keeps its terminal jobs, and fetches only later ones.
+            let previous = self.0.lock_node(self.1).state;
+            self.0.checker.lock().check_state(previous);
+            self.0.checker.lock().check_state(state);
+        } else {
+            self.0.checker.lock().check_local_state(state);
+        }
         self.0.lock_node(self.1).state = state;
         Ok(())
     }

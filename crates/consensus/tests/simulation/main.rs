@@ -7,6 +7,7 @@ mod checker;
 mod clients;
 mod exclusion_traces;
 mod fuzzing;
+mod histories;
 mod leadership;
 mod links;
 mod machine;

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use bulwark_consensus::{Network, NetworkError, ReplicaIndex, SegmentCounts};
+use bulwark_consensus::{Membership, Network, NetworkError, ReplicaIndex, SegmentCounts};
 use bytes::Bytes;
 use futures::future::BoxFuture;
 use tokio::sync::oneshot;
@@ -11,7 +11,7 @@ use tokio::sync::oneshot;
 use bulwark_simulation_runtime::{corrupt_bytes, sleep_ms};
 
 use crate::links::Links;
-use crate::world::World;
+use crate::world::{ALL, World};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Kind {
@@ -177,6 +177,15 @@ impl SimulatedNetwork {
 }
 
 impl Network for SimulatedNetwork {
+    fn get_membership(&self) -> Membership {
+        let replaced_index = self.0.lock_node(self.1).replaced_index;
+        let build_keys = |index| [[u8::from(Some(index) == replaced_index); 4]; 2];
+        Membership {
+            revision: 1 + u64::from(replaced_index.is_some()),
+            keys: ALL.map(build_keys).into(),
+        }
+    }
+
     fn count_segments(&self, to: ReplicaIndex) -> SegmentCounts {
         let conditions = self.0.conditions.lock();
         (conditions.links.as_ref())

@@ -274,7 +274,7 @@ impl Injector {
 }
 
 #[derive(Debug, Default, PartialEq, Eq)]
-struct Summary {
+pub struct Summary {
     digest: u64,
     message_count: u64,
     acknowledged_count: u64,
@@ -342,6 +342,10 @@ async fn run_faults_with(world: Arc<World>, extra_faults: &[Fault]) -> Summary {
     injector.inject_fault(Fault::Heal, 0).await;
     world.conditions.lock().fault_probability = 0.0;
     world.converge_shard().await;
+    summarize_run(&world)
+}
+
+pub fn summarize_run(world: &World) -> Summary {
     // Detects a replica that failed for another reason than a full disk.
     ALL.into_iter().for_each(|index| world.crash_replica(index));
     let checker = world.checker.lock();
@@ -384,7 +388,7 @@ fn random_returns_keep_every_invariant() {
     check_seeds(read_seed_range_or(0..10), run_random_returns);
 }
 
-fn check_seeds<F: Future<Output = Summary> + Send + 'static>(
+pub fn check_seeds<F: Future<Output = Summary> + Send + 'static>(
     seeds: Range<u64>,
     scenario: fn(Arc<World>) -> F,
 ) {

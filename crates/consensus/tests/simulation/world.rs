@@ -31,6 +31,8 @@ pub struct Node {
     pub state: State,
     pub machine: MachineConditions,
     pub clock_offset_ms: i64,
+    /// If set, the node has a second revision, in which this replica has another key.
+    pub replaced_index: Option<ReplicaIndex>,
 }
 
 pub struct World {
