@@ -1,7 +1,11 @@
 //! Connects the pure state to replication, the terminal store and waiting requests.
 
+#[cfg(test)]
+mod tests;
+
 use std::{
     collections::BTreeMap,
+    mem,
     ops::Range,
     sync::{
         Arc,
@@ -24,9 +28,9 @@ use crate::{
     admission::Admission,
     command::{Command, CommandResult},
     format::{FormatError, check_rules},
-    peer::fetch_entries,
+    peer::{MAX_FETCH_COUNT, fetch_entries},
     state::{Event, JobKey, LeaseCursors, LedgerState},
-    store::{StoreError, TerminalStore},
+    store::{EntryKey, StoreError, TerminalEntry, TerminalStore},
 };
 
 /// How many fetched entries are buffered before they are written.
@@ -80,10 +84,13 @@ pub(crate) struct Shared {
 }
 
 pub(crate) struct Machine {
-    pub shared: Arc<Shared>,
-    pub network: Arc<dyn Network>,
+    shared: Arc<Shared>,
+    network: Arc<dyn Network>,
     /// The store has every retained entry below this number, from fetches that may have failed later.
-    pub fetched_sequence: u64,
+    fetched_sequence: u64,
+    /// The first entry that the last snapshot retains. The store keeps it until the next snapshot is
+    /// saved, since this replica can restart from the last one, and a peer can install it.
+    snapshot_first_sequence: u64,
 }
 
 impl From<StoreError> for StateMachineError {
@@ -102,6 +109,33 @@ impl From<FormatError> for StateMachineError {
 }
 
 impl Shared {
+    pub fn new(store: Arc<dyn TerminalStore>) -> Self {
+        Self {
+            core: Core::default().into(),
+            store,
+            entry_applied: Default::default(),
+            has_replayed_log: Default::default(),
+        }
+    }
+
+    /// Returns the first stored entries of `sequences` that the state has applied, pruned ones included.
+    pub async fn read_stored_entries(
+        &self,
+        sequences: Range<u64>,
+    ) -> Result<Vec<Arc<TerminalEntry>>, StoreError> {
+        let retained = self.core.lock().state.get_retained_sequences();
+        for start in [sequences.start, sequences.start.max(retained.start)] {
+            let keys = (start..sequences.end.min(retained.end))
+                .take(MAX_FETCH_COUNT)
+                .map(EntryKey::Sequence);
+            let entries = self.store.clone().read_entries(keys.collect()).await?;
+            if entries.iter().any(Option::is_some) {
+                return Ok(entries.into_iter().flatten().collect());
+            }
+        }
+        Ok(Vec::new())
+    }
+
     async fn persist_entries(&self, first_sequence: u64) -> Result<(), StoreError> {
         let result = self.store.clone().persist_entries(first_sequence).await;
         if let Err(StoreError::Corrupt(_)) = result {
@@ -112,6 +146,15 @@ impl Shared {
 }
 
 impl Machine {
+    pub fn new(shared: Arc<Shared>, network: Arc<dyn Network>) -> Self {
+        Self {
+            shared,
+            network,
+            fetched_sequence: 0,
+            snapshot_first_sequence: 0,
+        }
+    }
+
     fn check_store(&self, retained: Range<u64>) -> Result<(), StoreError> {
         let stored_end = self.shared.store.get_persisted_end()?;
         if !retained.is_empty() && stored_end < retained.end {
@@ -199,8 +242,12 @@ impl StateMachine for Machine {
     fn build_snapshot(&mut self) -> SnapshotFuture {
         let state = self.shared.core.lock().state.clone();
         let shared = self.shared.clone();
+        let first_sequence = mem::replace(
+            &mut self.snapshot_first_sequence,
+            state.get_retained_sequences().start,
+        );
         Box::pin(async move {
-            (shared.persist_entries(state.get_retained_sequences().start)).await?;
+            shared.persist_entries(first_sequence).await?;
             Ok(state.encode())
         })
     }
@@ -226,6 +273,7 @@ impl StateMachine for Machine {
             }
         };
         check_rules(&state.get_parameters())?;
+        self.snapshot_first_sequence = state.get_retained_sequences().start;
         let mut core = self.shared.core.lock();
         core.state = state;
         core.topics.clear();

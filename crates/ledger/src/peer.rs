@@ -17,7 +17,7 @@ const FETCH_TIMEOUT: Duration = Duration::from_secs(10);
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum PeerRequest {
-    /// Asks for the first retained entries of the range.
+    /// Asks for the first stored entries of the range.
     FetchEntries(Range<u64>),
     /// Asks whether the replica is a caught-up voter.
     GetVoterStatus,
@@ -57,7 +57,7 @@ pub(crate) async fn call_peer(
         .unwrap_or_else(PeerResponse::Failed)
 }
 
-/// Returns at least one entry of `sequences`. The peer omits those whose retention has ended.
+/// Returns at least one entry of `sequences`. The peer omits the pruned ones that it has deleted.
 pub(crate) async fn fetch_entries(
     network: &dyn Network,
     replica_index: ReplicaIndex,

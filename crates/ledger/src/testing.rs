@@ -213,13 +213,19 @@ impl Default for TestLog {
 impl TestLog {
     /// Applies one entry of `commands`, `delay_ms` after the previous one.
     pub fn append_entry(&mut self, delay_ms: u64, commands: &[Command]) -> Vec<CommandResult> {
+        let entry = self.build_next_entry(delay_ms, commands);
+        self.events.clear();
+        (self.state.apply_entry(&entry, &mut self.events)).expect("encoded commands decode")
+    }
+
+    pub(crate) fn build_next_entry(&mut self, delay_ms: u64, commands: &[Command]) -> AppliedEntry {
         self.now = self.now.add_ms(delay_ms);
         let certification = Certification {
             commit_index: self.index.saturating_sub(self.commit_lag),
             time_ms: self.now.0,
         };
         self.index += 1;
-        let entry = AppliedEntry {
+        AppliedEntry {
             index: self.index,
             term: 1,
             is_first_of_term: std::mem::take(&mut self.is_new_term),
@@ -228,9 +234,7 @@ impl TestLog {
             seed: blake3::hash(&self.index.to_le_bytes()).into(),
             certification,
             commands: commands.iter().map(Command::encode).collect(),
-        };
-        self.events.clear();
-        (self.state.apply_entry(&entry, &mut self.events)).expect("encoded commands decode")
+        }
     }
 
     /// Returns the submission of a `job` that has no terminal entry, with a skew bound of 100 ms.

@@ -226,3 +226,107 @@ async fn a_batch_of_only_redeliveries_raises_the_persisted_end() {
     drop(store);
     assert_eq!(open_store(&directory).get_persisted_end().unwrap(), 11);
 }
+
+/// A replica boots with a store that reaches its snapshot's end, and then trusts every answer.
+async fn assert_damage_is_noticed(directory: &TempDir, entry_count: u64, damage: &str) {
+    let store = open_store(directory);
+    if !store
+        .get_persisted_end()
+        .is_ok_and(|end| end >= entry_count)
+    {
+        return;
+    }
+    let reuse = TerminalEntry {
+        sequence: entry_count,
+        bank_sequence: 1000,
+        ..build_terminal_entry(entry_count - 1)
+    };
+    store.append_entry(reuse.clone().into());
+    let mut entries = Vec::from_iter((0..entry_count - 1).map(build_terminal_entry));
+    entries.push(reuse);
+    // A lost journal shows once a compaction has merged new rows with old ones.
+    if damage.contains(".jnl") {
+        for sequence in entry_count + 1..entry_count + 10 {
+            persist_range(&store, sequence..sequence + 1, 0).await;
+        }
+    }
+    for entry in entries {
+        match store
+            .clone()
+            .read_entries(entry.list_keys().collect())
+            .await
+        {
+            Ok(stored) => assert!(
+                stored
+                    .iter()
+                    .all(|stored| stored.as_deref() == Some(&entry)),
+                "{damage}: entry {} is lost",
+                entry.sequence
+            ),
+            Err(error) => assert!(matches!(error, StoreError::Corrupt(_)), "{damage}: {error}"),
+        }
+    }
+}
+
+/// Applies each of `list_damages` to each file of a store in turn. `None` removes the file.
+async fn damage_each_file(
+    list_damages: impl Fn(&str, &[u8]) -> Vec<Option<Vec<u8>>>,
+) -> std::io::Result<()> {
+    let original = TempDir::new()?;
+    for start in [0, 3, 6] {
+        persist_range(&open_store(&original), start..start + 3, 0).await;
+    }
+    // Opening it removes former manifests.
+    drop(open_store(&original));
+    let mut files = Vec::new();
+    for entry in walkdir::WalkDir::new(original.path()).sort_by_file_name() {
+        let path = entry?.into_path();
+        if let (true, Ok(name)) = (path.is_file(), path.strip_prefix(original.path())) {
+            files.push((name.display().to_string(), fs::read(&path)?));
+        }
+    }
+    for (damaged_name, bytes) in &files {
+        for (index, damage) in list_damages(damaged_name, bytes).into_iter().enumerate() {
+            let copy = TempDir::new()?;
+            for (name, bytes) in &files {
+                let path = copy.path().join(name);
+                fs::create_dir_all(path.with_file_name(""))?;
+                fs::write(path, bytes)?;
+            }
+            match damage {
+                Some(bytes) => fs::write(copy.path().join(damaged_name), bytes)?,
+                None => fs::remove_file(copy.path().join(damaged_name))?,
+            }
+            assert_damage_is_noticed(&copy, 9, &format!("{damaged_name}, damage {index}")).await;
+        }
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn no_removed_or_truncated_file_hides_a_job() {
+    let list_damages = |_: &str, bytes: &[u8]| {
+        vec![
+            None,
+            Some(Vec::new()),
+            Some(bytes[..bytes.len() / 2].into()),
+            Some(vec![0; bytes.len()]),
+        ]
+    };
+    damage_each_file(list_damages).await.unwrap();
+}
+
+#[tokio::test]
+async fn no_flipped_bit_hides_a_job_or_panics() {
+    let list_damages = |name: &str, bytes: &[u8]| {
+        let is_job_index_manifest = name.contains("keyspaces/3/") && !name.contains("tables");
+        let step = if is_job_index_manifest { 1 } else { 47 };
+        let flip_bit = |offset: usize| {
+            let mut bytes = bytes.to_vec();
+            bytes[offset] ^= 1;
+            Some(bytes)
+        };
+        (0..bytes.len()).step_by(step).map(flip_bit).collect()
+    };
+    damage_each_file(list_damages).await.unwrap();
+}

@@ -5,6 +5,7 @@ mod admin;
 pub mod agent_config;
 mod config_file;
 mod context;
+mod database_files;
 mod http;
 mod identity;
 mod policy_versions;
@@ -17,6 +18,7 @@ mod toml_file;
 
 pub use config_file::{AgentTable, ConfigFile};
 pub use context::{NodeContext, bind_listener};
+pub use database_files::check_database_files;
 pub use http::{serve_routes, serve_status_routes};
 pub use identity::export_certificate_expiry;
 pub use process::{AGENT_THREAD_COUNT_VARIABLE, run_node};

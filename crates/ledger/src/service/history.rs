@@ -213,10 +213,27 @@ impl Ledger {
 
     /// Answers a replica that installs a snapshot of this one.
     pub(super) async fn serve_fetch(&self, sequences: Range<u64>) -> PeerResponse {
-        let retained = self.get_retained_sequences();
-        let available = sequences.start.max(retained.start)..sequences.end.min(retained.end);
-        let keys = available.take(MAX_FETCH_COUNT).map(EntryKey::Sequence);
-        match self.read_entries(keys.collect()).await {
+        let read = async {
+            // Until it leads, it may lack entries that a `Prune` in its log removes: releases up to
+            // b509b2b did not transfer those.
+            let is_leader = self.get_leader_time().is_ok();
+            let entries = self.shared.read_stored_entries(sequences.clone()).await?;
+            if is_leader {
+                let start = sequences.start.max(self.get_retained_sequences().start);
+                let is_absent = |sequence: &u64| {
+                    entries
+                        .binary_search_by_key(sequence, |entry| entry.sequence)
+                        .is_err()
+                };
+                let absent = (start..sequences.end)
+                    .take(MAX_FETCH_COUNT)
+                    .filter(is_absent);
+                self.read_entries(absent.map(EntryKey::Sequence).collect())
+                    .await?;
+            }
+            Ok::<_, StoreError>(entries)
+        };
+        match read.await {
             Ok(entries) => {
                 PeerResponse::Entries(entries.iter().map(|entry| entry.encode()).collect())
             }

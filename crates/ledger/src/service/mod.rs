@@ -46,7 +46,7 @@ use tokio::{
 use crate::{
     command::{Command, CommandResult},
     inputs::{Announcements, InputStore},
-    machine::{Core, Machine, Shared},
+    machine::{Machine, Shared},
     peer::{PEER_REQUEST_TAG, PeerRequest, PeerResponse},
     store::{StoreError, TerminalStore},
 };
@@ -158,17 +158,8 @@ fn build_leader_hint(status: &Status) -> Option<LeaderHint> {
 impl Ledger {
     /// Restores the replica from its disk and starts replication. It does not wait for peers.
     pub async fn start(options: LedgerOptions) -> Result<Arc<Self>, StartError> {
-        let shared = Arc::new(Shared {
-            core: Core::default().into(),
-            store: options.store,
-            entry_applied: Default::default(),
-            has_replayed_log: Default::default(),
-        });
-        let machine = Machine {
-            shared: shared.clone(),
-            network: options.network.clone(),
-            fetched_sequence: 0,
-        };
+        let shared = Arc::new(Shared::new(options.store));
+        let machine = Machine::new(shared.clone(), options.network.clone());
         let inputs = InputStore::open(options.input_disk).await?;
         let executor = options.environment.executor.clone();
         let replica = Replica::start(

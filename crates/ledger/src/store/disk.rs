@@ -55,7 +55,8 @@ impl DiskStore {
         let trees = if data_directory.join(CORRUPT_MARKER).exists() {
             Err(StoreError::Corrupt(format!("{CORRUPT_MARKER} exists")))
         } else {
-            Trees::open(&data_directory.join(STORE_DIRECTORY)).map(Arc::new)
+            (Trees::open(&data_directory.join(STORE_DIRECTORY)).map(Arc::new))
+                .map_err(StoreError::wrap_read_error)
         };
         if let Err(error @ StoreError::Failed(_)) = trees {
             return Err(error);
@@ -208,7 +209,11 @@ impl TerminalStore for DiskStore {
     }
 
     fn persist_entries(self: Arc<Self>, first_sequence: u64) -> StoreFuture<()> {
-        self.run_blocking(move |store| store.write_buffer(first_sequence))
+        self.run_blocking(move |store| match store.write_buffer(first_sequence) {
+            // A compaction both reads and writes, so only a scan tells a damaged table from a full disk.
+            Err(error @ StoreError::Failed(_)) => store.get_trees()?.scan_rows().and(Err(error)),
+            result => result,
+        })
     }
 
     fn get_persisted_end(&self) -> Result<u64, StoreError> {

@@ -1,17 +1,18 @@
 //! Terminal jobs: a numbered sequence of entries, indexed by job and by bank.
 
 mod disk;
+mod error;
 mod lookups;
 mod memory;
 mod trees;
 
-use std::{fmt::Display, ops::Range, sync::Arc};
+use std::{ops::Range, sync::Arc};
 
 use bulwark_protocol::ids::{BankId, Digest};
 use futures::future::BoxFuture;
 
 pub(crate) use self::disk::{CORRUPT_MARKER, STORE_DIRECTORY};
-pub use self::{disk::DiskStore, memory::MemoryStore};
+pub use self::{disk::DiskStore, error::StoreError, memory::MemoryStore};
 use crate::state::JobKey;
 pub use crate::state::TerminalEntry;
 
@@ -42,23 +43,6 @@ impl TerminalEntry {
         let job_keys = [EntryKey::Job(job)].into_iter().chain(reference_key);
         keys.into_iter()
             .chain(job_keys.filter(move |_| is_original))
-    }
-}
-
-/// A failure of a [`TerminalStore`].
-#[derive(Debug, Clone, thiserror::Error)]
-pub enum StoreError {
-    /// Stored data is damaged or missing.
-    #[error("the terminal store is corrupt: {0}")]
-    Corrupt(String),
-    /// Any other failure, such as a full disk.
-    #[error("the terminal store failed: {0}")]
-    Failed(String),
-}
-
-impl StoreError {
-    fn wrap_failure(error: impl Display) -> Self {
-        Self::Failed(error.to_string())
     }
 }
 

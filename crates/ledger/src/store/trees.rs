@@ -1,16 +1,16 @@
 //! Three LSM trees, written only by ingestion of sorted tables. Every function can block on the disk.
 
-use std::{collections::BTreeMap, io, ops::Range, path::Path, sync::Arc};
+use std::{collections::BTreeMap, ops::Range, path::Path, sync::Arc};
 
+use bulwark_node::check_database_files;
 use bytes::Buf;
 use fjall::{
-    AbstractTree, Database, Keyspace, KeyspaceCreateOptions, PersistMode, Slice,
+    AbstractTree, Database, Guard, Keyspace, KeyspaceCreateOptions, PersistMode, Slice,
     compaction::Leveled,
     config::{PartitioningPolicy, PinningPolicy},
 };
 
 use super::{EntryKey, StoreError, TerminalEntry, memory::EntryIndex};
-use crate::format::FormatError;
 
 const CACHE_BYTES: u64 = 32 << 20;
 /// Level 1 holds four tables, and is rewritten after every four ingestions. So tables are sized
@@ -36,38 +36,6 @@ pub(super) struct Trees {
     database: Database,
 }
 
-impl From<fjall::Error> for StoreError {
-    fn from(error: fjall::Error) -> Self {
-        use io::ErrorKind::{AlreadyExists, InvalidData, InvalidInput, NotFound, UnexpectedEof};
-        let mut causes = std::iter::successors(Some(&error as &dyn std::error::Error), |cause| {
-            cause.source()
-        });
-        match causes.find_map(|cause| cause.downcast_ref::<io::Error>()) {
-            Some(cause)
-                if !matches!(
-                    cause.kind(),
-                    AlreadyExists | InvalidData | InvalidInput | NotFound | UnexpectedEof
-                ) =>
-            {
-                Self::wrap_failure(cause)
-            }
-            _ if matches!(error, fjall::Error::Locked | fjall::Error::Poisoned) => {
-                Self::wrap_failure(error)
-            }
-            _ => Self::Corrupt(error.to_string()),
-        }
-    }
-}
-
-impl From<FormatError> for StoreError {
-    fn from(error: FormatError) -> Self {
-        match error {
-            FormatError::Malformed(_) => Self::Corrupt(error.to_string()),
-            _ => Self::wrap_failure(error),
-        }
-    }
-}
-
 /// The encoding preserves the order of keys of one kind.
 fn encode_key(key: EntryKey) -> Vec<u8> {
     match key {
@@ -85,8 +53,16 @@ fn encode_key(key: EntryKey) -> Vec<u8> {
     }
 }
 
-fn read_end(tree: &Keyspace) -> fjall::Result<u64> {
-    Ok(tree.get(END_KEY)?.map_or(0, |value| (&value[..]).get_u64()))
+fn read_value(tree: &Keyspace, key: &[u8]) -> Result<Option<Slice>, StoreError> {
+    tree.get(key).map_err(StoreError::wrap_read_error)
+}
+
+fn read_row(row: Guard) -> Result<(Slice, Slice), StoreError> {
+    row.into_inner().map_err(StoreError::wrap_read_error)
+}
+
+fn read_end(tree: &Keyspace) -> Result<u64, StoreError> {
+    Ok(read_value(tree, &END_KEY)?.map_or(0, |value| (&value[..]).get_u64()))
 }
 
 /// The library runs one compaction step for each ingestion, and a deep tree or a large ingestion
@@ -98,7 +74,8 @@ fn limit_backlog(tree: &Keyspace) -> fjall::Result<()> {
 }
 
 impl Trees {
-    pub fn open(directory: &Path) -> Result<Self, StoreError> {
+    pub fn open(directory: &Path) -> fjall::Result<Self> {
+        check_database_files(directory)?;
         let database = (Database::builder(directory).cache_size(CACHE_BYTES))
             .worker_threads(1)
             .open()?;
@@ -138,7 +115,7 @@ impl Trees {
         // A redelivery has no row in the job index, and releases up to b509b2b did not raise its end for one.
         let job_index_end = read_end(&self.job_index)?.min(end);
         for row in (self.entries).range(job_index_end.to_be_bytes()..end.to_be_bytes()) {
-            let entry = TerminalEntry::decode(&row.value()?)?;
+            let entry = TerminalEntry::decode(&read_row(row)?.1)?;
             if !entry.is_redelivery {
                 return Ok(entry.sequence);
             }
@@ -146,16 +123,15 @@ impl Trees {
         Ok(end)
     }
 
-    /// Fails if a background compaction has failed. The library does not keep the cause, so a scan
-    /// tells a damaged table from a full disk.
+    /// Fails if a background compaction has failed. The library does not keep the cause.
     pub fn check_compaction(&self) -> fjall::Result<()> {
-        let result = self.database.persist(PersistMode::Buffer);
-        if result.is_err() {
-            for tree in self.list_trees() {
-                tree.iter().try_for_each(|row| row.key().map(drop))?;
-            }
-        }
-        result
+        self.database.persist(PersistMode::Buffer)
+    }
+
+    /// Reads every row, which verifies the checksum of its block.
+    pub fn scan_rows(&self) -> Result<(), StoreError> {
+        (self.list_trees().into_iter().flat_map(Keyspace::iter))
+            .try_for_each(|row| read_row(row).map(drop))
     }
 
     fn select_tree(&self, key: EntryKey) -> &Keyspace {
@@ -167,11 +143,11 @@ impl Trees {
     }
 
     pub fn get_entry(&self, key: EntryKey) -> Result<Option<Arc<TerminalEntry>>, StoreError> {
-        let mut value = self.select_tree(key).get(encode_key(key))?;
+        let mut value = read_value(self.select_tree(key), &encode_key(key))?;
         if let Some(sequence) = &value
             && !matches!(key, EntryKey::Sequence(_))
         {
-            value = self.entries.get(sequence)?;
+            value = read_value(&self.entries, sequence)?;
         }
         Ok(value
             .map(|value| TerminalEntry::decode(&value).map(Arc::new))
@@ -183,16 +159,20 @@ impl Trees {
         &self,
         keys: Range<EntryKey>,
         max_count: usize,
-    ) -> fjall::Result<Vec<u64>> {
+    ) -> Result<Vec<u64>, StoreError> {
         let rows = (self.job_index).range(encode_key(keys.start)..encode_key(keys.end));
         let parse_sequence = |key: Slice| (&key[key.len() - size_of::<u64>()..]).get_u64();
         rows.take(max_count)
-            .map(|row| row.key().map(parse_sequence))
+            .map(|row| Ok(parse_sequence(read_row(row)?.0)))
             .collect()
     }
 
     /// Writes each value, or a tombstone for `None`. It raises each tree's end to `end`.
-    fn ingest_changes(&self, changes: &[(EntryKey, Option<Slice>)], end: u64) -> fjall::Result<()> {
+    fn ingest_changes(
+        &self,
+        changes: &[(EntryKey, Option<Slice>)],
+        end: u64,
+    ) -> Result<(), StoreError> {
         for tree in self.list_trees() {
             let mut rows: BTreeMap<Slice, _> = (changes.iter())
                 .filter(|&&(key, _)| std::ptr::eq(self.select_tree(key), tree))
@@ -219,7 +199,7 @@ impl Trees {
         Ok(())
     }
 
-    pub fn write_entries(&self, index: &EntryIndex) -> fjall::Result<()> {
+    pub fn write_entries(&self, index: &EntryIndex) -> Result<(), StoreError> {
         let changes = index.iter().map(|(&key, entry)| match key {
             EntryKey::Sequence(_) => (key, Some(entry.encode()[..].into())),
             _ => (key, Some(entry.sequence.to_be_bytes().into())),
@@ -239,12 +219,12 @@ impl Trees {
         let mut changes = Vec::new();
         let mut new_start = start;
         for item in (self.entries.range(start.to_be_bytes()..end.to_be_bytes())).take(max_count) {
-            let (sequence, value) = item.into_inner()?;
+            let (sequence, value) = read_row(item)?;
             let entry = TerminalEntry::decode(&value)?;
             for key in entry.list_keys() {
                 // A later job may have reused the ID of a pruned one.
                 let is_reused = matches!(key, EntryKey::Job(_))
-                    && self.job_index.get(encode_key(key))?.as_ref() != Some(&sequence);
+                    && read_value(&self.job_index, &encode_key(key))?.as_ref() != Some(&sequence);
                 if !is_reused && !matches!(key, EntryKey::Sequence(_)) {
                     changes.push((key, None));
                 }

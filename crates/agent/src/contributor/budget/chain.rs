@@ -13,6 +13,7 @@ use std::{
     },
 };
 
+use bulwark_node::check_database_files;
 use bulwark_protocol::time::Timestamp;
 use bytes::Bytes;
 use fjall::{
@@ -38,6 +39,8 @@ const MEMTABLE_BYTES: u64 = 8 << 20;
 const WORKER_THREAD_COUNT: usize = 2;
 /// More than the commits that only journals hold: five memtables at 200 bytes or more per commit.
 pub const LINK_COUNT: u64 = 1 << 18;
+/// The library reserves the top bit, and panics at a write that would set it.
+const MAX_SEQUENCE_NUMBER: u64 = u64::MAX >> 1;
 /// Charges that share a commit, and so its two links.
 const MAX_STAGED_COUNT: usize = 64;
 /// No bucket's key starts like this: a bank's number, and 48 bits of a keyed hash.
@@ -89,15 +92,22 @@ impl CompactionFilter for EmptyBucketFilter {
     }
 }
 
-pub fn open_database(directory: &Path, filter: EmptyBucketFilter) -> fjall::Result<Database> {
+pub fn open_database(directory: &Path, filter: EmptyBucketFilter) -> Result<Database, BudgetError> {
+    check_database_files(directory)?;
     let filter: Arc<dyn Factory> = Arc::new(filter);
     let get_filter = move |name: &str| (name == KEYSPACE_NAME).then(|| filter.clone());
-    Database::builder(directory)
+    let database = Database::builder(directory)
         .cache_size(CACHE_BYTES)
         .worker_threads(WORKER_THREAD_COUNT)
         .manual_journal_persist(true)
         .with_compaction_filter_factories(Arc::new(get_filter))
-        .open()
+        .open()?;
+    if database.seqno() > MAX_SEQUENCE_NUMBER {
+        return Err(BudgetError::Damaged(
+            "a journal has an invalid sequence number",
+        ));
+    }
+    Ok(database)
 }
 
 pub struct ChainedBuckets {

@@ -48,6 +48,7 @@ fn assert_no_query_is_granted(directory: &Path, damage: &str) {
             let result = store.charge_query(&build_query(borrower, 9), false, START);
             assert!(!matches!(result, Ok(Ok(_))), "{damage}");
         }
+        store.buckets.commit_buckets([], &[]).ok();
     }
 }
 
@@ -90,6 +91,23 @@ fn no_damage_to_a_file_restores_a_query() {
     }
 }
 
+#[test]
+fn no_flipped_bit_in_a_manifest_panics() {
+    let original = create_exhausted_store();
+    let paths = list_files(&original.path().join("keyspaces/0"));
+    let manifest = paths.last().unwrap();
+    assert!(
+        manifest
+            .file_name()
+            .unwrap()
+            .as_encoded_bytes()
+            .starts_with(b"v")
+    );
+    for offset in 0..fs::read(manifest).unwrap().len() {
+        check_bit_flip(&original, manifest, offset * 8);
+    }
+}
+
 /// A journal record starts with a tag, an item count and a sequence number, and no checksum covers them.
 #[test]
 fn no_wrong_sequence_number_in_the_journal_restores_a_query() {
@@ -100,7 +118,7 @@ fn no_wrong_sequence_number_in_the_journal_restores_a_query() {
     let offsets = Vec::from_iter((0..bytes.len()).filter(is_record_start));
     assert_eq!(offsets.len(), 14);
     for offset in offsets {
-        for bit_index in [3, 4, 20] {
+        for bit_index in [3, 4, 20, 63] {
             check_bit_flip(&original, &path, (offset + 5) * 8 + bit_index);
         }
     }

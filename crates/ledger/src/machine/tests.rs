@@ -1,0 +1,152 @@
+//! Seeded logs through the disk store, with snapshots, transfers and crashes.
+
+use std::time::Duration;
+
+use bulwark_consensus::NetworkError;
+use bulwark_protocol::wire;
+use bytes::Bytes;
+use futures::future::BoxFuture;
+use rand::{Rng, SeedableRng, seq::IndexedRandom};
+use rand_chacha::ChaCha8Rng;
+use tempfile::TempDir;
+
+use super::*;
+use crate::{
+    peer::{PeerRequest, PeerResponse},
+    store::DiskStore,
+    testing::{TestLog, build_job},
+};
+
+/// Answers fetches from the store of a snapshot's sender.
+struct Sender(Option<Arc<Shared>>);
+
+impl Network for Sender {
+    fn call(
+        &self,
+        _: ReplicaIndex,
+        request: Bytes,
+        _: Duration,
+    ) -> BoxFuture<'static, Result<Bytes, NetworkError>> {
+        let shared = self.0.clone().unwrap();
+        Box::pin(async move {
+            let Ok(PeerRequest::FetchEntries(sequences)) = wire::decode(&request[1..]) else {
+                panic!("expected FetchEntries");
+            };
+            let entries = shared.read_stored_entries(sequences).await.unwrap();
+            let entries = entries.iter().map(|entry| entry.encode()).collect();
+            Ok(wire::encode(&PeerResponse::Entries(entries)))
+        })
+    }
+}
+
+fn open_machine(directory: &TempDir) -> Machine {
+    let shared = Shared::new(Arc::new(DiskStore::open(directory.path()).unwrap()));
+    Machine::new(shared.into(), Arc::new(Sender(None)))
+}
+
+fn generate_commands(
+    rng: &mut ChaCha8Rng,
+    log: &TestLog,
+    entries: &[Arc<TerminalEntry>],
+) -> Vec<Command> {
+    let retained = &entries[log.state.get_retained_sequences().start as usize..];
+    match (rng.random_range(0..10), retained.choose(rng)) {
+        (0..3, Some(entry)) => vec![Command::Redeliver(entry.record.clone())],
+        (3, Some(last)) => vec![Command::Prune {
+            first_sequence: last.sequence + 1,
+            first_bank_sequences: (entries[..=last.sequence as usize].iter())
+                .map(|entry| (entry.record.header.submitter, entry.bank_sequence + 1))
+                .collect(),
+            limit: last.appended_at,
+        }],
+        (4..6, _) => Vec::new(),
+        _ => {
+            let bank = BankId(rng.random_range(0..3));
+            let job = build_job(log.index, bank, &[GroupId(0)], log.now.add_ms(1500), 0);
+            vec![Command::Submit(log.build_submission(job))]
+        }
+    }
+}
+
+/// Checks that the store has each of `entries` that the state retains, under every key.
+async fn check_entries(machine: &Machine, entries: &[Arc<TerminalEntry>]) {
+    let retained = machine.shared.core.lock().state.get_retained_sequences();
+    for entry in &entries[retained.start as usize..retained.end as usize] {
+        let read = machine
+            .shared
+            .store
+            .clone()
+            .read_entries(entry.list_keys().collect());
+        for stored_entry in read.await.unwrap() {
+            assert!(
+                stored_entry.as_ref() == Some(entry),
+                "entry {} of {retained:?} is missing",
+                entry.sequence
+            );
+        }
+    }
+}
+
+async fn run_seed(seed: u64) {
+    let mut rng = ChaCha8Rng::seed_from_u64(seed);
+    let (mut log, mut log_tail, mut entries) = (TestLog::default(), Vec::new(), Vec::new());
+    let mut directory = TempDir::new().unwrap();
+    let mut machine = open_machine(&directory);
+    let mut saved_snapshot = machine.build_snapshot().await.unwrap();
+    for _ in 0..60 {
+        let commands = generate_commands(&mut rng, &log, &entries);
+        let entry = log.clone().build_next_entry(1000, &commands);
+        log.append_entry(1000, &commands);
+        entries.extend(log.events.iter().filter_map(|event| match event {
+            Event::Terminal(entry) => Some(entry.clone()),
+            _ => None,
+        }));
+        machine.apply(entry.clone()).await.unwrap();
+        log_tail.push(entry);
+        match rng.random_range(0..8) {
+            0..3 => {
+                saved_snapshot = machine.build_snapshot().await.unwrap();
+                log_tail.clear();
+            }
+            // The crash below comes before this snapshot is saved.
+            3 => drop(machine.build_snapshot().await.unwrap()),
+            4 => {
+                let new_directory = TempDir::new().unwrap();
+                let mut receiver = open_machine(&new_directory);
+                receiver.network = Arc::new(Sender(Some(machine.shared)));
+                let source = RestoreSource::Peer {
+                    snapshot: saved_snapshot.clone(),
+                    replica_index: 0,
+                };
+                receiver.restore(source).await.unwrap();
+                receiver.network = Arc::new(Sender(None));
+                (machine, directory) = (receiver, new_directory);
+            }
+            _ => {}
+        }
+        drop(machine);
+        machine = open_machine(&directory);
+        let snapshot = saved_snapshot.clone();
+        machine
+            .restore(RestoreSource::Local { snapshot })
+            .await
+            .unwrap();
+        check_entries(&machine, &entries).await;
+        for entry in &log_tail {
+            machine.apply(entry.clone()).await.unwrap();
+        }
+        assert!(machine.shared.core.lock().state == log.state);
+        check_entries(&machine, &entries).await;
+    }
+    assert!(
+        entries.len() > 20,
+        "seed {seed} has {} entries",
+        entries.len()
+    );
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn an_undamaged_store_has_every_entry_of_its_snapshot() {
+    let seeds = tokio::task::JoinSet::from_iter((0..8).map(run_seed));
+    seeds.join_all().await;
+}
