@@ -73,7 +73,8 @@ fn select_exclusion_step(
     missed_counts: &mut BTreeMap<ReplicaIndex, u32>,
 ) -> Option<Exclusion> {
     for index in shared.config.list_peers() {
-        let is_present = shared.latencies.lock().has_answered(index, PRESENCE_WINDOW);
+        let is_fenced = matches!(shared.peer_fences.lock().get(&index), Some(Some(_)));
+        let is_present = !is_fenced && shared.latencies.lock().has_answered(index, PRESENCE_WINDOW);
         let count = missed_counts.entry(index).or_default();
         *count = u32::from(!is_present) * count.saturating_add(1);
     }

@@ -290,7 +290,7 @@ fn start_storage(
         epochs: Mutex::new(Epochs::new(random.random())),
         random: Mutex::new(random),
         members: Default::default(),
-        foreign_peers: Default::default(),
+        peer_fences: Default::default(),
         contacts: Default::default(),
         latencies: Mutex::new(Latencies::new(&config)),
         competitors: Default::default(),

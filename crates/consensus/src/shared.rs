@@ -1,6 +1,6 @@
 //! The state that a replica's tasks share.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::fmt::Display;
 use std::sync::atomic::AtomicU64;
 use std::sync::{Arc, OnceLock};
@@ -27,7 +27,7 @@ use crate::membership::Members;
 use crate::runtime::TaskGroup;
 use crate::storage::{Log, SnapshotStore, WriteQueue};
 use crate::types::{Ballot, LogId, Types};
-use crate::{Clock, Config, Network, NotLeader, ReplicaIndex, Status};
+use crate::{Clock, Config, Fence, Network, NotLeader, ReplicaIndex, Status};
 
 /// What recovery has established.
 #[derive(Clone, Copy, Default)]
@@ -62,8 +62,8 @@ pub(crate) struct Shared {
     pub recovery: Mutex<RecoveryState>,
     pub epochs: Mutex<Epochs>,
     pub members: Mutex<Members>,
-    /// The peers whose last response named another origin than this replica's log has.
-    pub foreign_peers: Mutex<BTreeSet<ReplicaIndex>>,
+    /// Why each peer cannot share this replica's log, as of its last response.
+    pub peer_fences: Mutex<BTreeMap<ReplicaIndex, Option<Fence>>>,
     pub contacts: Mutex<Contacts>,
     pub latencies: Mutex<Latencies>,
     pub competitors: Mutex<Competitors>,

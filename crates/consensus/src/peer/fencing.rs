@@ -16,8 +16,10 @@ fn lock_members(shared: &Shared) -> MutexGuard<'_, Members> {
 
 pub(super) fn build_trailer(shared: &Shared) -> Trailer {
     let origin = shared.log.lock().lineage.origin;
+    let is_diverged = shared.leadership.lock().is_diverged;
     Trailer {
         origin,
+        is_diverged,
         membership: lock_members(shared).newest.clone(),
         lineage: None,
     }
@@ -80,7 +82,12 @@ pub(super) fn check_response(
     trailer: &Trailer,
 ) -> Result<(), NetworkError> {
     if is_foreign(shared, trailer) {
-        if shared.foreign_peers.lock().insert(index) {
+        if shared
+            .peer_fences
+            .lock()
+            .insert(index, Some(Fence::Foreign))
+            != Some(Some(Fence::Foreign))
+        {
             tracing::error!(
                 index,
                 "this replica and a peer hold the logs of different shards"
@@ -88,7 +95,7 @@ pub(super) fn check_response(
         }
         return Err(Refusal::Diverged.into());
     }
-    shared.foreign_peers.lock().remove(&index);
+    (shared.peer_fences.lock()).insert(index, trailer.is_diverged.then_some(Fence::Diverged));
     let mut members = lock_members(shared);
     members.record_membership(&trailer.membership);
     check_members(shared, &members, index, request_trailer)?;
@@ -103,5 +110,8 @@ pub(super) fn find_fence(shared: &Shared) -> Option<Fence> {
     if lock_members(shared).is_replaced(shared.config.replica_index) {
         return Some(Fence::Replaced);
     }
-    (shared.foreign_peers.lock().len() >= shared.config.get_majority()).then_some(Fence::Foreign)
+    let foreign_count = (shared.peer_fences.lock().values())
+        .filter(|fence| **fence == Some(Fence::Foreign))
+        .count();
+    (foreign_count >= shared.config.get_majority()).then_some(Fence::Foreign)
 }

@@ -62,6 +62,8 @@ pub(super) struct Trailer {
     pub origin: Option<[u8; 8]>,
     /// The sender counts no process that this revision has replaced.
     pub membership: Membership,
+    /// The sender cannot take the shard's entries. See [`crate::Fence::Diverged`].
+    pub is_diverged: bool,
     /// That of the snapshot, if the message is its last chunk.
     pub lineage: Option<Lineage>,
 }

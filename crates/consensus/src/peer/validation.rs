@@ -75,13 +75,18 @@ pub(super) fn merge_commits(request: &AppendEntriesRequest<Types>, log: &mut Log
     let ballot = request.vote.leader_id;
     let own_entry = (log.get_last_log_id()).filter(|id| id.leader_id == ballot);
     let acknowledged = (log.acknowledged).and_then(|(leader, id)| (leader == ballot).then_some(id));
-    let is_consistent = [log.committed, own_entry, acknowledged]
-        .into_iter()
-        .all(|anchor| {
-            (request.entries.iter().map(|entry| Some(entry.log_id)))
-                .chain([request.prev_log_id, request.leader_commit])
-                .all(|log_id| can_share_log(log, log_id, anchor))
-        });
+    let is_consistent = [
+        log.committed,
+        log.get_local_commit(),
+        own_entry,
+        acknowledged,
+    ]
+    .into_iter()
+    .all(|anchor| {
+        (request.entries.iter().map(|entry| Some(entry.log_id)))
+            .chain([request.prev_log_id, request.leader_commit])
+            .all(|log_id| can_share_log(log, log_id, anchor))
+    });
     if is_consistent {
         log.committed = (log.committed).max(request.leader_commit.min(request.last_log_id()));
     }
@@ -95,7 +100,7 @@ pub(super) fn merge_snapshot_commit(vote: Vote, snapshot: &Snapshot, log: &mut L
     let log_id = snapshot.applied.last_log_id;
     let is_contradicted =
         |own: LogId| Some(own.index) <= log_id.index() && snapshot.lineage.contradicts_entry(own);
-    let is_consistent = [log.committed, log.applied.last_log_id]
+    let is_consistent = [log.committed, log.get_local_commit()]
         .into_iter()
         .all(|own| can_share_log(log, log_id, own) && !own.is_some_and(is_contradicted));
     if is_consistent {

@@ -68,6 +68,12 @@ impl Log {
         (self.select_range(index..=index).next()).map(|entry| entry.log_id)
     }
 
+    /// Returns the newest entry that Raft or the state machine cannot give up. `committed` can be a
+    /// later entry of another history, and so does not imply this one.
+    pub fn get_local_commit(&self) -> Option<LogId> {
+        self.locally_committed.max(self.applied.last_log_id)
+    }
+
     /// Forgets a commit from before `ballot` that this log lacks. A forced recovery may have lost
     /// that entry, and the leader of `ballot` then replaces it.
     pub fn forget_missing_commit(&mut self, ballot: Ballot) {

@@ -166,6 +166,8 @@ fn a_running_majority_contradicts_a_foreign_disk_without_an_origin() {
         sleep_ms(5000).await;
         assert_eq!(get_fence(&world, a), Some(Fence::Diverged));
         assert!(world.write_to(l).await && world.get_term(l) == term);
+        let statistics = world.get_replica(l).expect("a leader").get_statistics();
+        assert_eq!(statistics.excluded_index, Some(a));
     });
 }
 

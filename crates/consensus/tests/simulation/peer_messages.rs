@@ -93,6 +93,16 @@ fn a_leader_cannot_contradict_the_entries_before_a_commit() {
 }
 
 #[test]
+fn a_commit_that_the_log_lacks_does_not_hide_an_applied_entry() {
+    simulate(0, |world| async move {
+        prepare_follower(&world).await;
+        send_entries(&world, TERM, Some((TERM, 9)), &[], Some((TERM, 9))).await;
+        let response = send_entries(&world, TERM, Some((TERM - 1, 2)), &[(TERM, 3)], None).await;
+        assert_eq!(response, DIVERGED);
+    });
+}
+
+#[test]
 fn a_new_leader_replaces_an_uncommitted_entry() {
     simulate(0, |world| async move {
         prepare_follower(&world).await;
