@@ -5,6 +5,9 @@
 //! The ledger keeps the first registration; until a member knows it, the member keeps the shares
 //! of its recent sessions.
 //!
+//! A restore can lose the registration. So each member stores the registered key before it signs. It
+//! then registers that key whenever the ledger has none, and joins no further generation.
+//!
 //! Member 0 also starts refresh sessions while its share's generation is below the topology's.
 //! [`crate::versions`] decides when their results are used.
 
@@ -62,6 +65,8 @@ pub enum KeyAction {
     Send(u8, KeyMessage),
     /// Replace the key file atomically and durably, before any later action.
     Store(Zeroizing<Vec<u8>>),
+    /// Store this key durably, before any later action, for [`KeyManager::load_registered_key`].
+    StoreRegisteredKey(GroupKey),
     /// Send `GetGroup` to the ledger, and pass the key in its response to [`KeyManager::handle_registered_key`].
     FetchKey,
     /// Send `RegisterKey` to the ledger, and likewise pass on the key in its response.
@@ -80,6 +85,10 @@ enum Registration {
 pub struct KeyManager {
     member: u8,
     registration: Registration,
+    /// The key that the ledger has had, also before this boot.
+    registered_key: Option<GroupKey>,
+    /// Whether the ledger's newest response lacks `registered_key`.
+    is_registration_lost: bool,
     /// One for each key.
     stored_shares: Vec<KeyShare>,
     peers: PeerHoldings,
@@ -104,6 +113,8 @@ impl KeyManager {
         Self {
             member,
             registration: Registration::Unknown,
+            registered_key: None,
+            is_registration_lost: false,
             stored_shares: Vec::new(),
             peers: PeerHoldings::default(),
             is_share_unusable: false,
@@ -122,6 +133,11 @@ impl KeyManager {
     pub fn load_key_file(&mut self, file: &[u8]) -> Result<(), SigningError> {
         self.stored_shares = decode_key_file(self.member, file)?;
         Ok(())
+    }
+
+    /// Loads the key of the last [`KeyAction::StoreRegisteredKey`].
+    pub fn load_registered_key(&mut self, key: Option<GroupKey>) {
+        self.registered_key = key;
     }
 
     /// Returns this member's share of the registered key, once it has one.
@@ -161,11 +177,15 @@ impl KeyManager {
 
     /// Takes the `key` of any `GroupRecord` from the ledger. Cheap to repeat.
     pub fn handle_registered_key(&mut self, key: Option<&GroupKey>) {
+        self.is_registration_lost = key.is_none() && self.registered_key.is_some();
         match (&self.registration, key) {
             (Registration::Present(_), _) | (Registration::Absent, None) => return,
             (_, Some(key)) => {
                 self.registration = Registration::Present(key.clone());
                 self.generation = None;
+                if self.registered_key.replace(key.clone()).as_ref() != Some(key) {
+                    (self.actions).push_back(KeyAction::StoreRegisteredKey(key.clone()));
+                }
             }
             (Registration::Unknown, None) => self.registration = Registration::Absent,
         }
@@ -182,6 +202,10 @@ impl KeyManager {
             return Ok(());
         }
         self.next_retry_ms = now_ms + RETRY_INTERVAL_MS;
+        if let Some(key) = (self.registered_key.as_ref()).filter(|_| self.is_registration_lost) {
+            self.actions.push_back(KeyAction::Register(key.clone()));
+            return Ok(());
+        }
         if let Registration::Present(_) = self.registration {
             return self.maintain_share(now_ms, rng);
         }
@@ -343,7 +367,7 @@ impl KeyManager {
         rng: &mut impl CryptoRng,
     ) -> Result<(), SigningError> {
         let base = match (message.refresh_step, self.get_key_share()) {
-            (None, _) if !matches!(self.registration, Registration::Present(_)) => None,
+            (None, _) if self.registered_key.is_none() => None,
             (Some(step), Some(share))
                 if step.base_version == share.version
                     && share.get_generation() < step.generation

@@ -13,6 +13,7 @@ use rand_chacha::ChaCha8Rng;
 struct TestGroup {
     managers: Vec<KeyManager>,
     key_files: Vec<Vec<u8>>,
+    stored_registered_keys: [Option<GroupKey>; 5],
     registered_key: Option<GroupKey>,
     in_flight: Vec<(u8, u8, KeyMessage)>,
     loss_probability: f64,
@@ -31,6 +32,7 @@ impl TestGroup {
         Self {
             managers: (0..5).map(KeyManager::new).collect(),
             key_files: vec![Vec::new(); 5],
+            stored_registered_keys: Default::default(),
             registered_key: None,
             in_flight: Vec::new(),
             loss_probability,
@@ -45,6 +47,7 @@ impl TestGroup {
 
     fn restart_member(&mut self, member: usize) -> Result<(), SigningError> {
         self.managers[member] = KeyManager::new(member as u8);
+        self.managers[member].load_registered_key(self.stored_registered_keys[member].clone());
         self.managers[member].load_key_file(&self.key_files[member])
     }
 
@@ -80,6 +83,9 @@ impl TestGroup {
                         self.in_flight.push((member as u8, peer, message))
                     }
                     KeyAction::Store(file) => self.key_files[member] = file.to_vec(),
+                    KeyAction::StoreRegisteredKey(key) => {
+                        self.stored_registered_keys[member] = Some(key)
+                    }
                     KeyAction::FetchKey => {
                         manager.handle_registered_key(self.registered_key.as_ref())
                     }
@@ -369,5 +375,36 @@ fn three_disks_that_are_rolled_back_together_keep_the_key() {
         }
         group.run_until_generation(1);
         group.assert_can_sign([0, 2, 4]);
+    }
+}
+
+#[test]
+fn key_survives_the_loss_of_its_registration_and_of_two_disks() {
+    for seed in 0..20 {
+        let mut group = create_group(seed, 0.1);
+        let expected_key = group.registered_key.take();
+        let lost_members = [0, group.rng.random_range(1..5)];
+        for member in 0..5 {
+            let is_lost = lost_members.contains(&member);
+            if is_lost {
+                group.key_files[member].clear();
+                group.stored_registered_keys[member] = None;
+            }
+            assert_eq!(group.restart_member(member).is_err(), is_lost);
+        }
+        group.run_until_all_have_shares();
+        assert_eq!(group.registered_key, expected_key, "seed {seed}");
+        group.assert_can_sign([0, 1, 2]);
+    }
+}
+
+#[test]
+fn any_running_member_repeats_a_lost_registration() {
+    let mut group = create_group(7, 0.0);
+    for member in 0..5 {
+        let expected_key = group.registered_key.take();
+        group.managers[member].handle_registered_key(None);
+        (0..10).for_each(|_| group.run_step());
+        assert_eq!(group.registered_key, expected_key, "member {member}");
     }
 }

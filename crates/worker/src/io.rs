@@ -3,7 +3,11 @@
 use std::{sync::Arc, time::Duration};
 
 use bulwark_protocol::{
-    ids::WorkerId, keys::RootSecret, ledger_api::GroupRequest, policy::PolicySet, time::Timestamp,
+    ids::WorkerId,
+    keys::RootSecret,
+    ledger_api::{GroupKey, GroupRequest},
+    policy::PolicySet,
+    time::Timestamp,
     topology::Topology,
 };
 use zeroize::Zeroizing;
@@ -33,6 +37,8 @@ pub struct WorkerSetup {
     pub secret: RootSecret,
     /// The content of the last [`Output::StoreKey`], if the disk has it.
     pub key_file: Option<Zeroizing<Vec<u8>>>,
+    /// The key of the last [`Output::StoreRegisteredKey`], if the disk has it.
+    pub registered_key: Option<GroupKey>,
     /// The content of the last [`Output::StoreSeedTables`], if the disk has it.
     pub seed_file: Option<Vec<u8>>,
     /// Seeds all randomness. It must be secret, and different for each boot.
@@ -53,6 +59,8 @@ pub enum Output {
     StoreKey(Zeroizing<Vec<u8>>),
     /// Likewise for the file of seed tables, which is encrypted.
     StoreSeedTables(Vec<u8>),
+    /// Likewise for the group's key, which the ledger has registered.
+    StoreRegisteredKey(GroupKey),
 }
 
 /// Counts of events since boot.

@@ -71,10 +71,12 @@ impl Worker {
             policies,
             secret,
             key_file,
+            registered_key,
             seed_file,
             seed,
         } = setup;
         let mut keys = KeyManager::new(id.member);
+        keys.load_registered_key(registered_key);
         if let Some(Err(error)) = key_file.map(|file| keys.load_key_file(&file)) {
             tracing::warn!(%error, "the key share will be repaired");
         }
@@ -504,6 +506,9 @@ impl Worker {
                     context.send_to_member(member, Message::Key(message))
                 }
                 KeyAction::Store(file) => context.outputs.push_back(Output::StoreKey(file)),
+                KeyAction::StoreRegisteredKey(key) => {
+                    context.outputs.push_back(Output::StoreRegisteredKey(key))
+                }
                 KeyAction::FetchKey => _ = context.call_ledger(GroupRequest::GetGroup),
                 KeyAction::Register(key) => _ = context.call_ledger(GroupRequest::RegisterKey(key)),
             }

@@ -1,7 +1,7 @@
 //! The requests of workers. Each acts for the caller's own group.
 
 use bulwark_protocol::{
-    ids::{FencingToken, GroupId, WorkerId},
+    ids::{FencingToken, GroupId, PublicKey, WorkerId},
     job::SignedResult,
     ledger_api::{GroupRequest, GroupResponse, LedgerResponse},
 };
@@ -51,6 +51,7 @@ impl Ledger {
             }
             GroupRequest::RegisterKey(key) => {
                 check_key(&key)?;
+                self.check_key_is_unique(group, key.public_key)?;
                 Command::RegisterKey { group, key }
             }
             GroupRequest::ClaimCoordinator {
@@ -74,6 +75,17 @@ impl Ledger {
                 _ => return Err(RequestError::OutcomeUnknown),
             },
         ))
+    }
+
+    /// A key file of an earlier release does not name its group, so its worker cannot check this.
+    fn check_key_is_unique(&self, group: GroupId, key: PublicKey) -> Result<(), RequestError> {
+        for (owner, registered_key) in self.shared.core.lock().state.list_group_keys() {
+            require!(
+                owner == group || registered_key != key,
+                "key {key} belongs to group {owner}; start this worker of group {group} with an empty data directory"
+            );
+        }
+        Ok(())
     }
 
     pub(super) async fn read_group(&self, group: GroupId) -> Result<GroupResponse, RequestError> {

@@ -211,3 +211,13 @@ async fn retention_ends_no_earlier_than_the_deadline_and_frees_the_job_id() {
     client.run_jobs(0..1).await;
     assert_eq!(client.list_jobs(0, Timestamp(0)).await[0].0, 2);
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_group_cannot_register_the_key_of_another() {
+    let client = Client::create().await;
+    let caller = "worker:1:0".parse().expect("a process name");
+    let request = LedgerRequest::Group(GroupRequest::RegisterKey(client.signer.get_group_key()));
+    let response = client.shard.send_request(caller, request).await;
+    let reason = expect_variant!(response, LedgerResponse::Rejected);
+    assert!(reason.contains("belongs to group 0"), "{reason}");
+}

@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use bulwark_protocol::{
     ids::{GroupId, NodeId, SeedTableId, WorkerId},
-    ledger_api::{GroupRequest, GroupResponse, LedgerRequest, LedgerResponse},
+    ledger_api::{GroupKey, GroupRequest, GroupResponse, LedgerRequest, LedgerResponse},
     wire,
 };
 use bulwark_simulation_runtime::{ProcessIndex, sleep_ms};
@@ -54,6 +54,7 @@ pub struct WorkerHost {
     pub id: WorkerId,
     /// Every version of the key file, the current one last.
     pub key_files: Mutex<Vec<Zeroizing<Vec<u8>>>>,
+    registered_key: Mutex<Option<GroupKey>>,
     pub seed_file: Mutex<Option<Vec<u8>>>,
     /// `None` while the worker is down.
     memory: Mutex<Option<Memory>>,
@@ -66,6 +67,7 @@ impl WorkerHost {
         Self {
             id,
             key_files: Mutex::default(),
+            registered_key: Mutex::default(),
             seed_file: Mutex::default(),
             memory: Mutex::default(),
             has_input: Notify::new(),
@@ -179,6 +181,7 @@ impl World {
             policies: self.policies.clone(),
             secret: self.cluster.lock().secrets[&NodeId::Worker(host.id)].clone(),
             key_file: host.key_files.lock().last().cloned(),
+            registered_key: host.registered_key.lock().clone(),
             seed_file: host.seed_file.lock().clone(),
             seed: self.random.lock_rng().random(),
         };
@@ -317,6 +320,7 @@ impl World {
                 );
             }
             Output::StoreKey(file) => host.key_files.lock().push(file),
+            Output::StoreRegisteredKey(key) => *host.registered_key.lock() = Some(key),
             Output::StoreSeedTables(file) => *host.seed_file.lock() = Some(file),
         }
     }

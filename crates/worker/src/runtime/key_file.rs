@@ -1,4 +1,4 @@
-//! The files with the worker's key share and seed tables, which are all that a worker stores.
+//! The files with the worker's key share and seed tables.
 
 use std::{
     fs::{self, File},
@@ -49,7 +49,7 @@ pub(super) fn store_seed_tables(data_directory: &Path, content: &[u8]) -> Result
 }
 
 /// Replaces the file atomically and durably. Only the owner can read it.
-fn replace_file(data_directory: &Path, file_name: &str, content: &[u8]) -> Result<()> {
+pub(super) fn replace_file(data_directory: &Path, file_name: &str, content: &[u8]) -> Result<()> {
     let path = data_directory.join(file_name);
     let temporary_path = path.with_extension("new");
     let write_file = || {

@@ -3,6 +3,7 @@
 mod codec;
 mod key_file;
 mod metrics;
+mod registration_file;
 
 use std::{
     collections::VecDeque,
@@ -21,6 +22,7 @@ use bytes::Bytes;
 use futures::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered};
 use tokio::time::{Instant, sleep_until};
 
+use self::registration_file::RegistrationFile;
 use crate::{LedgerCall, Now, Output, Worker, WorkerConfig, WorkerSetup};
 
 /// Longer than a ledger election. The worker repeats its requests much sooner.
@@ -54,6 +56,7 @@ pub async fn run(context: NodeContext) -> Result<()> {
 struct Runtime {
     node: NodeContext,
     worker: Worker,
+    registration_file: RegistrationFile,
     origin: Instant,
     ledger: LedgerClient,
     ledger_calls: FuturesUnordered<BoxFuture<'static, Option<(LedgerCall, GroupResponse)>>>,
@@ -78,6 +81,8 @@ impl Runtime {
         let topology = node.topology.borrow_and_update().clone();
         let shard = (topology.get_worker_shard(id))
             .with_context(|| format!("the topology lacks {}", node.config.node))?;
+        let sealing_key = node.root_secret.borrow().derive_sealing_key();
+        let registration_file = RegistrationFile::new(&node.config.data_directory, id, sealing_key);
         let setup = WorkerSetup {
             id,
             config,
@@ -85,12 +90,14 @@ impl Runtime {
             policies: node.policies.borrow_and_update().clone(),
             secret: (**node.root_secret.borrow()).clone(),
             key_file: key_file::load_key(&node.config.data_directory)?,
+            registered_key: registration_file.load_key()?,
             seed_file: key_file::load_seed_tables(&node.config.data_directory),
             seed: rand::random(),
         };
         let origin = Instant::now();
         Ok(Self {
             worker: Worker::new(setup, read_clocks(origin)),
+            registration_file,
             ledger: LedgerClient::new(node.network.clone(), shard),
             node,
             origin,
@@ -210,6 +217,7 @@ impl Runtime {
                 Output::StoreKey(content) => {
                     key_file::store_key(&self.node.config.data_directory, &content)?
                 }
+                Output::StoreRegisteredKey(key) => self.registration_file.store_key(key)?,
                 Output::StoreSeedTables(content) => {
                     let directory = &self.node.config.data_directory;
                     if let Err(error) = key_file::store_seed_tables(directory, &content) {

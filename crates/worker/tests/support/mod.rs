@@ -16,6 +16,7 @@ use bulwark_mpc::{field::Fp, shamir::Polynomial};
 use bulwark_protocol::{
     ids::{BankId, FencingToken, GroupId, JobId, NodeId, WorkerId},
     job::{Job, JobHeader, Outcome},
+    ledger_api::GroupKey,
     policy::{Policy, PolicyFile, PolicySet},
     testing::TestCluster,
     time::Timestamp,
@@ -56,6 +57,7 @@ pub fn has_round(message: &Message, round: u8) -> bool {
 pub struct Node {
     pub worker: Option<Worker>,
     pub key_file: Option<Zeroizing<Vec<u8>>>,
+    pub registered_key: Option<GroupKey>,
     pub seed_file: Option<Vec<u8>>,
     pub pause_end_time: Duration,
     pub wall_offset_ms: u64,
@@ -188,6 +190,7 @@ impl World {
             policies: Arc::new(policies),
             secret: self.cluster.secrets[&NodeId::Worker(id)].clone(),
             key_file: self.get_node(id).key_file.clone(),
+            registered_key: self.get_node(id).registered_key.clone(),
             seed_file: self.get_node(id).seed_file.clone(),
             seed: self.rng.random(),
         };

@@ -221,6 +221,7 @@ impl World {
                     );
                 }
                 Output::StoreKey(file) => self.get_node(id).key_file = Some(file),
+                Output::StoreRegisteredKey(key) => self.get_node(id).registered_key = Some(key),
                 Output::StoreSeedTables(file) => self.get_node(id).seed_file = Some(file),
             }
         }
