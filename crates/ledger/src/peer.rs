@@ -3,7 +3,7 @@
 use std::{ops::Range, sync::Arc, time::Duration};
 
 use bulwark_consensus::{Network, ReplicaIndex};
-use bulwark_protocol::{ids::Digest, wire};
+use bulwark_protocol::{ids::Digest, job::Job, wire};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
@@ -29,6 +29,8 @@ pub(crate) enum PeerRequest {
     AnnounceInputs(Vec<Digest>),
     /// Asks whether the replica has a job's inputs on disk. Answered with `HasInputs`.
     HasInputs(Digest),
+    /// Asks for the replica's copy of a job. Answered with `Inputs`, or before wire version 5 with `Failed`.
+    FetchInputs(Digest),
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -41,6 +43,7 @@ pub(crate) enum PeerResponse {
     Done,
     HasInputs(bool),
     Failed(String),
+    Inputs(Option<Box<Job>>),
 }
 
 /// Sends `request`, and converts any failure to [`PeerResponse::Failed`].

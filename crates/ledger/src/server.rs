@@ -173,12 +173,15 @@ async fn start_ledger(context: &NodeContext) -> Result<Arc<Ledger>> {
 
 async fn publish_readiness(ledger: &Ledger, readiness: &Readiness) -> Infallible {
     let mut receiver = ledger.watch_status();
+    let mut input_repair = ledger.watch_input_repair();
     loop {
         let status = receiver.borrow_and_update().clone();
         tracing::info!(role = ?status.role, leader = status.leader, term = status.term, "replica status");
-        readiness.set_ready(ledger.is_voter() && status.leader.is_some());
-        if receiver.changed().await.is_err() {
-            std::future::pending().await
+        let has_inputs = *input_repair.borrow_and_update();
+        readiness.set_ready(ledger.is_voter() && status.leader.is_some() && has_inputs);
+        tokio::select! {
+            Ok(()) = receiver.changed() => {}
+            _ = input_repair.changed() => {}
         }
     }
 }

@@ -1,6 +1,6 @@
 //! A replica's store of sealed inputs: append-only segment files, which are deleted by deadline.
 //!
-//! Memory holds only the index. There is no repair and no compaction, since no input outlives its
+//! Memory holds only the index. There is no compaction, since no input outlives its
 //! job's deadline.
 
 mod index;

@@ -25,7 +25,7 @@ use crate::{
 /// How long a submission waits for its copies before the agent learns which are missing.
 const COPY_TIMEOUT: Duration = Duration::from_millis(250);
 /// Only a silent peer takes this long.
-const PEER_TIMEOUT: Duration = Duration::from_secs(1);
+pub(super) const PEER_TIMEOUT: Duration = Duration::from_secs(1);
 
 impl Ledger {
     /// Returns when the copy of `job` is durable on this replica.

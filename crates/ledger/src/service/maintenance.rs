@@ -23,6 +23,7 @@ impl Ledger {
             Err(error) = self.inputs.run(get_time, |digests| self.announce_inputs(digests)) => {
                 return Err(format!("the input store failed: {error}"));
             }
+            never = self.repair_inputs() => match never {},
             never = self.request_ticks() => match never {},
             never = self.enforce_retention() => match never {},
             never = self.record_forced_recoveries() => match never {},

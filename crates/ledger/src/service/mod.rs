@@ -8,6 +8,7 @@ mod forwarding;
 mod group;
 mod heartbeats;
 mod history;
+mod input_repair;
 mod inputs;
 mod lease_polls;
 mod maintenance;
@@ -95,6 +96,7 @@ pub struct Ledger {
     network: Arc<dyn Network>,
     input_network: Arc<dyn Network>,
     inputs: Arc<InputStore>,
+    has_repaired_inputs: watch::Sender<bool>,
     announcements: Arc<Announcements>,
     executor: Arc<dyn Executor>,
     get_view: Box<dyn Fn() -> ClusterView + Send + Sync>,
@@ -181,6 +183,7 @@ impl Ledger {
             network: options.network,
             input_network: options.input_network,
             inputs: inputs.into(),
+            has_repaired_inputs: watch::Sender::default(),
             announcements: Arc::default(),
             executor,
             get_view: options.get_view,
@@ -288,6 +291,9 @@ impl Ledger {
                 }
                 Ok(PeerRequest::HasInputs(digest)) => {
                     PeerResponse::HasInputs(ledger.inputs.has_record(digest).await)
+                }
+                Ok(PeerRequest::FetchInputs(digest)) => {
+                    PeerResponse::Inputs(ledger.inputs.read_job(digest).await.map(Box::new))
                 }
                 Err(error) => PeerResponse::Failed(error.to_string()),
             };

@@ -6,7 +6,7 @@ use std::{
 };
 
 use bulwark_protocol::{
-    ids::{BankId, FencingToken, GroupId, JobId, PublicKey},
+    ids::{BankId, Digest, FencingToken, GroupId, JobId, PublicKey},
     job::{Lease, SignedResult},
     ledger_api::{Account, GroupRecord, GroupStatus, JobRecord, ShardTotals},
     time::Timestamp,
@@ -73,6 +73,13 @@ impl LedgerState {
         });
         (self.jobs.range(first..=last))
             .map(|(_, live)| (live.job.block_count, live.job.header.contributors.len()))
+    }
+
+    /// Iterates over the input digests of the live jobs that have replica `index` as a holder.
+    pub fn list_held_inputs(&self, index: u8) -> impl Iterator<Item = Digest> {
+        (self.jobs.values().filter_map(|live| live.job.inputs))
+            .filter(move |inputs| inputs.holder_mask >> index & 1 == 1)
+            .map(|inputs| inputs.digest)
     }
 
     /// Returns whether job `key` is admitted and not terminal.

@@ -175,3 +175,23 @@ async fn a_replica_stores_only_valid_copies_and_only_until_their_deadlines() {
     .await;
     assert!(client.get_directory().await.ledger_time > job.header.deadline);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn copies_outlast_the_successive_loss_of_every_holders_disk() {
+    let client = Client::create().await;
+    client.shard.wait_for_voters().await;
+    let job = build_distinct_job(&client, 0, 60_000).await;
+    for index in 0..3 {
+        store_copy(&client, index, BANK, &job).await;
+    }
+    wait_for_admission(&client, &job, 0b111).await;
+    for index in 0..3 {
+        client.shard.stop_replica(index).await.expect("no failure");
+        fs::remove_dir_all(client.shard.get_directory(index)).expect("the directory exists");
+        client.shard.start_replica(index).await;
+        let mut repair = client.shard.get_replica(index).watch_input_repair();
+        wait_until(async || repair.borrow_and_update().then_some(())).await;
+        assert_eq!(list_holders(&client, INPUT_DIRECTORY, &job), [0, 1, 2]);
+    }
+    assert_eq!(wait_for_leased_jobs(&client).await, slice::from_ref(&job));
+}
