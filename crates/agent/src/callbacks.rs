@@ -4,6 +4,7 @@ mod backlog_window;
 mod cursor;
 mod lease;
 mod schedule;
+mod setting;
 mod webhook;
 
 use std::time::Duration;
@@ -16,11 +17,11 @@ use futures::{
 };
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
-pub use self::webhook::Webhook;
 use self::{
     lease::Lease,
     schedule::{Callback, Schedule},
 };
+pub use self::{setting::report_webhook_forever, webhook::Webhook};
 use crate::{agent::Agent, ledger::LedgerError, log_limit::LogLimit, shard::Shard};
 
 const LEDGER_RETRY_DELAY: Duration = Duration::from_millis(50);
@@ -37,8 +38,7 @@ enum Event {
 }
 
 /// Delivers the callbacks of `shard` whenever no other agent of the bank does, until the shutdown.
-/// Without a `webhook`, every callback counts as delivered.
-pub async fn deliver_callbacks(agent: &Agent, shard: &Shard, webhook: Option<&Webhook>) {
+pub async fn deliver_callbacks(agent: &Agent, shard: &Shard, webhook: &Webhook) {
     let (lease, shutdown) = (Lease::new(agent, shard), &agent.shutdown);
     while (shutdown.run_until_cancelled(lease.wait_for_grant()).await).is_some() {
         let mut dispatcher = Dispatcher::new(agent, shard, webhook, &lease);
@@ -56,7 +56,7 @@ pub async fn deliver_callbacks(agent: &Agent, shard: &Shard, webhook: Option<&We
 struct Dispatcher<'a> {
     agent: &'a Agent,
     shard: &'a Shard,
-    webhook: Option<&'a Webhook>,
+    webhook: &'a Webhook,
     lease: &'a Lease<'a>,
     schedule: Schedule<JobRecord>,
     operations: FuturesUnordered<BoxFuture<'a, Event>>,
@@ -70,12 +70,7 @@ struct Dispatcher<'a> {
 }
 
 impl<'a> Dispatcher<'a> {
-    fn new(
-        agent: &'a Agent,
-        shard: &'a Shard,
-        webhook: Option<&'a Webhook>,
-        lease: &'a Lease<'a>,
-    ) -> Self {
+    fn new(agent: &'a Agent, shard: &'a Shard, webhook: &'a Webhook, lease: &'a Lease<'a>) -> Self {
         let now = Instant::now();
         Self {
             agent,
@@ -208,13 +203,10 @@ impl<'a> Dispatcher<'a> {
 
 async fn deliver_callback(
     agent: &Agent,
-    webhook: Option<&Webhook>,
+    webhook: &Webhook,
     record: &JobRecord,
 ) -> anyhow::Result<()> {
-    match webhook {
-        Some(webhook) => webhook.post_document(&agent.build_document(record)?).await,
-        None => Ok(()),
-    }
+    webhook.post_document(&agent.build_document(record)?).await
 }
 
 /// Delays a failure, so that a ledger that rejects every request is not asked in a busy loop.

@@ -9,7 +9,7 @@ use bulwark_protocol::{
     ledger_api::{
         Account, BankRequest, BankResponse, CallbackClaim, CallbackId, CallbackPage, CallbackPoll,
         ContributionSpan, ContributionUse, Directory, HistoryBounds, JobRecord, LedgerRequest,
-        LedgerResponse, ShardSummary,
+        LedgerResponse, ShardSummary, WebhookSetting,
     },
     outage::OutageStatement,
     time::Timestamp,
@@ -243,6 +243,12 @@ impl Ledger {
         let timeout = get_long_poll_timeout(claim.wait_ms);
         let response = self.send_request(BankRequest::ClaimCallbacks(claim), timeout);
         expect_variant!(response.await?, CallbackGrant)
+    }
+
+    /// Returns whether the ledger keeps the bank's callbacks for a webhook.
+    pub async fn report_webhook(&self, setting: WebhookSetting) -> Result<bool, LedgerError> {
+        let response = self.send_request(BankRequest::ReportWebhook(setting), REQUEST_TIMEOUT);
+        expect_variant!(response.await?, HasWebhook)
     }
 
     pub async fn acknowledge_callbacks(&self, callbacks: &[CallbackId]) -> Result<(), LedgerError> {

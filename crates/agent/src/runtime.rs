@@ -11,14 +11,14 @@ use std::{
 
 use anyhow::bail;
 use bulwark_node::NodeContext;
-use bulwark_protocol::{ids::NodeId, topology::Topology};
+use bulwark_protocol::{ids::NodeId, ledger_api::WebhookSetting, topology::Topology};
 use bulwark_transport::Channel;
 use tokio::{sync::watch, task::JoinSet, time::timeout};
 use tokio_util::sync::CancellationToken;
 
 use crate::{
     agent::Agent,
-    callbacks::{Webhook, deliver_callbacks},
+    callbacks::{Webhook, deliver_callbacks, report_webhook_forever},
     contribution::{
         maintain_audit_log_forever, save_budget_time_forever, serve_agents, sync_audit_log_forever,
         update_budget_share_forever,
@@ -44,7 +44,8 @@ pub async fn run(mut context: NodeContext) -> anyhow::Result<()> {
     let config = parse_agent_table(&context.agent_table.borrow_and_update())?;
     let credentials = Credentials::new(&config)?;
     let base_directory = &context.config_directory;
-    let webhook = Arc::new(Webhook::new(&config, base_directory, credentials.clone())?);
+    let webhook_setting = config.get_webhook_setting()?;
+    let webhook = Webhook::new(&config, base_directory, credentials.clone())?.map(Arc::new);
     let positions = Arc::new(PositionSource::open(&config.positions, &context).await?);
     config.query_budget.validate()?;
     let agent_count = context.topology.borrow().get_agent_count(id.bank);
@@ -104,6 +105,7 @@ pub async fn run(mut context: NodeContext) -> anyhow::Result<()> {
         agent.clone(),
         context.topology,
         webhook,
+        webhook_setting,
         update_readiness,
     ));
     tracing::info!(agent = %agent.id, address = %config.http_address, "serving the HTTP API");
@@ -122,7 +124,8 @@ pub async fn run(mut context: NodeContext) -> anyhow::Result<()> {
 async fn run_shard_tasks(
     agent: Arc<Agent>,
     mut topology: watch::Receiver<Arc<Topology>>,
-    webhook: Arc<Option<Webhook>>,
+    webhook: Option<Arc<Webhook>>,
+    webhook_setting: WebhookSetting,
     on_directory: impl Fn() + Clone + Send + 'static,
 ) -> JoinSet<()> {
     let (mut background_tasks, mut dispatchers) = (JoinSet::new(), JoinSet::new());
@@ -136,10 +139,13 @@ async fn run_shard_tasks(
             let (poller, on_directory) = (agent.clone(), on_directory.clone());
             background_tasks
                 .spawn(async move { poller.shards[&id].poll_directory(on_directory).await });
-            let (agent, webhook) = (agent.clone(), webhook.clone());
-            dispatchers.spawn(async move {
-                deliver_callbacks(&agent, &agent.shards[&id], Option::as_ref(&webhook)).await;
-            });
+            background_tasks.spawn(report_webhook_forever(agent.clone(), id, webhook_setting));
+            if let Some(webhook) = webhook.clone() {
+                let agent = agent.clone();
+                dispatchers.spawn(async move {
+                    deliver_callbacks(&agent, &agent.shards[&id], &webhook).await;
+                });
+            }
         }
         let change = agent.shutdown.run_until_cancelled(topology.changed());
         if !matches!(change.await, Some(Ok(()))) {

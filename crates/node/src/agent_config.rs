@@ -9,6 +9,7 @@ use std::{
 
 use anyhow::{Context, bail, ensure};
 use base64::{Engine, engine::general_purpose::STANDARD as BASE64};
+use bulwark_protocol::ledger_api::WebhookSetting;
 use hyper::Uri;
 use rand::CryptoRng;
 use serde::{Deserialize, Serialize};
@@ -36,6 +37,10 @@ pub struct AgentConfig {
     /// Receives each terminal job document: an `https` URL, or an `http` URL on loopback.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub callback_url: Option<String>,
+    /// Confirms that `callback_url` was removed on purpose. It is off by default so that an omission
+    /// loses no callback; set it when the bank changes to polling (journal/bug-agent-without-url-discards-callbacks.md).
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub discard_callbacks: bool,
     /// The CA certificates (PEM) that verify `callback_url`, instead of the system's.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub callback_ca_file: Option<PathBuf>,
@@ -73,12 +78,25 @@ impl AgentConfig {
             previous_api_token: None,
             previous_webhook_secret: None,
             callback_url: None,
+            discard_callbacks: false,
             callback_ca_file: None,
             tls: None,
             positions,
             query_budget: QueryBudgetConfig::default(),
             audit_retention_days: None,
         }
+    }
+
+    /// Returns what the agent reports about callbacks. Fails if the settings contradict each other.
+    pub fn get_webhook_setting(&self) -> anyhow::Result<WebhookSetting> {
+        Ok(match (&self.callback_url, self.discard_callbacks) {
+            (Some(_), true) => anyhow::bail!(
+                "agent.discard_callbacks cannot be set together with agent.callback_url"
+            ),
+            (Some(_), false) => WebhookSetting::Present,
+            (None, false) => WebhookSetting::Absent,
+            (None, true) => WebhookSetting::Disabled,
+        })
     }
 }
 

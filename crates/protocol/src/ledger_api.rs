@@ -141,6 +141,9 @@ pub enum BankRequest {
     ReportReadyShards(Vec<ShardId>),
     /// Answered with `ShardSummary`, linearizably.
     GetShardSummary,
+    /// Reports the caller's setting. The ledger discards the outbox of a bank whose agents all poll.
+    /// Answered with `HasWebhook`, and rejected until the shard has turned on version 5.
+    ReportWebhook(WebhookSetting),
 }
 
 /// Most spans in one [`BankRequest::CheckContributions`].
@@ -232,6 +235,8 @@ pub enum BankResponse {
     Forwarded(ShardId),
     /// The response to `GetShardSummary`.
     ShardSummary(ShardSummary),
+    /// Whether an agent of the bank has had a webhook that it has not disabled.
+    HasWebhook(bool),
 }
 
 /// Identifies a callback of one bank, even after a forced recovery has reused its sequence number.
@@ -241,6 +246,17 @@ pub struct CallbackId {
     pub sequence: u64,
     /// The ledger time at which it entered the outbox.
     pub enqueued_at: Timestamp,
+}
+
+/// What an agent's configuration says about callbacks.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum WebhookSetting {
+    /// It has a `callback_url`.
+    Present,
+    /// It has none, which is an omission if the agent has had one.
+    Absent,
+    /// It has none, and sets `discard_callbacks`.
+    Disabled,
 }
 
 /// How long an agent holds the lease on its bank's callbacks after each claim.

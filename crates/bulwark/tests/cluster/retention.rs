@@ -1,10 +1,12 @@
 //! Retention, while a bank's endpoint fails.
 
+use std::fs;
+
 use bulwark_protocol::ids::{BankId, NodeId};
 use serde_json::{Value, json};
 
 use crate::support::{
-    Workspace, build_small_options, connect_desk,
+    TIMEOUT, Workspace, build_small_options, connect_desk,
     desk::{Desk, build_request},
     wait_until,
     webhook::Webhook,
@@ -34,6 +36,46 @@ async fn an_undelivered_result_outlasts_its_retention() {
     cluster
         .restart_process(NodeId::Agent(BankId(0).into()))
         .unwrap();
+    let has_callback = async || !webhook.list_callbacks(undelivered.job_id).is_empty();
+    wait_until("the callback arrives", has_callback).await;
+}
+
+#[tokio::test]
+async fn an_omitted_callback_url_loses_no_callback_and_a_polling_banks_jobs_are_deleted() {
+    let workspace = Workspace::acquire().await;
+    let webhook = Webhook::start().await;
+    let mut options = build_small_options();
+    options.settings.retention_seconds = Some(1);
+    options.callback_urls.insert(BankId(0), webhook.url.clone());
+    let cluster = workspace.start_cluster(options.clone()).await;
+    let mut request = build_request("b-1");
+    request["timeout_ms"] = json!(5000);
+    let polling_desk = Desk::new(&cluster.get_manifest().banks[1]);
+    let wait_for_deletion = async |key| {
+        polling_desk.run_check(key, &request).await;
+        wait_until("the polling bank's job is deleted", async || {
+            polling_desk.fetch_json::<Value>("/v1/checks").await["jobs"] == json!([])
+        })
+        .await;
+    };
+    wait_for_deletion("first").await;
+
+    let agent = NodeId::Agent(BankId(0).into());
+    let config_path = cluster.get_process_directory(agent).path.join("node.toml");
+    let config = fs::read_to_string(&config_path).unwrap();
+    fs::write(
+        &config_path,
+        config.replace("callback_url", "# callback_url"),
+    )
+    .unwrap();
+    cluster.restart_process(agent).unwrap();
+    (cluster.wait_until_process_ready(agent, TIMEOUT).await).unwrap();
+    let undelivered = connect_desk(&cluster).run_check("second", &request).await;
+    wait_for_deletion("third").await;
+
+    cluster.stop_process(agent).await;
+    fs::write(&config_path, config).unwrap();
+    cluster.spawn_process(agent).unwrap();
     let has_callback = async || !webhook.list_callbacks(undelivered.job_id).is_empty();
     wait_until("the callback arrives", has_callback).await;
 }

@@ -32,7 +32,7 @@ pub(super) trait ToStored<S> {
 /// names every field and variant, so a missing one does not compile.
 macro_rules! define_stored_types {
     ($access:ident; $($kind:ident $name:ident = $domain:path { $($body:tt)* }
-        $(defaults { $($default:ident: $value:expr),* $(,)? })? $(without { $($absent:ident),* })?;)*) => {
+        $(defaults { $($default:ident: $value:expr),* $(,)? })? $(without { $($absent:ident),* $(,)? })?;)*) => {
         $(define_stored_types!(@$kind $access $name $domain { $($body)* }
             { $($($default: $value),*)? $($($absent),*)? });)*
     };

@@ -82,6 +82,9 @@ define_stored_types! {
         Report { worker: WorkerId, report: GroupReport },
         Prune { first_sequence: u64, first_bank_sequences: Vec<(u16, u64)> }
             defaults { limit: Default::default() },
+    } without {
+        SetWebhook,
+        DiscardCallbacks,
     };
 
     struct TerminalEntry = state::TerminalEntry {
@@ -127,6 +130,8 @@ define_stored_types! {
     };
     struct Bank = state::bank::Bank {
         account: Account, live_bytes: u64, pruned_count: u64, entry_count: u64, outbox: Vec<(u64, u64)>,
+    } defaults {
+        webhooks: Default::default(),
     };
     struct LedgerState = state::LedgerState {
         index: u64,

@@ -91,6 +91,9 @@ define_stored_types! {
         SetParameters(parameters: Parameters),
         SetPolicy { name: String, previous_version: Option<u32>, policy: PolicyInForce },
         RecordForcedRecoveries(ids: Vec<u64>),
+    } without {
+        SetWebhook,
+        DiscardCallbacks,
     };
 
     struct TerminalEntry = state::TerminalEntry {
@@ -144,6 +147,8 @@ define_stored_types! {
     };
     struct Bank = state::bank::Bank {
         account: Account, live_bytes: u64, pruned_count: u64, entry_count: u64, outbox: Vec<(u64, u64)>,
+    } defaults {
+        webhooks: Default::default(),
     };
     struct LedgerState = state::LedgerState {
         index: u64,

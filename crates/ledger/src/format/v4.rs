@@ -104,6 +104,8 @@ define_stored_types! {
         SetPolicy { name: String, previous_version: Option<u32>, policy: PolicyInForce },
         RecordForcedRecoveries(ids: Vec<u64>),
         AddForwardingRule(rule: ForwardingRule),
+        SetWebhook { bank: u16, agent_index: u8, has_webhook: bool },
+        DiscardCallbacks { bank: u16, end_sequence: u64 },
     };
 
     struct TerminalEntry = state::TerminalEntry {
@@ -158,6 +160,7 @@ define_stored_types! {
     };
     struct Bank = state::bank::Bank {
         account: Account, live_bytes: u64, pruned_count: u64, entry_count: u64, outbox: Vec<(u64, u64)>,
+        webhooks: Vec<(u8, bool)>,
     };
     struct Forwarding = state::forwarding::Forwarding {
         rule: ForwardingRule, last_cutoff: u64, end_sequence: Option<u64>,

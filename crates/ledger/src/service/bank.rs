@@ -72,6 +72,9 @@ impl Ledger {
                 self.acknowledge_callbacks(bank, callbacks).await?;
                 BankResponse::Done
             }
+            BankRequest::ReportWebhook(setting) => {
+                BankResponse::HasWebhook(self.handle_webhook_report(agent, setting).await?)
+            }
             BankRequest::Redeliver(job_id) => {
                 wrap_job(self.redeliver_callback(JobKey { bank, job_id }).await?)
             }

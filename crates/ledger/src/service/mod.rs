@@ -307,6 +307,11 @@ impl Ledger {
         matches!(self.status.borrow().role, Role::Follower | Role::Leader)
     }
 
+    /// Returns the version whose rules and commands the shard has turned on.
+    fn get_rules_version(&self) -> u8 {
+        self.shared.core.lock().state.get_parameters().version
+    }
+
     fn list_peers(&self) -> impl Iterator<Item = ReplicaIndex> + use<> {
         let own_index = self.config.replica_index;
         (0..self.config.replica_count).filter(move |&index| index != own_index)
@@ -357,6 +362,7 @@ impl Ledger {
             Command::AcknowledgeCallbacks { sequences, .. } => {
                 sequences.len() <= MAX_DEFERRED_CALLBACK_COUNT
             }
+            Command::DiscardCallbacks { .. } => true,
             Command::Report { worker, report } => {
                 report.completions.is_empty()
                     && report.releases.is_empty()

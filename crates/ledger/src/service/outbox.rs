@@ -1,12 +1,14 @@
-//! Reads and acknowledgements of a bank's outbox.
+//! Reads, acknowledgements and the discarding of a bank's outbox.
 
 use bulwark_protocol::{
-    ids::BankId,
-    ledger_api::{CallbackId, CallbackPage, CallbackPoll},
+    ids::{AgentId, BankId},
+    ledger_api::{CallbackId, CallbackPage, CallbackPoll, WebhookSetting},
 };
 use tokio::time::Instant;
 
-use super::{Ledger, RequestError, compute_wait_deadline, history::limit_count};
+use super::{
+    Ledger, RequestError, compute_wait_deadline, history::limit_count, validation::require,
+};
 use crate::{
     command::Command,
     machine::Topic,
@@ -56,6 +58,50 @@ impl Ledger {
                 .map(|entry| (get_callback_id(entry), entry.record.clone()))
                 .collect(),
         })
+    }
+
+    /// Returns whether the bank of `agent` has a webhook. An agent that has never reported may have one,
+    /// so the outbox is discarded only when every agent is known to poll.
+    pub(super) async fn handle_webhook_report(
+        &self,
+        agent: AgentId,
+        setting: WebhookSetting,
+    ) -> Result<bool, RequestError> {
+        let AgentId {
+            bank,
+            index: agent_index,
+        } = agent;
+        let version = self.get_rules_version();
+        require!(
+            version >= 5,
+            "the shard has turned on version {version}, expected 5"
+        );
+        let (mut webhooks, last_sequence) = {
+            let state = &self.shared.core.lock().state;
+            let last_sequence = state.list_callbacks(bank, 0..u64::MAX).next_back();
+            (state.get_webhooks(bank), last_sequence)
+        };
+        let has_webhook = match setting {
+            WebhookSetting::Present => true,
+            WebhookSetting::Absent => webhooks.get(&agent_index) == Some(&true),
+            WebhookSetting::Disabled => false,
+        };
+        if webhooks.insert(agent_index, has_webhook) != Some(has_webhook) {
+            let command = Command::SetWebhook {
+                bank,
+                agent_index,
+                has_webhook,
+            };
+            self.propose_command(command).await?;
+        }
+        let has_any_webhook = webhooks.values().any(|&has_webhook| has_webhook);
+        let have_all_reported = ((self.get_view)().topology.list_bank_agents(bank))
+            .all(|agent| webhooks.contains_key(&agent.index));
+        if let Some(sequence) = last_sequence.filter(|_| have_all_reported && !has_any_webhook) {
+            let end_sequence = sequence + 1;
+            (self.propose_command(Command::DiscardCallbacks { bank, end_sequence })).await?;
+        }
+        Ok(has_any_webhook)
     }
 
     /// Ignores a callback that a forced recovery lost, whose sequence number another may have now.

@@ -1,5 +1,7 @@
 //! One bank's fee totals and outbox.
 
+use std::collections::BTreeMap;
+
 use bulwark_protocol::ledger_api::Account;
 
 use super::{Parameters, range_set::RangeSet};
@@ -12,6 +14,8 @@ pub(crate) struct Bank {
     pub pruned_count: u64,
     pub entry_count: u64,
     pub outbox: RangeSet,
+    /// For the index of each agent that has reported, whether it has had a webhook that it has not disabled.
+    pub webhooks: BTreeMap<u8, bool>,
 }
 
 impl Bank {
@@ -49,9 +53,13 @@ impl Bank {
         }
     }
 
+    pub fn discard_callbacks(&mut self, end_sequence: u64) {
+        self.outbox.remove_below(end_sequence);
+    }
+
     pub fn prune_entries(&mut self, first_sequence: u64) {
         self.pruned_count =
             (first_sequence.saturating_sub(1)).clamp(self.pruned_count, self.entry_count);
-        self.outbox.remove_below(self.pruned_count + 1);
+        self.discard_callbacks(self.pruned_count + 1);
     }
 }

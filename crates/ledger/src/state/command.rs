@@ -75,6 +75,22 @@ pub enum Command {
     RecordForcedRecoveries(Vec<u64>),
     /// Admits no further job that the rule covers, unless a rule with its target exists.
     AddForwardingRule(ForwardingRule),
+    /// Records whether an agent delivers callbacks.
+    SetWebhook {
+        /// The agent's bank.
+        bank: BankId,
+        /// The agent's index in the bank.
+        agent_index: u8,
+        /// False if the agent only polls.
+        has_webhook: bool,
+    },
+    /// Removes undelivered callbacks from a bank's outbox.
+    DiscardCallbacks {
+        /// The outbox's owner.
+        bank: BankId,
+        /// The first bank sequence number to keep.
+        end_sequence: u64,
+    },
 }
 
 /// A job, with the settings at its admission.

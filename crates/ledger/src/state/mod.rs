@@ -152,6 +152,19 @@ impl LedgerState {
                 }
                 CommandResult::Done
             }
+            Command::SetWebhook {
+                bank,
+                agent_index,
+                has_webhook,
+            } => {
+                let bank = self.banks.entry(bank).or_default();
+                bank.webhooks.insert(agent_index, has_webhook);
+                CommandResult::Done
+            }
+            Command::DiscardCallbacks { bank, end_sequence } => {
+                (self.banks.entry(bank).or_default()).discard_callbacks(end_sequence);
+                CommandResult::Done
+            }
             Command::Redeliver(record) => {
                 self.append_terminal_entry(record, None, events);
                 CommandResult::Done

@@ -1,6 +1,7 @@
 //! Reads of the state.
 
 use std::{
+    collections::BTreeMap,
     ops::{Bound, Range},
     sync::Arc,
 };
@@ -118,7 +119,7 @@ impl LedgerState {
         (self.banks.get(&bank)).map_or(1..1, |bank| bank.pruned_count + 1..bank.entry_count + 1)
     }
 
-    /// Iterates over the banks that have submitted a job.
+    /// Iterates over the banks that have submitted a job or reported a webhook setting.
     pub fn list_banks(&self) -> impl Iterator<Item = BankId> {
         self.banks.keys().copied()
     }
@@ -136,6 +137,11 @@ impl LedgerState {
     ) -> impl DoubleEndedIterator<Item = u64> {
         (self.banks.get(&bank).into_iter())
             .flat_map(move |bank| bank.outbox.list_within(sequences.clone()))
+    }
+
+    /// Returns, by the index of each agent of `bank` that has reported, whether it delivers callbacks.
+    pub fn get_webhooks(&self, bank: BankId) -> BTreeMap<u8, bool> {
+        (self.banks.get(&bank)).map_or_else(BTreeMap::new, |bank| bank.webhooks.clone())
     }
 
     /// Returns the number of callbacks in all outboxes.

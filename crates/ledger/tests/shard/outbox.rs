@@ -4,8 +4,11 @@ use std::sync::Arc;
 
 use bulwark_ledger::testing::build_callback_poll;
 use bulwark_protocol::{
-    ids::BankId,
-    ledger_api::{BankRequest, BankResponse, CallbackId, CallbackPoll},
+    ids::{AgentId, BankId, NodeId},
+    ledger_api::{
+        BankRequest, BankResponse, CallbackId, CallbackPoll, LedgerRequest, LedgerResponse,
+        WebhookSetting,
+    },
     time::Timestamp,
 };
 
@@ -90,4 +93,32 @@ async fn retention_keeps_an_undelivered_result_and_still_ends_for_other_banks() 
     client.check_history(1).await;
     client.acknowledge_callbacks(BANK, &ids).await;
     wait_until_pruned(BANK, 0).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn callbacks_are_discarded_only_while_every_agent_is_known_to_poll() {
+    use WebhookSetting::{Absent, Disabled, Present};
+    let client = Client::create().await;
+    client.shard.add_agent(BANK);
+    let steps = [
+        (0, Absent, 1),
+        (1, Absent, 0),
+        (1, Present, 1),
+        (0, Disabled, 2),
+        (1, Absent, 3),
+        (1, Disabled, 0),
+        (1, Absent, 0),
+    ];
+    for (number, (index, setting, expected_count)) in (0..).zip(steps) {
+        client.run_jobs(number..number + 1).await;
+        let caller = NodeId::Agent(AgentId { bank: BANK, index });
+        wait_until(async || {
+            let request = LedgerRequest::Bank(BankRequest::ReportWebhook(setting));
+            let response = client.shard.send_request(caller, request).await;
+            matches!(response, LedgerResponse::Bank(_)).then_some(())
+        })
+        .await;
+        let callback_count = client.list_callback_ids(BANK).await.len();
+        assert_eq!(callback_count, expected_count, "step {number}");
+    }
 }
