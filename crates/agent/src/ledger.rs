@@ -165,6 +165,17 @@ impl Ledger {
         expect_variant!(response.await?, Directory).map(|directory| *directory)
     }
 
+    /// Returns whether the shard admits a job whose ID is not its submission ID, and deduplicates by the latter.
+    pub async fn fetch_unique_id_support(&self) -> Result<bool, LedgerError> {
+        match self
+            .send_request(BankRequest::GetRulesVersion, DIRECTORY_TIMEOUT)
+            .await
+        {
+            Err(LedgerError::Rejected(_)) => Ok(false),
+            response => expect_variant!(response?, RulesVersion).map(|version| version >= 5),
+        }
+    }
+
     pub async fn send_heartbeat(
         &self,
         heartbeat: Heartbeat,

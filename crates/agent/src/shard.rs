@@ -44,6 +44,7 @@ pub struct ShardView {
     pub groups: Vec<GroupStatus>,
     pub clock: LedgerClock,
     pub forwardings: Vec<ForwardingStatus>,
+    pub has_unique_ids: bool,
     policies: BTreeMap<String, PolicyStatus>,
     /// When the request for the directory was sent.
     requested_at: Instant,
@@ -108,7 +109,10 @@ impl Shard {
     /// Returns whether the shard has an available group with stock.
     async fn refresh_directory(&self) -> Result<bool, LedgerError> {
         let sent_at = Instant::now();
-        let directory = self.ledger.get_directory().await?;
+        let (directory, has_unique_ids) = tokio::try_join!(
+            self.ledger.get_directory(),
+            self.ledger.fetch_unique_id_support()
+        )?;
         let previous_clock = self.view.borrow().as_ref().map(|view| view.clock);
         let clock = LedgerClock::update(
             previous_clock,
@@ -123,6 +127,7 @@ impl Shard {
             groups,
             clock,
             forwardings: directory.forwardings,
+            has_unique_ids,
             policies: directory.policies,
             requested_at: sent_at,
         };

@@ -127,7 +127,7 @@ impl Submission {
     }
 
     async fn save_job(&self) -> SubmitResult {
-        tracing::debug!(target: "timeline", job = %self.job_id, "request received");
+        tracing::debug!(target: "timeline", submission_id = %self.job_id, "request received");
         let shard = self.agent.get_job_shard(self.job_id);
         let get_reason = |result: &SubmitResult| result.as_ref().err()?.get_contributor_reason();
         let mut result = self.attempt_submission(shard).await;
@@ -252,7 +252,7 @@ impl Submission {
                 },
                 result = &mut saved_job => return ControlFlow::Break(result),
             };
-            tracing::debug!(target: "timeline", job = %self.job_id, "contributions collected");
+            tracing::debug!(target: "timeline", job = %header.job_id, submission_id = %self.job_id, "contributions collected");
             let submission = shard.ledger.submit_job(job, collection.get_statements());
             return ControlFlow::Break(match collection.continue_during(submission).await {
                 Ok(Admission::UnconfirmedAbsences(banks)) => match collection.require_banks(&banks)
@@ -303,6 +303,9 @@ impl Submission {
             document_revision: DOCUMENT_REVISION,
             reference: None,
         };
+        if view.has_unique_ids {
+            header.assign_unique_id();
+        }
         let mut subject = self
             .agent
             .get_secret()

@@ -107,7 +107,7 @@ async fn job_without_a_credit_asks_no_contributor_and_its_retry_returns_the_save
         panic!("expected a submission")
     };
     let (job_id, saved_job) = (
-        job.header.job_id,
+        job.header.get_submission_id(),
         build_job_response(&job.header, JobState::Queued),
     );
     call.respond(saved_job.clone());

@@ -376,3 +376,23 @@ fn first_forwarding_rule_is_final_and_its_earlier_jobs_count_until_they_are_prun
     assert_eq!(prune(10_000, 0), [true; 2]);
     assert_eq!(prune(0, 1), [false; 2]);
 }
+
+#[test]
+fn jobs_with_one_submission_id_exclude_each_other_while_one_is_live_or_unchecked() {
+    let mut log = TestLog::default();
+    let [first, retry] = [3000, 60_000].map(|timeout_ms| {
+        let mut job = build_job(1, BANK, &GROUPS, log.now.add_ms(timeout_ms), 8);
+        job.header.assign_unique_id();
+        [Command::Submit(log.build_submission(job))]
+    });
+    assert_eq!(log.append_entry(0, &first), [CommandResult::Admitted]);
+    for (delay_ms, expected_live_count) in [(0, 1), (5000, 0)] {
+        log.append_entry(delay_ms, &[]);
+        log.state = LedgerState::decode(&log.state.encode()).expect("a snapshot decodes");
+        assert_eq!(
+            log.append_entry(0, &retry),
+            [CommandResult::PossibleDuplicate]
+        );
+        assert_eq!(log.state.count_live_jobs(), expected_live_count);
+    }
+}

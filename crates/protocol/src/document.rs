@@ -24,7 +24,8 @@ use crate::{
     verdict::{UnmaskError, Verdict, VerdictKey},
 };
 
-/// The `document_revision` of a new job. Revision 1 adds `contributors` and `consortium_wide`.
+/// The `document_revision` of a new job before [`crate::job::JobHeader::assign_unique_id`]. Revision 1
+/// adds `contributors` and `consortium_wide`.
 pub const DOCUMENT_REVISION: u8 = 1;
 /// The `timeout_ms` of a request that has none.
 pub const DEFAULT_TIMEOUT_MS: u32 = 3000;

@@ -83,7 +83,7 @@ macro_rules! define_byte_string {
 }
 
 define_byte_string!(
-    /// A job's identifier: a PRF of the submitter's secret and the idempotency key.
+    /// A job's public ID, or its submission ID: a PRF of the submitter's secret and the idempotency key.
     JobId, 16, "job ID (32 hexadecimal digits)"
 );
 define_byte_string!(

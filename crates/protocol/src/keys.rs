@@ -170,7 +170,7 @@ impl RootSecret {
         evaluate_prf(&self.versions[0], purpose, input)
     }
 
-    /// Returns the ID of the bank's job with `idempotency_key`.
+    /// Returns the submission ID of the bank's job with `idempotency_key`.
     pub fn derive_job_id(&self, idempotency_key: &[u8]) -> JobId {
         let bytes = self.derive_bytes("bulwark v1 job id", idempotency_key);
         JobId(std::array::from_fn(|index| bytes[index]))

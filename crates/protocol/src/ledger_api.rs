@@ -89,7 +89,7 @@ pub enum BankRequest {
         /// The statements of those missing contributors that have reported an outage.
         statements: BTreeMap<BankId, OutageStatement>,
     },
-    /// Reads the job of an idempotency key, linearizably. Answered with `Job`, `NotFound` or `Forwarded`.
+    /// Reads the job with this submission ID, linearizably. Answered with `Job`, `NotFound` or `Forwarded`.
     FindSubmission(JobId),
     /// Reads a job, linearizably. Answered with `Job` or `NotFound`.
     GetJob {
@@ -144,6 +144,8 @@ pub enum BankRequest {
     /// Reports the caller's setting. The ledger discards the outbox of a bank whose agents all poll.
     /// Answered with `HasWebhook`, and rejected until the shard has turned on version 5.
     ReportWebhook(WebhookSetting),
+    /// Answered with `RulesVersion`. A leader of wire version 4 rejects it.
+    GetRulesVersion,
 }
 
 /// Most spans in one [`BankRequest::CheckContributions`].
@@ -237,6 +239,8 @@ pub enum BankResponse {
     ShardSummary(ShardSummary),
     /// Whether an agent of the bank has had a webhook that it has not disabled.
     HasWebhook(bool),
+    /// The version whose rules the shard has turned on.
+    RulesVersion(u8),
 }
 
 /// Identifies a callback of one bank, even after a forced recovery has reused its sequence number.

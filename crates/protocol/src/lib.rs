@@ -19,6 +19,7 @@ pub mod reference;
 mod salted_shares;
 pub mod sealing;
 pub mod subject;
+mod submission_id;
 #[cfg(feature = "testing")]
 pub mod testing;
 pub mod time;

@@ -59,6 +59,11 @@ impl<'a> BudgetRequest<'a> {
         inherited_keys.dedup();
         let mut spellings = vec![submitted_id, &audited_id, borrower_id.as_formatted()];
         spellings.dedup();
+        // Retries are free only under an ID for which the shard admits at most one job.
+        let job_id = match agent.get_job_shard(header.job_id).get_newest_view() {
+            Some(view) if view.has_unique_ids => header.get_submission_id(),
+            _ => header.job_id,
+        };
         let query = Query {
             key: build_key(search_key),
             inherited_keys: (inherited_keys.iter().copied())
@@ -70,7 +75,7 @@ impl<'a> BudgetRequest<'a> {
                 .map(build_key)
                 .collect(),
             request: JobRequest {
-                job_id: header.job_id,
+                job_id,
                 deadline: header.deadline,
                 since: ledger_time,
                 history: None,

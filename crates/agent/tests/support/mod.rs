@@ -252,12 +252,13 @@ async fn serve_ledger(
                     is_group_1_available.load(Ordering::Relaxed),
                 ));
             }
+            LedgerRequest::Bank(request @ BankRequest::GetRulesVersion) => {
+                LedgerCall { request, responder }.respond(BankResponse::RulesVersion(5));
+            }
             LedgerRequest::Bank(request @ BankRequest::Heartbeat(_)) => {
                 drop(heartbeats.send(LedgerCall { request, responder }));
             }
-            LedgerRequest::Bank(request)
-                if !matches!(request, BankRequest::PollCallbacks { .. }) =>
-            {
+            LedgerRequest::Bank(request) if !matches!(request, BankRequest::ReportWebhook(_)) => {
                 drop(calls.send(LedgerCall { request, responder }));
             }
             _ => long_polls.push(responder),

@@ -79,3 +79,22 @@ async fn an_omitted_callback_url_loses_no_callback_and_a_polling_banks_jobs_are_
     let has_callback = async || !webhook.list_callbacks(undelivered.job_id).is_empty();
     wait_until("the callback arrives", has_callback).await;
 }
+
+#[tokio::test]
+async fn a_key_that_is_used_again_after_retention_gets_another_job_id() {
+    let workspace = Workspace::acquire().await;
+    let mut options = build_small_options();
+    options.settings.retention_seconds = Some(1);
+    let cluster = workspace.start_cluster(options).await;
+    let desk = connect_desk(&cluster);
+    let mut request = build_request("b-1");
+    request["timeout_ms"] = json!(5000);
+    let first_id = desk.run_check("key", &request).await.job_id;
+    let is_deleted = async || {
+        let read = desk.build_read(&format!("/v1/checks/{first_id}"));
+        read.send().await.unwrap().status() == 404
+    };
+    wait_until("the job is deleted", is_deleted).await;
+    assert_ne!(desk.run_check("key", &request).await.job_id, first_id);
+    assert!(is_deleted().await);
+}

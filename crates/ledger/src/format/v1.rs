@@ -157,6 +157,8 @@ define_stored_types! {
         complete_since: Default::default(),
         forced_recovery_ids: Default::default(),
         forwardings: Vec::new(),
+        live_aliases: Default::default(),
+        recent_aliases: std::collections::VecDeque::new(),
     };
 }
 

@@ -174,7 +174,11 @@ define_stored_types! {
         policies: Vec<(String, PolicyInForce)>,
         complete_since: u64,
         forced_recovery_ids: Vec<u64>,
-    } defaults { forwardings: Vec::new() };
+    } defaults {
+        forwardings: Vec::new(),
+        live_aliases: Default::default(),
+        recent_aliases: std::collections::VecDeque::new(),
+    };
 }
 
 impl FromStored<Job> for state::LoggedJob {

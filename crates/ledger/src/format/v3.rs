@@ -192,5 +192,8 @@ define_stored_types! {
         complete_since: u64,
         forced_recovery_ids: Vec<u64>,
         forwardings: Vec<Forwarding>,
+    } defaults {
+        live_aliases: Default::default(),
+        recent_aliases: std::collections::VecDeque::new(),
     };
 }

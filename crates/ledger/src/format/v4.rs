@@ -190,5 +190,7 @@ define_stored_types! {
         complete_since: u64,
         forced_recovery_ids: Vec<u64>,
         forwardings: Vec<Forwarding>,
+        live_aliases: Vec<(JobKey, JobKey)>,
+        recent_aliases: Vec<(u64, JobKey)>,
     };
 }

@@ -42,9 +42,10 @@ impl Ledger {
             BankRequest::Heartbeat(heartbeat) => {
                 BankResponse::Heartbeat(self.handle_heartbeat(agent, heartbeat).await?)
             }
-            BankRequest::GetJob { job_id, wait_ms } => {
-                wrap_job(self.read_job(JobKey { bank, job_id }, wait_ms).await?)
-            }
+            BankRequest::GetJob { job_id, wait_ms } => wrap_job(
+                self.read_job_by_public_id(JobKey { bank, job_id }, wait_ms)
+                    .await?,
+            ),
             BankRequest::GetDirectory => {
                 self.update_policies().await?;
                 BankResponse::Directory(self.build_directory()?.into())
@@ -58,6 +59,7 @@ impl Ledger {
                 BankResponse::Done
             }
             BankRequest::GetShardSummary => BankResponse::ShardSummary(self.read_summary().await?),
+            BankRequest::GetRulesVersion => BankResponse::RulesVersion(self.get_rules_version()),
             BankRequest::GetGroupKeys => {
                 BankResponse::GroupKeys(self.shared.core.lock().state.list_group_keys().collect())
             }
@@ -137,7 +139,7 @@ impl Ledger {
 
     /// A live job is returned unchanged, since its callback is still to come.
     async fn redeliver_callback(&self, key: JobKey) -> Result<Option<JobRecord>, RequestError> {
-        let record = self.read_job(key, 0).await?;
+        let record = self.read_job_by_public_id(key, 0).await?;
         if let Some(record) = &record
             && !matches!(record.state, JobState::Queued | JobState::Leased)
         {

@@ -59,7 +59,7 @@ impl Ledger {
                 )
             };
             let entry = (self.shared.store.read_entry(EntryKey::Job(key)).await?)
-                .filter(|entry| JobKey::from(&entry.record.header) == key)
+                .filter(|entry| JobKey::list_keys(&entry.record.header).any(|other| other == key))
                 // Another bank's undelivered callback keeps pruned entries in the store.
                 .filter(|entry| entry.bank_sequence >= bank_sequences.start);
             match entry {
@@ -83,6 +83,16 @@ impl Ledger {
 
     pub(super) fn get_retained_sequences(&self) -> Range<u64> {
         self.shared.core.lock().state.get_retained_sequences()
+    }
+
+    /// Like [`Self::read_job`], but finds no job by its submission ID, which may be a former job's ID.
+    pub(super) async fn read_job_by_public_id(
+        &self,
+        key: JobKey,
+        wait_ms: u32,
+    ) -> Result<Option<JobRecord>, RequestError> {
+        let record = self.read_job(key, wait_ms).await?;
+        Ok(record.filter(|record| record.header.job_id == key.job_id))
     }
 
     /// Reads job `key` linearizably. It waits up to `wait_ms` for the terminal state, and without
@@ -121,8 +131,9 @@ impl Ledger {
             };
             let subscription = {
                 let mut core = self.shared.core.lock();
-                let is_live = core.state.is_live(key);
-                is_live.then(|| core.subscribe_topic(Topic::TerminalState(key)))
+                let live_key =
+                    (core.state.get_live_job(key)).map(|(record, _)| JobKey::from(&record.header));
+                live_key.map(|key| core.subscribe_topic(Topic::TerminalState(key)))
             };
             if let Some(subscription) = subscription {
                 self.wait_for_event(subscription, wake_time).await?;

@@ -312,6 +312,15 @@ impl Ledger {
         self.shared.core.lock().state.get_parameters().version
     }
 
+    fn require_rules_version(&self, expected: u8) -> Result<(), RequestError> {
+        let version = self.get_rules_version();
+        validation::require!(
+            version >= expected,
+            "the shard has turned on version {version}, expected {expected}"
+        );
+        Ok(())
+    }
+
     fn list_peers(&self) -> impl Iterator<Item = ReplicaIndex> + use<> {
         let own_index = self.config.replica_index;
         (0..self.config.replica_count).filter(move |&index| index != own_index)

@@ -6,9 +6,7 @@ use bulwark_protocol::{
 };
 use tokio::time::Instant;
 
-use super::{
-    Ledger, RequestError, compute_wait_deadline, history::limit_count, validation::require,
-};
+use super::{Ledger, RequestError, compute_wait_deadline, history::limit_count};
 use crate::{
     command::Command,
     machine::Topic,
@@ -71,11 +69,7 @@ impl Ledger {
             bank,
             index: agent_index,
         } = agent;
-        let version = self.get_rules_version();
-        require!(
-            version >= 5,
-            "the shard has turned on version {version}, expected 5"
-        );
+        self.require_rules_version(5)?;
         let (mut webhooks, last_sequence) = {
             let state = &self.shared.core.lock().state;
             let last_sequence = state.list_callbacks(bank, 0..u64::MAX).next_back();

@@ -8,6 +8,7 @@ use bulwark_protocol::{
     ledger_api::{BankResponse, JobRecord, JobState},
     time::Timestamp,
 };
+use futures::future::try_join_all;
 
 use super::{
     ClusterView, Ledger, RequestError,
@@ -51,12 +52,12 @@ impl Ledger {
         check_ownership(&view, self.shard, bank, &job.header)?;
         tracing::debug!(target: "timeline", job = %job.header.job_id, "submission received");
         for _ in 0..MAX_PROPOSAL_COUNT {
-            let outcome = match self.look_up_job(JobKey::from(&job.header)).await? {
-                Lookup::Absent { checked_sequence } => {
+            let outcome = match self.find_checked_sequence(&job.header).await? {
+                Some(checked_sequence) => {
                     self.propose_job(&view, job, stored_mask, checked_sequence)
                         .await
                 }
-                _ => Ok(None),
+                None => Ok(None),
             };
             let is_refusal = !matches!(
                 outcome,
@@ -79,6 +80,18 @@ impl Ledger {
         Err(RequestError::OutcomeUnknown)
     }
 
+    /// Returns a sequence number below which no entry has a key of `header`, or `None` if a job has one.
+    async fn find_checked_sequence(&self, header: &JobHeader) -> Result<Option<u64>, RequestError> {
+        let lookups = try_join_all(JobKey::list_keys(header).map(|key| self.look_up_job(key)));
+        Ok(lookups
+            .await?
+            .into_iter()
+            .try_fold(u64::MAX, |sequence, lookup| match lookup {
+                Lookup::Absent { checked_sequence } => Some(sequence.min(checked_sequence)),
+                _ => None,
+            }))
+    }
+
     /// Returns `Job`, `MissingCopies` or `Overloaded`, or `None` if the job has to be looked up.
     async fn propose_job(
         &self,
@@ -91,6 +104,9 @@ impl Ledger {
         check_header(view, self.shard, &job.header, job.block_count, now)?;
         self.check_policy_version(view, &job.header, now)?;
         check_inputs(job)?;
+        if job.header.has_unique_id() {
+            self.require_rules_version(5)?;
+        }
         let digest = job.compute_digest();
         let holder_mask = self.wait_for_holders(digest, stored_mask).await;
         tracing::debug!(target: "timeline", job = %job.header.job_id, "inputs stored");
@@ -177,12 +193,19 @@ impl Ledger {
 
     /// Returns the response to a submission of `header` if its ID is taken or forwarded, linearizably.
     async fn answer_retry(&self, header: &JobHeader) -> Result<Option<BankResponse>, RequestError> {
-        Ok(match self.locate_submission(JobKey::from(header)).await? {
-            BankResponse::NotFound => None,
-            BankResponse::Job(record) if record.header.request_digest != header.request_digest => {
-                Some(BankResponse::Conflict)
-            }
-            response => Some(response),
-        })
+        Ok(
+            match self
+                .locate_submission(JobKey::from_submission(header))
+                .await?
+            {
+                BankResponse::NotFound => None,
+                BankResponse::Job(record)
+                    if record.header.request_digest != header.request_digest =>
+                {
+                    Some(BankResponse::Conflict)
+                }
+                response => Some(response),
+            },
+        )
     }
 }

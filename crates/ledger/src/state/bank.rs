@@ -24,10 +24,13 @@ impl Bank {
         self.account.held_cents += fee_cents;
     }
 
+    pub fn release_hold(&mut self, fee_cents: u64) {
+        self.account.held_count -= 1;
+        self.account.held_cents -= fee_cents;
+    }
+
     pub fn settle_fee(&mut self, fee_cents: u64, is_charged: bool) {
         let account = &mut self.account;
-        account.held_count -= 1;
-        account.held_cents -= fee_cents;
         if is_charged {
             account.charged_count += 1;
             account.charged_cents += fee_cents;

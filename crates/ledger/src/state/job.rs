@@ -20,8 +20,30 @@ const JOB_OVERHEAD_BYTES: u64 = 1024;
 pub struct JobKey {
     /// The submitter.
     pub bank: BankId,
-    /// The job's ID.
+    /// The job's ID, or in a lookup also its submission ID.
     pub job_id: JobId,
+}
+
+impl JobKey {
+    /// Returns the key with the submission ID of `header`.
+    pub fn from_submission(header: &JobHeader) -> Self {
+        Self {
+            bank: header.submitter,
+            job_id: header.get_submission_id(),
+        }
+    }
+
+    /// Returns the key with the submission ID of `header`, if that is not its `job_id`.
+    pub fn find_alias(header: &JobHeader) -> Option<Self> {
+        header
+            .has_unique_id()
+            .then(|| Self::from_submission(header))
+    }
+
+    /// Iterates over the keys that find the job of `header`. It is admitted only if all are free.
+    pub fn list_keys(header: &JobHeader) -> impl Iterator<Item = Self> + use<> {
+        std::iter::once(Self::from(header)).chain(Self::find_alias(header))
+    }
 }
 
 impl From<&JobHeader> for JobKey {

@@ -20,11 +20,17 @@ impl LedgerState {
         submission: Submission,
         events: &mut Vec<Event>,
     ) -> CommandResult {
-        let key = JobKey::from(&submission.job.header);
-        if !self.is_absent_since(key, submission.checked_sequence) {
+        let header = &submission.job.header;
+        let key = JobKey::from(header);
+        if !JobKey::list_keys(header)
+            .all(|key| self.is_absent_since(key, submission.checked_sequence))
+        {
             return CommandResult::PossibleDuplicate;
         }
-        if self.get_forwarding_target(key.job_id).is_some() {
+        if self
+            .get_forwarding_target(header.get_submission_id())
+            .is_some()
+        {
             return CommandResult::PossibleDuplicate;
         }
         if self.time >= submission.cutoff {
@@ -39,6 +45,7 @@ impl LedgerState {
         let timeout_ms = submission.job.header.deadline.get_ms_since(self.time);
         self.max_timeout_ms = self.max_timeout_ms.max(timeout_ms);
         self.cutoffs.insert((submission.cutoff, key));
+        (self.live_aliases).extend(JobKey::find_alias(header).map(|alias| (alias, key)));
         let job = LiveJob {
             job: submission.job,
             fee_cents: submission.fee_cents,
@@ -80,17 +87,27 @@ impl LedgerState {
         }
     }
 
-    /// The only exit from `jobs`: settles the fee and enqueues the callback.
-    fn finish_job(&mut self, key: JobKey, state: JobState, events: &mut Vec<Event>) {
+    /// The only exit from `jobs`. It releases the hold on the fee.
+    fn remove_job(&mut self, key: JobKey) -> LiveJob {
         self.unschedule_job(key);
         let job = self.jobs.remove(&key).expect("only a live job finishes");
         self.cutoffs.remove(&(job.cutoff, key));
-        let is_charged = self.count_terminal_state(&job, &state);
+        if let Some(alias) = JobKey::find_alias(&job.job.header) {
+            self.live_aliases.remove(&alias);
+        }
         let byte_count = job.job.byte_count;
         let bank = self.banks.entry(key.bank).or_default();
-        bank.settle_fee(job.fee_cents, is_charged);
+        bank.release_hold(job.fee_cents);
         bank.live_bytes -= byte_count;
         self.live_bytes -= byte_count;
+        job
+    }
+
+    /// Settles the fee and enqueues the callback.
+    fn finish_job(&mut self, key: JobKey, state: JobState, events: &mut Vec<Event>) {
+        let job = self.remove_job(key);
+        let is_charged = self.count_terminal_state(&job, &state);
+        (self.banks.entry(key.bank).or_default()).settle_fee(job.fee_cents, is_charged);
         events.push(Event::Ended(EndedJob {
             bank: key.bank,
             block_count: job.job.block_count,
@@ -128,6 +145,8 @@ impl LedgerState {
         events: &mut Vec<Event>,
     ) {
         let key = JobKey::from(&record.header);
+        let alias = JobKey::find_alias(&record.header);
+        (self.recent_aliases).extend(alias.map(|alias| (self.next_sequence, alias)));
         events.push(Event::Terminal(Arc::new(TerminalEntry {
             sequence: self.next_sequence,
             bank_sequence: self
@@ -146,5 +165,10 @@ impl LedgerState {
         while self.recent_keys.len() > self.parameters.recent_key_count as usize {
             self.recent_keys.pop_front();
         }
+        let first_recent_sequence = self.next_sequence - self.recent_keys.len() as u64;
+        while (self.recent_aliases)
+            .pop_front_if(|entry| entry.0 < first_recent_sequence)
+            .is_some()
+        {}
     }
 }

@@ -68,6 +68,10 @@ pub struct LedgerState {
     pub(crate) next_sequence: u64,
     /// The keys of the newest terminal entries.
     pub(crate) recent_keys: VecDeque<JobKey>,
+    /// The key of each live job by its [`JobKey::find_alias`].
+    pub(crate) live_aliases: BTreeMap<JobKey, JobKey>,
+    /// The aliases of the entries in `recent_keys`, with their sequence numbers.
+    pub(crate) recent_aliases: VecDeque<(u64, JobKey)>,
     pub(crate) totals: ShardTotals,
     /// The newest fencing token less the number of leases.
     pub(crate) skipped_token_count: u64,

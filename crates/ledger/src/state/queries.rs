@@ -85,21 +85,24 @@ impl LedgerState {
 
     /// Returns whether job `key` is admitted and not terminal.
     pub fn is_live(&self, key: JobKey) -> bool {
-        self.jobs.contains_key(&key)
+        self.jobs.contains_key(&key) || self.live_aliases.contains_key(&key)
     }
 
     /// Returns whether job `key` is not live, and is known to have no entry from `checked_sequence` on.
     pub fn is_absent_since(&self, key: JobKey, checked_sequence: u64) -> bool {
         let unchecked_count = self.next_sequence.saturating_sub(checked_sequence) as usize;
         let mut unchecked_keys = self.recent_keys.iter().rev().take(unchecked_count);
+        let mut unchecked_aliases =
+            (self.recent_aliases.iter().rev()).take_while(|entry| entry.0 >= checked_sequence);
         !self.is_live(key)
             && unchecked_count <= self.recent_keys.len()
             && unchecked_keys.all(|&recent| recent != key)
+            && unchecked_aliases.all(|entry| entry.1 != key)
     }
 
     /// Returns the record and the cut-off of job `key`, if it is live.
     pub fn get_live_job(&self, key: JobKey) -> Option<(JobRecord, Timestamp)> {
-        let job = self.jobs.get(&key)?;
+        let job = self.jobs.get(self.live_aliases.get(&key).unwrap_or(&key))?;
         Some((job.build_record(job.get_visible_state()), job.cutoff))
     }
 

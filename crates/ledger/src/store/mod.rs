@@ -23,7 +23,7 @@ pub enum EntryKey {
     Sequence(u64),
     /// A bank's entry with this bank sequence number.
     Bank(BankId, u64),
-    /// A job's newest entry that is no redelivery.
+    /// The newest entry with this job ID or submission ID that is no redelivery.
     Job(JobKey),
     /// The entry with this bank sequence number, if it is no redelivery and its reference has this digest.
     Reference(BankId, Digest, u64),
@@ -40,7 +40,8 @@ impl TerminalEntry {
         let reference_key = (self.record.header.reference.as_ref())
             .map(|reference| EntryKey::Reference(job.bank, reference.digest, self.bank_sequence));
         let is_original = !self.is_redelivery;
-        let job_keys = [EntryKey::Job(job)].into_iter().chain(reference_key);
+        let job_keys =
+            (JobKey::list_keys(&self.record.header).map(EntryKey::Job)).chain(reference_key);
         keys.into_iter()
             .chain(job_keys.filter(move |_| is_original))
     }
