@@ -85,6 +85,7 @@ define_stored_types! {
     } without {
         SetWebhook,
         DiscardCallbacks,
+        RedeliverEntry,
     };
 
     struct TerminalEntry = state::TerminalEntry {
@@ -132,6 +133,7 @@ define_stored_types! {
         account: Account, live_bytes: u64, pruned_count: u64, entry_count: u64, outbox: Vec<(u64, u64)>,
     } defaults {
         webhooks: Default::default(),
+        redeliveries: Default::default(),
     };
     struct LedgerState = state::LedgerState {
         index: u64,

@@ -107,6 +107,7 @@ define_stored_types! {
     } without {
         SetWebhook,
         DiscardCallbacks,
+        RedeliverEntry,
     };
 
     struct TerminalEntry = state::TerminalEntry {
@@ -163,6 +164,7 @@ define_stored_types! {
         account: Account, live_bytes: u64, pruned_count: u64, entry_count: u64, outbox: Vec<(u64, u64)>,
     } defaults {
         webhooks: Default::default(),
+        redeliveries: Default::default(),
     };
     struct Forwarding = state::forwarding::Forwarding {
         rule: ForwardingRule, last_cutoff: u64, end_sequence: Option<u64>,

@@ -106,6 +106,7 @@ define_stored_types! {
         AddForwardingRule(rule: ForwardingRule),
         SetWebhook { bank: u16, agent_index: u8, has_webhook: bool },
         DiscardCallbacks { bank: u16, end_sequence: u64 },
+        RedeliverEntry { record: JobRecord, original: (u64, u64) },
     };
 
     struct TerminalEntry = state::TerminalEntry {
@@ -161,6 +162,7 @@ define_stored_types! {
     struct Bank = state::bank::Bank {
         account: Account, live_bytes: u64, pruned_count: u64, entry_count: u64, outbox: Vec<(u64, u64)>,
         webhooks: Vec<(u8, bool)>,
+        redeliveries: Vec<(u64, (u64, u64))>,
     };
     struct Forwarding = state::forwarding::Forwarding {
         rule: ForwardingRule, last_cutoff: u64, end_sequence: Option<u64>,

@@ -4,17 +4,14 @@ use std::sync::atomic::Ordering;
 
 use bulwark_protocol::{
     ids::AgentId,
-    ledger_api::{
-        BankRequest, BankResponse, Directory, JobRecord, JobState, LeaderHint, MAX_BATCH_COUNT,
-        ShardTotals,
-    },
+    ledger_api::{BankRequest, BankResponse, Directory, LeaderHint, MAX_BATCH_COUNT, ShardTotals},
 };
 
 use super::{
     Ledger, RequestError,
     validation::{check_count, require},
 };
-use crate::{command::Command, state::JobKey};
+use crate::state::JobKey;
 
 impl Ledger {
     pub(super) async fn handle_bank_request(
@@ -135,17 +132,5 @@ impl Ledger {
             policies,
             forwardings: core.state.list_forwardings(),
         })
-    }
-
-    /// A live job is returned unchanged, since its callback is still to come.
-    async fn redeliver_callback(&self, key: JobKey) -> Result<Option<JobRecord>, RequestError> {
-        let record = self.read_job_by_public_id(key, 0).await?;
-        if let Some(record) = &record
-            && !matches!(record.state, JobState::Queued | JobState::Leased)
-        {
-            self.propose_command(Command::Redeliver(record.clone()))
-                .await?;
-        }
-        Ok(record)
     }
 }

@@ -1,15 +1,16 @@
-//! Reads, acknowledgements and the discarding of a bank's outbox.
+//! Reads, redeliveries, acknowledgements and the discarding of a bank's outbox.
 
 use bulwark_protocol::{
     ids::{AgentId, BankId},
-    ledger_api::{CallbackId, CallbackPage, CallbackPoll, WebhookSetting},
+    ledger_api::{CallbackId, CallbackPage, CallbackPoll, JobRecord, JobState, WebhookSetting},
 };
 use tokio::time::Instant;
 
 use super::{Ledger, RequestError, compute_wait_deadline, history::limit_count};
 use crate::{
-    command::Command,
+    command::{Command, CommandResult},
     machine::Topic,
+    state::JobKey,
     store::{EntryKey, TerminalEntry},
 };
 
@@ -96,6 +97,29 @@ impl Ledger {
             (self.propose_command(Command::DiscardCallbacks { bank, end_sequence })).await?;
         }
         Ok(has_any_webhook)
+    }
+
+    /// A live job is returned unchanged, since its callback is still to come.
+    pub(super) async fn redeliver_callback(
+        &self,
+        key: JobKey,
+    ) -> Result<Option<JobRecord>, RequestError> {
+        let record = match self.read_job_by_public_id(key, 0).await? {
+            Some(record) if !matches!(record.state, JobState::Queued | JobState::Leased) => record,
+            record => return Ok(record),
+        };
+        let entry = self.shared.store.read_entry(EntryKey::Job(key)).await?;
+        let Some(entry) = entry.filter(|entry| entry.record == record) else {
+            return Ok(None);
+        };
+        let command = match self.get_rules_version() {
+            ..5 => Command::Redeliver(record.clone()),
+            _ => Command::RedeliverEntry {
+                record: record.clone(),
+                original: (entry.sequence, entry.bank_sequence),
+            },
+        };
+        Ok((self.propose_command(command).await? != CommandResult::Pruned).then_some(record))
     }
 
     /// Ignores a callback that a forced recovery lost, whose sequence number another may have now.

@@ -14,6 +14,8 @@ pub(crate) struct Bank {
     pub pruned_count: u64,
     pub entry_count: u64,
     pub outbox: RangeSet,
+    /// For each redelivery in the outbox, the sequence number and the bank sequence number of its job's own entry.
+    pub redeliveries: BTreeMap<u64, (u64, u64)>,
     /// For the index of each agent that has reported, whether it has had a webhook that it has not disabled.
     pub webhooks: BTreeMap<u8, bool>,
 }
@@ -51,6 +53,7 @@ impl Bank {
     pub fn acknowledge_callbacks(&mut self, mut sequences: Vec<u64>, parameters: &Parameters) {
         sequences.sort_unstable();
         for sequence in sequences {
+            self.redeliveries.remove(&sequence);
             self.outbox
                 .remove_value(sequence, parameters.max_outbox_range_count);
         }
@@ -58,9 +61,12 @@ impl Bank {
 
     pub fn discard_callbacks(&mut self, end_sequence: u64) {
         self.outbox.remove_below(end_sequence);
+        self.redeliveries = self.redeliveries.split_off(&end_sequence);
     }
 
     pub fn prune_entries(&mut self, first_sequence: u64) {
+        let originals = self.redeliveries.values().map(|original| original.1);
+        let first_sequence = originals.fold(first_sequence, u64::min);
         self.pruned_count =
             (first_sequence.saturating_sub(1)).clamp(self.pruned_count, self.entry_count);
         self.discard_callbacks(self.pruned_count + 1);

@@ -26,7 +26,7 @@ pub enum Command {
         /// The callbacks' bank sequence numbers.
         sequences: Vec<u64>,
     },
-    /// Enqueues the callback of a terminal job again.
+    /// Enqueues the callback of a terminal job again. It is logged only before version 5.
     Redeliver(JobRecord),
     /// Records a group's key unless it has one.
     RegisterKey {
@@ -91,6 +91,13 @@ pub enum Command {
         /// The first bank sequence number to keep.
         end_sequence: u64,
     },
+    /// Like `Redeliver`, and retains the job's own entry until the callback is delivered.
+    RedeliverEntry {
+        /// The job.
+        record: JobRecord,
+        /// The sequence number and the bank sequence number of its own entry.
+        original: (u64, u64),
+    },
 }
 
 /// A job, with the settings at its admission.
@@ -125,4 +132,6 @@ pub enum CommandResult {
     },
     /// The command is applied.
     Done,
+    /// The redelivery had no effect, because retention has removed the job.
+    Pruned,
 }

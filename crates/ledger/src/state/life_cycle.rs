@@ -137,6 +137,22 @@ impl LedgerState {
         true
     }
 
+    /// A `Prune` can come between the proposer's read of the job and this command.
+    pub(super) fn redeliver_entry(
+        &mut self,
+        record: JobRecord,
+        original: (u64, u64),
+        events: &mut Vec<Event>,
+    ) -> CommandResult {
+        let bank = self.banks.entry(record.header.submitter).or_default();
+        if original.0 < self.first_sequence || original.1 <= bank.pruned_count {
+            return CommandResult::Pruned;
+        }
+        bank.redeliveries.insert(bank.entry_count + 1, original);
+        self.append_terminal_entry(record, None, events);
+        CommandResult::Done
+    }
+
     /// Appends the entry of `ended_job`, or without one a redelivery.
     pub(super) fn append_terminal_entry(
         &mut self,

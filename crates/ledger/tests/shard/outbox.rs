@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use bulwark_ledger::testing::build_callback_poll;
+use bulwark_ledger::testing::{build_callback_poll, build_job_id};
 use bulwark_protocol::{
     ids::{AgentId, BankId, NodeId},
     ledger_api::{
@@ -58,10 +58,31 @@ async fn acknowledgement_of_a_lost_callback_spares_the_one_that_reuses_its_numbe
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn retention_keeps_an_undelivered_result_and_still_ends_for_other_banks() {
+    check_retention_of_undelivered_callback(false).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn retention_keeps_the_job_of_an_undelivered_redelivery() {
+    check_retention_of_undelivered_callback(true).await;
+}
+
+async fn check_retention_of_undelivered_callback(is_redelivery: bool) {
     const OTHER_BANK: BankId = BankId(1);
     let client = Client::create().await;
     client.submit_job(0, 5000).await;
     client.run_jobs(0..0).await;
+    if is_redelivery {
+        wait_until(async || {
+            let response = client
+                .call_as_bank(BANK, BankRequest::GetRulesVersion)
+                .await;
+            matches!(response, BankResponse::RulesVersion(5..)).then_some(())
+        })
+        .await;
+        let ids = client.list_callback_ids(BANK).await;
+        client.acknowledge_callbacks(BANK, &ids).await;
+        (client.call_as_bank(BANK, BankRequest::Redeliver(build_job_id(0)))).await;
+    }
     let ids = client.list_callback_ids(BANK).await;
     wait_until(async || {
         client.send_report(Vec::new()).await;
