@@ -21,5 +21,5 @@ pub use backup::{BackupManifest, create_backup, restore_backup};
 pub use format::FormatError;
 pub use inputs::INPUT_DIRECTORY;
 pub use server::{initialize, run};
-pub use service::{ClusterView, Ledger, LedgerOptions};
+pub use service::{ClusterView, Ledger, LedgerOptions, ShardCaller};
 pub use state::command;

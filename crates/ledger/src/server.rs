@@ -11,7 +11,7 @@ use bulwark_protocol::{
     ledger_api::{GroupRequest, LedgerRequest, LedgerResponse},
     wire,
 };
-use bulwark_transport::{Channel, Inbox, Incoming, Network};
+use bulwark_transport::{Channel, Inbox, Incoming, LedgerClient, Network};
 use bytes::Bytes;
 use futures::{FutureExt, TryFutureExt, future::BoxFuture};
 use tokio::{
@@ -20,7 +20,7 @@ use tokio::{
     task::JoinSet,
 };
 
-use crate::{ClusterView, INPUT_DIRECTORY, Ledger, LedgerOptions, store::DiskStore};
+use crate::{ClusterView, INPUT_DIRECTORY, Ledger, LedgerOptions, ShardCaller, store::DiskStore};
 
 /// One thread serves about 15,000 jobs/s. See `journal/ledger-throughput.md`.
 const CLIENT_THREAD_COUNT: usize = 2;
@@ -33,6 +33,8 @@ const MIN_OFFLOADED_COMPLETION_COUNT: usize = 8;
 static OFFLOAD_PERMITS: Semaphore = Semaphore::const_new(32);
 /// Lets the last responses, which name the next leader, leave before the connections close.
 const FLUSH_DELAY: Duration = Duration::from_millis(20);
+/// Covers a change of the other shard's leader.
+const SHARD_CALL_TIMEOUT: Duration = Duration::from_secs(2);
 
 struct ShardNetwork {
     network: Network,
@@ -68,6 +70,28 @@ impl bulwark_consensus::Network for ShardNetwork {
             .map_err(|error| NetworkError(error.to_string()))
             .boxed()
     }
+}
+
+fn create_shard_caller(network: Network) -> ShardCaller {
+    let clients = parking_lot::Mutex::new(HashMap::new());
+    Box::new(move |shard, request| {
+        let create_client = || LedgerClient::new(network.clone(), shard);
+        let client = clients
+            .lock()
+            .entry(shard)
+            .or_insert_with(create_client)
+            .clone();
+        async move {
+            Some(
+                client
+                    .request(request, SHARD_CALL_TIMEOUT)
+                    .await
+                    .ok()?
+                    .response,
+            )
+        }
+        .boxed()
+    })
 }
 
 /// Creates the storage of a new shard's replica. A replica that replaces a lost one starts from an
@@ -161,6 +185,7 @@ async fn start_ledger(context: &NodeContext) -> Result<Arc<Ledger>> {
         environment,
         network: build_network(Channel::Raft),
         input_network: build_network(Channel::Inputs),
+        call_shard: create_shard_caller(context.network.clone()),
         input_disk: Arc::new(input_disk),
         store: Arc::new(store),
         get_view: Box::new(move || ClusterView {

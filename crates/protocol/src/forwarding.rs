@@ -5,10 +5,13 @@
 //! [`JobId::forward_to`] returns. The first matching rule never changes, so all agents follow the same
 //! path, and only its end can create the job. See `journal/shard-growth.md`.
 
+use std::cmp::Reverse;
+
 use serde::{Deserialize, Serialize};
 
 use crate::{
     ids::{JobId, MAX_ADDED_SHARD, ShardId},
+    time::Timestamp,
     topology::Topology,
 };
 
@@ -48,6 +51,28 @@ impl ForwardingRule {
         let sample = u64::from_le_bytes(std::array::from_fn(|index| hash.as_bytes()[index]));
         sample % MILLION < self.share_ppm.into()
     }
+}
+
+/// A rule as its target logs it, before the source does. A restored source reads it back.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RuleCopy {
+    /// The rule.
+    pub rule: ForwardingRule,
+    /// The rule's index among those of the source.
+    pub index: u32,
+    /// The Raft term and the ledger time at which the source's leader sent the copy.
+    pub sent_at: (u64, Timestamp),
+}
+
+/// Returns the rules from `first_index` on that the source of `copies` may have logged, in order.
+///
+/// A source can fail between a copy and its own entry, and then give the index to another rule. So of
+/// the copies with one index, only the newest can have been logged.
+pub fn select_lost_rules(mut copies: Vec<RuleCopy>, first_index: u32) -> Vec<ForwardingRule> {
+    copies.retain(|copy| copy.index >= first_index);
+    copies.sort_unstable_by_key(|copy| (copy.index, Reverse(copy.sent_at)));
+    copies.dedup_by_key(|copy| copy.index);
+    copies.iter().map(|copy| copy.rule).collect()
 }
 
 /// A logged rule, as a directory shows it.
@@ -161,6 +186,24 @@ mod tests {
             let count = counts[&ShardId(shard)];
             assert!((count - expected_count).abs() < 150, "{counts:?}");
         }
+    }
+
+    #[test]
+    fn lost_rules_keep_their_order_and_omit_superseded_copies() {
+        let build_copy = |(target, index, term, time_ms)| RuleCopy {
+            rule: ForwardingRule {
+                target: ShardId(target),
+                share_ppm: 1,
+            },
+            index,
+            sent_at: (term, Timestamp(time_ms)),
+        };
+        let copies = [(1, 2, 2, 30), (2, 1, 1, 25), (3, 1, 2, 20), (4, 0, 1, 10)].map(build_copy);
+        let rules = select_lost_rules(copies.into(), 1);
+        assert_eq!(
+            Vec::from_iter(rules.iter().map(|rule| rule.target.0)),
+            [3, 1]
+        );
     }
 
     /// Stored jobs and logged rules depend on both.

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     GROUP_SIZE,
-    forwarding::ForwardingStatus,
+    forwarding::{ForwardingStatus, RuleCopy},
     heartbeat::{Heartbeat, HeartbeatResponse, SubmissionCounts},
     ids::{
         BankId, Digest, EpochId, FencingToken, GroupId, JobId, PublicKey, SeedTableId, ShardId,
@@ -41,6 +41,9 @@ pub enum LedgerRequest {
     StoreInputs(Arc<Job>),
     /// Answered by any replica with [`LedgerResponse::PolicyVersions`], from the state that it has applied.
     GetPolicyVersions,
+    /// A request of an earlier shard's leader to the leader: logs the copy, if there is one, of the
+    /// caller's rule for this shard. Answered with [`LedgerResponse::RuleCopy`], linearizably.
+    SyncRuleCopy(Option<RuleCopy>),
 }
 
 /// A replica's response.
@@ -64,6 +67,8 @@ pub enum LedgerResponse {
     PolicyVersions(BTreeMap<String, u32>),
     /// The replica has no copy of the inputs: it never had one, or their bank's disk quota is full.
     NoCopy,
+    /// The newest copy of the rule by which the caller's shard forwards to this one.
+    RuleCopy(Option<RuleCopy>),
 }
 
 /// The leader of one Raft term.

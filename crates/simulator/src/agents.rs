@@ -21,7 +21,7 @@ const REQUEST_TIMEOUT_MS: u64 = 1000;
 #[derive(Clone)]
 pub struct Agent {
     pub bank: BankId,
-    client: LedgerClient,
+    pub client: LedgerClient,
 }
 
 fn check_acknowledgement(world: &World, job: &Job, record: &JobRecord) {

@@ -4,10 +4,11 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
+use bulwark_ledger::ShardCaller;
 use bulwark_protocol::{
     forwarding::{ForwardingStatus, find_forwarding, follow_forwarding},
     heartbeat::Heartbeat,
-    ids::{BankId, GroupId, JobId, ShardId},
+    ids::{BankId, GroupId, JobId, NodeId, ReplicaId, ShardId},
     job::Job,
     ledger_api::{BankRequest, BankResponse, ContributionSpan, ContributionUse},
     time::Timestamp,
@@ -68,6 +69,9 @@ pub fn run_growth_seed(seed: u64) -> Summary {
             barrier: Barrier::new(usize::from(SHARD_COUNT) + 1),
             random,
         });
+        for world in &cluster.worlds {
+            (world.call_shard).get_or_init(|| create_shard_caller(&cluster, world.shard));
+        }
         let clients = cluster.clone().run_clients();
         cluster.worlds[0].scheduler.spawn_task(None, clients);
         let shards = (cluster.worlds.iter())
@@ -78,6 +82,22 @@ pub fn run_growth_seed(seed: u64) -> Summary {
             total += summary;
         }
         total
+    })
+}
+
+/// The calls of shard `source` reach the target over the links of its first agent.
+fn create_shard_caller(cluster: &Arc<Cluster>, source: ShardId) -> ShardCaller {
+    let cluster = Arc::downgrade(cluster);
+    Box::new(move |target, request| {
+        let cluster = cluster.upgrade();
+        Box::pin(async move {
+            let mut client = Agent::new(cluster?.get_world(target), 0).client;
+            client.node = NodeId::Ledger(ReplicaId {
+                shard: source,
+                replica: 0,
+            });
+            client.request(request, 2000).await.0
+        })
     })
 }
 

@@ -9,8 +9,13 @@ pub mod replicas;
 pub mod workers;
 pub mod workload;
 
-use std::{collections::BTreeMap, ops::RangeInclusive, sync::Arc};
+use std::{
+    collections::BTreeMap,
+    ops::RangeInclusive,
+    sync::{Arc, OnceLock},
+};
 
+use bulwark_ledger::ShardCaller;
 use bulwark_protocol::{
     GROUP_SIZE, REPLICA_COUNT,
     ids::{GroupId, ShardId, WorkerId},
@@ -46,6 +51,8 @@ pub struct World {
     pub ledger_topology: Arc<Mutex<Arc<Topology>>>,
     /// With the refreshes of key shares so far.
     pub worker_topology: Mutex<Arc<Topology>>,
+    /// Reaches the worlds of the other shards, if the scenario has any.
+    pub call_shard: Arc<OnceLock<ShardCaller>>,
     pub policy: Policy,
     pub policies: Arc<PolicySet>,
     /// Replaces the small pool and the random batch size.
@@ -110,6 +117,7 @@ impl World {
             topology: cluster.topology.clone().into(),
             worker_topology: Mutex::new(cluster.topology.clone().into()),
             ledger_topology: Mutex::new(cluster.topology.clone().into()).into(),
+            call_shard: Arc::default(),
             policy,
             policies: policies.into(),
             worker_config: None,

@@ -9,7 +9,7 @@ const MIB: usize = 1 << 20;
 pub enum Channel {
     /// Between the replicas of one shard.
     Raft,
-    /// From any bank, or a worker of the shard, to a replica.
+    /// From any bank, a worker or replica of the shard, or a replica of an earlier shard, to a replica.
     Ledger,
     /// From any bank, or a worker or replica of the shard, to a replica: calls that carry sealed inputs.
     Inputs,
@@ -72,6 +72,11 @@ impl Channel {
         let is_role_allowed = match (self, client, server) {
             (Self::Ledger | Self::Inputs, Agent(_), Ledger(_))
             | (Self::Agent, Agent(_), Agent(_)) => true,
+            (Self::Ledger, Ledger(source), Ledger(target))
+                if topology.is_later_shard(source.shard, target.shard) =>
+            {
+                true
+            }
             (Self::Raft | Self::Ledger | Self::Inputs, Ledger(_), Ledger(_))
             | (Self::Ledger | Self::Inputs, Worker(_), Ledger(_))
             | (Self::Worker | Self::WorkerBulk, Worker(_), Worker(_)) => {

@@ -14,7 +14,7 @@ use crate::{
     agents::{connect_desks, start_agent},
     membership::{generate_keys, get_directory_name, revise_topology},
     support::{
-        TIMEOUT, Workspace, assert_refused, build_small_options,
+        TIMEOUT, Workspace, assert_refused, build_small_options, connect_desk,
         desk::{Desk, build_request},
         fetch_readiness,
         load::Load,
@@ -32,6 +32,17 @@ fn plan_shard(cluster: &LocalCluster, shard: u16) -> Vec<ProcessPlan> {
         ..plan_process(format!("worker:{shard}:{member}"))
     });
     replicas.chain(workers).collect()
+}
+
+async fn start_new_processes(cluster: &LocalCluster, nodes: &[NodeId]) {
+    for &node in nodes {
+        if let NodeId::Ledger(_) = node {
+            let name = get_directory_name(cluster, node);
+            let arguments = format!("ledger init --config {name}/node.toml");
+            run_successfully(cluster.get_directory(), &arguments).await;
+        }
+        cluster.spawn_process(node).unwrap();
+    }
 }
 
 /// Submits each key at `desk`, and returns the terminal jobs.
@@ -92,13 +103,7 @@ async fn two_shards_join_under_load_and_faults_and_every_key_keeps_its_job() {
 
     let load = Load::start_racing(desks.to_vec(), earlier_jobs.clone());
     load.wait_for_group(GroupId(0)).await;
-    for &node in &new_nodes {
-        if let NodeId::Ledger(_) = node {
-            let name = get_directory_name(&cluster, node);
-            run_successfully(directory, &format!("ledger init --config {name}/node.toml")).await;
-        }
-        cluster.spawn_process(node).unwrap();
-    }
+    start_new_processes(&cluster, &new_nodes).await;
     for (shard, group) in [(0, 1), (1, 2)] {
         let mut leader = None;
         wait_until("the shard has a leader", async || {
@@ -165,4 +170,65 @@ async fn two_shards_join_under_load_and_faults_and_every_key_keeps_its_job() {
 
     let arguments = "authority drain 2 --directory authority";
     assert_refused(directory, arguments, &["shard 2 has no group"]).await;
+}
+
+#[tokio::test]
+async fn a_shard_that_is_restored_without_its_forwarding_rule_gives_no_key_a_second_job() {
+    let workspace = Workspace::acquire().await;
+    let options = ClusterOptions {
+        group_count: 1,
+        ..build_small_options()
+    };
+    let cluster = workspace.start_cluster(options).await;
+    let (directory, desk) = (cluster.get_directory(), connect_desk(&cluster));
+    let list_replicas =
+        |shard| [0, 1, 2, 3, 4].map(|index| parse_node(&format!("ledger:{shard}:{index}")));
+    cluster.stop_process(list_replicas(0)[4]).await;
+    run_successfully(
+        directory,
+        "ledger backup --config ledger-0-4/node.toml --output backup",
+    )
+    .await;
+    cluster.spawn_process(list_replicas(0)[4]).unwrap();
+
+    let plans = plan_shard(&cluster, 1);
+    let new_nodes = Vec::from_iter(plans.iter().map(|plan| plan.name));
+    let requests = generate_keys(&cluster, plans, "").await;
+    revise_topology(&cluster, &format!("add {requests}")).await;
+    start_new_processes(&cluster, &new_nodes).await;
+    let mut checks = Vec::new();
+    wait_until("the added shard has a job", async || {
+        let key = format!("key-{}", checks.len());
+        let job = desk.run_check(&key, &build_request(&key)).await;
+        let shard = cluster.get_topology().get_job_shard(job.job_id);
+        checks.push((key, job));
+        shard == ShardId(1)
+    })
+    .await;
+    let (key, job) = checks.pop().unwrap();
+
+    for replica in [list_replicas(0), list_replicas(1)].concat() {
+        cluster.kill_process(replica).unwrap();
+    }
+    for replica in list_replicas(0) {
+        std::fs::remove_dir_all(cluster.get_process(replica).unwrap().data_directory).unwrap();
+        let name = get_directory_name(&cluster, replica);
+        let arguments =
+            format!("ledger restore --config {name}/node.toml --backup backup --accept-data-loss");
+        run_successfully(directory, &arguments).await;
+    }
+    for replica in list_replicas(0) {
+        cluster.spawn_process(replica).unwrap();
+    }
+    (cluster
+        .wait_until_process_ready(list_replicas(0)[0], TIMEOUT)
+        .await)
+        .unwrap();
+    // The added shard is down, so the restored one cannot know that the key is free.
+    let lookup = desk.build_read(&format!("/v1/checks?idempotency_key={key}"));
+    assert_eq!(lookup.send().await.unwrap().status(), 503);
+    for replica in list_replicas(1) {
+        cluster.spawn_process(replica).unwrap();
+    }
+    assert_eq!(desk.run_check(&key, &build_request(&key)).await, job);
 }

@@ -86,6 +86,8 @@ define_stored_types! {
         SetWebhook,
         DiscardCallbacks,
         RedeliverEntry,
+        StoreRuleCopy,
+        RestoreForwardingRules,
     };
 
     struct TerminalEntry = state::TerminalEntry {
@@ -161,6 +163,8 @@ define_stored_types! {
         forwardings: Vec::new(),
         live_aliases: Default::default(),
         recent_aliases: std::collections::VecDeque::new(),
+        rule_copies: Default::default(),
+        forwarding_recovery_id: 0,
     };
 }
 

@@ -95,6 +95,8 @@ define_stored_types! {
         SetWebhook,
         DiscardCallbacks,
         RedeliverEntry,
+        StoreRuleCopy,
+        RestoreForwardingRules,
     };
 
     struct TerminalEntry = state::TerminalEntry {
@@ -180,6 +182,8 @@ define_stored_types! {
         forwardings: Vec::new(),
         live_aliases: Default::default(),
         recent_aliases: std::collections::VecDeque::new(),
+        rule_copies: Default::default(),
+        forwarding_recovery_id: 0,
     };
 }
 

@@ -108,6 +108,8 @@ define_stored_types! {
         SetWebhook,
         DiscardCallbacks,
         RedeliverEntry,
+        StoreRuleCopy,
+        RestoreForwardingRules,
     };
 
     struct TerminalEntry = state::TerminalEntry {
@@ -197,5 +199,7 @@ define_stored_types! {
     } defaults {
         live_aliases: Default::default(),
         recent_aliases: std::collections::VecDeque::new(),
+        rule_copies: Default::default(),
+        forwarding_recovery_id: 0,
     };
 }

@@ -91,6 +91,7 @@ define_stored_types! {
     };
 
     struct ForwardingRule = forwarding::ForwardingRule { target: u16, share_ppm: u32 };
+    struct RuleCopy = forwarding::RuleCopy { rule: ForwardingRule, index: u32, sent_at: (u64, u64) };
     struct Submission = command::Submission { job: LoggedJob, fee_cents: u64, cutoff: u64, checked_sequence: u64 };
     enum Command = command::Command {
         Submit(submission: Submission),
@@ -107,6 +108,8 @@ define_stored_types! {
         SetWebhook { bank: u16, agent_index: u8, has_webhook: bool },
         DiscardCallbacks { bank: u16, end_sequence: u64 },
         RedeliverEntry { record: JobRecord, original: (u64, u64) },
+        StoreRuleCopy { source: u16, copy: RuleCopy },
+        RestoreForwardingRules { recovery_id: u64, rules: Vec<ForwardingRule> },
     };
 
     struct TerminalEntry = state::TerminalEntry {
@@ -194,5 +197,7 @@ define_stored_types! {
         forwardings: Vec<Forwarding>,
         live_aliases: Vec<(JobKey, JobKey)>,
         recent_aliases: Vec<(u64, JobKey)>,
+        rule_copies: Vec<(u16, RuleCopy)>,
+        forwarding_recovery_id: u64,
     };
 }

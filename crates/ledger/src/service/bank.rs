@@ -23,6 +23,16 @@ impl Ledger {
         let is_member = (self.get_view)().topology.banks.contains_key(&bank);
         require!(is_member, "{bank} is not a member bank");
         self.get_leader_time()?;
+        if matches!(
+            request,
+            BankRequest::Submit { .. }
+                | BankRequest::FindSubmission(_)
+                | BankRequest::GetDirectory
+                | BankRequest::ReportReadyShards(_)
+                | BankRequest::GetShardSummary
+        ) {
+            self.check_forwarding_rules()?;
+        }
         let wrap_job = |record: Option<_>| record.map_or(BankResponse::NotFound, BankResponse::Job);
         Ok(match request {
             BankRequest::FindSubmission(job_id) => {

@@ -9,7 +9,7 @@ use bulwark_protocol::{
 use tokio::time::Instant;
 
 use super::{Ledger, RequestError, history::Lookup, validation::check_count};
-use crate::{command::Command, state::JobKey, store::StoreError};
+use crate::{state::JobKey, store::StoreError};
 
 /// The newest report of each agent. Only the leader has them, in memory.
 pub(super) type ShardReports = BTreeMap<AgentId, Vec<ShardId>>;
@@ -34,9 +34,7 @@ impl Ledger {
             };
             let is_logged = self.shared.core.lock().state.is_forwarding_to(target);
             if !is_logged && !topology.list_agents().any(is_awaited) {
-                let rule = topology.build_forwarding_rule(target);
-                tracing::info!(%target, rule.share_ppm, "forwarding new keys to a later shard");
-                (self.propose_command(Command::AddForwardingRule(rule))).await?;
+                (self.log_forwarding_rule(topology.build_forwarding_rule(target))).await?;
             }
         }
         Ok(())

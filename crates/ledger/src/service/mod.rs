@@ -16,6 +16,7 @@ mod monitoring;
 mod outbox;
 pub(crate) mod parameters;
 mod policies;
+mod rule_copies;
 mod submit;
 mod validation;
 
@@ -66,6 +67,10 @@ pub struct ClusterView {
     pub policies: Arc<PolicySet>,
 }
 
+/// Sends a request to the leader of another shard, and returns `None` after a timeout.
+pub type ShardCaller =
+    Box<dyn Fn(ShardId, LedgerRequest) -> BoxFuture<'static, Option<LedgerResponse>> + Send + Sync>;
+
 /// Everything that a [`Ledger`] runs on.
 pub struct LedgerOptions {
     /// The replica's shard.
@@ -78,6 +83,8 @@ pub struct LedgerOptions {
     pub network: Arc<dyn Network>,
     /// Like `network`, on connections of its own, for the messages about sealed inputs.
     pub input_network: Arc<dyn Network>,
+    /// Reaches the shards to which this one forwards keys.
+    pub call_shard: ShardCaller,
     /// Holds the sealed inputs.
     pub input_disk: Arc<dyn Disk>,
     /// Holds the terminal jobs.
@@ -95,6 +102,9 @@ pub struct Ledger {
     shared: Arc<Shared>,
     network: Arc<dyn Network>,
     input_network: Arc<dyn Network>,
+    call_shard: ShardCaller,
+    /// Held while a forwarding rule is being logged.
+    forwarding_lock: tokio::sync::Mutex<()>,
     inputs: Arc<InputStore>,
     has_repaired_inputs: watch::Sender<bool>,
     announcements: Arc<Announcements>,
@@ -182,6 +192,8 @@ impl Ledger {
             shared,
             network: options.network,
             input_network: options.input_network,
+            call_shard: options.call_shard,
+            forwarding_lock: Default::default(),
             inputs: inputs.into(),
             has_repaired_inputs: watch::Sender::default(),
             announcements: Arc::default(),
@@ -238,6 +250,9 @@ impl Ledger {
             }
             (NodeId::Agent(agent), LedgerRequest::StoreInputs(job)) => {
                 self.store_inputs(agent.bank, &job).await
+            }
+            (NodeId::Ledger(replica), LedgerRequest::SyncRuleCopy(copy)) => {
+                (self.sync_rule_copy(replica.shard, copy).await).map(LedgerResponse::RuleCopy)
             }
             (NodeId::Worker(worker), LedgerRequest::Group(request)) => {
                 self.handle_group_request(worker, request).await

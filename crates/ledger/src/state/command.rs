@@ -6,8 +6,8 @@
 use std::sync::Arc;
 
 use bulwark_protocol::{
-    forwarding::ForwardingRule,
-    ids::{BankId, FencingToken, GroupId, WorkerId},
+    forwarding::{ForwardingRule, RuleCopy},
+    ids::{BankId, FencingToken, GroupId, ShardId, WorkerId},
     ledger_api::{GroupKey, GroupRecord, GroupReport, JobRecord},
     time::Timestamp,
 };
@@ -97,6 +97,20 @@ pub enum Command {
         record: JobRecord,
         /// The sequence number and the bank sequence number of its own entry.
         original: (u64, u64),
+    },
+    /// Records an earlier shard's rule for this one, unless a newer copy exists.
+    StoreRuleCopy {
+        /// The earlier shard.
+        source: ShardId,
+        /// The copy.
+        copy: RuleCopy,
+    },
+    /// Adds the forwarding rules that a restore or a forced recovery has lost.
+    RestoreForwardingRules {
+        /// The recovery ID after which the later shards were asked.
+        recovery_id: u64,
+        /// The rules, in order.
+        rules: Vec<ForwardingRule>,
     },
 }
 

@@ -1,7 +1,7 @@
 //! The rules by which new idempotency keys go to later shards.
 
 use bulwark_protocol::{
-    forwarding::{ForwardingRule, ForwardingStatus},
+    forwarding::{ForwardingRule, ForwardingStatus, RuleCopy},
     ids::{JobId, ShardId},
     time::Timestamp,
 };
@@ -36,6 +36,18 @@ impl LedgerState {
             has_earlier_jobs: (forwarding.end_sequence).is_none_or(|end| self.first_sequence < end),
         };
         self.forwardings.iter().map(build_status).collect()
+    }
+
+    /// Returns the recovery ID, if rules may have been lost since the later shards were last asked.
+    pub fn get_unrestored_recovery_id(&self) -> Option<u64> {
+        Some(self.get_recovery_id()).filter(|&id| id != self.forwarding_recovery_id)
+    }
+
+    pub(super) fn store_rule_copy(&mut self, source: ShardId, copy: RuleCopy) {
+        let stored_copy = self.rule_copies.entry(source).or_insert(copy);
+        if stored_copy.sent_at <= copy.sent_at {
+            *stored_copy = copy;
+        }
     }
 
     pub(super) fn add_forwarding_rule(&mut self, rule: ForwardingRule) {

@@ -25,7 +25,8 @@ use std::{
 use bulwark_admission::EndedJob;
 use bulwark_consensus::AppliedEntry;
 use bulwark_protocol::{
-    ids::{BankId, FencingToken, GroupId},
+    forwarding::RuleCopy,
+    ids::{BankId, FencingToken, GroupId, ShardId},
     ledger_api::ShardTotals,
     time::Timestamp,
 };
@@ -81,6 +82,10 @@ pub struct LedgerState {
     pub(crate) complete_since: Timestamp,
     pub(crate) forced_recovery_ids: BTreeSet<u64>,
     pub(crate) forwardings: Vec<Forwarding>,
+    /// The rule by which each earlier shard forwards to this one.
+    pub(crate) rule_copies: BTreeMap<ShardId, RuleCopy>,
+    /// The recovery ID for which `forwardings` is known to be complete.
+    pub(crate) forwarding_recovery_id: u64,
 }
 
 /// A change that the state's owner acts on.
@@ -231,6 +236,15 @@ impl LedgerState {
             }
             Command::AddForwardingRule(rule) => {
                 self.add_forwarding_rule(rule);
+                CommandResult::Done
+            }
+            Command::StoreRuleCopy { source, copy } => {
+                self.store_rule_copy(source, copy);
+                CommandResult::Done
+            }
+            Command::RestoreForwardingRules { recovery_id, rules } => {
+                self.forwarding_recovery_id = recovery_id;
+                (rules.into_iter()).for_each(|rule| self.add_forwarding_rule(rule));
                 CommandResult::Done
             }
             Command::SetParameters(parameters) => {

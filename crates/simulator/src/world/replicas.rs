@@ -131,6 +131,7 @@ impl World {
         }
         let environment = Arc::new(ReplicaEnvironment(self.clone(), replica));
         let (topology, policies) = (self.ledger_topology.clone(), self.policies.clone());
+        let call_shard = self.call_shard.clone();
         let options = LedgerOptions {
             shard: self.shard,
             config: Config {
@@ -148,6 +149,9 @@ impl World {
             },
             network: environment.clone(),
             input_network: environment,
+            call_shard: Box::new(move |shard, request| {
+                call_shard.get().expect("the scenario has other shards")(shard, request)
+            }),
             input_disk: Arc::new(self.input_disks[usize::from(replica)].clone()),
             store: host.store.clone(),
             get_view: Box::new(move || ClusterView {

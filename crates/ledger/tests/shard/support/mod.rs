@@ -117,6 +117,7 @@ impl Shard {
             environment,
             network: network.clone(),
             input_network: network,
+            call_shard: Box::new(|_, _| async { None }.boxed()),
             input_disk: Arc::new(input_disk.expect("a usable directory")),
             store: Arc::new(DiskStore::open(&directory).expect("a usable store")),
             get_view: Box::new(move || view.read().clone()),

@@ -1,0 +1,168 @@
+//! Keeps a copy of each forwarding rule in its target's log, and reads the copies back after a restore
+//! or a forced recovery. Without its rule, a shard would admit keys whose jobs are in the target.
+
+use std::{convert::Infallible, time::Duration};
+
+use bulwark_protocol::{
+    forwarding::{ForwardingRule, RuleCopy, select_lost_rules},
+    ids::ShardId,
+    ledger_api::{LedgerRequest, LedgerResponse},
+};
+use futures::future::{join_all, try_join_all};
+use tokio::time::sleep;
+
+use super::{Ledger, RequestError, validation::require};
+use crate::command::Command;
+
+const RESTORE_INTERVAL: Duration = Duration::from_millis(100);
+/// A target lacks the copy of a rule of an earlier release, and can lose one in its own restore.
+const REPAIR_INTERVAL: Duration = Duration::from_secs(5);
+
+impl Ledger {
+    /// Answers the leader of shard `source`.
+    pub(super) async fn sync_rule_copy(
+        &self,
+        source: ShardId,
+        copy: Option<RuleCopy>,
+    ) -> Result<Option<RuleCopy>, RequestError> {
+        self.get_leader_time()?;
+        if let Some(copy) = copy {
+            self.require_rules_version(5)?;
+            (self.propose_command(Command::StoreRuleCopy { source, copy })).await?;
+        }
+        self.replica.wait_for_linearizable_read().await?;
+        Ok(self
+            .shared
+            .core
+            .lock()
+            .state
+            .rule_copies
+            .get(&source)
+            .copied())
+    }
+
+    /// Logs `rule` in its target, and then here. It does nothing while another rule is being logged.
+    pub(super) async fn log_forwarding_rule(
+        &self,
+        rule: ForwardingRule,
+    ) -> Result<(), RequestError> {
+        let Ok(_guard) = self.forwarding_lock.try_lock() else {
+            return Ok(());
+        };
+        let term = self.status.borrow().term;
+        let copy = self.build_rule_copy(rule)?;
+        // The index is current only within the term.
+        if self.call_target(rule.target, Some(copy)).await? == Some(copy)
+            && self.status.borrow().term == term
+        {
+            tracing::info!(target = %rule.target, rule.share_ppm, "forwarding new keys to a later shard");
+            (self.propose_command(Command::AddForwardingRule(copy.rule))).await?;
+        }
+        Ok(())
+    }
+
+    /// Fails while this shard may lack a rule that it has had.
+    pub(super) fn check_forwarding_rules(&self) -> Result<(), RequestError> {
+        if self
+            .shared
+            .core
+            .lock()
+            .state
+            .get_unrestored_recovery_id()
+            .is_none()
+        {
+            return Ok(());
+        }
+        let targets = self.list_targets_without_rule();
+        require!(
+            targets.is_empty(),
+            "shard {} has been restored or forcibly recovered, and waits for its forwarding rules from shards {:?}",
+            self.shard,
+            Vec::from_iter(targets.iter().map(|target| target.0))
+        );
+        Ok(())
+    }
+
+    pub(super) async fn restore_rules_forever(&self) -> Infallible {
+        loop {
+            self.wait_for_leadership().await;
+            if let Err(error) = self.restore_rules().await {
+                tracing::warn!(?error, "cannot restore the forwarding rules yet");
+            }
+            sleep(RESTORE_INTERVAL).await;
+        }
+    }
+
+    pub(super) async fn repair_rule_copies_forever(&self) -> Infallible {
+        loop {
+            self.wait_for_leadership().await;
+            let statuses = self.shared.core.lock().state.list_forwardings();
+            join_all(
+                statuses
+                    .iter()
+                    .map(|status| self.repair_rule_copy(status.rule)),
+            )
+            .await;
+            sleep(REPAIR_INTERVAL).await;
+        }
+    }
+
+    async fn restore_rules(&self) -> Result<(), RequestError> {
+        let recovery_id = self.shared.core.lock().state.get_unrestored_recovery_id();
+        let Some(recovery_id) = recovery_id.filter(|_| self.get_rules_version() >= 5) else {
+            return Ok(());
+        };
+        let reads = (self.list_targets_without_rule().into_iter())
+            .map(|target| self.call_target(target, None));
+        let copies = try_join_all(reads).await?.into_iter().flatten().collect();
+        let rule_count = self.shared.core.lock().state.forwardings.len();
+        let rules = select_lost_rules(copies, rule_count as u32);
+        (self.propose_command(Command::RestoreForwardingRules { recovery_id, rules })).await?;
+        Ok(())
+    }
+
+    async fn repair_rule_copy(&self, rule: ForwardingRule) -> Result<(), RequestError> {
+        let copy = self.build_rule_copy(rule)?;
+        let stored_copy = self.call_target(rule.target, None).await?;
+        if stored_copy.is_none_or(|stored| (stored.rule, stored.index) != (rule, copy.index)) {
+            self.call_target(rule.target, Some(copy)).await?;
+        }
+        Ok(())
+    }
+
+    fn list_targets_without_rule(&self) -> Vec<ShardId> {
+        let topology = (self.get_view)().topology;
+        let state = &self.shared.core.lock().state;
+        (topology.list_later_shards(self.shard))
+            .filter(|&target| !state.is_forwarding_to(target))
+            .collect()
+    }
+
+    /// Returns the copy of the logged rule for the target of `rule`, or else of `rule` as the next one.
+    fn build_rule_copy(&self, rule: ForwardingRule) -> Result<RuleCopy, RequestError> {
+        let term = self.status.borrow().term;
+        let sent_at = (term, self.get_leader_time()?);
+        let statuses = self.shared.core.lock().state.list_forwardings();
+        let index = statuses
+            .iter()
+            .position(|status| status.rule.target == rule.target);
+        Ok(RuleCopy {
+            rule: index.map_or(rule, |index| statuses[index].rule),
+            index: index.unwrap_or(statuses.len()) as u32,
+            sent_at,
+        })
+    }
+
+    async fn call_target(
+        &self,
+        target: ShardId,
+        copy: Option<RuleCopy>,
+    ) -> Result<Option<RuleCopy>, RequestError> {
+        match (self.call_shard)(target, LedgerRequest::SyncRuleCopy(copy)).await {
+            Some(LedgerResponse::RuleCopy(copy)) => Ok(copy),
+            response => Err(RequestError::Rejected(format!(
+                "the response of shard {target} is {response:?}, expected its copy of the forwarding rule"
+            ))),
+        }
+    }
+}
