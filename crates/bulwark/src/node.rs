@@ -63,6 +63,8 @@ pub enum LedgerCommand {
         #[arg(long, value_name = "DIR")]
         output: PathBuf,
     },
+    /// Verify the files that a stopped replica has set aside, and put them back.
+    Reinstate(NodeArguments),
     /// Fill a replica's empty data directory from a backup. This loses data.
     #[command(after_help = RESTORE_RISK)]
     Restore {
@@ -124,8 +126,11 @@ pub fn run_ledger_command(command: LedgerCommand) -> anyhow::Result<()> {
         LedgerCommand::Backup { node, output } => {
             let (shard, directory) = node.load_replica()?;
             let now = Timestamp(UNIX_EPOCH.elapsed()?.as_millis() as u64);
-            bulwark_ledger::create_backup(shard, &directory, &output, now)?;
-            println!("backed up shard {shard} to {}", output.display());
+            let time = bulwark_ledger::create_backup(shard, &directory, &output, now)?;
+            println!(
+                "backed up shard {shard} to {}, with every job decided before {time}",
+                output.display()
+            );
         }
         LedgerCommand::Restore {
             node,
@@ -137,9 +142,18 @@ pub fn run_ledger_command(command: LedgerCommand) -> anyhow::Result<()> {
                 accept_data_loss,
                 "{RESTORE_RISK}\nTo proceed, add --accept-data-loss."
             );
-            let time = bulwark_ledger::restore_backup(shard, &directory, &backup)?.created_at;
+            let time = bulwark_ledger::restore_backup(shard, &directory, &backup)?;
             println!(
                 "Restored shard {shard} from the backup of {time}. Restart the shard's workers, then start all five replicas, and tell the banks that time."
+            );
+        }
+        LedgerCommand::Reinstate(node) => {
+            let (_, directory) = node.load_replica()?;
+            let time = bulwark_ledger::reinstate_data(&directory)
+                .with_context(|| format!("cannot reinstate {}", directory.display()))?;
+            println!(
+                "reinstated {}, with every job decided before {time}",
+                directory.display()
             );
         }
     }

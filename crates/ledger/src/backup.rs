@@ -18,24 +18,27 @@ use bulwark_protocol::{
 use serde::{Deserialize, Serialize};
 use walkdir::WalkDir;
 
-use crate::store::{CORRUPT_MARKER, STORE_DIRECTORY};
+use crate::{
+    store::{CORRUPT_MARKER, STORE_DIRECTORY},
+    verification::verify_directory,
+};
 
 const MANIFEST_FILE: &str = "backup.json";
 const FORMAT_VERSION: u32 = 1;
 /// Holds a restore until it is complete, so that no replica starts from a part of it.
-const STAGING_DIRECTORY: &str = "restoring";
+pub(crate) const STAGING_DIRECTORY: &str = "restoring";
 /// Sealed inputs are left out: no job that is live in a backup may be evaluated again. The log is last,
 /// since a replica without one discards the store.
 const DIRECTORIES: [&str; 2] = [STORE_DIRECTORY, STORAGE_DIRECTORY];
 
 /// Describes a backup. It is written last.
 #[derive(Debug, Serialize, Deserialize)]
-pub struct BackupManifest {
+struct BackupManifest {
     format_version: u32,
     /// The replica's shard.
-    pub shard: ShardId,
+    shard: ShardId,
     /// When the copy began. The replica had stopped before.
-    pub created_at: Timestamp,
+    created_at: Timestamp,
     /// The BLAKE3 hash of each file.
     files: BTreeMap<PathBuf, Digest>,
 }
@@ -48,43 +51,61 @@ fn create_empty_directory(path: &Path) -> Result<()> {
     Ok(())
 }
 
-fn sync_path(path: &Path) -> io::Result<()> {
+pub(crate) fn sync_path(path: &Path) -> io::Result<()> {
     File::open(path)?.sync_all()
 }
 
-/// Copies [`DIRECTORIES`] durably, and returns the hash of each copied file.
-fn copy_directories(source: &Path, target: &Path) -> Result<BTreeMap<PathBuf, Digest>> {
-    let mut files = BTreeMap::new();
-    for name in DIRECTORIES {
+/// Copies the subdirectories `names` durably.
+pub(crate) fn copy_directories(names: [&str; 2], source: &Path, target: &Path) -> Result<()> {
+    for name in names {
         for entry in WalkDir::new(source.join(name)).contents_first(true) {
             let entry = entry?;
             let relative_path = entry.path().strip_prefix(source)?;
             let path = target.join(relative_path);
-            let mut copy_entry = || {
+            let copy_entry = || {
                 if entry.file_type().is_dir() {
                     fs::create_dir_all(&path)?;
                 } else {
                     fs::create_dir_all(path.parent().unwrap_or(target))?;
                     fs::copy(entry.path(), &path)?;
-                    let mut hasher = blake3::Hasher::new();
-                    let hash = hasher.update_reader(File::open(&path)?)?.finalize();
-                    files.insert(relative_path.to_owned(), Digest(hash.into()));
                 }
                 sync_path(&path)
             };
             copy_entry().with_context(|| format!("cannot copy {}", entry.path().display()))?;
         }
     }
+    Ok(())
+}
+
+/// Returns the hash of each file in the [`DIRECTORIES`] of `directory`.
+fn hash_files(directory: &Path) -> Result<BTreeMap<PathBuf, Digest>> {
+    let mut files = BTreeMap::new();
+    for entry in DIRECTORIES
+        .into_iter()
+        .flat_map(|name| WalkDir::new(directory.join(name)))
+    {
+        let path = entry?.into_path();
+        if path.is_file() {
+            let hash = blake3::Hasher::new()
+                .update_reader(File::open(&path)?)?
+                .finalize();
+            files.insert(
+                path.strip_prefix(directory)?.to_owned(),
+                Digest(hash.into()),
+            );
+        }
+    }
     Ok(files)
 }
 
-/// Backs up the stopped replica of `shard` in `data_directory` to the new `backup_directory`.
+/// Backs up the stopped replica of `shard` in `data_directory` to the new `backup_directory`, and
+/// returns the ledger time before which the backup has every decision.
 pub fn create_backup(
     shard: ShardId,
     data_directory: &Path,
     backup_directory: &Path,
     now: Timestamp,
-) -> Result<()> {
+) -> Result<Timestamp> {
     let _lock = lock_intact_storage(data_directory)
         .with_context(|| format!("cannot back up {}", data_directory.display()))?;
     ensure!(
@@ -93,15 +114,30 @@ pub fn create_backup(
         data_directory.display()
     );
     create_empty_directory(backup_directory)?;
+    let partial_copy = scopeguard::guard(DIRECTORIES, |names| {
+        for name in names {
+            fs::remove_dir_all(backup_directory.join(name)).ok();
+        }
+    });
+    copy_directories(DIRECTORIES, data_directory, backup_directory)?;
+    // Opening the copy changes its files, so it comes before their hashes.
+    let time = verify_directory(backup_directory).with_context(|| {
+        format!(
+            "the copy of {} fails its verification; back up another replica",
+            data_directory.display()
+        )
+    })?;
     let manifest = BackupManifest {
         format_version: FORMAT_VERSION,
         shard,
         created_at: now,
-        files: copy_directories(data_directory, backup_directory)?,
+        files: hash_files(backup_directory)?,
     };
     let path = backup_directory.join(MANIFEST_FILE);
     fs::write(&path, serde_json::to_vec_pretty(&manifest)?)?;
-    Ok(sync_path(&path).and_then(|()| sync_path(backup_directory))?)
+    sync_path(&path).and_then(|()| sync_path(backup_directory))?;
+    scopeguard::ScopeGuard::into_inner(partial_copy);
+    Ok(time)
 }
 
 fn read_manifest(backup_directory: &Path) -> Result<BackupManifest> {
@@ -116,12 +152,12 @@ fn read_manifest(backup_directory: &Path) -> Result<BackupManifest> {
 }
 
 /// Fills the empty `data_directory` of a replica of `shard` from `backup_directory`. The shard then
-/// logs the restore as it does a forced recovery.
+/// logs the restore as it does a forced recovery. Returns the time that [`create_backup`] does.
 pub fn restore_backup(
     shard: ShardId,
     data_directory: &Path,
     backup_directory: &Path,
-) -> Result<BackupManifest> {
+) -> Result<Timestamp> {
     let name = backup_directory.display();
     let manifest = read_manifest(backup_directory)
         .with_context(|| format!("{name} has no valid {MANIFEST_FILE}"))?;
@@ -134,7 +170,8 @@ pub fn restore_backup(
     let staging_directory = scopeguard::guard(data_directory.join(STAGING_DIRECTORY), |path| {
         fs::remove_dir_all(path).ok();
     });
-    let files = copy_directories(backup_directory, &staging_directory)?;
+    copy_directories(DIRECTORIES, backup_directory, &staging_directory)?;
+    let files = hash_files(&staging_directory)?;
     for path in manifest.files.keys().chain(files.keys()) {
         ensure!(
             files.get(path) == manifest.files.get(path),
@@ -142,10 +179,12 @@ pub fn restore_backup(
             path.display()
         );
     }
+    let time = verify_directory(&staging_directory)
+        .with_context(|| format!("the backup {name} is damaged"))?;
     record_data_loss(&staging_directory)?;
     for name in DIRECTORIES {
         fs::rename(staging_directory.join(name), data_directory.join(name))?;
         sync_path(data_directory)?;
     }
-    Ok(manifest)
+    Ok(time)
 }

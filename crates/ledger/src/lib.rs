@@ -10,16 +10,19 @@ mod format;
 mod inputs;
 mod machine;
 mod peer;
+mod reinstatement;
 mod server;
 mod service;
 pub mod state;
 pub mod store;
 #[cfg(feature = "testing")]
 pub mod testing;
+mod verification;
 
-pub use backup::{BackupManifest, create_backup, restore_backup};
+pub use backup::{create_backup, restore_backup};
 pub use format::FormatError;
 pub use inputs::INPUT_DIRECTORY;
+pub use reinstatement::reinstate_data;
 pub use server::{initialize, run};
 pub use service::{ClusterView, Ledger, LedgerOptions, ShardCaller};
 pub use state::command;

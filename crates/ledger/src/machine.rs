@@ -155,17 +155,6 @@ impl Machine {
         }
     }
 
-    fn check_store(&self, retained: Range<u64>) -> Result<(), StoreError> {
-        let stored_end = self.shared.store.get_persisted_end()?;
-        if !retained.is_empty() && stored_end < retained.end {
-            return Err(StoreError::Corrupt(format!(
-                "it ends at entry {stored_end}, and the snapshot at {}",
-                retained.end
-            )));
-        }
-        Ok(())
-    }
-
     async fn fetch_missing_entries(
         &mut self,
         retained: Range<u64>,
@@ -260,7 +249,9 @@ impl StateMachine for Machine {
             }
             RestoreSource::Local { snapshot } => {
                 let state = LedgerState::decode(&snapshot)?;
-                self.check_store(state.get_retained_sequences())?;
+                self.shared
+                    .store
+                    .check_end(state.get_retained_sequences())?;
                 state
             }
             RestoreSource::Peer {

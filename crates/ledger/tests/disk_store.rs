@@ -330,3 +330,16 @@ async fn no_flipped_bit_hides_a_job_or_panics() {
     };
     damage_each_file(list_damages).await.unwrap();
 }
+
+#[tokio::test]
+async fn a_store_that_was_set_aside_outlasts_an_interrupted_rebuild() {
+    let directory = TempDir::new().unwrap();
+    for entry_count in [100, 10] {
+        persist_range(&open_store(&directory), 0..entry_count, 0).await;
+        open_store(&directory).clear_entries().await.unwrap();
+    }
+    let store_path = directory.path().join("terminal");
+    fs::remove_dir_all(&store_path).unwrap();
+    fs::rename(directory.path().join("terminal.damaged"), store_path).unwrap();
+    assert_eq!(open_store(&directory).get_persisted_end().unwrap(), 100);
+}

@@ -1,12 +1,19 @@
 //! The cluster directory that each release wrote, under this build. See `tests/released/README.md`.
 
-use std::{collections::BTreeMap, fs, net::TcpListener, path::Path, process::Command};
+use std::{
+    collections::BTreeMap,
+    fs,
+    net::TcpListener,
+    path::{Path, PathBuf},
+    process::Command,
+};
 
 use bulwark_deploy::{ClusterManifest, LocalCluster, Signal};
 use bulwark_protocol::{
     document::{DocumentState, JobDocument},
     ids::{BankId, JobId},
     receipt::Jwks,
+    time::Timestamp,
     topology::split_address,
 };
 use serde::Deserialize;
@@ -173,6 +180,116 @@ async fn a_released_store_that_ends_in_a_redelivery_opens_whole() {
 
 async fn check_released_jobs(release: &str) {
     let (workspace, answers) = extract_fixture(release).await;
+    check_cluster_jobs(workspace, answers).await;
+}
+
+/// Flips a bit in the first block of the largest table under `directory`, and returns that table.
+fn damage_table(directory: &Path) -> PathBuf {
+    let list_paths = |path: PathBuf| {
+        fs::read_dir(path)
+            .unwrap()
+            .map(|entry| entry.unwrap().path())
+    };
+    let tables = list_paths(directory.join("keyspaces/1/tables"));
+    let path = tables
+        .max_by_key(|path| path.metadata().unwrap().len())
+        .unwrap();
+    let mut bytes = fs::read(&path).unwrap();
+    bytes[100] ^= 1;
+    fs::write(&path, bytes).unwrap();
+    path
+}
+
+#[tokio::test]
+async fn a_shard_that_a_release_has_set_aside_is_reinstated() {
+    for fixture in ["1cbca2c/set-aside", "b509b2b/set-aside"] {
+        let (workspace, answers) = extract_fixture(fixture).await;
+        let build_command =
+            |index| format!("ledger reinstate --config cluster/ledger-0-{index}/node.toml");
+        let table = damage_table(&workspace.join("cluster/ledger-0-4/data/terminal.damaged"));
+        assert_refused(&workspace, &build_command(4), &["are damaged"]).await;
+        assert!(table.exists());
+        for index in 0..4 {
+            run_successfully(&workspace, &build_command(index)).await;
+        }
+        assert_refused(&workspace, &build_command(0), &["its data is newer"]).await;
+        check_cluster_jobs(workspace, answers).await;
+    }
+}
+
+const BACKUP_COMMAND: &str = "ledger backup --config cluster/ledger-0-0/node.toml --output backup";
+
+/// Restores all replicas from `backup/`, and returns the last command's output.
+async fn restore_replicas(workspace: &Workspace) -> String {
+    let mut output = String::new();
+    for index in 0..5 {
+        fs::remove_dir_all(workspace.join(format!("cluster/ledger-0-{index}/data"))).unwrap();
+        let arguments = format!(
+            "ledger restore --config cluster/ledger-0-{index}/node.toml --backup backup --accept-data-loss"
+        );
+        output = run_successfully(workspace, &arguments).await;
+    }
+    output
+}
+
+#[tokio::test]
+async fn a_released_backup_is_restored_whole() {
+    let (workspace, answers) = extract_fixture("b509b2b").await;
+    restore_replicas(&workspace).await;
+    let (up, _webhook) = start_fixture(&workspace).await;
+    for job in answers
+        .jobs
+        .iter()
+        .filter(|job| job.callback_body.is_some())
+    {
+        check_job(&up, job, &answers.jwks).await;
+    }
+}
+
+#[tokio::test]
+async fn a_backup_reports_the_time_of_its_contents() {
+    let (workspace, answers) = extract_fixture("b509b2b/redelivered").await;
+    let output = run_successfully(&workspace, BACKUP_COMMAND).await;
+    let time = output.split_whitespace().last().unwrap();
+    let parse_time = |value| serde_json::from_value::<Timestamp>(value).unwrap();
+    let last_decision = parse_time(answers.jobs.last().unwrap().document["decided_at"].clone());
+    let running_period = last_decision..last_decision.add_ms(120_000);
+    assert!(
+        running_period.contains(&parse_time(json!(time))),
+        "{output}"
+    );
+    assert!(restore_replicas(&workspace).await.contains(time));
+}
+
+#[tokio::test]
+async fn a_damaged_table_is_neither_backed_up_nor_restored() {
+    let (workspace, _) = extract_fixture("b509b2b").await;
+    // The release hashed whatever it copied.
+    let backup_directory = workspace.join("backup");
+    let table = damage_table(&backup_directory.join("terminal"));
+    let manifest_path = backup_directory.join("backup.json");
+    let mut manifest: Value = serde_json::from_slice(&fs::read(&manifest_path).unwrap()).unwrap();
+    let name = table
+        .strip_prefix(&backup_directory)
+        .unwrap()
+        .to_str()
+        .unwrap();
+    manifest["files"][name] = json!(blake3::hash(&fs::read(&table).unwrap()).to_string());
+    fs::write(manifest_path, manifest.to_string()).unwrap();
+    let restore = "ledger restore --config cluster/ledger-0-0/node.toml --data-directory new --backup backup --accept-data-loss";
+    assert_refused(&workspace, restore, &["the terminal store is corrupt"]).await;
+
+    fs::remove_dir_all(&backup_directory).unwrap();
+    damage_table(&workspace.join("cluster/ledger-0-0/data/terminal"));
+    assert_refused(&workspace, BACKUP_COMMAND, &["back up another replica"]).await;
+    run_successfully(
+        &workspace,
+        &BACKUP_COMMAND.replace("ledger-0-0", "ledger-0-1"),
+    )
+    .await;
+}
+
+async fn check_cluster_jobs(workspace: Workspace, answers: Answers) {
     let (mut up, webhook) = start_fixture(&workspace).await;
     check_callbacks(&answers.jobs, &webhook).await;
     check_history(&up, &answers).await;

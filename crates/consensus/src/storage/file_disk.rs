@@ -10,8 +10,10 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::BoxFuture;
+use rustix::io::Errno;
 use tokio::time::{Instant, sleep};
 
+use super::load::{SET_ASIDE_PREFIX, is_data_file};
 use super::snapshot::decode_snapshot;
 use super::{
     FORCE_MARKER, INTACT_MARKER, NO_OUTAGE, OUTAGE_FILE, OutageId, RESTORE_MARKER, SNAPSHOT_FILE,
@@ -44,17 +46,58 @@ pub fn read_snapshot(data_directory: &Path) -> Option<Bytes> {
     Some(decode_snapshot(&data)?.application_state)
 }
 
-/// Keeps the stopped replica in `data_directory` from starting until the result is dropped. Fails
-/// unless it has completed its recovery.
-pub fn lock_intact_storage(data_directory: &Path) -> io::Result<File> {
+/// Returns whether the replica in `data_directory` was initialized or has completed its recovery.
+pub fn is_intact(data_directory: &Path) -> bool {
+    (data_directory.join(STORAGE_DIRECTORY).join(INTACT_MARKER)).exists()
+}
+
+/// Keeps the stopped replica in `data_directory` from starting until the result is dropped.
+pub fn lock_storage(data_directory: &Path) -> io::Result<File> {
     let directory = Directory::open(data_directory.join(STORAGE_DIRECTORY))?;
     if directory.handle.try_lock().is_err() {
         return Err(io::Error::other("the replica is running; stop it first"));
     }
-    if !directory.path.join(INTACT_MARKER).exists() {
+    Ok(directory.handle)
+}
+
+/// Like [`lock_storage`], and fails unless the replica has completed its recovery.
+pub fn lock_intact_storage(data_directory: &Path) -> io::Result<File> {
+    let lock = lock_storage(data_directory)?;
+    if !is_intact(data_directory) {
         return Err(io::Error::other("the replica has not caught up"));
     }
-    Ok(directory.handle)
+    Ok(lock)
+}
+
+/// Replaces the log and the snapshot of the stopped replica in `data_directory` with copies of those
+/// that it has set aside. It can be repeated after a crash.
+pub fn reinstate_storage(data_directory: &Path) -> io::Result<()> {
+    let directory = Directory::open(data_directory.join(STORAGE_DIRECTORY))?;
+    let names = directory.list_files()?;
+    let snapshot_name = format!("{SET_ASIDE_PREFIX}{SNAPSHOT_FILE}");
+    if !names.contains(&snapshot_name) {
+        return Err(io::Error::other(format!(
+            "{STORAGE_DIRECTORY}/{snapshot_name} does not exist"
+        )));
+    }
+    for name in names.iter().filter(|name| is_data_file(name)) {
+        directory.remove_file(&directory.path.join(name))?;
+    }
+    for name in &names {
+        if let Some(former_name) = name.strip_prefix(SET_ASIDE_PREFIX) {
+            let data = fs::read(directory.path.join(name))?;
+            directory.write_file(&directory.path.join(former_name), 0, &data)?;
+        }
+    }
+    directory.write_file(&directory.path.join(INTACT_MARKER), 0, &[])
+}
+
+/// Returns whether the error of a read means a bad sector, or a checksum failure of the file system.
+pub fn is_unreadable_data(error: &io::Error) -> bool {
+    matches!(
+        Errno::from_io_error(error),
+        Some(Errno::IO | Errno::BADMSG | Errno::UCLEAN)
+    )
 }
 
 /// Makes the stopped replica in `data_directory` start a new history, or join that of its peers.
@@ -196,7 +239,12 @@ impl Disk for FileDisk {
     }
 
     fn read_file(&self, name: &str) -> BoxFuture<'static, io::Result<Bytes>> {
-        self.run_blocking(name, |_, path| Ok(fs::read(path)?.into()))
+        self.run_blocking(name, |_, path| match fs::read(path) {
+            Err(error) if is_unreadable_data(&error) => {
+                Err(io::Error::new(io::ErrorKind::InvalidData, error))
+            }
+            result => Ok(result?.into()),
+        })
     }
 
     fn read_range(&self, name: &str, range: Range<u64>) -> BoxFuture<'static, io::Result<Bytes>> {

@@ -12,7 +12,7 @@ use super::{FORMAT_SUFFIX, INTACT_MARKER, RESTORE_MARKER, SNAPSHOT_FILE};
 use crate::types::{Ballot, Entry, Snapshot};
 use crate::{Disk, StartError};
 
-const SET_ASIDE_PREFIX: &str = "corrupt-";
+pub(super) const SET_ASIDE_PREFIX: &str = "corrupt-";
 
 /// The contents of the disk at boot.
 #[derive(Default)]
@@ -34,7 +34,10 @@ pub(crate) enum LoadError {
 
 impl From<io::Error> for LoadError {
     fn from(error: io::Error) -> Self {
-        Self::Fatal(error.into())
+        match error.kind() {
+            io::ErrorKind::InvalidData => Self::Corrupt(error.to_string()),
+            _ => Self::Fatal(error.into()),
+        }
     }
 }
 
@@ -65,18 +68,29 @@ pub(crate) async fn load_storage(disk: &dyn Disk) -> Result<Loaded, LoadError> {
     Ok(loaded)
 }
 
-/// Renames the files so that the replica starts empty, and removes those renamed earlier.
+pub(super) fn is_data_file(name: &str) -> bool {
+    name == SNAPSHOT_FILE || Segment::parse_name(name).is_some()
+}
+
+/// Renames the files so that the replica starts empty. Those renamed earlier stay, and the files of
+/// the rebuild are removed instead, unless that rebuild has succeeded.
 pub(crate) async fn set_aside_storage(disk: &dyn Disk) -> io::Result<()> {
-    disk.remove_file(INTACT_MARKER).await?;
-    let names = disk.list_files().await?;
+    let mut names = disk.list_files().await?;
+    // The snapshot is renamed last, so it marks a whole set.
+    names.sort_by_key(|name| name == SNAPSHOT_FILE);
+    let keeps_former_files = names.contains(&format!("{SET_ASIDE_PREFIX}{SNAPSHOT_FILE}"));
+    let is_intact = names.iter().any(|name| name == INTACT_MARKER);
     for name in names
         .iter()
-        .filter(|name| name.starts_with(SET_ASIDE_PREFIX))
+        .filter(|name| is_intact && name.starts_with(SET_ASIDE_PREFIX))
     {
         disk.remove_file(name).await?;
     }
-    for name in &names {
-        if name == SNAPSHOT_FILE || Segment::parse_name(name).is_some() {
+    disk.remove_file(INTACT_MARKER).await?;
+    for name in names.iter().filter(|name| is_data_file(name)) {
+        if keeps_former_files && !is_intact {
+            disk.remove_file(name).await?;
+        } else {
             disk.rename_file(name, &format!("{SET_ASIDE_PREFIX}{name}"))
                 .await?;
         }

@@ -2,6 +2,7 @@
 
 mod file_disk;
 mod frame;
+mod inspection;
 mod load;
 mod log;
 mod segment;
@@ -9,10 +10,12 @@ mod snapshot;
 mod writer;
 
 pub use file_disk::{
-    FileDisk, STORAGE_DIRECTORY, force_recovery, has_storage, initialize, lock_intact_storage,
-    read_snapshot, record_data_loss,
+    FileDisk, STORAGE_DIRECTORY, force_recovery, has_storage, initialize, is_intact,
+    is_unreadable_data, lock_intact_storage, lock_storage, read_snapshot, record_data_loss,
+    reinstate_storage,
 };
 pub use frame::{decode_frame, encode_frame};
+pub use inspection::{StoredLog, read_stored_log};
 pub(crate) use load::{LoadError, Loaded, load_storage, set_aside_storage};
 pub(crate) use log::Log;
 pub(crate) use segment::Record;

@@ -22,8 +22,8 @@ use super::{
 };
 
 pub(crate) const STORE_DIRECTORY: &str = "terminal";
-/// Holds the newest corrupt store, for diagnosis.
-const DAMAGED_DIRECTORY: &str = "terminal.damaged";
+/// Holds the last store that was set aside. Only a store whose rebuild has succeeded replaces it.
+pub(crate) const DAMAGED_DIRECTORY: &str = "terminal.damaged";
 pub(crate) const CORRUPT_MARKER: &str = "terminal.corrupt";
 /// The most entries that one call of `persist_entries` deletes, beyond the number of keys that it writes.
 const MAX_DELETED_COUNT: usize = 100_000;
@@ -33,6 +33,8 @@ const MAX_BULK_READER_COUNT: usize = 4;
 /// A [`TerminalStore`] in `data_directory/terminal`.
 pub struct DiskStore {
     data_directory: PathBuf,
+    /// Whether the replica had completed its recovery when it opened the store.
+    was_intact: bool,
     buffers: RwLock<Buffers>,
     /// The error of a corrupt store, until it is cleared.
     trees: RwLock<Result<Arc<Trees>, StoreError>>,
@@ -47,6 +49,18 @@ struct Buffers {
     active: EntryIndex,
     /// The entries that are being written.
     sealed: Arc<EntryIndex>,
+}
+
+fn ignore_absence(result: io::Result<()>) -> io::Result<()> {
+    match result {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+        result => result,
+    }
+}
+
+/// Removes `path` with its contents, if it exists.
+pub(crate) fn remove_directory(path: &Path) -> io::Result<()> {
+    ignore_absence(fs::remove_dir_all(path))
 }
 
 impl DiskStore {
@@ -65,10 +79,26 @@ impl DiskStore {
             lookups: LookupQueue::start().map_err(StoreError::wrap_failure)?,
             bulk_readers: Semaphore::new(MAX_BULK_READER_COUNT),
             data_directory: data_directory.to_owned(),
+            was_intact: bulwark_consensus::is_intact(data_directory),
             buffers: RwLock::default(),
             trees: RwLock::new(trees),
             first_stored_sequence: Mutex::default(),
         })
+    }
+
+    /// Reads every block, and fails unless each of `sequences` is stored and indexed.
+    pub(crate) fn verify_entries(&self, sequences: Range<u64>) -> Result<(), StoreError> {
+        let trees = self.get_trees()?;
+        trees.scan_rows()?;
+        let get_entry = |key| {
+            (trees.get_entry(key)?)
+                .ok_or_else(|| StoreError::Corrupt(format!("entry {key:?} is missing")))
+        };
+        for sequence in sequences {
+            (get_entry(EntryKey::Sequence(sequence))?.list_keys())
+                .try_for_each(|key| get_entry(key).map(drop))?;
+        }
+        Ok(())
     }
 
     fn get_trees(&self) -> Result<Arc<Trees>, StoreError> {
@@ -130,13 +160,10 @@ impl DiskStore {
     }
 
     fn set_directory_aside(&self) -> io::Result<()> {
-        let ignore_absence = |result: io::Result<()>| match result {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
-            result => result,
-        };
         let [store, damaged, marker] = [STORE_DIRECTORY, DAMAGED_DIRECTORY, CORRUPT_MARKER]
             .map(|name| self.data_directory.join(name));
-        ignore_absence(fs::remove_dir_all(&damaged))?;
+        let is_partial_rebuild = !self.was_intact && damaged.try_exists()?;
+        remove_directory(if is_partial_rebuild { &store } else { &damaged })?;
         ignore_absence(fs::rename(store, damaged))?;
         ignore_absence(fs::remove_file(marker))?;
         fs::File::open(&self.data_directory)?.sync_all()

@@ -2,7 +2,7 @@
 
 use std::{error::Error, fmt::Display, io};
 
-use rustix::io::Errno;
+use bulwark_consensus::is_unreadable_data;
 
 use crate::format::FormatError;
 
@@ -20,13 +20,6 @@ pub enum StoreError {
 fn find_io_error(error: &fjall::Error) -> Option<&io::Error> {
     std::iter::successors(Some(error as &dyn Error), |&cause| cause.source())
         .find_map(|cause| cause.downcast_ref())
-}
-
-fn is_unreadable_data(error: &io::Error) -> bool {
-    matches!(
-        Errno::from_io_error(error),
-        Some(Errno::IO | Errno::BADMSG | Errno::UCLEAN)
-    )
 }
 
 impl StoreError {
@@ -72,6 +65,8 @@ impl From<FormatError> for StoreError {
 
 #[cfg(test)]
 mod tests {
+    use rustix::io::Errno;
+
     use super::*;
 
     #[test]

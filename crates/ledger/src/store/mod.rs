@@ -11,7 +11,7 @@ use std::{ops::Range, sync::Arc};
 use bulwark_protocol::ids::{BankId, Digest};
 use futures::future::BoxFuture;
 
-pub(crate) use self::disk::{CORRUPT_MARKER, STORE_DIRECTORY};
+pub(crate) use self::disk::{CORRUPT_MARKER, DAMAGED_DIRECTORY, STORE_DIRECTORY, remove_directory};
 pub use self::{disk::DiskStore, error::StoreError, memory::MemoryStore};
 use crate::state::JobKey;
 pub use crate::state::TerminalEntry;
@@ -78,6 +78,18 @@ pub trait TerminalStore: Send + Sync + 'static {
 
     /// Returns the sequence number after the newest durable entry.
     fn get_persisted_end(&self) -> Result<u64, StoreError>;
+
+    /// Fails unless the durable entries reach the end of those that a snapshot has `retained`.
+    fn check_end(&self, retained: Range<u64>) -> Result<(), StoreError> {
+        let stored_end = self.get_persisted_end()?;
+        if !retained.is_empty() && stored_end < retained.end {
+            return Err(StoreError::Corrupt(format!(
+                "it ends at entry {stored_end}, and the snapshot at {}",
+                retained.end
+            )));
+        }
+        Ok(())
+    }
 
     /// Removes all entries, and repairs a corrupt store.
     fn clear_entries(self: Arc<Self>) -> StoreFuture<()>;
