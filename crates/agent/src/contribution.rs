@@ -1,6 +1,7 @@
 //! Answers a submitter's request for this bank's sealed position.
 
 mod answer;
+mod book_stamps;
 mod charging;
 mod server;
 mod siblings;
@@ -20,7 +21,8 @@ use tokio::time::Instant;
 
 use self::charging::BudgetRequest;
 pub use self::{
-    answer::answer_request, server::serve_agents, siblings::update_budget_share_forever,
+    answer::answer_request, book_stamps::exchange_book_stamps_forever, server::serve_agents,
+    siblings::update_budget_share_forever,
 };
 use crate::{
     agent::Agent,

@@ -13,7 +13,7 @@ use zeroize::ZeroizeOnDrop;
 
 pub use self::{
     csv_book::{Book, BookStatistics, CsvError},
-    csv_file::{BookGuard, get_staged_path},
+    csv_file::{Announcement, BookGuard, get_staged_path},
     postgresql::PostgresqlError,
 };
 use self::{csv_file::CsvFile, postgresql::PostgresqlSource};
@@ -44,10 +44,12 @@ impl Position {
     }
 
     /// Returns the position of one row. A credit balance is zero debt, so that it offsets no other
-    /// row. A negative payment has no such meaning, and is unusable.
+    /// row. A negative payment has no such meaning, nor has a negative amount beside a positive one,
+    /// which may be debt with a reversed sign. Both are unusable.
     fn from_row(amounts: [i64; VALUE_COUNT]) -> Self {
+        let has_sign = |sign| amounts.iter().any(|cents| cents.signum() == sign);
         match amounts {
-            [_, _, payment] if payment < 0 => Self::UNUSABLE,
+            [_, _, payment] if payment < 0 || (has_sign(-1) && has_sign(1)) => Self::UNUSABLE,
             _ => Self(amounts.map(|cents| (cents.max(0) as u64).min(MAX_AMOUNT_CENTS + 1))),
         }
     }
@@ -122,9 +124,20 @@ impl PositionSource {
     pub async fn get_position(&self, borrower_id: &BorrowerId) -> Result<Position, PositionError> {
         Ok(match &self.0 {
             Backend::Empty => Position::default(),
-            Backend::Csv(file) => file.get_book().await?.get_position(borrower_id),
+            Backend::Csv(file) => {
+                file.has_asked_siblings.wait().await;
+                file.get_book().await?.get_position(borrower_id)
+            }
             Backend::Postgresql(source) => source.get_position(borrower_id).await?,
         })
+    }
+
+    /// Returns the source if it is a CSV file.
+    pub(crate) fn get_csv_file(&self) -> Option<&Arc<CsvFile>> {
+        match &self.0 {
+            Backend::Csv(file) => Some(file),
+            _ => None,
+        }
     }
 
     /// Returns the error that a lookup would get now, if any.

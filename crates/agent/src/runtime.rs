@@ -20,8 +20,8 @@ use crate::{
     agent::Agent,
     callbacks::{Webhook, deliver_callbacks, report_webhook_forever},
     contribution::{
-        maintain_audit_log_forever, save_budget_time_forever, serve_agents, sync_audit_log_forever,
-        update_budget_share_forever,
+        exchange_book_stamps_forever, maintain_audit_log_forever, save_budget_time_forever,
+        serve_agents, sync_audit_log_forever, update_budget_share_forever,
     },
     contributor::Contributor,
     credentials::{Credentials, parse_agent_table},
@@ -76,6 +76,7 @@ pub async fn run(mut context: NodeContext) -> anyhow::Result<()> {
         config.query_budget,
         agent_count,
     ));
+    background_tasks.spawn(exchange_book_stamps_forever(agent.clone()));
     background_tasks.spawn(sync_audit_log_forever(agent.clone()));
     background_tasks.spawn(maintain_audit_log_forever(
         agent.clone(),

@@ -12,7 +12,7 @@ use bulwark_node::{
     agent_config::{AgentConfig, CsvConfig, PositionSourceConfig},
     convert_toml,
 };
-use bulwark_protocol::topology::Topology;
+use bulwark_protocol::{ids::NodeId, topology::Topology};
 
 use crate::node::NodeArguments;
 
@@ -70,15 +70,16 @@ fn read_csv_config(file: &ConfigFile) -> anyhow::Result<CsvConfig> {
     Ok(config)
 }
 
+fn read_topology(path: &Path) -> anyhow::Result<Topology> {
+    let parse_file = || anyhow::Ok(serde_json::from_slice::<Topology>(&std::fs::read(path)?)?);
+    parse_file().with_context(|| format!("invalid topology file {}", path.display()))
+}
+
 fn check_book(
     path: &Path,
     node: Option<ConfigFile>,
     topology_file: Option<&Path>,
 ) -> anyhow::Result<()> {
-    let read_topology = |path: &Path| {
-        let parse_file = || anyhow::Ok(serde_json::from_slice::<Topology>(&std::fs::read(path)?)?);
-        parse_file().with_context(|| format!("invalid topology file {}", path.display()))
-    };
     let topology_file = topology_file.or(node.as_ref().map(|node| &*node.config.topology_file));
     let topology = topology_file.map(read_topology).transpose()?;
     let format = topology.and_then(|topology| topology.settings.borrower_id_format);
@@ -93,7 +94,22 @@ fn check_book(
     println!("{report:#}");
     match node {
         Some(node) => {
-            BookGuard::new(config, &node.config.data_directory).check_book(path, &book)?
+            let is_successor = (config.path.canonicalize())
+                .is_ok_and(|current| path.canonicalize().is_ok_and(|path| path != current));
+            let data_directory = &node.config.data_directory;
+            let guard = BookGuard::new(config, data_directory);
+            guard.check_book(path, &book)?;
+            if !guard.get_baseline_path().exists() {
+                let message = format!(
+                    "the book is not compared with a previous one, since {} does not exist; pass the agent's --data-directory, if it has one",
+                    guard.get_baseline_path().display()
+                );
+                // An agent that has run and has no baseline has not accepted any book.
+                let has_run =
+                    (data_directory.read_dir()).is_ok_and(|mut entries| entries.next().is_some());
+                ensure!(has_run || !is_successor, message);
+                eprintln!("note: {message}");
+            }
         }
         None => {
             eprintln!(
@@ -131,5 +147,30 @@ fn switch_book(file: &ConfigFile) -> anyhow::Result<()> {
         std::thread::sleep(POLL_INTERVAL);
     }
     println!("switched to the new {}", path.display());
+    if let NodeId::Agent(id) = file.config.node
+        && read_topology(&file.config.topology_file)?.get_agent_count(id.bank) > 1
+    {
+        wait_for_announcement(&guard)?;
+    }
     Ok(())
+}
+
+/// Returns once the bank's other agents, as far as they are reachable, no longer use the former book.
+fn wait_for_announcement(guard: &BookGuard) -> anyhow::Result<()> {
+    let deadline = Instant::now() + SWITCH_TIMEOUT;
+    loop {
+        if let Some(agents) = guard.find_unreached_agents() {
+            for agent in agents {
+                eprintln!(
+                    "warning: {agent} has not confirmed the switch; give it the new book before it answers checks"
+                );
+            }
+            return Ok(());
+        }
+        ensure!(
+            Instant::now() < deadline,
+            "the agent has not told the bank's other agents about the new book within {SWITCH_TIMEOUT:?}; check that it is running"
+        );
+        std::thread::sleep(POLL_INTERVAL);
+    }
 }

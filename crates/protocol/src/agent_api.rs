@@ -16,6 +16,25 @@ pub enum AgentRequest {
     Contribute(ContributionRequest),
     /// Between the agents of one bank. Answered with the adopted `Vec<ContributionSpan>`.
     AdoptCharges(ChargeAdoption),
+    /// Between the agents of one bank, from wire version 5: the newest CSV book that the sender knows
+    /// of. Answered with the receiver's `Option<BookStamp>`.
+    ExchangeBookStamps(Option<BookStamp>),
+}
+
+/// Orders the CSV books of one bank. It never leaves that bank.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct BookStamp {
+    /// The file's modification time, and its change time for a tie, in Unix seconds and nanoseconds.
+    pub times: [(i64, i64); 2],
+    /// Equal for files with the same rows.
+    pub digest: [u8; 16],
+}
+
+impl BookStamp {
+    /// Returns whether `other` is a later book with different rows.
+    pub fn is_superseded_by(&self, other: &Self) -> bool {
+        self.times < other.times && self.digest != other.digest
+    }
 }
 
 /// Asks an agent to answer for the jobs that it has charged too, so that the sender can refund them.

@@ -18,7 +18,7 @@ use tokio::{
 };
 use tokio_util::sync::CancellationToken;
 
-use super::{answer::Answer, siblings::adopt_charges};
+use super::{answer::Answer, book_stamps::merge_book_stamp, siblings::adopt_charges};
 use crate::{agent::Agent, contributor::Refusal};
 
 /// Well above a valid request, so that a request in progress holds little memory.
@@ -116,7 +116,10 @@ async fn prepare_answer(agent: &Agent, incoming: Incoming) -> Option<(Answer, Re
         Some(AgentRequest::AdoptCharges(request)) => {
             wire::encode(&adopt_charges(agent, sender, &request).await)
         }
-        None => {
+        Some(AgentRequest::ExchangeBookStamps(stamp)) if sender.bank == agent.bank => {
+            wire::encode(&merge_book_stamp(agent, stamp).await)
+        }
+        Some(AgentRequest::ExchangeBookStamps(_)) | None => {
             let failure = Refusal::InvalidRequest("it is malformed").into();
             wire::encode(&ContributionReply::from(ContributionResponse::Refused(
                 failure,

@@ -52,9 +52,7 @@ fn parse_cents(text: &str) -> Result<i64, AmountError> {
         None if is_digits(digits) => {
             (digits.parse().map(|cents: i64| sign * cents)).map_err(|_| AmountError::TooLarge)
         }
-        Some((_, fraction)) if fraction.len() <= 2 && is_digits(fraction) => {
-            Err(AmountError::Decimal)
-        }
+        Some((_, fraction)) if is_digits(fraction) => Err(AmountError::Decimal),
         _ => Err(AmountError::NotAnInteger),
     }
 }
@@ -75,6 +73,10 @@ pub fn parse_cell(cell: &[u8], allow_zero_decimals: bool) -> Result<ParsedAmount
         });
     }
     let text = (str::from_utf8(cell).map_err(|_| AmountError::NotAnInteger)?).trim();
+    // Db2 ends a decimal that has no fraction with a point.
+    let text = (text.strip_suffix('.'))
+        .filter(|integer| is_digits(split_sign(integer).1))
+        .unwrap_or(text);
     // Three zeros are a group of digits.
     let zero_decimals = text.rfind([',', '.']).filter(|&index| {
         matches!(&text[index + 1..], "0" | "00" | "0000")
@@ -116,6 +118,11 @@ fn parse_grouped_cents(text: &str) -> Result<ParsedAmount, AmountError> {
 /// Returns whether `cell` has the form of an amount.
 pub fn is_amount(cell: &[u8]) -> bool {
     parse_cell(cell, true).is_ok()
+}
+
+/// Returns whether a digit follows a decimal separator in `cell`, which is not a valid amount.
+pub fn has_fraction(cell: &[u8]) -> bool {
+    (cell.windows(2)).any(|pair| matches!(pair, [b'.' | b',', b'0'..=b'9']))
 }
 
 /// Returns the sign as 1 or -1, and the rest. Accounting formats write -5 as `(5)` or `5-`.

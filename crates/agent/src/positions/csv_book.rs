@@ -6,6 +6,7 @@ mod id_cell;
 mod index;
 mod profile;
 mod records;
+mod row_count;
 mod rows;
 mod summary;
 
@@ -13,7 +14,7 @@ use std::{
     collections::{BTreeMap, BTreeSet, TryReserveError},
     fmt,
     fs::File,
-    io::{self, Read},
+    io::{self, Read, Seek},
     num::NonZeroUsize,
     path::{Path, PathBuf},
     sync::atomic::{AtomicBool, AtomicUsize, Ordering},
@@ -24,16 +25,16 @@ use bulwark_protocol::borrower_id::{BorrowerId, BorrowerIdFormat, IdKey};
 use encoding_rs_io::DecodeReaderBytesBuilder;
 use parking_lot::Mutex;
 
-pub use self::profile::BookProfile;
 use self::{
     chunks::{CHUNK_BYTES, Chunk, ChunkReader, RowError},
     header::Header,
-    id_cell::list_rounded_numbers,
+    id_cell::{is_rounded_number, list_rounded_numbers},
     index::{Index, IndexBuilder},
-    profile::{Contents, MIN_COMPARED_ROW_COUNT},
+    profile::{Contents, MIN_DESCRIBED_ROW_COUNT},
     rows::RowParser,
     summary::Summary,
 };
+pub use self::{profile::BookProfile, summary::Control};
 use super::Position;
 use crate::config::CsvConfig;
 
@@ -96,6 +97,8 @@ pub struct Book {
     index: Index,
     statistics: BookStatistics,
     pub(super) profile: BookProfile,
+    /// The controls that follow the rows.
+    pub(super) trailers: Vec<Control>,
     /// The declared format, if the IDs look as if a spreadsheet had rounded them.
     rounded_id_format: Option<BorrowerIdFormat>,
 }
@@ -153,11 +156,12 @@ impl Book {
             IdKey::parse(&number, format).is_ok_and(|id| self.index.find_position(&id).is_some())
         };
         match self.index.find_position(id) {
-            Some(position) => position,
-            None if format.is_some() && list_rounded_numbers(&id.canonical).any(is_in_book) => {
+            // Rounding moves no row of such an ID to another one.
+            Some(position) if is_rounded_number(&id.canonical) == Some(true) => position,
+            _ if format.is_some() && list_rounded_numbers(&id.canonical).any(is_in_book) => {
                 Position::UNUSABLE
             }
-            None => Position::default(),
+            position => position.unwrap_or_default(),
         }
     }
 
@@ -188,13 +192,20 @@ impl Book {
         &self.statistics
     }
 
-    fn parse(
-        input: impl Read + Send,
+    /// Reads every record of `input`. With `known_ids`, the returned builder is empty.
+    fn parse_records(
+        input: &mut (impl Read + Seek + Send),
         byte_count: usize,
         config: &CsvConfig,
         format: Option<&BorrowerIdFormat>,
         visit_id: &(dyn Fn(&str, &IdKey) + Sync),
-    ) -> Result<Self, ReadError> {
+        known_ids: Option<&Index>,
+    ) -> Result<(Header, Summary, IndexBuilder), ReadError> {
+        let mut byte_order_mark = Vec::new();
+        input.rewind()?;
+        input.by_ref().take(2).read_to_end(&mut byte_order_mark)?;
+        input.rewind()?;
+        let is_utf16 = encoding_rs::Encoding::for_bom(&byte_order_mark).is_some();
         let decoder = DecodeReaderBytesBuilder::new()
             .utf8_passthru(true)
             .strip_bom(true)
@@ -205,12 +216,12 @@ impl Book {
         let sample_length = first_chunk.text.len();
         let row_bytes = (sample_length / first_chunk.get_row(sample_length)).max(MIN_ROW_BYTES);
         let (max_row_count, entry_count) = (config.get_max_row_count(), AtomicUsize::new(0));
-        let builder = IndexBuilder::new(max_row_count.min(byte_count / row_bytes));
+        let builder = IndexBuilder::new(match known_ids {
+            Some(_) => 0,
+            None => max_row_count.min(byte_count / row_bytes),
+        });
         reader.take_text(header_end, &mut Chunk::default());
 
-        let thread_count = (thread::available_parallelism().map_or(1, NonZeroUsize::get))
-            .min(MAX_THREAD_COUNT)
-            .min(1 + byte_count / CHUNK_BYTES);
         let (reader, has_failed) = (Mutex::new(reader), AtomicBool::new(false));
         let parse_chunks = || -> Result<Summary, ReadError> {
             let mut parser = RowParser {
@@ -218,6 +229,8 @@ impl Book {
                 config,
                 format,
                 visit_id,
+                known_ids,
+                is_utf16,
                 batch: builder.create_batch(),
                 summary: Summary::default(),
             };
@@ -238,7 +251,7 @@ impl Book {
             }
             Ok(parser.summary)
         };
-        let mut results = run_threads(thread_count, || {
+        let mut results = run_threads(select_thread_count(byte_count), || {
             parse_chunks().inspect_err(|_| has_failed.store(true, Ordering::Relaxed))
         });
         // Chunks after the first fault can start inside a field, so only the first error is reliable.
@@ -249,9 +262,30 @@ impl Book {
         let summary = (results.into_iter()).try_fold(Summary::default(), |sum, result| {
             result.map(|part| sum.merge(part))
         })?;
+        Ok((header, summary, builder))
+    }
+
+    fn parse(
+        mut input: impl Read + Seek + Send,
+        byte_count: usize,
+        config: &CsvConfig,
+        format: Option<&BorrowerIdFormat>,
+        visit_id: &(dyn Fn(&str, &IdKey) + Sync),
+    ) -> Result<Self, ReadError> {
+        let mut parse_records = |known_ids: Option<&Index>| {
+            Self::parse_records(&mut input, byte_count, config, format, visit_id, known_ids)
+        };
+        let (header, summary, builder) = parse_records(None)?;
         summary.check_book(config, format.is_some())?;
 
-        let index = builder.finish(summary.get_valid_assumptions(), thread_count);
+        let index = builder.finish(
+            summary.get_valid_assumptions(),
+            select_thread_count(byte_count),
+        );
+        // Without a format, only the book's own IDs show that another column has IDs too.
+        if format.is_none() && !header.undeclared_indexes.is_empty() {
+            parse_records(Some(&index))?;
+        }
         let statistics = BookStatistics {
             row_count: summary.row_count,
             has_totals: summary.has_totals(),
@@ -263,18 +297,26 @@ impl Book {
         let profile = BookProfile {
             row_count: summary.row_count,
             has_control: statistics.has_totals || statistics.has_row_count,
-            contents: (summary.row_count >= MIN_COMPARED_ROW_COUNT).then(|| Contents {
+            contents: (summary.row_count >= MIN_DESCRIBED_ROW_COUNT).then(|| Contents {
                 id_sketch: summary.id_sketch.to_bytes(),
                 ..index.contents.clone()
             }),
+            digest: summary.compute_digest(),
         };
         Ok(Self {
             index,
             statistics,
             profile,
+            trailers: summary.list_trailers(),
             rounded_id_format: format.filter(|_| summary.has_rounded_ids()).cloned(),
         })
     }
+}
+
+fn select_thread_count(byte_count: usize) -> usize {
+    (thread::available_parallelism().map_or(1, NonZeroUsize::get))
+        .min(MAX_THREAD_COUNT)
+        .min(1 + byte_count / CHUNK_BYTES)
 }
 
 /// Runs `work` on `thread_count` threads, of which the caller is one, and returns the results.

@@ -6,6 +6,7 @@
 
 mod guard;
 mod local_book;
+mod newest_book;
 mod version;
 mod write_watch;
 
@@ -17,22 +18,26 @@ use std::{
     time::{Duration, Instant},
 };
 
-use bulwark_protocol::{borrower_id::BorrowerIdFormat, topology::Topology};
+use bulwark_protocol::{agent_api::BookStamp, borrower_id::BorrowerIdFormat, topology::Topology};
 use metrics::{Gauge, gauge};
 use parking_lot::{Mutex, RwLock};
 use tokio::{
-    sync::{mpsc, oneshot, watch},
+    sync::{SetOnce, mpsc, oneshot, watch},
     time::timeout,
 };
 
-pub use self::guard::{BookGuard, get_staged_path};
+pub use self::guard::{Announcement, BookGuard, get_staged_path};
 use self::{
-    guard::{StagingReport, read_json_file, write_json_file},
+    guard::{Baseline, StagingReport, read_json_file, write_json_file},
     local_book::LocalBook,
-    version::{FileVersion, get_directory},
+    newest_book::NewestBook,
+    version::{FileVersion, check_not_mounted, get_directory, hash_file},
     write_watch::WriteWatch,
 };
-use super::{Book, CsvError, csv_book::BookProfile};
+use super::{
+    Book, CsvError,
+    csv_book::{BookProfile, Control},
+};
 use crate::config::CsvConfig;
 
 /// No submitter waits longer for a contribution.
@@ -51,6 +56,8 @@ struct Loaded {
     finished_at: Instant,
     /// Whether the guard has accepted the book and saved it as its baseline.
     is_accepted: bool,
+    /// Of a staged file's bytes.
+    file_hash: Option<u128>,
 }
 
 impl Loaded {
@@ -91,6 +98,7 @@ impl Loaded {
             result,
             finished_at: Instant::now(),
             is_accepted: false,
+            file_hash: None,
         }
     }
 
@@ -107,6 +115,9 @@ struct Source {
     guard: BookGuard,
     topology: watch::Receiver<Arc<Topology>>,
     staged: Mutex<Option<Loaded>>,
+    /// Held during an update of `staged`.
+    staging_lock: Mutex<()>,
+    newest: NewestBook,
     local_book: RwLock<Option<LocalBook>>,
 }
 
@@ -115,24 +126,43 @@ impl Source {
     fn find_local_book(&self) -> Option<Arc<Book>> {
         let topology = self.topology.borrow().clone();
         let format = topology.settings.borrower_id_format.as_ref();
-        (self.local_book.read().as_ref()?).get_if_current(&self.guard, format)
+        (self.local_book.read().as_ref()?).get_if_current(
+            &self.guard,
+            format,
+            self.newest.get_stamp(),
+        )
+    }
+
+    /// Returns the staged book if it is the `newest`, to which another agent has switched first.
+    fn find_staged_book(&self, newest: BookStamp) -> Option<Arc<Book>> {
+        self.update_staged_book();
+        let (version, result) =
+            (self.staged.lock().as_ref()).map(|staged| (staged.version, staged.result.clone()))?;
+        let path = get_staged_path(&self.guard.config.path);
+        result.ok().filter(|book| {
+            book.profile.digest == newest.digest
+                && (self
+                    .guard
+                    .check_profile(&path, version, &book.profile, None))
+                .is_ok()
+        })
     }
 
     /// Loads the staged file if it has changed, and reports on it for `bulwark book switch`.
     fn update_staged_book(&self) {
+        let _staging = self.staging_lock.lock();
         let (config, topology) = (&self.guard.config, self.topology.borrow().clone());
         let (path, format) = (
             get_staged_path(&config.path),
             topology.settings.borrower_id_format.as_ref(),
         );
-        let [version, current_version] =
-            [&path, &config.path].map(|path| FileVersion::read(path).ok());
+        let [version, renamed_versions @ ..] =
+            [&path, &self.guard.switching_path, &config.path].map(|path| FileVersion::find(path));
         let outdated = self.staged.lock().take_if(|staged| match version {
             Some(version) => !staged.is_current(version, format),
             // After its rename, the book is kept for the next lookup.
-            None => {
-                !current_version.is_some_and(|current| current.has_same_content(staged.version))
-            }
+            None => !(renamed_versions.iter().flatten())
+                .any(|renamed| renamed.has_same_content(staged.version)),
         });
         drop(outdated);
         let Some(version) = version else { return };
@@ -142,15 +172,24 @@ impl Source {
             .as_ref()
             .map(|staged| staged.result.clone());
         let result = known.unwrap_or_else(|| {
-            let staged = Loaded::read(&path, version, config, format);
+            let file_hash = hash_file(&path).ok();
+            let staged = Loaded {
+                file_hash,
+                ..Loaded::read(&path, version, config, format)
+            };
             self.staged.lock().insert(staged).result.clone()
         });
-        let result = result
-            .map(|book| book.profile.clone())
-            .map_err(|error| error.to_string());
-        if let Err(error) =
-            write_json_file(&self.guard.report_path, &StagingReport { version, result })
-        {
+        let confirmation_version = FileVersion::find(&self.guard.confirmation_path);
+        let result = result.and_then(|book| {
+            (self.guard).check_profile(&path, version, &book.profile, self.newest.get_stamp())?;
+            Ok(book.profile.clone())
+        });
+        let report = StagingReport {
+            version,
+            confirmation_version,
+            result: result.map_err(|error| error.to_string()),
+        };
+        if let Err(error) = write_json_file(&self.guard.report_path, &report) {
             tracing::warn!(%error, "cannot report on the staged book");
         }
     }
@@ -161,6 +200,8 @@ struct Loader {
     source: Arc<Source>,
     watch: WriteWatch,
     current: Option<Loaded>,
+    /// Of the last book that this process accepted.
+    accepted_trailers: Option<Vec<Control>>,
     /// Whether no book has been read since the start, before which the file was not watched.
     is_starting: bool,
     age_gauge: Gauge,
@@ -173,12 +214,15 @@ impl Loader {
         Self {
             watch: WriteWatch::new(&guard.config.path),
             source: Arc::new(Source {
+                newest: NewestBook::load(&guard),
                 guard,
                 topology,
                 staged: Mutex::default(),
+                staging_lock: Mutex::default(),
                 local_book: RwLock::default(),
             }),
             current: None,
+            accepted_trailers: None,
             is_starting: true,
             age_gauge: gauge!("bulwark_agent_book_age_seconds"),
         }
@@ -191,11 +235,16 @@ impl Loader {
             guard,
             topology,
             staged,
+            newest,
             local_book,
+            ..
         } = &*self.source;
+        // It is read first, since another agent can follow the same file.
+        let newest_stamp = newest.get_stamp();
         let (path, topology) = (&guard.config.path, topology.borrow().clone());
         let format = topology.settings.borrower_id_format.as_ref();
         let is_starting = std::mem::take(&mut self.is_starting);
+        check_not_mounted(path)?;
         let (loaded, is_finished) = loop {
             let (version, is_finished) = self.watch.read_version()?;
             self.age_gauge.set(version.get_age().unwrap_or_default());
@@ -216,8 +265,12 @@ impl Loader {
                     && staged.is_current(staged.version, format)
             });
             let loaded = match renamed {
-                Some(staged) => Loaded { version, ..staged },
-                None => Loaded::read(path, version, &guard.config, format),
+                Some(staged)
+                    if hash_file(path).is_ok_and(|hash| staged.file_hash == Some(hash)) =>
+                {
+                    Loaded { version, ..staged }
+                }
+                _ => Loaded::read(path, version, &guard.config, format),
             };
             // A rename during the read is no fault of either file.
             if FileVersion::read(path)?.is_same_file(version) {
@@ -225,8 +278,25 @@ impl Loader {
             }
         };
         let book = loaded.result.clone()?;
-        if loaded.is_accepted {
+        let stamp = loaded.version.build_stamp(&book.profile);
+        if let Some(newest) = newest_stamp.filter(|newest| stamp.is_superseded_by(newest)) {
+            if let Some(book) = self.source.find_staged_book(newest) {
+                return Ok(book);
+            }
+        } else if loaded.is_accepted {
             return Ok(book);
+        }
+        let has_new_trailer = (self.accepted_trailers.as_ref()).is_some_and(|former| {
+            book.trailers
+                .iter()
+                .any(|trailer| !former.contains(trailer))
+        });
+        if book.profile.has_control
+            && !(is_finished || has_new_trailer)
+            && may_be_partly_overwritten(guard, loaded.version, &book.profile)
+        {
+            let cause = "the file was written in place and has the previous book's length, so its end may still be that book's; write a book under another name and rename it, or touch this one when it is complete";
+            return Err(CsvError::new(path, cause));
         }
         if is_starting && is_finished_before_start(guard, loaded.version, &book.profile) {
             self.watch.finished_version = Some(loaded.version);
@@ -234,13 +304,33 @@ impl Loader {
             let cause = "the file was written in place and has no Total row or row count, so it may be unfinished; write a book under another name and rename it, or touch this one when it is complete";
             return Err(CsvError::new(path, cause));
         }
-        guard.check_profile(path, loaded.version, &book.profile)?;
-        write_json_file(&guard.baseline_path, &book.profile)?;
+        guard.check_profile(path, loaded.version, &book.profile, newest_stamp)?;
+        newest.merge_stamp(stamp);
+        newest.save_stamp()?;
+        let baseline = Baseline {
+            profile: book.profile.clone(),
+            version: Some(loaded.version),
+        };
+        write_json_file(&guard.baseline_path, &baseline)?;
+        self.accepted_trailers = Some(book.trailers.clone());
         loaded.is_accepted = true;
         let accepted = LocalBook::new(path, loaded.version, format, &book);
         *local_book.write() = accepted;
         Ok(book)
     }
+}
+
+/// Returns whether a file can have the start of a new book and the end of the last accepted one.
+/// Matching controls do not rule that out: they can be the former book's, and cover no ID.
+fn may_be_partly_overwritten(
+    guard: &BookGuard,
+    version: FileVersion,
+    profile: &BookProfile,
+) -> bool {
+    read_json_file::<Baseline>(&guard.baseline_path).is_ok_and(|baseline| {
+        baseline.profile.digest != profile.digest
+            && (baseline.version).is_some_and(|former| version.may_share_end(former))
+    })
 }
 
 /// Returns whether a file is the agent's first book, its last one, or was renamed into its directory.
@@ -258,6 +348,8 @@ fn is_finished_before_start(
 pub struct CsvFile {
     source: Arc<Source>,
     requests: mpsc::Sender<oneshot::Sender<LoadResult>>,
+    /// Set once the agent has asked the bank's other agents for their newest book.
+    pub has_asked_siblings: SetOnce<()>,
 }
 
 impl CsvFile {
@@ -290,7 +382,15 @@ impl CsvFile {
                     .for_each(|reply| _ = reply.send(result.clone()));
             }
         });
-        Ok(Arc::new(Self { source, requests }))
+        Ok(Arc::new(Self {
+            source,
+            requests,
+            has_asked_siblings: SetOnce::new(),
+        }))
+    }
+
+    pub fn get_newest_book(&self) -> &NewestBook {
+        &self.source.newest
     }
 
     /// Returns the book that the file has now, or a later one.

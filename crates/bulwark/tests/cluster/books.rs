@@ -8,8 +8,10 @@ use std::{
 };
 
 use bulwark_deploy::{Authority, ClusterOptions, LocalCluster, Signal};
+use bulwark_node::agent_config::PositionSourceConfig;
 use serde_json::{Value, json};
 
+use crate::agents::start_agent;
 use crate::support::{
     CSV_HEADER, TIMEOUT, Workspace, assert_refused, build_client, build_small_options,
     connect_desk,
@@ -22,6 +24,7 @@ use crate::support::{
 };
 
 const AGENT: &str = "bank:bank-01";
+const SECOND_AGENT: &str = "bank:bank-01:1";
 /// The amounts of a borrower who must be declined.
 const DEBT: &str = "40000000,0,300000";
 
@@ -59,6 +62,41 @@ impl Fixture {
             path,
             workspace,
         }
+    }
+
+    /// Starts two agents with the default budget, of which the second reads a later copy, `second.csv`.
+    async fn start_with_two_agents() -> Self {
+        let options = ClusterOptions {
+            agents_per_bank: 2,
+            ..build_small_options()
+        };
+        let fixture = Self::start(options).await;
+        let second_path = fixture.workspace.join("second.csv");
+        fs::copy(&fixture.path, &second_path).unwrap();
+        for (name, path) in [(AGENT, fixture.path.clone()), (SECOND_AGENT, second_path)] {
+            let directory = fixture.cluster.get_process_directory(parse_node(name));
+            let mut config = directory.read_config().unwrap();
+            let agent = config.agent.as_mut().unwrap();
+            agent.query_budget = Default::default();
+            if let PositionSourceConfig::Csv(config) = &mut agent.positions {
+                config.path = path;
+            }
+            fixture.cluster.stop_process(parse_node(name)).await;
+            directory.write_config(&config).unwrap();
+            start_agent(&fixture.cluster, parse_node(name)).await;
+        }
+        fixture
+    }
+
+    async fn switch_book(&self, agent: &str) {
+        let process = self.cluster.get_process(parse_node(agent)).unwrap();
+        let command = format!("book switch --config {}", process.config_file.display());
+        run_successfully(&self.workspace, &command).await;
+    }
+
+    fn stage_debtor(&self, file_name: &str, borrower_id: &str) {
+        let path = self.workspace.join(format!("{file_name}.next"));
+        fs::write(path, format!("{CSV_HEADER}{borrower_id},{DEBT}\n")).unwrap();
     }
 
     fn replace_book(&self, text: &str) {
@@ -186,7 +224,7 @@ async fn damaged_or_stale_book_is_refused_with_its_cause() {
         (format!("{header}\nb-1;b-2,{DEBT}\n"), "several IDs"),
         (
             format!("{header},co_borrower_id\nb-1,{DEBT},b-2\n"),
-            "column co_borrower_id: the column may name a further borrower",
+            "row 1, column 5: the column may name a further borrower",
         ),
         (
             format!("{header}\nnull,{DEBT}\n"),
@@ -429,6 +467,7 @@ async fn check_switch_and_rename_ask_to_confirm_the_same_books() {
 #[tokio::test]
 async fn unfinished_or_blocked_file_never_approves() {
     let fixture = Fixture::start(build_small_options()).await;
+    let exported_at = SystemTime::now();
     fs::remove_file(&fixture.path).unwrap();
     let mut writer = fs::File::create(&fixture.path).unwrap();
     for text in [
@@ -439,9 +478,8 @@ async fn unfinished_or_blocked_file_never_approves() {
         fixture.assert_book_refused("written in place").await;
     }
     // `mv` ends a copy to another file system like this.
-    writer
-        .set_modified(SystemTime::now() - Duration::from_secs(1))
-        .unwrap();
+    writer.set_modified(exported_at).unwrap();
+    drop(writer);
     assert_eq!(fixture.run_check("b-2").await, Declined);
 
     // Opening a FIFO blocks until it has a writer, as any call on a mount that hangs does.
@@ -541,4 +579,78 @@ async fn up_refuses_a_misnamed_book_and_names_the_bank_of_a_malformed_one() {
         "{warnings:?}"
     );
     up.end_with(Signal::TERM).await;
+}
+
+#[tokio::test]
+async fn second_agent_never_answers_from_a_replaced_book_and_a_rollout_fails_no_check() {
+    let fixture = Fixture::start_with_two_agents().await;
+    let (cluster, agents) = (&fixture.cluster, [AGENT, SECOND_AGENT].map(parse_node));
+    // The third query of a borrower goes to the second agent.
+    fixture.stage_debtor("bank-01.csv", "b-2");
+    fixture.stage_debtor("second.csv", "b-2");
+    fixture.switch_book(AGENT).await;
+    for _ in 0..3 {
+        assert_eq!(fixture.run_check("b-2").await, Declined);
+    }
+    fixture.switch_book(SECOND_AGENT).await;
+    for _ in 0..3 {
+        assert_eq!(fixture.run_check("b-1").await, Approved);
+    }
+
+    fixture.stage_debtor("second.csv", "b-3");
+    fixture.switch_book(SECOND_AGENT).await;
+    for agent in agents {
+        cluster.kill_process(agent).unwrap();
+    }
+    start_agent(cluster, agents[0]).await;
+    fixture
+        .wait_for_readiness(503, "older than another book")
+        .await;
+    assert_eq!(fixture.run_check("b-3").await, Refused(424));
+    fixture.replace_rows(&format!("b-3,{DEBT}"));
+    fixture.wait_for_readiness(200, "ready").await;
+    assert_eq!(fixture.run_check("b-3").await, Declined);
+
+    // An agent that was down during a switch asks at its start.
+    fixture.stage_debtor("bank-01.csv", "b-4");
+    fixture.switch_book(AGENT).await;
+    cluster.spawn_process(agents[1]).unwrap();
+    cluster.wait_until_ready(TIMEOUT).await.unwrap();
+    for _ in 0..3 {
+        assert_ne!(fixture.run_check("b-4").await, Approved);
+    }
+    cluster.stop().await;
+}
+
+/// The open part of journal/bug-two-agents-different-books.md.
+#[tokio::test]
+#[should_panic(expected = "a debtor is approved from a replaced book")]
+async fn agent_that_has_not_reached_its_sibling_since_a_switch_approves_no_debtor() {
+    let fixture = Fixture::start_with_two_agents().await;
+    let (cluster, agents) = (&fixture.cluster, [AGENT, SECOND_AGENT].map(parse_node));
+    cluster.stop_process(agents[1]).await;
+    fixture.stage_debtor("bank-01.csv", "b-2");
+    fixture.switch_book(AGENT).await;
+    cluster.stop_process(agents[0]).await;
+    start_agent(cluster, agents[1]).await;
+    let outcome = fixture.run_check("b-2").await;
+    assert_ne!(
+        outcome, Approved,
+        "a debtor is approved from a replaced book"
+    );
+}
+
+#[tokio::test]
+async fn book_check_does_not_skip_the_comparison_silently() {
+    let fixture = Fixture::start(build_small_options()).await;
+    fixture.stage_debtor("bank-01.csv", "b-2");
+    let config_file = fixture.get_config_file();
+    let command = format!(
+        "book check bank-01.csv.next --config {}",
+        config_file.display()
+    );
+    run_successfully(&fixture.workspace, &command).await;
+    let command = command + " --data-directory other";
+    assert_refused(&fixture.workspace, &command, &["is not compared"]).await;
+    fixture.cluster.stop().await;
 }

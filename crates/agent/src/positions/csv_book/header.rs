@@ -30,6 +30,7 @@ const CO_BORROWER_TERMS: [&str; 10] = [
     "guarantor",
     "joint",
 ];
+pub const UNDECLARED_COLUMN_CAUSE: &str = "the column may name a further borrower; add its name to co_borrower_columns if that borrower owes the row's amounts, or else to ignored_columns";
 
 #[derive(PartialEq, Eq)]
 pub struct Header {
@@ -37,6 +38,8 @@ pub struct Header {
     pub borrower_index: usize,
     pub co_borrower_indexes: Vec<usize>,
     pub amount_indexes: [usize; VALUE_COUNT],
+    /// The columns that have no role and are not in `ignored_columns`.
+    pub undeclared_indexes: Vec<usize>,
     field_count: usize,
     /// The fields up to the last one that has a name.
     pub named_count: usize,
@@ -119,7 +122,8 @@ impl Header {
         Ok((header, reader.end))
     }
 
-    /// Returns the header, or a column and what is wrong with it.
+    /// Returns the header, or a column and what is wrong with it. The error quotes no cell, since a
+    /// file with unknown line endings is one record.
     pub fn parse(
         fields: &[Field],
         delimiter: u8,
@@ -145,22 +149,26 @@ impl Header {
             .co_borrower_columns
             .iter()
             .map(|column| find_column(column));
-        let header = Self {
+        let mut header = Self {
             delimiter,
             borrower_index: find_column(BORROWER_COLUMN)?,
             co_borrower_indexes: co_borrower_indexes.collect::<Result<_, _>>()?,
             amount_indexes: [balance?, variable_rate_balance?, payment?],
+            undeclared_indexes: Vec::new(),
             field_count: fields.len(),
             named_count: fields.len() - unnamed.count(),
         };
         for (index, name) in names.iter().enumerate() {
-            if !header.is_id_column(index)
-                && CO_BORROWER_TERMS.iter().any(|term| name.contains(term))
-                && !(config.ignored_columns.iter()).any(|column| normalize_name(column) == *name)
+            if header.is_id_column(index)
+                || header.amount_indexes.contains(&index)
+                || (config.ignored_columns.iter()).any(|column| normalize_name(column) == *name)
             {
-                let cause = "the column may name a further borrower; list it in co_borrower_columns or ignored_columns";
-                return Err((fields[index].decode_text().into_owned(), cause));
+                continue;
             }
+            if CO_BORROWER_TERMS.iter().any(|term| name.contains(term)) {
+                return Err(((index + 1).to_string(), UNDECLARED_COLUMN_CAUSE));
+            }
+            header.undeclared_indexes.push(index);
         }
         Ok(header)
     }
@@ -172,6 +180,32 @@ impl Header {
     /// Returns whether `cells` have a number in every amount column.
     pub fn has_amounts<'a>(&self, cells: impl Iterator<Item = &'a [u8]> + Clone) -> bool {
         (self.amount_indexes.iter()).all(|&index| (cells.clone().nth(index)).is_some_and(is_amount))
+    }
+
+    /// Returns whether the quoted `cell` in column `index` is the end of one row and the start of the
+    /// next, as between two stray quotes.
+    pub fn is_row_boundary(&self, index: usize, cell: &[u8]) -> bool {
+        let mut lines = (cell.split(|byte| b"\r\n".contains(byte)).enumerate())
+            .filter(|(line_index, line)| *line_index == 0 || !line.is_empty())
+            .map(|(_, line)| Vec::from_iter(line.split(|&byte| byte == self.delimiter)));
+        let (Some(row_end), Some(row_start)) = (lines.next(), lines.next()) else {
+            return false;
+        };
+        let is_amount_or_empty = |&&column: &&usize| {
+            let cell = match column.checked_sub(index) {
+                Some(offset) => row_end[offset],
+                None => row_start[column],
+            };
+            cell.trim_ascii().is_empty() || is_amount(cell)
+        };
+        index + row_end.len() >= self.named_count
+            && row_start.len() >= self.named_count.min(index + 1)
+            && self
+                .amount_indexes
+                .iter()
+                .filter(is_amount_or_empty)
+                .count()
+                > VALUE_COUNT / 2
     }
 
     /// Checks that no field of a record can be in another's column.

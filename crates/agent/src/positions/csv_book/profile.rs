@@ -8,6 +8,8 @@ use crate::positions::AMOUNT_COLUMNS;
 
 /// In a smaller book, any change can be one ordinary edit, and the sums would disclose positions.
 pub const MIN_COMPARED_ROW_COUNT: usize = 100;
+/// A smaller successor of a compared book needs confirmation by its row count alone.
+pub const MIN_DESCRIBED_ROW_COUNT: usize = MIN_COMPARED_ROW_COUNT * MIN_PERCENT as usize / 100;
 /// The least and the greatest percentage of the previous book's figure that need no confirmation.
 const MIN_PERCENT: f64 = 90.0;
 const MAX_PERCENT: f64 = 150.0;
@@ -56,8 +58,11 @@ pub struct BookProfile {
     /// Whether the file has control totals or a row count.
     #[serde(alias = "has_totals")]
     pub has_control: bool,
-    /// Absent below [`MIN_COMPARED_ROW_COUNT`], and in format version 1.
+    /// Absent below [`MIN_DESCRIBED_ROW_COUNT`], and in format version 1.
     pub contents: Option<Contents>,
+    /// Of the rows. It is zero in a file of release b509b2b or earlier.
+    #[serde(default)]
+    pub digest: [u8; 16],
 }
 
 #[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -93,6 +98,11 @@ impl Contents {
 }
 
 impl BookProfile {
+    /// Returns whether a successor is to be compared with figures that format version 1 did not store.
+    pub fn lacks_contents(&self) -> bool {
+        self.row_count >= MIN_COMPARED_ROW_COUNT && self.contents.is_none()
+    }
+
     /// Returns each change since `previous` that needs confirmation. They have no amount.
     pub fn list_changes(&self, previous: &Self) -> Vec<String> {
         let mut changes = Vec::new();
@@ -149,6 +159,7 @@ mod tests {
     #[test]
     fn only_amount_of_a_column_is_neither_reported_nor_stored() {
         let [previous, next] = [0, 2_468_135].map(|cents| BookProfile {
+            digest: [0; 16],
             row_count: MIN_COMPARED_ROW_COUNT,
             has_control: false,
             contents: Some(Contents {

@@ -113,6 +113,11 @@ impl<'a> RecordReader<'a> {
         }
     }
 
+    /// Returns the current record without its line break and outer padding.
+    pub fn get_bytes(&self) -> &'a [u8] {
+        self.text[self.start..self.end].trim_ascii()
+    }
+
     /// Returns whether a line break ends the current record.
     pub fn is_terminated(&self) -> bool {
         is_line_break(self.text[self.end - 1])

@@ -2,24 +2,27 @@
 
 use bulwark_protocol::{
     MAX_AMOUNT_CENTS,
-    borrower_id::{BorrowerIdFormat, IdKey},
+    borrower_id::{BorrowerIdError, BorrowerIdFormat, IdKey},
     sealing::VALUE_COUNT,
 };
 use memchr::memmem;
 
 use super::{
     chunks::{Chunk, RowError},
-    header::{BORROWER_COLUMN, Header, TextLine, is_header},
+    header::{BORROWER_COLUMN, Header, TextLine, UNDECLARED_COLUMN_CAUSE, is_header},
     id_cell::{is_rounded_number, is_totals_label},
-    index::RowBatch,
+    index::{Index, RowBatch},
     records::{Field, RecordReader},
+    row_count::{is_control_label, parse_row_count},
     summary::{Control, Summary},
 };
 use crate::{
     config::CsvConfig,
     positions::{
         AMOUNT_COLUMNS, Position,
-        amount::{ASSUMPTION_ERRORS, AmountError, ParsedAmount, is_amount, parse_cell},
+        amount::{
+            ASSUMPTION_ERRORS, AmountError, ParsedAmount, has_fraction, is_amount, parse_cell,
+        },
     },
 };
 
@@ -27,26 +30,13 @@ type Amounts = [Result<ParsedAmount, AmountError>; VALUE_COUNT];
 
 /// What a file has instead of a disk sector that was never written. Padding is shorter.
 const EMPTY_SECTOR: [u8; 512] = [0; 512];
-/// The words around the number in a line such as `(2 rows affected)` or `TRL,2`.
-const ROW_COUNT_WORDS: [&str; 13] = [
-    "row", "rows", "record", "records", "s", "affected", "selected", "count", "total", "t", "trl",
-    "trailer", "eof",
-];
 
-/// Returns the number of a line that states a row count and nothing else.
-fn parse_row_count(line: &str) -> Option<usize> {
-    let words = line
-        .split([' ', '(', ')', ':', '.', ',', ';', '|'])
-        .filter(|word| !word.is_empty());
-    let (labels, others): (Vec<_>, Vec<_>) = words.partition(|word| {
-        ROW_COUNT_WORDS
-            .iter()
-            .any(|known| known.eq_ignore_ascii_case(word))
-    });
-    match others[..] {
-        [number] if !labels.iter().all(|label| is_totals_label(label)) => number.parse().ok(),
-        _ => None,
-    }
+/// Returns whether an amount's cell has a word that is no placeholder such as `NULL`.
+fn is_message(cell: &str) -> bool {
+    let mut words = cell.split(|c: char| !c.is_alphabetic());
+    (cell.contains([' ', ':']) && cell.contains(char::is_alphabetic))
+        || (words.any(|word| word.len() > 3)
+            && !matches!(IdKey::parse(cell, None), Err(BorrowerIdError::Placeholder)))
 }
 
 /// Returns whether a cell looks like `A;B`, or, unless a format declares such IDs, like `A/B`.
@@ -73,13 +63,18 @@ pub struct RowParser<'a> {
     pub format: Option<&'a BorrowerIdFormat>,
     /// Receives the spelling and the key of each ID.
     pub visit_id: &'a (dyn Fn(&str, &IdKey) + Sync),
+    /// The book's IDs, in a second pass, which adds no row to `batch`.
+    pub known_ids: Option<&'a Index>,
+    /// Whether two bytes of the file are decoded to one.
+    pub is_utf16: bool,
     pub batch: RowBatch,
     pub summary: Summary,
 }
 
 impl RowParser<'_> {
     pub fn parse_chunk(&mut self, chunk: &Chunk) -> Result<(), RowError> {
-        if let Some(offset) = memmem::find(&chunk.text, &EMPTY_SECTOR) {
+        let sector = &EMPTY_SECTOR[..EMPTY_SECTOR.len() >> u8::from(self.is_utf16)];
+        if let Some(offset) = memmem::find(&chunk.text, sector) {
             let cause = "the file has 512 or more zero bytes in sequence, so rows may be lost";
             return Err(RowError::new(chunk.get_row(offset), cause));
         }
@@ -91,7 +86,7 @@ impl RowParser<'_> {
             let get_row = || chunk.get_row(reader.start);
             self.check_quoted_lines(&reader)
                 .map_err(|cause| RowError::new(get_row(), cause))?;
-            let kind = self.parse_record(&reader.fields, &get_row)?;
+            let kind = self.parse_record(&reader, &get_row)?;
             last_offsets[kind as usize] = Some(reader.start);
             if !reader.is_terminated() && reader.fields.iter().all(|field| field.bytes != b"\x1a") {
                 self.summary.unterminated_row = Some(get_row());
@@ -111,28 +106,30 @@ impl RowParser<'_> {
         let is_row = |line: &&[u8]| {
             (self.header).has_amounts(line.split(|&byte| byte == self.header.delimiter))
         };
-        match reader
-            .split_lines()
-            .map(|lines| lines.filter(is_row).count())
-        {
-            Some(2..) => Err("a quoted field contains another row; a quote is not closed"),
-            _ => Ok(()),
+        let has_other_row = reader.split_lines().is_some_and(|lines| {
+            lines.filter(is_row).count() >= 2
+                || (reader.fields.iter().enumerate())
+                    .any(|(index, field)| self.header.is_row_boundary(index, field.bytes))
+        });
+        match has_other_row {
+            true => Err("a quoted field contains another row; a quote is not closed"),
+            false => Ok(()),
         }
     }
 
     fn parse_record(
         &mut self,
-        fields: &[Field],
+        reader: &RecordReader,
         get_row: &impl Fn() -> usize,
     ) -> Result<RecordKind, RowError> {
         use AmountError::{Empty, NotAnInteger};
-        let header = self.header;
+        let (header, fields) = (self.header, &reader.fields);
         let amounts: Amounts = (header.amount_indexes).map(|index| {
             let parse_field =
                 |field: &Field| parse_cell(field.bytes, self.config.allow_zero_decimals);
             fields.get(index).map_or(Err(Empty), parse_field)
         });
-        if amounts.iter().any(Result::is_err) && self.parse_known_text(fields, get_row)? {
+        if amounts.iter().any(Result::is_err) && self.parse_known_text(reader, get_row)? {
             return Ok(RecordKind::Other);
         }
         (header.check_field_count(fields)).map_err(|cause| RowError::new(get_row(), cause))?;
@@ -143,9 +140,12 @@ impl RowParser<'_> {
                 amounts: amounts.map(|amount| amount.map(|amount| amount.cents)),
             };
             self.summary.add_control(get_row(), totals)?;
+            for amount in amounts.iter().flatten() {
+                self.summary.evidence |= amount.evidence;
+            }
             return Ok(RecordKind::Other);
         }
-        let (position, assumptions) = self.parse_amounts(amounts, get_row);
+        let (position, assumptions) = self.parse_amounts(fields, amounts, get_row);
         let key = (self.add_debtor(&id, &[], &position, assumptions))
             .map_err(|cause| RowError::for_column(get_row(), BORROWER_COLUMN, cause))?;
         if !header.co_borrower_indexes.is_empty() {
@@ -163,7 +163,12 @@ impl RowParser<'_> {
                 }
             }
         }
+        self.check_undeclared_cells(fields, &key)
+            .map_err(|(index, cause)| {
+                RowError::for_column(get_row(), &(index + 1).to_string(), cause)
+            })?;
         self.summary.row_count += 1;
+        self.summary.add_to_digest(reader.get_bytes());
         let has_words = |text: &str| text.contains([' ', ':']);
         let is_text = match amounts {
             [Err(Empty), Err(Empty), Err(Empty)] => has_words(&id),
@@ -174,10 +179,7 @@ impl RowParser<'_> {
             ] => fields.iter().any(|field| has_words(&field.decode_text())),
             // A message can start in the middle of a row.
             _ => (amounts.iter().zip(header.amount_indexes)).any(|(amount, index)| {
-                matches!(amount, Err(NotAnInteger)) && {
-                    let text = fields[index].decode_text();
-                    has_words(&text) && text.contains(char::is_alphabetic)
-                }
+                matches!(amount, Err(NotAnInteger)) && is_message(&fields[index].decode_text())
             }),
         };
         Ok(if is_text {
@@ -185,6 +187,40 @@ impl RowParser<'_> {
         } else {
             RecordKind::Data
         })
+    }
+
+    /// Checks that the other cells of the row of `borrower` name no further borrower, and do not mark
+    /// it as a row of totals. The error has the index of the column.
+    fn check_undeclared_cells(
+        &self,
+        fields: &[Field],
+        borrower: &IdKey,
+    ) -> Result<(), (usize, &'static str)> {
+        let is_further_borrower = |cell: &str| {
+            IdKey::parse(cell, self.format).is_ok_and(|id| {
+                id.canonical != borrower.canonical
+                    && (self.known_ids).is_none_or(|index| index.find_position(&id).is_some())
+            })
+        };
+        let can_recognize_ids = self.format.is_some() || self.known_ids.is_some();
+        for &index in &self.header.undeclared_indexes {
+            let Some(cell) = fields.get(index).map(|field| field.decode_text()) else {
+                break;
+            };
+            if is_control_label(&cell) {
+                let cause = "the cell is a label of totals, but the row has an ID; leave the ID of totals empty, or add the column's name to ignored_columns";
+                return Err((index, cause));
+            }
+            if can_recognize_ids
+                && cell
+                    .split([';', '|'])
+                    .map(str::trim)
+                    .any(is_further_borrower)
+            {
+                return Err((index, UNDECLARED_COLUMN_CAUSE));
+            }
+        }
+        Ok(())
     }
 
     /// Adds a row's position to `id`, unless it is among the row's `debtors`.
@@ -199,9 +235,10 @@ impl RowParser<'_> {
         if is_id_list(id, self.format.is_some()) {
             return Err("the cell may have several IDs; write a row for each borrower, use co_borrower_columns, or declare borrower_id_format".into());
         }
-        if !debtors
-            .iter()
-            .any(|debtor| debtor == key.build_search_key(&mut Vec::new()))
+        if self.known_ids.is_none()
+            && !debtors
+                .iter()
+                .any(|debtor| debtor == key.build_search_key(&mut Vec::new()))
         {
             (self.visit_id)(id, &key);
             self.batch.add_row(id, &key, position, assumptions);
@@ -217,16 +254,22 @@ impl RowParser<'_> {
     /// Returns whether a record is blank, a rule of dashes, a declared footer, a row count, or the header.
     fn parse_known_text(
         &mut self,
-        fields: &[Field],
+        reader: &RecordReader,
         get_row: &impl Fn() -> usize,
     ) -> Result<bool, RowError> {
+        let fields = &reader.fields;
+        let may_be_row = fields.len() >= self.header.named_count || !reader.is_terminated();
+        let id_field = fields
+            .get(self.header.borrower_index)
+            .filter(|_| may_be_row);
+        let id_cell = id_field.map(|field| field.decode_text());
         let line = TextLine::new(fields);
         if line.is_blank_or_rule() {
             return Ok(true);
         }
         if line.has_prefix(&self.config.footer_prefixes) {
             (self.summary.first_footer_row).get_or_insert_with(get_row);
-        } else if let Some(count) = parse_row_count(&line.0) {
+        } else if let Some(count) = parse_row_count(&line.0, id_cell.as_deref()) {
             self.summary
                 .add_control(get_row(), Control::RowCount(count))?;
         } else if !is_header(fields) {
@@ -243,7 +286,12 @@ impl RowParser<'_> {
     }
 
     /// Returns a row's position, and the assumptions of its amounts.
-    fn parse_amounts(&mut self, amounts: Amounts, get_row: &impl Fn() -> usize) -> (Position, u8) {
+    fn parse_amounts(
+        &mut self,
+        fields: &[Field],
+        amounts: Amounts,
+        get_row: &impl Fn() -> usize,
+    ) -> (Position, u8) {
         let summary = &mut self.summary;
         let (mut row_cents, mut assumptions) = ([0; VALUE_COUNT], 0);
         let (mut is_readable, mut has_decimals) = (true, false);
@@ -256,8 +304,7 @@ impl RowParser<'_> {
                 Err(error) => {
                     (summary.first_bad_amount).get_or_insert_with(|| describe_cell(&error));
                     is_readable = false;
-                    has_decimals |=
-                        matches!(error, AmountError::Decimal | AmountError::ZeroDecimals);
+                    has_decimals |= has_fraction(fields[self.header.amount_indexes[index]].bytes);
                     continue;
                 }
             };
@@ -279,11 +326,23 @@ impl RowParser<'_> {
                 }
             }
         }
-        summary.decimal_row_count += usize::from(has_decimals);
-        summary.credit_row_count += usize::from(row_cents[0] < 0);
-        summary.debit_row_count += usize::from(row_cents[0] > 0);
+        match has_decimals {
+            true => summary.decimal_row_count += 1,
+            false => summary.assumption_row_counts[usize::from(assumptions)] += 1,
+        }
+        let position = Position::from_row(row_cents);
+        for (index, cents) in row_cents.into_iter().enumerate() {
+            summary.credit_row_counts[index] += usize::from(cents < 0);
+            summary.debit_row_counts[index] += usize::from(cents > 0);
+            if cents < 0 && !position.is_usable() {
+                let cause = "the amount is negative, but another of the row is positive; write debt as a positive amount, and a credit without a payment";
+                (summary.first_bad_amount).get_or_insert_with(|| {
+                    RowError::for_column(get_row(), AMOUNT_COLUMNS[index], cause)
+                });
+            }
+        }
         match is_readable {
-            true => (Position::from_row(row_cents), assumptions),
+            true => (position, assumptions),
             false => (Position::UNUSABLE, 0),
         }
     }

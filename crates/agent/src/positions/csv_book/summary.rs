@@ -1,8 +1,12 @@
 //! The checks that need every row of a file.
 
+use aws_lc_rs::digest::{SHA256, digest};
 use bulwark_protocol::sealing::VALUE_COUNT;
+use xxhash_rust::xxh3::xxh3_128;
 
-use super::{ReadError, chunks::RowError, header::BORROWER_COLUMN, profile::IdSketch};
+use super::{
+    ReadError, chunks::RowError, header::BORROWER_COLUMN, profile::IdSketch, row_count::RowCount,
+};
 use crate::{
     config::CsvConfig,
     positions::{
@@ -17,13 +21,14 @@ const MIN_EVIDENCE_ROW_COUNT: usize = 5;
 const MAX_CONTROL_COUNT: usize = 3;
 
 /// A record that states what the other rows contain.
+#[derive(Clone, PartialEq)]
 pub enum Control {
     /// A row whose ID is empty or a label such as `Total`.
     Totals {
         is_labelled: bool,
         amounts: [Result<i64, AmountError>; VALUE_COUNT],
     },
-    RowCount(usize),
+    RowCount(RowCount),
 }
 
 /// What one thread, or after [`Summary::merge`] all threads, found in the rows.
@@ -33,6 +38,7 @@ pub struct Summary {
     /// Of the readable amounts, with their signs.
     pub sums: [i128; VALUE_COUNT],
     pub id_sketch: IdSketch,
+    row_hash_sum: u128,
     /// With their row numbers.
     controls: Vec<(usize, Control)>,
     pub last_data_row: Option<usize>,
@@ -50,8 +56,11 @@ pub struct Summary {
     /// The assumptions that some amount supports.
     pub evidence: u8,
     pub decimal_row_count: usize,
-    pub credit_row_count: usize,
-    pub debit_row_count: usize,
+    /// The other rows, by the set of their assumptions.
+    pub assumption_row_counts: [usize; 1 << ASSUMPTION_ERRORS.len()],
+    /// By column.
+    pub credit_row_counts: [usize; VALUE_COUNT],
+    pub debit_row_counts: [usize; VALUE_COUNT],
     /// IDs that have more digits than a spreadsheet keeps.
     pub long_number_count: usize,
     pub rounded_number_count: usize,
@@ -59,6 +68,10 @@ pub struct Summary {
 
 fn select_first<T: Ord>(a: Option<T>, b: Option<T>) -> Option<T> {
     a.into_iter().chain(b).min()
+}
+
+fn add_counts<const N: usize>(a: [usize; N], b: [usize; N]) -> [usize; N] {
+    std::array::from_fn(|index| a[index] + b[index])
 }
 
 fn is_evidence(count: usize, limit: usize) -> bool {
@@ -77,6 +90,23 @@ impl Summary {
         }
         self.controls.push((row, control));
         Ok(())
+    }
+
+    pub fn add_to_digest(&mut self, row: &[u8]) {
+        self.row_hash_sum = self.row_hash_sum.wrapping_add(xxh3_128(row));
+    }
+
+    /// Returns a one-way digest of the borrowers' rows, which depends on neither their order nor any
+    /// setting. Agents store and exchange it, so a change of it needs a new wire version.
+    pub fn compute_digest(&self) -> [u8; 16] {
+        let hash = digest(&SHA256, &self.row_hash_sum.to_le_bytes());
+        std::array::from_fn(|index| hash.as_ref()[index])
+    }
+
+    /// Returns the controls that follow the last row of a borrower.
+    pub fn list_trailers(&self) -> Vec<Control> {
+        let trailers = (self.controls.iter()).filter(|(row, _)| Some(*row) >= self.last_data_row);
+        trailers.map(|(_, control)| control.clone()).collect()
     }
 
     pub fn merge(mut self, mut other: Self) -> Self {
@@ -102,8 +132,13 @@ impl Summary {
             }),
             evidence: self.evidence | other.evidence,
             decimal_row_count: self.decimal_row_count + other.decimal_row_count,
-            credit_row_count: self.credit_row_count + other.credit_row_count,
-            debit_row_count: self.debit_row_count + other.debit_row_count,
+            assumption_row_counts: add_counts(
+                self.assumption_row_counts,
+                other.assumption_row_counts,
+            ),
+            credit_row_counts: add_counts(self.credit_row_counts, other.credit_row_counts),
+            debit_row_counts: add_counts(self.debit_row_counts, other.debit_row_counts),
+            row_hash_sum: self.row_hash_sum.wrapping_add(other.row_hash_sum),
             long_number_count: self.long_number_count + other.long_number_count,
             rounded_number_count: self.rounded_number_count + other.rounded_number_count,
         }
@@ -132,9 +167,17 @@ impl Summary {
         is_evidence(self.rounded_number_count, self.long_number_count * 9 / 10)
     }
 
+    /// `120.500` counts too, unless the book shows that points group digits.
+    fn count_decimal_rows(&self) -> usize {
+        let unsupported = usize::from(!(self.evidence | FLOAT_ASSUMPTION));
+        let ambiguous_counts = (self.assumption_row_counts.iter().enumerate())
+            .filter_map(|(assumptions, count)| (assumptions & unsupported != 0).then_some(count));
+        self.decimal_row_count + ambiguous_counts.sum::<usize>()
+    }
+
     pub fn get_valid_assumptions(&self) -> u8 {
         self.evidence
-            | if self.decimal_row_count == 0 {
+            | if self.count_decimal_rows() == 0 {
                 FLOAT_ASSUMPTION
             } else {
                 0
@@ -212,9 +255,14 @@ impl Summary {
                 amounts,
             } => (is_labelled, amounts),
             // A database client also counts a row of totals that the query returns.
-            Control::RowCount(count)
-                if count == self.row_count
-                    || (count == self.row_count + 1 && self.has_totals()) =>
+            Control::RowCount(RowCount {
+                count,
+                is_from_client,
+            }) if count == self.row_count
+                || (count == self.row_count + 1
+                    && is_from_client
+                    && Some(row) >= self.last_data_row
+                    && self.has_totals()) =>
             {
                 return Ok(());
             }
@@ -241,19 +289,25 @@ impl Summary {
 
     /// Refuses a column in another format, in which the well-formed cells are wrong too.
     fn check_columns(&self, has_format: bool) -> Result<(), String> {
-        Err(
-            if is_evidence(self.decimal_row_count, self.row_count / 10) {
-                format!(
-                    "{} of {} rows have amounts with decimals, so the unit may not be cents",
-                    self.decimal_row_count, self.row_count
-                )
-            } else if is_evidence(self.credit_row_count, self.debit_row_count) {
-                "most balances are negative; write debt as a positive amount".into()
-            } else if self.has_rounded_ids() && !has_format {
-                "the IDs have only zeros after 15 digits, as after rounding by a spreadsheet; store them as text, or declare borrower_id_format".into()
-            } else {
-                return Ok(());
-            },
-        )
+        let decimal_row_count = self.count_decimal_rows();
+        let (credit_counts, debit_counts) = (self.credit_row_counts, self.debit_row_counts);
+        let reversed_index = match (credit_counts[0], debit_counts[0]) {
+            (1.., 0) => Some(0),
+            _ => (0..VALUE_COUNT - 1)
+                .find(|&index| is_evidence(credit_counts[index], debit_counts[index])),
+        };
+        Err(if is_evidence(decimal_row_count, self.row_count / 10) {
+            format!(
+                "{decimal_row_count} of {} rows have amounts with decimals, so the unit may not be cents",
+                self.row_count
+            )
+        } else if let Some(index) = reversed_index {
+            let column = AMOUNT_COLUMNS[index];
+            format!("most balances are negative in {column}; write debt as a positive amount")
+        } else if self.has_rounded_ids() && !has_format {
+            "the IDs have only zeros after 15 digits, as after rounding by a spreadsheet; store them as text, or declare borrower_id_format".into()
+        } else {
+            return Ok(());
+        })
     }
 }

@@ -11,8 +11,14 @@ const DEBT_CELLS: &str = "40000000,0,300000";
 pub fn parse_with_settings(bytes: &[u8], settings: &str, format: &str) -> Result<Book, String> {
     let config = toml::from_str(&format!("path = ''\n{settings}")).unwrap();
     let format = (!format.is_empty()).then(|| toml::from_str(format).unwrap());
-    Book::parse(bytes, bytes.len(), &config, format.as_ref(), &|_, _| {})
-        .map_err(|error| error.to_string())
+    Book::parse(
+        io::Cursor::new(bytes),
+        bytes.len(),
+        &config,
+        format.as_ref(),
+        &|_, _| {},
+    )
+    .map_err(|error| error.to_string())
 }
 
 pub fn parse_bytes(bytes: &[u8]) -> Result<Book, String> {
@@ -611,12 +617,173 @@ fn rows_beyond_the_limit_are_not_read() {
     );
 
     let (header, rows) = (format!("{HEADER}\n"), rows.repeat(CHUNK_BYTES));
-    let mut input = header.as_bytes().chain(rows.as_bytes());
+    let mut input = io::Cursor::new(header + &rows);
     let config = CsvConfig {
         max_row_count: 1000.try_into().ok(),
         ..CsvConfig::default()
     };
     let result = Book::parse(&mut input, 1 << 50, &config, None, &|_, _| {});
     assert_refused(result.map_err(|error| error.to_string()), "max_row_count");
-    assert!(input.get_ref().1.len() > rows.len() / 2);
+    assert!(input.position() < rows.len() as u64 / 2);
+}
+
+#[test]
+fn decimals_of_any_length_show_the_unit_of_whole_amounts() {
+    for cell in ["800987.3725", "1987.500", "987.500", "987.50 EUR", "9.87e5"] {
+        let row = format!("b-1,{cell},0,0\n");
+        assert_refused(
+            parse_rows(&(row.repeat(5) + "b-2,900000,0,9000")),
+            "5 of 6 rows have amounts with decimals",
+        );
+        let book = parse_rows(&(row + "b-2,900000.0,0.0,9000.0")).unwrap();
+        assert_eq!(get_amounts(&book, "b-2"), None, "{cell}");
+    }
+}
+
+#[test]
+fn reversed_signs_are_not_zero_debt() {
+    for cells in ["987,-987,1", "987,-987,0", "-987,0,1", "-987,987,0"] {
+        let book = parse_rows(&format!("b-1,{cells}\nb-2,{DEBT_CELLS}")).unwrap();
+        assert_eq!(
+            ["b-1", "b-2"].map(|id| get_amounts(&book, id)),
+            [None, DEBT]
+        );
+        let message = book.get_statistics().first_bad_amount.clone().unwrap();
+        assert!(message.contains("the amount is negative"), "{message}");
+    }
+    assert_refused(parse_rows("b-1,-987,0,0"), "most balances are negative");
+    assert_refused(
+        parse_rows(&"b-1,987,-987,1\n".repeat(5)),
+        "most balances are negative in variable_rate_balance_cents",
+    );
+}
+
+#[test]
+fn borrower_without_amounts_is_no_row_count() {
+    for flag in ["t", "T", "s", "record", "selected", "trailer"] {
+        for text in [
+            format!("{HEADER},flag\n900,{DEBT_CELLS},f\n1,,,,{flag}\n"),
+            format!("flag,{HEADER}\nf,900,{DEBT_CELLS}\n{flag},1,,,\n"),
+        ] {
+            let book = parse_bytes(text.as_bytes()).expect(&text);
+            let is_trailer = text.ends_with("trailer,1,,,\n");
+            assert_eq!(book.get_statistics().has_row_count, is_trailer, "{text}");
+            assert_eq!(get_amounts(&book, "1").is_some(), is_trailer, "{text}");
+        }
+    }
+    for last_line in ["1,T", "T,1"] {
+        let text = format!("flag,{HEADER}\nf,900,{DEBT_CELLS}\n{last_line}");
+        assert_refused(parse_bytes(text.as_bytes()), "row 3");
+    }
+}
+
+#[test]
+fn row_count_covers_a_last_row_without_amounts() {
+    for rows in [
+        "Total,987,0,1\nTRL,2\nb-1,987,0,1",
+        "Total,987,0,1\n(2 rows)\nb-1,987,0,1",
+        "Total,987,0,1\nb-1,987,0,1\nTRL,2",
+    ] {
+        assert_refused(parse_rows(rows), "the row count is not 1");
+    }
+}
+
+#[test]
+fn column_with_ids_must_be_declared_whatever_its_name() {
+    for (format, cell) in [("pattern = 'b-[1-9][0-9]*'", "b-3"), ("", "b-2")] {
+        let text =
+            format!("{HEADER},copy,spouse,note\nb-1,{DEBT_CELLS},b-1,{cell},x\nb-2,0,0,0,b-2,,y\n");
+        let parse_text = |settings| parse_with_settings(text.as_bytes(), settings, format);
+        assert_refused(parse_text(""), "row 2, column 6: the column may name");
+        for (settings, expected) in [
+            ("co_borrower_columns = ['spouse']", DEBT),
+            ("ignored_columns = ['spouse']", Some([0; 3])),
+        ] {
+            let id = BorrowerId::parse(cell, toml::from_str(format).ok().as_ref()).unwrap();
+            let position = parse_text(settings).unwrap().get_position(&id);
+            assert_eq!(Some(position.get_amounts()), expected);
+        }
+    }
+    let text = format!(",{HEADER}\n0,1,{DEBT_CELLS}\n1,2,0,0,0\n");
+    assert!(parse_with_settings(text.as_bytes(), "ignored_columns = ['']", "").is_ok());
+}
+
+#[test]
+fn header_error_quotes_no_cell() {
+    let text = format!("{HEADER},ownership\u{85}b-2,1,0,1,joint\u{85}b-1987,1,0,1,single");
+    assert_refused(parse_bytes(text.as_bytes()), "row 1, column 9");
+}
+
+#[test]
+fn totals_row_with_a_number_in_its_id_cell_is_no_borrower() {
+    for label in ["Total", "TRL"] {
+        let text = format!("branch,{HEADER}\nNorth,5,987,0,1\n{label},1,987,0,1\n");
+        assert_refused(
+            parse_bytes(text.as_bytes()),
+            "row 3, column 1: the cell is a label",
+        );
+        assert!(parse_with_settings(text.as_bytes(), "ignored_columns = ['branch']", "").is_ok());
+    }
+}
+
+#[test]
+fn exact_row_does_not_hide_a_rounded_one() {
+    let rows =
+        String::from_iter((10..30).map(|index| format!("4000000000000{index}0,{DEBT_CELLS}\n")));
+    let text = format!("{HEADER}\n{rows}4000000000000117,1,0,1\n");
+    let book = parse_with_settings(text.as_bytes(), "", "pattern = '[0-9]{16}'").unwrap();
+    assert_eq!(get_amounts(&book, "4000000000000117"), None);
+    assert_eq!(get_amounts(&book, "4000000000000110"), DEBT);
+}
+
+#[test]
+fn stray_quotes_hide_no_row() {
+    let parse_named_rows = |rows| parse_bytes(format!("name,{HEADER},note\n{rows}\n").as_bytes());
+    for rows in [
+        "\"Doe, J.\",b-1,1,0,1,\"late\nRoe,b-2,987,0,3,screen 55\"",
+        "Doe,b-1,,0,1,\"late\r\nRoe,b-2,987,0,3,screen 55\"",
+        "Doe,b-1,1,0,1,\"late\nRoe,b-2,,,,screen 55\"",
+        "\"Doe,b-1,987,,1,\nRoe\",b-2,1,0,3,",
+    ] {
+        assert_refused(
+            parse_named_rows(rows),
+            "a quoted field contains another row",
+        );
+    }
+    let address = "\"1 Main St, Apt 2, North, Ely, UK, CB7\nc/o Doe, Roe, Poe, Moe, Loe, Zoe\"";
+    assert!(parse_named_rows(&format!("{address},b-1,1,0,1,{address}")).is_ok());
+}
+
+#[test]
+fn single_word_in_an_amount_of_the_last_row_refuses_the_book() {
+    for cell in ["9000Killed", "Terminated"] {
+        assert_refused(parse_rows(&format!("b-1,987,0,{cell}")), "unknown text");
+    }
+    for cell in ["NULL", "NaN", "#VALUE!", "1.2E+06"] {
+        let book = parse_rows(&format!("b-1,987,0,{cell}")).expect(cell);
+        assert_eq!(get_amounts(&book, "b-1"), None);
+    }
+}
+
+#[test]
+fn unwritten_sector_refuses_a_utf16_book() {
+    let text = format!("\u{feff}{HEADER},note\nb-1,987,0,1,a{}\n", "\0".repeat(256));
+    for encode in [u16::to_le_bytes, u16::to_be_bytes] {
+        let bytes = Vec::from_iter(text.encode_utf16().flat_map(encode));
+        assert_refused(parse_bytes(&bytes), "512 or more zero bytes");
+    }
+}
+
+#[test]
+fn db2_decimals_and_digit_groups_of_the_totals_are_read() {
+    for rows in [
+        "b-2,+00040000000.,+00000000000.,+00000300000.",
+        "Total,\"40,000,000\",0,\"300,000\"\nb-2,40000000,0,\"300,000\"",
+    ] {
+        assert_eq!(
+            get_amounts(&parse_rows(rows).unwrap(), "b-2"),
+            DEBT,
+            "{rows}"
+        );
+    }
 }

@@ -6,16 +6,18 @@ use std::{
     path::{Path, PathBuf},
 };
 
+use bulwark_protocol::agent_api::BookStamp;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
-use super::version::{FileVersion, get_directory};
+use super::version::{FileVersion, check_not_mounted, get_directory, is_in_future};
 use crate::{
     config::CsvConfig,
     positions::{Book, CsvError, csv_book::BookProfile},
 };
 
-/// Of the baseline and the staging report. Version 1 of the baseline lacks `contents`.
+/// Of every file that describes a book. Version 1 of the baseline lacks `contents`.
 const FORMAT_VERSION: u32 = 2;
+const SUPERSEDED_CAUSE: &str = "the file is older than another book that one of the bank's agents has had; give the newest book to every agent, or touch this file if it is the current one";
 
 #[derive(Serialize, Deserialize)]
 struct Versioned<T> {
@@ -28,7 +30,27 @@ struct Versioned<T> {
 #[derive(PartialEq, Serialize, Deserialize)]
 pub struct StagingReport {
     pub version: FileVersion,
+    /// Of `PATH.confirm`, before the agent decided.
+    pub confirmation_version: Option<FileVersion>,
     pub result: Result<BookProfile, String>,
+}
+
+/// The last book that the agent accepted.
+#[derive(Serialize, Deserialize)]
+pub struct Baseline {
+    #[serde(flatten)]
+    pub profile: BookProfile,
+    /// Absent in a file of release b509b2b or earlier.
+    pub version: Option<FileVersion>,
+}
+
+/// What the agent has last told the bank's other agents.
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub struct Announcement {
+    /// Of the newest book.
+    pub stamp: Option<BookStamp>,
+    /// The names of the agents that did not answer.
+    pub unreached_agents: Vec<String>,
 }
 
 /// Returns the path at which the agent looks for the successor of the book at `path`.
@@ -43,13 +65,23 @@ pub struct BookGuard {
     /// Has the profile of the last book that was used.
     pub(super) baseline_path: PathBuf,
     pub(super) report_path: PathBuf,
+    /// Has the stamp of the newest book that any of the bank's agents has used.
+    pub(super) newest_path: PathBuf,
+    pub(super) announcement_path: PathBuf,
+    pub(super) confirmation_path: PathBuf,
+    /// Has the staged book during a switch, where no export replaces it.
+    pub(super) switching_path: PathBuf,
 }
 
 impl BookGuard {
     /// Returns the guard of the agent that has `config` and `data_directory`.
     pub fn new(config: CsvConfig, data_directory: &Path) -> Self {
         Self {
+            confirmation_path: config.path.with_added_extension("confirm"),
+            switching_path: config.path.with_added_extension("switching"),
             config,
+            newest_path: data_directory.join("newest-book.json"),
+            announcement_path: data_directory.join("announced-book.json"),
             baseline_path: data_directory.join("book-baseline.json"),
             report_path: data_directory.join("staged-book.json"),
         }
@@ -58,7 +90,30 @@ impl BookGuard {
     /// Checks that the agent would use `book` if the file at `path` were renamed over its own.
     pub fn check_book(&self, path: &Path, book: &Book) -> Result<(), CsvError> {
         book.check_controls(path, &self.config)?;
-        self.check_profile(path, FileVersion::read(path)?, &book.profile)
+        check_not_mounted(&self.config.path)?;
+        self.check_profile(
+            path,
+            FileVersion::read(path)?,
+            &book.profile,
+            self.read_newest_stamp(),
+        )
+    }
+
+    /// Returns the path of the file that describes the previous book.
+    pub fn get_baseline_path(&self) -> &Path {
+        &self.baseline_path
+    }
+
+    /// Returns the bank's other agents that have not heard of the current book, or `None` until the
+    /// agent has tried to tell them.
+    pub fn find_unreached_agents(&self) -> Option<Vec<String>> {
+        let announcement: Announcement = read_json_file(&self.announcement_path).ok()?;
+        let times = FileVersion::find(&self.config.path)?.get_times();
+        (announcement.stamp?.times >= times).then_some(announcement.unreached_agents)
+    }
+
+    pub(super) fn read_newest_stamp(&self) -> Option<BookStamp> {
+        read_json_file(&self.newest_path).ok()
     }
 
     /// Renames the staged book over the current one, if the agent has loaded it and would use it.
@@ -68,12 +123,45 @@ impl BookGuard {
         let path = get_staged_path(&self.config.path);
         let version = FileVersion::read(&path)?;
         let report = read_json_file::<StagingReport>(&self.report_path).ok();
-        let Some(report) = report.filter(|report| report.version == version) else {
+        let confirmation_version = FileVersion::find(&self.confirmation_path);
+        let Some(report) = report.filter(|report| {
+            report.version == version
+                && (report.result.is_ok() || report.confirmation_version == confirmation_version)
+        }) else {
             return Ok(false);
         };
-        self.check_profile(&path, version, &report.result.map_err(anyhow::Error::msg)?)?;
-        fs::rename(&path, &self.config.path).map_err(|error| CsvError::new(&path, error))?;
-        Ok(true)
+        let profile = report.result.map_err(anyhow::Error::msg)?;
+        self.check_profile(&path, version, &profile, self.read_newest_stamp())?;
+        let current_version = FileVersion::find(&self.config.path);
+        // The agent may not have read the current file yet, or may have refused it.
+        let is_unread = |current: FileVersion| {
+            (self.read_newest_stamp()).is_none_or(|newest| newest.times < current.get_times())
+        };
+        if current_version.is_some_and(|current| {
+            version.is_older_than(current) && current.get_age().is_some() && is_unread(current)
+        }) {
+            return Err(CsvError::new(&path, SUPERSEDED_CAUSE).into());
+        }
+        Ok((self.rename_staged_file(version)).map_err(|error| CsvError::new(&path, error))?)
+    }
+
+    /// Durably renames the staged file over the current one, and returns `true`, if it still has `version`.
+    pub(super) fn rename_staged_file(&self, version: FileVersion) -> io::Result<bool> {
+        let staged_path = get_staged_path(&self.config.path);
+        fs::File::open(&staged_path)?.sync_all()?;
+        fs::rename(&staged_path, &self.switching_path)?;
+        let is_unchanged = FileVersion::find(&self.switching_path)
+            .is_some_and(|own| own.has_same_content(version));
+        let result = match is_unchanged {
+            true => fs::rename(&self.switching_path, &self.config.path),
+            false => Ok(()),
+        };
+        if self.switching_path.exists() && !staged_path.exists() {
+            fs::rename(&self.switching_path, &staged_path)?;
+        }
+        result?;
+        fs::File::open(get_directory(&staged_path))?.sync_all()?;
+        Ok(is_unchanged)
     }
 
     pub(super) fn check_age(&self, path: &Path, version: FileVersion) -> Result<(), CsvError> {
@@ -91,35 +179,64 @@ impl BookGuard {
         path: &Path,
         version: FileVersion,
         profile: &BookProfile,
+        newest: Option<BookStamp>,
     ) -> Result<(), CsvError> {
         self.check_age(path, version)?;
-        let changes = match read_json_file(&self.baseline_path) {
-            Ok(baseline) => profile.list_changes(&baseline),
-            Err(error) if error.kind() == io::ErrorKind::NotFound => Vec::new(),
-            Err(error) => vec![format!(
-                "{} is unreadable: {error}",
-                self.baseline_path.display()
-            )],
-        };
-        let (confirmation_path, row_count) = (
-            self.config.path.with_added_extension("confirm"),
-            profile.row_count,
-        );
-        // A confirmation that predates the file was written for another one.
-        if changes.is_empty()
-            || (FileVersion::read(&confirmation_path).is_ok_and(|own| !own.is_older_than(version))
-                && fs::read_to_string(&confirmation_path).is_ok_and(|text| {
-                    text.lines()
-                        .any(|line| line.trim().parse() == Ok(row_count))
-                }))
-        {
+        let mut changes = self.list_changes(version, profile);
+        match newest.filter(|newest| version.build_stamp(profile).is_superseded_by(newest)) {
+            Some(newest) if is_in_future(&newest) => {
+                changes.push("the previous modification time is in the future".into());
+            }
+            Some(_) => return Err(CsvError::new(path, SUPERSEDED_CAUSE)),
+            None => {}
+        }
+        let row_count = profile.row_count;
+        if changes.is_empty() || self.is_confirmed(version, row_count)? {
             return Ok(());
         }
-        let (changes, confirmation_path) = (changes.join(", "), confirmation_path.display());
+        let (changes, confirmation_path) = (changes.join(", "), self.confirmation_path.display());
         let cause = format!(
             "the book differs from the previous one: {changes}; if it is right, write {row_count} to {confirmation_path}"
         );
         Err(CsvError::new(path, cause))
+    }
+
+    /// Returns each reason for which a book needs confirmation.
+    fn list_changes(&self, version: FileVersion, profile: &BookProfile) -> Vec<String> {
+        let baseline = read_json_file::<BookProfile>(&self.baseline_path);
+        let mut changes = Vec::new();
+        if let Ok(baseline) = &baseline {
+            changes = profile.list_changes(baseline);
+            // A file that predates the baseline is the book that it describes.
+            if baseline.lacks_contents()
+                && FileVersion::find(&self.baseline_path)
+                    .is_some_and(|own| own.get_times()[0] < version.get_times()[1])
+            {
+                changes.push("an earlier release stored no sums to compare it with".into());
+            }
+        }
+        let newest_error = read_json_file::<BookStamp>(&self.newest_path).err();
+        for (path, error) in [
+            (&self.baseline_path, baseline.err()),
+            (&self.newest_path, newest_error),
+        ] {
+            if let Some(error) = error.filter(|error| error.kind() != io::ErrorKind::NotFound) {
+                changes.push(format!("{} is unreadable: {error}", path.display()));
+            }
+        }
+        changes
+    }
+
+    fn is_confirmed(&self, version: FileVersion, row_count: usize) -> Result<bool, CsvError> {
+        let path = &self.confirmation_path;
+        // A confirmation that predates the file was written for another one.
+        if FileVersion::find(path).is_none_or(|own| own.is_older_than(version)) {
+            return Ok(false);
+        }
+        let text = fs::read_to_string(path).map_err(|error| {
+            CsvError::new(path, format!("cannot read this confirmation: {error}"))
+        })?;
+        Ok((text.lines()).any(|line| line.trim().parse() == Ok(row_count)))
     }
 }
 

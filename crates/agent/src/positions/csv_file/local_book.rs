@@ -6,7 +6,7 @@ use std::{
     sync::{Arc, Weak},
 };
 
-use bulwark_protocol::borrower_id::BorrowerIdFormat;
+use bulwark_protocol::{agent_api::BookStamp, borrower_id::BorrowerIdFormat};
 
 use super::{BookGuard, version::FileVersion};
 use crate::positions::Book;
@@ -58,12 +58,16 @@ impl LocalBook {
         &self,
         guard: &BookGuard,
         format: Option<&BorrowerIdFormat>,
+        newest: Option<BookStamp>,
     ) -> Option<Arc<Book>> {
         let path = &guard.config.path;
         let version = FileVersion::from_metadata(&fs::symlink_metadata(path).ok()?);
         let is_current = version == self.version
             && format == self.format.as_ref()
             && guard.check_age(path, version).is_ok();
-        self.book.upgrade().filter(|_| is_current)
+        self.book.upgrade().filter(|book| {
+            let stamp = version.build_stamp(&book.profile);
+            is_current && !newest.is_some_and(|newest| stamp.is_superseded_by(&newest))
+        })
     }
 }

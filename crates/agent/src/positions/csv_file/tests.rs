@@ -1,6 +1,12 @@
-use std::{io::Write, time::SystemTime};
+use std::{
+    io::Write,
+    os::{fd::AsRawFd, unix::fs::symlink},
+    time::SystemTime,
+};
 
 use bulwark_protocol::{borrower_id::BorrowerId, testing::TestCluster};
+use rand::{Rng, SeedableRng, seq::SliceRandom};
+use rand_chacha::ChaCha8Rng;
 use rustix::fs::{AtFlags, CWD, Mode, Timespec, Timestamps, UTIME_NOW};
 use tempfile::TempDir;
 
@@ -193,10 +199,12 @@ fn file_written_in_place_is_used_only_with_evidence_that_it_is_finished() {
     rustix::fs::utimensat(CWD, path, &times, AtFlags::empty()).unwrap();
     assert_eq!(get_balance(loader), Ok(3));
     assert_eq!(get_balance(&mut fixture.start_loader()), Ok(3));
+    let exported_at = SystemTime::now();
+    wait_for_timer_tick();
     writer.write_all(build_rows(1).as_bytes()).unwrap();
     assert_refused(loader, "written in place");
     // `mv` ends a copy to another file system like this.
-    set_modification_time(path, SystemTime::now() - Duration::from_secs(1));
+    set_modification_time(path, exported_at);
     assert_eq!(get_balance(loader), Ok(4));
     writer.write_all(b"b-1,1,0,0\n(5 rows)\n").unwrap();
     assert_eq!(get_balance(loader), Ok(5));
@@ -241,7 +249,11 @@ fn baseline_of_version_1_is_compared_and_then_replaced() {
     let loader = &mut fixture.start_loader();
     assert_refused(loader, "row count are gone, the row count is 50%");
     fixture.replace_book(&(build_rows(1000) + "Total,1000,0,0"));
+    assert_refused(loader, "previous one: an earlier release stored no sums");
+    let confirmation_path = fixture.build_guard().confirmation_path;
+    fs::write(&confirmation_path, "1000").unwrap();
     assert_eq!(get_balance(loader), Ok(1000));
+    fs::remove_file(confirmation_path).unwrap();
     assert!(
         fs::read_to_string(baseline_path)
             .unwrap()
@@ -372,4 +384,296 @@ fn default_settings_require_totals_and_a_row_count() {
         fixture.replace_book(rows);
         assert_eq!(get_balance(&mut fixture.start_loader()), Ok(balance));
     }
+}
+
+/// File times advance once per timer tick, which is at most 10 ms.
+fn wait_for_timer_tick() {
+    thread::sleep(Duration::from_millis(20));
+}
+
+fn touch_file(path: &Path) {
+    let status = std::process::Command::new("touch").arg(path).status();
+    assert!(status.unwrap().success());
+}
+
+#[test]
+fn older_book_replaces_no_newer_one_by_a_switch_a_rename_or_a_restart() {
+    let fixture = Fixture::new();
+    let (path, staged_path) = (&fixture.config.path, get_staged_path(&fixture.config.path));
+    replace_file(&staged_path, &build_rows(1));
+    set_modification_time(&staged_path, SystemTime::now() - Duration::from_hours(1));
+    let loader = &mut fixture.start_with_rows(2);
+    loader.source.update_staged_book();
+    let expected = "older than another book";
+    assert!(fixture.switch_book().unwrap_err().contains(expected));
+    assert_eq!(get_balance(loader), Ok(2));
+    fs::rename(staged_path, path).unwrap();
+    assert_refused(loader, expected);
+    let loader = &mut fixture.start_loader();
+    assert_refused(loader, expected);
+    wait_for_timer_tick();
+    touch_file(path);
+    assert_eq!(get_balance(loader), Ok(1));
+}
+
+/// A descriptor's link keeps a replaced file reachable, as a bind mount of that file does.
+#[test]
+fn unlinked_book_is_refused() {
+    let fixture = Fixture::new();
+    let export_path = fixture.directory.path().join("export.csv");
+    replace_file(&export_path, &build_rows(1));
+    let file = fs::File::open(&export_path).unwrap();
+    symlink(
+        format!("/proc/self/fd/{}", file.as_raw_fd()),
+        &fixture.config.path,
+    )
+    .unwrap();
+    let loader = &mut fixture.start_loader();
+    assert_eq!(get_balance(loader), Ok(1));
+    wait_for_timer_tick();
+    replace_file(&export_path, &build_rows(2));
+    assert_refused(loader, "mount its directory");
+}
+
+#[test]
+fn staged_book_is_not_used_after_a_correction_with_the_same_metadata() {
+    let fixture = Fixture::new();
+    let staged_path = get_staged_path(&fixture.config.path);
+    let loader = &mut fixture.start_with_rows(1);
+    replace_file(&staged_path, "b-2,7,0,0");
+    loader.source.update_staged_book();
+    let modified_at = fs::metadata(&staged_path).unwrap().modified().unwrap();
+    fs::write(&staged_path, format!("{HEADER}\nb-1,7,0,0\n")).unwrap();
+    set_modification_time(&staged_path, modified_at);
+    fs::rename(staged_path, &fixture.config.path).unwrap();
+    assert_eq!(get_balance(loader), Ok(7));
+}
+
+#[test]
+fn change_of_permissions_does_not_finish_a_file() {
+    for is_seen_before in [true, false] {
+        let fixture = Fixture::new();
+        let (loader, path) = (&mut fixture.start_with_rows(3), &fixture.config.path);
+        let mut writer = fs::File::create(path).unwrap();
+        write!(writer, "{HEADER}\n{}", build_rows(1)).unwrap();
+        if is_seen_before {
+            drop(writer);
+            assert_refused(loader, "written in place");
+        }
+        let change_mode = |mode| {
+            wait_for_timer_tick();
+            rustix::fs::chmod(path, mode).unwrap();
+        };
+        change_mode(Mode::RWXU);
+        assert_refused(loader, "written in place");
+        touch_file(path);
+        assert_eq!(get_balance(loader), Ok(1));
+        change_mode(Mode::RUSR);
+        assert_eq!(get_balance(loader), Ok(1));
+    }
+}
+
+#[test]
+fn touch_finishes_a_file_behind_a_symbolic_link_or_in_a_replaced_directory() {
+    for is_link in [true, false] {
+        let fixture = Fixture::new();
+        let (loader, path) = (&mut fixture.start_with_rows(1), &fixture.config.path);
+        let other_path = fixture.directory.path().join("other");
+        if is_link {
+            fs::rename(path, &other_path).unwrap();
+            symlink(other_path, path).unwrap();
+        } else {
+            fs::rename(get_directory(path), other_path).unwrap();
+            fs::create_dir(get_directory(path)).unwrap();
+        }
+        fs::write(path, format!("{HEADER}\n{}", build_rows(2))).unwrap();
+        assert_refused(loader, "written in place");
+        touch_file(path);
+        assert_eq!(get_balance(loader), Ok(2));
+    }
+}
+
+#[test]
+fn successor_with_fewer_than_100_rows_is_compared_by_its_sums() {
+    let fixture = Fixture::new();
+    let loader = &mut fixture.start_with_rows(100);
+    fixture.replace_book(&"b-1,0,0,0\n".repeat(90));
+    assert_refused(loader, "the sum of balance_cents");
+}
+
+#[test]
+fn successor_of_a_baseline_without_sums_needs_a_confirmation() {
+    let fixture = Fixture::new();
+    let baseline_path = fixture.build_guard().baseline_path;
+    let baseline = r#"{"format_version":1,"row_count":300,"has_totals":false}"#;
+    fs::write(&baseline_path, baseline).unwrap();
+    wait_for_timer_tick();
+    fixture.replace_book(&build_rows(300));
+    assert_refused(&mut fixture.start_loader(), "write 300 to");
+    // The earlier release has used this very file.
+    fs::write(&baseline_path, baseline).unwrap();
+    assert_eq!(get_balance(&mut fixture.start_loader()), Ok(300));
+}
+
+#[test]
+fn switch_fails_if_only_the_agent_refuses_the_book() {
+    let mut fixture = Fixture::new();
+    fixture.config.max_age_seconds = 3600.try_into().ok();
+    let (loader, staged_path) = (
+        fixture.start_loader(),
+        get_staged_path(&fixture.config.path),
+    );
+    replace_file(&staged_path, &build_rows(1));
+    set_modification_time(&staged_path, SystemTime::now() - Duration::from_hours(2));
+    loader.source.update_staged_book();
+    fixture.config.max_age_seconds = None;
+    assert!(
+        fixture
+            .switch_book()
+            .unwrap_err()
+            .contains("max_age_seconds")
+    );
+}
+
+/// Rows have one width and few amounts, so that the controls of one book often fit a part of another.
+#[test]
+fn cut_overwritten_or_reordered_book_never_has_less_debt_under_default_settings() {
+    const BORROWER_COUNT: usize = 9;
+    let (mut accepted_count, mut refused_count) = (0, 0);
+    for seed in 0..30 {
+        let rng = &mut ChaCha8Rng::seed_from_u64(seed);
+        let mut generate_book = || {
+            let (mut lines, mut balances) = (Vec::new(), [Some(0); BORROWER_COUNT]);
+            for _ in 0..rng.random_range(3..6) {
+                let index = rng.random_range(0..BORROWER_COUNT);
+                let balance = rng.random_bool(0.85).then_some(5);
+                balances[index] = balances[index].zip(balance).map(|(sum, cents)| sum + cents);
+                let cells = balance.map_or(" , , ", |_| "5,0,1");
+                lines.push(format!("b-{index},{cells}\n"));
+            }
+            let (row_count, debt_count) = (lines.len(), lines.concat().matches(",5,").count());
+            let totals = format!("Total,{:02},0,{debt_count}\n", 5 * debt_count);
+            for (bit, control) in [totals, format!("TRL,{row_count}\n")]
+                .into_iter()
+                .enumerate()
+            {
+                lines.insert(if seed >> bit & 1 == 0 { lines.len() } else { 0 }, control);
+            }
+            if seed % 5 == 4 {
+                lines.shuffle(rng);
+            }
+            (format!("{HEADER}\n{}", lines.concat()), balances)
+        };
+        let [(old_text, old_balances), (new_text, new_balances)] =
+            [(); 2].map(|()| generate_book());
+        for method in ["rename", "truncate", "overwrite"] {
+            let mut fixture = Fixture::new();
+            fixture.config.require_totals = None;
+            let path = &fixture.config.path;
+            fs::write(path, &old_text).unwrap();
+            let loader = &mut fixture.start_loader();
+            let mut read_balances = || {
+                let book = loader.get_book().ok()?;
+                Some(std::array::from_fn(|index| {
+                    let id = BorrowerId::parse(&format!("b-{index}"), None).unwrap();
+                    let position = book.get_position(&id);
+                    position.is_usable().then(|| position.get_amounts()[0])
+                }))
+            };
+            assert_eq!(read_balances(), Some(old_balances));
+            wait_for_timer_tick();
+            for length in HEADER.len()..=new_text.len() {
+                let prefix = &new_text[..length];
+                if method == "rename" {
+                    fs::write(path.with_extension("new"), prefix).unwrap();
+                    fs::rename(path.with_extension("new"), path).unwrap();
+                } else {
+                    let writer = fs::File::options()
+                        .write(true)
+                        .truncate(method == "truncate")
+                        .open(path);
+                    writer.unwrap().write_all(prefix.as_bytes()).unwrap();
+                }
+                let text = fs::read_to_string(path).unwrap();
+                if text == old_text {
+                    continue;
+                }
+                match read_balances() {
+                    None => refused_count += 1,
+                    Some(balances) => {
+                        assert_eq!(balances, new_balances, "seed {seed}, {method}: {text}");
+                        accepted_count += 1;
+                    }
+                }
+            }
+            if method != "rename" && old_text.len() >= new_text.len() {
+                fs::write(path, &new_text).unwrap();
+                wait_for_timer_tick();
+                touch_file(path);
+            }
+            assert_eq!(read_balances(), Some(new_balances), "seed {seed}, {method}");
+        }
+    }
+    assert!(
+        accepted_count > 60 && refused_count > 3000,
+        "{accepted_count}, {refused_count}"
+    );
+}
+
+#[test]
+fn mount_point_is_refused() {
+    assert!(check_not_mounted(Path::new("/proc")).is_err());
+    assert!(check_not_mounted(Path::new("/proc/version")).is_ok());
+}
+
+#[test]
+fn switch_renames_no_other_file_than_the_validated_one() {
+    let fixture = Fixture::new();
+    let (loader, staged_path) = (
+        &mut fixture.start_with_rows(1),
+        get_staged_path(&fixture.config.path),
+    );
+    replace_file(&staged_path, &build_rows(2));
+    let version = FileVersion::read(&staged_path).unwrap();
+    replace_file(&staged_path, "malformed");
+    assert!(!fixture.build_guard().rename_staged_file(version).unwrap());
+    assert!(staged_path.exists());
+    assert_eq!(get_balance(loader), Ok(1));
+}
+
+/// Not even root can open a socket.
+#[test]
+fn staged_file_that_cannot_be_opened_is_reported() {
+    let fixture = Fixture::new();
+    let loader = fixture.start_with_rows(1);
+    let staged_path = get_staged_path(&fixture.config.path);
+    rustix::fs::mknodat(
+        CWD,
+        staged_path,
+        rustix::fs::FileType::Socket,
+        Mode::RWXU,
+        0,
+    )
+    .unwrap();
+    loader.source.update_staged_book();
+    let report: StagingReport = read_json_file(&fixture.build_guard().report_path).unwrap();
+    assert!(report.result.is_err_and(|error| error.contains("os error")));
+}
+
+#[test]
+fn stamp_from_a_wrong_clock_needs_a_confirmation_and_is_then_replaced() {
+    let fixture = Fixture::new();
+    let guard = fixture.build_guard();
+    fixture.start_with_rows(1);
+    let mut stamp = guard.read_newest_stamp().unwrap();
+    stamp.times[0].0 += 3600;
+    write_json_file(&guard.newest_path, &stamp).unwrap();
+    fixture.replace_book(&build_rows(2));
+    let loader = &mut fixture.start_loader();
+    assert_refused(loader, "in the future; if it is right, write 2 to");
+    fs::write(guard.confirmation_path, "2").unwrap();
+    assert_eq!(get_balance(loader), Ok(2));
+    assert!(!loader.source.newest.merge_stamp(stamp));
+    fixture.replace_book(&build_rows(3));
+    assert_eq!(get_balance(loader), Ok(3));
 }

@@ -2,17 +2,56 @@
 
 use std::{
     fs,
+    io::{self, Read},
     os::unix::fs::MetadataExt,
     path::Path,
     time::{Duration, SystemTime, UNIX_EPOCH},
 };
 
+use bulwark_protocol::agent_api::BookStamp;
+use rustix::fs::{AtFlags, CWD, StatxAttributes, StatxFlags, statx};
 use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::Xxh3;
+use zeroize::Zeroizing;
 
-use crate::positions::CsvError;
+use crate::positions::{CsvError, csv_book::BookProfile};
 
 /// How far the clock of the machine that writes a file may be ahead.
 const MAX_CLOCK_SKEW: Duration = Duration::from_secs(60);
+/// Each reading of an unlinked file takes a concurrent rename, unless a mount keeps the file.
+const MAX_UNLINKED_READ_COUNT: usize = 100;
+const HASH_BUFFER_BYTES: usize = 1 << 18;
+
+fn convert_time((seconds, nanoseconds): (i64, i64)) -> SystemTime {
+    UNIX_EPOCH + Duration::new(seconds.max(0) as u64, nanoseconds as u32)
+}
+
+pub fn is_in_future(stamp: &BookStamp) -> bool {
+    convert_time(stamp.times[0]) > SystemTime::now() + MAX_CLOCK_SKEW
+}
+
+/// Refuses a bind mount of one file, which keeps that file when its source is replaced.
+pub fn check_not_mounted(path: &Path) -> Result<(), CsvError> {
+    let is_mounted = statx(CWD, path, AtFlags::empty(), StatxFlags::empty())
+        .is_ok_and(|status| status.stx_attributes.contains(StatxAttributes::MOUNT_ROOT));
+    let cause = "the file is a mount point, so a new book would not replace it; mount its directory instead";
+    match is_mounted {
+        true => Err(CsvError::new(path, cause)),
+        false => Ok(()),
+    }
+}
+
+/// Identifies the content of a file across a rename, which hides earlier changes of its change time.
+pub fn hash_file(path: &Path) -> io::Result<u128> {
+    let (mut file, mut hasher) = (fs::File::open(path)?, Xxh3::new());
+    let mut buffer = Zeroizing::new(vec![0; HASH_BUFFER_BYTES]);
+    loop {
+        match file.read(&mut buffer)? {
+            0 => return Ok(hasher.digest128()),
+            length => hasher.update(&buffer[..length]),
+        }
+    }
+}
 
 pub fn get_directory(path: &Path) -> &Path {
     (path
@@ -43,17 +82,34 @@ impl FileVersion {
     /// from a cache.
     pub fn read(path: &Path) -> Result<Self, CsvError> {
         let _directory = fs::File::open(get_directory(path));
-        let mut unlinked_version = None;
-        loop {
+        for _ in 0..MAX_UNLINKED_READ_COUNT {
             let metadata = (fs::File::open(path).and_then(|file| file.metadata()))
                 .map_err(|error| CsvError::new(path, error))?;
-            let version = Self::from_metadata(&metadata);
             // A rename unlinks the file that it replaces, which sets the change time, before the path
             // leads to the successor.
-            if metadata.nlink() > 0 || unlinked_version.replace(version) == Some(version) {
-                return Ok(version);
+            if metadata.nlink() > 0 {
+                return Ok(Self::from_metadata(&metadata));
             }
             wait_for_rename(path);
+        }
+        let cause = "the file has been replaced or deleted, but a mount still shows it; mount its directory instead";
+        Err(CsvError::new(path, cause))
+    }
+
+    /// Returns the version of an existing file, even without the permission to open it.
+    pub fn find(path: &Path) -> Option<Self> {
+        (Self::read(path).ok()).or_else(|| Some(Self::from_metadata(&fs::metadata(path).ok()?)))
+    }
+
+    pub fn get_times(self) -> [(i64, i64); 2] {
+        [self.modified_at, self.changed_at]
+    }
+
+    /// Returns the stamp of the book that this version has.
+    pub fn build_stamp(self, profile: &BookProfile) -> BookStamp {
+        BookStamp {
+            times: self.get_times(),
+            digest: profile.digest,
         }
     }
 
@@ -72,10 +128,14 @@ impl FileVersion {
         (self.device, self.inode, self.created_at) == (other.device, other.inode, other.created_at)
     }
 
-    /// Returns whether the versions differ at most by a rename, which sets the change time.
+    /// Returns whether a write without truncation can have left the end of `former` in this version.
+    pub fn may_share_end(self, former: Self) -> bool {
+        self.is_same_file(former) && self.length == former.length
+    }
+
+    /// Returns whether the versions differ at most in the change time, which a rename sets.
     pub fn has_same_content(self, other: Self) -> bool {
-        self.is_same_file(other)
-            && (self.length, self.modified_at) == (other.length, other.modified_at)
+        self.may_share_end(other) && self.modified_at == other.modified_at
     }
 
     pub fn is_older_than(self, other: Self) -> bool {
@@ -90,10 +150,7 @@ impl FileVersion {
     /// Returns the time since the last write, or `None` if the modification time is in the future, or
     /// was when it was set.
     pub fn get_age(self) -> Option<Duration> {
-        let [modified_at, changed_at] =
-            [self.modified_at, self.changed_at].map(|(seconds, nanoseconds)| {
-                UNIX_EPOCH + Duration::new(seconds.max(0) as u64, nanoseconds as u32)
-            });
+        let [modified_at, changed_at] = self.get_times().map(convert_time);
         let now = SystemTime::now();
         (modified_at <= now.min(changed_at) + MAX_CLOCK_SKEW)
             .then(|| now.duration_since(modified_at).unwrap_or_default())

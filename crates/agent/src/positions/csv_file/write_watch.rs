@@ -1,9 +1,11 @@
 //! Tells a file that its writer has finished from one that may still be written.
 //!
-//! A writer has finished if it renamed the file or set its attributes after its last write. The file's
-//! times show that, except after `touch` or within one timer tick, for which inotify does.
+//! A writer has finished if it renamed the file or set its times after its last write. The file's
+//! times show that, except after `touch`, within one timer tick, or against a `chmod`, for which
+//! inotify does.
 
 use std::{
+    ffi::OsString,
     mem::MaybeUninit,
     os::{fd::OwnedFd, unix::ffi::OsStrExt},
     path::{Path, PathBuf},
@@ -17,66 +19,123 @@ use crate::positions::CsvError;
 pub struct WriteWatch {
     path: PathBuf,
     inotify: Option<OwnedFd>,
+    /// The watch descriptor of the directory and the file name, for `path` and for its target.
+    watches: Vec<(i32, OsString)>,
+    /// Whether the file was written and has not been closed since.
+    is_open: bool,
+    last_version: Option<FileVersion>,
+    /// The last version that a write left.
+    unfinished_version: Option<FileVersion>,
     pub finished_version: Option<FileVersion>,
 }
 
 impl WriteWatch {
     pub fn new(path: &Path) -> Self {
-        let events =
-            WatchFlags::CREATE | WatchFlags::MODIFY | WatchFlags::MOVED_TO | WatchFlags::ATTRIB;
-        let inotify = inotify::init(CreateFlags::NONBLOCK | CreateFlags::CLOEXEC)
-            .and_then(|inotify| {
-                inotify::add_watch(&inotify, get_directory(path), events).map(|_| inotify)
-            })
-            .inspect_err(
-                |error| tracing::warn!(%error, "cannot watch the directory of the positions file"),
-            );
-        Self {
+        let mut watch = Self {
             path: path.to_owned(),
-            inotify: inotify.ok(),
+            inotify: inotify::init(CreateFlags::NONBLOCK | CreateFlags::CLOEXEC).ok(),
+            watches: Vec::new(),
+            is_open: false,
+            last_version: None,
+            unfinished_version: None,
             finished_version: None,
+        };
+        watch.renew_watches();
+        if watch.watches.is_empty() {
+            tracing::warn!(
+                "cannot watch the directory of the positions file; check its permissions and the limits in fs.inotify"
+            );
+        }
+        watch
+    }
+
+    /// Follows a symbolic link or a directory that was replaced.
+    fn renew_watches(&mut self) {
+        let Some(inotify) = &self.inotify else { return };
+        let events = WatchFlags::CREATE
+            | WatchFlags::MODIFY
+            | WatchFlags::CLOSE_WRITE
+            | WatchFlags::MOVED_TO
+            | WatchFlags::ATTRIB
+            | WatchFlags::EXCL_UNLINK;
+        let paths = [Some(self.path.clone()), self.path.canonicalize().ok()];
+        let watches = Vec::from_iter(paths.iter().flatten().filter_map(|path| {
+            let descriptor = inotify::add_watch(inotify, get_directory(path), events).ok()?;
+            Some((descriptor, path.file_name()?.to_owned()))
+        }));
+        for (descriptor, _) in std::mem::replace(&mut self.watches, watches) {
+            if self.watches.iter().all(|watch| watch.0 != descriptor) {
+                inotify::remove_watch(inotify, descriptor).ok();
+            }
         }
     }
 
     /// Returns the file's version, and whether its writer has finished.
     pub fn read_version(&mut self) -> Result<(FileVersion, bool), CsvError> {
-        let mut is_finished = false;
-        loop {
+        self.renew_watches();
+        let mut last_event = ReadFlags::empty();
+        let version = loop {
             let version = FileVersion::read(&self.path)?;
-            let is_known =
-                self.finished_version == Some(version) || version.is_changed_after_write();
-            if !is_known {
+            if self.finished_version != Some(version) {
                 // A rename queues its event before it ends.
                 wait_for_rename(&self.path);
             }
-            match self.read_last_event() {
-                Some(true) => is_finished = true,
-                None if is_finished => {
-                    self.finished_version = Some(version);
-                    return Ok((version, true));
-                }
-                _ => return Ok((version, is_known)),
+            let Some(event) = self.read_last_event() else {
+                break version;
+            };
+            last_event = event;
+            if !event.intersects(ReadFlags::MOVED_TO | ReadFlags::ATTRIB) {
+                break version;
             }
+        };
+        let is_finished = self.is_finished(version, last_event);
+        if is_finished {
+            (self.finished_version, self.unfinished_version) = (Some(version), None);
+        } else if !version.is_changed_after_write() {
+            self.unfinished_version = Some(version);
         }
+        self.last_version = Some(version);
+        Ok((version, is_finished))
     }
 
-    /// Returns whether the last new event of the file, if there is one, finishes it.
-    fn read_last_event(&self) -> Option<bool> {
+    fn is_finished(&self, version: FileVersion, last_event: ReadFlags) -> bool {
+        if self.finished_version == Some(version) || last_event.contains(ReadFlags::MOVED_TO) {
+            return true;
+        }
+        if !version.is_changed_after_write() {
+            return last_event.contains(ReadFlags::ATTRIB);
+        }
+        // `chmod`, `chown` and `link` set the change time too, but keep the modification time.
+        let has_content_of =
+            |other: Option<FileVersion>| other.is_some_and(|other| other.has_same_content(version));
+        let is_backdated = (self.last_version).is_some_and(|last| version.is_older_than(last));
+        has_content_of(self.finished_version)
+            || is_backdated
+            || !(self.is_open || has_content_of(self.unfinished_version))
+    }
+
+    /// Returns the last new event of the file, other than its closing.
+    fn read_last_event(&mut self) -> Option<ReadFlags> {
         let mut buffer = [MaybeUninit::uninit(); 4096];
         let mut reader = inotify::Reader::new(self.inotify.as_ref()?, &mut buffer);
-        let mut is_finished = None;
+        let mut last_event = None;
         while let Ok(event) = reader.next() {
-            let name = event.file_name().map(|name| name.to_bytes());
-            if name == self.path.file_name().map(OsStrExt::as_bytes)
-                || event.events().contains(ReadFlags::QUEUE_OVERFLOW)
-            {
-                is_finished = Some(
-                    event
-                        .events()
-                        .intersects(ReadFlags::MOVED_TO | ReadFlags::ATTRIB),
-                );
+            let (flags, name) = (
+                event.events(),
+                event.file_name().map(|name| name.to_bytes()),
+            );
+            let is_own = (self.watches.iter())
+                .any(|watch| watch.0 == event.wd() && name == Some(watch.1.as_bytes()));
+            if !(is_own || flags.contains(ReadFlags::QUEUE_OVERFLOW)) {
+                continue;
+            }
+            if !flags.contains(ReadFlags::ATTRIB) {
+                self.is_open = flags.contains(ReadFlags::MODIFY);
+            }
+            if !flags.contains(ReadFlags::CLOSE_WRITE) {
+                last_event = Some(flags);
             }
         }
-        is_finished
+        last_event
     }
 }
