@@ -2,7 +2,7 @@ import shutil
 from collections.abc import Iterator
 
 import pytest
-from postgresql import Server, Source, start_server
+from postgresql import ANY_ID_FORMAT, Server, Source, start_server, write_settings
 from support import CSV_HEADER, PROJECT_DIRECTORY, Bank, Cluster, WebhookReceiver, start_cluster
 
 
@@ -44,6 +44,16 @@ def server() -> Iterator[Server]:
         yield server
 
 
-@pytest.fixture
-def source(cluster: Cluster) -> Source:
-    return Source(submitter=cluster.banks[0], contributor=cluster.banks[5])
+@pytest.fixture(scope="session")
+def source(
+    tmp_path_factory: pytest.TempPathFactory, shared_receiver: WebhookReceiver
+) -> Iterator[Source]:
+    """A cluster of its own, since a PostgreSQL source needs a declared ID format."""
+    directory = tmp_path_factory.mktemp("postgresql")
+    positions, port = tmp_path_factory.mktemp("positions"), shared_receiver.server_port
+    (positions / "bank-01.csv").write_text(f"{CSV_HEADER}Total,0,0,0\n")
+    settings = write_settings(directory, ANY_ID_FORMAT)
+    with start_cluster(
+        directory / "cluster", positions, port, shards=1, settings=settings
+    ) as cluster:
+        yield Source(cluster)

@@ -2,19 +2,20 @@
 
 import os
 import shutil
+import signal
 import socket
 import subprocess
 import tempfile
 from collections.abc import Iterator
 from contextlib import contextmanager
-from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
 import httpx
 import pytest
+import tomli_w
 from certificates import write_certificate
-from support import Bank, run_check, submit_check, wait_until
+from support import Cluster, run_check, submit_check, wait_until
 
 from bulwark_client import ApiError
 
@@ -36,6 +37,7 @@ PROBE = {
     "min_balance_cents": 4_000_000,
     "min_monthly_payment_cents": 50_000,
 }
+ANY_ID_FORMAT = {"pattern": ".+", "case": "lower"}
 # Neither PostgreSQL nor PgBouncer runs as root.
 USER = "nobody" if os.geteuid() == 0 else None
 
@@ -118,6 +120,26 @@ class Server:
             yield
             process.communicate("COMMIT;")
 
+    @contextmanager
+    def repeat_transaction(self, statements: str) -> Iterator[None]:
+        """Commits the PL/pgSQL `statements` every 0.1 s."""
+        loop = f"DO $$ BEGIN LOOP {statements}; COMMIT; PERFORM pg_sleep(0.1); END LOOP; END $$"
+        command = [find_program("psql"), "-Xqc", loop, self.get_owner_connection()]
+        with subprocess.Popen(command) as process:
+            try:
+                yield
+                assert process.poll() is None, f"{statements} failed"
+            finally:
+                process.send_signal(signal.SIGINT)
+
+    @contextmanager
+    def stop_temporarily(self) -> Iterator[None]:
+        self.run_pg_ctl("stop")
+        try:
+            yield
+        finally:
+            self.run_pg_ctl("start")
+
     def build_connection(self, *ports: int, options: str = "") -> str:
         """Returns a connection string with one host for each of `ports`, by default this server."""
         ports = ports or (self.port,)
@@ -137,8 +159,9 @@ def start_server(primary: Server | None = None) -> Iterator[Server]:
         try:
             if not primary:
                 server.run_sql(SCHEMA)
-            else:
-                primary.run_sql(f"SELECT {HEARTBEAT} WHERE NOT pg_is_in_recovery()")
+            elif primary.run_sql(f"SELECT {HEARTBEAT} WHERE NOT pg_is_in_recovery()"):
+                query = "SELECT pg_last_xact_replay_timestamp()"
+                wait_until(lambda: server.run_sql(query), "the standby has replayed a commit")
             yield server
         finally:
             server.run_pg_ctl("stop")
@@ -153,7 +176,8 @@ def start_pgbouncer(server: Server, pool_size: int) -> Iterator[int]:
         f"[databases]\npostgres = host={server.directory} port={server.port}\n[pgbouncer]\n"
         f"listen_addr=127.0.0.1\nlisten_port={port}\nunix_socket_dir=\n"
         f"pool_mode=transaction\ndefault_pool_size={pool_size}\nserver_round_robin=1\n"
-        "auth_type=scram-sha-256\nauth_file=users.txt\nclient_tls_sslmode=require\n"
+        "auth_type=scram-sha-256\nauth_file=users.txt\nserver_login_retry=1\n"
+        "client_tls_sslmode=require\n"
         f"client_tls_cert_file={server.certificate_file}\nclient_tls_key_file={server.key_file}\n"
     )
 
@@ -182,12 +206,43 @@ def build_positions(
     } | settings
 
 
-@dataclass
+def write_settings(directory: Path, id_format: dict[str, Any]) -> Path:
+    settings = {"borrower_id_format": id_format, "require_consortium_wide": False}
+    path = directory / "settings.toml"
+    path.write_text(tomli_w.dumps({"settings": settings}))
+    return path
+
+
+def run_bulwark(*arguments: str | Path) -> subprocess.CompletedProcess[str]:
+    command = [os.environ["BULWARK_BINARY"], *arguments]
+    return subprocess.run(command, capture_output=True, text=True, timeout=60)
+
+
 class Source:
     """A contributor whose positions are in PostgreSQL, and a bank that asks it."""
 
-    submitter: Bank
-    contributor: Bank
+    def __init__(self, cluster: Cluster) -> None:
+        self.directory = cluster.manifest_file.parent
+        self.submitter, self.contributor = cluster.banks[0], cluster.banks[5]
+
+    def install_format(self, id_format: dict[str, Any]) -> None:
+        authority, plan = self.directory / "authority", write_settings(self.directory, id_format)
+        directories = [path.parent for path in self.directory.glob("*/node.toml")]
+        for result in [
+            run_bulwark("authority", "configure", "--directory", authority, "--plan", plan),
+            run_bulwark("install", "--bundle", authority / "public", *directories),
+        ]:
+            assert result.returncode == 0, result.stderr
+        # Unlike a reload, a restart shows when the format applies.
+        self.submitter.restart_agent()
+
+    @contextmanager
+    def declare_format(self, **id_format: Any) -> Iterator[None]:
+        self.install_format(id_format)
+        try:
+            yield
+        finally:
+            self.install_format(ANY_ID_FORMAT)
 
     @contextmanager
     def start_agent(self, connection: str, query: str = QUERY, **settings: Any) -> Iterator[None]:

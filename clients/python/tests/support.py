@@ -205,7 +205,11 @@ class Cluster:
 
 @contextmanager
 def start_cluster(
-    directory: Path, positions_directory: Path, port: int, agents_per_bank: int = 1
+    directory: Path,
+    positions_directory: Path,
+    port: int,
+    agents_per_bank: int = 1,
+    **overrides: object,
 ) -> Iterator[Cluster]:
     options = {
         "--directory": directory,
@@ -216,7 +220,7 @@ def start_cluster(
         "--query-budget": 20,
         "--positions": positions_directory,
         "--callback-url": f"http://127.0.0.1:{port}/callbacks",
-    }
+    } | {f"--{name}": value for name, value in overrides.items()}
     command = [os.environ["BULWARK_BINARY"], "up", *(f"{k}={v}" for k, v in options.items())]
     banks: list[Bank] = []
     with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as process:

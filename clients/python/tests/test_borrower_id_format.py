@@ -1,44 +1,92 @@
 """The form in which a PostgreSQL query gets a borrower ID."""
 
-import json
-import tomllib
-from pathlib import Path
-
 import pytest
-import tomli_w
-from postgresql import QUERY, Server, Source, build_positions
-from support import wait_until
+from postgresql import PROBE, QUERY, Server, Source, build_positions, start_pgbouncer
+from support import Cluster, wait_until
 
 UUID = "6f1c2a9e-3b4d-4e5f-8a7b-0c1d2e3f4a5b"
 
 
-def test_query_gets_the_id_in_the_declared_format_or_else_as_submitted(
-    server: Server, source: Source, tmp_path: Path
-) -> None:
+def test_source_needs_a_declared_format(server: Server, cluster: Cluster) -> None:
+    source = Source(cluster)
+    with source.start_agent(server.build_connection()):
+        assert source.get_outcome("INDEBTED") == "refused"
+        source.assert_unavailable("add [settings.borrower_id_format] to the plan")
+
+
+def test_query_gets_the_id_in_the_declared_format(server: Server, source: Source) -> None:
     server.run_sql("INSERT INTO loans VALUES ('000123456', 40000000, 1), ('AB-7', 40000000, 1)")
     server.run_sql(
         "INSERT INTO loans VALUES ('000000001', 5000000, 60000), ('P-1', 5000000, 60000)"
     )
-    with source.start_agent(server.build_connection()):
-        assert [source.get_outcome(id) for id in ["000123456", "AB-7"]] == ["declined"] * 2
-
-    contributor = source.contributor
-    for id_format, probe_id, spellings in [
-        ({"pattern": "[0-9]+", "width": 9}, "000000001", ["0000123456", "000-12-3456"]),
-        ({"pattern": "[A-Z]+-[0-9]+", "case": "upper"}, "p-1", ["ab-7", "Ab\u20137"]),
+    for pattern, option, probe_id, spellings in [
+        ("[0-9]+", ("width", 9), "000000001", ["0000123456", "000-12-3456"]),
+        ("[A-Z]+-[0-9]+", ("case", "upper"), "p-1", ["ab-7", "Ab\u20137"]),
     ]:
-        positions = build_positions(server.build_connection(), probe_id=probe_id)
-        with contributor.stop_with_settings(positions=positions):
-            config = tomllib.loads(contributor.config_file.read_text())
-            topology_file = contributor.config_file.parent / config["topology_file"]
-            topology = json.loads(topology_file.read_text())
-            topology["settings"]["borrower_id_format"] = id_format
-            config["topology_file"] = str(tmp_path / "topology.json")
-            Path(config["topology_file"]).write_text(json.dumps(topology))
-            contributor.config_file.write_text(tomli_w.dumps(config))
-            contributor.start_agent()
-            wait_until(lambda: contributor.get_readiness_status() == 200, "the source is ready")
+        with (
+            source.declare_format(pattern=pattern, **dict([option])),
+            source.start_agent(server.build_connection(), probe_id=probe_id),
+        ):
+            source.wait_until_ready()
             assert [source.get_outcome(id) for id in spellings] == ["declined"] * 2
+
+
+def test_probes_follow_a_change_of_the_format(server: Server, source: Source) -> None:
+    server.run_sql("CREATE TABLE migrated AS TABLE loans")
+    with source.start_agent(server.build_connection(), QUERY.replace("loans", "migrated")):
+        source.assert_working()
+        with source.declare_format(pattern="[A-Z]+", case="upper"):
+            outcome = wait_until(
+                lambda: {source.get_outcome()} - {"declined"}, "the contributor has the format"
+            )
+            assert outcome == {"refused"}
+            source.assert_unavailable("the form of the ID")
+            server.run_sql("UPDATE migrated SET borrower = upper(borrower)")
+            source.assert_working()
+
+
+def test_optional_punctuation_hides_no_debt(server: Server, source: Source) -> None:
+    server.run_sql("""INSERT INTO loans VALUES ('1000000001', 5000000, 60000),
+        ('2000000002', 40000000, 1), ('300000-0003', 40000000, 60000),
+        ('4000000004', 1, 1), ('400000-0004', 2, 2)""")
+    with source.declare_format(pattern="[0-9]{6}-?[0-9]{4}"):
+        with source.start_agent(server.build_connection(), probe_id="1000000001"):
+            source.wait_until_ready()
+            outcomes = [source.get_outcome(f"{digit}00000-000{digit}") for digit in range(2, 6)]
+            assert outcomes == ["declined", "declined", "input_out_of_range", "approved"]
+        with source.start_agent(server.build_connection(), probe_id="300000-0003"):
+            wait_until(lambda: "without its punctuation" in source.get_readiness(), "it is refused")
+
+
+def test_each_use_of_the_id_has_its_own_type(server: Server, source: Source) -> None:
+    server.run_sql("""
+        CREATE TABLE cards AS SELECT 100000001::bigint borrower, 5000000 balance, 60000 payment;
+        INSERT INTO loans VALUES ('100000002', 5000000, 60000), ('012345671', 40000000, 1)
+    """)
+    branch = QUERY.rstrip(";\n")
+    query = f"{branch.replace('loans', 'cards')}::bigint UNION ALL {branch}::text"
+    probes = [PROBE | {"borrower_id": id} for id in ["100000001", "100000002"]]
+    with (
+        source.declare_format(pattern="[0-9]{9}"),
+        source.start_agent(server.build_connection(), query, probes=probes),
+    ):
+        source.wait_until_ready()
+        assert source.get_outcome("012345671") == "declined"
+
+
+def test_citext_column_behind_a_pooler_ignores_case(server: Server, source: Source) -> None:
+    server.run_sql("""
+        CREATE EXTENSION citext;
+        CREATE TABLE cased AS SELECT borrower::citext, balance, payment FROM loans;
+        UPDATE cased SET borrower = 'INDEBTED' WHERE borrower = 'indebted'
+    """)
+    with start_pgbouncer(server, pool_size=1) as port:
+        connection = server.build_connection(port)
+        for _ in range(2):
+            with source.start_agent(connection, QUERY.replace("loans", "cased")):
+                source.assert_working()
+        statement = "SELECT count(*) FROM pg_prepared_statements"
+        assert server.run_program("psql", "-XAtc", statement, connection) == "0"
 
 
 @pytest.mark.parametrize(

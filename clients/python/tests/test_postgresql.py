@@ -1,16 +1,29 @@
 """Queries, amounts and row security of a PostgreSQL position source."""
 
 import subprocess
+import time
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any
 
 import pytest
-from postgresql import COLUMNS, PROBE, QUERY, Server, Source, build_positions, start_pgbouncer
+from postgresql import (
+    COLUMNS,
+    PROBE,
+    QUERY,
+    Server,
+    Source,
+    build_positions,
+    run_bulwark,
+    start_pgbouncer,
+)
 from support import submit_check, wait_until
 
 from bulwark_client import ApiError
 
 UNUSABLE = "input_out_of_range"
+SUM_QUERY = QUERY.replace("balance ", "COALESCE(SUM(balance), 0) ").replace(
+    "payment ", "COALESCE(SUM(payment), 0)::float8 "
+)
 
 
 def build_query(table: str, condition: str = "borrower = $1", columns: str = COLUMNS) -> str:
@@ -84,7 +97,15 @@ def test_unusable_position_costs_budget(server: Server, source: Source) -> None:
         (QUERY.replace(" 0 ", " 1 / 0 "), "SQLSTATE 22012"),
         (
             QUERY.replace("balance ", "SUM(balance) ").replace("payment ", "SUM(payment) "),
-            "COALESCE",
+            "one row for each loan",
+        ),
+        (SUM_QUERY, "the query has a SUM"),
+        (
+            build_query(
+                "(SELECT borrower, SUM(balance) balance, SUM(payment) payment "
+                "FROM loans GROUP BY borrower) AS sums"
+            ),
+            "the query has a SUM",
         ),
     ],
 )
@@ -97,9 +118,8 @@ def test_invalid_query_is_refused(server: Server, source: Source, query: str, ca
     "query",
     [
         build_query("loans", "$1 IS NOT NULL AND borrower = concat($1, '')"),
-        QUERY.replace("balance ", "COALESCE(SUM(balance), 0) ").replace(
-            "payment ", "COALESCE(SUM(payment), 0)::float8 "
-        ),
+        QUERY.replace("payment ", "payment::float8 "),
+        build_query("loans", "borrower IN (SELECT max(borrower) FROM loans WHERE borrower = $1)"),
         f"WITH rows AS ({QUERY.rstrip().rstrip(';')}) TABLE rows -- a comment",
     ],
 )
@@ -152,7 +172,9 @@ def test_decimal_amounts_are_read_in_the_declared_unit(
     server: Server, source: Source, table: str, unit: str
 ) -> None:
     query = build_query(table, columns=COLUMNS.replace("cents", unit))
-    with source.start_agent(server.build_connection(), query, amount_unit=unit):
+    with source.start_agent(
+        server.build_connection(), query, amount_unit=unit, lag_query="SELECT 0"
+    ):
         source.assert_working()
         assert (source.get_outcome("at"), source.get_outcome("up")) == ("approved", "declined")
 
@@ -196,10 +218,12 @@ def test_number_that_the_column_cannot_hold_is_no_customer(
     server.run_sql(f"""
         CREATE TABLE {table} (borrower {id_type}, balance bigint, payment bigint);
         INSERT INTO {table} VALUES (1, 5000000, 60000), (2, 40000000, 300000);
-        CREATE TABLE wide_{table} AS SELECT 7000000001 borrower, 40000000 balance, 300000 payment
+        CREATE TABLE wide_{table} AS SELECT 7000000001 borrower, 40000000 balance, 300000 payment;
+        INSERT INTO wide_{table} VALUES (3, 5000000, 60000)
     """)
     query = f"{build_query(table)} UNION ALL {build_query(f'wide_{table}')}"
-    with source.start_agent(server.build_connection(), query, probe_id="1"):
+    probes = [PROBE | {"borrower_id": id} for id in ["1", "3"]]
+    with source.start_agent(server.build_connection(), query, probes=probes):
         ids = ["2", "7000000001", "40000", "7000000002", "9" * 22]
         assert [source.get_outcome(id) for id in ids] == ["declined"] * 2 + ["approved"] * 3
 
@@ -258,7 +282,9 @@ def test_probe_detects_missing_debt_in_the_same_lookup(server: Server, source: S
         source.assert_unavailable("probes[0]: the query finds no debt")
         server.run_sql("INSERT INTO probed SELECT borrower, balance / 100, payment FROM loans")
         source.assert_unavailable("below min_balance_cents")
-    with source.start_agent(connection, probe_id="INDEBTED"):
+    with source.start_agent(
+        connection, build_query("loans", "upper(borrower) = $1"), probe_id="indebted"
+    ):
         source.assert_unavailable("the form of the ID")
     assert "indebted" not in source.contributor.read_log().lower()
 
@@ -290,7 +316,9 @@ def test_row_security_that_the_server_does_not_report_hides_the_probe(
             source.assert_unavailable("finds no debt")
 
 
-@pytest.mark.parametrize("access", ["table", "function", "foreign_table", "partition"])
+@pytest.mark.parametrize(
+    "access", ["table", "function", "foreign_table", "partition", "foreign_partition"]
+)
 def test_table_that_is_refilled_during_a_lookup_is_not_empty(
     server: Server, source: Source, access: str
 ) -> None:
@@ -303,11 +331,12 @@ def test_table_that_is_refilled_during_a_lookup_is_not_empty(
         CREATE FUNCTION list_{table}(id text) RETURNS SETOF {table} LANGUAGE plpgsql STABLE AS $$
             BEGIN RETURN QUERY EXECUTE 'SELECT * FROM {table} WHERE borrower = $1' USING id; END $$
     """)
-    relation = {"table": table, "foreign_table": create_foreign_table(server, table)}
+    foreign_table = create_foreign_table(server, table)
+    relation = {"table": table, "foreign_table": foreign_table, "foreign_partition": foreign_table}
     query = build_query(relation.get(access, f"list_{table}($1)"))
     reload = f"TRUNCATE {table}; INSERT INTO {table} TABLE loans"
     expected = {"declined", "refused"}
-    if access == "partition":
+    if access.endswith("partition"):
         reload = f"TRUNCATE {table}_rest; INSERT INTO {table} VALUES ('indebted', 40000000, 300000)"
         expected = {"declined", UNUSABLE}
     options = r"options='-c default_transaction_isolation=serializable'"
@@ -351,3 +380,141 @@ def test_query_that_is_slow_for_everyone_costs_no_budget(server: Server, source:
     query = build_query("loans", "(SELECT pg_sleep(0.9) IS NOT NULL) AND borrower = $1")
     with source.start_agent(server.build_connection(), query):
         source.assert_unavailable("is the borrower column indexed")
+
+
+@pytest.mark.parametrize("query_seconds", [0.3, 0.6])
+def test_overloaded_source_blames_no_borrower(
+    server: Server, source: Source, query_seconds: float
+) -> None:
+    delay = f"(SELECT count(pg_sleep({query_seconds})) WHERE $1 IS NOT NULL) > 0"
+    query = build_query("loans", f"{delay} AND borrower = $1")
+    with source.start_agent(server.build_connection(), query), ThreadPoolExecutor(16) as executor:
+        outcomes = []
+        for _ in range(30):
+            outcomes.append(executor.submit(source.get_outcome, "unknown"))
+            time.sleep(0.2)
+        assert {outcome.result() for outcome in outcomes} <= {"approved", "refused"}
+
+
+def test_sum_within_a_loan_can_be_allowed(server: Server, source: Source) -> None:
+    with source.start_agent(server.build_connection(), SUM_QUERY, allow_sum_within_loan=True):
+        source.assert_working()
+
+
+def test_each_union_branch_needs_a_probe(server: Server, source: Source) -> None:
+    server.run_sql("CREATE TABLE leases AS SELECT 'lessee' borrower, 400000 balance, 3000 payment")
+    query = f"{build_query('loans')} UNION ALL {build_query('leases')}"
+    with source.start_agent(server.build_connection(), query):
+        assert source.get_outcome("lessee") == "refused"
+        source.assert_unavailable("no probe has a row in the UNION branch that reads leases")
+
+
+def test_variable_rate_balance_of_an_unconfirmed_unit_is_not_used(
+    server: Server, source: Source
+) -> None:
+    server.run_sql("""
+        CREATE TABLE rates AS SELECT *, 0 variable FROM loans;
+        INSERT INTO rates VALUES ('hundredth', 5000000, 60000, 50000),
+            ('whole', 5000000, 60000, 5000000)
+    """)
+    query = build_query("rates", columns=COLUMNS.replace(" 0 ", " variable "))
+    probe = PROBE | {"borrower_id": "whole", "min_variable_rate_balance_cents": 4_000_000}
+    for probes, expected in [([PROBE], UNUSABLE), ([probe], "approved")]:
+        with source.start_agent(server.build_connection(), query, probes=probes):
+            source.wait_until_ready()
+            assert [source.get_outcome(id) for id in ["hundredth", "whole"]] == [
+                expected,
+                "approved",
+            ]
+
+
+def test_function_that_hides_only_other_rows_is_refused(server: Server, source: Source) -> None:
+    server.run_sql("""
+        CREATE TABLE filtered AS TABLE loans; ALTER TABLE filtered ENABLE ROW LEVEL SECURITY;
+        CREATE POLICY only_probe ON filtered USING (borrower = 'probe');
+        CREATE FUNCTION list_filtered() RETURNS SETOF filtered LANGUAGE sql SET row_security = on
+            AS 'TABLE filtered'
+    """)
+    with source.start_agent(server.build_connection(), build_query("list_filtered()")):
+        assert source.get_outcome() == "refused"
+        source.assert_unavailable("SET row_security = on")
+
+
+@pytest.mark.parametrize(
+    ("balance", "payment", "expected"),
+    [
+        # The limit is 36,500,000 cents.
+        ("36500040::real", "1", "declined"),
+        ("1", "2100.30::float8 * 100", "approved"),
+        ("1", "2100.305::float8 * 100", UNUSABLE),
+    ],
+)
+@pytest.mark.parametrize("digit_count", [0, 1])
+def test_float_is_read_with_the_precision_of_its_type(
+    server: Server, source: Source, balance: str, payment: str, expected: str, digit_count: int
+) -> None:
+    server.run_sql(f"""
+        DROP TABLE IF EXISTS floats;
+        CREATE TABLE floats AS SELECT 'indebted' borrower, {balance} balance, {payment} payment;
+        INSERT INTO floats VALUES ('probe', 5000000, 60000)
+    """)
+    connection = server.build_connection(options=f"options='-c extra_float_digits={digit_count}'")
+    with source.start_agent(connection, build_query("floats")):
+        source.wait_until_ready()
+        assert source.get_outcome() == expected
+
+
+@pytest.mark.parametrize(
+    ("level", "condition", "lag_query"),
+    [
+        ("WARNING", "true", "SELECT 0"),
+        ("INFO", "true", "SELECT 0"),
+        ("EXCEPTION", "id = 'probe'", "SELECT 0"),
+        ("EXCEPTION", "id IS NULL", "SELECT 0"),
+        ("EXCEPTION", "id = 'lag'", "SELECT count(*) FROM list_noisily('lag')"),
+        ("INFO", "false", "SELECT (borrower || ' owes 8765' || 4321)::int FROM loans"),
+    ],
+)
+def test_text_of_the_server_reaches_no_log_and_no_readiness(
+    server: Server,
+    source: Source,
+    monkeypatch: pytest.MonkeyPatch,
+    level: str,
+    condition: str,
+    lag_query: str,
+) -> None:
+    server.run_sql(f"""
+        CREATE OR REPLACE FUNCTION list_noisily(id text) RETURNS SETOF loans LANGUAGE plpgsql AS $$
+        BEGIN
+            IF {condition} THEN
+                RAISE {level} '% owes 87654321', id USING ERRCODE = '42501', DETAIL = '87654321';
+            END IF;
+            RETURN QUERY SELECT * FROM loans WHERE borrower = id;
+        END $$
+    """)
+    log_offset = len(source.contributor.read_log())
+    query = build_query("list_noisily($1)", "true")
+    monkeypatch.setenv("BULWARK_LOG", "trace,tokio_postgres::connection=trace")
+    with source.start_agent(server.build_connection(), query, lag_query=lag_query):
+        monkeypatch.undo()
+        source.assert_working() if condition == "true" else source.assert_unavailable(
+            "cannot read" if "FROM" in lag_query else "42501"
+        )
+        assert "owes 87654321" not in source.get_readiness()
+    log = source.contributor.read_log()[log_offset:]
+    assert [text for text in ["owes 87654321", "DETAIL", "indebted"] if text in log] == []
+
+
+def test_check_database_reports_what_an_agent_would(server: Server, source: Source) -> None:
+    contributor = source.contributor
+    timelines_file = contributor.data_directory / "postgresql-timelines.json"
+    for query, exit_code, expected in [
+        (QUERY, 0, f"127.0.0.1:{server.port}"),
+        (SUM_QUERY, 1, "allow_sum_within_loan"),
+    ]:
+        positions = build_positions(server.build_connection(), query)
+        with contributor.stop_with_settings(positions=positions):
+            timelines_file.unlink(missing_ok=True)
+            result = run_bulwark("book", "check-database", "--config", contributor.config_file)
+            assert result.returncode == exit_code and expected in result.stdout + result.stderr
+            assert not timelines_file.exists()

@@ -17,7 +17,6 @@ from postgresql import (
     QUERY,
     Server,
     Source,
-    find_program,
     grant_access,
     start_pgbouncer,
     start_server,
@@ -248,15 +247,13 @@ def test_target_session_attrs_follows_a_promotion(source: Source) -> None:
             source.assert_working()
 
 
-@contextmanager
-def commit_heartbeats(primary: Server) -> Iterator[None]:
-    loop = f"DO $$ BEGIN LOOP PERFORM {HEARTBEAT}; COMMIT; PERFORM pg_sleep(0.1); END LOOP; END $$"
-    command = [find_program("psql"), "-Xqc", loop, primary.get_owner_connection()]
-    with subprocess.Popen(command) as process:
-        try:
-            yield
-        finally:
-            process.send_signal(signal.SIGINT)
+def test_silent_standby_is_bypassed_although_it_is_preferred(source: Source) -> None:
+    with start_server() as primary, start_server(primary) as standby:
+        options = "target_session_attrs=prefer-standby"
+        connection = primary.build_connection(standby.port, primary.port, options=options)
+        with pause_server(standby), source.start_agent(connection):
+            assert source.get_outcome() == "declined"
+            source.assert_working()
 
 
 def test_standby_is_used_only_with_a_recent_commit(source: Source) -> None:
@@ -266,7 +263,7 @@ def test_standby_is_used_only_with_a_recent_commit(source: Source) -> None:
         start_server(primary) as upstream,
         start_server(upstream) as standby,
         source.start_agent(standby.build_connection(), max_standby_lag_seconds=2),
-        commit_heartbeats(primary),
+        primary.repeat_transaction(f"PERFORM {HEARTBEAT}"),
     ):
         source.assert_working()
         standby.run_sql("SELECT pg_wal_replay_pause()")

@@ -34,5 +34,7 @@ mod validation;
 use bulwark_node::agent_config as config;
 pub use credentials::is_valid_token;
 pub use http::build_openapi;
-pub use positions::{Book, BookGuard, BookStatistics, CsvError, Position, get_staged_path};
+pub use positions::{
+    Book, BookGuard, BookStatistics, CsvError, Position, PostgresqlSource, get_staged_path,
+};
 pub use runtime::run;

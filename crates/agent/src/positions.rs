@@ -11,12 +11,12 @@ use bulwark_node::{NodeContext, Readiness};
 use bulwark_protocol::{MAX_AMOUNT_CENTS, borrower_id::BorrowerId, sealing::VALUE_COUNT};
 use zeroize::ZeroizeOnDrop;
 
+use self::csv_file::CsvFile;
 pub use self::{
     csv_book::{Book, BookStatistics, CsvError},
     csv_file::{Announcement, BookGuard, get_staged_path},
-    postgresql::PostgresqlError,
+    postgresql::{PostgresqlError, PostgresqlSource},
 };
-use self::{csv_file::CsvFile, postgresql::PostgresqlSource};
 use crate::config::PositionSourceConfig;
 
 /// The names of a position's amounts, in the order in which they are sealed.
@@ -83,7 +83,7 @@ pub enum PositionError {
 enum Backend {
     Empty,
     Csv(Arc<CsvFile>),
-    Postgresql(PostgresqlSource),
+    Postgresql(Box<PostgresqlSource>),
 }
 
 /// Looks up a borrower's position.
@@ -110,9 +110,12 @@ impl PositionSource {
                 )?)
             }
             PositionSourceConfig::Postgresql(config) => {
-                let topology = context.topology.borrow().clone();
-                let id_format = topology.settings.borrower_id_format.as_ref();
-                Backend::Postgresql(PostgresqlSource::new(config, base_directory, id_format)?)
+                Backend::Postgresql(Box::new(PostgresqlSource::new(
+                    config,
+                    base_directory,
+                    &context.config.data_directory,
+                    context.topology.clone(),
+                )?))
             }
         });
         source.report_health(&context.readiness).await;

@@ -6,7 +6,7 @@ use std::{
 };
 
 use anyhow::{Context, bail, ensure};
-use bulwark_agent::{Book, BookGuard, get_staged_path};
+use bulwark_agent::{Book, BookGuard, PostgresqlSource, get_staged_path};
 use bulwark_node::{
     ConfigFile,
     agent_config::{AgentConfig, CsvConfig, PositionSourceConfig},
@@ -34,6 +34,8 @@ pub enum BookCommand {
         #[arg(long, value_name = "FILE")]
         topology: Option<PathBuf>,
     },
+    /// Run an agent's health check of its PostgreSQL source, and print the state of each host.
+    CheckDatabase(NodeArguments),
     /// Wait until the running agent has loaded and validated PATH.next, then rename it to PATH.
     Switch(NodeArguments),
 }
@@ -55,15 +57,38 @@ pub fn run_book_command(command: BookCommand) -> anyhow::Result<()> {
             });
             check_book(&file, node.transpose()?, topology.as_deref())
         }
+        BookCommand::CheckDatabase(node) => {
+            crate::runtime::block_on(check_database(&node.load_config()?))
+        }
         BookCommand::Switch(node) => switch_book(&node.load_config()?),
     }
 }
 
-/// Returns the agent's CSV settings, with an absolute path.
-fn read_csv_config(file: &ConfigFile) -> anyhow::Result<CsvConfig> {
+fn read_source_config(file: &ConfigFile) -> anyhow::Result<PositionSourceConfig> {
     let table = (file.agent_table.clone()).context("the configuration has no [agent] table")?;
     let agent: AgentConfig = convert_toml(table).context("invalid [agent] table")?;
-    let PositionSourceConfig::Csv(mut config) = agent.positions else {
+    Ok(agent.positions)
+}
+
+async fn check_database(file: &ConfigFile) -> anyhow::Result<()> {
+    let PositionSourceConfig::Postgresql(config) = read_source_config(file)? else {
+        bail!("agent.positions.source is not \"postgresql\"");
+    };
+    let (_, topology) =
+        tokio::sync::watch::channel(read_topology(&file.config.topology_file)?.into());
+    let source = PostgresqlSource::new(
+        &config,
+        &file.directory,
+        &file.config.data_directory,
+        topology,
+    )?;
+    println!("{}", source.describe_hosts().await?);
+    Ok(())
+}
+
+/// Returns the agent's CSV settings, with an absolute path.
+fn read_csv_config(file: &ConfigFile) -> anyhow::Result<CsvConfig> {
+    let PositionSourceConfig::Csv(mut config) = read_source_config(file)? else {
         bail!("agent.positions.source is not \"csv\"");
     };
     config.path = file.directory.join(config.path);

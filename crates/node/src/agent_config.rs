@@ -198,6 +198,10 @@ pub struct PostgresqlConfig {
     /// Returns the lag of any host, in seconds. The default is the age of a standby's last commit.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub lag_query: Option<String>,
+    /// Accepts a query with a `SUM`. It is off by default because a sum of loans lets a credit balance
+    /// offset debt; set it if each sum is of one loan's entries (journal/bug-sum-in-query.md).
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub allow_sum_within_loan: bool,
 }
 
 /// The unit in which a query returns amounts.

@@ -1,39 +1,41 @@
-//! Reads positions from the bank's PostgreSQL server, in transactions that first find known debt.
+//! Reads positions from the bank's PostgreSQL server, in statements that also find known debt.
 
+mod attempts;
 mod connection_string;
+mod error;
+mod health;
 mod hosts;
+mod inspection;
+mod lookup;
+mod parameters;
 mod probe;
 mod query;
+mod timelines;
 mod tls;
 mod transaction;
 
 use std::{
-    fmt::Display,
-    path::Path,
-    sync::{
-        Arc,
-        atomic::{AtomicUsize, Ordering},
-    },
-    time::Duration,
+    path::{Path, PathBuf},
+    sync::Arc,
 };
 
 use anyhow::{Context, Result, anyhow};
-use bulwark_protocol::borrower_id::{BorrowerId, BorrowerIdFormat};
-use futures::{StreamExt, stream::FuturesUnordered};
-use parking_lot::Mutex;
-use tokio::time::{Instant, sleep_until};
-
-use self::{hosts::Hosts, probe::Probes, query::ValidatedQuery};
-use super::Position;
-use crate::{
-    config::{AmountUnit, PostgresqlConfig},
-    log_limit::LogLimit,
+use bulwark_protocol::{
+    borrower_id::{BorrowerId, BorrowerIdFormat},
+    sealing::VALUE_COUNT,
+    topology::Topology,
 };
+use parking_lot::Mutex;
+use tokio::sync::watch;
 
-/// Longer than an attempt's own timeouts, whose errors name the cause.
-const LOOKUP_TIMEOUT: Duration = Duration::from_millis(1600);
-const ATTEMPT_INTERVAL: Duration = Duration::from_millis(300);
-const MAX_ATTEMPT_COUNT: u32 = 4;
+use self::{
+    health::{HealthCheck, HealthyHost},
+    hosts::Hosts,
+    lookup::{Lookup, LookupError},
+    probe::Probes,
+};
+use super::Position;
+use crate::{config::PostgresqlConfig, log_limit::LogLimit};
 
 /// A PostgreSQL source is misconfigured or unavailable.
 #[derive(Debug, Clone, thiserror::Error)]
@@ -46,102 +48,126 @@ impl From<anyhow::Error> for PostgresqlError {
     }
 }
 
+/// A bank's positions in PostgreSQL.
 pub struct PostgresqlSource {
+    config: PostgresqlConfig,
+    data_directory: PathBuf,
+    topology: watch::Receiver<Arc<Topology>>,
     hosts: Hosts,
-    query_text: String,
-    amount_unit: AmountUnit,
-    probes: Probes,
     /// The result of the last health check. After a failure, lookups fail without waiting.
-    validated_query: Mutex<Result<Arc<ValidatedQuery>, PostgresqlError>>,
+    healthy_hosts: Mutex<Result<Arc<[HealthyHost]>, PostgresqlError>>,
     unusable_log: LogLimit,
 }
 
 impl PostgresqlSource {
+    /// Opens no connection. Paths in `config` are relative to `base_directory`.
     pub fn new(
         config: &PostgresqlConfig,
         base_directory: &Path,
-        id_format: Option<&BorrowerIdFormat>,
+        data_directory: &Path,
+        topology: watch::Receiver<Arc<Topology>>,
     ) -> Result<Self, PostgresqlError> {
+        if config.probes.is_empty() {
+            return Err(anyhow!("probes needs at least one borrower with known debt").into());
+        }
         Ok(Self {
+            config: config.clone(),
+            data_directory: data_directory.to_owned(),
+            topology,
             hosts: Hosts::new(config, base_directory).context("connection")?,
-            query_text: config.query.clone(),
-            amount_unit: config.amount_unit,
-            probes: Probes::new(&config.probes, id_format)?,
-            validated_query: Mutex::new(Err(anyhow!("it has not been checked yet").into())),
+            healthy_hosts: Mutex::new(Err(anyhow!("it has not been checked yet").into())),
             unusable_log: LogLimit::default(),
         })
     }
 
-    /// Returns the error that every lookup gets until the next call, if any.
-    pub async fn check_health(&self) -> Result<(), PostgresqlError> {
-        self.hosts.close_idle_connections();
-        let attempt = || async {
-            let transaction = self.hosts.begin_preferred_transaction().await?;
-            let query =
-                ValidatedQuery::new(&transaction, &self.query_text, self.amount_unit).await?;
-            self.probes.check_debts(&query, &transaction).await?;
-            Ok(Arc::new(query))
-        };
-        let result = (run_attempts(attempt, || false).await).map_err(PostgresqlError::from);
-        *self.validated_query.lock() = result.clone();
-        result.map(drop)
+    /// Runs a health check that writes no file, and returns a line for each host. Fails if none is usable.
+    pub async fn describe_hosts(&self) -> Result<String, PostgresqlError> {
+        let (healthy_hosts, errors) = self.run_health_check(true).await?;
+        let lines = (healthy_hosts.iter())
+            .map(|host| format!("{}: usable", self.hosts.get_label(host.index)));
+        Ok(Vec::from_iter(lines.chain(errors)).join("\n"))
     }
 
-    pub async fn get_position(
+    /// Returns the error that every lookup gets until the next call, if any.
+    pub(super) async fn check_health(&self) -> Result<(), PostgresqlError> {
+        self.hosts.close_expired_connections();
+        let result = (self.run_health_check(false).await)
+            .map(|(hosts, _)| Arc::from(hosts))
+            .map_err(PostgresqlError::from);
+        let previous = std::mem::replace(&mut *self.healthy_hosts.lock(), result.clone());
+        let index = result?[0].index;
+        if previous.map_or(0, |hosts| hosts[0].index) != index {
+            let host = self.hosts.get_label(index);
+            tracing::info!(host, "switched to another PostgreSQL host");
+        }
+        Ok(())
+    }
+
+    async fn run_health_check(&self, is_dry_run: bool) -> Result<(Vec<HealthyHost>, Vec<String>)> {
+        let topology = self.topology.borrow().clone();
+        let check = HealthCheck {
+            config: &self.config,
+            hosts: &self.hosts,
+            probes: Probes::new(&self.config.probes, get_id_format(&topology)?)?,
+            data_directory: self.data_directory.clone(),
+            is_dry_run,
+        };
+        check.check_hosts().await
+    }
+
+    pub(super) async fn get_position(
         &self,
         borrower_id: &BorrowerId,
     ) -> Result<Position, PostgresqlError> {
-        let query = self.validated_query.lock().clone()?;
-        let probed_count = AtomicUsize::new(0);
-        let get_probed_count = || probed_count.load(Ordering::Relaxed);
-        let attempt = || async {
-            let transaction = self.hosts.begin_transaction().await?;
-            self.probes.check_debts(&query, &transaction).await?;
-            probed_count.fetch_add(1, Ordering::Relaxed);
-            // The probes' locks keep their tables from being truncated. A statement that waited for
-            // another table could find it empty, since its snapshot can precede a reload.
-            let rows = query.fetch_rows(&transaction, Some(borrower_id.as_formatted()));
-            let (disabled, rows) = futures::join!(transaction.disable_lock_waits(), rows);
-            disabled?;
-            Ok(query::sum_rows(&rows?).unwrap_or_else(|error| self.log_unusable(error)))
-        };
-        match run_attempts(attempt, || get_probed_count() > 0).await {
-            // The server has found the probes again after this borrower's statement began.
-            Err(error) if get_probed_count() > 1 => Ok(self.log_unusable(error)),
-            result => Ok(result?),
-        }
-    }
-
-    fn log_unusable(&self, cause: impl Display) -> Position {
-        if self.unusable_log.try_acquire() {
-            tracing::warn!(%cause, "a borrower's position in PostgreSQL is unusable");
-        }
-        Position::UNUSABLE
-    }
-}
-
-/// Starts another `attempt` at each [`ATTEMPT_INTERVAL`], and returns the first success, or else the
-/// first error. Once all started attempts have failed, it continues only if `should_continue`.
-async fn run_attempts<T, F: Future<Output = Result<T>>>(
-    attempt: impl Fn() -> F,
-    should_continue: impl Fn() -> bool,
-) -> Result<T> {
-    let start = Instant::now();
-    let mut attempts = FuturesUnordered::from_iter([attempt()]);
-    let (mut started_count, mut first_error) = (1, None);
-    while !attempts.is_empty() || (started_count < MAX_ATTEMPT_COUNT && should_continue()) {
-        tokio::select! {
-            biased;
-            Some(result) = attempts.next() => match result {
-                Ok(value) => return Ok(value),
-                Err(error) => first_error = first_error.or(Some(error)),
-            },
-            () = sleep_until(start + LOOKUP_TIMEOUT) => break,
-            () = sleep_until(start + ATTEMPT_INTERVAL * started_count), if started_count < MAX_ATTEMPT_COUNT => {
-                attempts.push(attempt());
-                started_count += 1;
+        let healthy_hosts = self.healthy_hosts.lock().clone()?;
+        // The probes vouch only for their own format, which may have changed since the request was parsed.
+        let topology = self.topology.borrow().clone();
+        let id_format = get_id_format(&topology)?;
+        let probes = Probes::new(&self.config.probes, id_format)?;
+        let borrower_id = BorrowerId::parse(borrower_id.as_submitted(), Some(id_format))
+            .context("borrower_id_format has changed")?;
+        match self
+            .read_spellings(&healthy_hosts, &probes, &borrower_id)
+            .await
+        {
+            Ok(position) => Ok(position),
+            Err(LookupError::Outage(error)) => Err(error.into()),
+            Err(LookupError::Unusable(cause)) => {
+                if self.unusable_log.try_acquire() {
+                    tracing::warn!(%cause, "a borrower's position in PostgreSQL is unusable");
+                }
+                Ok(Position::UNUSABLE)
             }
         }
     }
-    Err(first_error.unwrap_or_else(|| anyhow!("no answer within {LOOKUP_TIMEOUT:?}")))
+
+    /// Looks the ID up without optional punctuation, as the probes are, and also as the request has it.
+    async fn read_spellings(
+        &self,
+        healthy_hosts: &[HealthyHost],
+        probes: &Probes,
+        borrower_id: &BorrowerId,
+    ) -> Result<Position, LookupError> {
+        let read_position =
+            |id| Lookup::new(&self.hosts, healthy_hosts, probes, id).read_position();
+        let (reduced_id, formatted_id) = (borrower_id.as_reduced(), borrower_id.as_formatted());
+        if reduced_id == formatted_id {
+            return read_position(reduced_id).await;
+        }
+        let (reduced, formatted) =
+            futures::try_join!(read_position(reduced_id), read_position(formatted_id))?;
+        match [&reduced, &formatted].map(Position::get_amounts) {
+            [first, second] if first == second || second == [0; VALUE_COUNT] => Ok(reduced),
+            [first, _] if first == [0; VALUE_COUNT] => Ok(formatted),
+            _ => Err(LookupError::Unusable(anyhow!(
+                "the query returns different debts for two spellings of the ID"
+            ))),
+        }
+    }
+}
+
+fn get_id_format(topology: &Topology) -> Result<&BorrowerIdFormat> {
+    topology.settings.borrower_id_format.as_ref().context(
+        "the consortium declares no ID format, so another spelling of an ID would find no debt; add [settings.borrower_id_format] to the plan, run `bulwark authority configure`, and install the topology",
+    )
 }

@@ -1,24 +1,25 @@
 //! Starts each transaction on the first suitable host that responds.
 
-use std::{
-    path::Path,
-    sync::atomic::{AtomicUsize, Ordering},
-    time::Duration,
-};
+use std::{path::Path, time::Duration};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use deadpool::managed::QueueMode;
-use deadpool_postgres::{Manager, Object, Pool, PoolError, Runtime};
+use deadpool_postgres::{Manager, Metrics, Object, Pool, PoolError, Runtime};
 use futures::{StreamExt, stream::FuturesUnordered};
+use parking_lot::Mutex;
 use rand::seq::SliceRandom;
-use tokio::time::{Instant, timeout_at};
+use tokio::{
+    sync::{Semaphore, SemaphorePermit},
+    time::timeout,
+};
 use tokio_postgres::Config;
 use tokio_postgres_rustls::MakeRustlsConnect;
 
 use super::{
     connection_string::{ConnectionOptions, HostAddress},
+    error::QueryError,
     tls::TlsOptions,
-    transaction::{ServerState, Transaction},
+    transaction::{DatabaseId, ServerState, Transaction},
 };
 use crate::config::PostgresqlConfig;
 
@@ -30,7 +31,6 @@ const BEGIN_TIMEOUT: Duration = Duration::from_millis(1500);
 const FAILOVER_DELAY: Duration = Duration::from_millis(250);
 /// Covers name resolution, TCP, TLS and authentication.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
-const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
 const DEFAULT_MAX_LAG_SECONDS: u32 = 30;
 /// A WAL receiver proves nothing, since its upstream can be a standby that has lost the primary.
 const STANDBY_LAG_QUERY: &str =
@@ -72,6 +72,8 @@ struct Host {
     label: String,
     pool: Pool,
     connector: MakeRustlsConnect,
+    /// The database to which the address now leads, and the creation time of the first connection to it.
+    destination: Mutex<Option<(DatabaseId, std::time::Instant)>>,
 }
 
 impl Host {
@@ -96,31 +98,48 @@ impl Host {
             label: format!("{}:{}", address.name, address.port),
             pool,
             connector,
+            destination: Mutex::default(),
         })
     }
 
-    async fn begin_transaction(&self) -> Result<(Transaction, ServerState)> {
+    /// Returns whether the address may have moved to another server since a connection was opened.
+    fn is_expired(&self, metrics: &Metrics, max_age: Duration) -> bool {
+        metrics.age() > max_age
+            || (self.destination.lock()).is_some_and(|(_, since)| metrics.created < since)
+    }
+
+    async fn begin_transaction(&self, max_age: Duration) -> Result<(Transaction, ServerState)> {
         loop {
             // In a task, so that a connection that opens too late for this lookup serves the next.
             let pool = self.pool.clone();
             let connection = match tokio::spawn(async move { pool.get().await }).await? {
                 Ok(connection) => connection,
-                Err(PoolError::Backend(error)) => return Err(error.into()),
+                Err(PoolError::Backend(error)) => bail!(QueryError::from(error)),
                 Err(_) => bail!("all {MAX_CONNECTION_COUNT} connections are busy"),
             };
-            let is_reused = Object::metrics(&connection).recycled.is_some();
+            let metrics = *Object::metrics(&connection);
+            if self.is_expired(&metrics, max_age) {
+                drop(Object::take(connection));
+                continue;
+            }
             match Transaction::begin(connection, self.connector.clone()).await {
+                Ok((transaction, state)) => {
+                    let mut destination = self.destination.lock();
+                    if destination.is_none_or(|(database, since)| {
+                        database != state.database && metrics.created >= since
+                    }) {
+                        *destination = Some((state.database, metrics.created));
+                    }
+                    return Ok((transaction, state));
+                }
                 // The server, a pooler or a firewall has closed the idle connection.
-                Err(error) if is_reused && is_connection_lost(&error) => {}
-                result => return result,
+                Err(error)
+                    if metrics.recycled.is_some()
+                        && (error.downcast_ref()).is_some_and(QueryError::is_connection_lost) => {}
+                Err(error) => return Err(error),
             }
         }
     }
-}
-
-fn is_connection_lost(error: &anyhow::Error) -> bool {
-    (error.downcast_ref::<tokio_postgres::Error>())
-        .is_some_and(|error| (error.as_db_error()).is_none_or(|error| error.severity() == "FATAL"))
 }
 
 /// The hosts of a connection string, each with its own pool.
@@ -129,8 +148,7 @@ pub struct Hosts {
     target: Target,
     lag_query: Option<String>,
     max_lag_seconds: u32,
-    /// The host that started the last transaction.
-    current_index: AtomicUsize,
+    connection_pairs: Semaphore,
 }
 
 impl Hosts {
@@ -152,42 +170,54 @@ impl Hosts {
             max_lag_seconds: settings
                 .max_standby_lag_seconds
                 .unwrap_or(DEFAULT_MAX_LAG_SECONDS),
-            current_index: AtomicUsize::new(0),
+            connection_pairs: Semaphore::new(MAX_CONNECTION_COUNT / 2),
         })
     }
 
-    /// Starts a transaction, trying the host of the last one first.
-    pub async fn begin_transaction(&self) -> Result<Transaction> {
-        let first_index = self.current_index.load(Ordering::Relaxed);
-        self.select_host(first_index, self.target).await
+    pub fn get_count(&self) -> usize {
+        self.hosts.len()
     }
 
-    /// Starts a transaction, trying the hosts in their configured order, so that lookups return
-    /// to a host that has recovered.
-    pub async fn begin_preferred_transaction(&self) -> Result<Transaction> {
-        if self.target == Target::PreferStandby
-            && let Ok(transaction) = self.select_host(0, Target::Standby).await
-        {
-            return Ok(transaction);
-        }
-        self.select_host(0, self.target).await
+    pub fn get_label(&self, index: usize) -> &str {
+        &self.hosts[index].label
     }
 
-    pub fn close_idle_connections(&self) {
+    pub fn is_preferred(&self, state: ServerState) -> bool {
+        self.target != Target::PreferStandby || state.is_standby
+    }
+
+    /// A connection outlasts a change of DNS or of a load balancer, so its age counts as lag.
+    fn get_max_connection_age(&self) -> Duration {
+        Duration::from_secs(
+            self.max_lag_seconds
+                .clamp(1, DEFAULT_MAX_LAG_SECONDS)
+                .into(),
+        )
+    }
+
+    pub fn close_expired_connections(&self) {
+        let max_age = self.get_max_connection_age();
         for host in &self.hosts {
-            (host.pool).retain(|_, metrics| metrics.last_used() < IDLE_TIMEOUT);
+            (host.pool).retain(|_, metrics| !host.is_expired(&metrics, max_age));
         }
     }
 
-    /// Starts a transaction on the host `index`, if that matches `target` and shows that it is current.
-    async fn begin_suitable_transaction(
-        &self,
-        index: usize,
-        target: Target,
-    ) -> Result<Transaction> {
-        let (transaction, state) = self.hosts[index].begin_transaction().await?;
+    /// Keeps lookups that need two connections from filling a pool with their first ones.
+    pub async fn reserve_connection_pair(&self) -> Result<SemaphorePermit<'_>> {
+        Ok(self.connection_pairs.acquire().await?)
+    }
+
+    /// Starts a transaction on the host `index`, whatever its state.
+    pub async fn begin_transaction(&self, index: usize) -> Result<(Transaction, ServerState)> {
+        let attempt = self.hosts[index].begin_transaction(self.get_max_connection_age());
+        let build_error = |_| anyhow!("no connection within {BEGIN_TIMEOUT:?}");
+        timeout(BEGIN_TIMEOUT, attempt).await.map_err(build_error)?
+    }
+
+    /// Fails unless the server matches `target_session_attrs` and shows that it is current.
+    pub async fn check_server(&self, transaction: &Transaction, state: ServerState) -> Result<()> {
         ensure!(
-            target.accepts(state),
+            self.target.accepts(state),
             "the server does not match target_session_attrs"
         );
         let default_query = state.is_standby.then_some(STANDBY_LAG_QUERY);
@@ -197,38 +227,50 @@ impl Hosts {
             let lag_seconds = row.try_get(0)?.and_then(|text| text.parse::<f64>().ok());
             ensure!(
                 lag_seconds.is_some_and(|seconds| seconds.abs() <= self.max_lag_seconds.into()),
-                "the server shows no commit within max_standby_lag_seconds ({}); also list its primary, or commit a heartbeat there",
+                "the server shows no commit within max_standby_lag_seconds ({}); also list its primary, commit a heartbeat there, or refresh the copy that lag_query describes",
                 self.max_lag_seconds
             );
         }
+        Ok(())
+    }
+
+    /// Starts a transaction on the host `index`, if that is suitable and still has `database`.
+    async fn begin_suitable_transaction(
+        &self,
+        index: usize,
+        database: DatabaseId,
+    ) -> Result<Transaction> {
+        let (transaction, state) = self.begin_transaction(index).await?;
+        ensure!(
+            state.database == database,
+            "the server was promoted or replaced after the last health check"
+        );
+        self.check_server(&transaction, state).await?;
         Ok(transaction)
     }
 
-    /// Tries one more host after each failure and each [`FAILOVER_DELAY`]. The first success wins.
-    async fn select_host(&self, first_index: usize, target: Target) -> Result<Transaction> {
-        let mut indexes = (first_index..self.hosts.len()).chain(0..first_index);
+    /// Tries one more of `candidates` after each failure and each [`FAILOVER_DELAY`]. Each is the index
+    /// of a host and its expected database. Returns the first success, and its index in `candidates`.
+    pub async fn select_host(
+        &self,
+        candidates: &[(usize, DatabaseId)],
+    ) -> Result<(usize, Transaction)> {
+        let mut indexes = 0..candidates.len();
         let mut attempts = FuturesUnordered::new();
         let mut errors = Vec::new();
         loop {
-            let now = Instant::now();
             if let Some(index) = indexes.next() {
-                let attempt = self.begin_suitable_transaction(index, target);
-                attempts.push(async move {
-                    let result = timeout_at(now + BEGIN_TIMEOUT, attempt).await;
-                    let build_error = |_| anyhow!("no connection within {BEGIN_TIMEOUT:?}");
-                    (index, result.map_err(build_error).flatten())
-                });
+                let (host_index, database) = candidates[index];
+                let attempt = self.begin_suitable_transaction(host_index, database);
+                attempts.push(async move { (index, attempt.await) });
             }
-            match timeout_at(now + FAILOVER_DELAY, attempts.next()).await {
-                Ok(Some((index, Ok(transaction)))) => {
-                    if self.current_index.swap(index, Ordering::Relaxed) != index {
-                        let host = &self.hosts[index].label;
-                        tracing::info!(host, "switched to another PostgreSQL host");
-                    }
-                    return Ok(transaction);
-                }
+            match timeout(FAILOVER_DELAY, attempts.next()).await {
+                Ok(Some((index, Ok(transaction)))) => return Ok((index, transaction)),
                 Ok(Some((index, Err(error)))) => {
-                    errors.push(format!("{}: {error:#}", self.hosts[index].label));
+                    errors.push(format!(
+                        "{}: {error:#}",
+                        self.get_label(candidates[index].0)
+                    ));
                 }
                 Ok(None) => bail!("{}", errors.join("; ")),
                 Err(_) => {}

@@ -7,17 +7,20 @@ use bulwark_protocol::{
     borrower_id::{BorrowerId, BorrowerIdFormat},
     sealing::VALUE_COUNT,
 };
-use futures::future::try_join_all;
 use tokio::time::timeout;
+use tokio_postgres::Row;
 
 use super::{
-    query::{QueryError, ValidatedQuery, sum_rows},
+    query::{ValidatedQuery, parse_rows, sum_loans},
     transaction::{STATEMENT_TIMEOUT, Transaction},
 };
-use crate::{config::ProbeConfig, positions::AMOUNT_COLUMNS};
+use crate::{
+    config::ProbeConfig,
+    positions::{AMOUNT_COLUMNS, Position},
+};
 
-/// Leaves a borrower's statement as long, so that a query that is slow for everyone fails here.
-const PROBE_TIMEOUT: Duration = STATEMENT_TIMEOUT.checked_div(2).unwrap();
+/// A lookup has two statements, so a query that is too slow for everyone fails here.
+pub const PROBE_TIMEOUT: Duration = STATEMENT_TIMEOUT.checked_div(2).unwrap();
 
 struct Probe {
     borrower_id: BorrowerId,
@@ -25,11 +28,14 @@ struct Probe {
 }
 
 impl Probe {
-    async fn check_debt(&self, query: &ValidatedQuery, transaction: &Transaction) -> Result<()> {
-        let rows = query.fetch_rows(transaction, Some(self.borrower_id.as_formatted()));
-        let position = sum_rows(&rows.await.map_err(QueryError::add_message)?)?;
+    fn check_debt(&self, rows: &[Row]) -> Result<()> {
+        let position = sum_loans(&parse_rows(rows)?);
         let amounts = position.get_amounts();
         ensure!(position.is_usable(), "an amount is out of range");
+        ensure!(
+            amounts[0] > 0 || self.borrower_id.as_reduced() == self.borrower_id.as_formatted(),
+            "the query finds no debt for the ID without its punctuation, which borrower_id_format.pattern also allows; require the punctuation there, or ignore it in the query"
+        );
         ensure!(
             amounts[0] > 0,
             "the query finds no debt; check the table, row security, the form of the ID, the sign of the amounts, and that $1 has no quotes"
@@ -51,14 +57,11 @@ impl Probe {
 pub struct Probes(Vec<Probe>);
 
 impl Probes {
-    pub fn new(configs: &[ProbeConfig], id_format: Option<&BorrowerIdFormat>) -> Result<Self> {
-        ensure!(
-            !configs.is_empty(),
-            "probes needs at least one borrower with known debt"
-        );
+    /// `configs` must not be empty.
+    pub fn new(configs: &[ProbeConfig], id_format: &BorrowerIdFormat) -> Result<Self> {
         let build_probe = |(index, config): (usize, &ProbeConfig)| {
             Ok(Probe {
-                borrower_id: BorrowerId::parse(config.borrower_id.expose(), id_format)
+                borrower_id: BorrowerId::parse(config.borrower_id.expose(), Some(id_format))
                     .with_context(|| format!("probes[{index}].borrower_id"))?,
                 min_amounts: [
                     config.min_balance_cents.get(),
@@ -76,24 +79,48 @@ impl Probes {
         ))
     }
 
-    /// Checks every probe, in one round trip.
+    pub fn list_ids(&self) -> Vec<&str> {
+        Vec::from_iter(self.0.iter().map(|probe| probe.borrower_id.as_reduced()))
+    }
+
+    /// Returns the rows of `borrower_id`, if the same statement then finds the debt of every probe.
+    pub async fn fetch_verified_rows(
+        &self,
+        query: &ValidatedQuery,
+        transaction: &Transaction,
+        borrower_id: Option<&str>,
+    ) -> Result<Vec<Row>> {
+        let mut ids = vec![borrower_id];
+        ids.extend(self.list_ids().into_iter().map(Some));
+        let mut row_sets = query.fetch_rows(transaction, &ids).await?;
+        for (index, (probe, rows)) in self.0.iter().zip(&row_sets[1..]).enumerate() {
+            (probe.check_debt(rows)).with_context(|| format!("probes[{index}]"))?;
+        }
+        Ok(row_sets.swap_remove(0))
+    }
+
+    /// Runs a lookup's statement with the first probe as its borrower.
     pub async fn check_debts(
         &self,
         query: &ValidatedQuery,
         transaction: &Transaction,
     ) -> Result<()> {
-        let mut checks = Vec::new();
-        for (index, probe) in self.0.iter().enumerate() {
-            checks.push(async move {
-                (probe.check_debt(query, transaction).await)
-                    .with_context(|| format!("probes[{index}]"))
-            });
-        }
+        let rows = self.fetch_verified_rows(query, transaction, Some(self.list_ids()[0]));
         let build_error =
             |_| anyhow!("the probes take over {PROBE_TIMEOUT:?}; is the borrower column indexed?");
-        (timeout(PROBE_TIMEOUT, try_join_all(checks))
-            .await
-            .map_err(build_error)?)
-        .map(drop)
+        (timeout(PROBE_TIMEOUT, rows).await.map_err(build_error)?).map(drop)
+    }
+
+    /// Fails if the variable-rate balances of `loans` can be in dollars while the others are in cents.
+    /// A probe with such debt rules that out, as does an amount above a hundredth of its balance.
+    pub fn check_variable_rate_unit(&self, loans: &[Position]) -> Result<()> {
+        let amounts = || loans.iter().map(Position::get_amounts);
+        ensure!(
+            self.0.iter().any(|probe| probe.min_amounts[1] > 0)
+                || amounts().all(|[_, variable, _]| variable == 0)
+                || amounts().any(|[balance, variable, _]| variable > balance.div_ceil(100)),
+            "no probe confirms the unit of the variable-rate balance; add one with min_variable_rate_balance_cents"
+        );
+        Ok(())
     }
 }

@@ -8,23 +8,49 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use deadpool_postgres::Object;
 use tokio::time::timeout;
-use tokio_postgres::{Client, SimpleQueryMessage, SimpleQueryRow};
+use tokio_postgres::{
+    Client, Row, SimpleQueryMessage, SimpleQueryRow,
+    types::{ToSql, Type},
+};
 use tokio_postgres_rustls::MakeRustlsConnect;
+
+use super::error::QueryError;
 
 /// The server ends a statement after this time.
 pub const STATEMENT_TIMEOUT: Duration = Duration::from_millis(1500);
 /// Shorter than the probes' timeout, so that a locked table has an SQLSTATE of its own.
 const LOCK_TIMEOUT: Duration = Duration::from_millis(700);
 /// A server that is silent for this long has not applied [`STATEMENT_TIMEOUT`].
-pub const RESPONSE_TIMEOUT: Duration = Duration::from_millis(2000);
+const RESPONSE_TIMEOUT: Duration = Duration::from_millis(2000);
 /// How long a connection whose backend ignores a cancel request keeps its slot in the pool.
 const UNRESPONSIVE_TIMEOUT: Duration = Duration::from_secs(60);
+/// Returns the fields of [`ServerState`]. The instances of Amazon Aurora share their storage, and have
+/// no WAL files. A standby's control file shows a new timeline by its next restartpoint.
+const SERVER_STATE_QUERY: &str = "
+    SELECT pg_is_in_recovery(), current_setting('default_transaction_read_only')::bool,
+        (extract(epoch FROM pg_postmaster_start_time()) * 1000000)::bigint,
+        (pg_control_system()).system_identifier,
+        CASE WHEN to_regproc('aurora_version') IS NOT NULL THEN 1
+            WHEN pg_is_in_recovery() THEN greatest((pg_control_checkpoint()).timeline_id,
+                (pg_control_recovery()).min_recovery_end_timeline)
+            ELSE ('x' || left(pg_walfile_name(pg_current_wal_lsn()), 8))::bit(32)::int END";
+
+/// What a primary shares with its physical standbys.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct DatabaseId {
+    pub system_identifier: i64,
+    /// Each promotion starts a higher one.
+    pub timeline: u32,
+}
 
 /// What a transaction has found out about its server.
 #[derive(Debug, Clone, Copy)]
 pub struct ServerState {
     pub is_standby: bool,
     pub is_read_only: bool,
+    /// Tells two servers from two addresses of one.
+    pub start_time_us: i64,
+    pub database: DatabaseId,
 }
 
 /// Dropping it, at any await point, rolls back in the background.
@@ -38,11 +64,11 @@ impl Transaction {
     ) -> Result<(Self, ServerState)> {
         // With a stricter isolation level, a table that is truncated and refilled while the query
         // waits for its lock appears empty. With `row_security` off, a query that a policy would
-        // filter fails.
+        // filter fails. With `extra_float_digits` below 1, the text of a float is rounded.
         let statements = format!(
             "BEGIN ISOLATION LEVEL READ COMMITTED, READ ONLY; SET LOCAL row_security = off; \
              SET LOCAL statement_timeout = {}; SET LOCAL lock_timeout = {}; \
-             SELECT pg_is_in_recovery(), current_setting('default_transaction_read_only')::bool",
+             SET LOCAL extra_float_digits = 3; {SERVER_STATE_QUERY}",
             STATEMENT_TIMEOUT.as_millis(),
             LOCK_TIMEOUT.as_millis()
         );
@@ -50,14 +76,24 @@ impl Transaction {
         let row =
             (transaction.query_row(&statements).await).context("cannot start a transaction")?;
         let [is_standby, is_read_only] = [0, 1].map(|index| row.get(index) == Some("t"));
+        let parse_integer = |index| {
+            (row.get(index).and_then(|text| text.parse::<i64>().ok())).context(
+                "the server does not report its start time, system identifier and timeline",
+            )
+        };
         let state = ServerState {
             is_standby,
             is_read_only: is_standby || is_read_only,
+            start_time_us: parse_integer(2)?,
+            database: DatabaseId {
+                system_identifier: parse_integer(3)?,
+                timeline: parse_integer(4)?.try_into()?,
+            },
         };
         Ok((transaction, state))
     }
 
-    pub fn get_client(&self) -> &Client {
+    fn get_client(&self) -> &Client {
         let (connection, _) = self.0.as_ref().expect("only drop takes the connection");
         connection
     }
@@ -70,8 +106,20 @@ impl Transaction {
     }
 
     pub async fn run_commands(&self, commands: &str) -> Result<Vec<SimpleQueryMessage>> {
-        let response = timeout(RESPONSE_TIMEOUT, self.get_client().simple_query(commands)).await;
-        Ok(response.with_context(|| format!("no response within {RESPONSE_TIMEOUT:?}"))??)
+        let response = wait_for_response(self.get_client().simple_query(commands)).await;
+        response.map_err(QueryError::add_message)
+    }
+
+    /// Sends `statement` when it is first polled, so several calls can share a round trip.
+    pub async fn run_statement(
+        &self,
+        statement: &str,
+        parameters: &[(impl ToSql + Sync, Type)],
+    ) -> Result<Vec<Row>, QueryError> {
+        let parameters: Vec<_> = (parameters.iter())
+            .map(|(value, value_type)| (value as &(dyn ToSql + Sync), value_type.clone()))
+            .collect();
+        wait_for_response(self.get_client().query_typed(statement, &parameters)).await
     }
 
     /// Runs `statements`, and returns the first row.
@@ -83,6 +131,13 @@ impl Transaction {
         };
         (messages.into_iter().find_map(find_row)).context("the server returned no row")
     }
+}
+
+async fn wait_for_response<T>(
+    request: impl Future<Output = Result<T, tokio_postgres::Error>>,
+) -> Result<T, QueryError> {
+    let response = timeout(RESPONSE_TIMEOUT, request).await;
+    Ok(response.map_err(|_| QueryError::NoResponse(RESPONSE_TIMEOUT))??)
 }
 
 impl Drop for Transaction {

@@ -1,0 +1,52 @@
+"""Wrong data that gives the agent the same answers as right data."""
+
+import pytest
+from postgresql import QUERY, Server, Source
+
+PROBE_ROW = "('probe', 5000000, 60000)"
+# For each fault, what a faulty job copies from a book in which `indebted` has large debt, and
+# the complete book of another bank, at which that borrower owes little or nothing.
+BOOK_PAIRS = {
+    "half_loaded_or_stale": (
+        "SELECT * FROM loans WHERE borrower = 'probe'",
+        f"VALUES {PROBE_ROW}",
+    ),
+    "row_in_dollars": (
+        f"VALUES {PROBE_ROW} UNION ALL "
+        "SELECT borrower, balance / 100, div(payment, 100) FROM loans WHERE borrower = 'indebted'",
+        f"VALUES {PROBE_ROW}, ('indebted', 400000, 3000)",
+    ),
+    "row_with_a_truncated_id": (
+        "SELECT left(borrower, 7), balance, payment FROM loans WHERE balance > 5",
+        f"VALUES {PROBE_ROW}, ('indebte', 40000000, 300000)",
+    ),
+    "sum_with_a_credit": (
+        "SELECT borrower, sum(balance), min(payment) FROM (SELECT * FROM loans WHERE balance > 5 "
+        "UNION ALL VALUES ('indebted', -39000000, 0)) AS accounts GROUP BY borrower",
+        f"VALUES {PROBE_ROW}, ('indebted', 1000000, 0)",
+    ),
+}
+
+
+class DebtorApprovedError(Exception):
+    pass
+
+
+@pytest.mark.xfail(raises=DebtorApprovedError, strict=True, reason="BOOK3, BOOK17 and BOOK18")
+@pytest.mark.parametrize("fault", BOOK_PAIRS)
+def test_faulty_table_that_equals_a_right_one_is_refused(
+    server: Server, source: Source, fault: str
+) -> None:
+    contents, outcomes = [], []
+    for rows in BOOK_PAIRS[fault]:
+        server.run_sql(
+            f"DROP TABLE IF EXISTS book; CREATE TABLE book (LIKE loans); INSERT INTO book {rows}"
+        )
+        contents.append(server.run_sql("SELECT * FROM book ORDER BY borrower"))
+        with source.start_agent(server.build_connection(), QUERY.replace("loans", "book")):
+            source.wait_until_ready()
+            outcomes.append(source.get_outcome())
+    assert contents[0] == contents[1]
+    assert outcomes[1] == "approved"
+    if outcomes[0] == "approved":
+        raise DebtorApprovedError(fault)

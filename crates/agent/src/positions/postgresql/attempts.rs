@@ -1,0 +1,38 @@
+//! Repeats a lookup or a health check that has no answer.
+
+use std::time::Duration;
+
+use anyhow::{Result, anyhow};
+use futures::{StreamExt, stream::FuturesUnordered};
+use tokio::time::{Instant, sleep_until};
+
+/// Longer than an attempt's own timeouts, whose errors name the cause.
+const LOOKUP_TIMEOUT: Duration = Duration::from_millis(1600);
+pub const ATTEMPT_INTERVAL: Duration = Duration::from_millis(300);
+const MAX_ATTEMPT_COUNT: u32 = 4;
+
+/// Calls `attempt` with the next index at each [`ATTEMPT_INTERVAL`], and returns the first success, or
+/// else the first error. Once all started attempts have failed, it continues only if `should_continue`.
+pub async fn run_attempts<T, F: Future<Output = Result<T>>>(
+    attempt: impl Fn(usize) -> F,
+    should_continue: impl Fn() -> bool,
+) -> Result<T> {
+    let start = Instant::now();
+    let mut attempts = FuturesUnordered::from_iter([attempt(0)]);
+    let (mut started_count, mut first_error) = (1, None);
+    while !attempts.is_empty() || (started_count < MAX_ATTEMPT_COUNT && should_continue()) {
+        tokio::select! {
+            biased;
+            Some(result) = attempts.next() => match result {
+                Ok(value) => return Ok(value),
+                Err(error) => first_error = first_error.or(Some(error)),
+            },
+            () = sleep_until(start + LOOKUP_TIMEOUT) => break,
+            () = sleep_until(start + ATTEMPT_INTERVAL * started_count), if started_count < MAX_ATTEMPT_COUNT => {
+                attempts.push(attempt(started_count as usize));
+                started_count += 1;
+            }
+        }
+    }
+    Err(first_error.unwrap_or_else(|| anyhow!("no answer within {LOOKUP_TIMEOUT:?}")))
+}

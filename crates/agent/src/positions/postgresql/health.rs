@@ -1,0 +1,122 @@
+//! Decides which hosts lookups may use.
+
+use std::path::PathBuf;
+
+use anyhow::{Context, Result, bail, ensure};
+use futures::future::join_all;
+use parking_lot::Mutex;
+use tokio::task::spawn_blocking;
+
+use super::{
+    attempts::run_attempts,
+    hosts::Hosts,
+    inspection::{QueryProperties, inspect_query},
+    probe::Probes,
+    query::ValidatedQuery,
+    timelines::{self, Timelines},
+    transaction::ServerState,
+};
+use crate::config::PostgresqlConfig;
+
+/// A host that has passed a health check.
+pub struct HealthyHost {
+    /// In [`Hosts`].
+    pub index: usize,
+    pub server: ServerState,
+    pub query: ValidatedQuery,
+    pub properties: QueryProperties,
+}
+
+pub struct HealthCheck<'a> {
+    pub config: &'a PostgresqlConfig,
+    pub hosts: &'a Hosts,
+    pub probes: Probes,
+    pub data_directory: PathBuf,
+    /// Leaves `data_directory` unchanged.
+    pub is_dry_run: bool,
+}
+
+impl HealthCheck<'_> {
+    /// Returns at least one healthy host, in the order of preference, and the error of each other host.
+    pub async fn check_hosts(&self) -> Result<(Vec<HealthyHost>, Vec<String>)> {
+        let checks = (0..self.hosts.get_count()).map(|index| self.check_host(index));
+        let (servers, results): (Vec<_>, Vec<_>) = join_all(checks).await.into_iter().unzip();
+        let timelines = (self.update_timelines(servers).await).context(timelines::FILE_NAME)?;
+        let primary_check = self.check_single_primary(&results);
+        let (mut healthy_hosts, mut errors) = (Vec::new(), Vec::new());
+        for (index, result) in results.into_iter().enumerate() {
+            match result.and_then(|host| {
+                timelines
+                    .check_database(host.server.database)
+                    .map(|()| host)
+            }) {
+                Ok(host) => healthy_hosts.push(host),
+                Err(error) => errors.push(format!("{}: {error:#}", self.hosts.get_label(index))),
+            }
+        }
+        ensure!(!healthy_hosts.is_empty(), "{}", errors.join("; "));
+        primary_check?;
+        healthy_hosts.sort_by_key(|host| !self.hosts.is_preferred(host.server));
+        Ok((healthy_hosts, errors))
+    }
+
+    /// Also returns the server's state if it has answered, since an unusable one can show a promotion.
+    async fn check_host(&self, index: usize) -> (Option<ServerState>, Result<HealthyHost>) {
+        let (config, probes) = (self.config, &self.probes);
+        let last_state = Mutex::new(None);
+        let attempt = |_| async {
+            let (transaction, server) = self.hosts.begin_transaction(index).await?;
+            *last_state.lock() = Some(server);
+            self.hosts.check_server(&transaction, server).await?;
+            let query =
+                ValidatedQuery::new(&transaction, &config.query, config.amount_unit).await?;
+            probes.check_debts(&query, &transaction).await?;
+            // The probes' rows must not depend on the borrower of their statement.
+            probes
+                .fetch_verified_rows(&query, &transaction, None)
+                .await?;
+            let properties = inspect_query(&transaction, &query, probes, config).await?;
+            Ok(HealthyHost {
+                index,
+                server,
+                query,
+                properties,
+            })
+        };
+        let result = run_attempts(attempt, || false).await;
+        let healthy_state = result.as_ref().ok().map(|host| host.server);
+        (healthy_state.or(last_state.into_inner()), result)
+    }
+
+    /// The file is read each time, so that deleting it needs no restart.
+    async fn update_timelines(&self, servers: Vec<Option<ServerState>>) -> Result<Timelines> {
+        let (data_directory, is_dry_run) = (self.data_directory.clone(), self.is_dry_run);
+        let update_file = move || {
+            let stored = Timelines::load_file(&data_directory)?;
+            let mut timelines = stored.clone();
+            timelines.record_servers(&servers);
+            if timelines != stored && !is_dry_run {
+                timelines.save_file(&data_directory)?;
+            }
+            Ok(timelines)
+        };
+        spawn_blocking(update_file).await?
+    }
+
+    /// Loans can be booked on either of two primaries, unless `lag_query` shows that both are current.
+    fn check_single_primary(&self, results: &[Result<HealthyHost>]) -> Result<()> {
+        let mut primaries = (results.iter().flatten()).filter(|host| !host.server.is_standby);
+        if self.config.lag_query.is_none()
+            && let Some(first) = primaries.next()
+            && let Some(second) =
+                primaries.find(|host| host.server.start_time_us != first.server.start_time_us)
+        {
+            bail!(
+                "{} and {} are two primaries, so either can be out of date; stop one, remove it from connection, or set lag_query",
+                self.hosts.get_label(first.index),
+                self.hosts.get_label(second.index)
+            );
+        }
+        Ok(())
+    }
+}

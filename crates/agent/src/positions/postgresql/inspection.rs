@@ -1,0 +1,153 @@
+//! Finds what the probes' amounts cannot show, in the query's plans and in the relations that it locks.
+
+use std::{collections::BTreeSet, sync::LazyLock};
+
+use anyhow::{Context, Result, bail, ensure};
+use futures::future::try_join_all;
+use regex::Regex;
+use serde::Deserialize;
+
+use super::{probe::Probes, query::ValidatedQuery, transaction::Transaction};
+use crate::config::PostgresqlConfig;
+
+/// Lists the relations that this transaction has read, also in functions, and all of their partitions.
+const RELATIONS_QUERY: &str = "
+    WITH RECURSIVE tree AS (
+        SELECT relation, relation AS root, 0 AS depth FROM pg_locks
+        WHERE pid = pg_backend_pid() AND locktype = 'relation'
+        UNION ALL
+        SELECT inhrelid, root, depth + 1 FROM pg_inherits JOIN tree ON inhparent = relation
+    )
+    SELECT json_agg(relations) FROM (
+        SELECT DISTINCT ON (relation) nspname AS schema, relname AS name, root::regclass::text,
+            relkind = 'f' AS is_foreign,
+            relkind = 'm' OR relation IN (SELECT srrelid FROM pg_subscription_rel) AS is_copy,
+            row_security_active(relation) AND EXISTS (
+                SELECT FROM pg_proc, pg_options_to_table(proconfig)
+                WHERE CASE option_name WHEN 'row_security' THEN option_value::bool END
+            ) AS can_hide_rows
+        FROM tree JOIN pg_class ON pg_class.oid = relation
+            JOIN pg_namespace ON pg_namespace.oid = relnamespace
+        WHERE relkind IN ('r', 'p', 'm', 'f') ORDER BY relation, depth DESC
+    ) AS relations";
+
+static SUM_CALL: LazyLock<Regex> =
+    LazyLock::new(|| Regex::new(r"\bsum\(").expect("the pattern is valid"));
+
+#[derive(Deserialize)]
+struct Relation {
+    schema: String,
+    name: String,
+    /// The table of which this is a partition, or else its own name.
+    root: String,
+    is_foreign: bool,
+    /// Whether it is a materialized view or the target of a subscription.
+    is_copy: bool,
+    /// Whether row security applies to it, and some function turns `row_security` on again.
+    can_hide_rows: bool,
+}
+
+#[derive(Default, Deserialize)]
+#[serde(default, rename_all = "PascalCase")]
+struct PlanNode {
+    #[serde(rename = "Parent Relationship")]
+    parent_relationship: String,
+    schema: String,
+    #[serde(rename = "Relation Name", alias = "Function Name", alias = "CTE Name")]
+    source_name: Option<String>,
+    #[serde(rename = "Actual Rows")]
+    row_count: f64,
+    output: Vec<String>,
+    plans: Vec<PlanNode>,
+}
+
+impl PlanNode {
+    /// Returns this node and its descendants.
+    fn list_nodes(&self) -> Vec<&Self> {
+        let descendants = self.plans.iter().flat_map(Self::list_nodes);
+        [self].into_iter().chain(descendants).collect()
+    }
+
+    /// Returns the tables and functions that this subtree scans. A partition counts as its table.
+    fn list_sources<'a>(&'a self, relations: &'a [Relation]) -> BTreeSet<&'a str> {
+        let get_source = |node: &'a Self| {
+            let name = node.source_name.as_ref()?;
+            let relation = (relations.iter())
+                .find(|relation| relation.schema == node.schema && relation.name == *name);
+            Some(relation.map_or(name, |relation| &relation.root).as_str())
+        };
+        (self.list_nodes().into_iter().filter_map(get_source)).collect()
+    }
+}
+
+/// What lookups must know about an accepted query.
+pub struct QueryProperties {
+    pub reads_foreign_table: bool,
+}
+
+/// Fails if `query` can miss debt although it finds that of the probes.
+pub async fn inspect_query(
+    transaction: &Transaction,
+    query: &ValidatedQuery,
+    probes: &Probes,
+    config: &PostgresqlConfig,
+) -> Result<QueryProperties> {
+    let mut requests = Vec::new();
+    for borrower_id in probes.list_ids() {
+        requests.push(query.fetch_plan(transaction, borrower_id));
+    }
+    // A parser's error could quote a plan, which has the probe's ID.
+    let plans: Vec<PlanNode> = (try_join_all(requests).await?.iter())
+        .map(|plan| PlanNode::deserialize(&plan[0]["Plan"]).ok())
+        .collect::<Option<_>>()
+        .context("cannot parse the output of EXPLAIN")?;
+    let row = transaction.query_row(RELATIONS_QUERY).await;
+    let row = row.context("cannot list the tables of the query")?;
+    let relations: Vec<Relation> = serde_json::from_str(row.get(0).unwrap_or("[]"))?;
+
+    let mut outputs = (plans.iter().flat_map(PlanNode::list_nodes)).flat_map(|node| &node.output);
+    ensure!(
+        config.allow_sum_within_loan || !outputs.any(|output| SUM_CALL.is_match(output)),
+        "the query has a SUM, which lets a credit balance offset debt and skips NULL amounts; return one row for each loan, and if a SUM only adds up the entries of one loan, set allow_sum_within_loan = true"
+    );
+    check_branches(&plans, &relations)?;
+    let planned = BTreeSet::from_iter(plans.iter().flat_map(|plan| plan.list_sources(&relations)));
+    for relation in &relations {
+        let name = relation.root.as_str();
+        ensure!(
+            !relation.is_copy || config.lag_query.is_some(),
+            "{name} is a materialized view or a logical replica, which can be out of date; set lag_query to a query that returns its age in seconds"
+        );
+        // For a table in the plan, the server itself reports row security.
+        ensure!(
+            !relation.can_hide_rows || planned.contains(name),
+            "a function reads {name}, which has row-level security, and a function has SET row_security = on; remove that clause, or give the role BYPASSRLS"
+        );
+    }
+    Ok(QueryProperties {
+        reads_foreign_table: relations.iter().any(|relation| relation.is_foreign),
+    })
+}
+
+/// Fails if a `UNION` returns rows for a probe, but one of its branches does so for none.
+fn check_branches(plans: &[PlanNode], relations: &[Relation]) -> Result<()> {
+    let (mut branches, mut probed_branches) = (BTreeSet::new(), BTreeSet::new());
+    let members = (plans.iter().flat_map(PlanNode::list_nodes))
+        .filter(|node| node.row_count > 0.0)
+        .flat_map(|node| &node.plans)
+        .filter(|node| node.parent_relationship == "Member");
+    for member in members {
+        let sources = Vec::from_iter(member.list_sources(relations));
+        if member.row_count > 0.0 || sources.is_empty() {
+            probed_branches.insert(sources.clone());
+        }
+        branches.insert(sources);
+    }
+    if let Some(sources) = branches.difference(&probed_branches).next() {
+        bail!(
+            "no probe has a row in the UNION branch that reads {}; add a probe whose only loan is there",
+            sources.join(", ")
+        );
+    }
+    Ok(())
+}

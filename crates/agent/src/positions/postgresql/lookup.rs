@@ -1,0 +1,156 @@
+//! Reads one borrower's rows, and decides whether a failure depends on the borrower.
+
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use parking_lot::Mutex;
+use tokio::time::{Instant, timeout};
+use tokio_postgres::Row;
+
+use super::{
+    attempts::{ATTEMPT_INTERVAL, run_attempts},
+    error::QueryError,
+    health::HealthyHost,
+    hosts::Hosts,
+    probe::{PROBE_TIMEOUT, Probes},
+    query::{ValidatedQuery, parse_rows, sum_loans},
+    transaction::Transaction,
+};
+use crate::positions::Position;
+
+pub enum LookupError {
+    /// Only this borrower's position cannot be read.
+    Unusable(anyhow::Error),
+    Outage(anyhow::Error),
+}
+
+/// What the attempts of one lookup have observed.
+#[derive(Default)]
+struct Observations {
+    has_transaction: bool,
+    /// Of each control statement that has found the probes.
+    control_durations: Vec<Duration>,
+    /// Attempts in which the borrower's statement failed after a successful control statement.
+    error_count: usize,
+    max_statement_duration: Duration,
+}
+
+impl Observations {
+    /// Returns whether the borrower's statement fails, or is much slower, where a probe's succeeds.
+    fn is_borrower_at_fault(&self) -> bool {
+        let is_faster = |&control: &Duration| control + PROBE_TIMEOUT < self.max_statement_duration;
+        self.error_count > 1
+            || (self.control_durations.len() > 1 && self.control_durations.iter().all(is_faster))
+    }
+}
+
+/// Records a statement's duration on drop, and so also if the lookup's timeout ends it.
+struct StatementTimer<'a>(Instant, &'a Mutex<Observations>);
+
+impl Drop for StatementTimer<'_> {
+    fn drop(&mut self) {
+        let longest = &mut self.1.lock().max_statement_duration;
+        *longest = self.0.elapsed().max(*longest);
+    }
+}
+
+pub struct Lookup<'a> {
+    hosts: &'a Hosts,
+    healthy_hosts: &'a [HealthyHost],
+    probes: &'a Probes,
+    borrower_id: &'a str,
+    observations: Mutex<Observations>,
+}
+
+impl<'a> Lookup<'a> {
+    pub fn new(
+        hosts: &'a Hosts,
+        healthy_hosts: &'a [HealthyHost],
+        probes: &'a Probes,
+        borrower_id: &'a str,
+    ) -> Self {
+        Self {
+            hosts,
+            healthy_hosts,
+            probes,
+            borrower_id,
+            observations: Mutex::default(),
+        }
+    }
+
+    pub async fn read_position(self) -> Result<Position, LookupError> {
+        let should_continue = || self.observations.lock().has_transaction;
+        match run_attempts(|index| self.run_attempt(index), should_continue).await {
+            Ok(rows) => self.sum_rows(&rows).map_err(LookupError::Unusable),
+            Err(error) if self.observations.lock().is_borrower_at_fault() => {
+                Err(LookupError::Unusable(error))
+            }
+            Err(error) => Err(LookupError::Outage(error)),
+        }
+    }
+
+    fn sum_rows(&self, rows: &[Row]) -> Result<Position> {
+        let loans = parse_rows(rows)?;
+        self.probes.check_variable_rate_unit(&loans)?;
+        Ok(sum_loans(&loans))
+    }
+
+    /// Each attempt starts at the next host.
+    async fn run_attempt(&self, attempt_index: usize) -> Result<Vec<Row>> {
+        let mut hosts = Vec::from_iter(self.healthy_hosts);
+        hosts.rotate_left(attempt_index % self.healthy_hosts.len());
+        let candidates =
+            Vec::from_iter(hosts.iter().map(|host| (host.index, host.server.database)));
+        let _permit = match hosts.iter().any(|host| host.properties.reads_foreign_table) {
+            true => Some(self.hosts.reserve_connection_pair().await?),
+            false => None,
+        };
+        let (index, transaction) = self.hosts.select_host(&candidates).await?;
+        let HealthyHost {
+            query, properties, ..
+        } = hosts[index];
+        self.observations.lock().has_transaction = true;
+
+        let (start, has_control) = (Instant::now(), attempt_index > 0);
+        if has_control {
+            self.probes.check_debts(query, &transaction).await?;
+            (self.observations.lock().control_durations).push(start.elapsed());
+            // A locked partition would otherwise hold four connections for each of its borrowers.
+            transaction.disable_lock_waits().await?;
+        }
+        let rows = (self.fetch_rows(query, &transaction).await).inspect_err(|error| {
+            self.observations.lock().error_count +=
+                usize::from(has_control && error.is::<QueryError>());
+        })?;
+        if !properties.reads_foreign_table {
+            return Ok(rows);
+        }
+        // A foreign server keeps one snapshot for a whole transaction, so only a second transaction
+        // has one that follows the locks of the first. A reload that waits for those locks blocks
+        // the second, until the timeout ends both.
+        let repeat_lookup = async {
+            let (_, second) = self.hosts.select_host(&candidates[index..=index]).await?;
+            self.fetch_rows(query, &second).await
+        };
+        (timeout(ATTEMPT_INTERVAL + 2 * start.elapsed(), repeat_lookup).await)
+            .context("the second transaction on a foreign table timed out")?
+    }
+
+    /// Runs the statement twice, in one round trip. A table looks empty to a snapshot that precedes its
+    /// reload by `TRUNCATE`, so the first run only takes the locks that keep the second from seeing that.
+    /// A `VOLATILE` function takes a snapshot for each call, and is probed just before and after.
+    async fn fetch_rows(
+        &self,
+        query: &ValidatedQuery,
+        transaction: &Transaction,
+    ) -> Result<Vec<Row>> {
+        let run_statement =
+            || (self.probes).fetch_verified_rows(query, transaction, Some(self.borrower_id));
+        let take_locks = async {
+            let _timer = StatementTimer(Instant::now(), &self.observations);
+            run_statement().await
+        };
+        let (locked, rows) = futures::join!(take_locks, run_statement());
+        locked.and(rows)
+    }
+}

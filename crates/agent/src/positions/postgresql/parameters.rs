@@ -1,0 +1,194 @@
+//! Makes each use of `$1` in the bank's query a parameter of its own.
+//!
+//! One statement can then repeat the query for several IDs. And the server gives a parameter the type
+//! of its first use, so after a comparison with a `bigint`, a shared one would lack its leading zeros.
+
+use std::{error::Error, sync::LazyLock};
+
+use anyhow::{Context, Result};
+use bytes::BytesMut;
+use regex::Regex;
+use tokio_postgres::{
+    error::SqlState,
+    types::{Format, IsNull, Kind, ToSql, Type, to_sql_checked},
+};
+
+use super::{error::QueryError, transaction::Transaction};
+
+/// The errors of a parameter whose type the server cannot infer.
+const INFERENCE_ERRORS: [SqlState; 5] = [
+    SqlState::INDETERMINATE_DATATYPE,
+    SqlState::AMBIGUOUS_PARAMETER,
+    SqlState::AMBIGUOUS_FUNCTION,
+    SqlState::UNDEFINED_FUNCTION,
+    SqlState::DATATYPE_MISMATCH,
+];
+
+/// The tokens that can contain `$1`. Of a block comment and a dollar-quoted string, only the start.
+static TOKEN: LazyLock<Regex> = LazyLock::new(|| {
+    let pattern = r#"(?sx) --[^\n\r]* | /\* | [eE]'(?:[^'\\]|\\.|'')*' | '[^']*' | "[^"]*"
+        | \$[0-9]+ | \$\w*\$ | \w[\w$]*"#;
+    Regex::new(pattern).expect("the pattern is valid")
+});
+
+/// A parameter in text format, which the server converts to whatever type it has.
+#[derive(Debug)]
+pub struct TextParameter<'a>(Option<&'a str>);
+
+impl ToSql for TextParameter<'_> {
+    fn to_sql(&self, _: &Type, out: &mut BytesMut) -> Result<IsNull, Box<dyn Error + Sync + Send>> {
+        self.0.to_sql(&Type::TEXT, out)
+    }
+
+    fn accepts(_: &Type) -> bool {
+        true
+    }
+
+    fn encode_format(&self, _: &Type) -> Format {
+        Format::Text
+    }
+
+    to_sql_checked!();
+}
+
+/// The bank's query, with the type of each use of `$1` on one server.
+pub struct QueryTemplate {
+    /// The text before, between and after the uses.
+    segments: Vec<String>,
+    parameter_types: Vec<Type>,
+}
+
+impl QueryTemplate {
+    pub async fn new(transaction: &Transaction, query: &str) -> Result<Self> {
+        let mut template = Self {
+            segments: split_query(query.trim_end().trim_end_matches(';')),
+            parameter_types: Vec::new(),
+        };
+        for use_index in 0..template.segments.len() - 1 {
+            let subquery = template
+                .join_segments(|index| if index == use_index { "$1" } else { "NULL" }.into());
+            (template.parameter_types).push(infer_parameter_type(transaction, &subquery).await?);
+        }
+        Ok(template)
+    }
+
+    /// Returns a subquery for `borrower_id`, and appends its parameters to `parameters`.
+    pub fn build_subquery<'a>(
+        &self,
+        borrower_id: Option<&'a str>,
+        parameters: &mut Vec<(TextParameter<'a>, Type)>,
+    ) -> String {
+        self.join_segments(|index| {
+            let parameter_type = widen_type(&self.parameter_types[index], borrower_id);
+            parameters.push((TextParameter(borrower_id), parameter_type));
+            format!("${}", parameters.len())
+        })
+    }
+
+    fn join_segments(&self, mut build_parameter: impl FnMut(usize) -> String) -> String {
+        let mut text = self.segments[0].clone();
+        for (index, segment) in self.segments[1..].iter().enumerate() {
+            text += &build_parameter(index);
+            text += segment;
+        }
+        // The line break ends a trailing comment.
+        format!("({text}\n) AS positions")
+    }
+}
+
+/// Splits `query` at each `$1` outside comments, strings and identifiers.
+fn split_query(query: &str) -> Vec<String> {
+    let (mut segments, mut segment_start, mut offset) = (Vec::new(), 0, 0);
+    while let Some(token) = TOKEN.find_at(query, offset) {
+        offset = token.end();
+        let rest = &query[offset..];
+        match token.as_str() {
+            "$1" => {
+                segments.push(query[segment_start..token.start()].to_owned());
+                segment_start = offset;
+            }
+            "/*" => offset += find_comment_end(rest),
+            tag if tag.starts_with('$') && tag.ends_with('$') => {
+                offset += rest.find(tag).map_or(rest.len(), |index| index + tag.len());
+            }
+            _ => {}
+        }
+    }
+    segments.push(query[segment_start..].to_owned());
+    segments
+}
+
+/// Returns the offset after the `*/` that closes a block comment. Comments can be nested.
+fn find_comment_end(text: &str) -> usize {
+    let (mut depth, mut offset) = (1, 0);
+    while depth > 0 && offset < text.len() {
+        (depth, offset) = match text.as_bytes()[offset..] {
+            [b'/', b'*', ..] => (depth + 1, offset + 2),
+            [b'*', b'/', ..] => (depth - 1, offset + 2),
+            _ => (depth, offset + 1),
+        };
+    }
+    offset
+}
+
+/// A number that the column cannot hold is compared in a wider type.
+fn widen_type(column_type: &Type, borrower_id: Option<&str>) -> Type {
+    let number: i128 = borrower_id.and_then(|id| id.parse().ok()).unwrap_or(0);
+    match *column_type {
+        Type::INT2 | Type::INT4 | Type::INT8 if i64::try_from(number).is_err() => Type::NUMERIC,
+        Type::INT2 if i16::try_from(number).is_err() => Type::INT8,
+        Type::INT4 if i32::try_from(number).is_err() => Type::INT8,
+        _ => column_type.clone(),
+    }
+}
+
+/// Returns the type that the server infers for `$1`, or else `text`. Compared with `text`, a
+/// `char(n)` column cannot use its index, and a `citext` column is case-sensitive.
+async fn infer_parameter_type(transaction: &Transaction, subquery: &str) -> Result<Type> {
+    // For a column of an extension's type, the driver would prepare a named statement.
+    let statement =
+        format!("SELECT pg_typeof($1)::oid FROM (SELECT) AS one_row LEFT JOIN {subquery} ON false");
+    let parameters = [(TextParameter(None), Type::UNKNOWN)];
+    let (savepoint, rows) = futures::join!(
+        transaction.run_commands("SAVEPOINT inference"),
+        transaction.run_statement(&statement, &parameters)
+    );
+    savepoint?;
+    match rows {
+        Ok(rows) => {
+            let oid = (rows.first().context("the server returned no row")?).try_get(0)?;
+            let build_type = || Type::new(String::new(), oid, Kind::Simple, String::new());
+            Ok(Type::from_oid(oid).unwrap_or_else(build_type))
+        }
+        Err(QueryError::Server(error)) if INFERENCE_ERRORS.contains(error.code()) => {
+            transaction.run_commands("ROLLBACK TO inference").await?;
+            Ok(Type::TEXT)
+        }
+        Err(error) => Err(error.add_message()),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn query_is_split_only_at_its_parameter() {
+        for text in [
+            "'$1'",
+            "'it''s $1'",
+            r"'\'",
+            r"E'\' $1 '' \' $1'",
+            r#""a'$1""#,
+            "column$1",
+            "$10",
+            "$$'$1$$",
+            "$tag$ $$ $1 $tag$",
+            "-- it's $1\n",
+            "/* it's /* ü */ $1 */",
+        ] {
+            let segments = split_query(&format!("a=$1 {text} b=$1::text"));
+            assert_eq!(segments, ["a=", &format!(" {text} b="), "::text"]);
+        }
+    }
+}

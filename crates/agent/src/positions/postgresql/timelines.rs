@@ -1,0 +1,98 @@
+//! Remembers each promotion of a standby, so that a former primary is never used again.
+
+use std::{
+    collections::BTreeMap,
+    fs::{self, File},
+    io::{ErrorKind, Write},
+    path::Path,
+};
+
+use anyhow::{Result, ensure};
+use serde::{Deserialize, Serialize};
+
+use super::transaction::{DatabaseId, ServerState};
+
+/// In the agent's data directory.
+pub const FILE_NAME: &str = "postgresql-timelines.json";
+const FORMAT_VERSION: u32 = 1;
+
+#[derive(Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+struct NewestTimeline {
+    timeline: u32,
+    /// It first appeared while a primary of an earlier timeline was running, so either can have the loans.
+    is_ambiguous: bool,
+}
+
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Timelines {
+    format_version: u32,
+    /// By system identifier.
+    systems: BTreeMap<i64, NewestTimeline>,
+}
+
+impl Timelines {
+    pub fn load_file(data_directory: &Path) -> Result<Self> {
+        let timelines = match fs::read(data_directory.join(FILE_NAME)) {
+            Err(error) if error.kind() == ErrorKind::NotFound => Self {
+                format_version: FORMAT_VERSION,
+                systems: BTreeMap::new(),
+            },
+            bytes => serde_json::from_slice(&bytes?)?,
+        };
+        ensure!(
+            timelines.format_version == FORMAT_VERSION,
+            "format_version is {}, expected {FORMAT_VERSION}",
+            timelines.format_version
+        );
+        Ok(timelines)
+    }
+
+    pub fn save_file(&self, data_directory: &Path) -> Result<()> {
+        let path = data_directory.join(FILE_NAME);
+        let temporary_path = path.with_extension("new");
+        let mut file = File::create(&temporary_path)?;
+        file.write_all(&serde_json::to_vec(self)?)?;
+        file.sync_all()?;
+        fs::rename(temporary_path, path)?;
+        Ok(File::open(data_directory)?.sync_all()?)
+    }
+
+    /// `servers` has the state of each host, or `None` if it did not answer.
+    pub fn record_servers(&mut self, servers: &[Option<ServerState>]) {
+        let mut timelines = BTreeMap::new();
+        for ServerState { database, .. } in servers.iter().flatten() {
+            let timeline = timelines.entry(database.system_identifier).or_default();
+            *timeline = database.timeline.max(*timeline);
+        }
+        for (system_identifier, timeline) in timelines {
+            let has_earlier_primary = servers.iter().flatten().any(|server| {
+                !server.is_standby
+                    && server.database.system_identifier == system_identifier
+                    && server.database.timeline < timeline
+            });
+            let newest = self.systems.entry(system_identifier).or_default();
+            if newest.is_ambiguous && !has_earlier_primary && servers.iter().all(Option::is_some) {
+                *newest = NewestTimeline::default();
+            }
+            if timeline > newest.timeline {
+                newest.timeline = timeline;
+                newest.is_ambiguous |= has_earlier_primary;
+            }
+        }
+    }
+
+    pub fn check_database(&self, database: DatabaseId) -> Result<()> {
+        let newest = (self.systems.get(&database.system_identifier).copied()).unwrap_or_default();
+        ensure!(
+            !newest.is_ambiguous,
+            "a standby was promoted while its primary was running, so either can be out of date; make one a standby again, remove it from connection, or stop it and delete {FILE_NAME} in the agent's data directory"
+        );
+        ensure!(
+            database.timeline >= newest.timeline,
+            "the server is on timeline {}, but one was promoted to timeline {}; if this one has the current loans, delete {FILE_NAME} in the agent's data directory",
+            database.timeline,
+            newest.timeline
+        );
+        Ok(())
+    }
+}
