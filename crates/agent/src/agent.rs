@@ -20,8 +20,14 @@ use tokio::sync::{Semaphore, watch};
 use tokio_util::sync::CancellationToken;
 
 use crate::{
-    agent_metrics::AgentMetrics, batch_schedule::BatchSchedule, contributor::Contributor,
-    ledger::LedgerError, pending_submissions::PendingSubmissions, shard::Shard, shards::Shards,
+    agent_metrics::AgentMetrics,
+    batch_schedule::BatchSchedule,
+    contributor::Contributor,
+    ledger::LedgerError,
+    pending_submissions::PendingSubmissions,
+    readers::Readers,
+    shard::{Shard, ShardView},
+    shards::Shards,
 };
 
 /// Concurrent exports and statements.
@@ -83,6 +89,16 @@ impl Agent {
 
     pub fn get_topology(&self) -> Arc<Topology> {
         self.topology.borrow().clone()
+    }
+
+    /// Compares the keys with which this agent seals with the members' keys in `view`.
+    pub fn find_readers<'a>(&self, view: &'a ShardView) -> Readers<'a> {
+        Readers {
+            topology: self.get_topology(),
+            verifying_key: self.lock_sealer().get_verifying_key(),
+            configuration: view.configuration.as_deref(),
+            statuses: &view.groups,
+        }
     }
 
     /// Returns whether the bank has another agent.

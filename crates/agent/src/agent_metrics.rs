@@ -112,7 +112,7 @@ impl AgentMetrics {
                     u64::from(*error != PolicyUnavailable::UnknownName);
                 &self.policy_failures
             }
-            Err(SubmitError::Unknown(_)) => {
+            Err(SubmitError::Unknown(_) | SubmitError::Mismatch(_)) => {
                 counts.unknown_count += 1;
                 &self.unknown_submissions
             }

@@ -5,28 +5,35 @@
 
 use bulwark_protocol::{
     MAX_CANDIDATE_COUNT,
-    ids::{BankId, GroupId, ShardId},
+    ids::{BankId, Digest, GroupId, ShardId},
     job::JobHeader,
-    ledger_api::GroupStatus,
     topology::{GroupEntry, Topology},
 };
 use rand::Rng;
+
+use crate::readers::Readers;
 
 /// A group with stock for this many more jobs is as good as any fuller one.
 const AMPLE_STOCK_JOB_COUNT: f64 = 16.0;
 
 /// What the choice depends on.
 pub struct CandidateQuery<'a> {
-    pub topology: &'a Topology,
+    pub readers: &'a Readers<'a>,
     pub shard: ShardId,
-    pub statuses: &'a [GroupStatus],
+    pub policy_digest: Digest,
     pub submitter: BankId,
     pub block_count: u64,
 }
 
 struct Choice {
     group: GroupId,
+    /// In the shard's revision.
     is_draining: bool,
+    /// In the submitter's revision, which no contributor knows.
+    is_draining_locally: bool,
+    /// Whether three members have the policy and can read the submitter's inputs.
+    can_evaluate: bool,
+    has_all_banks: bool,
     /// Whether the ledger has the group's key.
     is_started: bool,
     is_available: bool,
@@ -60,6 +67,9 @@ pub fn choose_candidates(query: &CandidateQuery, rng: &mut impl Rng) -> Vec<Grou
                 !choice.is_started,
                 !choice.is_available,
                 choice.is_operated,
+                !choice.can_evaluate,
+                choice.is_draining_locally,
+                !choice.has_all_banks,
             );
             // The smallest exponential variates are a weighted sample without replacement.
             let variate = -(1.0 - rng.random::<f64>()).ln() / choice.get_weight();
@@ -72,7 +82,13 @@ pub fn choose_candidates(query: &CandidateQuery, rng: &mut impl Rng) -> Vec<Grou
         return Vec::new();
     };
     let can_follow = |choice: &&Choice| {
-        !first.is_operated && !choice.is_operated && choice.is_started && !choice.is_draining
+        !first.is_operated
+            && !choice.is_operated
+            && choice.is_started
+            && !choice.is_draining
+            && !choice.is_draining_locally
+            && choice.can_evaluate
+            && (choice.has_all_banks || !first.has_all_banks)
     };
     (std::iter::once(first).chain(ranked.filter(can_follow)))
         .take(MAX_CANDIDATE_COUNT)
@@ -102,12 +118,19 @@ pub fn list_independent_groups(
 }
 
 fn list_choices(query: &CandidateQuery) -> Vec<Choice> {
-    (query.topology.list_shard_groups(query.shard))
+    let readers = query.readers;
+    (readers.topology.list_shard_groups(query.shard))
         .map(|(group, entry)| {
-            let status = query.statuses.iter().find(|status| status.group == group);
+            let status = readers.statuses.iter().find(|status| status.group == group);
             Choice {
                 group,
-                is_draining: entry.is_draining,
+                is_draining: readers.is_draining(group),
+                is_draining_locally: entry.is_draining,
+                can_evaluate: readers.has_quorum(
+                    group,
+                    readers.compute_evaluator_mask(group, query.policy_digest),
+                ),
+                has_all_banks: readers.has_all_banks(group),
                 is_started: status.is_some(),
                 is_available: status.is_some_and(|status| status.is_available),
                 is_operated: is_operated_by(entry, query.submitter),
@@ -123,7 +146,7 @@ fn list_choices(query: &CandidateQuery) -> Vec<Choice> {
 
 #[cfg(test)]
 mod tests {
-    use bulwark_protocol::testing::TestCluster;
+    use bulwark_protocol::{ledger_api::GroupStatus, testing::TestCluster};
     use rand::SeedableRng;
     use rand_chacha::ChaCha8Rng;
 
@@ -144,9 +167,14 @@ mod tests {
         });
         edit(&mut topology, &mut statuses);
         let query = CandidateQuery {
-            topology: &topology,
+            readers: &Readers {
+                topology: topology.into(),
+                verifying_key: Default::default(),
+                configuration: None,
+                statuses: &statuses,
+            },
             shard: ShardId(0),
-            statuses: &statuses,
+            policy_digest: Digest::default(),
             submitter: BankId(submitter),
             block_count: 300,
         };

@@ -10,10 +10,10 @@ use std::{num::NonZeroUsize, sync::Arc, time::Duration};
 
 use bulwark_protocol::{
     MAX_CONTRIBUTOR_COUNT, TIMEOUT_RANGE_MS,
-    agent_api::ContributionRequest,
+    agent_api::{ContributionRequest, ContributionResponse},
     borrower_id::{BorrowerId, canonicalize_id},
     ids::{BankId, Digest},
-    job::{JobHeader, SealedInput},
+    job::JobHeader,
     ledger_api::GroupStatus,
     time::Timestamp,
 };
@@ -31,7 +31,9 @@ use crate::{
         Refusal,
         budget::{UnsyncedCharge, Uptime},
     },
+    readers::ALL_MEMBERS_MASK,
     shard::ShardView,
+    submit_error::PolicyUnavailable,
 };
 
 /// The time from an audit record to the start of its sync.
@@ -66,7 +68,7 @@ async fn build_contribution(
     agent: &Agent,
     sender: BankId,
     request: &ContributionRequest,
-) -> Result<(SealedInput, Option<UnsyncedCharge>), Refusal> {
+) -> Result<(ContributionResponse, Option<UnsyncedCharge>), Refusal> {
     let header = &request.header;
     check_request(agent, sender, request)?;
     let topology = agent.get_topology();
@@ -131,10 +133,14 @@ async fn check_candidates(agent: &Agent, header: &JobHeader) -> Result<(), Refus
         return Ok(());
     }
     let has_other_group = |view: Option<Arc<ShardView>>| {
-        let statuses = &view.ok_or(Refusal::LedgerUnavailable)?.groups;
-        let is_usable =
-            |status: &GroupStatus| status.is_available && other_groups.contains(&status.group);
-        Ok::<_, Refusal>(statuses.iter().any(is_usable))
+        let view = view.ok_or(Refusal::LedgerUnavailable)?;
+        let readers = agent.find_readers(&view);
+        let is_usable = |status: &GroupStatus| {
+            status.is_available
+                && other_groups.contains(&status.group)
+                && !readers.is_draining(status.group)
+        };
+        Ok::<_, Refusal>(view.groups.iter().any(is_usable))
     };
     let shard = agent.get_job_shard(header.job_id);
     let deadline = Instant::now() + DIRECTORY_TIMEOUT;
@@ -145,6 +151,38 @@ async fn check_candidates(agent: &Agent, header: &JobHeader) -> Result<(), Refus
         return Err(Refusal::OperatedCandidate(group));
     }
     Ok(())
+}
+
+/// Returns the members of each candidate that can unseal this agent's position, if they suffice.
+async fn check_readers(agent: &Agent, header: &JobHeader) -> Result<Vec<u8>, Refusal> {
+    let compute_masks = |view: Option<Arc<ShardView>>| {
+        let view = view.ok_or(Refusal::LedgerUnavailable)?;
+        let readers = agent.find_readers(&view);
+        let compute_mask = |&group| {
+            Some(readers.compute_reader_mask(group))
+                .filter(|&mask| readers.has_quorum(group, mask))
+                .ok_or(Refusal::KeyMismatch(group))
+        };
+        header.candidates.iter().map(compute_mask).collect()
+    };
+    let shard = agent.get_job_shard(header.job_id);
+    match compute_masks(shard.get_newest_view()) {
+        Err(_) => compute_masks(shard.refresh_view(Instant::now() + DIRECTORY_TIMEOUT).await),
+        masks => masks,
+    }
+}
+
+fn check_policy(agent: &Agent, header: &JobHeader) -> Result<(), Refusal> {
+    if agent.get_policies().get_for_job(header).is_some() {
+        return Ok(());
+    }
+    let policy = &header.get_valid_subject()?.policy;
+    Err(match agent.select_policy(&policy.name) {
+        Err(PolicyUnavailable::VersionNotApproved { version, .. }) if version == policy.version => {
+            Refusal::MissingPolicyVersion(policy.clone())
+        }
+        _ => Refusal::PolicyNotApproved(header.policy_digest),
+    })
 }
 
 fn check_request(
@@ -166,16 +204,17 @@ fn check_request(
     } else if !subject.consortium_wide && agent.get_topology().settings.requires_consortium_wide() {
         "the job names its contributors, and the topology has require_consortium_wide"
     } else if agent.find_job_shard(header.job_id).is_err() {
+        let shard = agent.get_topology().get_job_shard(header.job_id);
+        if agent.shards.list_used_ids().contains(&shard) {
+            return Err(Refusal::MissingShard(shard));
+        }
         "the job's shard is not in the bank's topology"
     } else if !contributors.contains(&agent.bank) {
         "the bank is not one of the job's contributors"
     } else if borrower_commitment != subject.borrower_commitment {
         "the borrower ID contradicts the header's borrower_commitment"
     } else {
-        return match agent.get_policies().get_for_job(header) {
-            Some(_) => Ok(()),
-            None => Err(Refusal::PolicyNotApproved(header.policy_digest)),
-        };
+        return check_policy(agent, header);
     };
     Err(Refusal::InvalidRequest(cause))
 }
@@ -184,7 +223,8 @@ async fn seal_position(
     agent: &Agent,
     header: &JobHeader,
     borrower_id: &BorrowerId,
-) -> Result<SealedInput, Refusal> {
+) -> Result<ContributionResponse, Refusal> {
+    let reader_masks = check_readers(agent, header).await?;
     let contributor = &agent.contributor;
     let position = (contributor.positions.get_position(borrower_id).await)
         .map_err(|error| contributor.log_error(error, Refusal::SourceUnavailable))?;
@@ -196,7 +236,13 @@ async fn seal_position(
             tracing::error!(%submitter, %job_id, "the borrower's position is unusable, so the job fails");
         }
     }
-    Ok(agent.seal_position(header, position.get_amounts())?)
+    let input = agent.seal_position(header, position.get_amounts())?;
+    Ok(
+        match reader_masks.iter().all(|&mask| mask == ALL_MEMBERS_MASK) {
+            true => ContributionResponse::Sealed(input),
+            false => ContributionResponse::PartlyReadable(input, reader_masks),
+        },
+    )
 }
 
 /// Syncs the audit log shortly after each record. An idle agent does not wake for it.

@@ -1,6 +1,6 @@
 //! This bank's requests to one ledger shard, with typed responses.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use bulwark_protocol::{
     heartbeat::{Heartbeat, HeartbeatResponse},
@@ -12,7 +12,10 @@ use bulwark_protocol::{
         LedgerResponse, ShardSummary, WebhookSetting,
     },
     outage::OutageStatement,
+    policy::PolicySet,
+    shard_settings::SETTINGS_WIRE_VERSION,
     time::Timestamp,
+    worker_keys::ShardConfiguration,
 };
 use bulwark_transport::LedgerClient;
 
@@ -176,6 +179,26 @@ impl Ledger {
         }
     }
 
+    /// Returns `known` if it is current, and `None` from a leader with wire version 4.
+    pub async fn get_configuration(
+        &self,
+        revision: u64,
+        known: Option<Arc<ShardConfiguration>>,
+    ) -> Result<Option<Arc<ShardConfiguration>>, LedgerError> {
+        if self.0.get_leader_wire_version() < SETTINGS_WIRE_VERSION {
+            return Ok(None);
+        }
+        let known_digest = known.as_deref().map(ShardConfiguration::compute_digest);
+        let request = BankRequest::GetConfiguration {
+            revision,
+            known_digest,
+        };
+        match self.send_request(request, DIRECTORY_TIMEOUT).await? {
+            BankResponse::Done => Ok(known),
+            response => expect_variant!(response, Configuration).map(Some),
+        }
+    }
+
     pub async fn send_heartbeat(
         &self,
         heartbeat: Heartbeat,
@@ -200,8 +223,17 @@ impl Ledger {
         expect_variant!(response.await?, ContributionUses)
     }
 
-    pub async fn report_policies(&self, digests: Vec<Digest>) -> Result<(), LedgerError> {
-        let request = BankRequest::ReportPolicies(digests);
+    pub async fn report_policies(&self, policies: &PolicySet) -> Result<(), LedgerError> {
+        let request = match self.0.get_leader_wire_version() {
+            ..SETTINGS_WIRE_VERSION => {
+                BankRequest::ReportPolicies(policies.iter().map(|policy| policy.digest).collect())
+            }
+            _ => BankRequest::ReportNamedPolicies(Vec::from_iter(
+                policies
+                    .iter()
+                    .map(|policy| (policy.digest, policy.name.clone())),
+            )),
+        };
         self.send_request(request, DIRECTORY_TIMEOUT)
             .await
             .map(drop)

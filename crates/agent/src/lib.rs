@@ -22,6 +22,8 @@ mod log_limit;
 mod pending_submissions;
 mod policies;
 mod positions;
+mod readers;
+mod revisions;
 mod routing;
 mod runtime;
 mod shard;

@@ -67,8 +67,7 @@ pub async fn report_policies_forever(agent: Arc<Agent>) {
                     .is_some_and(|version| version < policy.version)
             };
             if shard.is_awaiting_approval() || policies.iter().any(is_pending) {
-                let digests = policies.iter().map(|policy| policy.digest).collect();
-                if let Err(error) = shard.ledger.report_policies(digests).await {
+                if let Err(error) = shard.ledger.report_policies(&policies).await {
                     tracing::debug!(%error, "cannot report the approved policies");
                 }
                 shard.refresh_view(Instant::now() + REPORT_INTERVAL).await;

@@ -30,6 +30,7 @@ use crate::{
     http::{Server, build_router},
     policies::{report_policies_forever, update_policy_fault},
     positions::PositionSource,
+    revisions::update_topology_fault,
     shard::Shard,
 };
 
@@ -89,6 +90,7 @@ pub async fn run(mut context: NodeContext) -> anyhow::Result<()> {
         let (agent, is_connected) = (agent.clone(), is_connected.clone());
         move || {
             update_policy_fault(&agent, &context.readiness);
+            update_topology_fault(&agent, &context.readiness);
             let is_ready = |id| agent.shards.get(id).is_ok_and(Shard::is_ready);
             let are_shards_ready = agent.shards.list_used_ids().into_iter().all(is_ready);
             (context.readiness).set_ready(is_connected.load(Ordering::SeqCst) && are_shards_ready);
@@ -138,8 +140,12 @@ async fn run_shard_tasks(
             background_tasks.spawn(send_heartbeats_forever(agent.clone(), id));
             background_tasks.spawn(report_ready_shards_forever(agent.clone(), id));
             let (poller, on_directory) = (agent.clone(), on_directory.clone());
-            background_tasks
-                .spawn(async move { poller.shards[&id].poll_directory(on_directory).await });
+            background_tasks.spawn(async move {
+                let get_revision = || poller.get_topology().revision;
+                poller.shards[&id]
+                    .poll_directory(get_revision, on_directory)
+                    .await
+            });
             background_tasks.spawn(report_webhook_forever(agent.clone(), id, webhook_setting));
             if let Some(webhook) = webhook.clone() {
                 let agent = agent.clone();

@@ -17,6 +17,7 @@ use bulwark_protocol::{
     ledger_api::{GroupStatus, PolicyStatus},
     time::Timestamp,
     topology::Topology,
+    worker_keys::ShardConfiguration,
 };
 use parking_lot::Mutex;
 use tokio::{
@@ -45,6 +46,8 @@ pub struct ShardView {
     pub clock: LedgerClock,
     pub forwardings: Vec<ForwardingStatus>,
     pub has_unique_ids: bool,
+    /// `None` if the leader has wire version 4.
+    pub configuration: Option<Arc<ShardConfiguration>>,
     policies: BTreeMap<String, PolicyStatus>,
     /// When the request for the directory was sent.
     requested_at: Instant,
@@ -85,12 +88,15 @@ impl Shard {
     }
 
     /// Refreshes the directory forever, and calls `on_refresh` after each attempt.
-    pub async fn poll_directory(&self, on_refresh: impl Fn()) {
+    pub async fn poll_directory(&self, get_revision: impl Fn() -> u64, on_refresh: impl Fn()) {
         loop {
-            let is_ready = self.refresh_directory().await.unwrap_or_else(|error| {
-                tracing::debug!(%error, "cannot read the directory");
-                false
-            });
+            let is_ready = self
+                .refresh_directory(get_revision())
+                .await
+                .unwrap_or_else(|error| {
+                    tracing::debug!(%error, "cannot read the directory");
+                    false
+                });
             self.is_ready.store(is_ready, Ordering::Relaxed);
             on_refresh();
             let refreshed_at = Instant::now();
@@ -107,7 +113,7 @@ impl Shard {
     }
 
     /// Returns whether the shard has an available group with stock.
-    async fn refresh_directory(&self) -> Result<bool, LedgerError> {
+    async fn refresh_directory(&self, revision: u64) -> Result<bool, LedgerError> {
         let sent_at = Instant::now();
         let (directory, has_unique_ids) = tokio::try_join!(
             self.ledger.get_directory(),
@@ -120,6 +126,10 @@ impl Shard {
             sent_at,
             Instant::now(),
         );
+        let known = self
+            .get_newest_view()
+            .and_then(|view| view.configuration.clone());
+        let configuration = self.ledger.get_configuration(revision, known).await?;
         let groups = directory.groups;
         let is_ready =
             (groups.iter()).any(|group| group.is_available && group.stock_block_count > 0);
@@ -128,6 +138,7 @@ impl Shard {
             clock,
             forwardings: directory.forwardings,
             has_unique_ids,
+            configuration,
             policies: directory.policies,
             requested_at: sent_at,
         };

@@ -16,6 +16,7 @@ use std::{
 
 use bulwark_admission::{Credit, compute_job_cost};
 use bulwark_protocol::{
+    MAX_CANDIDATE_COUNT,
     agent_api::ContributionFailureReason,
     document::DOCUMENT_REVISION,
     ids::{BankId, Digest, JobId},
@@ -30,9 +31,11 @@ use self::collection::Collection;
 use crate::{
     agent::Agent,
     candidates::{CandidateQuery, choose_candidates},
-    ledger::Admission,
+    ledger::{Admission, LedgerError},
     pending_submissions::{PendingSubmission, SubmitResult},
     policies::DIRECTORY_TIMEOUT,
+    readers::ALL_MEMBERS_MASK,
+    revisions::describe_unreachable_bank,
     shard::{Shard, ShardView},
     submit_error::SubmitError,
     validation::Check,
@@ -131,16 +134,23 @@ impl Submission {
         let shard = self.agent.get_job_shard(self.job_id);
         let get_reason = |result: &SubmitResult| result.as_ref().err()?.get_contributor_reason();
         let mut result = self.attempt_submission(shard).await;
-        // The contributor's directory can be newer than this bank's.
-        if get_reason(&result) == Some(ContributionFailureReason::OperatedCandidate)
+        let is_mismatch = matches!(result, Err(SubmitError::Mismatch(_)));
+        // The ledger's or the contributor's directory can be newer than this bank's.
+        if (is_mismatch
+            || get_reason(&result) == Some(ContributionFailureReason::OperatedCandidate))
             && (shard
                 .refresh_view(self.arrived_at + self.get_collection_time())
                 .await)
                 .is_some()
         {
-            result = self.attempt_submission(shard).await;
+            let second_result = self.attempt_submission(shard).await;
+            // A former leader may still save a job that the current one has rejected.
+            if !is_mismatch || matches!(second_result, Ok(_) | Err(SubmitError::Mismatch(_))) {
+                result = second_result;
+            }
         }
         match result {
+            Err(SubmitError::Mismatch(cause)) => Err(SubmitError::Unknown(cause)),
             // The client's remedy is that for an outage of the ledger: a retry with the same key.
             Err(error)
                 if error.get_contributor_reason()
@@ -165,15 +175,19 @@ impl Submission {
     }
 
     /// Returns the banks for which the check does not wait.
-    fn list_skipped_banks(&self, shard: &Shard) -> Vec<BankId> {
+    fn list_skipped_banks(&self, shard: &Shard, contributors: &[BankId]) -> Vec<BankId> {
         let mut banks = shard
             .late_agents
             .list_slower_banks(self.get_collection_time());
         // Its own lookups must finish, or a bank without other requests would never see its recovery.
-        banks.retain(|&bank| bank != self.agent.bank);
+        banks.retain(|&bank| bank != self.agent.bank && contributors.contains(&bank));
+        let topology = self.agent.get_topology();
+        banks.extend((contributors.iter()).filter(|bank| !topology.banks.contains_key(bank)));
+        banks.sort_unstable();
+        banks.dedup();
         // With more, the check's only chance is that one of them recovers.
         match self.check.is_consortium_wide
-            && banks.len() <= get_max_missing_count(self.check.contributors.len())
+            && banks.len() <= get_max_missing_count(contributors.len())
         {
             true => banks,
             false => Vec::new(),
@@ -233,6 +247,16 @@ impl Submission {
             result = &mut saved_job => return ControlFlow::Break(result),
         };
         let header = self.build_header(shard, &view, &policy, policy.count_blocks());
+        if self.check.is_consortium_wide
+            && let Some(cause) = describe_unreachable_bank(&self.agent, shard, &view)
+        {
+            return ControlFlow::Continue(SubmitError::Mismatch(cause));
+        }
+        if let Err(error) =
+            self.check_evaluators(&view, &header, [ALL_MEMBERS_MASK; MAX_CANDIDATE_COUNT])
+        {
+            return ControlFlow::Continue(error);
+        }
         let started_at = Instant::now();
         let requested_header = header.get_requested_header();
         let end = (started_at + self.get_collection_time()).min(self.get_deadline());
@@ -241,7 +265,7 @@ impl Submission {
             &requested_header,
             self.check.borrower_id.as_submitted(),
             started_at..end,
-            self.list_skipped_banks(shard),
+            self.list_skipped_banks(shard, &header.contributors),
         );
         loop {
             let job = tokio::select! {
@@ -252,6 +276,10 @@ impl Submission {
                 },
                 result = &mut saved_job => return ControlFlow::Break(result),
             };
+            if let Err(error) = self.check_evaluators(&view, &header, collection.get_reader_masks())
+            {
+                return ControlFlow::Continue(error);
+            }
             tracing::debug!(target: "timeline", job = %header.job_id, submission_id = %self.job_id, "contributions collected");
             let submission = shard.ledger.submit_job(job, collection.get_statements());
             return ControlFlow::Break(match collection.continue_during(submission).await {
@@ -271,8 +299,42 @@ impl Submission {
                     shard.request_refresh();
                     Err(SubmitError::Overloaded { retry_after_ms })
                 }
+                Err(error @ LedgerError::Rejected(_)) => {
+                    Err(SubmitError::Mismatch(error.to_string()))
+                }
                 Err(error) => Err(error.into()),
             });
+        }
+    }
+
+    /// Fails unless three members of each candidate have the policy, can read this agent's inputs, and
+    /// are in that candidate's mask of `reader_masks`.
+    fn check_evaluators(
+        &self,
+        view: &ShardView,
+        header: &JobHeader,
+        reader_masks: [u8; MAX_CANDIDATE_COUNT],
+    ) -> Result<(), SubmitError> {
+        let readers = self.agent.find_readers(view);
+        for (&group, reader_mask) in header.candidates.iter().zip(reader_masks) {
+            let mask = reader_mask & readers.compute_evaluator_mask(group, header.policy_digest);
+            if !readers.has_quorum(group, mask) {
+                return Err(SubmitError::Mismatch(format!(
+                    "too few members of group {group} have the policy and the same keys as the banks; \
+                     an operator has yet to install a revision or a policy file"
+                )));
+            }
+        }
+        Ok(())
+    }
+
+    /// A consortium-wide check asks the shard's member banks, whichever revision this agent has.
+    fn list_contributors(&self, view: &ShardView) -> Vec<BankId> {
+        match &view.configuration {
+            Some(configuration) if self.check.is_consortium_wide => {
+                configuration.settings.banks.iter().copied().collect()
+            }
+            _ => self.check.contributors.clone(),
         }
     }
 
@@ -284,9 +346,9 @@ impl Submission {
         block_count: u64,
     ) -> JobHeader {
         let query = CandidateQuery {
-            topology: &self.agent.get_topology(),
+            readers: &self.agent.find_readers(view),
             shard: shard.id,
-            statuses: &view.groups,
+            policy_digest: policy.digest,
             submitter: self.agent.bank,
             block_count,
         };
@@ -297,7 +359,7 @@ impl Submission {
             policy_digest: policy.digest,
             deadline: (view.clock.get_time_at(self.arrived_at))
                 .add_ms(self.check.timeout_ms.into()),
-            contributors: self.check.contributors.clone(),
+            contributors: self.list_contributors(view),
             candidates: choose_candidates(&query, &mut rand::rng()),
             subject: None,
             document_revision: DOCUMENT_REVISION,

@@ -36,6 +36,9 @@ pub enum SubmitError {
     Policy(PolicyUnavailable),
     #[error("the outcome is unknown, so retry with the same Idempotency-Key: {0}")]
     Unknown(String),
+    /// The agent's files differ from the shard's. After another attempt, this becomes `Unknown`.
+    #[error("{0}")]
+    Mismatch(String),
     /// The caller submits the request again, under the ID that its key has in this shard.
     #[error("the idempotency key belongs to shard {0}")]
     Forwarded(ShardId),

@@ -45,7 +45,7 @@ async fn request_position(
         .await)
         .unwrap()
     {
-        ContributionResponse::Sealed(_) => Ok(()),
+        ContributionResponse::Sealed(_) | ContributionResponse::PartlyReadable(..) => Ok(()),
         ContributionResponse::Refused(failure) | ContributionResponse::Unavailable(failure, _) => {
             Err(failure.reason)
         }

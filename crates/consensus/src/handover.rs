@@ -12,12 +12,13 @@ use crate::queue::CommandQueue;
 use crate::shared::Shared;
 use crate::{ReplicaIndex, Role};
 
-/// Returns the recovered follower with the longest log. Those that have `min_index` and are not slow
+/// Returns the recovered follower in `successor_mask` with the longest log. Those that have `min_index` and are not slow
 /// go first. A tie goes to the lowest index, which a rolling restart has already passed.
-fn select_successor(shared: &Shared, min_index: u64) -> Option<ReplicaIndex> {
+fn select_successor(shared: &Shared, successor_mask: u8, min_index: u64) -> Option<ReplicaIndex> {
     let excluded = shared.log.lock().get_exclusion().get_index();
     let (epochs, latencies) = (shared.epochs.lock(), shared.latencies.lock());
     (shared.config.list_peers())
+        .filter(|index| successor_mask >> index & 1 == 1)
         .filter(|index| epochs.is_recovered(*index) && Some(*index) != excluded)
         .max_by_key(|index| {
             let matched = shared.get_matched_log_id(*index);
@@ -34,15 +35,16 @@ pub(crate) async fn hand_over_leadership<R: Send + 'static>(
     shared: &Shared,
     queue: &CommandQueue<R>,
     raft: &Raft,
+    successor_mask: u8,
 ) -> Option<()> {
     let ballot = shared.get_serving_ballot().ok()?;
     let min_index = shared.applied_index.load(Ordering::SeqCst);
-    let first_choice = select_successor(shared, min_index)?;
+    let first_choice = select_successor(shared, successor_mask, min_index)?;
     let deadline = Instant::now() + shared.config.election_timeout;
     while !queue.close_queue(ballot) && Instant::now() < deadline {
         sleep(Duration::from_millis(1)).await;
     }
-    let successor = select_successor(shared, min_index).unwrap_or(first_choice);
+    let successor = select_successor(shared, successor_mask, min_index).unwrap_or(first_choice);
     raft.trigger().transfer_leader(successor).await.ok()?;
     let mut status = shared.status.subscribe();
     let has_successor =

@@ -45,7 +45,7 @@ pub(crate) async fn monitor_leadership<R: Send + 'static>(
                 queue.plan_exclusion(ballot, exclusion);
             }
             if is_leader_slow(&shared, &mut detector) {
-                hand_over_leadership(&shared, &queue, &raft).await;
+                hand_over_leadership(&shared, &queue, &raft, u8::MAX).await;
                 break;
             }
         }

@@ -212,11 +212,16 @@ impl<R: Send + 'static> Replica<R> {
     /// and every future of [`Replica::handle_peer_request`] has been dropped.
     pub async fn shutdown(&self) {
         let shared = &self.0.shared;
-        if let Some(raft) = self.0.server.raft.get() {
-            hand_over_leadership(shared, &self.0.queue, raft).await;
-        }
+        self.hand_over_leadership(u8::MAX).await;
         shared.stop_replica(None);
         shared.tasks.wait_for_tasks().await;
+    }
+
+    /// If this replica leads, hands leadership to a recovered follower whose bit is set in `successor_mask`.
+    pub async fn hand_over_leadership(&self, successor_mask: u8) {
+        if let Some(raft) = self.0.server.raft.get() {
+            hand_over_leadership(&self.0.shared, &self.0.queue, raft, successor_mask).await;
+        }
     }
 }
 

@@ -3,7 +3,7 @@
 use std::{ops::Range, sync::Arc, time::Duration};
 
 use bulwark_consensus::{Network, ReplicaIndex};
-use bulwark_protocol::{ids::Digest, job::Job, wire};
+use bulwark_protocol::{ids::Digest, job::Job, shard_settings::ShardSettings, wire};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
@@ -31,6 +31,8 @@ pub(crate) enum PeerRequest {
     HasInputs(Digest),
     /// Asks for the replica's copy of a job. Answered with `Inputs`, or before wire version 5 with `Failed`.
     FetchInputs(Digest),
+    /// Asks what the replica's operator has installed. Answered with `Installation`. From wire version 5.
+    GetInstallation,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -44,6 +46,16 @@ pub(crate) enum PeerResponse {
     HasInputs(bool),
     Failed(String),
     Inputs(Option<Box<Job>>),
+    Installation(Installation),
+}
+
+/// The state of one replica's files.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Installation {
+    /// Those of its own topology.
+    pub settings: ShardSettings,
+    /// Whether it has the version in force of each of its policies.
+    pub has_policies: bool,
 }
 
 /// Sends `request`, and converts any failure to [`PeerResponse::Failed`].

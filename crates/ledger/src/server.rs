@@ -35,6 +35,7 @@ static OFFLOAD_PERMITS: Semaphore = Semaphore::const_new(32);
 const FLUSH_DELAY: Duration = Duration::from_millis(20);
 /// Covers a change of the other shard's leader.
 const SHARD_CALL_TIMEOUT: Duration = Duration::from_secs(2);
+const POLICY_CHECK_INTERVAL: Duration = Duration::from_millis(250);
 
 struct ShardNetwork {
     network: Network,
@@ -139,6 +140,7 @@ async fn serve_replica(mut context: NodeContext, client_runtime: &Handle) -> Res
         let result = tokio::select! {
             result = ledger.run_maintenance() => result,
             () = context.shutdown.cancelled() => Ok(()),
+            never = check_policies_forever(&ledger, &context.readiness) => match never {},
             never = publish_readiness(&ledger, &context.readiness) => match never {},
         };
         ledger.shutdown().await;
@@ -208,6 +210,17 @@ async fn publish_readiness(ledger: &Ledger, readiness: &Readiness) -> Infallible
             Ok(()) = receiver.changed() => {}
             _ = input_repair.changed() => {}
         }
+    }
+}
+
+async fn check_policies_forever(ledger: &Ledger, readiness: &Readiness) -> Infallible {
+    loop {
+        // The state of a replica that still replays its log has former versions.
+        let cause = ledger
+            .describe_missing_policy()
+            .filter(|_| ledger.is_voter());
+        readiness.set_fault("policies", cause);
+        tokio::time::sleep(POLICY_CHECK_INTERVAL).await;
     }
 }
 

@@ -84,13 +84,16 @@ pub enum ContributionResponse {
     Refused(ContributionFailure),
     /// The agent has an outage. A consortium-wide job goes ahead unless another one of the bank can answer.
     Unavailable(ContributionFailure, OutageStatement),
+    /// The bank's position, which some members cannot unseal. For each candidate, bit `i` is set if
+    /// member `i` can. From wire version 5.
+    PartlyReadable(SealedInput, Vec<u8>),
 }
 
 impl ContributionResponse {
     /// Returns why there is no contribution, or `None` if there is one.
     pub fn get_failure_reason(&self) -> Option<ContributionFailureReason> {
         match self {
-            Self::Sealed(_) => None,
+            Self::Sealed(_) | Self::PartlyReadable(..) => None,
             Self::Refused(failure) | Self::Unavailable(failure, _) => Some(failure.reason),
         }
     }

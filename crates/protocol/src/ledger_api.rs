@@ -19,6 +19,7 @@ use crate::{
     job::{BlockRange, InputLocation, Job, JobHeader, JobManifest, Lease, SignedResult},
     outage::OutageStatement,
     time::Timestamp,
+    worker_keys::{ShardConfiguration, WorkerKeys},
 };
 
 /// A request to one replica.
@@ -44,6 +45,8 @@ pub enum LedgerRequest {
     /// A request of an earlier shard's leader to the leader: logs the copy, if there is one, of the
     /// caller's rule for this shard. Answered with [`LedgerResponse::RuleCopy`], linearizably.
     SyncRuleCopy(Option<RuleCopy>),
+    /// A worker's keys and policies. Answered like `GetPolicyVersions`. From wire version 5.
+    ReportKeys(Arc<WorkerKeys>),
 }
 
 /// A replica's response.
@@ -151,6 +154,15 @@ pub enum BankRequest {
     ReportWebhook(WebhookSetting),
     /// Answered with `RulesVersion`. A leader of wire version 4 rejects it.
     GetRulesVersion,
+    /// Answered with `Configuration`, or with `Done` if that would have `known_digest`. From wire version 5.
+    GetConfiguration {
+        /// The revision of the caller's topology.
+        revision: u64,
+        /// The digest of the configuration that the caller has.
+        known_digest: Option<Digest>,
+    },
+    /// Like `ReportPolicies`, with each policy's name. From wire version 5.
+    ReportNamedPolicies(Vec<(Digest, String)>),
 }
 
 /// Most spans in one [`BankRequest::CheckContributions`].
@@ -246,6 +258,8 @@ pub enum BankResponse {
     HasWebhook(bool),
     /// The version whose rules the shard has turned on.
     RulesVersion(u8),
+    /// The shard's settings, and its members' keys for the caller's bank.
+    Configuration(Arc<ShardConfiguration>),
 }
 
 /// Identifies a callback of one bank, even after a forced recovery has reused its sequence number.

@@ -18,6 +18,7 @@ pub mod receipt;
 pub mod reference;
 mod salted_shares;
 pub mod sealing;
+pub mod shard_settings;
 pub mod subject;
 mod submission_id;
 #[cfg(feature = "testing")]
@@ -26,6 +27,7 @@ pub mod time;
 pub mod topology;
 pub mod verdict;
 pub mod wire;
+pub mod worker_keys;
 
 use bulwark_mpc::shamir;
 use bulwark_programs::loan;

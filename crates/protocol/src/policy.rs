@@ -133,7 +133,27 @@ pub struct PolicySet {
     policies: BTreeMap<Digest, Arc<Policy>>,
 }
 
+/// Adds one replica's `versions` to `in_force`. A version never decreases, so the highest is the newest.
+pub fn raise_versions(in_force: &mut BTreeMap<String, u32>, versions: BTreeMap<String, u32>) {
+    for (name, version) in versions {
+        let highest_version = in_force.entry(name).or_default();
+        *highest_version = version.max(*highest_version);
+    }
+}
+
 impl PolicySet {
+    /// Names a version of `in_force` of whose policy this set has only other versions. A policy without
+    /// any file is not required, since the ledger also lists those that are retired.
+    pub fn describe_missing_version(&self, in_force: &BTreeMap<String, u32>) -> Option<String> {
+        let (name, version) = in_force.iter().find(|&(name, &version)| {
+            self.get_by_name(name).is_some()
+                && !(self.iter()).any(|policy| policy.name == *name && policy.version == version)
+        })?;
+        Some(format!(
+            "version {version} of policy {name:?} is in force, and is not in this process's policy_directory"
+        ))
+    }
+
     /// Approves `policy`.
     pub fn insert(&mut self, policy: Policy) -> Result<(), PolicyError> {
         let is_conflict = |other: &Arc<Policy>| {

@@ -72,3 +72,16 @@ fn a_job_with_the_contribution_of_a_removed_bank_succeeds() {
     });
     world.check_verdicts();
 }
+
+#[test]
+fn a_job_whose_third_reader_has_restarted_gets_blocks_that_this_reader_holds() {
+    let mut world = World::start(5, 1);
+    let reader = world.get_follower(3);
+    world.kill_worker(reader);
+    world.boot_worker(reader);
+    world.run_for(to_duration(2000));
+    submit_after_revision(&mut world, &[1, 2], |topology| {
+        drop(topology.banks.remove(&CONTRIBUTOR))
+    });
+    world.check_verdicts();
+}

@@ -6,7 +6,6 @@ use std::{slice, time::SystemTime};
 use bulwark_protocol::{
     agent_api::{ContributionReply, ContributionRequest, ContributionResponse},
     ids::BankId,
-    job::SealedInput,
     outage::OutageStatement,
 };
 use tokio::time::Instant;
@@ -29,7 +28,7 @@ pub struct Answer {
     sender: BankId,
     requested_at: Instant,
     is_busy: bool,
-    result: Result<(SealedInput, Option<UnsyncedCharge>), Refusal>,
+    result: Result<(ContributionResponse, Option<UnsyncedCharge>), Refusal>,
 }
 
 impl Answer {
@@ -109,10 +108,12 @@ impl Answer {
         let response = match self.result {
             Ok((contribution, _)) => {
                 delay_meter.record_answer(self.requested_at, false);
-                ContributionResponse::Sealed(contribution)
+                contribution
             }
-            Err(refusal) if refusal.get_reason().is_outage() => {
-                delay_meter.record_answer(self.requested_at, true);
+            Err(refusal) if refusal.get_reason().is_outage() || refusal.is_mismatch() => {
+                if !refusal.is_mismatch() {
+                    delay_meter.record_answer(self.requested_at, true);
+                }
                 let statement =
                     OutageStatement::sign(agent.id, &agent.get_secret(), &self.request.header);
                 ContributionResponse::Unavailable(refusal.into(), statement)

@@ -8,6 +8,7 @@ use std::{iter, pin::pin, sync::Arc, time::Duration};
 use bulwark_protocol::{
     agent_api::{AgentRequest, ContributionReply, ContributionResponse},
     ids::NodeId,
+    shard_settings::SETTINGS_WIRE_VERSION,
     wire,
 };
 use bulwark_transport::{Inbox, Incoming, Responder};
@@ -89,7 +90,13 @@ async fn sync_and_reply(agent: &Agent, batch: Vec<(Answer, Responder)>) {
 
 fn send_replies(agent: &Agent, batch: impl IntoIterator<Item = (Answer, Responder)>) {
     for (answer, responder) in batch {
-        responder.respond(wire::encode(&answer.finish(agent)));
+        let mut reply = answer.finish(agent);
+        if responder.get_wire_version() < SETTINGS_WIRE_VERSION
+            && let ContributionResponse::PartlyReadable(input, _) = reply.response
+        {
+            reply.response = ContributionResponse::Sealed(input);
+        }
+        responder.respond(wire::encode(&reply));
     }
 }
 

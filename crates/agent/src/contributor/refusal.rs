@@ -3,7 +3,8 @@
 use bulwark_protocol::{
     agent_api::{ContributionFailure, ContributionFailureReason},
     borrower_id::BorrowerIdError,
-    ids::{Digest, GroupId},
+    ids::{Digest, GroupId, ShardId},
+    policy::PolicyId,
     sealing::SealError,
     subject::SubjectError,
 };
@@ -35,16 +36,35 @@ pub enum Refusal {
     StorageFailed,
     #[error("it cannot reach the ledger")]
     LedgerUnavailable,
+    #[error("its topology and those of the members of candidate group {0} have different keys")]
+    KeyMismatch(GroupId),
+    #[error("its topology lacks shard {0}, which is in use")]
+    MissingShard(ShardId),
+    #[error("it lacks policy {0}, which is in force")]
+    MissingPolicyVersion(PolicyId),
 }
 
 impl Refusal {
+    /// Returns whether the ledger, and not the submitter alone, shows that the agent's files differ from
+    /// the shard's. The bank is then missing from a consortium-wide check, and does not fail it.
+    pub fn is_mismatch(&self) -> bool {
+        matches!(
+            self,
+            Self::KeyMismatch(_) | Self::MissingShard(_) | Self::MissingPolicyVersion(_)
+        )
+    }
+
     pub fn get_reason(&self) -> ContributionFailureReason {
         match self {
             Self::InvalidRequest(_) | Self::InvalidBorrowerId(_) | Self::InvalidSubject(_) => {
                 ContributionFailureReason::InvalidRequest
             }
-            Self::PolicyNotApproved(_) => ContributionFailureReason::PolicyNotApproved,
-            Self::InvalidCandidates(_) => ContributionFailureReason::InvalidCandidates,
+            Self::PolicyNotApproved(_) | Self::MissingPolicyVersion(_) => {
+                ContributionFailureReason::PolicyNotApproved
+            }
+            Self::InvalidCandidates(_) | Self::KeyMismatch(_) | Self::MissingShard(_) => {
+                ContributionFailureReason::InvalidCandidates
+            }
             Self::OperatedCandidate(_) => ContributionFailureReason::OperatedCandidate,
             Self::DeadlinePassed => ContributionFailureReason::DeadlinePassed,
             Self::BudgetExhausted => ContributionFailureReason::BudgetExhausted,

@@ -10,6 +10,7 @@ use std::{
 
 use bulwark_admission::{Credit, NoCredit};
 use bulwark_protocol::{
+    MAX_CANDIDATE_COUNT,
     agent_api::{
         ContributionFailure, ContributionFailureReason, ContributionRequest, ContributionResponse,
     },
@@ -22,7 +23,7 @@ use futures::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered}
 use tokio::time::{Instant, sleep_until};
 
 use super::{SubmitError, request::SharedRequest};
-use crate::{agent::Agent, shard::Shard};
+use crate::{agent::Agent, readers::ALL_MEMBERS_MASK, shard::Shard};
 
 const MAX_DETAIL_LENGTH: usize = 300;
 /// Once the others have answered, a late bank gets as long again as they took, within these bounds.
@@ -49,6 +50,8 @@ pub struct Collection<'a> {
     /// Those of `open_banks` that are not known to be late.
     awaited_banks: BTreeSet<BankId>,
     contributions: BTreeMap<BankId, SealedInput>,
+    /// For each candidate, the members that can read all of `contributions`.
+    reader_masks: [u8; MAX_CANDIDATE_COUNT],
     failures: BTreeMap<BankId, ContributionFailure>,
     statements: BTreeMap<BankId, OutageStatement>,
     /// The first bank whose refusal is no outage.
@@ -88,6 +91,7 @@ impl<'a> Collection<'a> {
             awaited_banks: &open_banks - &BTreeSet::from_iter(late_banks),
             open_banks,
             contributions: BTreeMap::new(),
+            reader_masks: [ALL_MEMBERS_MASK; MAX_CANDIDATE_COUNT],
             failures: BTreeMap::new(),
             statements: BTreeMap::new(),
             refusing_bank: None,
@@ -197,6 +201,10 @@ impl<'a> Collection<'a> {
         self.contributions.values().cloned().collect()
     }
 
+    pub fn get_reader_masks(&self) -> [u8; MAX_CANDIDATE_COUNT] {
+        self.reader_masks
+    }
+
     pub fn get_statements(&self) -> BTreeMap<BankId, OutageStatement> {
         self.statements.clone()
     }
@@ -232,6 +240,12 @@ impl<'a> Collection<'a> {
                     .late_agents
                     .record_contribution(bank, self.period.start);
                 self.contributions.insert(bank, input);
+            }
+            ContributionResponse::PartlyReadable(input, masks) => {
+                for (reader_mask, mask) in self.reader_masks.iter_mut().zip(masks) {
+                    *reader_mask &= mask;
+                }
+                self.record_answer(bank, ContributionResponse::Sealed(input));
             }
             ContributionResponse::Unavailable(failure, statement) => {
                 self.failures.insert(bank, failure);

@@ -115,7 +115,7 @@ impl SharedRequest {
             tokio::select! {
                 biased;
                 Some((position, sent_at, response)) = attempts.next() => match response {
-                    Some(response @ ContributionResponse::Sealed(_)) => {
+                    Some(response) if response.get_failure_reason().is_none() => {
                         let now = Instant::now();
                         let bypassed_agents = (agents[..position].iter().copied())
                             .filter(|target| !exhausted_agents.contains(target));
@@ -216,7 +216,9 @@ fn combine_failures(
 
 fn decode_reply(payload: &[u8]) -> ContributionReply {
     let is_valid = |reply: &ContributionReply| match &reply.response {
-        ContributionResponse::Sealed(input) => input.0.len() <= MAX_SEALED_INPUT_BYTES,
+        ContributionResponse::Sealed(input) | ContributionResponse::PartlyReadable(input, _) => {
+            input.0.len() <= MAX_SEALED_INPUT_BYTES
+        }
         ContributionResponse::Refused(_) => true,
         ContributionResponse::Unavailable(_, statement) => statement.is_well_formed(),
     };

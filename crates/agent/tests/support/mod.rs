@@ -255,6 +255,9 @@ async fn serve_ledger(
             LedgerRequest::Bank(request @ BankRequest::GetRulesVersion) => {
                 LedgerCall { request, responder }.respond(BankResponse::RulesVersion(5));
             }
+            LedgerRequest::Bank(request @ BankRequest::GetConfiguration { .. }) => {
+                LedgerCall { request, responder }.respond(BankResponse::Done);
+            }
             LedgerRequest::Bank(request @ BankRequest::Heartbeat(_)) => {
                 drop(heartbeats.send(LedgerCall { request, responder }));
             }

@@ -12,13 +12,14 @@ use serde_json::Value;
 
 use crate::{
     agents::{connect_desks, start_agent},
-    membership::{generate_keys, get_directory_name, revise_topology},
+    membership::{generate_keys, get_directory_name, revise_topology, run_authority},
+    revisions::{install_selectively, wait_for_missing_banks},
     support::{
         TIMEOUT, Workspace, assert_refused, build_small_options, connect_desk,
         desk::{Desk, build_request},
         fetch_readiness,
         load::Load,
-        parse_node, run_successfully, wait_until,
+        parse_node, run_successfully, wait_for_fault, wait_until,
     },
 };
 
@@ -231,4 +232,35 @@ async fn a_shard_that_is_restored_without_its_forwarding_rule_gives_no_key_a_sec
         cluster.spawn_process(replica).unwrap();
     }
     assert_eq!(desk.run_check(&key, &build_request(&key)).await, job);
+}
+
+#[tokio::test]
+async fn an_agent_that_lacks_a_used_shard_is_missing_from_its_checks() {
+    let workspace = Workspace::acquire().await;
+    let options = ClusterOptions {
+        group_count: 1,
+        ..build_small_options()
+    };
+    let cluster = workspace.start_cluster(options).await;
+    let (desk, agent) = (connect_desk(&cluster), parse_node("bank:bank-02"));
+    cluster.stop_process(agent).await;
+    let plans = plan_shard(&cluster, 1);
+    let nodes = Vec::from_iter(plans.iter().map(|plan| plan.name));
+    let requests = generate_keys(&cluster, plans, "").await;
+    run_authority(&cluster, &format!("add {requests}")).await;
+    install_selectively(&cluster, |&node| node != agent).await;
+    start_new_processes(&cluster, &nodes).await;
+    wait_until("shard 0 forwards keys", async || {
+        let status: ClusterStatus = desk.fetch_json("/v1/cluster").await;
+        (status.shards.values().flatten()).any(|directory| !directory.forwardings.is_empty())
+    })
+    .await;
+    cluster.spawn_process(agent).unwrap();
+    wait_for_missing_banks(&desk, &[]).await;
+    wait_for_missing_banks(&desk, &[BankId(2)]).await;
+    wait_for_fault(
+        &cluster.get_process(agent).unwrap().admin_url,
+        "has no shard 1",
+    )
+    .await;
 }

@@ -21,6 +21,7 @@ mod provisioning;
 mod recovery;
 mod released;
 mod retention;
+mod revisions;
 mod rotation;
 mod secrets;
 mod seed_tables;

@@ -89,7 +89,7 @@ pub async fn revise_topology(cluster: &LocalCluster, arguments: &str) {
             .map(|(node, _)| node),
     );
     install_revision(cluster, &nodes).await;
-    wait_for_revision(cluster).await;
+    wait_for_revision(cluster, &nodes).await;
 }
 
 /// Replaces `node` with a process that has new keys, a new address and no data, and checks that
@@ -281,7 +281,7 @@ async fn a_replaced_replica_counts_toward_the_majority() {
     load.finish().await;
 }
 
-fn plan_agent(cluster: &LocalCluster, node: NodeId) -> ProcessPlan {
+pub fn plan_agent(cluster: &LocalCluster, node: NodeId) -> ProcessPlan {
     ProcessPlan {
         agent: Some(toml::toml! { positions = { source = "none" } }),
         ..cluster.plan_process(node).unwrap()
@@ -445,9 +445,13 @@ async fn a_new_fee_applies_to_later_jobs_only() {
     assert_eq!(desk.wait_until_terminal(first.job_id).await, first);
 }
 
-async fn wait_for_revision(cluster: &LocalCluster) {
+/// Waits until those of `nodes` that run use the newest revision.
+pub async fn wait_for_revision(cluster: &LocalCluster, nodes: &[NodeId]) {
     let revision = cluster.get_topology().revision as f64;
-    for node in cluster.list_running_processes() {
+    for &node in nodes
+        .iter()
+        .filter(|&&node| cluster.get_pid(node).is_some())
+    {
         wait_until("the process has the revision", async || {
             fetch_metric(cluster, node, "bulwark_topology_revision").await == revision
         })

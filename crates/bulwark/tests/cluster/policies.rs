@@ -13,10 +13,11 @@ use bulwark_protocol::{
 };
 use serde_json::{Value, json};
 
+use crate::revisions::{find_leader, wait_for_missing_banks};
 use crate::support::{
     Workspace, build_client, build_small_options, connect_desk,
     desk::{Desk, assert_approved, build_request},
-    fetch_readiness, parse_node, wait_until,
+    fetch_readiness, parse_node, wait_for_fault, wait_until,
 };
 
 const NEW_VERSION: u32 = 3;
@@ -34,21 +35,7 @@ fn install_new_version(cluster: &LocalCluster, node: NodeId) {
 }
 
 async fn wait_for_missing_version(admin_url: &str) {
-    wait_until("the process names the missing version", async || {
-        let response = build_client()
-            .get(format!("{admin_url}/readyz"))
-            .send()
-            .await;
-        match response {
-            Ok(response) => response
-                .text()
-                .await
-                .unwrap()
-                .contains("version 3 of policy"),
-            Err(_) => false,
-        }
-    })
-    .await;
+    wait_for_fault(admin_url, "version 3 of policy").await;
 }
 
 /// Runs a check of `desk` under `key`, which must be accepted at once and approved.
@@ -239,4 +226,30 @@ async fn policy_file_is_read_in_any_letter_case_or_refused_by_name() {
         log.contains("strict.json.txt: the file looks like a policy")
     })
     .await;
+}
+
+#[tokio::test]
+async fn processes_that_lose_the_version_in_force_say_so_and_stop_no_other_bank() {
+    let workspace = Workspace::acquire().await;
+    let cluster = workspace.start_cluster(build_small_options()).await;
+    let desk = connect_desk(&cluster);
+    for node in cluster.list_running_processes() {
+        install_new_version(&cluster, node);
+    }
+    wait_until("the new version is in force", async || {
+        desk.fetch_json::<Value>("/v1/policies/default").await["version"] == NEW_VERSION
+    })
+    .await;
+    let nodes = [
+        find_leader(&desk).await,
+        parse_node("worker:1:0"),
+        parse_node("bank:bank-02"),
+    ];
+    for node in nodes {
+        fs::remove_file(get_new_file(&cluster, node)).unwrap();
+    }
+    for node in nodes {
+        wait_for_missing_version(&cluster.get_process(node).unwrap().admin_url).await;
+    }
+    wait_for_missing_banks(&desk, &[BankId(2)]).await;
 }

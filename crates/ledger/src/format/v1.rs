@@ -83,6 +83,7 @@ define_stored_types! {
         Prune { first_sequence: u64, first_bank_sequences: Vec<(u16, u64)> }
             defaults { limit: Default::default() },
     } without {
+        SetSettings,
         SetWebhook,
         DiscardCallbacks,
         RedeliverEntry,
@@ -157,6 +158,7 @@ define_stored_types! {
         recent_keys: Vec<JobKey>,
         totals: ShardTotals,
     } defaults {
+        settings: None,
         skipped_token_count: 0, parameters: state::Parameters::INITIAL, policies: Default::default(),
         complete_since: Default::default(),
         forced_recovery_ids: Default::default(),

@@ -92,6 +92,7 @@ define_stored_types! {
         SetPolicy { name: String, previous_version: Option<u32>, policy: PolicyInForce },
         RecordForcedRecoveries(ids: Vec<u64>),
     } without {
+        SetSettings,
         SetWebhook,
         DiscardCallbacks,
         RedeliverEntry,
@@ -179,6 +180,7 @@ define_stored_types! {
         complete_since: u64,
         forced_recovery_ids: Vec<u64>,
     } defaults {
+        settings: None,
         forwardings: Vec::new(),
         live_aliases: Default::default(),
         recent_aliases: std::collections::VecDeque::new(),

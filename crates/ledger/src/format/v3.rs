@@ -105,6 +105,7 @@ define_stored_types! {
         RecordForcedRecoveries(ids: Vec<u64>),
         AddForwardingRule(rule: ForwardingRule),
     } without {
+        SetSettings,
         SetWebhook,
         DiscardCallbacks,
         RedeliverEntry,
@@ -197,6 +198,7 @@ define_stored_types! {
         forced_recovery_ids: Vec<u64>,
         forwardings: Vec<Forwarding>,
     } defaults {
+        settings: None,
         live_aliases: Default::default(),
         recent_aliases: std::collections::VecDeque::new(),
         rule_copies: Default::default(),

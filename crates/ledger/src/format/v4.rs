@@ -1,6 +1,8 @@
 //! Format version 4, the newest. It can change until a release has written it.
 
-use bulwark_protocol::{forwarding, ids, job, ledger_api, policy, reference, subject};
+use bulwark_protocol::{
+    forwarding, ids, job, ledger_api, policy, reference, shard_settings, subject,
+};
 use bytes::Bytes;
 
 use super::convert::{FromStored, ToStored, define_stored_types};
@@ -92,6 +94,16 @@ define_stored_types! {
 
     struct ForwardingRule = forwarding::ForwardingRule { target: u16, share_ppm: u32 };
     struct RuleCopy = forwarding::RuleCopy { rule: ForwardingRule, index: u32, sent_at: (u64, u64) };
+    struct ShardSettings = shard_settings::ShardSettings {
+        revision: u64,
+        clock_skew_bound_ms: u64,
+        fee_cents: u64,
+        retention_seconds: Option<u64>,
+        requires_consortium_wide: bool,
+        banks: Vec<u16>,
+        joining_banks: Vec<(u16, u64)>,
+        draining_groups: Vec<u16>,
+    };
     struct Submission = command::Submission { job: LoggedJob, fee_cents: u64, cutoff: u64, checked_sequence: u64 };
     enum Command = command::Command {
         Submit(submission: Submission),
@@ -110,6 +122,7 @@ define_stored_types! {
         RedeliverEntry { record: JobRecord, original: (u64, u64) },
         StoreRuleCopy { source: u16, copy: RuleCopy },
         RestoreForwardingRules { recovery_id: u64, rules: Vec<ForwardingRule> },
+        SetSettings(settings: ShardSettings),
     };
 
     struct TerminalEntry = state::TerminalEntry {
@@ -199,5 +212,6 @@ define_stored_types! {
         recent_aliases: Vec<(u64, JobKey)>,
         rule_copies: Vec<(u16, RuleCopy)>,
         forwarding_recovery_id: u64,
+        settings: Option<ShardSettings>,
     };
 }

@@ -20,7 +20,7 @@ impl Ledger {
         request: BankRequest,
     ) -> Result<BankResponse, RequestError> {
         let bank = agent.bank;
-        let is_member = (self.get_view)().topology.banks.contains_key(&bank);
+        let is_member = self.get_settings().banks.contains(&bank);
         require!(is_member, "{bank} is not a member bank");
         self.get_leader_time()?;
         if matches!(
@@ -58,8 +58,29 @@ impl Ledger {
                 BankResponse::Directory(self.build_directory()?.into())
             }
             BankRequest::ReportPolicies(digests) => {
-                self.handle_policy_report(agent, digests).await?;
+                let policies = digests
+                    .into_iter()
+                    .map(|digest| (digest, self.find_policy_name(digest)));
+                self.handle_policy_report(agent, policies.collect()).await?;
                 BankResponse::Done
+            }
+            BankRequest::ReportNamedPolicies(policies) => {
+                let policies = policies
+                    .into_iter()
+                    .map(|(digest, name)| (digest, Some(name)));
+                self.handle_policy_report(agent, policies.collect()).await?;
+                BankResponse::Done
+            }
+            BankRequest::GetConfiguration {
+                revision,
+                known_digest,
+            } => {
+                self.record_bank_revision(bank, revision);
+                let configuration = self.build_configuration(bank, self.get_settings());
+                match Some(configuration.compute_digest()) == known_digest {
+                    true => BankResponse::Done,
+                    false => BankResponse::Configuration(configuration.into()),
+                }
             }
             BankRequest::ReportReadyShards(shards) => {
                 self.handle_shard_report(agent, shards).await?;

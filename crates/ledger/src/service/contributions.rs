@@ -96,7 +96,7 @@ impl Ledger {
 
     pub(super) async fn read_history_bounds(&self) -> Result<HistoryBounds, RequestError> {
         self.wait_for_current_history().await?;
-        let retention_seconds = (self.get_view)().topology.settings.retention_seconds;
+        let retention_seconds = self.get_settings().retention_seconds;
         Ok(HistoryBounds {
             complete_since: self.shared.core.lock().state.complete_since,
             retention_ms: retention_seconds.map(|seconds| seconds.saturating_mul(1000)),

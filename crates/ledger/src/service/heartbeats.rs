@@ -1,6 +1,7 @@
 //! Answers an agent's heartbeat with the late agents and its credits.
 
 use bulwark_protocol::{
+    MAX_AGENT_COUNT,
     heartbeat::{Heartbeat, HeartbeatResponse},
     ids::AgentId,
 };
@@ -31,10 +32,14 @@ impl Ledger {
         let term = self.status.borrow().term;
         *self.observations.lock().get_submissions(term) += heartbeat.submissions;
         let (topology, now) = ((self.get_view)().topology, Instant::now());
+        // This replica does not know how many agents a bank of a newer revision has.
+        let unknown_agents = (self.get_settings().banks.into_iter())
+            .filter(|bank| !topology.banks.contains_key(bank))
+            .flat_map(|bank| (0..MAX_AGENT_COUNT).map(move |index| AgentId { bank, index }));
         let mut probes = self.lock_probes();
         probes.record_probe(agent, now);
         Ok(HeartbeatResponse {
-            late_agents: probes.list_late_agents(topology.list_agents(), now),
+            late_agents: probes.list_late_agents(topology.list_agents().chain(unknown_agents), now),
             credits,
         })
     }

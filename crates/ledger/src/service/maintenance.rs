@@ -30,6 +30,7 @@ impl Ledger {
             never = self.enforce_retention() => match never {},
             never = self.record_forced_recoveries() => match never {},
             never = self.adapt_parameters() => match never {},
+            never = self.follow_revisions() => match never {},
             never = self.publish_status() => match never {},
         }
         let store_failure = self
@@ -77,10 +78,16 @@ impl Ledger {
 
     /// A bank's entries are kept from its oldest undelivered callback on, whatever their age.
     async fn prune_entries(&self) -> Result<(), RequestError> {
-        let Some(retention_seconds) = (self.get_view)().topology.settings.retention_seconds else {
+        self.get_leader_time()?;
+        self.fetch_installations().await;
+        // A shorter retention needs this replica's file too, so no follower's file alone deletes a job.
+        let (Some(shard_seconds), Some(own_seconds)) = (
+            self.commit_settings().await?.retention_seconds,
+            (self.get_view)().topology.settings.retention_seconds,
+        ) else {
             return Ok(());
         };
-        self.get_leader_time()?;
+        let retention_seconds = shard_seconds.max(own_seconds);
         // Entries after this capture are newer than `limit`, so the searches agree.
         let (limit, retained, banks) = {
             let state = &self.shared.core.lock().state;

@@ -17,8 +17,10 @@ mod outbox;
 pub(crate) mod parameters;
 mod policies;
 mod rule_copies;
+mod settings;
 mod submit;
 mod validation;
+mod worker_keys;
 
 use std::{
     sync::{Arc, atomic::AtomicU8},
@@ -114,6 +116,8 @@ pub struct Ledger {
     observations: parking_lot::Mutex<monitoring::Observations>,
     approvals: parking_lot::Mutex<policies::Approvals>,
     shard_reports: parking_lot::Mutex<forwarding::ShardReports>,
+    revision_reports: parking_lot::Mutex<settings::RevisionReports>,
+    key_reports: parking_lot::Mutex<worker_keys::KeyReports>,
     bank_probes: parking_lot::Mutex<absences::BankProbes>,
     callback_leases: callback_leases::CallbackLeases,
     /// The last term in which this replica, as leader, has logged its peers' forced recoveries.
@@ -203,6 +207,8 @@ impl Ledger {
             observations: monitoring::Observations::new(Instant::now()).into(),
             approvals: Default::default(),
             shard_reports: Default::default(),
+            revision_reports: Default::default(),
+            key_reports: Default::default(),
             bank_probes: absences::BankProbes::create_shared(),
             callback_leases: Default::default(),
             polled_term: watch::Sender::default(),
@@ -243,6 +249,10 @@ impl Ledger {
                 return LedgerResponse::Leader(self.wait_for_leader(known_term, wait_ms).await);
             }
             (_, LedgerRequest::GetPolicyVersions) => {
+                Ok(LedgerResponse::PolicyVersions(self.list_policy_versions()))
+            }
+            (NodeId::Worker(worker), LedgerRequest::ReportKeys(keys)) => {
+                self.record_worker_keys(worker, keys);
                 Ok(LedgerResponse::PolicyVersions(self.list_policy_versions()))
             }
             (NodeId::Agent(agent), LedgerRequest::Bank(request)) => {
@@ -297,6 +307,9 @@ impl Ledger {
                 Ok(PeerRequest::GetVoterStatus) => PeerResponse::VoterStatus(ledger.is_voter()),
                 Ok(PeerRequest::GetForcedRecoveryId) => {
                     PeerResponse::ForcedRecoveryId(ledger.replica.get_forced_recovery_id())
+                }
+                Ok(PeerRequest::GetInstallation) => {
+                    PeerResponse::Installation(ledger.build_installation())
                 }
                 Ok(PeerRequest::GetVersion) => PeerResponse::Version(wire::WIRE_VERSION),
                 Ok(PeerRequest::FetchEntries(sequences)) => ledger.serve_fetch(sequences).await,

@@ -11,6 +11,7 @@ use bulwark_protocol::{
     policy::Policy,
     time::Timestamp,
 };
+use tokio::time::Instant;
 
 use super::{
     ClusterView, Ledger, RequestError,
@@ -39,6 +40,8 @@ struct Report {
     received_at: Timestamp,
     /// The time of each policy's first report.
     approved_at: BTreeMap<Digest, Timestamp>,
+    /// The policies' names. `None` stands for one that neither the report nor the leader's files name.
+    names: Vec<Option<String>>,
 }
 
 impl Approvals {
@@ -47,7 +50,13 @@ impl Approvals {
             .filter(|report| now.get_ms_since(report.received_at) <= REPORT_LIFETIME_MS)
     }
 
-    fn record_report(&mut self, agent: AgentId, digests: Vec<Digest>, now: Timestamp) {
+    fn record_report(
+        &mut self,
+        agent: AgentId,
+        policies: Vec<(Digest, Option<String>)>,
+        now: Timestamp,
+    ) {
+        let (digests, names): (Vec<_>, _) = policies.into_iter().unzip();
         let previous = self.get_report(agent, now);
         let get_time =
             |digest| previous.and_then(|report| report.approved_at.get(&digest).copied());
@@ -59,12 +68,15 @@ impl Approvals {
             Report {
                 received_at: now,
                 approved_at,
+                names,
             },
         );
     }
+}
 
+impl Ledger {
     /// A bank that reports no version of the policy takes no part in its checks, and is not awaited.
-    /// An agent without a report is not awaited while another agent of its bank reports.
+    /// An agent that is down is not awaited while another agent of its bank reports.
     fn list_awaited_banks(
         &self,
         view: &ClusterView,
@@ -73,31 +85,37 @@ impl Approvals {
     ) -> Vec<BankId> {
         let is_awaited = |report: &Report| match report.approved_at.get(&policy.digest) {
             Some(&approved_at) => now.get_ms_since(approved_at) < SETTLING_TIME_MS,
-            None => (view.policies.iter()).any(|other| {
-                other.name == policy.name && report.approved_at.contains_key(&other.digest)
-            }),
+            None => (report.names.iter())
+                .any(|name| name.as_ref().is_none_or(|name| *name == policy.name)),
         };
-        (view.topology.banks.keys().copied())
-            .filter(|&bank| {
-                let agents = view.topology.list_bank_agents(bank);
-                let mut reports = agents
-                    .filter_map(|agent| self.get_report(agent, now))
-                    .peekable();
-                reports.peek().is_none() || reports.any(is_awaited)
-            })
-            .collect()
+        let mut banks = Vec::from_iter(self.get_settings().banks);
+        let approvals = self.approvals.lock();
+        banks.retain(|&bank| {
+            let mut reports = (view.topology.list_bank_agents(bank))
+                .map(|agent| (agent, approvals.get_report(agent, now)))
+                .filter(|&(agent, report)| {
+                    report.is_some() || !self.lock_probes().is_down(agent, Instant::now())
+                })
+                .peekable();
+            reports.peek().is_none() || reports.any(|(_, report)| report.is_none_or(is_awaited))
+        });
+        banks
     }
-}
 
-impl Ledger {
+    pub(super) fn find_policy_name(&self, digest: Digest) -> Option<String> {
+        let policies = (self.get_view)().policies;
+        let policy = policies.iter().find(|policy| policy.digest == digest)?;
+        Some(policy.name.clone())
+    }
+
     pub(super) async fn handle_policy_report(
         &self,
         agent: AgentId,
-        digests: Vec<Digest>,
+        policies: Vec<(Digest, Option<String>)>,
     ) -> Result<(), RequestError> {
-        check_count("ReportPolicies", digests.len(), MAX_BATCH_COUNT)?;
+        check_count("ReportPolicies", policies.len(), MAX_BATCH_COUNT)?;
         let now = self.get_leader_time()?;
-        self.approvals.lock().record_report(agent, digests, now);
+        self.approvals.lock().record_report(agent, policies, now);
         self.update_policies().await
     }
 
@@ -110,7 +128,7 @@ impl Ledger {
         for policy in view.policies.iter() {
             if in_force.get(&policy.name).is_none_or(|current| {
                 policy.version > current.version
-                    && (self.approvals.lock().list_awaited_banks(&view, policy, now)).is_empty()
+                    && self.list_awaited_banks(&view, policy, now).is_empty()
             }) {
                 let version = new_versions.entry(&policy.name).or_default();
                 *version = policy.version.max(*version);
@@ -147,16 +165,10 @@ impl Ledger {
         now: Timestamp,
     ) -> BTreeMap<String, PolicyStatus> {
         let in_force = self.shared.core.lock().state.get_policies().clone();
-        let approvals = self.approvals.lock();
         let build_status = |(name, PolicyInForce { version, .. }): (String, _)| {
             let awaited_banks = (view.policies.iter())
                 .filter(|policy| policy.name == name && policy.version > version)
-                .map(|policy| {
-                    (
-                        policy.version,
-                        approvals.list_awaited_banks(view, policy, now),
-                    )
-                })
+                .map(|policy| (policy.version, self.list_awaited_banks(view, policy, now)))
                 .collect();
             (
                 name,

@@ -100,8 +100,16 @@ impl Ledger {
         stored_mask: u8,
         checked_sequence: u64,
     ) -> Result<Option<BankResponse>, RequestError> {
+        let settings = self.commit_settings().await?;
         let now = self.get_leader_time()?;
-        check_header(view, self.shard, &job.header, job.block_count, now)?;
+        check_header(
+            view,
+            &settings,
+            self.shard,
+            &job.header,
+            job.block_count,
+            now,
+        )?;
         self.check_policy_version(view, &job.header, now)?;
         check_inputs(job)?;
         if job.header.has_unique_id() {
@@ -122,7 +130,7 @@ impl Ledger {
             header: &job.header,
             block_count: job.block_count,
             byte_count: logged_job.byte_count,
-            cutoff: (job.header.deadline).subtract_ms(view.topology.settings.clock_skew_bound_ms),
+            cutoff: (job.header.deadline).subtract_ms(settings.clock_skew_bound_ms),
         };
         let guard = match self.admit_job(request, now) {
             Ok(guard) => guard,
@@ -141,7 +149,7 @@ impl Ledger {
             ));
         }
         self.announce_job(&logged_job);
-        let fee_cents = view.topology.settings.fee_cents;
+        let fee_cents = settings.fee_cents;
         let command = Command::Submit(Submission {
             job: logged_job.into(),
             fee_cents,

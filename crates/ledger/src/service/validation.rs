@@ -6,6 +6,7 @@ use bulwark_protocol::{
     job::{JobHeader, JobManifest, MAX_SEALED_INPUT_BYTES},
     ledger_api::{GroupKey, GroupReport, MAX_BATCH_COUNT, MAX_OFFER_RANGE_COUNT},
     reference::MAX_CIPHERTEXT_BYTES,
+    shard_settings::ShardSettings,
     time::Timestamp,
 };
 
@@ -53,6 +54,7 @@ pub(super) fn check_ownership(
 /// Checks the header of a new job at ledger time `now`.
 pub(super) fn check_header(
     view: &ClusterView,
+    settings: &ShardSettings,
     shard: ShardId,
     header: &JobHeader,
     block_count: u64,
@@ -81,7 +83,7 @@ pub(super) fn check_header(
     );
     for bank in contributors {
         require!(
-            topology.banks.contains_key(bank),
+            settings.banks.contains(bank),
             "contributor {bank} is not a member bank"
         );
     }
@@ -108,14 +110,14 @@ pub(super) fn check_header(
     if subject.consortium_wide {
         let asked_banks = &header.get_requested_header().contributors;
         require!(
-            asked_banks.iter().eq(topology.banks.keys()),
+            asked_banks.iter().eq(&settings.banks),
             "a consortium-wide check must ask the {} banks of the ledger's topology, and this one asks {} that differ",
-            topology.banks.len(),
+            settings.banks.len(),
             asked_banks.len()
         );
     } else {
         require!(
-            !topology.settings.requires_consortium_wide(),
+            !settings.requires_consortium_wide,
             "the job names its contributors, and the topology has require_consortium_wide"
         );
     }
@@ -138,7 +140,7 @@ pub(super) fn check_header(
         *deadline
             <= now
                 .add_ms(max_timeout_ms)
-                .add_ms(topology.settings.clock_skew_bound_ms),
+                .add_ms(settings.clock_skew_bound_ms),
         "deadline {deadline} is more than {max_timeout_ms} ms after ledger time {now}"
     );
     Ok(())

@@ -9,6 +9,7 @@ use bulwark_protocol::{
     forwarding::{ForwardingRule, RuleCopy},
     ids::{BankId, FencingToken, GroupId, ShardId, WorkerId},
     ledger_api::{GroupKey, GroupRecord, GroupReport, JobRecord},
+    shard_settings::ShardSettings,
     time::Timestamp,
 };
 
@@ -112,6 +113,8 @@ pub enum Command {
         /// The rules, in order.
         rules: Vec<ForwardingRule>,
     },
+    /// Replaces the settings, unless they have a higher revision.
+    SetSettings(ShardSettings),
 }
 
 /// A job, with the settings at its admission.

@@ -28,6 +28,7 @@ use bulwark_protocol::{
     forwarding::RuleCopy,
     ids::{BankId, FencingToken, GroupId, ShardId},
     ledger_api::ShardTotals,
+    shard_settings::ShardSettings,
     time::Timestamp,
 };
 
@@ -86,6 +87,8 @@ pub struct LedgerState {
     pub(crate) rule_copies: BTreeMap<ShardId, RuleCopy>,
     /// The recovery ID for which `forwardings` is known to be complete.
     pub(crate) forwarding_recovery_id: u64,
+    /// Only leaders read them. No entry is applied with them.
+    pub(crate) settings: Option<ShardSettings>,
 }
 
 /// A change that the state's owner acts on.
@@ -245,6 +248,12 @@ impl LedgerState {
             Command::RestoreForwardingRules { recovery_id, rules } => {
                 self.forwarding_recovery_id = recovery_id;
                 (rules.into_iter()).for_each(|rule| self.add_forwarding_rule(rule));
+                CommandResult::Done
+            }
+            Command::SetSettings(settings) => {
+                self.settings
+                    .take_if(|current| current.revision <= settings.revision);
+                self.settings.get_or_insert(settings);
                 CommandResult::Done
             }
             Command::SetParameters(parameters) => {

@@ -8,4 +8,5 @@ mod outbox;
 mod policies;
 mod recovery;
 mod requests;
+mod settings;
 mod support;

@@ -1,10 +1,11 @@
 //! Which version of a policy is in force, and which jobs it admits.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use bulwark_protocol::{
-    ids::BankId,
-    ledger_api::{BankRequest, PolicyStatus},
+    heartbeat::Heartbeat,
+    ids::{AgentId, BankId, NodeId},
+    ledger_api::{BankRequest, LedgerRequest, PolicyStatus},
     policy::{DEFAULT_POLICY_NAME, Policy, PolicyFile, PolicySet},
 };
 
@@ -129,5 +130,43 @@ async fn job_with_an_invalid_subject_is_rejected() {
         job.header.subject = subject;
         let reason = client.expect_rejection(job).await;
         assert!(reason.contains(expected), "{reason}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn overwritten_file_of_the_leader_does_not_come_into_force() {
+    let client = Client::create().await;
+    assert_eq!(report_versions(&client, |_| vec![2]).await.version, 2);
+    install_versions(&client, &[3]);
+    assert_eq!(report_versions(&client, |_| vec![2]).await.version, 2);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn running_agent_without_a_report_is_awaited() {
+    let client = Client::create().await;
+    let agent = AgentId {
+        bank: BankId(1),
+        index: 1,
+    };
+    client.shard.add_agent(agent.bank);
+    client.get_directory().await;
+    let send_heartbeats = async {
+        loop {
+            let request = LedgerRequest::Bank(BankRequest::Heartbeat(Heartbeat::default()));
+            client
+                .shard
+                .send_request(NodeId::Agent(agent), request)
+                .await;
+        }
+    };
+    let roll_out_version = async {
+        report_versions(&client, |_| vec![2, 3]).await;
+        tokio::time::sleep(Duration::from_secs(2)).await;
+        install_versions(&client, &[2, 3]);
+        report_versions(&client, |_| vec![2, 3]).await
+    };
+    tokio::select! {
+        () = send_heartbeats => {}
+        status = roll_out_version => assert_eq!(status.version, 2),
     }
 }

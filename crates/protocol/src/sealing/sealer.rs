@@ -89,6 +89,11 @@ impl Sealer {
         }
     }
 
+    /// Returns the key with which workers authenticate this sealer's inputs.
+    pub fn get_verifying_key(&self) -> PublicKey {
+        self.verifying_key
+    }
+
     /// Seals `application` and the job's verdict masks, both shared with keys that derive from the
     /// bank's `secret`, and the application's range proofs. Workers accept only the application to which
     /// `header` commits. `get_table_id` is as for [`Self::seal_position`].

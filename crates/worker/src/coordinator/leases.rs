@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use bulwark_protocol::{
-    ids::FencingToken,
+    ids::{EpochId, FencingToken},
     job::{BlockRange, Lease, SignedResult},
     ledger_api::{GroupReport, ReleaseReason},
 };
@@ -90,6 +90,15 @@ impl Leases {
             }
             (_, State::Concluded(..)) => {}
         }
+    }
+
+    /// Iterates over the epochs of the leases that are being released for lack of members with their blocks.
+    pub(super) fn list_lost_epochs(&self) -> impl Iterator<Item = EpochId> {
+        (self.states.values())
+            .filter(|(_, state)| {
+                matches!(state, State::Concluded(Err(ReleaseReason::TriplesLost), _))
+            })
+            .map(|(blocks, _)| blocks.epoch)
     }
 
     pub(super) fn has_unreported_conclusion(&self) -> bool {

@@ -222,6 +222,7 @@ impl Coordinator {
             .get_staying_members()
             .filter(|member| liveness.get_heartbeat(member).state.has_key);
         self.leases.update_plans(context, liveness);
+        (self.leases.list_lost_epochs()).for_each(|epoch| self.stock.record_lost_lease(epoch));
         let round_trip = liveness.get_quorum_round_trip();
         let min_round_trip = liveness.get_min_round_trip();
         self.fetches.check_timeouts(context);

@@ -22,6 +22,8 @@ struct Epoch {
     confirmed_end: u64,
     /// Set by a withdrawal. Until then the ledger may lease the blocks from an earlier offer.
     drop_time: Option<Duration>,
+    /// Whether a lease has failed for lack of holders, as when only three members can read a job's inputs.
+    has_lost_lease: bool,
 }
 
 /// The unleased blocks of one epoch.
@@ -85,6 +87,11 @@ impl Stock {
         );
     }
 
+    /// Offers `epoch` after stock with more holders, so that a job's next lease does not fail in the same way.
+    pub(super) fn record_lost_lease(&mut self, epoch: EpochId) {
+        (self.epochs.entry(epoch)).and_modify(|epoch| epoch.has_lost_lease = true);
+    }
+
     fn raise_leased_end(&mut self, epoch: EpochId, end: u64) {
         let leased_end = self.leased_ends.entry(epoch).or_default();
         *leased_end = end.max(*leased_end);
@@ -135,7 +142,11 @@ impl Stock {
         };
         let mut remainders = self.list_remainders(context, liveness, members);
         let safe_count = SAFE_HOLDER_COUNT.min(members.len());
-        remainders.sort_by_key(|remainder| Reverse(remainder.holders.len().min(safe_count)));
+        remainders.sort_by_key(|remainder| {
+            let is_demoted =
+                self.epochs[&remainder.range.epoch].has_lost_lease && remainder.holders != members;
+            (Reverse(remainder.holders.len().min(safe_count)), is_demoted)
+        });
 
         let is_current = |remainder: &Remainder| committee.is_running(remainder.range.epoch);
         let sum_blocks = |predicate: &dyn Fn(&Remainder) -> bool| -> u64 {

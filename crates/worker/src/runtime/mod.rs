@@ -2,6 +2,7 @@
 
 mod codec;
 mod key_file;
+mod key_reports;
 mod metrics;
 mod registration_file;
 
@@ -16,12 +17,17 @@ use bulwark_node::NodeContext;
 use bulwark_protocol::{
     ids::{NodeId, WorkerId},
     ledger_api::{GroupRequest, GroupResponse, LedgerRequest, LedgerResponse},
+    worker_keys::WorkerKeys,
 };
 use bulwark_transport::{Channel, Incoming, LedgerClient};
 use bytes::Bytes;
 use futures::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered};
-use tokio::time::{Instant, sleep_until};
+use tokio::{
+    sync::watch,
+    time::{Instant, sleep_until},
+};
 
+use self::key_reports::KeyReporter;
 use self::registration_file::RegistrationFile;
 use crate::{LedgerCall, Now, Output, Worker, WorkerConfig, WorkerSetup};
 
@@ -59,6 +65,7 @@ struct Runtime {
     registration_file: RegistrationFile,
     origin: Instant,
     ledger: LedgerClient,
+    key_reporter: KeyReporter,
     ledger_calls: FuturesUnordered<BoxFuture<'static, Option<(LedgerCall, GroupResponse)>>>,
     /// Preprocessing messages, which wait until nothing else is left to do.
     bulk_backlog: VecDeque<(WorkerId, Bytes)>,
@@ -71,6 +78,12 @@ fn read_clocks(origin: Instant) -> Now {
         monotonic: origin.elapsed(),
         wall: SystemTime::now().into(),
     }
+}
+
+/// Returns the value of `receiver`, and whether it has changed since the last call.
+fn read_current_value<T: Clone>(receiver: &mut watch::Receiver<T>) -> (T, bool) {
+    let value = receiver.borrow_and_update();
+    (value.clone(), value.has_changed())
 }
 
 impl Runtime {
@@ -95,7 +108,13 @@ impl Runtime {
             seed: rand::random(),
         };
         let origin = Instant::now();
+        let keys = WorkerKeys::new(
+            setup.secret.derive_sealing_key(),
+            &setup.topology,
+            &setup.policies,
+        );
         Ok(Self {
+            key_reporter: KeyReporter::start(&node.network, shard, keys),
             worker: Worker::new(setup, read_clocks(origin)),
             registration_file,
             ledger: LedgerClient::new(node.network.clone(), shard),
@@ -233,13 +252,17 @@ impl Runtime {
 
     /// Passes new configuration to the worker, and its status to the admin endpoints.
     fn exchange_status(&mut self) {
-        if self.node.topology.has_changed().unwrap_or(false) {
-            self.worker
-                .set_topology(self.node.topology.borrow_and_update().clone());
+        let (topology, has_new_topology) = read_current_value(&mut self.node.topology);
+        let (policies, has_new_policies) = read_current_value(&mut self.node.policies);
+        if has_new_topology {
+            self.worker.set_topology(topology.clone());
         }
-        if self.node.policies.has_changed().unwrap_or(false) {
-            self.worker
-                .set_policies(self.node.policies.borrow_and_update().clone());
+        if has_new_policies {
+            self.worker.set_policies(policies.clone());
+        }
+        if has_new_topology || has_new_policies {
+            let sealing_key = self.node.root_secret.borrow().derive_sealing_key();
+            (self.key_reporter).replace_keys(WorkerKeys::new(sealing_key, &topology, &policies));
         }
         let metrics = tokio::runtime::Handle::current().metrics();
         let busy_time = (0..metrics.num_workers())
@@ -249,6 +272,8 @@ impl Runtime {
         self.worker
             .record_busy_time(read_clocks(self.origin), busy_time);
         let status = self.worker.get_status();
+        let cause = policies.describe_missing_version(&self.key_reporter.get_policy_versions());
+        (self.node.readiness).set_fault("policies", cause.filter(|_| !status.is_spare));
         self.node.readiness.set_ready(status.is_ready());
         metrics::record_status(&status);
     }

@@ -190,3 +190,19 @@ pub async fn fetch_metric(cluster: &LocalCluster, node: NodeId, name: &str) -> f
         .map(|line| line.rsplit(' ').next().unwrap().parse::<f64>().unwrap())
         .sum()
 }
+
+/// Waits until `/readyz` has `expected_text`.
+pub async fn wait_for_fault(admin_url: &str, expected_text: &str) {
+    wait_until(
+        &format!("/readyz has {expected_text:?}"),
+        async || match build_client()
+            .get(format!("{admin_url}/readyz"))
+            .send()
+            .await
+        {
+            Ok(response) => response.text().await.unwrap().contains(expected_text),
+            Err(_) => false,
+        },
+    )
+    .await;
+}

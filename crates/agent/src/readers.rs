@@ -1,0 +1,93 @@
+//! Which members of a group can unseal this agent's inputs. Bit `i` of a mask stands for member `i`.
+//!
+//! A member cannot tell an input under keys that it lacks from a malformed one, and three such members
+//! sign `input_invalid`. So no job is saved unless three members of each candidate can read every input.
+
+use std::sync::Arc;
+
+use bulwark_protocol::{
+    GROUP_QUORUM, GROUP_SIZE,
+    ids::{Digest, GroupId, PublicKey},
+    ledger_api::GroupStatus,
+    topology::Topology,
+    worker_keys::{MemberKeys, ShardConfiguration},
+};
+
+pub const ALL_MEMBERS_MASK: u8 = (1 << GROUP_SIZE) - 1;
+
+/// An agent's keys, and what one shard knows of its groups.
+pub struct Readers<'a> {
+    pub topology: Arc<Topology>,
+    pub verifying_key: PublicKey,
+    /// Without one, the shard is taken to have the agent's own files.
+    pub configuration: Option<&'a ShardConfiguration>,
+    pub statuses: &'a [GroupStatus],
+}
+
+fn build_mask(is_selected: impl Fn(usize) -> bool) -> u8 {
+    (0..GROUP_SIZE)
+        .map(|index| u8::from(is_selected(index)) << index)
+        .sum()
+}
+
+impl Readers<'_> {
+    /// Selects every member of a group that the leader does not know, since the leader refuses its jobs.
+    fn select_members(
+        &self,
+        group: GroupId,
+        is_selected: impl Fn(usize, &MemberKeys) -> bool,
+    ) -> u8 {
+        let members =
+            (self.configuration).and_then(|configuration| configuration.groups.get(&group));
+        build_mask(|index| members.is_none_or(|members| is_selected(index, &members[index])))
+    }
+
+    /// Returns the members whose sealing key the agent has, and that have its verifying key.
+    pub fn compute_reader_mask(&self, group: GroupId) -> u8 {
+        let entry = self.topology.groups.get(&group);
+        self.select_members(group, |index, keys| {
+            entry.is_some_and(|entry| entry.members[index].sealing_key == keys.sealing_key)
+                && keys.verifying_keys.contains(&self.verifying_key)
+        })
+    }
+
+    /// Returns the readers that have the policy with `policy_digest`.
+    pub fn compute_evaluator_mask(&self, group: GroupId, policy_digest: Digest) -> u8 {
+        self.compute_reader_mask(group)
+            & self.select_members(group, |_, keys| {
+                keys.policy_digests.contains(&policy_digest)
+            })
+    }
+
+    /// Returns whether the members in `mask` can finish a job now, or once a group without a quorum is back.
+    pub fn has_quorum(&self, group: GroupId, mask: u8) -> bool {
+        let is_quorum = |mask: u8| mask.count_ones() as usize >= GROUP_QUORUM;
+        let status = self.statuses.iter().find(|status| status.group == group);
+        let live_mask =
+            build_mask(|index| status.is_some_and(|status| status.health.live_members[index]));
+        is_quorum(mask) && (is_quorum(mask & live_mask) || !is_quorum(live_mask))
+    }
+
+    /// Returns whether three members of `group` have a key of every member bank.
+    pub fn has_all_banks(&self, group: GroupId) -> bool {
+        self.has_quorum(
+            group,
+            self.select_members(group, |_, keys| keys.has_all_banks),
+        )
+    }
+
+    /// Returns whether a member of `group` that is no reader has a newer revision than the agent.
+    pub fn has_newer_keys(&self, group: GroupId) -> bool {
+        let newer_mask =
+            self.select_members(group, |_, keys| keys.revision > self.topology.revision);
+        newer_mask & !self.compute_reader_mask(group) != 0
+    }
+
+    /// Returns whether the shard's revision drains `group`. Submitters and contributors agree on this.
+    pub fn is_draining(&self, group: GroupId) -> bool {
+        match self.configuration {
+            Some(configuration) => configuration.settings.draining_groups.contains(&group),
+            None => (self.topology.groups.get(&group)).is_some_and(|entry| entry.is_draining),
+        }
+    }
+}

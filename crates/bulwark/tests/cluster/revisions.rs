@@ -1,0 +1,404 @@
+//! Operators install each revision at their own pace. Every job that is saved meanwhile gets a verdict.
+
+use std::fs;
+
+use bulwark_deploy::{ClusterOptions, LocalCluster, ProcessPlan};
+use bulwark_protocol::{
+    document::{ClusterStatus, DocumentState, JobDocument},
+    ids::{BankId, GroupId, NodeId},
+};
+use rand::{SeedableRng, rngs::StdRng, seq::SliceRandom};
+use serde_json::Value;
+
+use crate::{
+    membership::{generate_keys, install_revision, plan_agent, run_authority, wait_for_revision},
+    support::{
+        TIMEOUT, Workspace, build_small_options, connect_desk,
+        desk::{Desk, assert_approved, build_request},
+        fetch_readiness, parse_node, run_successfully, wait_for_fault, wait_until,
+    },
+};
+
+/// Returns a new idempotency key, and a consortium-wide check of a new borrower.
+fn generate_check() -> (String, Value) {
+    let key = format!("b-{}", rand::random::<u64>());
+    let mut request = build_request(&key);
+    request.as_object_mut().unwrap().remove("contributors");
+    (key, request)
+}
+
+/// Runs consortium-wide checks, which must all succeed, until one lacks exactly `expected_banks`.
+pub async fn wait_for_missing_banks(desk: &Desk, expected_banks: &[BankId]) -> JobDocument {
+    let mut result = None;
+    wait_until("a check lacks the expected banks", async || {
+        let (key, request) = generate_check();
+        let document = result.insert(desk.run_check(&key, &request).await);
+        assert_eq!(document.state, DocumentState::Succeeded, "{document:?}");
+        document.missing_contributors.as_deref().unwrap_or_default() == expected_banks
+    })
+    .await;
+    let document = result.unwrap();
+    assert_eq!(
+        document.verdict.unwrap().approved,
+        expected_banks.is_empty()
+    );
+    document
+}
+
+pub async fn find_leader(desk: &Desk) -> NodeId {
+    let mut leader = None;
+    wait_until("shard 0 has a leader", async || {
+        let status: ClusterStatus = desk.fetch_json("/v1/cluster").await;
+        leader = (status.shards.into_values().next().flatten()).map(|directory| directory.leader);
+        leader.is_some()
+    })
+    .await;
+    parse_node(&format!("ledger:0:{}", leader.unwrap().replica))
+}
+
+/// Installs the newest revision on the selected processes, and waits until they use it.
+pub async fn install_selectively(cluster: &LocalCluster, is_selected: impl Fn(&NodeId) -> bool) {
+    let topology = cluster.get_topology();
+    let nodes = Vec::from_iter(
+        topology
+            .list_endpoints()
+            .map(|(node, _)| node)
+            .filter(is_selected),
+    );
+    install_revision(cluster, &nodes).await;
+    wait_for_revision(cluster, &nodes).await;
+}
+
+async fn start_process(cluster: &LocalCluster, node: NodeId) {
+    cluster.spawn_process(node).unwrap();
+    (cluster.wait_until_process_ready(node, TIMEOUT).await).unwrap();
+}
+
+async fn publish_new_bank(cluster: &LocalCluster, agent: NodeId) {
+    let request = generate_keys(cluster, vec![plan_agent(cluster, agent)], "").await;
+    run_authority(cluster, &format!("add {request}")).await;
+}
+
+/// Stops `node`, and publishes a revision in which it has a new root secret.
+async fn publish_replacement(cluster: &LocalCluster, node: NodeId) {
+    cluster.stop_process(node).await;
+    fs::remove_dir_all(cluster.get_process_directory(node).path).unwrap();
+    let plan = match node {
+        NodeId::Worker(id) => ProcessPlan {
+            operator: Some(cluster.get_topology().get_worker(id).unwrap().operator),
+            ..cluster.plan_process(node).unwrap()
+        },
+        _ => plan_agent(cluster, node),
+    };
+    let request = generate_keys(cluster, vec![plan], "").await;
+    run_authority(cluster, &format!("replace --accept-data-loss {request}")).await;
+}
+
+/// Returns members of group 1, which evaluates the checks of bank 0.
+fn list_members<const COUNT: usize>(indexes: [u8; COUNT]) -> [NodeId; COUNT] {
+    indexes.map(|index| parse_node(&format!("worker:1:{index}")))
+}
+
+#[tokio::test]
+async fn a_new_bank_is_missing_until_the_submitter_and_three_members_have_it() {
+    let workspace = Workspace::acquire().await;
+    let cluster = workspace.start_cluster(build_small_options()).await;
+    let desk = connect_desk(&cluster);
+    let (agent, leader) = (parse_node("bank:bank-03"), find_leader(&desk).await);
+    publish_new_bank(&cluster, agent).await;
+    install_selectively(&cluster, |node| [agent, leader].contains(node)).await;
+    cluster.spawn_process(agent).unwrap();
+    wait_for_missing_banks(&desk, &[BankId(3)]).await;
+    let admin_url = cluster
+        .get_process(parse_node("bank:bank-00"))
+        .unwrap()
+        .admin_url;
+    assert_eq!(fetch_readiness(&admin_url).await, Some(true));
+
+    let late_members = list_members([2, 3, 4]);
+    install_selectively(&cluster, |node| !late_members.contains(node)).await;
+    cluster
+        .wait_until_process_ready(agent, TIMEOUT)
+        .await
+        .unwrap();
+    wait_for_missing_banks(&desk, &[BankId(3)]).await;
+    install_selectively(&cluster, |node| *node == late_members[0]).await;
+    wait_for_missing_banks(&desk, &[]).await;
+}
+
+#[tokio::test]
+async fn a_bank_with_a_new_root_secret_is_missing_until_the_workers_have_its_key() {
+    let workspace = Workspace::acquire().await;
+    let cluster = workspace.start_cluster(build_small_options()).await;
+    let (desk, agent) = (connect_desk(&cluster), parse_node("bank:bank-01"));
+    publish_replacement(&cluster, agent).await;
+    install_selectively(&cluster, |node| !matches!(node, NodeId::Worker(_))).await;
+    cluster.spawn_process(agent).unwrap();
+    wait_for_missing_banks(&desk, &[BankId(1)]).await;
+    wait_for_fault(
+        &cluster.get_process(agent).unwrap().admin_url,
+        "have other keys",
+    )
+    .await;
+    wait_for_missing_banks(&desk, &[BankId(1)]).await;
+    assert_refused_for_keys(&Desk::new(&cluster.get_manifest().banks[1])).await;
+    install_selectively(&cluster, |_| true).await;
+    wait_for_missing_banks(&desk, &[]).await;
+}
+
+async fn assert_refused_for_keys(desk: &Desk) {
+    wait_until("a check is refused for the group's keys", async || {
+        let (key, request) = generate_check();
+        let response = desk.build_submission(&key, &request).send().await.unwrap();
+        assert!(
+            matches!(response.status().as_u16(), 429 | 503),
+            "{response:?}"
+        );
+        response.text().await.unwrap().contains("too few members")
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn an_agent_that_missed_worker_replacements_is_missing_and_says_why() {
+    let workspace = Workspace::acquire().await;
+    let cluster = workspace.start_cluster(build_small_options()).await;
+    let (desk, agent) = (connect_desk(&cluster), parse_node("bank:bank-01"));
+    for member in list_members([2, 3, 4]) {
+        wait_for_missing_banks(&desk, &[]).await;
+        publish_replacement(&cluster, member).await;
+        install_selectively(&cluster, |node| *node != agent).await;
+        start_process(&cluster, member).await;
+    }
+    wait_for_missing_banks(&desk, &[BankId(1)]).await;
+    wait_for_fault(
+        &cluster.get_process(agent).unwrap().admin_url,
+        "have other keys",
+    )
+    .await;
+    install_selectively(&cluster, |_| true).await;
+    wait_for_missing_banks(&desk, &[]).await;
+}
+
+#[tokio::test]
+async fn a_job_is_refused_if_no_three_members_can_read_all_of_its_inputs() {
+    let workspace = Workspace::acquire().await;
+    let cluster = workspace.start_cluster(build_small_options()).await;
+    let [new_agent, late_agent] = ["bank:bank-03", "bank:bank-01"].map(parse_node);
+    let [replaced_member, late_members @ ..] = list_members([2, 3, 4]);
+    publish_replacement(&cluster, replaced_member).await;
+    install_selectively(&cluster, |node| *node != late_agent).await;
+    start_process(&cluster, replaced_member).await;
+    publish_new_bank(&cluster, new_agent).await;
+    install_selectively(&cluster, |node| {
+        *node != late_agent && !late_members.contains(node)
+    })
+    .await;
+    start_process(&cluster, new_agent).await;
+    let desk = connect_desk(&cluster);
+    let mut request = build_request("b-1");
+    request["contributors"] = serde_json::json!(["bank-01", "bank-03"]);
+    let response = desk.build_submission("key", &request).send().await.unwrap();
+    assert_eq!(response.status(), 503);
+    install_selectively(&cluster, |node| *node == late_agent).await;
+    assert_approved(
+        &desk.run_check("key", &request).await,
+        &desk.fetch_jwks().await,
+    );
+}
+
+#[tokio::test]
+async fn a_removed_bank_is_asked_until_one_replica_has_the_revision() {
+    let workspace = Workspace::acquire().await;
+    let cluster = workspace.start_cluster(build_small_options()).await;
+    let desk = connect_desk(&cluster);
+    let count_contributors = async || {
+        wait_for_missing_banks(&desk, &[])
+            .await
+            .contributors
+            .unwrap()
+            .len()
+    };
+    run_authority(&cluster, "remove bank-02").await;
+    install_selectively(&cluster, |node| matches!(node, NodeId::Worker(_))).await;
+    assert_eq!(count_contributors().await, 3);
+    let leader = find_leader(&desk).await;
+    let follower =
+        (["ledger:0:0", "ledger:0:1"].map(parse_node).into_iter()).find(|&node| node != leader);
+    install_selectively(&cluster, |&node| Some(node) == follower).await;
+    wait_until("a check asks two banks", async || {
+        count_contributors().await == 2
+    })
+    .await;
+
+    install_selectively(&cluster, |&node| node != leader).await;
+    wait_until("the outdated leader hands over", async || {
+        find_leader(&desk).await != leader
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn draining_and_resuming_refuse_no_check_while_an_agent_lacks_the_revision() {
+    let workspace = Workspace::acquire().await;
+    let cluster = workspace.start_cluster(build_small_options()).await;
+    let desk = connect_desk(&cluster);
+    let jwks = desk.fetch_jwks().await;
+    for (command, late_agent, expected_group) in [
+        ("drain 1", "bank:bank-02", 0),
+        ("resume 1", "bank:bank-00", 1),
+    ] {
+        run_authority(&cluster, command).await;
+        install_selectively(&cluster, |node| *node != parse_node(late_agent)).await;
+        wait_until("the other group signs", async || {
+            assert_approved(&wait_for_missing_banks(&desk, &[]).await, &jwks)
+                == GroupId(expected_group)
+        })
+        .await;
+    }
+}
+
+const OPERATOR_COUNT: u16 = 10;
+
+/// Installs revisions in a random order of the operators, each of which has an agent and a worker.
+struct Rollout<'a> {
+    cluster: &'a LocalCluster,
+    operators: Vec<BankId>,
+    rng: StdRng,
+}
+
+impl Rollout<'_> {
+    fn get_operator(&self, node: NodeId) -> BankId {
+        let number = match node {
+            NodeId::Agent(id) => id.bank.0,
+            NodeId::Ledger(id) => 2 * u16::from(id.replica),
+            NodeId::Worker(id) => {
+                self.cluster
+                    .get_topology()
+                    .get_worker(id)
+                    .unwrap()
+                    .operator
+                    .0
+            }
+        };
+        BankId(number % OPERATOR_COUNT)
+    }
+
+    /// Has the operators install the newest revision, in three steps.
+    async fn install_revision(&mut self) {
+        self.operators.shuffle(&mut self.rng);
+        for operators in self.operators.rchunks(4).rev() {
+            install_selectively(self.cluster, |&node| {
+                operators.contains(&self.get_operator(node))
+            })
+            .await;
+        }
+    }
+
+    async fn revise_topology(&mut self, arguments: &str) {
+        run_authority(self.cluster, arguments).await;
+        self.install_revision().await;
+    }
+
+    async fn restart_leader(&self) {
+        let desk = Desk::new(
+            self.cluster
+                .get_manifest()
+                .get_bank(self.operators[0])
+                .unwrap(),
+        );
+        let leader = find_leader(&desk).await;
+        self.cluster.stop_process(leader).await;
+        start_process(self.cluster, leader).await;
+    }
+
+    async fn run_all_changes(&mut self) {
+        let cluster = self.cluster;
+        // This operator also has a replica. It installs nothing before the rotation, which needs everyone.
+        let late_operator = self.operators.remove(4);
+        fs::write(
+            cluster.get_directory().join("fee.toml"),
+            "process = []\nsettings.fee_cents = 40",
+        )
+        .unwrap();
+        for arguments in [
+            "configure --plan fee.toml",
+            "remove bank-10",
+            "drain 1",
+            "resume 1",
+        ] {
+            self.revise_topology(arguments).await;
+        }
+        cluster.kill_process(parse_node("bank:bank-10")).unwrap();
+        self.restart_leader().await;
+        let [worker, agent] = ["worker:1:2", "bank:bank-11"].map(parse_node);
+        publish_replacement(cluster, worker).await;
+        self.install_revision().await;
+        start_process(cluster, worker).await;
+        publish_new_bank(cluster, agent).await;
+        install_selectively(cluster, |&node| node == agent).await;
+        cluster.spawn_process(agent).unwrap();
+        self.install_revision().await;
+        self.restart_leader().await;
+
+        self.operators.push(late_operator);
+        let arguments = "rotate root-secret --requests requests bank-01";
+        let request = run_successfully(cluster.get_directory(), arguments).await;
+        for step in [&format!("begin {request}"), "switch"] {
+            self.revise_topology(&format!("rotate {step}")).await;
+        }
+    }
+}
+
+#[tokio::test]
+async fn every_saved_job_succeeds_while_operators_install_revisions_in_random_order() {
+    let workspace = Workspace::acquire().await;
+    let options = ClusterOptions {
+        bank_count: OPERATOR_COUNT + 1,
+        ..build_small_options()
+    };
+    let cluster = workspace.start_cluster(options).await;
+    let banks = &cluster.get_manifest().banks[..OPERATOR_COUNT.into()];
+    let desks = Vec::from_iter(banks.iter().map(Desk::new));
+    let mut rollout = Rollout {
+        cluster: &cluster,
+        operators: (0..OPERATOR_COUNT).map(BankId).collect(),
+        rng: StdRng::seed_from_u64(1),
+    };
+    let (mut success_count, mut refusals) = (0, Vec::new());
+    let run_checks = async {
+        for (number, desk) in (0..).zip(&desks).cycle() {
+            let admin_url = cluster
+                .get_process(NodeId::Agent(BankId(number).into()))
+                .unwrap()
+                .admin_url;
+            let is_ready = async || fetch_readiness(&admin_url).await == Some(true);
+            if !is_ready().await {
+                continue;
+            }
+            let (key, request) = generate_check();
+            let response = desk.build_submission(&key, &request).send().await.unwrap();
+            if response.status() == 202 {
+                let job_id = response.json::<JobDocument>().await.unwrap().job_id;
+                let document = desk.wait_until_terminal(job_id).await;
+                assert_eq!(document.state, DocumentState::Succeeded, "{document:?}");
+                success_count += 1;
+            } else if is_ready().await {
+                refusals.push(response.text().await.unwrap());
+            }
+        }
+    };
+    tokio::select! {
+        () = run_checks => {}
+        () = rollout.run_all_changes() => {}
+    }
+    eprintln!("{success_count} verdicts, and these refusals by ready agents: {refusals:#?}");
+    assert!(success_count > 99 * refusals.len());
+    for desk in &desks {
+        let document = wait_for_missing_banks(desk, &[]).await;
+        assert_eq!(
+            (document.fee_cents, document.contributors.unwrap().len()),
+            (40, 11)
+        );
+    }
+}

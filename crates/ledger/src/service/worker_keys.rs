@@ -1,0 +1,53 @@
+//! Passes the workers' keys on to the agents. Workers report to every replica, so a new leader has them.
+
+use std::{array, collections::BTreeMap, sync::Arc, time::Duration};
+
+use bulwark_protocol::{
+    ids::{BankId, PublicKey, WorkerId},
+    shard_settings::ShardSettings,
+    worker_keys::{MemberKeys, ShardConfiguration, WorkerKeys},
+};
+use tokio::time::Instant;
+
+use super::Ledger;
+
+/// Several intervals of a running worker's reports.
+const REPORT_LIFETIME: Duration = Duration::from_secs(60);
+
+/// The newest report of each worker, with its arrival time.
+pub(super) type KeyReports = BTreeMap<WorkerId, (Arc<WorkerKeys>, Instant)>;
+
+impl Ledger {
+    pub(super) fn record_worker_keys(&self, worker: WorkerId, keys: Arc<WorkerKeys>) {
+        (self.key_reports.lock()).insert(worker, (keys, Instant::now()));
+    }
+
+    /// A member without a report is down or has wire version 4. It is taken to have this replica's files.
+    pub(super) fn build_configuration(
+        &self,
+        bank: BankId,
+        settings: ShardSettings,
+    ) -> ShardConfiguration {
+        let view = (self.get_view)();
+        let default_keys = WorkerKeys::new(PublicKey::default(), &view.topology, &view.policies)
+            .select_bank(bank, &settings);
+        let reports = self.key_reports.lock();
+        let mut groups = BTreeMap::new();
+        for (group, entry) in view.topology.list_shard_groups(self.shard) {
+            let get_keys = |index: usize| match reports.get(&WorkerId {
+                group,
+                member: index as u8,
+            }) {
+                Some((keys, time)) if time.elapsed() < REPORT_LIFETIME => {
+                    keys.select_bank(bank, &settings)
+                }
+                _ => MemberKeys {
+                    sealing_key: entry.members[index].sealing_key,
+                    ..default_keys.clone()
+                },
+            };
+            groups.insert(group, array::from_fn(get_keys));
+        }
+        ShardConfiguration { settings, groups }
+    }
+}

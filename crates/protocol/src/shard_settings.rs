@@ -1,0 +1,108 @@
+//! The part of a topology that a shard logs, so that every leader applies the same revision.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    ids::{BankId, GroupId},
+    topology::Topology,
+};
+
+/// The first wire version with [`ShardSettings`] and the messages of [`crate::worker_keys`].
+pub const SETTINGS_WIRE_VERSION: u8 = 5;
+
+/// The settings and member banks of the newest revision that a replica of the shard has had.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ShardSettings {
+    /// The topology's revision.
+    pub revision: u64,
+    /// A job's cut-off is its deadline less this bound.
+    pub clock_skew_bound_ms: u64,
+    /// The fee of one successful check.
+    pub fee_cents: u64,
+    /// How long terminal jobs are kept. `None` keeps them indefinitely.
+    pub retention_seconds: Option<u64>,
+    /// Whether a check must not name its contributors.
+    pub requires_consortium_wide: bool,
+    /// The banks that a consortium-wide check must ask.
+    pub banks: BTreeSet<BankId>,
+    /// Those of `banks` that most others cannot reach yet, each with a revision that lists it.
+    /// Their absence from a check needs no confirmation.
+    pub joining_banks: BTreeMap<BankId, u64>,
+    /// The groups that no submitter has to use.
+    pub draining_groups: BTreeSet<GroupId>,
+}
+
+impl ShardSettings {
+    /// Returns the settings of `topology`, without joining banks.
+    pub fn new(topology: &Topology) -> Self {
+        let draining_groups = (topology.groups.iter()).filter(|(_, entry)| entry.is_draining);
+        Self {
+            revision: topology.revision,
+            clock_skew_bound_ms: topology.settings.clock_skew_bound_ms,
+            fee_cents: topology.settings.fee_cents,
+            retention_seconds: topology.settings.retention_seconds,
+            requires_consortium_wide: topology.settings.requires_consortium_wide(),
+            banks: topology.banks.keys().copied().collect(),
+            joining_banks: BTreeMap::new(),
+            draining_groups: draining_groups.map(|(&group, _)| group).collect(),
+        }
+    }
+
+    /// Returns `next` with its new banks as joining ones, or these settings if `next` is older.
+    pub fn apply_revision(&self, mut next: Self) -> Self {
+        if next.revision < self.revision {
+            return self.clone();
+        }
+        let new_banks = (next.banks.difference(&self.banks)).map(|&bank| (bank, next.revision));
+        next.joining_banks = (self.joining_banks.clone().into_iter())
+            .filter(|(bank, _)| next.banks.contains(bank))
+            .chain(new_banks)
+            .collect();
+        next
+    }
+
+    /// Ends the joining of each bank that runs, and that most other banks have in their topologies.
+    /// `bank_revisions` has the revision of each bank that has reported one.
+    pub fn complete_joins(&mut self, bank_revisions: &BTreeMap<BankId, u64>) {
+        self.joining_banks.retain(|joining_bank, revision| {
+            let other_banks = self.banks.iter().filter(|&bank| bank != joining_bank);
+            let (current_banks, outdated_banks): (Vec<&BankId>, Vec<_>) =
+                other_banks.partition(|&bank| bank_revisions.get(bank) >= Some(revision));
+            !bank_revisions.contains_key(joining_bank)
+                || current_banks.len() <= outdated_banks.len()
+        });
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::SeedableRng;
+    use rand_chacha::ChaCha8Rng;
+
+    use super::*;
+    use crate::testing::TestCluster;
+
+    #[test]
+    fn a_bank_is_joining_until_it_runs_and_most_others_have_its_revision() {
+        let build_settings = |bank_count, revision| {
+            let cluster = TestCluster::new(bank_count, 1, &mut ChaCha8Rng::seed_from_u64(1));
+            ShardSettings::new(&Topology {
+                revision,
+                ..cluster.topology
+            })
+        };
+        let settings = build_settings(5, 1).apply_revision(build_settings(6, 2));
+        assert_eq!(settings.apply_revision(build_settings(5, 1)), settings);
+        for (revisions, is_joining) in [
+            (&[2, 2, 2, 2, 2][..], true),
+            (&[3, 2, 1, 1, 1, 2], true),
+            (&[3, 2, 2, 1, 1, 2], false),
+        ] {
+            let mut settings = settings.apply_revision(build_settings(6, 3));
+            settings.complete_joins(&(0..).map(BankId).zip(revisions.iter().copied()).collect());
+            assert_eq!(settings.joining_banks.contains_key(&BankId(5)), is_joining);
+        }
+    }
+}
