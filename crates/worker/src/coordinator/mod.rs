@@ -156,17 +156,12 @@ impl Coordinator {
             return;
         }
         self.ledger_response_time = context.get_now();
-        if polled.previous_token > self.last_token {
-            return self.polls.record_gap();
-        }
-        for lease in polled.leases {
-            if lease.token > self.last_token {
-                self.last_token = lease.token;
-                self.stock.record_lease(lease.blocks);
-                (self.committee.pacer).record_lease(context.get_now(), lease.blocks);
-                if let Some(lease) = self.fetches.record_lease(context, lease) {
-                    self.leases.insert(self.term, lease);
-                }
+        for lease in self.polls.order_leases(call, polled, self.last_token) {
+            self.last_token = lease.token;
+            self.stock.record_lease(lease.blocks);
+            (self.committee.pacer).record_lease(context.get_now(), lease.blocks);
+            if let Some(lease) = self.fetches.record_lease(context, lease) {
+                self.leases.insert(self.term, lease);
             }
         }
         self.unpolled_leases
@@ -210,7 +205,11 @@ impl Coordinator {
             .chain(self.unpolled_leases.iter().copied())
             .map(|entry| entry.1);
         Retention {
-            floors: self.stock.list_floors(now, live_ranges),
+            // A floor would drop the blocks of the missing leases, which lie below those of later ones.
+            floors: match self.polls.has_missing_leases() {
+                true => Vec::new(),
+                false => self.stock.list_floors(now, live_ranges),
+            },
             first_epochs: self.committee.list_first_epochs(),
             last_token: self.last_token,
             live_tokens: polled_ranges.map(|entry| entry.0).collect(),

@@ -4,9 +4,13 @@
 //! several polls wait at a distant ledger, which answers one of them for each new lease, and a spare one
 //! for each upcoming job.
 
-use std::time::Duration;
+use std::{collections::BTreeMap, time::Duration};
 
-use bulwark_protocol::{ids::FencingToken, ledger_api::GroupRequest};
+use bulwark_protocol::{
+    ids::FencingToken,
+    job::{InputLocation, Lease},
+    ledger_api::{GroupRequest, PolledLeases},
+};
 
 use crate::{LedgerCall, context::Context};
 
@@ -33,6 +37,8 @@ pub(super) struct Polls {
     has_gap: bool,
     /// The newest poll that asked for a repetition.
     repetition: Option<LedgerCall>,
+    /// The leases of the responses that have overtaken another, by `previous_token`.
+    early_leases: BTreeMap<FencingToken, Vec<Lease<InputLocation>>>,
 }
 
 impl Polls {
@@ -43,9 +49,45 @@ impl Polls {
         self.first_call.is_some_and(|first_call| call >= first_call)
     }
 
+    /// Takes the response to `call`, and returns the leases that follow `last_token` without a gap.
+    pub(super) fn order_leases(
+        &mut self,
+        call: LedgerCall,
+        polled: PolledLeases,
+        mut last_token: FencingToken,
+    ) -> Vec<Lease<InputLocation>> {
+        (self.early_leases.entry(polled.previous_token).or_default()).extend(polled.leases);
+        let mut leases = Vec::new();
+        while let Some(entry) = self.early_leases.first_entry()
+            && *entry.key() <= last_token
+        {
+            for lease in entry.remove() {
+                if lease.token > last_token {
+                    last_token = lease.token;
+                    leases.push(lease);
+                }
+            }
+        }
+        // The missing leases may have ended, and then no response closes the gap.
+        if self.repetition == Some(call) && !self.early_leases.is_empty() {
+            self.early_leases.clear();
+            self.record_gap();
+        }
+        leases
+    }
+
+    /// Returns whether a response has shown that the group has leases which the coordinator lacks.
+    pub(super) fn has_missing_leases(&self) -> bool {
+        self.has_gap || self.is_repetition_pending() || !self.early_leases.is_empty()
+    }
+
+    fn is_repetition_pending(&self) -> bool {
+        (self.pending.iter()).any(|entry| Some(entry.0) == self.repetition)
+    }
+
     /// Records that a response was lost or overtaken. The next poll asks for a repetition, unless one is pending.
-    pub(super) fn record_gap(&mut self) {
-        self.has_gap |= (self.pending.iter()).all(|entry| Some(entry.0) != self.repetition);
+    fn record_gap(&mut self) {
+        self.has_gap |= !self.is_repetition_pending();
     }
 
     /// Sends polls until `extra_count` more than one are pending.
@@ -58,6 +100,9 @@ impl Polls {
         round_trip: Duration,
     ) {
         (self.pending).retain(|&(_, end_time)| !context.clock.check_timer(end_time));
+        if !self.early_leases.is_empty() {
+            self.record_gap();
+        }
         while self.has_gap || self.pending.len() <= extra_count {
             let is_repetition = std::mem::take(&mut self.has_gap);
             let call = context.call_ledger(GroupRequest::PollLeases {
