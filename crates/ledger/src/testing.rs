@@ -2,7 +2,7 @@
 
 use std::sync::LazyLock;
 
-use bulwark_consensus::{AppliedEntry, Certification};
+use bulwark_consensus::{AppliedEntry, Certification, RecoveryMark};
 use bulwark_protocol::{
     GROUP_SIZE,
     ids::{BankId, Digest, EpochId, FencingToken, GroupId, JobId, WorkerId},
@@ -195,6 +195,8 @@ pub struct TestLog {
     pub commit_lag: u64,
     /// Whether the next entry starts a term.
     pub is_new_term: bool,
+    /// The recovery that the next entry follows.
+    pub recovery: Option<RecoveryMark>,
 }
 
 impl Default for TestLog {
@@ -206,6 +208,7 @@ impl Default for TestLog {
             now: Timestamp(1_800_000_000_000),
             commit_lag: 0,
             is_new_term: true,
+            recovery: None,
         }
     }
 }
@@ -229,7 +232,7 @@ impl TestLog {
             index: self.index,
             term: 1,
             is_first_of_term: std::mem::take(&mut self.is_new_term),
-            recovery: None,
+            recovery: self.recovery.take(),
             time_ms: self.now.0,
             seed: blake3::hash(&self.index.to_le_bytes()).into(),
             certification,

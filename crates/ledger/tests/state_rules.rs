@@ -1,5 +1,6 @@
 //! One scenario for each rule of the state machine.
 
+use bulwark_consensus::RecoveryMark;
 use bulwark_ledger::{
     command::{Command, CommandResult},
     state::{Event, JobKey, LedgerState, LoggedLease, Parameters},
@@ -394,5 +395,50 @@ fn jobs_with_one_submission_id_exclude_each_other_while_one_is_live_or_unchecked
             [CommandResult::PossibleDuplicate]
         );
         assert_eq!(log.state.count_live_jobs(), expected_live_count);
+    }
+}
+
+#[test]
+fn a_recovery_that_may_have_lost_results_ends_no_live_job_a_second_time() {
+    for (is_lossy, expected_count) in [(true, 0), (false, 3)] {
+        let mut scenario = Scenario::new();
+        scenario.report(GROUPS[0], |report| report.offer.max_lease_count = 1);
+        for number in 0..3 {
+            scenario.submit_job(number, 3000);
+        }
+        // One job has an uncertified result, one a lease, and one is queued.
+        scenario.complete_lease(&scenario.list_leases(GROUPS[0])[0]);
+        scenario.0.recovery = Some(RecoveryMark { id: 1, is_lossy });
+        scenario.0.append_entry(60_000, &[]);
+        let state = &scenario.0.state;
+        let account = state.get_account(BANK);
+        assert_eq!(state.count_callbacks(), expected_count);
+        assert_eq!(
+            (account.held_cents, account.refunded_count),
+            (0, expected_count)
+        );
+        assert_eq!(state.measure_live_bytes(BANK), (0, 0));
+        assert!(!GROUPS.into_iter().any(|group| state.has_jobs(group)));
+    }
+}
+
+#[test]
+fn the_first_coordinator_term_after_a_restore_exceeds_the_lost_ones() {
+    let mut log = TestLog::default();
+    let parameters = Parameters {
+        version: 5,
+        ..Parameters::INITIAL
+    };
+    log.append_entry(0, &[Command::SetParameters(parameters)]);
+    let backup = log.state.clone();
+    for id in 1..=2 {
+        for _ in 0..70 {
+            log.append_entry(250, &[log.build_claim(GROUPS[0])]);
+        }
+        let lost_term = log.state.get_group_term(GROUPS[0]);
+        log.state = backup.clone();
+        log.recovery = Some(RecoveryMark { id, is_lossy: true });
+        log.append_entry(1000, &[log.build_claim(GROUPS[0])]);
+        assert!(log.state.get_group_term(GROUPS[0]) > lost_term);
     }
 }

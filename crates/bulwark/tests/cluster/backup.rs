@@ -4,7 +4,7 @@ use std::fs;
 
 use bulwark_deploy::ClusterOptions;
 use bulwark_protocol::{
-    document::{ClusterStatus, DocumentState, FeeState},
+    document::{ClusterStatus, FeeState, JobDocument},
     ids::{GroupId, ShardId},
 };
 use serde_json::Value;
@@ -113,23 +113,17 @@ async fn a_restored_shard_has_the_jobs_of_its_backup_and_reports_the_loss_of_the
     for index in 0..replicas.len() {
         run_successfully(&workspace, &confirm(build_restore(index, "backup"))).await;
     }
-    // Group 0 is not restarted, so it keeps its higher term and its triples.
-    for member in 0..5 {
-        let worker = parse_node(&format!("worker:1:{member}"));
-        cluster.restart_process(worker).unwrap();
-    }
+    // No worker is restarted, so the groups keep their higher terms and their triples.
     for replica in replicas {
         cluster.spawn_process(replica).unwrap();
     }
     cluster.wait_until_ready(TIMEOUT).await.unwrap();
 
     assert_eq!(desk.run_check("kept", &build_request("kept")).await, kept);
-    let restored = desk.wait_until_terminal(live_id).await;
-    if restored != decided {
-        assert_eq!(
-            (restored.state, restored.fee),
-            (DocumentState::Expired, FeeState::Refunded)
-        );
+    let read = desk.build_read(&format!("/v1/checks/{live_id}"));
+    let is_kept = read.send().await.unwrap().status() != 404;
+    if is_kept {
+        assert_eq!(desk.wait_until_terminal(live_id).await, decided);
     }
     let read = desk.build_read(&format!("/v1/checks/{}", lost_jobs[0].job_id));
     assert_eq!(read.send().await.unwrap().status(), 404);
@@ -139,7 +133,7 @@ async fn a_restored_shard_has_the_jobs_of_its_backup_and_reports_the_loss_of_the
     assert!(account["recovery_id"].is_string());
     assert_eq!(
         account["charged_count"],
-        1 + u64::from(restored.fee == FeeState::Charged)
+        1 + u64::from(is_kept && decided.fee == FeeState::Charged)
     );
     assert_eq!(account["held_count"], 0);
     // The lost jobs gave verdicts, so their units stay spent, and a retry is not free.
@@ -165,5 +159,8 @@ async fn a_restored_shard_has_the_jobs_of_its_backup_and_reports_the_loss_of_the
             break;
         }
         assert!(index < 1000, "{missing_groups:?} signed nothing");
+    }
+    for (_, body) in webhook.list_callbacks(live_id) {
+        assert_eq!(serde_json::from_str::<JobDocument>(&body).unwrap(), decided);
     }
 }

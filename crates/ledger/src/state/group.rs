@@ -80,8 +80,14 @@ impl Group {
         self.leases.len() + position * parameters.preference_margin as usize
     }
 
-    pub fn start_term(&mut self, coordinator: u8, incarnation: u64, leases_expire_at: Timestamp) {
-        self.term += 1;
+    pub fn start_term(
+        &mut self,
+        min_term: u64,
+        coordinator: u8,
+        incarnation: u64,
+        leases_expire_at: Timestamp,
+    ) {
+        self.term = min_term.max(self.term + 1);
         self.coordinator = coordinator;
         self.incarnation = incarnation;
         self.report_sequence = None;

@@ -88,7 +88,7 @@ impl LedgerState {
     }
 
     /// The only exit from `jobs`. It releases the hold on the fee.
-    fn remove_job(&mut self, key: JobKey) -> LiveJob {
+    pub(super) fn remove_job(&mut self, key: JobKey) -> LiveJob {
         self.unschedule_job(key);
         let job = self.jobs.remove(&key).expect("only a live job finishes");
         self.cutoffs.remove(&(job.cutoff, key));

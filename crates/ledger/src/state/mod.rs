@@ -15,6 +15,7 @@ mod parameters;
 mod policies;
 mod queries;
 pub(crate) mod range_set;
+mod recovery;
 mod terminal_entry;
 
 use std::{
@@ -136,6 +137,9 @@ impl LedgerState {
                 group.extend_leases(expires_at);
             }
         }
+        if let Some(recovery) = entry.recovery {
+            self.start_history(recovery);
+        }
         self.certify_results(commit_index, events);
         self.expire_jobs(events);
         self.record_forwarding_ends();
@@ -194,9 +198,10 @@ impl LedgerState {
                 incarnation,
             } => {
                 let expires_at = self.compute_lease_expiry();
+                let min_term = self.get_min_coordinator_term();
                 let group = self.groups.entry(worker.group).or_default();
                 if group.term == previous_term {
-                    group.start_term(worker.member, incarnation, expires_at);
+                    group.start_term(min_term, worker.member, incarnation, expires_at);
                     events.push(Event::CoordinatorChanged(worker.group));
                 }
                 CommandResult::Group(self.build_group_record(worker.group).into())
@@ -222,11 +227,7 @@ impl LedgerState {
                 CommandResult::Done
             }
             Command::RecordForcedRecoveries(ids) => {
-                for id in ids {
-                    if self.forced_recovery_ids.insert(id) {
-                        self.complete_since = self.time;
-                    }
-                }
+                ids.into_iter().for_each(|id| self.record_recovery(id));
                 CommandResult::Done
             }
             Command::SetPolicy {
