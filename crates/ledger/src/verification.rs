@@ -26,7 +26,9 @@ pub(crate) fn verify_directory(directory: &Path) -> Result<Timestamp> {
     let store = DiskStore::open(directory)?;
     store.check_end(retained.clone())?;
     for bytes in &log.commands {
-        if let Command::Prune { first_sequence, .. } = Command::decode(bytes)? {
+        if let Command::Prune { first_sequence, .. } | Command::MoveEntries { first_sequence, .. } =
+            Command::decode(bytes)?
+        {
             retained.start = retained.start.max(first_sequence);
         }
     }

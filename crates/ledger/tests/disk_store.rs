@@ -212,6 +212,25 @@ async fn a_reference_finds_its_banks_stored_and_buffered_entries_until_their_del
 }
 
 #[tokio::test]
+async fn deleting_the_former_copy_of_a_moved_entry_keeps_its_index_rows() {
+    let directory = TempDir::new().unwrap();
+    let store = open_store(&directory);
+    persist_range(&store, 0..10, 0).await;
+    let moved_entry = Arc::new(TerminalEntry {
+        sequence: 10,
+        ..build_terminal_entry(5)
+    });
+    store.append_entry(moved_entry.clone());
+    persist_range(&store, 0..0, 10).await;
+    for key in moved_entry.list_keys() {
+        assert_eq!(
+            store.read_entry(key).await.unwrap().as_ref(),
+            Some(&moved_entry)
+        );
+    }
+}
+
+#[tokio::test]
 async fn a_batch_of_only_redeliveries_raises_the_persisted_end() {
     let directory = TempDir::new().unwrap();
     let store = open_store(&directory);

@@ -3,7 +3,7 @@
 use bulwark_consensus::RecoveryMark;
 use bulwark_ledger::{
     command::{Command, CommandResult},
-    state::{Event, JobKey, LedgerState, LoggedLease, Parameters},
+    state::{Event, JobKey, LedgerState, LoggedLease, Parameters, TerminalEntry},
     testing::{
         JOB_BLOCK_COUNT, TestLog, build_job, build_job_id, build_report, build_result, wrap_report,
     },
@@ -441,4 +441,32 @@ fn the_first_coordinator_term_after_a_restore_exceeds_the_lost_ones() {
         log.append_entry(1000, &[log.build_claim(GROUPS[0])]);
         assert!(log.state.get_group_term(GROUPS[0]) > lost_term);
     }
+}
+
+#[test]
+fn a_moved_entry_is_emitted_once_and_still_precedes_its_forwarding_rule() {
+    let mut scenario = Scenario::new();
+    scenario.submit_job(1, 3000);
+    let rule = ForwardingRule {
+        target: ShardId(1),
+        share_ppm: 1,
+    };
+    let log = &mut scenario.0;
+    log.append_entry(5000, &[Command::AddForwardingRule(rule)]);
+    let Some(Event::Terminal(entry)) = log.events.pop() else {
+        panic!("expected the job's terminal entry");
+    };
+    let command = Command::MoveEntries {
+        first_sequence: 1,
+        entries: vec![entry.clone()],
+    };
+    log.append_entry(0, &[command.clone(), command]);
+    let moved_entry = TerminalEntry {
+        sequence: 1,
+        ..TerminalEntry::clone(&entry)
+    };
+    assert_eq!(log.events, [Event::Terminal(moved_entry.into())]);
+    assert_eq!(log.state.get_retained_sequences(), 1..2);
+    assert_eq!(log.state.count_callbacks(), 1);
+    assert!(log.state.list_forwardings()[0].has_earlier_jobs);
 }

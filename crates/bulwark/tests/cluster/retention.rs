@@ -5,10 +5,11 @@ use std::fs;
 use bulwark_protocol::ids::{BankId, NodeId};
 use serde_json::{Value, json};
 
+use crate::membership::revise_topology;
 use crate::support::{
     TIMEOUT, Workspace, build_small_options, connect_desk,
     desk::{Desk, build_request},
-    wait_until,
+    fetch_metric, parse_node, wait_until,
     webhook::Webhook,
 };
 
@@ -97,4 +98,53 @@ async fn a_key_that_is_used_again_after_retention_gets_another_job_id() {
     wait_until("the job is deleted", is_deleted).await;
     assert_ne!(desk.run_check("key", &request).await.job_id, first_id);
     assert!(is_deleted().await);
+}
+
+#[tokio::test]
+async fn an_undelivered_callback_keeps_only_its_own_banks_entries_and_only_until_the_banks_removal()
+{
+    let workspace = Workspace::acquire().await;
+    let webhook = Webhook::start().await;
+    let mut options = build_small_options();
+    options.settings.retention_seconds = Some(1);
+    (options.callback_urls).insert(BankId(0), format!("{}/unknown-route", webhook.url));
+    let cluster = workspace.start_cluster(options).await;
+    let mut request = build_request("b-1");
+    request["timeout_ms"] = json!(5000);
+    request["reference"] = json!("loan-1");
+    let desk = connect_desk(&cluster);
+    let undelivered = desk.run_check("first", &request).await;
+    let other_desk = Desk::new(&cluster.get_manifest().banks[1]);
+    for key in ["second", "third"] {
+        other_desk.run_check(key, &request).await;
+    }
+    wait_until("the other bank's jobs are deleted", async || {
+        other_desk.fetch_json::<Value>("/v1/checks").await["jobs"] == json!([])
+    })
+    .await;
+    let replicas = [0, 1, 2, 3, 4].map(|index| parse_node(&format!("ledger:0:{index}")));
+    let count_entries =
+        async || fetch_metric(&cluster, replicas[0], "bulwark_ledger_retained_jobs").await;
+    wait_until("their space is free", async || count_entries().await == 1.0).await;
+
+    for replica in replicas {
+        cluster.stop_process(replica).await;
+        cluster.spawn_process(replica).unwrap();
+        (cluster.wait_until_process_ready(replica, TIMEOUT).await).unwrap();
+    }
+    for query in ["limit=10", "idempotency_key=first", "reference=loan-1"] {
+        let page: Value = desk.fetch_json(&format!("/v1/checks?{query}")).await;
+        assert_eq!(page["jobs"], json!([undelivered]), "{query}");
+    }
+    assert_eq!(
+        desk.wait_until_terminal(undelivered.job_id).await,
+        undelivered
+    );
+
+    cluster.stop_process(parse_node("bank:bank-00")).await;
+    revise_topology(&cluster, "remove bank-00").await;
+    wait_until("the removed bank's job is deleted", async || {
+        count_entries().await == 0.0
+    })
+    .await;
 }

@@ -89,6 +89,7 @@ define_stored_types! {
         RedeliverEntry,
         StoreRuleCopy,
         RestoreForwardingRules,
+        MoveEntries,
     };
 
     struct TerminalEntry = state::TerminalEntry {

@@ -98,6 +98,7 @@ define_stored_types! {
         RedeliverEntry,
         StoreRuleCopy,
         RestoreForwardingRules,
+        MoveEntries,
     };
 
     struct TerminalEntry = state::TerminalEntry {

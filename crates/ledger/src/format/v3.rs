@@ -111,6 +111,7 @@ define_stored_types! {
         RedeliverEntry,
         StoreRuleCopy,
         RestoreForwardingRules,
+        MoveEntries,
     };
 
     struct TerminalEntry = state::TerminalEntry {

@@ -119,10 +119,11 @@ define_stored_types! {
         AddForwardingRule(rule: ForwardingRule),
         SetWebhook { bank: u16, agent_index: u8, has_webhook: bool },
         DiscardCallbacks { bank: u16, end_sequence: u64 },
-        RedeliverEntry { record: JobRecord, original: (u64, u64) },
+        RedeliverEntry { record: JobRecord, original_sequence: u64 },
         StoreRuleCopy { source: u16, copy: RuleCopy },
         RestoreForwardingRules { recovery_id: u64, rules: Vec<ForwardingRule> },
         SetSettings(settings: ShardSettings),
+        MoveEntries { first_sequence: u64, entries: Vec<TerminalEntry> },
     };
 
     struct TerminalEntry = state::TerminalEntry {
@@ -178,7 +179,7 @@ define_stored_types! {
     struct Bank = state::bank::Bank {
         account: Account, live_bytes: u64, pruned_count: u64, entry_count: u64, outbox: Vec<(u64, u64)>,
         webhooks: Vec<(u8, bool)>,
-        redeliveries: Vec<(u64, (u64, u64))>,
+        redeliveries: Vec<(u64, u64)>,
     };
     struct Forwarding = state::forwarding::Forwarding {
         rule: ForwardingRule, last_cutoff: u64, end_sequence: Option<u64>,

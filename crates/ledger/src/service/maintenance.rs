@@ -3,10 +3,10 @@
 use std::{convert::Infallible, time::Duration};
 
 use bulwark_consensus::Role;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::{Ledger, RequestError};
-use crate::{command::Command, state::LEASE_TICK_INTERVAL_MS, store::EntryKey};
+use crate::state::LEASE_TICK_INTERVAL_MS;
 
 const PRUNE_INTERVAL: Duration = Duration::from_secs(5);
 
@@ -76,7 +76,6 @@ impl Ledger {
         }
     }
 
-    /// A bank's entries are kept from its oldest undelivered callback on, whatever their age.
     async fn prune_entries(&self) -> Result<(), RequestError> {
         self.get_leader_time()?;
         self.fetch_installations().await;
@@ -88,51 +87,10 @@ impl Ledger {
             return Ok(());
         };
         let retention_seconds = shard_seconds.max(own_seconds);
-        // Entries after this capture are newer than `limit`, so the searches agree.
-        let (limit, retained, banks) = {
-            let state = &self.shared.core.lock().state;
-            let banks = state.list_banks().map(|bank| {
-                let sequences = state.get_bank_sequences(bank);
-                let undelivered = state.list_callbacks(bank, sequences.clone()).next();
-                (bank, sequences, undelivered)
-            });
-            (
-                state.get_prune_limit(retention_seconds.saturating_mul(1000)),
-                state.get_retained_sequences(),
-                banks.collect::<Vec<_>>(),
-            )
-        };
-
-        let mut first_sequence = self
-            .find_first_since(retained.clone(), EntryKey::Sequence, limit)
-            .await?;
-        if first_sequence == retained.start {
-            return Ok(());
-        }
-        let mut first_bank_sequences = Vec::new();
-        for (bank, sequences, undelivered) in banks {
-            let build_key = |sequence| EntryKey::Bank(bank, sequence);
-            let delivered = sequences.start..undelivered.unwrap_or(sequences.end);
-            let first_bank_sequence = self.find_first_since(delivered, build_key, limit).await?;
-            if first_bank_sequence > sequences.start {
-                first_bank_sequences.push((bank, first_bank_sequence));
-            }
-            for entry in self
-                .read_entries(Vec::from_iter(undelivered.map(build_key)))
-                .await?
-            {
-                first_sequence = first_sequence.min(entry.sequence);
-            }
-        }
-        if first_bank_sequences.is_empty() && first_sequence == retained.start {
-            return Ok(());
-        }
-        self.propose_command(Command::Prune {
-            first_sequence,
-            first_bank_sequences,
-            limit,
-        })
-        .await?;
-        Ok(())
+        let retention_ms = retention_seconds.saturating_mul(1000);
+        let limit = self.shared.core.lock().state.get_prune_limit(retention_ms);
+        self.prune_banks(limit).await?;
+        self.reclaim_entries(limit, Instant::now() + PRUNE_INTERVAL)
+            .await
     }
 }

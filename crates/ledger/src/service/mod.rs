@@ -16,6 +16,7 @@ mod monitoring;
 mod outbox;
 pub(crate) mod parameters;
 mod policies;
+mod retention;
 mod rule_copies;
 mod settings;
 mod submit;

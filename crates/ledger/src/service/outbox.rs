@@ -116,7 +116,7 @@ impl Ledger {
             ..5 => Command::Redeliver(record.clone()),
             _ => Command::RedeliverEntry {
                 record: record.clone(),
-                original: (entry.sequence, entry.bank_sequence),
+                original_sequence: entry.bank_sequence,
             },
         };
         Ok((self.propose_command(command).await? != CommandResult::Pruned).then_some(record))

@@ -42,6 +42,8 @@ pub(crate) fn choose_parameters(current: &Parameters, measured_ms: Option<u64>) 
         offer_lifetime_ms: OFFER_LIFETIME_MS + round_trip_ms,
         outage_threshold_ms: OUTAGE_THRESHOLD_MS + round_trip_ms,
         max_attempt_count: MAX_ATTEMPT_COUNT as u8,
+        // At a limit, acknowledgements would be dropped, and their callbacks would stay in the outbox.
+        max_outbox_range_count: u32::MAX,
         tokens_per_ms: TOKENS_PER_MS,
         deferral_threshold_ms: DEFERRAL_THRESHOLD_MS,
         reserved_percent: RESERVED_PERCENT,

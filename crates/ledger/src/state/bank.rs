@@ -14,8 +14,8 @@ pub(crate) struct Bank {
     pub pruned_count: u64,
     pub entry_count: u64,
     pub outbox: RangeSet,
-    /// For each redelivery in the outbox, the sequence number and the bank sequence number of its job's own entry.
-    pub redeliveries: BTreeMap<u64, (u64, u64)>,
+    /// For each redelivery in the outbox, the bank sequence number of its job's own entry.
+    pub redeliveries: BTreeMap<u64, u64>,
     /// For the index of each agent that has reported, whether it has had a webhook that it has not disabled.
     pub webhooks: BTreeMap<u8, bool>,
 }
@@ -65,7 +65,7 @@ impl Bank {
     }
 
     pub fn prune_entries(&mut self, first_sequence: u64) {
-        let originals = self.redeliveries.values().map(|original| original.1);
+        let originals = self.redeliveries.values().copied();
         let first_sequence = originals.fold(first_sequence, u64::min);
         self.pruned_count =
             (first_sequence.saturating_sub(1)).clamp(self.pruned_count, self.entry_count);

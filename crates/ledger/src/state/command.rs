@@ -13,7 +13,7 @@ use bulwark_protocol::{
     time::Timestamp,
 };
 
-use crate::state::{LoggedJob, Parameters, PolicyInForce};
+use crate::state::{LoggedJob, Parameters, PolicyInForce, TerminalEntry};
 
 /// One change of a [`crate::state::LedgerState`].
 #[derive(Debug, Clone)]
@@ -96,8 +96,8 @@ pub enum Command {
     RedeliverEntry {
         /// The job.
         record: JobRecord,
-        /// The sequence number and the bank sequence number of its own entry.
-        original: (u64, u64),
+        /// The bank sequence number of its own entry.
+        original_sequence: u64,
     },
     /// Records an earlier shard's rule for this one, unless a newer copy exists.
     StoreRuleCopy {
@@ -115,6 +115,13 @@ pub enum Command {
     },
     /// Replaces the settings, unless they have a higher revision.
     SetSettings(ShardSettings),
+    /// Removes the oldest terminal entries, and appends again those that their banks still retain.
+    MoveEntries {
+        /// The first entry to keep in place.
+        first_sequence: u64,
+        /// The retained entries before it.
+        entries: Vec<Arc<TerminalEntry>>,
+    },
 }
 
 /// A job, with the settings at its admission.

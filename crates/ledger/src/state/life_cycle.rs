@@ -141,14 +141,15 @@ impl LedgerState {
     pub(super) fn redeliver_entry(
         &mut self,
         record: JobRecord,
-        original: (u64, u64),
+        original_sequence: u64,
         events: &mut Vec<Event>,
     ) -> CommandResult {
         let bank = self.banks.entry(record.header.submitter).or_default();
-        if original.0 < self.first_sequence || original.1 <= bank.pruned_count {
+        if original_sequence <= bank.pruned_count {
             return CommandResult::Pruned;
         }
-        bank.redeliveries.insert(bank.entry_count + 1, original);
+        bank.redeliveries
+            .insert(bank.entry_count + 1, original_sequence);
         self.append_terminal_entry(record, None, events);
         CommandResult::Done
     }
@@ -160,22 +161,25 @@ impl LedgerState {
         ended_job: Option<&LiveJob>,
         events: &mut Vec<Event>,
     ) {
-        let key = JobKey::from(&record.header);
-        let alias = JobKey::find_alias(&record.header);
-        (self.recent_aliases).extend(alias.map(|alias| (self.next_sequence, alias)));
-        events.push(Event::Terminal(Arc::new(TerminalEntry {
+        let bank = self.banks.entry(record.header.submitter).or_default();
+        let entry = TerminalEntry {
             sequence: self.next_sequence,
-            bank_sequence: self
-                .banks
-                .entry(key.bank)
-                .or_default()
-                .enqueue_callback(&self.parameters),
+            bank_sequence: bank.enqueue_callback(&self.parameters),
             appended_at: self.time,
             is_redelivery: ended_job.is_none(),
             has_no_opened_verdict: ended_job
                 .is_some_and(|job| job.has_no_opened_verdict(&record.state)),
             record,
-        })));
+        };
+        self.emit_entry(entry, events);
+    }
+
+    /// Emits `entry`, which has the next sequence number.
+    pub(super) fn emit_entry(&mut self, entry: TerminalEntry, events: &mut Vec<Event>) {
+        let key = JobKey::from(&entry.record.header);
+        let alias = JobKey::find_alias(&entry.record.header);
+        (self.recent_aliases).extend(alias.map(|alias| (entry.sequence, alias)));
+        events.push(Event::Terminal(Arc::new(entry)));
         self.next_sequence += 1;
         self.recent_keys.push_back(key);
         while self.recent_keys.len() > self.parameters.recent_key_count as usize {

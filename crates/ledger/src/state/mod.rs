@@ -16,6 +16,7 @@ mod policies;
 mod queries;
 pub(crate) mod range_set;
 mod recovery;
+mod retention;
 mod terminal_entry;
 
 use std::{
@@ -185,9 +186,10 @@ impl LedgerState {
                 self.append_terminal_entry(record, None, events);
                 CommandResult::Done
             }
-            Command::RedeliverEntry { record, original } => {
-                self.redeliver_entry(record, original, events)
-            }
+            Command::RedeliverEntry {
+                record,
+                original_sequence,
+            } => self.redeliver_entry(record, original_sequence, events),
             Command::RegisterKey { group, key } => {
                 self.groups.entry(group).or_default().key.get_or_insert(key);
                 CommandResult::Group(self.build_group_record(group).into())
@@ -213,17 +215,17 @@ impl LedgerState {
                 limit,
             } => {
                 self.complete_since = self.complete_since.max(limit);
-                let originals = self
-                    .banks
-                    .values()
-                    .flat_map(|bank| bank.redeliveries.values());
-                let first_sequence = originals
-                    .map(|original| original.0)
-                    .fold(first_sequence, u64::min);
                 self.first_sequence = first_sequence.clamp(self.first_sequence, self.next_sequence);
                 for (bank, sequence) in first_bank_sequences {
                     self.banks.entry(bank).or_default().prune_entries(sequence);
                 }
+                CommandResult::Done
+            }
+            Command::MoveEntries {
+                first_sequence,
+                entries,
+            } => {
+                self.move_entries(first_sequence, entries, events);
                 CommandResult::Done
             }
             Command::RecordForcedRecoveries(ids) => {

@@ -5,11 +5,11 @@ use bulwark_protocol::{ledger_api::JobRecord, time::Timestamp};
 /// A terminal job, or a repeat of one for redelivery. All replicas number entries alike.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct TerminalEntry {
-    /// The index among the shard's entries, from 0.
+    /// The index among the shard's entries, from 0. It changes when retention moves the entry.
     pub sequence: u64,
     /// The index among the submitter's entries, from 1.
     pub bank_sequence: u64,
-    /// The ledger time of the entry, which does not decrease with `sequence`.
+    /// The ledger time of the entry, which does not decrease with `bank_sequence`.
     pub appended_at: Timestamp,
     /// Whether an earlier entry has the same record.
     pub is_redelivery: bool,

@@ -222,10 +222,11 @@ impl Trees {
             let (sequence, value) = read_row(item)?;
             let entry = TerminalEntry::decode(&value)?;
             for key in entry.list_keys() {
-                // A later job may have reused the ID of a pruned one.
-                let is_reused = matches!(key, EntryKey::Job(_))
-                    && read_value(&self.job_index, &encode_key(key))?.as_ref() != Some(&sequence);
-                if !is_reused && !matches!(key, EntryKey::Sequence(_)) {
+                // The entry may have been moved, or a later job may have reused its ID.
+                if !matches!(key, EntryKey::Sequence(_))
+                    && read_value(self.select_tree(key), &encode_key(key))?.as_ref()
+                        == Some(&sequence)
+                {
                     changes.push((key, None));
                 }
             }

@@ -11,6 +11,7 @@ use bulwark_protocol::{
     },
     time::Timestamp,
 };
+use futures::{StreamExt, stream};
 
 use crate::support::{
     client::{BANK, Client},
@@ -72,13 +73,7 @@ async fn check_retention_of_undelivered_callback(is_redelivery: bool) {
     client.submit_job(0, 5000).await;
     client.run_jobs(0..0).await;
     if is_redelivery {
-        wait_until(async || {
-            let response = client
-                .call_as_bank(BANK, BankRequest::GetRulesVersion)
-                .await;
-            matches!(response, BankResponse::RulesVersion(5..)).then_some(())
-        })
-        .await;
+        client.wait_for_newest_rules().await;
         let ids = client.list_callback_ids(BANK).await;
         client.acknowledge_callbacks(BANK, &ids).await;
         (client.call_as_bank(BANK, BankRequest::Redeliver(build_job_id(0)))).await;
@@ -142,4 +137,40 @@ async fn callbacks_are_discarded_only_while_every_agent_is_known_to_poll() {
         let callback_count = client.list_callback_ids(BANK).await.len();
         assert_eq!(callback_count, expected_count, "step {number}");
     }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn no_acknowledgement_is_dropped_from_an_outbox_with_many_gaps() {
+    const CALLBACK_COUNT: u64 = 9000;
+    const PAGE_SIZE: usize = 1000;
+    let client = Client::create().await;
+    client.run_jobs(0..1).await;
+    client.wait_for_newest_rules().await;
+    let redeliver = async |_| {
+        drop(
+            client
+                .call_as_bank(BANK, BankRequest::Redeliver(build_job_id(0)))
+                .await,
+        )
+    };
+    stream::iter(1..CALLBACK_COUNT)
+        .for_each_concurrent(PAGE_SIZE, redeliver)
+        .await;
+    for parity in 0..2 {
+        for start in (1..=CALLBACK_COUNT).step_by(PAGE_SIZE) {
+            let poll = BankRequest::PollCallbacks(CallbackPoll {
+                epoch: None,
+                sequences: start..start + PAGE_SIZE as u64,
+                max_count: u32::MAX,
+                wait_ms: 0,
+            });
+            let page = client.send_poll(BANK, poll).await;
+            let ids =
+                (page.callbacks.iter().map(|(id, _)| *id)).filter(|id| id.sequence % 2 == parity);
+            client
+                .acknowledge_callbacks(BANK, &Vec::from_iter(ids))
+                .await;
+        }
+    }
+    assert_eq!(client.list_callback_ids(BANK).await.len(), 0);
 }

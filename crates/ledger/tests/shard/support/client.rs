@@ -115,6 +115,14 @@ impl Client {
         )
     }
 
+    pub async fn wait_for_newest_rules(&self) {
+        wait_until(async || {
+            let response = self.call_as_bank(BANK, BankRequest::GetRulesVersion).await;
+            matches!(response, BankResponse::RulesVersion(5..)).then_some(())
+        })
+        .await;
+    }
+
     pub async fn get_account(&self) -> Account {
         expect_variant!(
             self.call_as_bank(BANK, BankRequest::GetAccount).await,

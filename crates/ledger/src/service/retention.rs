@@ -1,0 +1,119 @@
+//! Ends the retention of terminal entries, and frees their disk space.
+//!
+//! Each bank's entries are *pruned* in its own order. The store deletes only a prefix of the shard's
+//! sequence, so entries that an undelivered callback retains are moved to its end.
+
+use bulwark_protocol::time::Timestamp;
+use tokio::time::Instant;
+
+use super::{Ledger, RequestError};
+use crate::{command::Command, store::EntryKey};
+
+/// An entry has at most 2 kB, so a batch fits in one command.
+const BATCH_ENTRY_COUNT: usize = 512;
+
+impl Ledger {
+    /// Prunes the entries before `limit`. A member's are kept from its oldest undelivered callback on.
+    pub(super) async fn prune_banks(&self, limit: Timestamp) -> Result<(), RequestError> {
+        let topology = (self.get_view)().topology;
+        let banks = Vec::from_iter(self.shared.core.lock().state.list_banks());
+        let mut first_bank_sequences = Vec::new();
+        for bank in banks {
+            let (mut sequences, awaited_sequence) = {
+                let state = &self.shared.core.lock().state;
+                (
+                    state.get_bank_sequences(bank),
+                    state.get_first_awaited_sequence(bank),
+                )
+            };
+            // A newer revision than this replica's may have added the bank again.
+            if !topology.removed_banks.contains_key(&bank)
+                || self.get_settings().banks.contains(&bank)
+            {
+                sequences.end = awaited_sequence.unwrap_or(sequences.end);
+            }
+            let build_key = |sequence| EntryKey::Bank(bank, sequence);
+            let end_sequence = self
+                .find_first_since(sequences.clone(), build_key, limit)
+                .await?;
+            if awaited_sequence.is_some_and(|sequence| sequence < end_sequence)
+                && self.get_rules_version() >= 5
+            {
+                (self.propose_command(Command::DiscardCallbacks { bank, end_sequence })).await?;
+            }
+            if end_sequence > sequences.start {
+                first_bank_sequences.push((bank, end_sequence));
+            }
+        }
+        if !first_bank_sequences.is_empty() {
+            let command = Command::Prune {
+                first_sequence: 0,
+                first_bank_sequences,
+                limit,
+            };
+            self.propose_command(command).await?;
+        }
+        Ok(())
+    }
+
+    /// Removes pruned entries from the start of the sequence, until `deadline`. It moves retained
+    /// entries from before `limit` only if that frees at least as many.
+    pub(super) async fn reclaim_entries(
+        &self,
+        limit: Timestamp,
+        deadline: Instant,
+    ) -> Result<(), RequestError> {
+        let mut pruned_count = self.shared.core.lock().state.count_pruned_entries();
+        let can_move = pruned_count > 0
+            && self.get_rules_version() >= 5
+            && self.count_overdue_entries(limit).await? <= pruned_count;
+        while pruned_count > 0 && Instant::now() < deadline {
+            let keys = self
+                .get_retained_sequences()
+                .take(BATCH_ENTRY_COUNT)
+                .map(EntryKey::Sequence);
+            let (mut entries, mut end_sequence) = (Vec::new(), None);
+            for entry in self.read_entries(keys.collect()).await? {
+                if self.shared.core.lock().state.is_pruned(&entry) {
+                    pruned_count = pruned_count.saturating_sub(1);
+                } else if can_move && pruned_count > 0 && entry.appended_at < limit {
+                    entries.push(entry.clone());
+                } else {
+                    break;
+                }
+                end_sequence = Some(entry.sequence + 1);
+            }
+            let Some(first_sequence) = end_sequence else {
+                break;
+            };
+            let command = match entries.is_empty() {
+                true => Command::Prune {
+                    first_sequence,
+                    first_bank_sequences: Vec::new(),
+                    limit,
+                },
+                false => Command::MoveEntries {
+                    first_sequence,
+                    entries,
+                },
+            };
+            self.propose_command(command).await?;
+        }
+        Ok(())
+    }
+
+    /// Returns the number of entries from before `limit` that undelivered callbacks retain.
+    async fn count_overdue_entries(&self, limit: Timestamp) -> Result<u64, RequestError> {
+        let banks = Vec::from_iter(self.shared.core.lock().state.list_banks());
+        let mut entry_count = 0;
+        for bank in banks {
+            let sequences = self.shared.core.lock().state.get_bank_sequences(bank);
+            let build_key = |sequence| EntryKey::Bank(bank, sequence);
+            entry_count += self
+                .find_first_since(sequences.clone(), build_key, limit)
+                .await?
+                - sequences.start;
+        }
+        Ok(entry_count)
+    }
+}

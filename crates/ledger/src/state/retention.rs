@@ -1,0 +1,56 @@
+//! Which terminal entries their banks retain, and the moving of those that precede pruned ones.
+
+use std::sync::Arc;
+
+use bulwark_protocol::ids::BankId;
+
+use super::{Event, LedgerState, TerminalEntry};
+
+impl LedgerState {
+    /// Returns the lowest bank sequence number that an undelivered callback of `bank` retains.
+    pub fn get_first_awaited_sequence(&self, bank: BankId) -> Option<u64> {
+        let originals = self.banks.get(&bank)?.redeliveries.values().copied();
+        originals
+            .chain(self.list_callbacks(bank, 0..u64::MAX).next())
+            .min()
+    }
+
+    /// Returns whether the bank of `entry` no longer retains it.
+    pub fn is_pruned(&self, entry: &TerminalEntry) -> bool {
+        entry.bank_sequence < self.get_bank_sequences(entry.record.header.submitter).start
+    }
+
+    /// Returns how many of the stored entries are pruned.
+    pub fn count_pruned_entries(&self) -> u64 {
+        let retained_counts =
+            (self.banks.values()).map(|bank| bank.entry_count - bank.pruned_count);
+        (self.next_sequence - self.first_sequence).saturating_sub(retained_counts.sum())
+    }
+
+    pub(super) fn move_entries(
+        &mut self,
+        first_sequence: u64,
+        entries: Vec<Arc<TerminalEntry>>,
+        events: &mut Vec<Event>,
+    ) {
+        for entry in entries {
+            // Another command can have moved or pruned the entry since the proposer read it.
+            if entry.sequence < self.first_sequence || self.is_pruned(&entry) {
+                continue;
+            }
+            let sequence = self.next_sequence;
+            let ends = (self.forwardings.iter_mut())
+                .filter_map(|forwarding| forwarding.end_sequence.as_mut());
+            ends.filter(|end| entry.sequence < **end)
+                .for_each(|end| *end = sequence + 1);
+            self.emit_entry(
+                TerminalEntry {
+                    sequence,
+                    ..Arc::unwrap_or_clone(entry)
+                },
+                events,
+            );
+        }
+        self.first_sequence = first_sequence.clamp(self.first_sequence, self.next_sequence);
+    }
+}
