@@ -114,10 +114,7 @@ impl Ledger {
             BankRequest::CheckContributions { submitter, spans } => BankResponse::ContributionUses(
                 self.check_contributions(bank, submitter, &spans).await?,
             ),
-            BankRequest::GetAccount => {
-                self.replica.wait_for_linearizable_read().await?;
-                BankResponse::Account(self.shared.core.lock().state.get_account(bank))
-            }
+            BankRequest::GetAccount => BankResponse::Account(self.read_account(bank).await?),
             BankRequest::ListJobs {
                 after_sequence,
                 decided_from,

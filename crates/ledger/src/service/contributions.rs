@@ -132,7 +132,7 @@ impl Ledger {
         let get_log_time = || self.shared.core.lock().state.time;
         let uncommitted_times = get_log_time()..self.get_leader_time()?;
         if (spans.iter()).any(|span| uncommitted_times.contains(&span.last_deadline)) {
-            (self.propose_command(Command::RecordForcedRecoveries(Vec::new()))).await?;
+            self.commit_current_time().await?;
         }
         let log_time = get_log_time();
         let mut uses = Vec::with_capacity(spans.len());

@@ -4,13 +4,14 @@ use std::{ops::Range, sync::Arc, time::Duration};
 
 use bulwark_protocol::{
     ids::{BankId, Digest},
-    ledger_api::{JobRecord, MAX_BATCH_COUNT},
+    ledger_api::{Account, JobRecord, MAX_BATCH_COUNT},
     time::Timestamp,
 };
 use tokio::time::Instant;
 
 use super::{Ledger, RequestError, compute_wait_deadline};
 use crate::{
+    command::Command,
     machine::Topic,
     peer::{MAX_FETCH_COUNT, PeerResponse},
     state::JobKey,
@@ -182,6 +183,24 @@ impl Ledger {
         Ok(sequences.end)
     }
 
+    /// Commits an entry without effect. The state then has every decision with an earlier time, which
+    /// a linearizable read does not ensure: an entry gets its time before its commit.
+    pub(super) async fn commit_current_time(&self) -> Result<(), RequestError> {
+        let command = Command::RecordForcedRecoveries(Vec::new());
+        self.propose_command(command).await.map(drop)
+    }
+
+    /// Returns totals that hold no fee of a job past its cut-off.
+    pub(super) async fn read_account(&self, bank: BankId) -> Result<Account, RequestError> {
+        let now = self.get_leader_time()?;
+        self.replica.wait_for_linearizable_read().await?;
+        let tick_time = self.shared.core.lock().state.get_tick_time();
+        if tick_time.is_some_and(|time| time <= now) {
+            self.commit_current_time().await?;
+        }
+        Ok(self.shared.core.lock().state.get_account(bank))
+    }
+
     pub(super) async fn list_jobs(
         &self,
         bank: BankId,
@@ -190,7 +209,7 @@ impl Ledger {
         reference_digest: Option<Digest>,
         max_count: u32,
     ) -> Result<Vec<(u64, JobRecord)>, RequestError> {
-        self.replica.wait_for_linearizable_read().await?;
+        self.commit_current_time().await?;
         let build_key = |sequence| EntryKey::Bank(bank, sequence);
         let retained = self.shared.core.lock().state.get_bank_sequences(bank);
         let sequences = retained.start.max(after_sequence.saturating_add(1))..retained.end;

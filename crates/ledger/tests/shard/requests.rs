@@ -221,3 +221,23 @@ async fn a_group_cannot_register_the_key_of_another() {
     let reason = expect_variant!(response, LedgerResponse::Rejected);
     assert!(reason.contains("belongs to group 0"), "{reason}");
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn listings_and_totals_wait_for_a_decision_whose_commit_is_slow() {
+    let client = Client::create().await;
+    let sleep_ms = |duration_ms| tokio::time::sleep(std::time::Duration::from_millis(duration_ms));
+    client.submit_job(0, 1000).await;
+    sleep_ms(800).await;
+    let stall = client.shard.write_lock.write().await;
+    sleep_ms(200).await;
+    let end_stall = async {
+        sleep_ms(100).await;
+        drop(stall);
+    };
+    let (jobs, account, ()) = tokio::join!(
+        client.list_jobs(0, Timestamp(0)),
+        client.get_account(),
+        end_stall
+    );
+    assert_eq!((jobs.len(), account.held_count), (1, 0));
+}

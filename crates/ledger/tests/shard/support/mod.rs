@@ -1,6 +1,7 @@
 //! Five replicas in one process, on real files and real time.
 
 pub mod client;
+mod disk;
 pub mod signer;
 
 use std::{
@@ -62,6 +63,8 @@ impl Network for InProcessNetwork {
 
 pub struct Shard {
     pub view: Arc<RwLock<ClusterView>>,
+    /// Holding it exclusively stalls the writes of every replica's log.
+    pub write_lock: Arc<tokio::sync::RwLock<()>>,
     replicas: Arc<Replicas>,
     maintenance_tasks: RwLock<BTreeMap<ReplicaIndex, JoinHandle<Result<(), String>>>>,
     directory: TempDir,
@@ -88,6 +91,7 @@ impl Shard {
         };
         let shard = Self {
             view: Arc::new(view.into()),
+            write_lock: Arc::default(),
             replicas: Arc::default(),
             maintenance_tasks: RwLock::default(),
             directory: TempDir::new().expect("a temporary directory"),
@@ -105,7 +109,11 @@ impl Shard {
 
     pub async fn start_replica(&self, index: ReplicaIndex) {
         let (directory, view) = (self.get_directory(index), self.view.clone());
-        let environment = Environment::open(&directory).expect("a usable directory");
+        let mut environment = Environment::open(&directory).expect("a usable directory");
+        environment.disk = Arc::new(disk::StallableDisk {
+            disk: environment.disk,
+            write_lock: self.write_lock.clone(),
+        });
         let input_disk = FileDisk::open_subdirectory(&directory, INPUT_DIRECTORY);
         let network = Arc::new(InProcessNetwork(index, Arc::downgrade(&self.replicas)));
         let options = LedgerOptions {
