@@ -4,7 +4,7 @@ use std::{collections::VecDeque, fmt, ops::Range, str::FromStr};
 
 use bulwark_protocol::{
     ids::Digest,
-    ledger_api::{JobRecord, JobState},
+    ledger_api::{JobBatch, JobRecord, JobScan, JobState},
     time::Timestamp,
 };
 use futures::future::try_join_all;
@@ -18,7 +18,7 @@ pub struct Cursor {
     /// The last returned sequence number of each shard, in shard order. Missing elements are 0.
     sequences: Vec<u64>,
     /// A shard that loses jobs gives their sequence numbers to new ones, which the cursor would skip.
-    /// The first cursor and those of earlier releases have none.
+    /// The first cursor has none, and one of a release without restores has 0.
     recovery_id: Option<u64>,
 }
 
@@ -44,9 +44,9 @@ impl FromStr for Cursor {
         let mut parts = text.split('-');
         (parts.next().filter(|&prefix| prefix == CURSOR_PREFIX))
             .and_then(|_| parts.map(|part| part.parse().ok()).collect())
-            .map(|sequences| Self {
+            .map(|sequences: Vec<u64>| Self {
+                recovery_id: recovery_id.or((!sequences.is_empty()).then_some(0)),
                 sequences,
-                recovery_id,
             })
             .ok_or(ERROR)
     }
@@ -88,12 +88,15 @@ pub async fn read_page(
         .any(|used| used.id == shard.id)
     {
         true => {
-            (shard
-                .ledger
-                .list_jobs(sequence, period.start, reference_digest, limit + 1))
-            .await
+            let scan = JobScan {
+                after_sequence: sequence,
+                decided_from: period.start,
+                reference_digest,
+                max_count: limit as u32 + 1,
+            };
+            scan_shard(shard, scan, period.end).await
         }
-        false => Ok(Vec::new()),
+        false => Ok(JobBatch::default()),
     };
     let reads = Vec::from_iter(
         shards
@@ -105,14 +108,33 @@ pub async fn read_page(
     Ok(merge_batches(batches, cursor, period.end, limit))
 }
 
+/// Continues `scan` until it has `max_count` jobs, or all that were decided before `decided_before`.
+async fn scan_shard(
+    shard: &Shard,
+    mut scan: JobScan,
+    decided_before: Timestamp,
+) -> Result<JobBatch, LedgerError> {
+    let mut jobs = Vec::new();
+    loop {
+        let batch = shard.ledger.scan_jobs(scan).await?;
+        scan.after_sequence = batch.scanned_sequence;
+        scan.max_count = scan.max_count.saturating_sub(batch.jobs.len() as u32);
+        jobs.extend(batch.jobs);
+        if scan.max_count == 0 || batch.next_time.is_none_or(|time| time >= decided_before) {
+            return Ok(JobBatch { jobs, ..batch });
+        }
+    }
+}
+
 /// Merges one batch of each shard. A batch has more than `limit` jobs unless its shard has no more.
 fn merge_batches(
-    batches: Vec<Vec<(u64, JobRecord)>>,
+    batches: Vec<JobBatch>,
     mut cursor: Cursor,
     decided_before: Timestamp,
     limit: usize,
 ) -> Page {
-    let mut batches: Vec<VecDeque<_>> = batches.into_iter().map(Into::into).collect();
+    let scanned_sequences = Vec::from_iter(batches.iter().map(|batch| batch.scanned_sequence));
+    let mut batches = Vec::from_iter(batches.into_iter().map(|batch| VecDeque::from(batch.jobs)));
     let mut records = Vec::new();
     loop {
         let earliest = (batches.iter().enumerate())
@@ -126,11 +148,31 @@ fn merge_batches(
             cursor.sequences[index] = sequence;
             records.push(record);
         } else {
+            // The next page need not scan the redeliveries after a shard's last job again.
+            for index in (0..batches.len()).filter(|&index| batches[index].is_empty()) {
+                cursor.sequences[index] = cursor.sequences[index].max(scanned_sequences[index]);
+            }
             return Page {
                 records,
                 next_cursor: cursor,
                 has_more: earliest.is_some(),
             };
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_the_first_cursor_adopts_any_recovery_id() {
+        for (text, expected) in [
+            ("v1", None),
+            ("v1-25", Some(0)),
+            ("v1-25.0000000000000007", Some(7)),
+        ] {
+            assert_eq!(text.parse::<Cursor>().unwrap().recovery_id, expected);
         }
     }
 }

@@ -4,17 +4,16 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use bulwark_protocol::{
     heartbeat::{Heartbeat, HeartbeatResponse},
-    ids::{BankId, Digest, GroupId, JobId, PublicKey, ShardId},
+    ids::{BankId, GroupId, JobId, PublicKey, ShardId},
     job::Job,
     ledger_api::{
         Account, BankRequest, BankResponse, CallbackClaim, CallbackId, CallbackPage, CallbackPoll,
-        ContributionSpan, ContributionUse, Directory, HistoryBounds, JobRecord, LedgerRequest,
-        LedgerResponse, ShardSummary, WebhookSetting,
+        ContributionSpan, ContributionUse, Directory, HistoryBounds, JobBatch, JobRecord, JobScan,
+        LedgerRequest, LedgerResponse, ShardSummary, WebhookSetting,
     },
     outage::OutageStatement,
     policy::PolicySet,
     shard_settings::SETTINGS_WIRE_VERSION,
-    time::Timestamp,
     worker_keys::ShardConfiguration,
 };
 use bulwark_transport::LedgerClient;
@@ -259,20 +258,28 @@ impl Ledger {
         expect_variant!(response.await?, Account)
     }
 
-    pub async fn list_jobs(
-        &self,
-        after_sequence: u64,
-        decided_from: Timestamp,
-        reference_digest: Option<Digest>,
-        max_count: usize,
-    ) -> Result<Vec<(u64, JobRecord)>, LedgerError> {
+    pub async fn scan_jobs(&self, scan: JobScan) -> Result<JobBatch, LedgerError> {
+        match self
+            .send_request(BankRequest::ScanJobs(scan), REQUEST_TIMEOUT)
+            .await
+        {
+            Err(LedgerError::Rejected(_)) => self.list_jobs(scan).await,
+            response => expect_variant!(response?, JobBatch),
+        }
+    }
+
+    /// Asks a leader of wire version 4, which never stops before `max_count` jobs.
+    async fn list_jobs(&self, scan: JobScan) -> Result<JobBatch, LedgerError> {
         let request = BankRequest::ListJobs {
-            after_sequence,
-            decided_from,
-            reference_digest,
-            max_count: max_count as u32,
+            after_sequence: scan.after_sequence,
+            decided_from: scan.decided_from,
+            reference_digest: scan.reference_digest,
+            max_count: scan.max_count,
         };
-        expect_variant!(self.send_request(request, REQUEST_TIMEOUT).await?, Jobs)
+        Ok(JobBatch {
+            jobs: expect_variant!(self.send_request(request, REQUEST_TIMEOUT).await?, Jobs)?,
+            ..JobBatch::default()
+        })
     }
 
     pub async fn poll_callbacks(&self, poll: CallbackPoll) -> Result<CallbackPage, LedgerError> {

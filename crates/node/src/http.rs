@@ -71,6 +71,12 @@ pub async fn serve_routes(
     }
 }
 
+/// The kernel fails the connection once its client has taken no pending byte for `stall_timeout`.
+fn configure_stream(stream: &TcpStream, stall_timeout: Duration) -> std::io::Result<()> {
+    stream.set_nodelay(true)?;
+    socket2::SockRef::from(stream).set_tcp_user_timeout(Some(stall_timeout))
+}
+
 struct Connection {
     router: Router,
     watcher: Watcher,
@@ -79,7 +85,7 @@ struct Connection {
 
 impl Connection {
     async fn serve_stream(self, stream: TcpStream, tls: Option<TlsAcceptor>) -> anyhow::Result<()> {
-        stream.set_nodelay(true)?;
+        configure_stream(&stream, IDLE_TIMEOUT)?;
         match tls {
             Some(tls) => {
                 let stream = timeout(HANDSHAKE_TIMEOUT, tls.accept(stream)).await??;
@@ -109,5 +115,22 @@ impl Connection {
             .max_buf_size(MAX_HEADER_BYTES)
             .serve_connection(TokioIo::new(stream), service);
         Ok(self.watcher.watch(connection).await?)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn writing_to_a_client_that_never_reads_fails() -> anyhow::Result<()> {
+        let listener = TcpListener::bind("127.0.0.1:0").await?;
+        let _client = TcpStream::connect(listener.local_addr()?).await?;
+        let (mut stream, _) = listener.accept().await?;
+        configure_stream(&stream, Duration::from_millis(200))?;
+        let mut body = tokio::io::repeat(0);
+        let write = tokio::io::copy(&mut body, &mut stream);
+        assert!(timeout(Duration::from_secs(60), write).await?.is_err());
+        Ok(())
     }
 }

@@ -163,6 +163,33 @@ pub enum BankRequest {
     },
     /// Like `ReportPolicies`, with each policy's name. From wire version 5.
     ReportNamedPolicies(Vec<(Digest, String)>),
+    /// Like `ListJobs`, but examines a bounded number of entries. Answered with `JobBatch`. A leader of
+    /// wire version 4 rejects it.
+    ScanJobs(JobScan),
+}
+
+/// Selects terminal jobs of the caller's bank, as [`BankRequest::ListJobs`] does.
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub struct JobScan {
+    /// Only jobs with a higher sequence number are returned.
+    pub after_sequence: u64,
+    /// Only jobs decided at or after this time are returned.
+    pub decided_from: Timestamp,
+    /// Only jobs whose reference has this digest are returned.
+    pub reference_digest: Option<Digest>,
+    /// The most jobs to return.
+    pub max_count: u32,
+}
+
+/// The result of a [`JobScan`]. Redeliveries have sequence numbers too, so it can have no job.
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+pub struct JobBatch {
+    /// Terminal jobs with their sequence numbers.
+    pub jobs: Vec<(u64, JobRecord)>,
+    /// `jobs` has every selected job up to this sequence number.
+    pub scanned_sequence: u64,
+    /// A lower bound on the decision time of any further job, or `None` if there is none.
+    pub next_time: Option<Timestamp>,
 }
 
 /// Most spans in one [`BankRequest::CheckContributions`].
@@ -260,6 +287,8 @@ pub enum BankResponse {
     RulesVersion(u8),
     /// The shard's settings, and its members' keys for the caller's bank.
     Configuration(Arc<ShardConfiguration>),
+    /// The response to `ScanJobs`.
+    JobBatch(JobBatch),
 }
 
 /// Identifies a callback of one bank, even after a forced recovery has reused its sequence number.

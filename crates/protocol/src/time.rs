@@ -4,6 +4,8 @@ use std::fmt;
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
+const NANOSECONDS_PER_MS: i32 = 1_000_000;
+
 /// Milliseconds since the Unix epoch. The text form is RFC 3339 in UTC with milliseconds.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Timestamp(pub u64);
@@ -61,6 +63,11 @@ impl<'de> Deserialize<'de> for Timestamp {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
         if deserializer.is_human_readable() {
             let time = jiff::Timestamp::deserialize(deserializer)?;
+            if time.subsec_nanosecond() % NANOSECONDS_PER_MS != 0 {
+                return Err(serde::de::Error::custom(format!(
+                    "{time} is not a whole millisecond"
+                )));
+            }
             u64::try_from(time.as_millisecond())
                 .map(Self)
                 .map_err(serde::de::Error::custom)
@@ -68,6 +75,16 @@ impl<'de> Deserialize<'de> for Timestamp {
             u64::deserialize(deserializer).map(Self)
         }
     }
+}
+
+/// Reads the bound of a period, of any precision, as the first timestamp that is not before it.
+pub fn deserialize_bound<'de, D: Deserializer<'de>>(
+    deserializer: D,
+) -> Result<Option<Timestamp>, D::Error> {
+    let time = jiff::Timestamp::deserialize(deserializer)?;
+    let has_fraction = time.subsec_nanosecond() % NANOSECONDS_PER_MS > 0;
+    let time_ms = u64::try_from(time.as_millisecond()).map_err(serde::de::Error::custom)?;
+    Ok(Some(Timestamp(time_ms + u64::from(has_fraction))))
 }
 
 #[cfg(test)]

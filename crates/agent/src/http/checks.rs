@@ -20,7 +20,7 @@ use tokio::time::Instant;
 use utoipa::IntoParams;
 
 use super::{
-    extract::{Identifier, Parameters, get_idempotency_key, read_json, unquote_key},
+    extract::{Identifier, Parameters, canonicalize_key, get_idempotency_key, read_json},
     problem::{Problem, ProblemCode},
 };
 use crate::{
@@ -126,16 +126,16 @@ async fn submit_to_owner(
     }
 }
 
-/// A quoted key names the job of its content, unless an earlier release saved a job under the quotes too.
+/// Returns the submission ID of the canonical `key`, unless an earlier release saved a job under another spelling.
 pub(super) async fn resolve_job_id(agent: &Agent, key: &[u8]) -> Result<JobId, Problem> {
-    let job_id = agent.get_secret().derive_job_id(key);
-    let Some(content) = unquote_key(key) else {
-        return Ok(job_id);
-    };
-    Ok(match agent.find_job_by_key(job_id).await? {
-        Some(_) => job_id,
-        None => agent.get_secret().derive_job_id(&content),
-    })
+    let (canonical_key, spellings) = canonicalize_key(key);
+    for spelling in spellings {
+        let job_id = agent.get_secret().derive_job_id(&spelling);
+        if agent.find_job_by_key(job_id).await?.is_some() {
+            return Ok(job_id);
+        }
+    }
+    Ok(agent.get_secret().derive_job_id(&canonical_key))
 }
 
 #[derive(Deserialize, IntoParams)]

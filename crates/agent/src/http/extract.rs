@@ -5,9 +5,10 @@ use std::time::Duration;
 use axum::{
     body::Body,
     extract::{FromRequestParts, Path, Query},
-    http::{HeaderMap, request::Parts},
+    http::{HeaderMap, Uri, request::Parts},
 };
 use http_body_util::{BodyExt, LengthLimitError, Limited};
+use percent_encoding::percent_decode_str;
 use serde::de::DeserializeOwned;
 
 use super::problem::{Problem, ProblemCode};
@@ -47,9 +48,7 @@ impl<S: Send + Sync, T: DeserializeOwned + Send> FromRequestParts<S> for Identif
 pub fn get_idempotency_key(headers: &HeaderMap) -> Result<&[u8], Problem> {
     let mut values = headers.get_all("idempotency-key").iter();
     match (values.next(), values.next()) {
-        (Some(key), None) if (1..=MAX_IDEMPOTENCY_KEY_LENGTH).contains(&key.len()) => {
-            Ok(key.as_bytes())
-        }
+        (Some(key), None) if has_key_length(key.as_bytes()) => Ok(key.as_bytes()),
         _ => {
             let cause = format!("expected one header of 1 to {MAX_IDEMPOTENCY_KEY_LENGTH} bytes");
             let error = FieldError::new("Idempotency-Key", cause);
@@ -58,15 +57,48 @@ pub fn get_idempotency_key(headers: &HeaderMap) -> Result<&[u8], Problem> {
     }
 }
 
-/// Returns the content of `key` if it is a nonempty quoted string, as RFC 8941 defines it.
-pub fn unquote_key(key: &[u8]) -> Option<Vec<u8>> {
+/// Returns the value of the query parameter `name`. [`Parameters`] replaces bytes that are not UTF-8.
+pub fn find_parameter_bytes(uri: &Uri, name: &str) -> Option<Vec<u8>> {
+    let decode = |text: &str| Vec::from_iter(percent_decode_str(&text.replace('+', " ")));
+    let mut pairs =
+        (uri.query()?.split('&')).map(|pair| pair.split_once('=').unwrap_or((pair, "")));
+    Some(decode(
+        pairs.find(|pair| decode(pair.0) == name.as_bytes())?.1,
+    ))
+}
+
+/// Returns whether `key`, without any quotes, has 1 to [`MAX_IDEMPOTENCY_KEY_LENGTH`] bytes.
+pub fn has_key_length(key: &[u8]) -> bool {
+    let is_valid = |spelling: &Vec<u8>| (1..=MAX_IDEMPOTENCY_KEY_LENGTH).contains(&spelling.len());
+    let (canonical_key, spellings) = canonicalize_key(key);
+    is_valid(&canonical_key) || spellings.iter().any(is_valid)
+}
+
+/// Returns `key` in UTF-8 without quotes, and its other spellings under which an earlier release may
+/// have saved a job. Some clients encode headers in Latin-1, and query parameters in UTF-8.
+pub fn canonicalize_key(key: &[u8]) -> (Vec<u8>, Vec<Vec<u8>>) {
+    let content = unquote_key(key).unwrap_or_else(|| key.to_vec());
+    let text = String::from_utf8(content)
+        .unwrap_or_else(|error| error.into_bytes().into_iter().map(char::from).collect());
+    let latin1_key: Option<Vec<u8>> = text
+        .chars()
+        .map(|character| character.try_into().ok())
+        .collect();
+    let mut spellings = Vec::from_iter([key.to_vec()].into_iter().chain(latin1_key));
+    spellings.retain(|spelling| spelling != text.as_bytes());
+    spellings.dedup();
+    (text.into_bytes(), spellings)
+}
+
+/// Returns the content of `key` if it is a nonempty string with the quotes and escapes of RFC 8941.
+fn unquote_key(key: &[u8]) -> Option<Vec<u8>> {
     let mut bytes = key.strip_prefix(b"\"")?.strip_suffix(b"\"")?.iter();
     let mut content = Vec::new();
     while let Some(&byte) = bytes.next() {
         content.push(match byte {
             b'\\' => *bytes.next().filter(|byte| matches!(byte, b'"' | b'\\'))?,
-            b' '..=b'~' if byte != b'"' => byte,
-            _ => return None,
+            b'"' => return None,
+            _ => byte,
         });
     }
     (!content.is_empty()).then_some(content)

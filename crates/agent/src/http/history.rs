@@ -2,10 +2,16 @@
 
 use std::{collections::BTreeMap, io, ops::Range, sync::Arc};
 
-use axum::{Json, body::Body, extract::State, http::header, response::IntoResponse};
+use axum::{
+    Json,
+    body::Body,
+    extract::State,
+    http::{Uri, Version, header},
+    response::IntoResponse,
+};
 use bulwark_protocol::{
     document::{FeeState, JobDocument},
-    time::Timestamp,
+    time::{Timestamp, deserialize_bound},
 };
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
@@ -13,7 +19,7 @@ use utoipa::{IntoParams, ToSchema};
 
 use super::{
     checks::{build_document, resolve_job_id},
-    extract::{MAX_IDEMPOTENCY_KEY_LENGTH, Parameters},
+    extract::{MAX_IDEMPOTENCY_KEY_LENGTH, Parameters, find_parameter_bytes, has_key_length},
     problem::{Problem, ProblemCode},
 };
 use crate::{
@@ -32,8 +38,10 @@ const SCAN_RETRY_AFTER_MS: u32 = 1000;
 #[into_params(parameter_in = Query)]
 pub struct PeriodParameters {
     /// Only jobs decided at or after this time.
+    #[serde(default, deserialize_with = "deserialize_bound")]
     decided_from: Option<Timestamp>,
     /// Only jobs decided before this time.
+    #[serde(default, deserialize_with = "deserialize_bound")]
     decided_before: Option<Timestamp>,
 }
 
@@ -92,25 +100,26 @@ fn build_documents(agent: &Agent, page: &Page) -> Result<Vec<JobDocument>, Probl
 )]
 pub async fn list_checks(
     State(agent): State<Arc<Agent>>,
+    uri: Uri,
     Parameters(paging): Parameters<PageParameters>,
     Parameters(period): Parameters<PeriodParameters>,
 ) -> Result<Json<JobPage>, Problem> {
     let reject = |field, cause: &str| {
         Problem::from_field(ProblemCode::MalformedRequest, FieldError::new(field, cause))
     };
-    if let Some(key) = &paging.idempotency_key {
+    if let Some(key) = (paging.idempotency_key).and(find_parameter_bytes(&uri, "idempotency_key")) {
         let has_other_parameter = paging.cursor.is_some()
             || paging.limit.is_some()
             || paging.reference.is_some()
             || period.decided_from.or(period.decided_before).is_some();
-        if has_other_parameter || !(1..=MAX_IDEMPOTENCY_KEY_LENGTH).contains(&key.len()) {
+        if has_other_parameter || !has_key_length(&key) {
             let cause = format!(
                 "must have 1 to {MAX_IDEMPOTENCY_KEY_LENGTH} bytes, and be the only parameter"
             );
             return Err(reject("idempotency_key", &cause));
         }
         let record = agent
-            .find_job_by_key(resolve_job_id(&agent, key.as_bytes()).await?)
+            .find_job_by_key(resolve_job_id(&agent, &key).await?)
             .await?;
         let document = record.map(|record| build_document(&agent, &record));
         return Ok(Json(JobPage {
@@ -128,6 +137,10 @@ pub async fn list_checks(
     }
     let cursor = (paging.cursor.map(|text| text.parse()).transpose())
         .map_err(|cause| reject("cursor", cause))?;
+    if find_parameter_bytes(&uri, "reference").is_some_and(|bytes| str::from_utf8(&bytes).is_err())
+    {
+        return Err(reject("reference", "must be UTF-8"));
+    }
     let reference = paging.reference.as_deref();
     (reference.map_or(Ok(()), check_reference))
         .map_err(|error| Problem::from_field(ProblemCode::MalformedRequest, error))?;
@@ -181,14 +194,19 @@ fn scan_jobs(
     params(PeriodParameters),
     responses(
         (status = 200, content_type = "application/x-ndjson", description = "JSON Lines."),
-        (status = 400, description = "A parameter is malformed."),
+        (status = 400, description = "A parameter is malformed, or the request is HTTP/1.0."),
         (status = 429, description = "Too many exports and statements are in progress."),
     )
 )]
 pub async fn export_checks(
     State(agent): State<Arc<Agent>>,
+    version: Version,
     Parameters(period): Parameters<PeriodParameters>,
 ) -> Result<impl IntoResponse, Problem> {
+    if version < Version::HTTP_11 {
+        let detail = "an export needs HTTP/1.1, in which a truncated body is detectable; in nginx, set proxy_http_version 1.1";
+        return Err(Problem::new(ProblemCode::MalformedRequest, detail));
+    }
     let mut pages = Box::pin(scan_jobs(agent, period.get_range())?);
     let first_page = pages.try_next().await?;
     let chunks = stream::iter(first_page.map(Ok)).chain(pages).map(|page| {

@@ -23,3 +23,22 @@ async fn quoted_key_names_the_job_of_its_content() {
         );
     }
 }
+
+#[tokio::test]
+async fn every_spelling_of_a_non_ascii_key_names_one_job() {
+    let workspace = Workspace::acquire().await;
+    let cluster = workspace.start_cluster(build_small_options()).await;
+    let (desk, request) = (connect_desk(&cluster), build_request("b-1"));
+    let job_id = desk.submit_check(b"pr\xeat 1", &request).await.job_id;
+    for key in ["prêt 1", "\"prêt 1\""] {
+        assert_eq!(desk.submit_check(key, &request).await.job_id, job_id);
+    }
+    for key in ["pr%EAt+1", "pr%C3%AAt%201"] {
+        let page: serde_json::Value = desk
+            .fetch_json(&format!("/v1/checks?idempotency_key={key}"))
+            .await;
+        assert_eq!(page["jobs"][0]["job_id"], job_id.to_string(), "{key}");
+    }
+    let lookup = desk.build_read("/v1/checks?reference=%FF");
+    assert_eq!(lookup.send().await.unwrap().status(), 400);
+}

@@ -10,6 +10,7 @@ mod budget;
 mod callbacks;
 mod consortium;
 mod growth;
+mod history;
 mod idempotency;
 mod inputs;
 mod layouts;

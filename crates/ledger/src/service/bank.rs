@@ -4,7 +4,9 @@ use std::sync::atomic::Ordering;
 
 use bulwark_protocol::{
     ids::AgentId,
-    ledger_api::{BankRequest, BankResponse, Directory, LeaderHint, MAX_BATCH_COUNT, ShardTotals},
+    ledger_api::{
+        BankRequest, BankResponse, Directory, JobScan, LeaderHint, MAX_BATCH_COUNT, ShardTotals,
+    },
 };
 
 use super::{
@@ -120,16 +122,19 @@ impl Ledger {
                 decided_from,
                 reference_digest,
                 max_count,
-            } => BankResponse::Jobs(
-                self.list_jobs(
-                    bank,
+            } => {
+                let scan = JobScan {
                     after_sequence,
                     decided_from,
                     reference_digest,
                     max_count,
-                )
-                .await?,
-            ),
+                };
+                // This caller takes a short response for the end of the history.
+                BankResponse::Jobs(self.scan_jobs(bank, scan, usize::MAX).await?.jobs)
+            }
+            BankRequest::ScanJobs(scan) => {
+                BankResponse::JobBatch(self.scan_jobs(bank, scan, MAX_BATCH_COUNT).await?)
+            }
         })
     }
 

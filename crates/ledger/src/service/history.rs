@@ -3,8 +3,8 @@
 use std::{ops::Range, sync::Arc, time::Duration};
 
 use bulwark_protocol::{
-    ids::{BankId, Digest},
-    ledger_api::{Account, JobRecord, MAX_BATCH_COUNT},
+    ids::BankId,
+    ledger_api::{Account, JobBatch, JobRecord, JobScan, MAX_BATCH_COUNT},
     time::Timestamp,
 };
 use tokio::time::Instant;
@@ -34,12 +34,6 @@ pub(super) enum Lookup {
     Absent {
         checked_sequence: u64,
     },
-}
-
-fn list_records(entries: impl IntoIterator<Item = Arc<TerminalEntry>>) -> Vec<(u64, JobRecord)> {
-    (entries.into_iter())
-        .map(|entry| (entry.bank_sequence, Arc::unwrap_or_clone(entry).record))
-        .collect()
 }
 
 pub(super) fn limit_count(max_count: u32) -> usize {
@@ -201,28 +195,32 @@ impl Ledger {
         Ok(self.shared.core.lock().state.get_account(bank))
     }
 
-    pub(super) async fn list_jobs(
+    /// Stops after the read that skips the `max_skipped_count`th entry.
+    pub(super) async fn scan_jobs(
         &self,
         bank: BankId,
-        after_sequence: u64,
-        decided_from: Timestamp,
-        reference_digest: Option<Digest>,
-        max_count: u32,
-    ) -> Result<Vec<(u64, JobRecord)>, RequestError> {
+        scan: JobScan,
+        max_skipped_count: usize,
+    ) -> Result<JobBatch, RequestError> {
         self.commit_current_time().await?;
+        let (reference_digest, max_count) = (scan.reference_digest, limit_count(scan.max_count));
         let build_key = |sequence| EntryKey::Bank(bank, sequence);
         let retained = self.shared.core.lock().state.get_bank_sequences(bank);
-        let sequences = retained.start.max(after_sequence.saturating_add(1))..retained.end;
-        let start = (self.find_first_since(sequences, build_key, decided_from)).await?;
+        let sequences = retained.start.max(scan.after_sequence.saturating_add(1))..retained.end;
+        let start = (self.find_first_since(sequences, build_key, scan.decided_from)).await?;
         let mut remaining = start..retained.end;
-        let mut records = Vec::new();
         // After a forced recovery, the index can have a sequence number that another job now has.
-        let is_selected = |entry: &Arc<TerminalEntry>| {
+        let is_selected = |entry: &TerminalEntry| {
             let digest = (entry.record.header.reference.as_ref()).map(|reference| reference.digest);
             !entry.is_redelivery && (reference_digest.is_none() || digest == reference_digest)
         };
-        while records.len() < limit_count(max_count) && !remaining.is_empty() {
-            let count = limit_count(max_count) - records.len();
+        let (mut batch, mut skipped_count) = (JobBatch::default(), 0);
+        while !remaining.is_empty() {
+            if skipped_count >= max_skipped_count {
+                return Ok(batch);
+            }
+            // Each read of a run of redeliveries doubles the next one.
+            let count = (max_count - batch.jobs.len() + skipped_count).min(MAX_BATCH_COUNT);
             let sequences = match reference_digest {
                 None => remaining.clone().take(count).collect(),
                 Some(digest) => {
@@ -235,10 +233,22 @@ impl Ledger {
             };
             remaining.start = sequences.last().map_or(remaining.end, |last| last + 1);
             let keys = sequences.into_iter().map(build_key);
-            let entries = self.read_entries(keys.collect()).await?;
-            records.extend(list_records(entries.into_iter().filter(is_selected)));
+            for entry in self.read_entries(keys.collect()).await? {
+                (batch.scanned_sequence, batch.next_time) =
+                    (entry.bank_sequence, Some(entry.appended_at));
+                match is_selected(&entry) {
+                    true => batch
+                        .jobs
+                        .push((entry.bank_sequence, Arc::unwrap_or_clone(entry).record)),
+                    false => skipped_count += 1,
+                }
+                if batch.jobs.len() == max_count {
+                    return Ok(batch);
+                }
+            }
         }
-        Ok(records)
+        batch.next_time = None;
+        Ok(batch)
     }
 
     /// Answers a replica that installs a snapshot of this one.

@@ -49,14 +49,22 @@ impl Desk {
         }
     }
 
-    pub fn build_submission(&self, idempotency_key: &str, request: &Value) -> RequestBuilder {
+    pub fn build_submission(
+        &self,
+        idempotency_key: &(impl AsRef<[u8]> + ?Sized),
+        request: &Value,
+    ) -> RequestBuilder {
         (self.client.post(format!("{}/v1/checks", self.bank.url)))
             .bearer_auth(self.bank.api_token.expose())
-            .header("Idempotency-Key", idempotency_key)
+            .header("Idempotency-Key", idempotency_key.as_ref())
             .json(request)
     }
 
-    pub async fn submit_check(&self, idempotency_key: &str, request: &Value) -> JobDocument {
+    pub async fn submit_check(
+        &self,
+        idempotency_key: &(impl AsRef<[u8]> + ?Sized),
+        request: &Value,
+    ) -> JobDocument {
         send_with_retries(self.build_submission(idempotency_key, request)).await
     }
 
@@ -85,6 +93,11 @@ impl Desk {
         assert_eq!(refusal.status(), 422);
         let body = refusal.text().await.unwrap();
         assert!(body.contains(expected_text), "{body}");
+    }
+
+    pub async fn redeliver_callback(&self, job_id: JobId) {
+        let request = (self.client).post(format!("{}/v1/checks/{job_id}/redeliver", self.bank.url));
+        send_with_retries::<JobDocument>(request.bearer_auth(self.bank.api_token.expose())).await;
     }
 
     pub async fn fetch_jwks(&self) -> Jwks {

@@ -1,0 +1,56 @@
+//! Listings, exports and statements.
+
+use futures::{StreamExt, stream};
+use serde_json::{Value, json};
+
+use crate::support::{Workspace, build_small_options, connect_desk, desk::build_request};
+
+#[tokio::test]
+async fn a_bound_within_a_millisecond_follows_the_jobs_of_that_millisecond() {
+    let workspace = Workspace::acquire().await;
+    let cluster = workspace.start_cluster(build_small_options()).await;
+    let desk = connect_desk(&cluster);
+    let job = desk.run_check("key", &build_request("b-1")).await;
+    let bound = job.decided_at.unwrap().to_string().replace('Z', "999Z");
+    for (name, expected_jobs) in [
+        ("decided_before", json!([job])),
+        ("decided_from", json!([])),
+    ] {
+        let page: Value = desk.fetch_json(&format!("/v1/checks?{name}={bound}")).await;
+        assert_eq!(page["jobs"], expected_jobs, "{name}");
+    }
+}
+
+#[tokio::test]
+async fn an_export_is_refused_over_http_1_0() {
+    let workspace = Workspace::acquire().await;
+    let cluster = workspace.start_cluster(build_small_options()).await;
+    let request = connect_desk(&cluster).build_read("/v1/export");
+    let response = request.version(reqwest::Version::HTTP_10).send().await;
+    assert_eq!(response.unwrap().status(), 400);
+}
+
+#[tokio::test]
+async fn a_cursor_passes_a_run_of_redeliveries_that_takes_several_ledger_requests() {
+    const REDELIVERY_COUNT: usize = 9000;
+    let workspace = Workspace::acquire().await;
+    let cluster = workspace.start_cluster(build_small_options()).await;
+    let desk = connect_desk(&cluster);
+    let first_job = desk.run_check("first", &build_request("b-1")).await;
+    let redeliver = async |_| desk.redeliver_callback(first_job.job_id).await;
+    stream::iter(0..REDELIVERY_COUNT)
+        .for_each_concurrent(200, redeliver)
+        .await;
+    let page: Value = desk.fetch_json("/v1/checks").await;
+    let cursor = page["next_cursor"].as_str().unwrap();
+    let sequence: usize = cursor.split(['-', '.']).nth(1).unwrap().parse().unwrap();
+    assert!(sequence > REDELIVERY_COUNT, "{cursor}");
+
+    let second_job = desk.run_check("second", &build_request("b-2")).await;
+    let page: Value = desk
+        .fetch_json(&format!("/v1/checks?cursor={cursor}"))
+        .await;
+    assert_eq!(page["jobs"], json!([second_job]));
+    let page: Value = desk.fetch_json("/v1/checks").await;
+    assert_eq!(page["jobs"], json!([first_job, second_job]));
+}
