@@ -213,3 +213,15 @@ def test_document_shows_who_was_asked(bank: Bank, auditor: Auditor) -> None:
     assert job.consortium_wide and len(job.contributors or ()) == 6
     document = bank.http.get(f"/v1/checks/{job.job_id}").json()
     assert auditor.list_unsigned_members(document, request) == {"decided_at", "fee_cents"}
+
+
+def test_both_verifiers_name_every_added_member(bank: Bank, auditor: Auditor) -> None:
+    document, request = fetch_signed_document(bank)
+    altered_document = document | {
+        "approved": True,
+        "verdict": document["verdict"] | {"Approved": True},
+        "policy": document["policy"] | {"max_dti_bps": 9000},
+    }
+    added_members = {"approved", "verdict.Approved", "policy.max_dti_bps"}
+    unsigned_members = auditor.list_unsigned_members(altered_document, request)
+    assert unsigned_members == {"decided_at", "fee_cents", *added_members}

@@ -1,6 +1,7 @@
 //! `bulwark submit`, `status` and `verify`: a loan desk in the shell.
 
 use std::{
+    io::{Write, stdout},
     path::{Path, PathBuf},
     process::ExitCode,
 };
@@ -8,12 +9,13 @@ use std::{
 use anyhow::{Context, ensure};
 use bulwark_deploy::files;
 use bulwark_protocol::{
-    document::{DocumentState, JobDocument},
+    document::{DocumentState, FeeState, JobDocument},
     ids::{BankId, JobId},
     receipt::{Jwks, ReceiptPayload},
     verdict::Verdict,
 };
-use serde::{Deserialize, de::DeserializeOwned};
+use serde::de::DeserializeOwned;
+use serde_json::{Map, Value, json};
 
 use crate::agent_client::AgentArguments;
 
@@ -89,43 +91,70 @@ pub fn verify_document(arguments: &VerifyArguments) -> anyhow::Result<()> {
     let path = &arguments.result_file;
     let jwks = files::read_json(&arguments.jwks)?;
     let text = read_text(path)?;
-    let mut documents = serde_json::Deserializer::from_str(&text)
-        .into_iter()
+    // A map drops a repeated member, and the typed parser an unknown one.
+    let parse_text = || serde_json::Deserializer::from_str(&text);
+    let mut documents = parse_text()
+        .into_iter::<JobDocument>()
+        .zip(parse_text().into_iter())
         .peekable();
+    let is_json_lines = path
+        .extension()
+        .is_some_and(|extension| extension == "jsonl")
+        && arguments.request.is_none();
     ensure!(
-        documents.peek().is_some(),
-        "{} has no job document",
+        is_json_lines || documents.peek().is_some(),
+        "{} has no job document; the name of an export without jobs must end in .jsonl",
         path.display()
     );
     let mut document_count = 0;
-    while let Some(members) = documents.next() {
+    while let Some((document, members)) = documents.next() {
         document_count += 1;
-        let is_export = document_count > 1 || documents.peek().is_some();
+        let is_export = is_json_lines || document_count > 1 || documents.peek().is_some();
         ensure!(
             !is_export || arguments.request.is_none(),
             "--request needs one job document, and {} has more",
             path.display()
         );
-        (members.map_err(anyhow::Error::from))
-            .and_then(|members| verify_members(arguments, &jwks, &members, is_export))
-            .with_context(|| format!("{}, document {document_count}", path.display()))?;
+        let verify = || verify_members(arguments, &jwks, &document?, &members?, is_export);
+        verify().with_context(|| format!("{}, document {document_count}", path.display()))?;
     }
     Ok(())
+}
+
+/// Returns the paths of the members of `verdict` and `policy` that `document` does not have.
+fn list_unknown_nested_members(
+    document: &JobDocument,
+    members: &Map<String, Value>,
+) -> Vec<String> {
+    let known_members = json!({"verdict": document.verdict, "policy": document.policy});
+    let mut paths = Vec::new();
+    for parent in ["policy", "verdict"] {
+        let names =
+            (members.get(parent).and_then(Value::as_object).into_iter()).flat_map(Map::keys);
+        let unknown_names = names.filter(|name| known_members[parent].get(name).is_none());
+        paths.extend(unknown_names.map(|name| format!("{parent}.{name}")));
+    }
+    paths
 }
 
 fn verify_members(
     arguments: &VerifyArguments,
     jwks: &Jwks,
-    members: &serde_json::Map<String, serde_json::Value>,
+    document: &JobDocument,
+    members: &Map<String, Value>,
     is_export: bool,
 ) -> anyhow::Result<()> {
-    let document = JobDocument::deserialize(members)?;
     let is_expired = document.state == DocumentState::Expired;
     if is_export && is_expired && document.verdict.is_none() && document.receipt.is_none() {
-        println!(
+        ensure!(
+            document.fee == FeeState::Refunded,
+            "the fee of an expired job must be refunded"
+        );
+        writeln!(
+            stdout(),
             "not verified: job {} expired, and has no receipt",
             document.job_id
-        );
+        )?;
         return Ok(());
     }
     let payload = match &arguments.request {
@@ -136,28 +165,36 @@ fn verify_members(
         Some(verdict) => describe_verdict(verdict),
         None => format!("failed with {}", serde_json::to_string(&document.error)?),
     };
-    println!(
+    writeln!(
+        stdout(),
         "valid: group {} signed job {} of {}: {outcome}",
-        payload.group, payload.job_id, payload.submitter
-    );
-    println!("contributors: {}", describe_scope(&payload));
+        payload.group,
+        payload.job_id,
+        payload.submitter
+    )?;
+    writeln!(stdout(), "contributors: {}", describe_scope(&payload))?;
     let has_request = arguments.request.is_some();
     if let Some(binding) = &payload.binding {
-        println!("policy: {}", binding.subject.policy);
+        writeln!(stdout(), "policy: {}", binding.subject.policy)?;
     }
     let request_status = match (&payload.binding, has_request) {
         (Some(_), true) => "verified",
         (Some(_), false) => "not verified without --request",
         (None, _) => "not bound by a receipt of release 0.1",
     };
-    println!("borrower and application: {request_status}");
+    writeln!(stdout(), "borrower and application: {request_status}")?;
     let is_verified = |name: &str| {
         JobDocument::SIGNED_MEMBERS.contains(&name) || (has_request && name == "request_key")
     };
     // A member's name comes from the file, and must not add a line of its own.
-    let unsigned_names = (members.keys().filter(|name| !is_verified(name)))
+    let unsigned_names = (members.keys().filter(|name| !is_verified(name)).cloned())
+        .chain(list_unknown_nested_members(document, members))
         .map(|name| name.escape_debug().to_string());
-    println!("unsigned: {}", Vec::from_iter(unsigned_names).join(", "));
+    writeln!(
+        stdout(),
+        "unsigned: {}",
+        Vec::from_iter(unsigned_names).join(", ")
+    )?;
     Ok(())
 }
 
@@ -213,7 +250,7 @@ fn read_input<T: DeserializeOwned>(path: &Path) -> anyhow::Result<T> {
 }
 
 fn print_document(document: &JobDocument) -> anyhow::Result<ExitCode> {
-    println!("{}", serde_json::to_string_pretty(document)?);
+    writeln!(stdout(), "{}", serde_json::to_string_pretty(document)?)?;
     Ok(match document.state {
         DocumentState::Failed | DocumentState::Expired => NO_VERDICT_EXIT_CODE.into(),
         _ => ExitCode::SUCCESS,

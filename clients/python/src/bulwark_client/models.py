@@ -116,6 +116,8 @@ class Job:
     missing_contributors: tuple[str, ...] = ()
     request_key: str | None = field(default=None, repr=False)
     reference: str | None = field(default=None, repr=False)
+    unknown_members = tuple[str, ...]()
+    """The paths of the document's members that this class lacks. `asdict` omits it."""
 
     @classmethod
     def from_document(cls, document: Mapping[str, Any]) -> Self:
@@ -124,7 +126,7 @@ class Job:
         verdict = document.get("verdict")
         policy = document.get("policy")
         contributors = document.get("contributors")
-        return cls(
+        job = cls(
             job_id=document["job_id"],
             state=document["state"],
             deadline=datetime.fromisoformat(document["deadline"]),
@@ -142,8 +144,22 @@ class Job:
             request_key=document.get("request_key"),
             reference=document.get("reference"),
         )
+        unknown_members = (
+            *_list_unknown_names(cls, document),
+            *(f"policy.{name}" for name in _list_unknown_names(PolicyId, policy or {})),
+            *(f"verdict.{name}" for name in _list_unknown_names(Verdict, verdict or {})),
+        )
+        object.__setattr__(job, "unknown_members", unknown_members)
+        return job
 
     @property
     def is_terminal(self) -> bool:
         """Whether the state is final."""
         return self.state not in ("queued", "leased")
+
+
+def _list_unknown_names(
+    model: type[Job | Verdict | PolicyId], document: Mapping[str, Any]
+) -> list[str]:
+    names = {member.name for member in fields(model)}
+    return [name for name in document if name not in names]

@@ -17,6 +17,14 @@ _RECEIPT_VERSION = 1
 _KEY_LENGTH = 32
 _MAX_AMOUNT_CENTS = 2**34 - 1
 _INCOMPLETE_OFFSET = 8
+_REQUEST_MEMBERS = {
+    "borrower_id",
+    "contributors",
+    "timeout_ms",
+    "policy",
+    "reference",
+    "application",
+}
 
 
 class VerifiedReceipt(dict[str, Any]):
@@ -72,6 +80,7 @@ def verify_job(
         payload.unsigned_members += ("request_key",)
     if job.reference is not None:
         payload.unsigned_members += ("reference",)
+    payload.unsigned_members += job.unknown_members
     return payload
 
 
@@ -157,6 +166,8 @@ def _verify_request(
         raise VerificationError(
             "the receipt is from release 0.1, and binds no borrower or application"
         )
+    if unknown_names := sorted(request.keys() - _REQUEST_MEMBERS):
+        raise VerificationError(f"the request has the unknown field {unknown_names[0]!r}")
     key = _decode_key("request_key", request_key)
     borrower_id = request.get("borrower_id")
     amounts = _list_amounts(request.get("application", {}))

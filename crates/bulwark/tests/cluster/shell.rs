@@ -74,10 +74,29 @@ async fn a_check_is_submitted_read_and_verified_from_the_shell() {
     write_json("result.json", &forged_document);
     assert_refused(&workspace, verify, &["verdict contradicts its receipt"]).await;
 
+    let two_verdicts = format!(
+        "{{\"verdict\": {}, {}",
+        forged_document["verdict"],
+        &document.to_string()[1..]
+    );
+    fs::write(workspace.join("result.json"), two_verdicts).unwrap();
+    assert_refused(&workspace, verify, &["duplicate field `verdict`"]).await;
+
     let mut expired_document = document.clone();
     expired_document["state"] = json!("expired");
     for name in ["verdict", "receipt"] {
         expired_document.as_object_mut().unwrap().remove(name);
+    }
+    fs::write(
+        workspace.join("result.json"),
+        format!("{document}\n{expired_document}\n"),
+    )
+    .unwrap();
+    assert_refused(&workspace, verify, &["must be refunded"]).await;
+    expired_document["fee"] = json!("refunded");
+    for export in [String::new(), expired_document.to_string()] {
+        fs::write(workspace.join("export.jsonl"), export).unwrap();
+        run_successfully(&workspace, "verify --jwks jwks.json export.jsonl").await;
     }
     let export = format!("{document}\n{expired_document}\n{document}\n");
     fs::write(workspace.join("result.json"), &export).unwrap();
@@ -90,6 +109,10 @@ async fn a_check_is_submitted_read_and_verified_from_the_shell() {
     }
 
     write_json("result.json", &document);
+    let (_, closed_pipe) = std::io::pipe().unwrap();
+    let mut command = build_command(&workspace, verify);
+    let status = command.stdout(closed_pipe).stderr(Stdio::null()).status();
+    assert!(matches!(status.await.unwrap().code(), Some(0 | 1)));
     write_json("jwks.json", &json!({"keys": []}));
     assert_refused(&workspace, verify, &["no Ed25519 key"]).await;
 }
