@@ -127,7 +127,7 @@ mod tests {
         let address = ([127, 0, 0, 1], 0).into();
         let config = AgentConfig {
             webhook_secret: "whsec_MfKQ9r8GKYqrTwjUPD8ILPZIo2LaLaSw".to_owned().into(),
-            ..AgentConfig::generate(address, PositionSourceConfig::None, &mut rand::rng())
+            ..AgentConfig::generate(address, PositionSourceConfig::None {}, &mut rand::rng())
         };
         let (credentials, body) = (
             Credentials::new(&config).unwrap(),

@@ -98,7 +98,7 @@ impl PositionSource {
     ) -> Result<Self, PositionError> {
         let base_directory = &context.config_directory;
         let source = Self(match config {
-            PositionSourceConfig::None => Backend::Empty,
+            PositionSourceConfig::None {} => Backend::Empty,
             PositionSourceConfig::Csv(config) => {
                 let mut config = config.clone();
                 config.path = base_directory.join(&config.path);

@@ -46,7 +46,7 @@ fn locate_directories(paths: Vec<PathBuf>) -> Vec<ProcessDirectory> {
 pub fn run_rotate_command(command: RotateCommand) -> anyhow::Result<()> {
     let generated = AgentConfig::generate(
         ([127, 0, 0, 1], 0).into(),
-        PositionSourceConfig::None,
+        PositionSourceConfig::None {},
         &mut rand::rng(),
     );
     match command {

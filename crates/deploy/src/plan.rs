@@ -205,9 +205,11 @@ impl ProcessPlan {
                 http_address,
                 ..sibling
             },
-            None if settings.contains_key("positions") => {
-                AgentConfig::generate(http_address, PositionSourceConfig::None, &mut rand::rng())
-            }
+            None if settings.contains_key("positions") => AgentConfig::generate(
+                http_address,
+                PositionSourceConfig::None {},
+                &mut rand::rng(),
+            ),
             None => return Err(self.build_error("agent.positions is missing")),
         };
         let mut table = toml::Table::try_from(defaults).map_err(|error| self.build_error(error))?;

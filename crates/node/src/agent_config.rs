@@ -114,8 +114,8 @@ pub struct TlsConfig {
 #[derive(Debug, Clone, Serialize, Deserialize)]
 #[serde(tag = "source", rename_all = "snake_case", deny_unknown_fields)]
 pub enum PositionSourceConfig {
-    /// The bank has no positions, and contributes zeros.
-    None,
+    /// The bank has no positions, and contributes zeros. serde would let a unit variant have any keys.
+    None {},
     /// A CSV file, which the agent reloads when it is replaced.
     Csv(CsvConfig),
     /// A query against the bank's PostgreSQL server.

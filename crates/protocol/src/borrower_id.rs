@@ -11,7 +11,7 @@ use std::fmt;
 use zeroize::ZeroizeOnDrop;
 
 pub use self::{
-    canonical::canonicalize_id,
+    canonical::{canonicalize_id, is_invisible},
     check_digit::CheckDigit,
     format::{BorrowerIdFormat, IdPattern, LetterCase},
     key::IdKey,

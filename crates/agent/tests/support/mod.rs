@@ -95,7 +95,7 @@ impl TestWorld {
         let mut context =
             NodeContext::build_for_test(&network, node, secret, policies, directory.path());
         let mut config =
-            AgentConfig::generate(find_free_address(), PositionSourceConfig::None, &mut rng);
+            AgentConfig::generate(find_free_address(), PositionSourceConfig::None {}, &mut rng);
         config.query_budget.max_query_count = 5;
         let table = toml::Table::try_from(&config).unwrap();
         context.agent_table = tokio::sync::watch::channel(Some(table).into()).1;

@@ -455,7 +455,7 @@ async fn check_switch_and_rename_ask_to_confirm_the_same_books() {
         fixture.assert_book_refused(cause).await;
     }
     fs::write(&staged_path, format!("{CSV_HEADER}{}", build_rows(510))).unwrap();
-    assert_refused(&fixture.workspace, &commands[1], &["write 510 to"]).await;
+    assert_refused(&fixture.workspace, &commands[1], &["write 510-"]).await;
     fs::write(fixture.workspace.join("bank-01.csv.confirm"), "510\n").unwrap();
     for command in &commands {
         run_successfully(&fixture.workspace, command).await;

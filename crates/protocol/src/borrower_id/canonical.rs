@@ -69,7 +69,8 @@ pub fn canonicalize_id(text: &str) -> Result<Cow<'_, str>, BorrowerIdError> {
     })
 }
 
-pub(super) fn is_invisible(character: char) -> bool {
+/// Returns whether `character` has no glyph, so that a book's ID is the same without it.
+pub fn is_invisible(character: char) -> bool {
     !character.is_ascii()
         && CodePointSetData::new::<DefaultIgnorableCodePoint>().contains(character)
 }

@@ -236,7 +236,7 @@ impl Header {
         }
         if is_shifted {
             return Err(format!(
-                "the row has {count} fields, but the header has {expected}; an amount may contain the delimiter"
+                "the row has {count} fields, but the header has {expected}; an amount may contain the delimiter, or unquoted text in an encoding such as Shift_JIS may contain its byte"
             ));
         }
         Ok(())

@@ -98,6 +98,11 @@ impl Contents {
 }
 
 impl BookProfile {
+    /// Returns what names the book in a confirmation: its row count and the start of its digest.
+    pub fn format_fingerprint(&self) -> String {
+        format!("{}-{}", self.row_count, hex::encode(&self.digest[..3]))
+    }
+
     /// Returns whether a successor is to be compared with figures that format version 1 did not store.
     pub fn lacks_contents(&self) -> bool {
         self.row_count >= MIN_COMPARED_ROW_COUNT && self.contents.is_none()

@@ -2,7 +2,7 @@
 
 use bulwark_protocol::{
     MAX_AMOUNT_CENTS,
-    borrower_id::{BorrowerIdError, BorrowerIdFormat, IdKey},
+    borrower_id::{BorrowerIdError, BorrowerIdFormat, IdKey, is_invisible},
     sealing::VALUE_COUNT,
 };
 use memchr::memmem;
@@ -241,7 +241,14 @@ impl RowParser<'_> {
                 .any(|debtor| debtor == key.build_search_key(&mut Vec::new()))
         {
             (self.visit_id)(id, &key);
-            self.batch.add_row(id, &key, position, assumptions);
+            let visible_id =
+                (!id.is_ascii() && id.contains(is_invisible)).then(|| id.replace(is_invisible, ""));
+            self.batch.add_row(
+                visible_id.as_deref().unwrap_or(id),
+                &key,
+                position,
+                assumptions,
+            );
             self.summary.id_sketch.add_id(&key.canonical);
         }
         if let Some(is_rounded) = is_rounded_number(&key.canonical) {

@@ -787,3 +787,21 @@ fn db2_decimals_and_digit_groups_of_the_totals_are_read() {
         );
     }
 }
+
+#[test]
+fn invisible_character_is_no_other_spelling() {
+    let book = parse_rows("b-2,1,0,0\nb-2\u{200b},2,0,0\n\u{feff}b-2,4,0,0").unwrap();
+    assert_eq!(get_amounts(&book, "b-2"), Some([7, 0, 0]));
+}
+
+/// The open part of journal/bug-ordinary-amounts-refused.md. The second byte of `ポ` is a pipe.
+#[test]
+#[should_panic(expected = "a name in Shift_JIS refuses the book")]
+fn unquoted_name_in_shift_jis_is_read_between_pipes() {
+    let header = format!("{HEADER},name\n").replace(',', "|");
+    let bytes = [header.as_bytes(), b"b-2|1|0|1|\x83\x7c\x81\x5b\n"].concat();
+    assert!(
+        parse_bytes(&bytes).is_ok(),
+        "a name in Shift_JIS refuses the book"
+    );
+}

@@ -190,13 +190,13 @@ impl BookGuard {
             Some(_) => return Err(CsvError::new(path, SUPERSEDED_CAUSE)),
             None => {}
         }
-        let row_count = profile.row_count;
-        if changes.is_empty() || self.is_confirmed(version, row_count)? {
+        if changes.is_empty() || self.is_confirmed(path, version, profile)? {
             return Ok(());
         }
         let (changes, confirmation_path) = (changes.join(", "), self.confirmation_path.display());
         let cause = format!(
-            "the book differs from the previous one: {changes}; if it is right, write {row_count} to {confirmation_path}"
+            "the book differs from the previous one: {changes}; if it is right, write {} to {confirmation_path}",
+            profile.format_fingerprint()
         );
         Err(CsvError::new(path, cause))
     }
@@ -227,16 +227,33 @@ impl BookGuard {
         changes
     }
 
-    fn is_confirmed(&self, version: FileVersion, row_count: usize) -> Result<bool, CsvError> {
+    fn is_confirmed(
+        &self,
+        book_path: &Path,
+        version: FileVersion,
+        profile: &BookProfile,
+    ) -> Result<bool, CsvError> {
         let path = &self.confirmation_path;
         // A confirmation that predates the file was written for another one.
-        if FileVersion::find(path).is_none_or(|own| own.is_older_than(version)) {
+        let Some(own) = FileVersion::find(path).filter(|own| !own.is_older_than(version)) else {
             return Ok(false);
-        }
+        };
         let text = fs::read_to_string(path).map_err(|error| {
             CsvError::new(path, format!("cannot read this confirmation: {error}"))
         })?;
-        Ok((text.lines()).any(|line| line.trim().parse() == Ok(row_count)))
+        let mut lines = Vec::from_iter(text.lines().map(str::trim).filter(|line| !line.is_empty()));
+        if lines.contains(&profile.format_fingerprint().as_str()) {
+            return Ok(true);
+        }
+        // A row count can fit both a faulty book and its staged correction, which it is then meant for.
+        let has_successor = FileVersion::find(&get_staged_path(&self.config.path))
+            .is_some_and(|staged| version.is_older_than(staged) && !own.is_older_than(staged));
+        if book_path == self.config.path && has_successor {
+            lines.pop();
+        }
+        Ok(lines
+            .iter()
+            .any(|line| line.parse() == Ok(profile.row_count)))
     }
 }
 

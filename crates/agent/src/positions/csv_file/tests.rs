@@ -219,13 +219,13 @@ fn shrunken_book_needs_a_confirmation_also_after_a_restart_and_with_totals() {
     let loader = &mut fixture.start_loader();
     assert_refused(loader, "the row count is 89% of the previous");
     fs::write(&confirmation_path, "7198\n").unwrap();
-    assert_refused(loader, "write 7199 to");
+    assert_refused(loader, "write 7199-");
     fs::write(&confirmation_path, "7199\n").unwrap();
     set_modification_time(
         &confirmation_path,
         SystemTime::now() - Duration::from_hours(1),
     );
-    assert_refused(loader, "write 7199 to");
+    assert_refused(loader, "write 7199-");
     fs::write(&confirmation_path, "7199\n300\n").unwrap();
     assert_eq!(get_balance(loader), Ok(7199));
     for count in [6480, 9720] {
@@ -509,7 +509,7 @@ fn successor_of_a_baseline_without_sums_needs_a_confirmation() {
     fs::write(&baseline_path, baseline).unwrap();
     wait_for_timer_tick();
     fixture.replace_book(&build_rows(300));
-    assert_refused(&mut fixture.start_loader(), "write 300 to");
+    assert_refused(&mut fixture.start_loader(), "write 300-");
     // The earlier release has used this very file.
     fs::write(&baseline_path, baseline).unwrap();
     assert_eq!(get_balance(&mut fixture.start_loader()), Ok(300));
@@ -670,10 +670,85 @@ fn stamp_from_a_wrong_clock_needs_a_confirmation_and_is_then_replaced() {
     write_json_file(&guard.newest_path, &stamp).unwrap();
     fixture.replace_book(&build_rows(2));
     let loader = &mut fixture.start_loader();
-    assert_refused(loader, "in the future; if it is right, write 2 to");
+    assert_refused(loader, "in the future; if it is right, write 2-");
     fs::write(guard.confirmation_path, "2").unwrap();
     assert_eq!(get_balance(loader), Ok(2));
     assert!(!loader.source.newest.merge_stamp(stamp));
     fixture.replace_book(&build_rows(3));
     assert_eq!(get_balance(loader), Ok(3));
+}
+
+#[test]
+fn confirmation_covers_only_one_of_two_books_with_the_same_row_count() {
+    let parse_confirmation = |error: String| {
+        let (_, rest) = error.split_once("write ").unwrap();
+        rest.split_once(' ').unwrap().0.to_owned()
+    };
+    for subject in ["staged", "row count", "current"] {
+        let fixture = Fixture::new();
+        let loader = &mut fixture.start_with_rows(100);
+        fixture.replace_book(&build_rows(400));
+        wait_for_timer_tick();
+        replace_file(
+            &get_staged_path(&fixture.config.path),
+            &"b-1,100,0,0\n".repeat(400),
+        );
+        loader.source.update_staged_book();
+        let confirmation = match subject {
+            "staged" => parse_confirmation(fixture.switch_book().unwrap_err()),
+            "current" => parse_confirmation(get_balance(loader).unwrap_err()),
+            _ => "400".into(),
+        };
+        fs::write(fixture.build_guard().confirmation_path, confirmation + "\n").unwrap();
+        loader.source.update_staged_book();
+        assert_eq!(
+            get_balance(loader).is_ok(),
+            subject == "current",
+            "{subject}"
+        );
+        assert_eq!(
+            fixture.switch_book().is_ok(),
+            subject != "current",
+            "{subject}"
+        );
+        let expected = if subject == "current" { 400 } else { 40_000 };
+        assert_eq!(get_balance(loader), Ok(expected));
+    }
+}
+
+#[test]
+fn new_symbolic_link_finishes_only_what_was_written_before_it() {
+    for is_written_first in [true, false] {
+        let fixture = Fixture::new();
+        let (loader, path) = (&mut fixture.start_with_rows(1), &fixture.config.path);
+        let (export_path, link_path) = (
+            fixture.directory.path().join("export.csv"),
+            path.with_extension("link"),
+        );
+        let write_export =
+            || fs::write(&export_path, format!("{HEADER}\n{}", build_rows(2))).unwrap();
+        if is_written_first {
+            write_export();
+        }
+        symlink(&export_path, &link_path).unwrap();
+        fs::rename(link_path, path).unwrap();
+        if is_written_first {
+            assert_eq!(get_balance(loader), Ok(2));
+        } else {
+            wait_for_timer_tick();
+            write_export();
+            assert_refused(loader, "written in place");
+        }
+    }
+}
+
+#[test]
+fn source_without_positions_refuses_the_keys_of_a_book() {
+    let parse_source = toml::from_str::<crate::config::PositionSourceConfig>;
+    assert!(parse_source("source = 'none'").is_ok());
+    let error = parse_source("source = 'none'\npath = 'positions.csv'").unwrap_err();
+    assert!(
+        error.to_string().contains("unknown field `path`"),
+        "{error}"
+    );
 }

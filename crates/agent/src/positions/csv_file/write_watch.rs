@@ -7,7 +7,10 @@
 use std::{
     ffi::OsString,
     mem::MaybeUninit,
-    os::{fd::OwnedFd, unix::ffi::OsStrExt},
+    os::{
+        fd::OwnedFd,
+        unix::{ffi::OsStrExt, fs::MetadataExt},
+    },
     path::{Path, PathBuf},
 };
 
@@ -15,6 +18,14 @@ use rustix::fs::inotify::{self, CreateFlags, ReadFlags, WatchFlags};
 
 use super::version::{FileVersion, get_directory, wait_for_rename};
 use crate::positions::CsvError;
+
+/// Returns whether `path` is a symbolic link whose target was written after the link's last change.
+fn is_written_after_link(path: &Path) -> bool {
+    let (Ok(link), Ok(target)) = (path.symlink_metadata(), path.metadata()) else {
+        return false;
+    };
+    link.is_symlink() && (link.ctime(), link.ctime_nsec()) < (target.mtime(), target.mtime_nsec())
+}
 
 pub struct WriteWatch {
     path: PathBuf,
@@ -72,9 +83,9 @@ impl WriteWatch {
 
     /// Returns the file's version, and whether its writer has finished.
     pub fn read_version(&mut self) -> Result<(FileVersion, bool), CsvError> {
-        self.renew_watches();
         let mut last_event = ReadFlags::empty();
         let version = loop {
+            self.renew_watches();
             let version = FileVersion::read(&self.path)?;
             if self.finished_version != Some(version) {
                 // A rename queues its event before it ends.
@@ -120,14 +131,20 @@ impl WriteWatch {
         let mut reader = inotify::Reader::new(self.inotify.as_ref()?, &mut buffer);
         let mut last_event = None;
         while let Ok(event) = reader.next() {
-            let (flags, name) = (
+            let (mut flags, name) = (
                 event.events(),
                 event.file_name().map(|name| name.to_bytes()),
             );
-            let is_own = (self.watches.iter())
-                .any(|watch| watch.0 == event.wd() && name == Some(watch.1.as_bytes()));
-            if !(is_own || flags.contains(ReadFlags::QUEUE_OVERFLOW)) {
+            let is_own_watch =
+                |watch: &(i32, OsString)| watch.0 == event.wd() && name == Some(watch.1.as_bytes());
+            if !(self.watches.iter().any(is_own_watch) || flags.contains(ReadFlags::QUEUE_OVERFLOW))
+            {
                 continue;
+            }
+            // The target was not watched before its link appeared.
+            let is_target = self.watches.last().is_some_and(is_own_watch);
+            if !is_target && is_written_after_link(&self.path) {
+                flags = ReadFlags::CREATE;
             }
             if !flags.contains(ReadFlags::ATTRIB) {
                 self.is_open = flags.contains(ReadFlags::MODIFY);
