@@ -20,8 +20,14 @@ pub(crate) fn get_log_history(log_id: Option<LogId>) -> u64 {
     get_ballot_history(log_id.map(|log_id| log_id.leader_id))
 }
 
+/// Returns whether `ballot` is of a lossy history that has no entry up to `log_id`.
+pub(crate) fn has_pending_loss(ballot: Option<Ballot>, log_id: Option<LogId>) -> bool {
+    get_ballot_history(ballot) > get_log_history(log_id)
+        && ballot.is_some_and(|ballot| ballot.term & LOSSY_BIT != 0)
+}
+
 /// Returns a term above `ballot`, in a history that starts at `time_ms` and is later than that of
-/// `log_id`. It stays lossy if `ballot` is of a lossy history that has no entry yet.
+/// `log_id`.
 pub(crate) fn compute_first_term(
     ballot: Option<Ballot>,
     log_id: Option<LogId>,
@@ -29,11 +35,11 @@ pub(crate) fn compute_first_term(
     is_lossy: bool,
 ) -> u64 {
     let term = ballot.map_or(0, |ballot| ballot.term);
-    let (ballot_history, log_history) = (get_ballot_history(ballot), get_log_history(log_id));
+    // Within one history, the lossy terms are the higher ones.
+    let must_advance = !is_lossy && term & LOSSY_BIT != 0;
     let history = ((time_ms / 1000).saturating_sub(BASE_TIME_SECONDS))
-        .max(ballot_history)
-        .max(log_history + 1);
-    let is_lossy = is_lossy || (ballot_history > log_history && term & LOSSY_BIT != 0);
+        .max(get_ballot_history(ballot) + u64::from(must_advance))
+        .max(get_log_history(log_id) + 1);
     ((history << HISTORY_SHIFT) + u64::from(is_lossy) * LOSSY_BIT).max(term + 1)
 }
 

@@ -296,6 +296,7 @@ fn start_storage(
         random: Mutex::new(random),
         members: Default::default(),
         peer_fences: Default::default(),
+        earlier_release_peers: Default::default(),
         contacts: Default::default(),
         latencies: Mutex::new(Latencies::new(&config)),
         competitors: Default::default(),

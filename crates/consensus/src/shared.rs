@@ -1,6 +1,6 @@
 //! The state that a replica's tasks share.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Display;
 use std::sync::atomic::AtomicU64;
 use std::sync::{Arc, OnceLock};
@@ -64,6 +64,8 @@ pub(crate) struct Shared {
     pub members: Mutex<Members>,
     /// Why each peer cannot share this replica's log, as of its last response.
     pub peer_fences: Mutex<BTreeMap<ReplicaIndex, Option<Fence>>>,
+    /// The peers whose last message was of a release without histories.
+    pub earlier_release_peers: Mutex<BTreeSet<ReplicaIndex>>,
     pub contacts: Mutex<Contacts>,
     pub latencies: Mutex<Latencies>,
     pub competitors: Mutex<Competitors>,

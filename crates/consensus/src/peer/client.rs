@@ -54,7 +54,7 @@ async fn call_with_lineage<T: Reply>(
         ..build_trailer(shared)
     };
     let ballot = request.get_collecting_ballot();
-    ballot.map_or(Ok(()), |ballot| check_ballot(shared, ballot))?;
+    ballot.map_or(Ok(()), |ballot| check_ballot(shared, index, ballot))?;
     let payload = encode_message(&shared.config, request, &request_trailer);
     shared.contacts.lock().record_call(index);
     let response = shared.network.call(index, payload, timeout).await?;

@@ -3,6 +3,7 @@
 use parking_lot::MutexGuard;
 
 use super::message::{Refusal, Trailer};
+use crate::history::describe_recovery;
 use crate::membership::Members;
 use crate::shared::Shared;
 use crate::types::Ballot;
@@ -18,6 +19,7 @@ pub(super) fn build_trailer(shared: &Shared) -> Trailer {
     let origin = shared.log.lock().lineage.origin;
     let is_diverged = shared.leadership.lock().is_diverged;
     Trailer {
+        is_absent: false,
         origin,
         is_diverged,
         membership: lock_members(shared).newest.clone(),
@@ -31,8 +33,18 @@ fn is_foreign(shared: &Shared, trailer: &Trailer) -> bool {
     origins.is_some_and(|(own, other)| own != other)
 }
 
-/// Checks any request with `trailer`.
-pub(super) fn check_request(shared: &Shared, trailer: &Trailer) -> Result<(), Refusal> {
+fn record_release(shared: &Shared, index: ReplicaIndex, trailer: &Trailer) {
+    let mut peers = shared.earlier_release_peers.lock();
+    if trailer.is_absent {
+        peers.insert(index);
+    } else {
+        peers.remove(&index);
+    }
+}
+
+/// Checks any request of peer `index`.
+pub(super) fn check_request(shared: &Shared, index: ReplicaIndex, trailer: &Trailer) -> Result<(), Refusal> {
+    record_release(shared, index, trailer);
     if is_foreign(shared, trailer) {
         return Err(Refusal::Diverged);
     }
@@ -61,8 +73,14 @@ fn check_members(
     (!is_refused).then_some(()).ok_or(Refusal::Malformed)
 }
 
-/// Checks that a request under `ballot` may be sent. Call it after [`build_trailer`].
-pub(super) fn check_ballot(shared: &Shared, ballot: Ballot) -> Result<(), NetworkError> {
+/// Checks that a request under `ballot` may be sent to peer `index`. Call it after [`build_trailer`].
+pub(super) fn check_ballot(shared: &Shared, index: ReplicaIndex, ballot: Ballot) -> Result<(), NetworkError> {
+    // Its state machine would not see the recovery, and would apply the entries differently.
+    if describe_recovery(shared.config.shard_number, ballot).is_some_and(|mark| mark.is_lossy)
+        && shared.earlier_release_peers.lock().contains(&index)
+    {
+        return Err(NetworkError(format!("replica {index} must be upgraded to join a shard that has lost entries")));
+    }
     if Some(ballot) <= shared.members.lock().retired_ballot {
         // Recovery then ends this replica's leadership.
         shared.probe_request.notify_one();
@@ -81,6 +99,7 @@ pub(super) fn check_response(
     request_trailer: &Trailer,
     trailer: &Trailer,
 ) -> Result<(), NetworkError> {
+    record_release(shared, index, trailer);
     if is_foreign(shared, trailer) {
         if shared
             .peer_fences

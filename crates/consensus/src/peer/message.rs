@@ -58,6 +58,9 @@ impl Request {
 /// Describes the sender of a request or a response. Earlier releases send none, and ignore it.
 #[derive(Default, Serialize, Deserialize)]
 pub(super) struct Trailer {
+    /// The message had none, so its sender runs an earlier release.
+    #[serde(skip)]
+    pub is_absent: bool,
     /// See [`Lineage::origin`].
     pub origin: Option<[u8; 8]>,
     /// The sender counts no process that this revision has replaced.
@@ -187,7 +190,7 @@ pub(super) fn decode_message<T: DeserializeOwned>(
     data: &[u8],
 ) -> Result<(T, Trailer), Refusal> {
     let decode_payload = |payload| match postcard::take_from_bytes(payload).ok()? {
-        (message, []) => Some((message, Trailer::default())),
+        (message, []) => Some((message, Trailer { is_absent: true, ..Trailer::default() })),
         (message, rest) => Some((message, postcard::from_bytes(rest).ok()?)),
     };
     data.strip_prefix(&[MESSAGE_TAG, config.replica_count])

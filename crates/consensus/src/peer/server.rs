@@ -133,7 +133,7 @@ impl Server {
         if !request.is_valid(&self.shared.config, from_index) {
             return Err(Refusal::Malformed);
         }
-        check_request(&self.shared, &trailer)?;
+        check_request(&self.shared, from_index, &trailer)?;
         if !matches!(request, Request::Probe { .. }) {
             check_collector(&self.shared, from_index, &trailer)?;
         }

@@ -19,7 +19,7 @@ use tokio::time::{Instant, sleep, timeout};
 use self::floor::{Floor, compute_floor, is_contradicted, is_majority_running};
 use self::forcing::Forcing;
 use crate::applier::{Applier, Raft};
-use crate::history::{compute_first_term, get_ballot_history, get_log_history};
+use crate::history::{compute_first_term, get_ballot_history, get_log_history, has_pending_loss};
 use crate::log_store::LogStore;
 use crate::peer::{ClientFactory, Report, build_report, probe_peers};
 use crate::shared::Shared;
@@ -88,10 +88,15 @@ impl Recovery {
         let intact_count = (peers.iter().chain([own]))
             .filter(|report| report.is_intact)
             .count();
-        let is_lossy = (self.is_restored && !own.has_floor)
-            || intact_count < self.shared.config.get_majority();
         let log_id = floor.log_id.max(log_bound);
-        let term = compute_first_term(floor.ballot, log_id.max(own.last_log_id), time_ms, is_lossy);
+        let longest = log_id.max(own.last_log_id);
+        let may_lack_entries = (self.is_restored && !own.has_floor)
+            || intact_count < self.shared.config.get_majority()
+            || has_pending_loss(floor.ballot, longest);
+        // All state machines must see the same, and that of an earlier release sees no recovery.
+        let has_earlier_release = (peers.iter()).any(|peer| self.shared.earlier_release_peers.lock().contains(&peer.replica_index));
+        let is_lossy = may_lack_entries && !has_earlier_release;
+        let term = compute_first_term(floor.ballot, longest, time_ms, is_lossy);
         tracing::warn!(term, is_lossy, "starting a new history");
         let ballot = Some(self.build_ballot(term));
         Some(Floor { ballot, log_id })
