@@ -77,12 +77,21 @@ pub async fn read_page(
     reference_digest: Option<Digest>,
     limit: usize,
 ) -> Result<Page, LedgerError> {
-    let (used_shards, recovery_id) = agent.shards.fetch_used().await?;
-    if *cursor.recovery_id.get_or_insert(recovery_id) != recovery_id {
+    let (used_shards, recovery_ids) = agent.shards.fetch_used().await?;
+    let shards = Vec::from_iter(agent.shards.values());
+    let combine_ids = |shard_count| {
+        let ids = (shards.iter().take(shard_count)).filter_map(|shard| recovery_ids.get(&shard.id));
+        ids.fold(0, |sum, id| sum ^ id)
+    };
+    if (cursor.recovery_id).is_some_and(|id| id != combine_ids(cursor.sequences.len())) {
         return Err(LedgerError::HistoryChanged);
     }
-    let shards = Vec::from_iter(agent.shards.values());
-    cursor.sequences.resize(shards.len(), 0);
+    // The cursor ends at the last used shard, so the first use of a later one leaves it valid.
+    let last_used = (shards.iter()).rposition(|shard| recovery_ids.contains_key(&shard.id));
+    cursor
+        .sequences
+        .resize(last_used.map_or(0, |index| index + 1), 0);
+    cursor.recovery_id = Some(combine_ids(cursor.sequences.len()));
     let read_batch = async |(shard, sequence): (&Shard, u64)| match used_shards
         .iter()
         .any(|used| used.id == shard.id)

@@ -3,10 +3,7 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     ops::Index,
-    sync::{
-        OnceLock,
-        atomic::{AtomicU64, Ordering},
-    },
+    sync::OnceLock,
 };
 
 use bulwark_protocol::{
@@ -81,16 +78,16 @@ impl Shards {
         (self.list_used_ids().into_iter()).filter_map(|id| self.get(id).ok())
     }
 
-    /// Returns every shard that has acknowledged a job before this call, in ascending order, and a
-    /// value that changes whenever one of them may have lost jobs.
-    pub async fn fetch_used(&self) -> Result<(Vec<&Shard>, u64), LedgerError> {
-        let recovery_id = &AtomicU64::new(0);
+    /// Returns every shard that has acknowledged a job before this call, in ascending order, and for
+    /// each a value that changes whenever it may have lost jobs.
+    pub async fn fetch_used(&self) -> Result<(Vec<&Shard>, BTreeMap<ShardId, u64>), LedgerError> {
+        let recovery_ids = &parking_lot::Mutex::new(BTreeMap::new());
         let shards = self.collect_used(|shard| async move {
             let summary = shard.ledger.get_summary().await?;
-            recovery_id.fetch_xor(summary.recovery_id, Ordering::Relaxed);
+            recovery_ids.lock().insert(shard.id, summary.recovery_id);
             Ok(summary.forwardings)
         });
-        Ok((shards.await?, recovery_id.load(Ordering::Relaxed)))
+        Ok((shards.await?, std::mem::take(&mut recovery_ids.lock())))
     }
 
     /// Returns the shards that are used according to `fetch_forwardings`, in ascending order.

@@ -199,7 +199,8 @@ pub struct AccountDocument {
 pub async fn get_account(
     State(agent): State<Arc<Agent>>,
 ) -> Result<Json<AccountDocument>, Problem> {
-    let (shards, recovery_id) = agent.shards.fetch_used().await?;
+    let (shards, recovery_ids) = agent.shards.fetch_used().await?;
+    let recovery_id = recovery_ids.values().fold(0, |sum, id| sum ^ id);
     let mut total = AccountDocument {
         recovery_id: (recovery_id != 0).then(|| format!("{recovery_id:016x}")),
         ..AccountDocument::default()

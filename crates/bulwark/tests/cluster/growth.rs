@@ -264,3 +264,34 @@ async fn an_agent_that_lacks_a_used_shard_is_missing_from_its_checks() {
     )
     .await;
 }
+
+#[tokio::test]
+async fn a_recovery_of_an_unused_shard_leaves_cursors_valid() {
+    let workspace = Workspace::acquire().await;
+    let options = ClusterOptions {
+        group_count: 1,
+        ..build_small_options()
+    };
+    let cluster = workspace.start_cluster(options).await;
+    let desk = connect_desk(&cluster);
+    let plans = plan_shard(&cluster, 1);
+    let new_nodes = Vec::from_iter(plans.iter().map(|plan| plan.name));
+    let requests = generate_keys(&cluster, plans, "").await;
+    revise_topology(&cluster, &format!("add {requests}")).await;
+    let (_, cursor) = list_jobs(&desk, "v1".into()).await;
+
+    for node in new_nodes {
+        if let NodeId::Ledger(_) = node {
+            let directory = cluster.get_process(node).unwrap().data_directory;
+            bulwark_consensus::initialize(&directory).unwrap();
+            bulwark_consensus::record_data_loss(&directory).unwrap();
+        }
+        cluster.spawn_process(node).unwrap();
+    }
+    wait_until("the recovered shard is used", async || {
+        desk.fetch_json::<Value>("/v1/account").await["recovery_id"].is_string()
+    })
+    .await;
+    let page = desk.build_read(&format!("/v1/checks?cursor={cursor}"));
+    assert_eq!(page.send().await.unwrap().status(), 200);
+}
