@@ -5,7 +5,7 @@ use std::{
     collections::BTreeMap,
     fs::{self, DirBuilder, File},
     io,
-    os::unix::fs::DirBuilderExt,
+    os::unix::fs::{DirBuilderExt, MetadataExt, PermissionsExt, chown},
     path::{Path, PathBuf},
 };
 
@@ -68,6 +68,8 @@ pub(crate) fn copy_directories(names: [&str; 2], source: &Path, target: &Path) -
                 } else {
                     fs::create_dir_all(path.parent().unwrap_or(target))?;
                     fs::copy(entry.path(), &path)?;
+                    // The source may have been made read-only.
+                    fs::set_permissions(&path, fs::Permissions::from_mode(0o600))?;
                 }
                 sync_path(&path)
             };
@@ -182,6 +184,16 @@ pub fn restore_backup(
     let time = verify_directory(&staging_directory)
         .with_context(|| format!("the backup {name} is damaged"))?;
     record_data_loss(&staging_directory)?;
+    // The caller may be root, and the replica another user.
+    let owner = data_directory.metadata()?.uid();
+    for entry in WalkDir::new(&*staging_directory) {
+        chown(entry?.path(), Some(owner), None).with_context(|| {
+            format!(
+                "cannot give the files to the owner of {}",
+                data_directory.display()
+            )
+        })?;
+    }
     for name in DIRECTORIES {
         fs::rename(staging_directory.join(name), data_directory.join(name))?;
         sync_path(data_directory)?;

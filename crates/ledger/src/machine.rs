@@ -88,6 +88,8 @@ pub(crate) struct Machine {
     network: Arc<dyn Network>,
     /// The store has every retained entry below this number, from fetches that may have failed later.
     fetched_sequence: u64,
+    /// The recovery ID of the last snapshot whose entries were restored or fetched.
+    fetched_recovery_id: u64,
     /// The first entry that the last snapshot retains. The store keeps it until the next snapshot is
     /// saved, since this replica can restart from the last one, and a peer can install it.
     snapshot_first_sequence: u64,
@@ -138,6 +140,10 @@ impl Shared {
 
     async fn persist_entries(&self, first_sequence: u64) -> Result<(), StoreError> {
         let result = self.store.clone().persist_entries(first_sequence).await;
+        self.record_corruption(result)
+    }
+
+    fn record_corruption(&self, result: Result<(), StoreError>) -> Result<(), StoreError> {
         if let Err(StoreError::Corrupt(_)) = result {
             self.store.mark_corrupt();
         }
@@ -151,8 +157,23 @@ impl Machine {
             shared,
             network,
             fetched_sequence: 0,
+            fetched_recovery_id: 0,
             snapshot_first_sequence: 0,
         }
+    }
+
+    /// The store can be ahead of the state, after a restart or a failed fetch. A recovery may have
+    /// lost those entries, and gives their numbers to others.
+    async fn discard_unapplied_entries(&mut self) -> Result<(), StoreError> {
+        let applied_sequence = self.shared.core.lock().state.get_retained_sequences().end;
+        self.fetched_sequence = 0;
+        let result = self
+            .shared
+            .store
+            .clone()
+            .discard_entries(applied_sequence)
+            .await;
+        self.shared.record_corruption(result)
     }
 
     async fn fetch_missing_entries(
@@ -196,6 +217,9 @@ impl StateMachine for Machine {
         let mut events = Vec::new();
         let mut senders = Vec::new();
         let commands = Command::decode_entry(&entry)?;
+        if entry.recovery.is_some() {
+            self.discard_unapplied_entries().await?;
+        }
         let mut guard = self.shared.core.lock();
         let core = &mut *guard;
         let results = (core.state).apply_decoded_entry(&entry, commands, &mut events);
@@ -259,11 +283,16 @@ impl StateMachine for Machine {
                 replica_index,
             } => {
                 let state = LedgerState::decode(&snapshot)?;
+                if state.get_recovery_id() != self.fetched_recovery_id {
+                    self.discard_unapplied_entries().await?;
+                    self.fetched_recovery_id = state.get_recovery_id();
+                }
                 (self.fetch_missing_entries(state.get_retained_sequences(), replica_index)).await?;
                 state
             }
         };
         check_rules(&state.get_parameters())?;
+        self.fetched_recovery_id = state.get_recovery_id();
         self.snapshot_first_sequence = state.get_retained_sequences().start;
         let mut core = self.shared.core.lock();
         core.state = state;

@@ -43,7 +43,11 @@ fn record_release(shared: &Shared, index: ReplicaIndex, trailer: &Trailer) {
 }
 
 /// Checks any request of peer `index`.
-pub(super) fn check_request(shared: &Shared, index: ReplicaIndex, trailer: &Trailer) -> Result<(), Refusal> {
+pub(super) fn check_request(
+    shared: &Shared,
+    index: ReplicaIndex,
+    trailer: &Trailer,
+) -> Result<(), Refusal> {
     record_release(shared, index, trailer);
     if is_foreign(shared, trailer) {
         return Err(Refusal::Diverged);
@@ -74,12 +78,18 @@ fn check_members(
 }
 
 /// Checks that a request under `ballot` may be sent to peer `index`. Call it after [`build_trailer`].
-pub(super) fn check_ballot(shared: &Shared, index: ReplicaIndex, ballot: Ballot) -> Result<(), NetworkError> {
+pub(super) fn check_ballot(
+    shared: &Shared,
+    index: ReplicaIndex,
+    ballot: Ballot,
+) -> Result<(), NetworkError> {
     // Its state machine would not see the recovery, and would apply the entries differently.
     if describe_recovery(shared.config.shard_number, ballot).is_some_and(|mark| mark.is_lossy)
         && shared.earlier_release_peers.lock().contains(&index)
     {
-        return Err(NetworkError(format!("replica {index} must be upgraded to join a shard that has lost entries")));
+        return Err(NetworkError(format!(
+            "replica {index} must be upgraded to join a shard that has lost entries"
+        )));
     }
     if Some(ballot) <= shared.members.lock().retired_ballot {
         // Recovery then ends this replica's leadership.

@@ -190,7 +190,13 @@ pub(super) fn decode_message<T: DeserializeOwned>(
     data: &[u8],
 ) -> Result<(T, Trailer), Refusal> {
     let decode_payload = |payload| match postcard::take_from_bytes(payload).ok()? {
-        (message, []) => Some((message, Trailer { is_absent: true, ..Trailer::default() })),
+        (message, []) => Some((
+            message,
+            Trailer {
+                is_absent: true,
+                ..Trailer::default()
+            },
+        )),
         (message, rest) => Some((message, postcard::from_bytes(rest).ok()?)),
     };
     data.strip_prefix(&[MESSAGE_TAG, config.replica_count])

@@ -94,7 +94,12 @@ impl Recovery {
             || intact_count < self.shared.config.get_majority()
             || has_pending_loss(floor.ballot, longest);
         // All state machines must see the same, and that of an earlier release sees no recovery.
-        let has_earlier_release = (peers.iter()).any(|peer| self.shared.earlier_release_peers.lock().contains(&peer.replica_index));
+        let has_earlier_release = (peers.iter()).any(|peer| {
+            self.shared
+                .earlier_release_peers
+                .lock()
+                .contains(&peer.replica_index)
+        });
         let is_lossy = may_lack_entries && !has_earlier_release;
         let term = compute_first_term(floor.ballot, longest, time_ms, is_lossy);
         tracing::warn!(term, is_lossy, "starting a new history");

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use bulwark_consensus::NetworkError;
+use bulwark_consensus::{NetworkError, RecoveryMark};
 use bulwark_protocol::wire;
 use bytes::Bytes;
 use futures::future::BoxFuture;
@@ -149,4 +149,68 @@ async fn run_seed(seed: u64) {
 async fn an_undamaged_store_has_every_entry_of_its_snapshot() {
     let seeds = tokio::task::JoinSet::from_iter((0..8).map(run_seed));
     seeds.join_all().await;
+}
+
+/// Applies the submission and the expiry of job `number`, and returns its terminal entry.
+async fn expire_job(machine: &mut Machine, log: &mut TestLog, number: u64) -> Arc<TerminalEntry> {
+    let job = build_job(number, BankId(0), &[GroupId(0)], log.now.add_ms(1500), 0);
+    for commands in [vec![Command::Submit(log.build_submission(job))], Vec::new()] {
+        let entry = log.clone().build_next_entry(1000, &commands);
+        log.append_entry(1000, &commands);
+        machine.apply(entry).await.unwrap();
+    }
+    let entries = machine.shared.read_stored_entries(0..u64::MAX).await;
+    entries.unwrap().pop().unwrap()
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_recovery_removes_the_stored_entries_that_it_has_lost() {
+    for is_from_snapshot in [false, true] {
+        let [directory, leader_directory] = [(); 2].map(|()| TempDir::new().unwrap());
+        let mut machine = open_machine(&directory);
+        let snapshot = machine.build_snapshot().await.unwrap();
+        let lost = expire_job(&mut machine, &mut TestLog::default(), 1).await;
+        // The crash comes before this snapshot is saved.
+        machine.build_snapshot().await.unwrap();
+        drop(machine);
+        let mut machine = open_machine(&directory);
+        machine
+            .restore(RestoreSource::Local { snapshot })
+            .await
+            .unwrap();
+
+        let (mut log, mut leader) = (TestLog::default(), open_machine(&leader_directory));
+        let applier = if is_from_snapshot {
+            &mut leader
+        } else {
+            &mut machine
+        };
+        let mut entry = log.build_next_entry(0, &[Command::RecordForcedRecoveries(vec![7])]);
+        entry.recovery = Some(RecoveryMark {
+            id: 7,
+            is_lossy: true,
+        });
+        applier.apply(entry).await.unwrap();
+        let kept = expire_job(applier, &mut log, 2).await;
+        if is_from_snapshot {
+            let snapshot = leader.build_snapshot().await.unwrap();
+            machine.network = Arc::new(Sender(Some(leader.shared)));
+            let source = RestoreSource::Peer {
+                snapshot,
+                replica_index: 0,
+            };
+            machine.restore(source).await.unwrap();
+        }
+        check_entries(&machine, &[kept]).await;
+        let key = EntryKey::Job(JobKey::from(&lost.record.header));
+        assert!(
+            machine
+                .shared
+                .store
+                .read_entry(key)
+                .await
+                .unwrap()
+                .is_none()
+        );
+    }
 }

@@ -247,6 +247,16 @@ impl TerminalStore for DiskStore {
         self.get_trees()?.get_end()
     }
 
+    fn discard_entries(self: Arc<Self>, start_sequence: u64) -> StoreFuture<()> {
+        self.run_blocking(move |store| {
+            let _writer = store.first_stored_sequence.lock();
+            (store.buffers.write().active).retain(|_, entry| entry.sequence < start_sequence);
+            store
+                .get_trees()?
+                .discard_entries(start_sequence, MAX_DELETED_COUNT)
+        })
+    }
+
     fn clear_entries(self: Arc<Self>) -> StoreFuture<()> {
         self.run_blocking(Self::replace_trees)
     }

@@ -106,6 +106,14 @@ impl TerminalStore for MemoryStore {
         Ok(newest.map_or(0, |(_, entry)| entry.sequence + 1))
     }
 
+    fn discard_entries(self: Arc<Self>, start_sequence: u64) -> StoreFuture<()> {
+        let indexes = &mut *self.indexes.write();
+        for index in [&mut indexes.appended, &mut indexes.persisted] {
+            index.retain(|_, entry| entry.sequence < start_sequence);
+        }
+        Box::pin(ready(Ok(())))
+    }
+
     fn clear_entries(self: Arc<Self>) -> StoreFuture<()> {
         *self.indexes.write() = Indexes::default();
         Box::pin(ready(Ok(())))

@@ -91,6 +91,9 @@ pub trait TerminalStore: Send + Sync + 'static {
         Ok(())
     }
 
+    /// Durably removes the entries from `start_sequence` on, under all their keys.
+    fn discard_entries(self: Arc<Self>, start_sequence: u64) -> StoreFuture<()>;
+
     /// Removes all entries, and repairs a corrupt store.
     fn clear_entries(self: Arc<Self>) -> StoreFuture<()>;
 

@@ -208,6 +208,24 @@ impl Trees {
         self.ingest_changes(&changes.collect::<Vec<_>>(), end.unwrap_or(0))
     }
 
+    /// Deletes the entries from `start` on, `batch_size` at a time. Each goes after its index rows, so
+    /// that a repetition after a crash finds them.
+    pub fn discard_entries(&self, mut start: u64, batch_size: usize) -> Result<(), StoreError> {
+        loop {
+            let mut changes = Vec::new();
+            let rows = (self.entries).range(start.to_be_bytes()..u64::MAX.to_be_bytes());
+            for row in rows.take(batch_size) {
+                let entry = TerminalEntry::decode(&read_row(row)?.1)?;
+                changes.extend(entry.list_keys().map(|key| (key, None)));
+                start = entry.sequence + 1;
+            }
+            if changes.is_empty() {
+                return Ok(());
+            }
+            self.ingest_changes(&changes, 0)?;
+        }
+    }
+
     /// Deletes the first `max_count` entries in `start..end` from the indexes, and returns the new
     /// start. The entries go with whole tables, since compaction would not push their tombstones down.
     pub fn delete_entries(
