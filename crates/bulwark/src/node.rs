@@ -1,6 +1,9 @@
 //! `bulwark node` and `bulwark ledger`: one process of a cluster.
 
-use std::{path::PathBuf, time::UNIX_EPOCH};
+use std::{
+    path::{Path, PathBuf},
+    time::UNIX_EPOCH,
+};
 
 use anyhow::{Context, bail, ensure};
 use bulwark_deploy::PARENT_PID_VARIABLE;
@@ -19,8 +22,8 @@ const RECOVERY_RISK: &str = "\
 Forced recovery lets this replica resume with any majority of its shard, without hearing from the \
 other replicas. If an acknowledged write exists only on a replica outside that majority, or on a \
 disk that was lost or rolled back, the write is lost: a job can vanish or be decided twice, and \
-a fee can be wrong. Start the missing replicas instead if you can. If you cannot, make sure that \
-they stay stopped, and empty their data directories before they return.";
+a fee can be wrong. Start the missing replicas instead if you can. One that returns later with \
+lost writes is refused until its data directory is emptied.";
 
 const RESTORE_RISK: &str = "\
 A restore loses every job and fee after the backup, and a retry of such a job's key gets a second \
@@ -117,7 +120,7 @@ pub fn run_ledger_command(command: LedgerCommand) -> anyhow::Result<()> {
                 .context(directory.display().to_string())?;
             if has_outage {
                 println!(
-                    "This replica now ends its current outage with any majority. Repeat this on every surviving replica."
+                    "This replica now ends its current outage with any majority, once the others have been silent for 10 s. Repeat this on every surviving replica, and again if one of them fails before the shard serves."
                 );
             } else {
                 println!("This replica waits for no missing replica, so nothing was forced.");
@@ -125,6 +128,7 @@ pub fn run_ledger_command(command: LedgerCommand) -> anyhow::Result<()> {
         }
         LedgerCommand::Backup { node, output } => {
             let (shard, directory) = node.load_replica()?;
+            node.check_identity(&directory, shard)?;
             let now = Timestamp(UNIX_EPOCH.elapsed()?.as_millis() as u64);
             let time = bulwark_ledger::create_backup(shard, &directory, &output, now)?;
             println!(
@@ -142,6 +146,7 @@ pub fn run_ledger_command(command: LedgerCommand) -> anyhow::Result<()> {
                 accept_data_loss,
                 "{RESTORE_RISK}\nTo proceed, add --accept-data-loss."
             );
+            node.check_identity(&backup, shard)?;
             let time = bulwark_ledger::restore_backup(shard, &directory, &backup)?;
             println!(
                 "Restored shard {shard} from the backup of {time}. Restart the shard's workers, then start all five replicas, and tell the banks that time."
@@ -167,6 +172,13 @@ impl NodeArguments {
             file.config.data_directory = std::path::absolute(directory)?;
         }
         Ok(file)
+    }
+
+    /// Fails if `directory` holds the data of another cluster than this node's, or not of `shard`.
+    fn check_identity(&self, directory: &Path, shard: ShardId) -> anyhow::Result<()> {
+        let topology =
+            bulwark_node::load_topology(&self.load_config()?.config.topology_file, None)?;
+        bulwark_ledger::check_identity(directory, shard, &topology)
     }
 
     /// Returns the replica's shard and data directory.

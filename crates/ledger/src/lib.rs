@@ -7,6 +7,7 @@
 mod admission;
 mod backup;
 mod format;
+mod identity;
 mod inputs;
 mod machine;
 mod peer;
@@ -21,6 +22,7 @@ mod verification;
 
 pub use backup::{create_backup, restore_backup};
 pub use format::FormatError;
+pub use identity::check_identity;
 pub use inputs::INPUT_DIRECTORY;
 pub use reinstatement::reinstate_data;
 pub use server::{initialize, run};

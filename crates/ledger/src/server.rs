@@ -3,12 +3,15 @@
 use std::{collections::HashMap, convert::Infallible, path::Path, sync::Arc, time::Duration};
 
 use anyhow::{Context, Result, anyhow, bail};
-use bulwark_consensus::{Config, Environment, FileDisk, NetworkError, ReplicaIndex, SegmentCounts};
+use bulwark_consensus::{
+    Config, Environment, FileDisk, Membership, NetworkError, ReplicaIndex, SegmentCounts,
+};
 use bulwark_node::{NodeContext, Readiness};
 use bulwark_protocol::{
     REPLICA_COUNT,
     ids::{NodeId, ReplicaId, ShardId},
     ledger_api::{GroupRequest, LedgerRequest, LedgerResponse},
+    topology::Topology,
     wire,
 };
 use bulwark_transport::{Channel, Inbox, Incoming, LedgerClient, Network};
@@ -16,11 +19,15 @@ use bytes::Bytes;
 use futures::{FutureExt, TryFutureExt, future::BoxFuture};
 use tokio::{
     runtime::{Builder, Handle, Runtime},
-    sync::Semaphore,
+    sync::{Semaphore, watch},
     task::JoinSet,
 };
 
-use crate::{ClusterView, INPUT_DIRECTORY, Ledger, LedgerOptions, ShardCaller, store::DiskStore};
+use crate::{
+    ClusterView, INPUT_DIRECTORY, Ledger, LedgerOptions, ShardCaller,
+    identity::{check_identity, write_identity},
+    store::DiskStore,
+};
 
 /// One thread serves about 15,000 jobs/s. See `journal/ledger-throughput.md`.
 const CLIENT_THREAD_COUNT: usize = 2;
@@ -41,6 +48,7 @@ struct ShardNetwork {
     network: Network,
     shard: ShardId,
     channel: Channel,
+    topology: watch::Receiver<Arc<Topology>>,
 }
 
 impl ShardNetwork {
@@ -51,6 +59,20 @@ impl ShardNetwork {
 }
 
 impl bulwark_consensus::Network for ShardNetwork {
+    fn get_membership(&self) -> Membership {
+        let topology = self.topology.borrow();
+        let list_keys = |replica| {
+            let mut keys = (topology.list_tls_key_digests(self.get_peer(replica)))
+                .filter_map(|digest| digest.0.first_chunk().copied());
+            let current = keys.next().unwrap_or_default();
+            [current, keys.next().unwrap_or(current)]
+        };
+        Membership {
+            revision: topology.revision,
+            keys: (0..REPLICA_COUNT as u8).map(list_keys).collect(),
+        }
+    }
+
     fn count_segments(&self, replica: ReplicaIndex) -> SegmentCounts {
         let (sent_count, lost_count) =
             (self.network).get_segment_counts(self.get_peer(replica), self.channel);
@@ -120,13 +142,15 @@ pub async fn run(context: NodeContext) -> Result<()> {
 async fn serve_replica(mut context: NodeContext, client_runtime: &Handle) -> Result<()> {
     let client_inboxes = [Channel::Ledger, Channel::Inputs]
         .map(|channel| (context.network).route_channel(channel, client_runtime.clone()));
-    if let NodeId::Ledger(ReplicaId { shard, .. }) = context.config.node
-        && !bulwark_consensus::has_storage(&context.config.data_directory)
+    let NodeId::Ledger(ReplicaId { shard, replica }) = context.config.node else {
+        bail!("{} is not a ledger replica", context.config.node);
+    };
+    if !bulwark_consensus::has_storage(&context.config.data_directory)
         && !context.wait_for_policies(shard).await
     {
         return Ok(());
     }
-    let ledger = start_ledger(&context).await?;
+    let ledger = start_ledger(&context, shard, replica).await?;
     let mut clients = JoinSet::new();
     for mut inbox in client_inboxes {
         let ledger = ledger.clone();
@@ -141,6 +165,7 @@ async fn serve_replica(mut context: NodeContext, client_runtime: &Handle) -> Res
             result = ledger.run_maintenance() => result,
             () = context.shutdown.cancelled() => Ok(()),
             never = check_policies_forever(&ledger, &context.readiness) => match never {},
+            Err(error) = record_identity(&ledger, &context.config.data_directory, shard, context.topology.clone()) => Err(format!("{error:#}")),
             never = publish_readiness(&ledger, &context.readiness) => match never {},
         };
         ledger.shutdown().await;
@@ -156,12 +181,15 @@ async fn serve_replica(mut context: NodeContext, client_runtime: &Handle) -> Res
     result
 }
 
-async fn start_ledger(context: &NodeContext) -> Result<Arc<Ledger>> {
-    let NodeId::Ledger(ReplicaId { shard, replica }) = context.config.node else {
-        bail!("{} is not a ledger replica", context.config.node);
-    };
+async fn start_ledger(
+    context: &NodeContext,
+    shard: ShardId,
+    replica: ReplicaIndex,
+) -> Result<Arc<Ledger>> {
     let directory = context.config.data_directory.clone();
+    let topology = context.topology.borrow().clone();
     let open_storage = move || {
+        check_identity(&directory, shard, &topology)?;
         // The environment's lock on the directory covers the store too.
         let environment = Environment::open(&directory)?;
         let input_disk = FileDisk::open_subdirectory(&directory, INPUT_DIRECTORY)?;
@@ -176,6 +204,7 @@ async fn start_ledger(context: &NodeContext) -> Result<Arc<Ledger>> {
             network: context.network.clone(),
             shard,
             channel,
+            topology: context.topology.clone(),
         })
     };
     let options = LedgerOptions {
@@ -198,12 +227,34 @@ async fn start_ledger(context: &NodeContext) -> Result<Arc<Ledger>> {
     Ok(Ledger::start(options).await?)
 }
 
+/// Claims `data_directory` once the peers have accepted its contents, and follows changes of keys.
+async fn record_identity(
+    ledger: &Ledger,
+    data_directory: &Path,
+    shard: ShardId,
+    mut topology: watch::Receiver<Arc<Topology>>,
+) -> Result<Infallible> {
+    let mut status = ledger.watch_status();
+    while !ledger.is_voter() {
+        status.changed().await?;
+    }
+    loop {
+        let (directory, current) = (
+            data_directory.to_owned(),
+            topology.borrow_and_update().clone(),
+        );
+        tokio::task::spawn_blocking(move || write_identity(&directory, shard, &current)).await??;
+        topology.changed().await?;
+    }
+}
+
 async fn publish_readiness(ledger: &Ledger, readiness: &Readiness) -> Infallible {
     let mut receiver = ledger.watch_status();
     let mut input_repair = ledger.watch_input_repair();
     loop {
         let status = receiver.borrow_and_update().clone();
         tracing::info!(role = ?status.role, leader = status.leader, term = status.term, "replica status");
+        readiness.set_fault("replication", status.fence.map(|fence| fence.to_string()));
         let has_inputs = *input_repair.borrow_and_update();
         readiness.set_ready(ledger.is_voter() && status.leader.is_some() && has_inputs);
         tokio::select! {

@@ -23,5 +23,5 @@ pub use http::{serve_routes, serve_status_routes};
 pub use identity::export_certificate_expiry;
 pub use process::{AGENT_THREAD_COUNT_VARIABLE, run_node};
 pub use readiness::Readiness;
-pub use reload::reload_on_change;
+pub use reload::{load_topology, reload_on_change};
 pub use toml_file::{convert_toml, parse_toml};

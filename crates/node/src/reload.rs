@@ -104,7 +104,8 @@ pub(crate) fn watch_path<T: PartialEq + Send + Sync + 'static>(
     Ok(receiver)
 }
 
-pub(crate) fn load_topology(path: &Path, current: Option<&Topology>) -> Result<Topology> {
+/// Reads a topology file, which must be a valid successor of `current`.
+pub fn load_topology(path: &Path, current: Option<&Topology>) -> Result<Topology> {
     let parse_file = || {
         let bytes = fs::read(path).context("`bulwark init` or `bulwark install` writes it")?;
         let topology: Topology = serde_json::from_slice(&bytes)?;

@@ -9,6 +9,7 @@ mod borrower_ids;
 mod budget;
 mod callbacks;
 mod consortium;
+mod fencing;
 mod growth;
 mod history;
 mod idempotency;

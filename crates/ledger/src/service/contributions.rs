@@ -1,7 +1,8 @@
 //! What a contributor may learn for its query budget: whether a contribution can have been evaluated.
 //!
 //! A job's absence shows that only from `complete_since` on, which retention and forced recoveries
-//! raise. A forced recovery is known only to the replicas that made it, so each leader asks its peers.
+//! raise. A leader's term shows a recovery. One under an earlier release is known only to the replicas
+//! that made it, so each leader also asks its peers.
 
 use std::{convert::Infallible, time::Duration};
 
@@ -49,6 +50,16 @@ impl Ledger {
         }
     }
 
+    /// Waits until the state has the recovery `id`. Before that, a response could lease triples that a
+    /// lost lease has used, or omit lost jobs without a sign.
+    pub(super) async fn record_recovery(&self, id: Option<u64>) -> Result<(), RequestError> {
+        let is_new = |id: &u64| !(self.shared.core.lock().state.forced_recovery_ids).contains(id);
+        if let Some(id) = id.filter(is_new) {
+            (self.propose_command(Command::RecordForcedRecoveries(vec![id]))).await?;
+        }
+        Ok(())
+    }
+
     /// Waits for every peer that answers, since a forced replica's vote may have elected this leader.
     async fn poll_forced_recoveries(&self) -> Result<(), RequestError> {
         let replica_count = self.config.replica_count;
@@ -62,12 +73,7 @@ impl Ledger {
                     _ => return Ok(false),
                 }
             };
-            // Logged without a wait for silent peers, since the groups' claims do not wait either.
-            if let Some(id) =
-                id.filter(|id| !(self.shared.core.lock().state.forced_recovery_ids).contains(id))
-            {
-                (self.propose_command(Command::RecordForcedRecoveries(vec![id]))).await?;
-            }
+            self.record_recovery(id).await?;
             Ok::<_, RequestError>(true)
         };
         let answers = try_join_all((0..replica_count).map(poll_replica)).await?;

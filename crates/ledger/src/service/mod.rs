@@ -236,6 +236,12 @@ impl Ledger {
         if !is_for_holder {
             self.wait_for_first_commit().await;
         }
+        let needs_history =
+            !is_for_holder && matches!(request, LedgerRequest::Bank(_) | LedgerRequest::Group(_));
+        let recovery_id = self.replica.get_forced_recovery_id();
+        if needs_history && let Err(error) = self.record_recovery(recovery_id).await {
+            return self.convert_error(error);
+        }
         let result = match (caller, request) {
             (
                 _,
@@ -248,6 +254,12 @@ impl Ledger {
                     self.observations.lock().record_poll(worker, wait_ms);
                 }
                 return LedgerResponse::Leader(self.wait_for_leader(known_term, wait_ms).await);
+            }
+            // A replica that is still recovering may name a version whose file has been deleted since.
+            (_, LedgerRequest::GetPolicyVersions)
+                if !self.is_voter() || self.status.borrow().leader.is_none() =>
+            {
+                Err(RequestError::NotLeader)
             }
             (_, LedgerRequest::GetPolicyVersions) => {
                 Ok(LedgerResponse::PolicyVersions(self.list_policy_versions()))
@@ -272,20 +284,36 @@ impl Ledger {
                 "the role of {caller} is not authorized for this request"
             ))),
         };
+        let is_other_recovery = |id| Some(id) != recovery_id;
         match result {
+            Ok(_)
+                if needs_history
+                    && self
+                        .replica
+                        .get_forced_recovery_id()
+                        .is_some_and(is_other_recovery) =>
+            {
+                LedgerResponse::OutcomeUnknown
+            }
             Ok(response) => response,
-            Err(RequestError::NotLeader) => {
+            Err(error) => self.convert_error(error),
+        }
+    }
+
+    fn convert_error(&self, error: RequestError) -> LedgerResponse {
+        match error {
+            RequestError::NotLeader => {
                 let hint = build_leader_hint(&self.status.borrow());
                 LedgerResponse::NotLeader(
                     hint.filter(|hint| hint.replica != self.config.replica_index),
                 )
             }
-            Err(RequestError::OutcomeUnknown) => LedgerResponse::OutcomeUnknown,
-            Err(RequestError::Rejected(reason)) => {
+            RequestError::OutcomeUnknown => LedgerResponse::OutcomeUnknown,
+            RequestError::Rejected(reason) => {
                 metrics::counter!("bulwark_ledger_rejected_requests_total").increment(1);
                 LedgerResponse::Rejected(reason)
             }
-            Err(RequestError::Store(error)) => {
+            RequestError::Store(error) => {
                 self.report_store_failure(error);
                 LedgerResponse::OutcomeUnknown
             }

@@ -2,7 +2,16 @@
 
 use std::{fs, path::Path};
 
-use crate::support::{REPLICA_INDEXES, client::Client, wait_until};
+use bulwark_protocol::{
+    ids::NodeId,
+    ledger_api::{GroupRequest, GroupResponse, LedgerRequest, LedgerResponse},
+};
+
+use crate::support::{
+    REPLICA_INDEXES,
+    client::{BANK, Client, expect_variant},
+    wait_until,
+};
 
 /// Appends entries until the log that held the jobs so far is purged from every running replica.
 async fn wait_for_compaction(client: &Client) {
@@ -66,4 +75,40 @@ async fn every_replica_rebuilds_its_store_from_a_peer() {
     client.check_history(job_count).await;
     let all_voters = async || (client.get_directory().await.voter_mask == 0b11111).then_some(());
     wait_until(all_voters).await;
+}
+
+/// Workers use triples only under the recovery ID that they were made in.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_restored_shard_answers_no_group_under_the_former_recovery_id() {
+    let client = Client::create().await;
+    client.shard.wait_for_voters().await;
+    for index in REPLICA_INDEXES {
+        assert_eq!(client.shard.stop_replica(index).await, Ok(()));
+        bulwark_consensus::record_data_loss(&client.shard.get_directory(index)).expect("a log");
+    }
+    for index in REPLICA_INDEXES {
+        client.shard.start_replica(index).await;
+        client.shard.stop_maintenance();
+    }
+    let response = client.call_as_worker(GroupRequest::GetGroup).await;
+    assert_ne!(
+        expect_variant!(response, GroupResponse::Group).recovery_id,
+        0
+    );
+}
+
+/// An empty replica waits for the versions that it is told, and the shard may need it to recover.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_recovering_replica_names_no_policy_version() {
+    let client = Client::create().await;
+    for index in REPLICA_INDEXES {
+        assert_eq!(client.shard.stop_replica(index).await, Ok(()));
+    }
+    client.shard.start_replica(0).await;
+    let (caller, request) = (NodeId::Agent(BANK.into()), LedgerRequest::GetPolicyVersions);
+    let response = client.shard.send_to_replica(0, caller, request).await;
+    assert!(
+        matches!(response, Some(LedgerResponse::NotLeader(_))),
+        "{response:?}"
+    );
 }

@@ -150,6 +150,11 @@ impl Shard {
         result
     }
 
+    /// Leaves each replica with only what requests make it do.
+    pub fn stop_maintenance(&self) {
+        (self.maintenance_tasks.read().values()).for_each(JoinHandle::abort);
+    }
+
     pub fn get_replica(&self, index: ReplicaIndex) -> Arc<Ledger> {
         self.replicas.read()[&index].clone()
     }

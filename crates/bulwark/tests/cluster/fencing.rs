@@ -1,0 +1,110 @@
+//! Data directories, backups and processes that do not belong to a shard's current history.
+
+use std::{fs, time::Duration};
+
+use bulwark_deploy::{ClusterOptions, LocalCluster};
+use bulwark_protocol::ids::NodeId;
+
+use crate::support::{
+    TIMEOUT, Workspace, assert_refused, build_small_options, connect_desk, desk::build_request,
+    fetch_metric, parse_node, run_successfully, wait_until,
+};
+
+async fn wait_for_snapshot(cluster: &LocalCluster, replica: NodeId) {
+    // Lets the gauges reflect the last check.
+    tokio::time::sleep(Duration::from_secs(1)).await;
+    let index = fetch_metric(cluster, replica, "bulwark_ledger_applied_index").await;
+    // A replica takes its first snapshot 3 s after its start.
+    cluster.restart_process(replica).unwrap();
+    cluster.wait_until_ready(TIMEOUT).await.unwrap();
+    wait_until("the replica has a snapshot", async || {
+        fetch_metric(cluster, replica, "bulwark_ledger_snapshot_index").await >= index.max(1.0)
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn data_of_another_shard_or_cluster_is_refused() {
+    let workspace = Workspace::acquire().await;
+    let options = ClusterOptions {
+        shard_count: Some(2),
+        ..build_small_options()
+    };
+    let cluster = workspace.start_cluster(options.clone()).await;
+    wait_for_snapshot(&cluster, parse_node("ledger:1:0")).await;
+    cluster.stop().await;
+
+    let arguments =
+        "--config cluster/ledger-0-0/node.toml --data-directory cluster/ledger-1-0/data";
+    let cause = ["holds the data of shard 1"];
+    for has_identity in [true, false] {
+        assert_refused(&workspace, &format!("node {arguments}"), &cause).await;
+        let backup = format!("ledger backup {arguments} --output mislabelled");
+        assert_refused(&workspace, &backup, &cause).await;
+        if has_identity {
+            let backup = "ledger backup --config cluster/ledger-1-0/node.toml --output backup";
+            run_successfully(&workspace, backup).await;
+            // Earlier releases wrote none.
+            fs::remove_file(workspace.join("cluster/ledger-1-0/data/raft/identity.v1")).unwrap();
+        }
+    }
+
+    let _other = LocalCluster::create(&workspace.join("other"), &options).unwrap();
+    for command in [
+        "node --data-directory cluster/ledger-1-1/data",
+        "ledger restore --data-directory restored --backup backup --accept-data-loss",
+    ] {
+        let command = format!("{command} --config other/ledger-1-1/node.toml");
+        assert_refused(&workspace, &command, &["another cluster"]).await;
+    }
+}
+
+#[tokio::test]
+async fn a_replica_from_before_a_restore_is_fenced() {
+    let workspace = Workspace::acquire().await;
+    let cluster = workspace.start_cluster(build_small_options()).await;
+    let desk = connect_desk(&cluster);
+    let replicas = [0, 1, 2, 3, 4].map(|index| parse_node(&format!("ledger:0:{index}")));
+    cluster.stop_process(replicas[0]).await;
+    let backup = "ledger backup --config cluster/ledger-0-0/node.toml --output backup";
+    run_successfully(&workspace, backup).await;
+    cluster.spawn_process(replicas[0]).unwrap();
+    // The agents and the former replica learn a higher term than the backup's.
+    for &replica in replicas.iter().cycle().take(15) {
+        cluster.wait_until_ready(TIMEOUT).await.unwrap();
+        cluster.restart_process(replica).unwrap();
+    }
+    cluster.wait_until_ready(TIMEOUT).await.unwrap();
+    desk.run_check("lost", &build_request("lost")).await;
+    let former = replicas[4];
+    wait_for_snapshot(&cluster, former).await;
+
+    for replica in replicas {
+        cluster.kill_process(replica).unwrap();
+    }
+    for (index, &replica) in replicas[..4].iter().enumerate() {
+        fs::remove_dir_all(cluster.get_process(replica).unwrap().data_directory).unwrap();
+        let arguments = format!("--config cluster/ledger-0-{index}/node.toml --accept-data-loss");
+        let restore = format!("ledger restore {arguments} --backup backup");
+        run_successfully(&workspace, &restore).await;
+        cluster.spawn_process(replica).unwrap();
+        run_successfully(&workspace, &format!("ledger force-recovery {arguments}")).await;
+    }
+    cluster.wait_until_ready(TIMEOUT).await.unwrap();
+    let kept = desk.run_check("kept", &build_request("kept")).await;
+
+    cluster.spawn_process(former).unwrap();
+    let url = cluster.get_process(former).unwrap().admin_url + "/readyz";
+    wait_until("the former replica names its fence", async || {
+        let Ok(response) = crate::support::build_client().get(&url).send().await else {
+            return false;
+        };
+        (response.text().await.unwrap()).contains("entries that the shard's log lacks")
+    })
+    .await;
+    for &replica in &replicas[..4] {
+        cluster.restart_process(replica).unwrap();
+        (cluster.wait_until_process_ready(replica, TIMEOUT).await).unwrap();
+    }
+    assert_eq!(desk.wait_until_terminal(kept.job_id).await, kept);
+}
