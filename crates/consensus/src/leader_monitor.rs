@@ -73,7 +73,7 @@ fn select_exclusion_step(
     missed_counts: &mut BTreeMap<ReplicaIndex, u32>,
 ) -> Option<Exclusion> {
     for index in shared.config.list_peers() {
-        let is_fenced = matches!(shared.peer_fences.lock().get(&index), Some(Some(_)));
+        let is_fenced = shared.get_peer_state(index).fence.is_some();
         let is_present = !is_fenced && shared.latencies.lock().has_answered(index, PRESENCE_WINDOW);
         let count = missed_counts.entry(index).or_default();
         *count = u32::from(!is_present) * count.saturating_add(1);

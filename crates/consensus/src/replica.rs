@@ -74,7 +74,6 @@ impl<R: Send + 'static> Replica<R> {
         let raft_config = build_raft_config(&config)?;
         let disk = environment.disk.clone();
         let loaded = restore_from_disk(&*disk, &mut state_machine).await?;
-        let is_restored = loaded.is_restored;
         let shared = start_storage(config, environment, network, loaded);
 
         let queue = Arc::new(CommandQueue::new(shared.clone()));
@@ -90,7 +89,6 @@ impl<R: Send + 'static> Replica<R> {
             shared: shared.clone(),
             disk,
             raft_config,
-            is_restored,
         };
         let (read_waiters, reads) = mpsc::channel(MAX_READ_WAITERS);
         let parts = Parts {
@@ -290,13 +288,13 @@ fn start_storage(
         metrics: Default::default(),
         recovery: Mutex::new(RecoveryState {
             is_intact: loaded.is_intact,
+            is_restored: loaded.is_restored,
             ..Default::default()
         }),
         epochs: Mutex::new(Epochs::new(random.random())),
         random: Mutex::new(random),
         members: Default::default(),
-        peer_fences: Default::default(),
-        earlier_release_peers: Default::default(),
+        peer_states: Default::default(),
         contacts: Default::default(),
         latencies: Mutex::new(Latencies::new(&config)),
         competitors: Default::default(),

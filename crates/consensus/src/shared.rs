@@ -1,6 +1,6 @@
 //! The state that a replica's tasks share.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::fmt::Display;
 use std::sync::atomic::AtomicU64;
 use std::sync::{Arc, OnceLock};
@@ -36,6 +36,8 @@ pub(crate) struct RecoveryState {
     pub log_floor: Option<LogId>,
     /// Whether [`crate::INTACT_MARKER`] existed at boot, or has been created since.
     pub is_intact: bool,
+    /// Whether [`crate::RESTORE_MARKER`] exists.
+    pub is_restored: bool,
     /// The ID of the last forced recovery under a release without histories.
     pub forced_id: Option<u64>,
     /// The end of the time in which this replica tells its peers that it was forced.
@@ -47,6 +49,15 @@ impl RecoveryState {
     pub fn is_announced(&self) -> bool {
         Some(Instant::now()) < self.announced_until
     }
+}
+
+/// What the trailer of a peer's last message says.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct PeerState {
+    /// Why the peer cannot share this replica's log.
+    pub fence: Option<Fence>,
+    /// It runs a release without histories.
+    pub is_earlier_release: bool,
 }
 
 pub(crate) struct Shared {
@@ -62,10 +73,7 @@ pub(crate) struct Shared {
     pub recovery: Mutex<RecoveryState>,
     pub epochs: Mutex<Epochs>,
     pub members: Mutex<Members>,
-    /// Why each peer cannot share this replica's log, as of its last response.
-    pub peer_fences: Mutex<BTreeMap<ReplicaIndex, Option<Fence>>>,
-    /// The peers whose last message was of a release without histories.
-    pub earlier_release_peers: Mutex<BTreeSet<ReplicaIndex>>,
+    pub peer_states: Mutex<BTreeMap<ReplicaIndex, PeerState>>,
     pub contacts: Mutex<Contacts>,
     pub latencies: Mutex<Latencies>,
     pub competitors: Mutex<Competitors>,
@@ -121,6 +129,10 @@ impl Shared {
     pub fn is_counted(&self, index: ReplicaIndex) -> bool {
         let excluded = self.log.lock().get_exclusion().get_index();
         excluded != Some(index) || self.recovery.lock().is_exclusion_overridden
+    }
+
+    pub fn get_peer_state(&self, index: ReplicaIndex) -> PeerState {
+        (self.peer_states.lock().get(&index).copied()).unwrap_or_default()
     }
 
     /// Returns how long ago this leader sent the newest request that a majority acknowledged.

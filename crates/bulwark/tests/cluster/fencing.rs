@@ -1,13 +1,17 @@
 //! Data directories, backups and processes that do not belong to a shard's current history.
 
-use std::{fs, time::Duration};
+use std::{
+    fs,
+    os::unix::fs::{MetadataExt, chown},
+    time::Duration,
+};
 
 use bulwark_deploy::{ClusterOptions, LocalCluster};
 use bulwark_protocol::ids::NodeId;
 
 use crate::support::{
-    TIMEOUT, Workspace, assert_refused, build_small_options, connect_desk, desk::build_request,
-    fetch_metric, parse_node, run_successfully, wait_until,
+    BINARY, TIMEOUT, Workspace, assert_refused, build_small_options, connect_desk,
+    desk::build_request, fetch_metric, parse_node, run_successfully, wait_until,
 };
 
 async fn wait_for_snapshot(cluster: &LocalCluster, replica: NodeId) {
@@ -107,4 +111,46 @@ async fn a_replica_from_before_a_restore_is_fenced() {
         (cluster.wait_until_process_ready(replica, TIMEOUT).await).unwrap();
     }
     assert_eq!(desk.wait_until_terminal(kept.job_id).await, kept);
+}
+
+#[tokio::test]
+async fn commands_leave_files_that_the_replica_can_use() {
+    let workspace = Workspace::acquire().await;
+    let cluster = workspace.start_cluster(build_small_options()).await;
+    cluster.stop().await;
+    let directory = workspace.join("restored");
+    fs::create_dir(&directory).unwrap();
+    // Only root can give the directory to another user.
+    chown(&directory, Some(65534), None).ok();
+    let run_script = async |script: &str| {
+        let mut command = tokio::process::Command::new("sh");
+        command.args([
+            "-ec",
+            script,
+            BINARY,
+            "--config=cluster/ledger-0-0/node.toml",
+        ]);
+        let status = command.current_dir(&*workspace).status().await;
+        assert!(status.unwrap().success(), "{script}");
+    };
+    run_script(
+        r#""$0" ledger backup $1 --output backup
+        find backup -type f -exec chmod 400 {} +
+        "$0" ledger restore $1 --data-directory restored --backup backup --accept-data-loss"#,
+    )
+    .await;
+    let file = directory.join("raft/intact.v1").metadata().unwrap();
+    let owner = directory.metadata().unwrap().uid();
+    assert_eq!((file.mode() & 0o777, file.uid()), (0o600, owner));
+
+    // A running replica would consume the marker at once, so this test holds its lock instead.
+    let lock = fs::File::open(directory.join("raft")).unwrap();
+    lock.lock().unwrap();
+    fs::write(directory.join("raft/outage.v1"), [1; 8]).unwrap();
+    run_script(
+        r#"umask 077; "$0" ledger force-recovery $1 --data-directory restored --accept-data-loss"#,
+    )
+    .await;
+    let marker = directory.join("raft/force-recovery.v1").metadata().unwrap();
+    assert_eq!(marker.mode() & 0o777, 0o644);
 }

@@ -39,16 +39,19 @@ pub(super) async fn call_peer<T: Reply>(
     request: &Request,
     timeout: Duration,
 ) -> Result<T, NetworkError> {
-    call_with_lineage(shared, index, request, None, timeout).await
+    Ok(exchange_messages(shared, index, request, None, timeout)
+        .await?
+        .0)
 }
 
-async fn call_with_lineage<T: Reply>(
+/// Like [`call_peer`], but also sends `lineage`, and returns the trailer of the response.
+pub(super) async fn exchange_messages<T: Reply>(
     shared: &Shared,
     index: ReplicaIndex,
     request: &Request,
     lineage: Option<Lineage>,
     timeout: Duration,
-) -> Result<T, NetworkError> {
+) -> Result<(T, Trailer), NetworkError> {
     let request_trailer = Trailer {
         lineage,
         ..build_trailer(shared)
@@ -67,7 +70,7 @@ async fn call_with_lineage<T: Reply>(
             "the response of replica {index} does not fit its request"
         )));
     }
-    Ok(reply)
+    Ok((reply, trailer))
 }
 
 impl From<NetworkError> for RPCError<Types> {
@@ -214,9 +217,9 @@ impl Client {
                 self.shared.config.get_disk_timeout(),
             );
             self.check_recipient(&request)?;
-            range = match call_with_lineage(&self.shared, self.target, &request, lineage, timeout)
-                .await?
-            {
+            let (reply, _) =
+                exchange_messages(&self.shared, self.target, &request, lineage, timeout).await?;
+            range = match reply {
                 SnapshotReply::Finished(vote) => return Ok(vote),
                 SnapshotReply::Continue(offset) => {
                     let start = state.len().min(offset as usize);

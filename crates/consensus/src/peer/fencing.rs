@@ -5,7 +5,7 @@ use parking_lot::MutexGuard;
 use super::message::{Refusal, Trailer};
 use crate::history::describe_recovery;
 use crate::membership::Members;
-use crate::shared::Shared;
+use crate::shared::{PeerState, Shared};
 use crate::types::Ballot;
 use crate::{Fence, NetworkError, ReplicaIndex};
 
@@ -18,7 +18,9 @@ fn lock_members(shared: &Shared) -> MutexGuard<'_, Members> {
 pub(super) fn build_trailer(shared: &Shared) -> Trailer {
     let origin = shared.log.lock().lineage.origin;
     let is_diverged = shared.leadership.lock().is_diverged;
+    let is_restored = shared.recovery.lock().is_restored;
     Trailer {
+        is_restored,
         is_absent: false,
         origin,
         is_diverged,
@@ -27,29 +29,27 @@ pub(super) fn build_trailer(shared: &Shared) -> Trailer {
     }
 }
 
-/// Returns whether the sender of `trailer` holds a log that began with another entry.
-fn is_foreign(shared: &Shared, trailer: &Trailer) -> bool {
-    let origins = shared.log.lock().lineage.origin.zip(trailer.origin);
-    origins.is_some_and(|(own, other)| own != other)
-}
-
-fn record_release(shared: &Shared, index: ReplicaIndex, trailer: &Trailer) {
-    let mut peers = shared.earlier_release_peers.lock();
-    if trailer.is_absent {
-        peers.insert(index);
-    } else {
-        peers.remove(&index);
-    }
-}
-
-/// Checks any request of peer `index`.
-pub(super) fn check_request(
+/// Records the `trailer` of any message of peer `index`, and refuses a log with another origin.
+pub(super) fn record_trailer(
     shared: &Shared,
     index: ReplicaIndex,
     trailer: &Trailer,
 ) -> Result<(), Refusal> {
-    record_release(shared, index, trailer);
-    if is_foreign(shared, trailer) {
+    let origins = shared.log.lock().lineage.origin.zip(trailer.origin);
+    let is_foreign = origins.is_some_and(|(own, other)| own != other);
+    let state = PeerState {
+        fence: (is_foreign.then_some(Fence::Foreign))
+            .or(trailer.is_diverged.then_some(Fence::Diverged)),
+        is_earlier_release: trailer.is_absent,
+    };
+    let previous = shared.peer_states.lock().insert(index, state);
+    if is_foreign {
+        if previous.unwrap_or_default().fence != state.fence {
+            tracing::error!(
+                index,
+                "this replica and a peer hold the logs of different shards"
+            );
+        }
         return Err(Refusal::Diverged);
     }
     lock_members(shared).record_membership(&trailer.membership);
@@ -85,7 +85,7 @@ pub(super) fn check_ballot(
 ) -> Result<(), NetworkError> {
     // Its state machine would not see the recovery, and would apply the entries differently.
     if describe_recovery(shared.config.shard_number, ballot).is_some_and(|mark| mark.is_lossy)
-        && shared.earlier_release_peers.lock().contains(&index)
+        && shared.get_peer_state(index).is_earlier_release
     {
         return Err(NetworkError(format!(
             "replica {index} must be upgraded to join a shard that has lost entries"
@@ -109,24 +109,8 @@ pub(super) fn check_response(
     request_trailer: &Trailer,
     trailer: &Trailer,
 ) -> Result<(), NetworkError> {
-    record_release(shared, index, trailer);
-    if is_foreign(shared, trailer) {
-        if shared
-            .peer_fences
-            .lock()
-            .insert(index, Some(Fence::Foreign))
-            != Some(Some(Fence::Foreign))
-        {
-            tracing::error!(
-                index,
-                "this replica and a peer hold the logs of different shards"
-            );
-        }
-        return Err(Refusal::Diverged.into());
-    }
-    (shared.peer_fences.lock()).insert(index, trailer.is_diverged.then_some(Fence::Diverged));
+    record_trailer(shared, index, trailer)?;
     let mut members = lock_members(shared);
-    members.record_membership(&trailer.membership);
     check_members(shared, &members, index, request_trailer)?;
     if let Some(ballot) = ballot {
         members.record_answer(index, ballot);
@@ -139,8 +123,8 @@ pub(super) fn find_fence(shared: &Shared) -> Option<Fence> {
     if lock_members(shared).is_replaced(shared.config.replica_index) {
         return Some(Fence::Replaced);
     }
-    let foreign_count = (shared.peer_fences.lock().values())
-        .filter(|fence| **fence == Some(Fence::Foreign))
+    let foreign_count = (shared.peer_states.lock().values())
+        .filter(|state| state.fence == Some(Fence::Foreign))
         .count();
     (foreign_count >= shared.config.get_majority()).then_some(Fence::Foreign)
 }

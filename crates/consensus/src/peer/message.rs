@@ -67,6 +67,8 @@ pub(super) struct Trailer {
     pub membership: Membership,
     /// The sender cannot take the shard's entries. See [`crate::Fence::Diverged`].
     pub is_diverged: bool,
+    /// The sender's disk is from a backup, and it has no floor yet.
+    pub is_restored: bool,
     /// That of the snapshot, if the message is its last chunk.
     pub lineage: Option<Lineage>,
 }
@@ -113,6 +115,9 @@ pub(crate) struct Report {
     pub is_intact: bool,
     /// An operator has just forced its recovery.
     pub is_forced: bool,
+    /// Sent as [`Trailer::is_restored`].
+    #[serde(skip)]
+    pub is_restored: bool,
     pub(super) health: Health,
 }
 

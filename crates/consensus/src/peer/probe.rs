@@ -6,7 +6,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use tokio::time::Instant;
 
-use super::client::call_peer;
+use super::client::exchange_messages;
 use super::fencing::find_fence;
 use super::message::{Report, Request};
 use crate::ReplicaIndex;
@@ -35,6 +35,7 @@ pub(crate) fn build_report(shared: &Shared) -> Report {
         is_recovered,
         is_intact: recovery.is_intact,
         is_forced: recovery.is_announced(),
+        is_restored: recovery.is_restored,
         health,
     }
 }
@@ -88,7 +89,10 @@ async fn probe_peer(
         is_relayed,
     };
     let sent_at = Instant::now();
-    let report: Report = call_peer(shared, index, &request, timeout).await.ok()?;
+    let (mut report, trailer) = exchange_messages::<Report>(shared, index, &request, None, timeout)
+        .await
+        .ok()?;
+    report.is_restored = trailer.is_restored;
     if report.replica_index != index {
         tracing::error!(
             expected = index,

@@ -13,7 +13,7 @@ use serde::Serialize;
 use tokio::sync::Mutex;
 use tokio::time::Instant;
 
-use super::fencing::{build_trailer, check_collector, check_request};
+use super::fencing::{build_trailer, check_collector, record_trailer};
 use super::message::{
     AppendReply, Refusal, Report, Request, Trailer, VoteReply, decode_message, encode_message,
 };
@@ -133,7 +133,7 @@ impl Server {
         if !request.is_valid(&self.shared.config, from_index) {
             return Err(Refusal::Malformed);
         }
-        check_request(&self.shared, from_index, &trailer)?;
+        record_trailer(&self.shared, from_index, &trailer)?;
         if !matches!(request, Request::Probe { .. }) {
             check_collector(&self.shared, from_index, &trailer)?;
         }

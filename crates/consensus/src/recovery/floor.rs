@@ -40,6 +40,13 @@ pub(super) fn is_majority_running(config: &Config, peers: &[Report]) -> bool {
     has_common_ballot(peers, log_id, config.get_majority())
 }
 
+/// Whether a majority of the shard has intact disks that are not from a backup.
+pub(super) fn has_original_majority(config: &Config, own: &Report, peers: &[Report]) -> bool {
+    let originals =
+        (peers.iter().chain([own])).filter(|report| report.is_intact && !report.is_restored);
+    originals.count() >= config.get_majority()
+}
+
 /// Whether this replica's disk has a commit, or an entry of a leader, that `peers` do not know.
 /// If [`is_majority_running`], they know all of their own history.
 pub(super) fn is_contradicted(own: &Report, committed: Option<LogId>, peers: &[Report]) -> bool {

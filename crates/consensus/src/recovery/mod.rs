@@ -16,10 +16,12 @@ use openraft::raft::VoteRequest;
 use openraft::storage::RaftLogStorage;
 use tokio::time::{Instant, sleep, timeout};
 
-use self::floor::{Floor, compute_floor, is_contradicted, is_majority_running};
+use self::floor::{
+    Floor, compute_floor, has_original_majority, is_contradicted, is_majority_running,
+};
 use self::forcing::Forcing;
 use crate::applier::{Applier, Raft};
-use crate::history::{compute_first_term, get_ballot_history, get_log_history, has_pending_loss};
+use crate::history::{compute_first_term, has_pending_loss};
 use crate::log_store::LogStore;
 use crate::peer::{ClientFactory, Report, build_report, probe_peers};
 use crate::shared::Shared;
@@ -35,8 +37,6 @@ pub(crate) struct Recovery {
     pub shared: Arc<Shared>,
     pub disk: Arc<dyn Disk>,
     pub raft_config: openraft::Config,
-    /// Whether [`RESTORE_MARKER`] existed at boot.
-    pub is_restored: bool,
 }
 
 impl Recovery {
@@ -85,21 +85,13 @@ impl Recovery {
         peers: &[Report],
     ) -> Option<Floor> {
         let time_ms = (self.shared.ledger_clock.lock()).read_time_ms(Instant::now())?;
-        let intact_count = (peers.iter().chain([own]))
-            .filter(|report| report.is_intact)
-            .count();
         let log_id = floor.log_id.max(log_bound);
         let longest = log_id.max(own.last_log_id);
-        let may_lack_entries = (self.is_restored && !own.has_floor)
-            || intact_count < self.shared.config.get_majority()
+        let may_lack_entries = !has_original_majority(&self.shared.config, own, peers)
             || has_pending_loss(floor.ballot, longest);
         // All state machines must see the same, and that of an earlier release sees no recovery.
-        let has_earlier_release = (peers.iter()).any(|peer| {
-            self.shared
-                .earlier_release_peers
-                .lock()
-                .contains(&peer.replica_index)
-        });
+        let has_earlier_release = (peers.iter())
+            .any(|peer| (self.shared.get_peer_state(peer.replica_index)).is_earlier_release);
         let is_lossy = may_lack_entries && !has_earlier_release;
         let term = compute_first_term(floor.ballot, longest, time_ms, is_lossy);
         tracing::warn!(term, is_lossy, "starting a new history");
@@ -109,12 +101,6 @@ impl Recovery {
 
     async fn wait_for_floor(&self, forcing: &mut Forcing) -> Result<Floor> {
         let (shared, config) = (&self.shared, &self.shared.config);
-        if self.is_restored {
-            // Tells a peer that starts the history first that this intact disk lacks entries.
-            let own = build_report(shared);
-            let term = compute_first_term(own.ballot, own.last_log_id, 0, true);
-            self.store_ballot(Some(self.build_ballot(term))).await?;
-        }
         loop {
             let (own, peers) = self.poll_peers(forcing).await;
             let is_joining = is_majority_running(config, &peers);
@@ -124,13 +110,13 @@ impl Recovery {
             }
             let forced_bound = (forcing.get_forced_bound(&peers, None)).filter(|_| !is_joining);
             let is_forced = forced_bound.is_some();
-            let is_later =
-                |peer: &Report| get_ballot_history(peer.ballot) > get_log_history(own.last_log_id);
-            let is_late_restore =
-                is_joining && peers.iter().any(|peer| peer.has_floor && is_later(peer));
+            // Beside a majority with its own disks, a restored disk is only a rolled-back one.
+            let is_restore = peers.iter().chain([&own]).any(|report| report.is_restored)
+                && !has_original_majority(config, &own, &peers)
+                && !is_joining;
             let mut floor = compute_floor(config, &own, &peers, is_forced)
                 .filter(|_| !shared.leadership.lock().is_diverged);
-            if is_forced || (self.is_restored && !is_late_restore) {
+            if is_forced || is_restore {
                 floor = floor.and_then(|floor| {
                     self.start_history(floor, forced_bound.flatten(), &own, &peers)
                 });
@@ -152,20 +138,17 @@ impl Recovery {
         }
     }
 
-    /// Stores `ballot` before Raft runs.
-    async fn store_ballot(&self, ballot: Option<Ballot>) -> Result<()> {
-        if let Some(ballot) = ballot {
-            let vote = Vote::new(ballot.term, ballot.node_id);
-            LogStore(self.shared.clone()).save_vote(&vote).await?;
-        }
-        Ok(())
-    }
-
     async fn start_raft(&self, floor: Floor, applier: Applier) -> Result<Raft> {
         let shared = &self.shared;
-        self.store_ballot(floor.ballot).await?;
-        if self.is_restored {
+        let mut log_store = LogStore(shared.clone());
+        if let Some(ballot) = floor.ballot {
+            log_store
+                .save_vote(&Vote::new(ballot.term, ballot.node_id))
+                .await?;
+        }
+        if shared.recovery.lock().is_restored {
             self.disk.remove_file(RESTORE_MARKER).await?;
+            shared.recovery.lock().is_restored = false;
         }
         shared.recovery.lock().log_floor = floor.log_id;
         let (index, config) = (
@@ -176,7 +159,7 @@ impl Recovery {
             index,
             config,
             ClientFactory(shared.clone()),
-            LogStore(shared.clone()),
+            log_store,
             applier,
         )
         .await?;

@@ -144,6 +144,24 @@ fn a_forced_recovery_under_a_surviving_leader_has_an_id_at_once() {
     });
 }
 
+/// A lossy recovery would cost the ledger its live jobs.
+#[test]
+fn a_restored_minority_starts_no_history() {
+    run_trace(|world, l, [a, b, ..]| async move {
+        let mut backup = world.copy_files(a);
+        backup.insert(RESTORE_MARKER.into(), Vec::new());
+        assert!(world.write_to(l).await);
+        world.restart_with_files(a, backup.clone());
+        world.converge_shard().await;
+        (ALL.into_iter()).for_each(|index| world.crash_replica(index));
+        for index in [a, b] {
+            world.restart_with_files(index, backup.clone());
+        }
+        world.converge_shard().await;
+        assert_eq!(get_recovery_id(&world), None);
+    });
+}
+
 /// Returns the disk of a shard with a longer log and a higher term than a new one.
 fn create_foreign_files(snapshot_interval: Duration) -> Files {
     simulate(100, move |world| async move {

@@ -1,0 +1,21 @@
+# LOSS3: one replica on another shard's directory overwrote all five
+
+**Found by** two independent model testers.
+
+**Symptom.** A replica was restarted on the data directory of another shard, whose log had a higher term. It was elected and installed its snapshot on the four
+intact replicas. Acknowledged jobs read as 404, and no `recovery_id` appeared.
+
+**Cause.** Nothing on the disk or in a peer message named a cluster or a shard. `ledger backup` labelled a copy by the configuration, and `restore` trusted that label.
+
+**Fix.** `raft/identity.v1` names the shard and lists public keys of the cluster; `node`, `backup` and `restore` check it. A directory without the file is judged by
+the groups in its snapshot, and claimed only after its peers have accepted it. Peers also compare the seed of their first entry, and a running majority fences a
+booting replica whose commits it does not know.
+
+**Rejected.** A cluster ID in the topology: existing clusters have none, and b509b2b refuses unknown fields. The CA as the ID: it rotates. Writing the file at boot: a
+wrong mount during the upgrade would have claimed another cluster's directory.
+
+**Tests.** `data_of_another_shard_or_cluster_is_refused` (`cluster/fencing.rs`); `a_disk_of_another_shard_is_fenced` and
+`a_running_majority_contradicts_a_foreign_disk_without_an_origin` in the replication simulator.
+
+**Cost.** One small file, and 9 bytes in each peer message. A directory or backup that b509b2b wrote for the same shard number of another cluster names nothing
+that contradicts it. Only a running majority refuses such a directory.
