@@ -129,6 +129,26 @@ async fn a_torn_tail_is_dropped_and_corruption_is_set_aside() {
 }
 
 #[tokio::test]
+async fn an_unreadable_file_is_set_aside_and_outlasts_an_interrupted_rebuild() {
+    let (shard, _) = create_written_shard().await;
+    for index in 0..REPLICA_COUNT {
+        shard.stop_replica(index).await;
+    }
+    let snapshot = shard.get_data_directory(0).join("raft/snapshot.v1");
+    // A read at offset 0 of this file fails with EIO.
+    std::os::unix::fs::symlink("/proc/self/mem", &snapshot).unwrap();
+    shard.start_replica(0).await.unwrap();
+    assert_eq!(list_files(&shard, 0, "corrupt-").len(), 2);
+    let set_aside_paths = list_files(&shard, 0, "corrupt-");
+
+    shard.stop_replica(0).await;
+    fs::write(&snapshot, "damaged").unwrap();
+    shard.start_replica(0).await.unwrap();
+    assert!(set_aside_paths.iter().all(|path| path.exists()));
+    assert!(set_aside_paths.iter().any(|path| path.is_symlink()));
+}
+
+#[tokio::test]
 async fn commands_leave_the_disk_of_an_idle_shard() {
     const SECRET: &[u8] = b"sealed input";
     let shard = Shard::create(Config {

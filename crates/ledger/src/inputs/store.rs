@@ -9,7 +9,7 @@ mod tests;
 
 use std::{convert::Infallible, io, ops::Range, sync::Arc, time::Duration};
 
-use bulwark_consensus::{Disk, decode_frame, encode_frame};
+use bulwark_consensus::{Clock, Disk, decode_frame, encode_frame};
 use bulwark_protocol::{
     ids::{BankId, Digest},
     job::Job,
@@ -221,17 +221,40 @@ impl InputStore {
         }
     }
 
-    async fn load_segment(&self, segment: SegmentId) -> io::Result<()> {
-        let name = segment.format_name();
-        let data = self.disk.read_file(&name).await?;
+    /// Returns the records before the first damaged one. An unreadable segment has none.
+    async fn read_segment(&self, segment: SegmentId) -> io::Result<Vec<index::Entry>> {
+        let data = match self.disk.read_file(&segment.format_name()).await {
+            Err(error) if error.kind() == io::ErrorKind::InvalidData => Bytes::new(),
+            result => result?,
+        };
         let (mut entries, mut offset) = (Vec::new(), 0);
         while let Some((record, frame_bytes)) = decode_frame(FRAME_SALT, &data[offset..]) {
             entries.push(build_entry(&record, frame_bytes));
             offset += frame_bytes;
         }
+        Ok(entries)
+    }
+
+    async fn load_segment(&self, segment: SegmentId) -> io::Result<()> {
+        let entries = self.read_segment(segment).await?;
+        let length = entries.iter().map(|entry| entry.frame_bytes).sum();
         // A process that was killed may have left frames that are only in the page cache.
-        self.disk.truncate_file(&name, offset as u64).await?;
+        (self.disk.truncate_file(&segment.format_name(), length)).await?;
         self.index.lock().insert_old_segment(segment, entries);
         Ok(())
+    }
+
+    /// Deletes the segments of earlier boots that have expired by `clock`. A replica whose disk is
+    /// full fails before it learns ledger time, and could otherwise never free it.
+    pub async fn free_space_after_failure(&self, clock: &dyn Clock) {
+        let now = Timestamp(clock.get_wall_time().as_millis() as u64);
+        for &segment in &self.old_segments {
+            if let Ok(entries) = self.read_segment(segment).await
+                && entries.iter().all(|entry| entry.deadline < now)
+                && let Err(error) = self.disk.remove_file(&segment.format_name()).await
+            {
+                tracing::error!(%error, "cannot delete an expired input segment");
+            }
+        }
     }
 }

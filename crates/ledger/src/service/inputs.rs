@@ -49,12 +49,29 @@ impl Ledger {
             deadline.get_ms_since(now) <= max_timeout_ms,
             "deadline {deadline} is more than {max_timeout_ms} ms after ledger time {now}"
         );
-        let record = InputRecord::new(job, manifest.compute_digest());
+        let digest = manifest.compute_digest();
+        let record = InputRecord::new(job, digest);
         let Ok(write) = self.inputs.write_record(record) else {
             return Ok(LedgerResponse::NoCopy);
         };
         write.await;
+        // Only an announced copy counts, so the agent should prefer a replica that reaches the leader.
+        if self.status.borrow().leader.is_none() {
+            let mut status = self.status.clone();
+            let leader = status.wait_for(|status| status.leader.is_some());
+            if timeout(PEER_TIMEOUT, leader).await.is_err() {
+                return Err(RequestError::OutcomeUnknown);
+            }
+            self.announce_inputs(vec![digest]);
+        }
         Ok(LedgerResponse::InputsStored)
+    }
+
+    /// Returns the time before which every deadline has passed, also while no entry is applied.
+    pub(super) fn get_input_expiry_time(&self) -> Timestamp {
+        let skew_bound_ms = self.config.clock_skew_bound.as_millis() as u64;
+        let estimate = Timestamp(self.replica.get_ledger_time().unwrap_or(0));
+        (self.shared.core.lock().state.get_time()).max(estimate.subtract_ms(2 * skew_bound_ms))
     }
 
     /// Returns the part of the inputs with `digest` that is sealed to `group`.

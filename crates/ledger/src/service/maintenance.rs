@@ -13,9 +13,17 @@ const PRUNE_INTERVAL: Duration = Duration::from_secs(5);
 impl Ledger {
     /// Runs until the replica stops, and returns the failure that stopped it, if any.
     pub async fn run_maintenance(&self) -> Result<(), String> {
+        let result = self.run_periodic_tasks().await;
+        if result.is_err() {
+            self.inputs.free_space_after_failure(&*self.clock).await;
+        }
+        result
+    }
+
+    async fn run_periodic_tasks(&self) -> Result<(), String> {
         let mut status = self.status.clone();
         let mut store_failure = self.store_failure.subscribe();
-        let get_time = || self.shared.core.lock().state.get_time();
+        let get_time = || self.get_input_expiry_time();
         tokio::select! {
             biased;
             _ = status.wait_for(|status| status.role == Role::Stopped) => {}

@@ -29,8 +29,8 @@ use std::{
 };
 
 use bulwark_consensus::{
-    Config, Disk, Environment, Executor, Network, NotLeader, ProposeError, Replica, ReplicaIndex,
-    Role, StartError, Status, Urgency,
+    Clock, Config, Disk, Environment, Executor, Network, NotLeader, ProposeError, Replica,
+    ReplicaIndex, Role, StartError, Status, Urgency,
 };
 use bulwark_protocol::{
     ids::{NodeId, ShardId},
@@ -112,6 +112,7 @@ pub struct Ledger {
     has_repaired_inputs: watch::Sender<bool>,
     announcements: Arc<Announcements>,
     executor: Arc<dyn Executor>,
+    clock: Arc<dyn Clock>,
     get_view: Box<dyn Fn() -> ClusterView + Send + Sync>,
     voter_mask: AtomicU8,
     observations: parking_lot::Mutex<monitoring::Observations>,
@@ -179,6 +180,7 @@ impl Ledger {
         let machine = Machine::new(shared.clone(), options.network.clone());
         let inputs = InputStore::open(options.input_disk).await?;
         let executor = options.environment.executor.clone();
+        let clock = options.environment.clock.clone();
         let replica = Replica::start(
             Config {
                 shard_number: options.shard.0,
@@ -188,7 +190,11 @@ impl Ledger {
             options.network.clone(),
             machine,
         )
-        .await?;
+        .await;
+        if replica.is_err() {
+            inputs.free_space_after_failure(&*clock).await;
+        }
+        let replica = replica?;
         Ok(Arc::new(Self {
             shard: options.shard,
             config: options.config,
@@ -203,6 +209,7 @@ impl Ledger {
             has_repaired_inputs: watch::Sender::default(),
             announcements: Arc::default(),
             executor,
+            clock,
             get_view: options.get_view,
             voter_mask: AtomicU8::new(0),
             observations: monitoring::Observations::new(Instant::now()).into(),

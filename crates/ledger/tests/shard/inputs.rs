@@ -195,3 +195,45 @@ async fn copies_outlast_the_successive_loss_of_every_holders_disk() {
     }
     assert_eq!(wait_for_leased_jobs(&client).await, slice::from_ref(&job));
 }
+
+/// Returns a stopped shard whose replica 0 has the only copy of a job.
+async fn stop_shard_with_copy() -> (Client, Job) {
+    let client = Client::create().await;
+    client.shard.wait_for_voters().await;
+    let job = build_distinct_job(&client, 0, 8000).await;
+    store_copy(&client, 0, BANK, &job).await;
+    assert_eq!(list_holders(&client, INPUT_DIRECTORY, &job), [0]);
+    for index in REPLICA_INDEXES {
+        assert_eq!(client.shard.stop_replica(index).await, Ok(()));
+    }
+    (client, job)
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_replica_without_a_leader_deletes_expired_inputs_and_confirms_no_copy() {
+    let (client, job) = stop_shard_with_copy().await;
+    // Three restarted replicas agree on the time, and wait for the others.
+    for index in 0..3 {
+        client.shard.start_replica(index).await;
+    }
+    wait_until(async || (list_holders(&client, INPUT_DIRECTORY, &job).is_empty()).then_some(()))
+        .await;
+    let request = LedgerRequest::StoreInputs(job.into());
+    let response = (client.shard).send_to_replica(0, NodeId::Agent(BANK.into()), request);
+    assert!(matches!(
+        response.await,
+        Some(LedgerResponse::OutcomeUnknown)
+    ));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_replica_that_fails_at_every_start_deletes_expired_inputs() {
+    let (client, job) = stop_shard_with_copy().await;
+    let path = client.shard.get_directory(0).join("raft/snapshot.v2");
+    fs::write(path, "").expect("a writable directory");
+    wait_until(async || {
+        assert!(client.shard.try_start_replica(0).await.is_err());
+        (list_holders(&client, INPUT_DIRECTORY, &job).is_empty()).then_some(())
+    })
+    .await;
+}

@@ -128,3 +128,14 @@ fn a_segment_is_closed_when_it_is_full_or_its_first_record_has_expired() {
         );
     }
 }
+
+#[tokio::test]
+async fn an_unreadable_segment_has_no_records() {
+    let directory = TempDir::new().unwrap();
+    let disk = FileDisk::open_subdirectory(directory.path(), INPUT_DIRECTORY).unwrap();
+    let path = (directory.path().join(INPUT_DIRECTORY)).join(SegmentId(0).format_name());
+    // A read at offset 0 of this file fails with EIO.
+    std::os::unix::fs::symlink("/proc/self/mem", path).unwrap();
+    let store = InputStore::open(Arc::new(disk)).await.unwrap();
+    assert!(store.read_segment(SegmentId(0)).await.unwrap().is_empty());
+}

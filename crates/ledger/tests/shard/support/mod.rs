@@ -15,7 +15,9 @@ use std::{
     time::Duration,
 };
 
-use bulwark_consensus::{Config, Environment, FileDisk, Network, NetworkError, ReplicaIndex};
+use bulwark_consensus::{
+    Config, Environment, FileDisk, Network, NetworkError, ReplicaIndex, StartError,
+};
 use bulwark_ledger::{ClusterView, INPUT_DIRECTORY, Ledger, LedgerOptions, store::DiskStore};
 use bulwark_protocol::{
     REPLICA_COUNT,
@@ -108,6 +110,10 @@ impl Shard {
     }
 
     pub async fn start_replica(&self, index: ReplicaIndex) {
+        self.try_start_replica(index).await.expect("valid storage");
+    }
+
+    pub async fn try_start_replica(&self, index: ReplicaIndex) -> Result<(), StartError> {
         let (directory, view) = (self.get_directory(index), self.view.clone());
         let mut environment = Environment::open(&directory).expect("a usable directory");
         environment.disk = Arc::new(disk::StallableDisk {
@@ -130,10 +136,11 @@ impl Shard {
             store: Arc::new(DiskStore::open(&directory).expect("a usable store")),
             get_view: Box::new(move || view.read().clone()),
         };
-        let ledger = Ledger::start(options).await.expect("valid storage");
+        let ledger = Ledger::start(options).await?;
         self.replicas.write().insert(index, ledger.clone());
         let task = tokio::spawn(async move { ledger.run_maintenance().await });
         self.maintenance_tasks.write().insert(index, task);
+        Ok(())
     }
 
     /// Returns the failure that had stopped the replica, if any.
