@@ -11,7 +11,7 @@ use bulwark_protocol::heartbeat::{Credits, Demand, HEARTBEAT_INTERVAL_MS};
 use crate::{
     DEFAULT_JOB_COST, MARGIN_FACTOR, SMOOTHING_MS, TARGET_DELAY_MS,
     average::{RecentMean, compute_decay},
-    convert_to_u32,
+    compute_max_wait, convert_to_u32,
     window::Window,
 };
 
@@ -116,7 +116,7 @@ impl<T> CreditAccount<T> {
         let reserved_time =
             Duration::from_millis(self.credits.reserved_time_ms.unwrap_or(0).into())
                 .max(2 * self.find_own_delay().unwrap_or_default())
-                .max(remaining_time * 3 / 5);
+                .max(remaining_time - compute_max_wait(remaining_time));
         let max_wait = remaining_time.saturating_sub(reserved_time);
         self.ticket_count += 1;
         let ticket = Ticket {

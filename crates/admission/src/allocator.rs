@@ -1,6 +1,6 @@
 //! The leader's side: turns heartbeats and ended jobs into each agent's credits.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, iter};
 
 use bulwark_protocol::{
     heartbeat::{Credits, Demand, HEARTBEAT_INTERVAL_MS},
@@ -20,6 +20,8 @@ use crate::{
 const UPDATE_INTERVAL_MS: u64 = 50;
 /// A longer delay counts as this one, so that a few jobs with long timeouts do not decide the mean.
 const MAX_SAMPLE_MS: f64 = 2.0 * TARGET_DELAY_MS;
+/// The default timeout. A job with more time gets no longer backlog, which would take the others' credits.
+const MAX_BACKLOG_MS: f64 = 3000.0;
 
 /// A job that has reached its terminal state.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -53,6 +55,8 @@ pub trait ShardLoad {
     fn measure_supply(&self, now: Timestamp) -> Supply;
     /// Iterates over the block count and the contributor count of each live job of `bank`.
     fn list_job_sizes(&self, bank: BankId) -> impl Iterator<Item = (u64, usize)>;
+    /// Iterates over the cut-offs of all live jobs, in ascending order.
+    fn list_cutoffs(&self) -> impl ExactSizeIterator<Item = Timestamp>;
 }
 
 /// The mean size of the jobs that were last seen live.
@@ -125,6 +129,7 @@ pub struct Allocator {
     advanced_at: Timestamp,
     /// The results of the last division.
     mean_job: MeanJob,
+    group_count: u32,
     window_cost: f64,
     level_cost: f64,
     is_supply_short: bool,
@@ -167,10 +172,7 @@ impl Allocator {
         shard: &impl ShardLoad,
         now: Timestamp,
     ) -> Credits {
-        self.advance_time(now);
-        if now.get_ms_since(self.divided_at) >= UPDATE_INTERVAL_MS {
-            self.divide_window(shard, now);
-        }
+        self.divide_window(shard, now);
         let (delay_ms, job_cost) = (self.get_delay_ms(), self.mean_job.cost);
         let reserved_time_ms = self
             .is_overloaded()
@@ -184,6 +186,37 @@ impl Allocator {
             delay_ms: delay_ms as u32,
             reserved_time_ms,
         }
+    }
+
+    /// Returns whether a job with `cutoff`, and each live job that it would overtake, can finish in two
+    /// thirds of its time. `proposed_count` admitted jobs are not live yet.
+    ///
+    /// Each bank's credits include all of the spare window, so only this bounds a simultaneous burst.
+    /// Without any heartbeat there are no credits, and no window to exceed.
+    pub fn check_backlog(
+        &mut self,
+        cutoff: Timestamp,
+        proposed_count: usize,
+        shard: &impl ShardLoad,
+        now: Timestamp,
+    ) -> bool {
+        if self.banks.values().all(|bank| bank.demands.is_empty()) {
+            return true;
+        }
+        // A new leader gets jobs before it has granted credits.
+        if now.get_ms_since(self.divided_at) > HEARTBEAT_INTERVAL_MS {
+            self.divide_window(shard, now);
+        }
+        let can_finish = |live_count: usize, cutoff: Timestamp| {
+            let time_ms = MAX_BACKLOG_MS.min(cutoff.get_ms_since(now) as f64) / MARGIN_FACTOR;
+            let job_cost = self.mean_job.cost;
+            (live_count + proposed_count) as f64 * job_cost
+                <= (self.window).predict_finished_cost(self.group_count, job_cost, time_ms)
+        };
+        let live_cutoffs = shard.list_cutoffs();
+        can_finish(live_cutoffs.len(), cutoff)
+            || (iter::once(cutoff).chain(live_cutoffs).enumerate())
+                .all(|(count, live_cutoff)| can_finish(count, live_cutoff.max(cutoff)))
     }
 
     /// Returns the time that a job needs from now to its cut-off. It is 0 unless the shard is overloaded.
@@ -273,6 +306,10 @@ impl Allocator {
     }
 
     fn divide_window(&mut self, shard: &impl ShardLoad, now: Timestamp) {
+        self.advance_time(now);
+        if now.get_ms_since(self.divided_at) < UPDATE_INTERVAL_MS {
+            return;
+        }
         self.divided_at = now;
         self.measure_live_jobs(shard);
         let (supply, job) = (shard.measure_supply(now), &self.mean_job);
@@ -280,6 +317,7 @@ impl Allocator {
         // needs no queue of jobs to stay busy, so no job is admitted against triples that do not exist.
         let supplied_job_count =
             supply.stock_block_count as f64 / job.block_count + supply.leased_count as f64;
+        self.group_count = supply.group_count;
         let size = self.window.compute_size(supply.group_count, job.cost);
         self.window_cost = size.min(supplied_job_count * job.cost);
         self.is_supply_short = self.window_cost < size;

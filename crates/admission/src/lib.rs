@@ -12,6 +12,10 @@ mod fair_share;
 mod pool;
 mod window;
 
+use std::time::Duration;
+
+use bulwark_protocol::heartbeat::HEARTBEAT_INTERVAL_MS;
+
 pub use account::{CreditAccount, Decision, Ticket};
 pub use allocator::{Allocator, EndedJob, ShardLoad, Supply};
 pub use pool::{Credit, CreditPool, NoCredit};
@@ -28,6 +32,13 @@ const MARGIN_FACTOR: f64 = 1.5;
 
 /// When a refused request should be repeated: once the credits reflect it.
 pub const RETRY_AFTER_MS: u32 = SMOOTHING_MS as u32;
+/// When an agent repeats a job that the leader has refused for its backlog: with the next credits.
+pub const BACKLOG_RETRY_DELAY: Duration = Duration::from_millis(HEARTBEAT_INTERVAL_MS);
+
+/// Returns the part of a job's `timeout` that it may spend waiting for credits.
+pub fn compute_max_wait(timeout: Duration) -> Duration {
+    timeout * 2 / 5
+}
 
 /// A contributor costs about a sixtieth of the CPU time of a default job's blocks.
 const CONTRIBUTOR_COST: u64 = 5;

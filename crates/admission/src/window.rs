@@ -69,6 +69,13 @@ impl Window {
         self.peak_throughput * TARGET_DELAY_MS + headroom_job_count * job_cost
     }
 
+    /// Returns the cost that `group_count` groups are expected to finish in `time_ms`, with jobs of
+    /// `job_cost`: at the highest recent throughput, or at the rate that the headroom assumes.
+    pub fn predict_finished_cost(&self, group_count: u32, job_cost: f64, time_ms: f64) -> f64 {
+        let assumed_rate = f64::from(group_count) * HEADROOM_JOBS_PER_SECOND * job_cost;
+        self.get_cost_per_second().max(assumed_rate) * time_ms / 1000.0
+    }
+
     /// Returns the highest recent throughput.
     pub fn get_cost_per_second(&self) -> f64 {
         self.peak_throughput * 1000.0

@@ -6,8 +6,9 @@ mod charging;
 mod server;
 mod siblings;
 
-use std::{num::NonZeroUsize, sync::Arc, time::Duration};
+use std::{num::NonZeroUsize, pin::pin, sync::Arc, time::Duration};
 
+use bulwark_node::Readiness;
 use bulwark_protocol::{
     MAX_CONTRIBUTOR_COUNT, TIMEOUT_RANGE_MS,
     agent_api::{ContributionRequest, ContributionResponse},
@@ -40,6 +41,7 @@ use crate::{
 const AUDIT_SYNC_DELAY: Duration = Duration::from_secs(1);
 /// A power loss takes this much uptime at most from the restoration of budgets.
 const BUDGET_TIME_SAVE_INTERVAL: Duration = Duration::from_secs(600);
+const HEALTH_CHECK_INTERVAL: Duration = Duration::from_millis(500);
 const DIRECTORY_TIMEOUT: Duration = Duration::from_millis(1500);
 /// How far two banks' estimates of ledger time can differ.
 const MAX_CLOCK_DIFFERENCE_MS: u64 = 2000;
@@ -64,10 +66,12 @@ impl BorrowerDigests {
 }
 
 /// Returns no charge for the bank's own job, since it can read its own book without probing.
+/// Adds the waits for this agent's own storage to `storage_time`.
 async fn build_contribution(
     agent: &Agent,
     sender: BankId,
     request: &ContributionRequest,
+    storage_time: &mut Duration,
 ) -> Result<(ContributionResponse, Option<UnsyncedCharge>), Refusal> {
     let header = &request.header;
     check_request(agent, sender, request)?;
@@ -76,15 +80,18 @@ async fn build_contribution(
     let borrower_id = &BorrowerId::parse(&request.borrower_id, format)?;
     let ledger_time = check_deadline(agent, header).await?;
     if sender == agent.bank {
-        return Ok((seal_position(agent, header, borrower_id).await?, None));
+        return Ok((
+            seal_position(agent, header, borrower_id, storage_time).await?,
+            None,
+        ));
     }
     check_candidates(agent, header).await?;
     // Without a unit the source is not read, so its response time tells nothing either. The unit is
     // charged last, so that a request that gets no contribution costs nothing.
     let mut budget_request = BudgetRequest::new(agent, header, borrower_id, ledger_time);
-    budget_request.check_budget().await?;
-    let contribution = seal_position(agent, header, borrower_id).await?;
-    let charge = (agent.contributor.delay_meter).measure_write(budget_request.charge_budget());
+    budget_request.check_budget(storage_time).await?;
+    let contribution = seal_position(agent, header, borrower_id, storage_time).await?;
+    let charge = budget_request.charge_budget(storage_time);
     Ok((contribution, charge.await?))
 }
 
@@ -223,11 +230,22 @@ async fn seal_position(
     agent: &Agent,
     header: &JobHeader,
     borrower_id: &BorrowerId,
+    storage_time: &mut Duration,
 ) -> Result<ContributionResponse, Refusal> {
     let reader_masks = check_readers(agent, header).await?;
     let contributor = &agent.contributor;
-    let position = (contributor.positions.get_position(borrower_id).await)
-        .map_err(|error| contributor.log_error(error, Refusal::SourceUnavailable))?;
+    let lookup = pin!(contributor.positions.get_position(borrower_id));
+    let position = match contributor.positions.get_csv_file() {
+        // The book is in memory, so the only wait is for its loader, whoever the borrower is.
+        Some(_) => {
+            contributor
+                .delay_meter
+                .measure_wait(storage_time, lookup)
+                .await
+        }
+        None => lookup.await,
+    }
+    .map_err(|error| contributor.log_error(error, Refusal::SourceUnavailable))?;
     // The job's failure names no bank, so only this one learns that it is at fault.
     if !position.is_usable() {
         agent.metrics.unusable_contributions.increment(1);
@@ -243,6 +261,15 @@ async fn seal_position(
             false => ContributionResponse::PartlyReadable(input, reader_masks),
         },
     )
+}
+
+/// Keeps `/readyz` failing, with the cause, while no request arrives or none can be recorded.
+pub async fn report_contribution_health_forever(agent: Arc<Agent>, readiness: Readiness) {
+    loop {
+        tokio::time::sleep(HEALTH_CHECK_INTERVAL).await;
+        readiness.set_fault("reachability", agent.reachability.describe_fault());
+        agent.contributor.report_health(&readiness).await;
+    }
 }
 
 /// Syncs the audit log shortly after each record. An idle agent does not wake for it.

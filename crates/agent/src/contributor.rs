@@ -6,9 +6,13 @@ mod delay;
 mod group_commit;
 mod refusal;
 
-use std::{path::Path, sync::Arc};
+use std::{path::Path, sync::Arc, time::Duration};
 
 use anyhow::Context;
+use bulwark_node::Readiness;
+use bulwark_protocol::outage::MIN_DOWN_DELAY;
+use parking_lot::Mutex;
+use tokio::time::{Instant, timeout};
 
 use self::{
     audit::AuditLog,
@@ -20,6 +24,8 @@ use crate::{config::QueryBudgetConfig, log_limit::LogLimit, positions::PositionS
 
 const BUDGET_DIRECTORY: &str = "query-budget";
 const AUDIT_DIRECTORY: &str = "audit";
+/// Only a request tests the audit log, so its error counts for this long.
+const AUDIT_FAULT_LIFETIME: Duration = Duration::from_secs(10);
 
 /// The bank's positions, and the records of who asked for them.
 pub struct Contributor {
@@ -28,6 +34,7 @@ pub struct Contributor {
     pub audit_log: AuditLog,
     pub delay_meter: DelayMeter,
     pub error_log: LogLimit,
+    last_audit_error: Mutex<Option<(Instant, String)>>,
 }
 
 impl Contributor {
@@ -50,6 +57,7 @@ impl Contributor {
             audit_log: AuditLog::new(audit_directory),
             delay_meter: DelayMeter::default(),
             error_log: LogLimit::default(),
+            last_audit_error: Mutex::default(),
         })
     }
 
@@ -69,7 +77,22 @@ impl Contributor {
     }
 
     pub fn log_audit_error(&self, error: impl std::fmt::Display) -> Refusal {
+        *self.last_audit_error.lock() = Some((Instant::now(), error.to_string()));
         self.log_error(format_args!("audit log: {error}"), Refusal::StorageFailed)
+    }
+
+    /// Sets or clears the faults of the audit log and the query budget.
+    pub async fn report_health(&self, readiness: &Readiness) {
+        let audit_error = (self.last_audit_error.lock().clone())
+            .filter(|(time, _)| time.elapsed() < AUDIT_FAULT_LIFETIME);
+        readiness.set_fault("audit log", audit_error.map(|(_, cause)| cause));
+        let cause = match timeout(MIN_DOWN_DELAY, self.budget.check_health(Uptime::now())).await {
+            Ok(result) => result.err().map(|error| error.to_string()),
+            Err(_) => Some(format!(
+                "its disk has not answered within {MIN_DOWN_DELAY:?}"
+            )),
+        };
+        readiness.set_fault("query budget", cause);
     }
 
     pub async fn sync_audit_log(&self) {

@@ -13,7 +13,7 @@ use tokio::{
     time::{Instant, sleep, timeout_at},
 };
 
-use crate::agent::Agent;
+use crate::{agent::Agent, reachability::request_probes};
 
 const RETRY_DELAY: Duration = Duration::from_millis(50);
 /// Threads that are busy for this fraction of the time have a queue of tasks.
@@ -93,8 +93,10 @@ pub async fn send_heartbeats_forever(agent: Arc<Agent>, shard_id: ShardId) {
     loop {
         let now = Instant::now();
         let utilization = meter.measure_utilization(now, measure_busy_time());
+        let inbound_delay_ms = agent.reachability.get_delay().as_millis().try_into();
         let heartbeat = Heartbeat {
-            contribution_delay_ms: agent.contributor.delay_meter.get_delay_ms(now),
+            contribution_delay_ms: (agent.contributor.delay_meter.get_delay_ms(now))
+                .max(inbound_delay_ms.unwrap_or(u32::MAX)),
             is_saturated: utilization >= SATURATED_UTILIZATION || starvation.is_starved(),
             demand: shard.credits.take_demand(),
             submissions: take(&mut shard.unreported_submissions.lock()),
@@ -104,6 +106,7 @@ pub async fn send_heartbeats_forever(agent: Arc<Agent>, shard_id: ShardId) {
             Ok(response) => {
                 (shard.late_agents).replace_list(&response.late_agents, &agent.get_topology());
                 shard.replace_credits(response.credits);
+                request_probes(&agent, &shard.late_agents);
             }
             Err(error) => {
                 tracing::debug!(%error, "cannot send a heartbeat");

@@ -72,11 +72,10 @@ impl LateAgents {
             .unwrap_or_default()
     }
 
-    /// Returns whether each of `banks` is late by a fault of its own, and not through overload.
-    pub fn are_all_late(&self, mut banks: impl Iterator<Item = BankId>) -> bool {
+    /// Returns whether `bank` is late by a fault of its own, and not through overload.
+    pub fn is_late(&self, bank: BankId) -> bool {
         let state = self.0.lock();
-        !state.is_widespread
-            && banks.all(|bank| (state.banks.get(&bank)).is_some_and(|bank| !bank.has_queue()))
+        !state.is_widespread && (state.banks.get(&bank)).is_some_and(|bank| !bank.has_queue())
     }
 
     pub fn record_contribution(&self, bank: BankId, requested_at: Instant) {
@@ -123,7 +122,7 @@ mod tests {
             let delays =
                 Vec::from_iter((0..bank_count).map(|index| (BankId(index).into(), delay_ms)));
             late_agents.replace_list(&delays, &topology);
-            late_agents.are_all_late([bank].into_iter())
+            late_agents.is_late(bank)
         };
         assert!(!is_late_with(0, 300) && !is_late_with(5, 300) && is_late_with(4, 300));
         sleep(Duration::from_secs(2)).await;

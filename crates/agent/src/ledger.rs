@@ -54,6 +54,8 @@ pub enum Admission {
     Overloaded {
         retry_after_ms: u32,
     },
+    /// The shard has too many live jobs. This one may be submitted again with a new credit.
+    Backlogged,
     /// These missing contributors are not known to be down. Another job may have the ID.
     UnconfirmedAbsences(Vec<BankId>),
 }
@@ -66,6 +68,7 @@ impl TryFrom<BankResponse> for Admission {
             BankResponse::Job(record) => Ok(Self::Saved(record.into())),
             BankResponse::Conflict => Ok(Self::Conflict),
             BankResponse::Overloaded { retry_after_ms } => Ok(Self::Overloaded { retry_after_ms }),
+            BankResponse::Backlogged => Ok(Self::Backlogged),
             BankResponse::UnconfirmedAbsences(banks) => Ok(Self::UnconfirmedAbsences(banks)),
             _ => Err(LedgerError::UnexpectedResponse),
         }
@@ -127,7 +130,9 @@ impl Ledger {
     ) -> Result<Admission, LedgerError> {
         let reply = (self.0.submit_job(job.into(), statements, REQUEST_TIMEOUT)).await?;
         match expect_bank_response(reply.response)?.try_into()? {
-            Admission::Overloaded { .. } | Admission::UnconfirmedAbsences(_)
+            Admission::Overloaded { .. }
+            | Admission::Backlogged
+            | Admission::UnconfirmedAbsences(_)
                 if reply.had_unknown_outcome =>
             {
                 Err(LedgerError::RefusedAfterUnknownOutcome)

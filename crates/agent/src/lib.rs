@@ -22,6 +22,7 @@ mod log_limit;
 mod pending_submissions;
 mod policies;
 mod positions;
+mod reachability;
 mod readers;
 mod revisions;
 mod routing;

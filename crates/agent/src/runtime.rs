@@ -20,8 +20,9 @@ use crate::{
     agent::Agent,
     callbacks::{Webhook, deliver_callbacks, report_webhook_forever},
     contribution::{
-        exchange_book_stamps_forever, maintain_audit_log_forever, save_budget_time_forever,
-        serve_agents, sync_audit_log_forever, update_budget_share_forever,
+        exchange_book_stamps_forever, maintain_audit_log_forever,
+        report_contribution_health_forever, save_budget_time_forever, serve_agents,
+        sync_audit_log_forever, update_budget_share_forever,
     },
     contributor::Contributor,
     credentials::{Credentials, parse_agent_table},
@@ -59,6 +60,7 @@ pub async fn run(mut context: NodeContext) -> anyhow::Result<()> {
         &context.config.data_directory,
     )
     .await?;
+    contributor.report_health(&context.readiness).await;
     let agent = Arc::new(Agent::new(id, &context, contributor));
     let router = build_router(agent.clone(), credentials.clone());
     let server = Server::bind(&config, base_directory)?;
@@ -84,6 +86,10 @@ pub async fn run(mut context: NodeContext) -> anyhow::Result<()> {
         config.audit_retention_days,
     ));
     background_tasks.spawn(positions.report_health_forever(context.readiness.clone()));
+    background_tasks.spawn(report_contribution_health_forever(
+        agent.clone(),
+        context.readiness.clone(),
+    ));
     background_tasks.spawn(report_policies_forever(agent.clone()));
     let is_connected = Arc::new(AtomicBool::new(false));
     let update_readiness = {

@@ -14,7 +14,9 @@ use std::{
     time::Duration,
 };
 
-use bulwark_admission::{Credit, compute_job_cost};
+use bulwark_admission::{
+    BACKLOG_RETRY_DELAY, Credit, NoCredit, compute_job_cost, compute_max_wait,
+};
 use bulwark_protocol::{
     MAX_CANDIDATE_COUNT,
     agent_api::ContributionFailureReason,
@@ -25,7 +27,7 @@ use bulwark_protocol::{
     policy::Policy,
 };
 use futures::FutureExt;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout_at};
 
 use self::collection::Collection;
 use crate::{
@@ -230,6 +232,19 @@ impl Submission {
         Ok((credit, get_view().await?, select_policy()?))
     }
 
+    /// Replaces a `credit` that had no capacity behind it with one of a later heartbeat. Returns false
+    /// if the job may not wait for that long.
+    async fn renew_credit(&self, credit: &mut Credit<'_>) -> bool {
+        // As for a saved job, no other job gets the credit before the next heartbeat.
+        credit.release(true);
+        let deadline = self.arrived_at + compute_max_wait(self.get_deadline() - self.arrived_at);
+        if Instant::now() + BACKLOG_RETRY_DELAY > deadline {
+            return false;
+        }
+        sleep(BACKLOG_RETRY_DELAY).await;
+        matches!(timeout_at(deadline, credit.reacquire()).await, Ok(Ok(())))
+    }
+
     /// Breaks with the ledger's answer, or with that of `saved_job` if it comes before a submission.
     /// Continues with an error that stands only if the job is not saved.
     async fn collect_and_submit(
@@ -291,6 +306,16 @@ impl Submission {
                 Ok(Admission::Saved(record)) => {
                     credit.release(true);
                     Ok(*record)
+                }
+                Ok(Admission::Backlogged) => {
+                    if collection
+                        .continue_during(self.renew_credit(&mut credit))
+                        .await
+                    {
+                        continue;
+                    }
+                    self.agent.metrics.discarded_collections.increment(1);
+                    Err(NoCredit.into())
                 }
                 Ok(Admission::Conflict) => Err(SubmitError::Conflict),
                 Ok(Admission::Overloaded { retry_after_ms }) => {

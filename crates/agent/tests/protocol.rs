@@ -135,7 +135,7 @@ async fn job_without_a_credit_asks_no_contributor_and_its_retry_returns_the_save
             .0,
         429
     );
-    assert!(world.peer.1.try_recv().is_none());
+    assert!(world.peer.1.is_empty());
 }
 
 #[tokio::test]
@@ -148,6 +148,40 @@ async fn job_that_waits_for_a_late_bank_leaves_its_credit_to_the_next_job() {
     let (first, _responder) = world.receive_contribution_request().await;
     let (second, _) = world.receive_contribution_request().await;
     assert_ne!(first.header.job_id, second.header.job_id);
+}
+
+#[tokio::test]
+async fn job_that_waits_for_an_unreachable_bank_leaves_its_credit_to_the_next_job() {
+    let mut world = TestWorld::start().await;
+    (world.answer_heartbeats(build_heartbeat_response(1, None))).await;
+    let first = world.post_check("first", "bank-02");
+    // Its lookup shows that the first job has asked for the credit.
+    world
+        .receive_ledger_call()
+        .await
+        .respond(BankResponse::NotFound);
+    let _second = world.post_check("second", "bank-01");
+    let request = world.receive_contribution_request();
+    (tokio::time::timeout(Duration::from_secs(8), request).await).expect("the credit is free");
+    assert!(!first.is_finished());
+}
+
+#[tokio::test]
+async fn job_that_meets_a_backlog_is_submitted_again() {
+    let mut world = TestWorld::start().await;
+    let (response, mut submission_count) = (world.post_check("key", "bank-00"), 0);
+    let answer_request = |request: &BankRequest| {
+        let BankRequest::Submit { job, .. } = request else {
+            return BankResponse::NotFound;
+        };
+        submission_count += 1;
+        match submission_count {
+            ..3 => BankResponse::Backlogged,
+            _ => build_job_response(&job.header, JobState::Queued),
+        }
+    };
+    let (status, _) = (world.answer_until_finished(response, answer_request).await).unwrap();
+    assert_eq!((status, submission_count), (202, 3));
 }
 
 #[tokio::test]

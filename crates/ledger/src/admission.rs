@@ -33,10 +33,18 @@ pub(crate) enum Refusal {
     /// The bank's stored inputs fill its quota.
     Disk,
     NoCandidate,
+    /// The shard cannot finish its live jobs in time for this one.
+    Backlog,
 }
 
 impl Refusal {
-    pub const ALL: [Self; 4] = [Self::Cutoff, Self::Memory, Self::Disk, Self::NoCandidate];
+    pub const ALL: [Self; 5] = [
+        Self::Cutoff,
+        Self::Memory,
+        Self::Disk,
+        Self::NoCandidate,
+        Self::Backlog,
+    ];
 
     /// Returns the metric that counts this refusal.
     pub fn register_counter(self) -> metrics::Counter {
@@ -45,6 +53,7 @@ impl Refusal {
             Self::Disk => "disk",
             Self::Memory => "memory",
             Self::NoCandidate => "no_candidate",
+            Self::Backlog => "backlog",
         };
         metrics::counter!("bulwark_ledger_refused_jobs_total", "reason" => label)
     }
@@ -55,6 +64,7 @@ pub(crate) struct Admission {
     pub allocator: Allocator,
     /// Of the admitted jobs that the log has not applied.
     reserved_bytes: u64,
+    reserved_count: usize,
 }
 
 impl Admission {
@@ -84,7 +94,10 @@ impl Admission {
             Refusal::Memory
         } else if !request.header.candidates.iter().any(can_lease) {
             Refusal::NoCandidate
+        } else if !(self.allocator).check_backlog(request.cutoff, self.reserved_count, state, now) {
+            Refusal::Backlog
         } else {
+            self.reserved_count += 1;
             self.reserved_bytes += request.byte_count;
             return Ok(());
         };
@@ -92,6 +105,7 @@ impl Admission {
     }
 
     pub fn release_memory(&mut self, byte_count: u64) {
+        self.reserved_count -= 1;
         self.reserved_bytes -= byte_count;
     }
 }
@@ -117,5 +131,9 @@ impl ShardLoad for LedgerState {
 
     fn list_job_sizes(&self, bank: BankId) -> impl Iterator<Item = (u64, usize)> {
         self.list_live_job_sizes(bank)
+    }
+
+    fn list_cutoffs(&self) -> impl ExactSizeIterator<Item = Timestamp> {
+        self.cutoffs.iter().map(|&(cutoff, _)| cutoff)
     }
 }

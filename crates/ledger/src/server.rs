@@ -3,14 +3,16 @@
 use std::{collections::HashMap, convert::Infallible, path::Path, sync::Arc, time::Duration};
 
 use anyhow::{Context, Result, anyhow, bail};
+use bulwark_admission::RETRY_AFTER_MS;
 use bulwark_consensus::{
     Config, Environment, FileDisk, Membership, NetworkError, ReplicaIndex, SegmentCounts,
 };
 use bulwark_node::{NodeContext, Readiness};
 use bulwark_protocol::{
     REPLICA_COUNT,
+    heartbeat::HEARTBEAT_INTERVAL_MS,
     ids::{NodeId, ReplicaId, ShardId},
-    ledger_api::{GroupRequest, LedgerRequest, LedgerResponse},
+    ledger_api::{BACKLOG_WIRE_VERSION, BankResponse, GroupRequest, LedgerRequest, LedgerResponse},
     topology::Topology,
     wire,
 };
@@ -166,6 +168,7 @@ async fn serve_replica(mut context: NodeContext, client_runtime: &Handle) -> Res
             () = context.shutdown.cancelled() => Ok(()),
             never = check_policies_forever(&ledger, &context.readiness) => match never {},
             Err(error) = record_identity(&ledger, &context.config.data_directory, shard, context.topology.clone()) => Err(format!("{error:#}")),
+            never = report_connections_forever(&ledger, &context.network) => match never {},
             never = publish_readiness(&ledger, &context.readiness) => match never {},
         };
         ledger.shutdown().await;
@@ -275,6 +278,15 @@ async fn check_policies_forever(ledger: &Ledger, readiness: &Readiness) -> Infal
     }
 }
 
+async fn report_connections_forever(ledger: &Ledger, network: &Network) -> Infallible {
+    loop {
+        tokio::time::sleep(Duration::from_millis(HEARTBEAT_INTERVAL_MS)).await;
+        ledger.record_connections(|agent| {
+            network.has_inbound_connection(NodeId::Agent(agent), Channel::Ledger)
+        });
+    }
+}
+
 async fn serve_inbox(ledger: &Arc<Ledger>, inbox: &mut Inbox, requests: &mut JoinSet<()>) {
     let mut budgets = HashMap::new();
     while let Some(incoming) = inbox.recv().await {
@@ -316,9 +328,16 @@ async fn dispatch_request(
 async fn serve_request(ledger: Arc<Ledger>, incoming: Incoming) {
     let request = wire::decode(&incoming.payload);
     drop(incoming.payload);
-    let response = match request {
+    let mut response = match request {
         Ok(request) => dispatch_request(ledger, incoming.from, request).await,
         Err(error) => LedgerResponse::Rejected(error.to_string()),
     };
+    if incoming.responder.get_wire_version() < BACKLOG_WIRE_VERSION
+        && let LedgerResponse::Bank(refusal @ BankResponse::Backlogged) = &mut response
+    {
+        *refusal = BankResponse::Overloaded {
+            retry_after_ms: RETRY_AFTER_MS,
+        };
+    }
     incoming.responder.respond(wire::encode(&response));
 }

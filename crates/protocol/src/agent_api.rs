@@ -9,6 +9,9 @@ use crate::{
     subject::BorrowerSalt,
 };
 
+/// The first wire version with [`AgentRequest::RequestProbe`].
+pub const PROBE_WIRE_VERSION: u8 = 5;
+
 /// What one agent asks another.
 #[derive(Clone, Serialize, Deserialize)]
 pub enum AgentRequest {
@@ -19,6 +22,10 @@ pub enum AgentRequest {
     /// Between the agents of one bank, from wire version 5: the newest CSV book that the sender knows
     /// of. Answered with the receiver's `Option<BookStamp>`.
     ExchangeBookStamps(Option<BookStamp>),
+    /// A message that asks for a `Probe`. From [`PROBE_WIRE_VERSION`].
+    RequestProbe,
+    /// A message that shows that the sender can connect to the receiver, which has asked for it.
+    Probe,
 }
 
 /// Orders the CSV books of one bank. It never leaves that bank.

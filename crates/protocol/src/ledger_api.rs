@@ -87,7 +87,7 @@ pub struct LeaderHint {
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub enum BankRequest {
     /// Saves a job once a majority has its inputs on disk. Answered with `Job`, `MissingCopies`, `Conflict`,
-    /// `Forwarded` or `Overloaded`; the last two only after a linearizable check that no job has this ID.
+    /// `Forwarded`, `Overloaded` or `Backlogged`; the last three only after a linearizable check that no job has this ID.
     /// A job with missing contributors can also get `UnconfirmedAbsences`.
     Submit {
         /// The job.
@@ -289,7 +289,13 @@ pub enum BankResponse {
     Configuration(Arc<ShardConfiguration>),
     /// The response to `ScanJobs`.
     JobBatch(JobBatch),
+    /// Like `Overloaded`, but only the live jobs are too many, so the agent may submit the job again
+    /// with a new credit. From [`BACKLOG_WIRE_VERSION`].
+    Backlogged,
 }
+
+/// The first wire version with [`BankResponse::Backlogged`].
+pub const BACKLOG_WIRE_VERSION: u8 = 5;
 
 /// Identifies a callback of one bank, even after a forced recovery has reused its sequence number.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

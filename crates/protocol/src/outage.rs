@@ -1,6 +1,6 @@
 //! When a consortium-wide check may go ahead without a bank. `docs/consortium-checks.md` has the rules.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, time::Duration};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -19,6 +19,8 @@ const SIGNATURE_LENGTH: usize = 64;
 
 /// The ledger confirms no absence of a bank with a lower delay, however near the job's deadline is.
 pub const MIN_OUTAGE_DELAY_MS: u32 = 250;
+/// The whole collection time of a default job. An agent with this delay is down.
+pub const MIN_DOWN_DELAY: Duration = Duration::from_secs(2);
 /// A saturated agent's delay is a queue, which the credits shorten. It is an outage only from this
 /// value on, since a heartbeat passes that queue several times.
 pub const MIN_SATURATED_OUTAGE_DELAY_MS: u32 = 4000;

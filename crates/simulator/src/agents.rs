@@ -175,7 +175,9 @@ impl Agent {
             }
             (
                 Some(LedgerResponse::Bank(
-                    BankResponse::Overloaded { .. } | BankResponse::Forwarded(_),
+                    BankResponse::Overloaded { .. }
+                    | BankResponse::Backlogged
+                    | BankResponse::Forwarded(_),
                 )),
                 had_unknown_outcome,
             ) => {

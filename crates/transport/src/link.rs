@@ -53,7 +53,7 @@ struct State {
 
 pub(crate) struct Link {
     max_length: usize,
-    /// That of the link's session. Between sessions it is the oldest, since the peer may be downgraded.
+    /// That of the link's session, or 0 between sessions.
     wire_version: AtomicU8,
     state: Mutex<State>,
     has_frames: Notify,
@@ -66,19 +66,25 @@ impl Link {
     pub(crate) fn new(max_length: usize) -> Arc<Self> {
         Arc::new(Self {
             max_length,
-            wire_version: MIN_WIRE_VERSION.into(),
+            wire_version: 0.into(),
             state: Mutex::default(),
             has_frames: Notify::new(),
             has_attempt_ended: watch::Sender::new(false),
         })
     }
 
+    /// Returns the oldest version between sessions, since the peer may be downgraded.
     pub(crate) fn get_wire_version(&self) -> u8 {
-        self.wire_version.load(Ordering::Relaxed)
+        MIN_WIRE_VERSION.max(self.wire_version.load(Ordering::Relaxed))
     }
 
-    pub(crate) fn set_wire_version(&self, version: u8) {
-        self.wire_version.store(version, Ordering::Relaxed);
+    pub(crate) fn has_session(&self) -> bool {
+        self.wire_version.load(Ordering::Relaxed) != 0
+    }
+
+    pub(crate) fn set_wire_version(&self, version: Option<u8>) {
+        self.wire_version
+            .store(version.unwrap_or(0), Ordering::Relaxed);
     }
 
     pub(crate) fn push_frame(&self, frame: Frame) -> Result<(), SendError> {

@@ -125,6 +125,16 @@ impl Network {
         versions.fold(MIN_WIRE_VERSION, u8::max)
     }
 
+    /// Returns whether this process has opened a connection to `peer` on `channel` that is still open.
+    pub fn has_outbound_connection(&self, peer: NodeId, channel: Channel) -> bool {
+        (self.0.links.read().get(&(peer, channel))).is_some_and(|(link, _)| link.has_session())
+    }
+
+    /// Returns whether `peer` has opened a connection to this process on `channel` that is still open.
+    pub fn has_inbound_connection(&self, peer: NodeId, channel: Channel) -> bool {
+        (self.0.server.get_client_link(peer, channel)).is_some_and(|link| link.has_session())
+    }
+
     /// Queues a message without blocking.
     ///
     /// Delivery is at most once, in any order. Messages are lost only when a connection fails or cannot be opened.

@@ -7,7 +7,6 @@ mod sender;
 
 use std::{io, sync::Arc};
 
-use bulwark_protocol::wire::MIN_WIRE_VERSION;
 use parking_lot::Mutex;
 use tokio::{io::ReadHalf, sync::mpsc};
 
@@ -50,7 +49,7 @@ impl Session {
             true => peer.channel.get_max_response_length(),
             false => peer.channel.get_max_request_length(),
         };
-        link.set_wire_version(peer.wire_version);
+        link.set_wire_version(Some(peer.wire_version));
         let (pool_events, receiver) = mpsc::channel(MAX_CONNECTION_COUNT);
         let session = Self {
             intake: server.open_intake(peer),
@@ -92,7 +91,7 @@ impl Session {
             }
             Err(error) = run_sender(&self, pool) => error,
         };
-        self.link.set_wire_version(MIN_WIRE_VERSION);
+        self.link.set_wire_version(None);
         error
     }
 

@@ -371,3 +371,50 @@ fn bank_with_a_slow_link_is_limited_to_what_it_carries() {
         assert!(summary.expired_count <= summary.on_time_count / 200);
     }
 }
+
+/// Asserts P8 for the work of three and a half seconds that arrives within 10 ms, cold and warm.
+fn check_simultaneous_burst(bottleneck: Bottleneck) {
+    for (bank_count, timeout_ms) in [(1, 3000), (20, 3000), (60, 3000), (20, 60_000)] {
+        for background_rate in [1.0, CAPACITY / 2.0] {
+            let mut loads = vec![build_load(background_rate, 3000)];
+            loads.extend((0..bank_count).map(|bank| Load {
+                period_ms: 10_000..10_010,
+                ..build_burst(bank, 350.0 * CAPACITY / bank_count as f64, timeout_ms)
+            }));
+            let jobs = run_scenario(&Scenario {
+                bottleneck,
+                loads,
+                ..build_peak_scenario(60)
+            });
+            let summary = summarize_jobs(jobs.iter());
+            println!(
+                "{bottleneck:?}, {bank_count} banks, {timeout_ms} ms, {background_rate}/s: {summary:?}"
+            );
+            assert_eq!(summary.expired_count, 0, "admitted jobs expire");
+            if timeout_ms == 60_000 {
+                assert_all_on_time(
+                    "long timeouts",
+                    jobs.iter().filter(|job| job.timeout_ms == 60_000),
+                );
+            }
+        }
+    }
+}
+
+#[test]
+fn simultaneous_burst_of_many_banks_expires_no_admitted_job() {
+    for bottleneck in [
+        Bottleneck::Triples,
+        Bottleneck::AgentCpu,
+        Bottleneck::SharedHost,
+    ] {
+        check_simultaneous_burst(bottleneck);
+    }
+}
+
+/// See `journal/bug-simultaneous-burst.md`.
+#[test]
+#[should_panic(expected = "admitted jobs expire")]
+fn simultaneous_burst_on_full_ledger_links_expires_no_admitted_job() {
+    check_simultaneous_burst(Bottleneck::LedgerLink);
+}

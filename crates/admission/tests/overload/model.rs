@@ -4,13 +4,14 @@
 //! The bottleneck is one first-come queue, which a job visits before the ledger, after it, or both.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     ops::Range,
     time::{Duration, Instant},
 };
 
 use bulwark_admission::{
-    Allocator, CreditAccount, Decision, EndedJob, ShardLoad, Supply, Ticket, compute_job_cost,
+    Allocator, BACKLOG_RETRY_DELAY, CreditAccount, Decision, EndedJob, ShardLoad, Supply, Ticket,
+    compute_job_cost, compute_max_wait,
 };
 use bulwark_protocol::{
     heartbeat::HEARTBEAT_INTERVAL_MS,
@@ -128,6 +129,8 @@ struct Model<'a> {
     jobs: Vec<Job>,
     accounts: Vec<CreditAccount<usize>>,
     live_counts: [u64; BANK_COUNT],
+    /// The deadline and the index of each live job.
+    live_jobs: BTreeSet<(u64, usize)>,
     /// When the bottleneck has served all that it has been given.
     busy_until_ms: f64,
     ended_jobs: Vec<(EndedJob, Timestamp)>,
@@ -155,6 +158,10 @@ impl ShardLoad for Model<'_> {
     fn list_job_sizes(&self, bank: BankId) -> impl Iterator<Item = (u64, usize)> {
         (0..self.live_counts[usize::from(bank.0)]).map(|_| (BLOCK_COUNT, BANK_COUNT))
     }
+
+    fn list_cutoffs(&self) -> impl ExactSizeIterator<Item = Timestamp> {
+        (self.live_jobs.iter()).map(|(deadline_ms, _)| Timestamp(deadline_ms - SKEW_BOUND_MS))
+    }
 }
 
 /// Returns every job of `scenario` with its outcome.
@@ -170,6 +177,7 @@ pub fn run_scenario(scenario: &Scenario) -> Vec<Job> {
         jobs: draw_jobs(scenario, rng),
         accounts: (0..agent_count).map(|_| CreditAccount::default()).collect(),
         live_counts: [0; BANK_COUNT],
+        live_jobs: BTreeSet::new(),
         busy_until_ms: 0.0,
         ended_jobs: Vec::new(),
     };
@@ -423,15 +431,27 @@ impl Model<'_> {
         }
     }
 
-    fn submit_job(&mut self, index: usize, allocator: &Allocator) {
+    fn submit_job(&mut self, index: usize, allocator: &mut Allocator) {
         let cutoff_ms = self.get_deadline_ms(index) - SKEW_BOUND_MS;
         let is_saved = self.now_ms + u64::from(allocator.get_required_ledger_time_ms()) < cutoff_ms;
         self.release_credit(index, is_saved);
         if !is_saved {
             return self.end_job(index, Outcome::Discarded);
         }
+        if !allocator.check_backlog(Timestamp(cutoff_ms), 0, self, Timestamp(self.now_ms)) {
+            let (job, retry_ms) = (
+                &self.jobs[index],
+                self.now_ms + BACKLOG_RETRY_DELAY.as_millis() as u64,
+            );
+            let max_wait = compute_max_wait(Duration::from_millis(job.timeout_ms));
+            return match Duration::from_millis(retry_ms - START_MS - job.arrival_ms) <= max_wait {
+                true => self.schedule_event(retry_ms, Event::CreditRequest(index)),
+                false => self.end_job(index, Outcome::Discarded),
+            };
+        }
         self.jobs[index].saved_at_ms = self.now_ms;
         self.live_counts[self.jobs[index].bank] += 1;
+        self.live_jobs.insert((self.get_deadline_ms(index), index));
         let pause_end_ms =
             (self.find_period_end(&self.scenario.pause_ms)).filter(|_| index.is_multiple_of(20));
         let time_ms =
@@ -446,6 +466,7 @@ impl Model<'_> {
         }
         self.end_job(index, outcome);
         self.live_counts[self.jobs[index].bank] -= 1;
+        self.live_jobs.remove(&(self.get_deadline_ms(index), index));
         let job = EndedJob {
             bank: BankId(self.jobs[index].bank as u16),
             block_count: BLOCK_COUNT,

@@ -1,7 +1,10 @@
 //! The steps of an answer. Each is prepared at its own pace. Those that are ready together share one
 //! write of the audit log and, if they need it, one sync.
 
-use std::{slice, time::SystemTime};
+use std::{
+    slice,
+    time::{Duration, SystemTime},
+};
 
 use bulwark_protocol::{
     agent_api::{ContributionReply, ContributionRequest, ContributionResponse},
@@ -27,6 +30,8 @@ pub struct Answer {
     request: ContributionRequest,
     sender: BankId,
     requested_at: Instant,
+    /// How long the request has waited for this agent's own storage.
+    storage_time: Duration,
     is_busy: bool,
     result: Result<(ContributionResponse, Option<UnsyncedCharge>), Refusal>,
 }
@@ -34,10 +39,11 @@ pub struct Answer {
 impl Answer {
     /// Decides on the `request` of the authenticated `sender`, and charges its budget.
     pub async fn prepare(agent: &Agent, sender: BankId, request: ContributionRequest) -> Self {
-        let requested_at = Instant::now();
+        let (requested_at, mut storage_time) = (Instant::now(), Duration::ZERO);
         Self {
             is_busy: (agent.batch_schedule).record_request(&request.header, requested_at),
-            result: build_contribution(agent, sender, &request).await,
+            result: build_contribution(agent, sender, &request, &mut storage_time).await,
+            storage_time,
             request,
             sender,
             requested_at,
@@ -65,10 +71,16 @@ impl Answer {
                 outcome,
             }
         });
-        let _open_write = contributor.delay_meter.start_write();
+        let _open_wait = contributor
+            .delay_meter
+            .start_wait(Self::get_max_storage_time(answers));
         if let Err(error) = contributor.audit_log.append_records(time, records) {
             Self::refuse_all(answers, &contributor.log_audit_error(error));
         }
+    }
+
+    fn get_max_storage_time(answers: &[Self]) -> Duration {
+        (answers.iter().map(|answer| answer.storage_time).max()).unwrap_or_default()
     }
 
     /// An earlier refusal stands, so that an exhausted budget never reads as an outage.
@@ -90,7 +102,9 @@ impl Answer {
         };
         (agent.metrics.synced_contributions).increment(answers.len() as u64);
         let contributor = &agent.contributor;
-        let _open_write = contributor.delay_meter.start_write();
+        let _open_wait = contributor
+            .delay_meter
+            .start_wait(Self::get_max_storage_time(answers));
         let refusal = match tokio::join!(
             (contributor.budget).sync_charges(oldest_charge, Uptime::now()),
             contributor.audit_log.sync_to_disk(),
@@ -110,8 +124,8 @@ impl Answer {
                 delay_meter.record_answer(self.requested_at, false);
                 contribution
             }
-            Err(refusal) if refusal.get_reason().is_outage() || refusal.is_mismatch() => {
-                if !refusal.is_mismatch() {
+            Err(refusal) if refusal.has_statement() => {
+                if refusal.get_reason().is_outage() {
                     delay_meter.record_answer(self.requested_at, true);
                 }
                 let statement =

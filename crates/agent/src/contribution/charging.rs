@@ -1,6 +1,6 @@
 //! Charges one request to the query budget, with the ledger's word on retries and refunds.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, time::Duration};
 
 use bulwark_protocol::{
     borrower_id::{BorrowerId, IdKey, canonicalize_id},
@@ -89,27 +89,36 @@ impl<'a> BudgetRequest<'a> {
     }
 
     /// Fails unless the budget covers the job, and counts nothing.
-    pub async fn check_budget(&mut self) -> Result<(), Refusal> {
-        self.resolve_query(false).await.map(drop)
+    pub async fn check_budget(&mut self, storage_time: &mut Duration) -> Result<(), Refusal> {
+        self.resolve_query(false, storage_time).await.map(drop)
     }
 
     /// Counts the job. Returns `None` if the reservation covers the charge.
-    pub async fn charge_budget(&mut self) -> Result<Option<UnsyncedCharge>, Refusal> {
-        self.resolve_query(true).await
+    pub async fn charge_budget(
+        &mut self,
+        storage_time: &mut Duration,
+    ) -> Result<Option<UnsyncedCharge>, Refusal> {
+        self.resolve_query(true, storage_time).await
     }
 
     async fn resolve_query(
         &mut self,
         is_committed: bool,
+        storage_time: &mut Duration,
     ) -> Result<Option<UnsyncedCharge>, Refusal> {
         let budget = &self.agent.contributor.budget;
         let mut final_refusal = None;
         loop {
-            let result = match is_committed {
-                true => budget.stage_charge(&self.query, Uptime::now()).await,
-                false => (budget.check_query(&self.query, Uptime::now()).await)
-                    .map(|result| result.map(|_| None)),
+            let access = async {
+                match is_committed {
+                    true => budget.stage_charge(&self.query, Uptime::now()).await,
+                    false => (budget.check_query(&self.query, Uptime::now()).await)
+                        .map(|result| result.map(|_| None)),
+                }
             };
+            let result = (self.agent.contributor.delay_meter)
+                .measure_wait(storage_time, access)
+                .await;
             match result.map_err(|error| self.log_budget_error(error))? {
                 Ok(charge) => return Ok(charge),
                 Err(Denial::NeedsHistory) => {
@@ -118,6 +127,7 @@ impl<'a> BudgetRequest<'a> {
                     self.query.request.history =
                         Some(history.map_err(|error| self.log_ledger_error(error))?);
                 }
+                Err(Denial::NoShare) => return Err(Refusal::NoBudgetShare),
                 Err(Denial::Exhausted(spans)) => match final_refusal {
                     Some(refusal) => return Err(refusal),
                     None => final_refusal = Some(self.refund_unused_charges(spans).await?),

@@ -20,7 +20,7 @@ use tokio::{
 use tokio_util::sync::CancellationToken;
 
 use super::{answer::Answer, book_stamps::merge_book_stamp, siblings::adopt_charges};
-use crate::{agent::Agent, contributor::Refusal};
+use crate::{agent::Agent, contributor::Refusal, reachability::send_probe};
 
 /// Well above a valid request, so that a request in progress holds little memory.
 const MAX_REQUEST_BYTES: usize = 2048;
@@ -111,6 +111,9 @@ async fn prepare_answer(agent: &Agent, incoming: Incoming) -> Option<(Answer, Re
     else {
         return None;
     };
+    if sender.bank != agent.bank {
+        agent.reachability.record_contact();
+    }
     let request = (payload.len() <= MAX_REQUEST_BYTES).then(|| wire::decode(&payload));
     drop(payload);
     let response = match request.and_then(Result::ok) {
@@ -126,6 +129,11 @@ async fn prepare_answer(agent: &Agent, incoming: Incoming) -> Option<(Answer, Re
         Some(AgentRequest::ExchangeBookStamps(stamp)) if sender.bank == agent.bank => {
             wire::encode(&merge_book_stamp(agent, stamp).await)
         }
+        Some(AgentRequest::RequestProbe) => {
+            send_probe(agent, sender);
+            return None;
+        }
+        Some(AgentRequest::Probe) => return None,
         Some(AgentRequest::ExchangeBookStamps(_)) | None => {
             let failure = Refusal::InvalidRequest("it is malformed").into();
             wire::encode(&ContributionReply::from(ContributionResponse::Refused(

@@ -169,6 +169,11 @@ impl QueryBudget {
         spawn_blocking(reopen_store).await?
     }
 
+    /// Waits for the store as a request does, and fails unless it is open.
+    pub async fn check_health(&self, now: Uptime) -> Result<(), BudgetError> {
+        self.lock_state(now).await?.access_store(|_| Ok(()))
+    }
+
     /// Returns what [`Self::stage_charge`] would deny, and counts nothing.
     pub async fn check_query(
         &self,

@@ -2,7 +2,7 @@
 //!
 //! The time of a successful lookup depends on the borrower, so it never counts.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{collections::BTreeSet, time::Duration};
 
 use bulwark_protocol::outage::MIN_OUTAGE_DELAY_MS;
 use parking_lot::Mutex;
@@ -14,9 +14,9 @@ const MIN_OUTAGE_DELAY: Duration = Duration::from_millis(MIN_OUTAGE_DELAY_MS as 
 
 #[derive(Default)]
 struct State {
-    write_count: u64,
-    /// The start of each write in progress, by its number.
-    open_writes: BTreeMap<u64, Instant>,
+    wait_count: u64,
+    /// The start of each wait in progress, minus its request's earlier waits, and its number.
+    open_waits: BTreeSet<(Instant, u64)>,
     /// When the newest request ended, if it took long to find an outage.
     failed_at: Option<Instant>,
 }
@@ -24,27 +24,36 @@ struct State {
 #[derive(Default)]
 pub struct DelayMeter(Mutex<State>);
 
-/// Ends the measurement even if the write is cancelled.
-pub struct OpenWrite<'a>(&'a DelayMeter, u64);
+/// Ends the measurement even if the wait is cancelled.
+pub struct OpenWait<'a>(&'a DelayMeter, (Instant, u64));
 
-impl Drop for OpenWrite<'_> {
+impl Drop for OpenWait<'_> {
     fn drop(&mut self) {
-        self.0.0.lock().open_writes.remove(&self.1);
+        self.0.0.lock().open_waits.remove(&self.1);
     }
 }
 
 impl DelayMeter {
-    /// Starts a write of the query budget or the audit log, whose age is the delay while it lasts.
-    pub fn start_write(&self) -> OpenWrite<'_> {
+    /// Starts a wait for this agent's query budget, audit log or CSV loader, by a request that has
+    /// already waited `storage_time` for them. The sum is the delay while the wait lasts.
+    pub fn start_wait(&self, storage_time: Duration) -> OpenWait<'_> {
         let state = &mut *self.0.lock();
-        state.write_count += 1;
-        state.open_writes.insert(state.write_count, Instant::now());
-        OpenWrite(self, state.write_count)
+        state.wait_count += 1;
+        let key = (Instant::now() - storage_time, state.wait_count);
+        state.open_waits.insert(key);
+        OpenWait(self, key)
     }
 
-    pub async fn measure_write<T>(&self, write: impl Future<Output = T>) -> T {
-        let _open_write = self.start_write();
-        write.await
+    /// Runs `wait` under [`Self::start_wait`], and adds its duration to `storage_time`.
+    pub async fn measure_wait<T>(
+        &self,
+        storage_time: &mut Duration,
+        wait: impl Future<Output = T>,
+    ) -> T {
+        let open_wait = self.start_wait(*storage_time);
+        let output = wait.await;
+        *storage_time = open_wait.1.0.elapsed();
+        output
     }
 
     /// Records the end of a request. After a slow outage the delay is infinite until the next request
@@ -59,7 +68,7 @@ impl DelayMeter {
         if (state.failed_at).is_some_and(|time| now < time + OUTAGE_LIFETIME) {
             return u32::MAX;
         }
-        let age = (state.open_writes.values().next()).map_or(Duration::ZERO, |&time| now - time);
+        let age = (state.open_waits.first()).map_or(Duration::ZERO, |&(time, _)| now - time);
         age.as_millis().try_into().unwrap_or(u32::MAX)
     }
 }
@@ -87,11 +96,15 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn stalled_write_counts_while_it_lasts() {
         let meter = DelayMeter::default();
-        let write = async {
+        let mut storage_time = Duration::ZERO;
+        let write = async || {
             sleep(Duration::from_secs(3)).await;
             meter.get_delay_ms(Instant::now())
         };
-        assert_eq!(meter.measure_write(write).await, 3000);
+        assert_eq!(meter.measure_wait(&mut storage_time, write()).await, 3000);
         assert_eq!(meter.get_delay_ms(Instant::now()), 0);
+        // A request's waits add up, without the lookup between them.
+        sleep(Duration::from_secs(1)).await;
+        assert_eq!(meter.measure_wait(&mut storage_time, write()).await, 6000);
     }
 }

@@ -30,6 +30,8 @@ pub enum Refusal {
     DeadlinePassed,
     #[error("the query budget for this borrower is exhausted")]
     BudgetExhausted,
+    #[error("the agent that answered has no share of the query budget yet")]
+    NoBudgetShare,
     #[error("its position source is unavailable")]
     SourceUnavailable,
     #[error("it cannot record the request")]
@@ -54,6 +56,11 @@ impl Refusal {
         )
     }
 
+    /// Returns whether the submitter has not caused this, so that the agent signs an outage statement.
+    pub fn has_statement(&self) -> bool {
+        self.get_reason().is_outage() || self.is_mismatch() || *self == Self::NoBudgetShare
+    }
+
     pub fn get_reason(&self) -> ContributionFailureReason {
         match self {
             Self::InvalidRequest(_) | Self::InvalidBorrowerId(_) | Self::InvalidSubject(_) => {
@@ -67,7 +74,9 @@ impl Refusal {
             }
             Self::OperatedCandidate(_) => ContributionFailureReason::OperatedCandidate,
             Self::DeadlinePassed => ContributionFailureReason::DeadlinePassed,
-            Self::BudgetExhausted => ContributionFailureReason::BudgetExhausted,
+            Self::BudgetExhausted | Self::NoBudgetShare => {
+                ContributionFailureReason::BudgetExhausted
+            }
             Self::SourceUnavailable => ContributionFailureReason::SourceUnavailable,
             Self::StorageFailed => ContributionFailureReason::StorageFailed,
             Self::LedgerUnavailable => ContributionFailureReason::LedgerUnavailable,

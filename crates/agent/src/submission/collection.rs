@@ -15,10 +15,11 @@ use bulwark_protocol::{
         ContributionFailure, ContributionFailureReason, ContributionRequest, ContributionResponse,
     },
     heartbeat::HEARTBEAT_INTERVAL_MS,
-    ids::BankId,
+    ids::{BankId, NodeId},
     job::{JobHeader, SealedInput},
     outage::{OutageStatement, get_max_missing_count},
 };
+use bulwark_transport::Channel;
 use futures::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered};
 use tokio::time::{Instant, sleep_until};
 
@@ -34,15 +35,20 @@ const MAX_LATE_BANK_WAIT: Duration = Duration::from_millis(50);
 const LATENESS_CHECK_INTERVAL: Duration = Duration::from_millis(HEARTBEAT_INTERVAL_MS / 2);
 /// A bank whose absence the ledger does not confirm gets this fraction of the collection time on top.
 const EXTENSION_DIVISOR: u32 = 6;
+/// How long the answers are read after a pause of this agent has outlasted the collection time.
+const MAX_PAUSE_EXTENSION: Duration = Duration::from_millis(100);
 
 /// The contribution requests of one job. Dropping it cancels the open ones.
 pub struct Collection<'a> {
+    agent: &'a Agent,
     header: &'a JobHeader,
     shard: &'a Shard,
     requests: FuturesUnordered<BoxFuture<'a, (BankId, ContributionResponse)>>,
     /// From the check's credit to the end of the wait.
     period: Range<Instant>,
     is_extended: bool,
+    /// For how long this agent was itself paused when the period ended.
+    own_pause: Option<Duration>,
     /// When the requests leave, if they wait for a batch.
     send_time: Option<Instant>,
     /// The banks without an answer.
@@ -82,11 +88,13 @@ impl<'a> Collection<'a> {
         };
         let open_banks = BTreeSet::from_iter(header.contributors.iter().copied());
         Self {
+            agent,
             header,
             shard: agent.get_job_shard(header.job_id),
             requests: header.contributors.iter().map(ask_bank).collect(),
             period,
             is_extended: false,
+            own_pause: None,
             send_time: (!send_delay.is_zero()).then(|| now + send_delay),
             awaited_banks: &open_banks - &BTreeSet::from_iter(late_banks),
             open_banks,
@@ -99,7 +107,8 @@ impl<'a> Collection<'a> {
     }
 
     /// Waits until the job can be submitted, or fails as soon as it cannot. Under overload, a timeout
-    /// at a bank that is not late is a refusal, and names no bank.
+    /// at a bank that is not late is a refusal, and names no bank. Nor does a timeout that this agent's
+    /// own pause explains.
     pub async fn wait_for_answers(&mut self, credit: &mut Credit<'_>) -> Result<(), SubmitError> {
         let result = self.receive_answers(credit).await;
         let is_overdue = Instant::now() >= self.period.end;
@@ -109,7 +118,7 @@ impl<'a> Collection<'a> {
         let mut timed_out_banks = silent_banks.chain(expired_banks).copied().peekable();
         match timed_out_banks.peek().is_some()
             && self.shard.credits.is_shard_overloaded()
-            && !self.shard.late_agents.are_all_late(timed_out_banks)
+            && !self.are_all_late(timed_out_banks)
         {
             true => Err(NoCredit.into()),
             false => result,
@@ -154,8 +163,19 @@ impl<'a> Collection<'a> {
 
     /// Returns whether each bank that the job still waits for is late. It is true if there is none.
     fn is_waiting_for_late_banks(&self) -> bool {
-        self.awaited_banks.is_empty()
-            || (self.shard.late_agents).are_all_late(self.awaited_banks.iter().copied())
+        self.are_all_late(self.awaited_banks.iter().copied())
+    }
+
+    /// Returns whether less load would shorten the wait for none of `banks`. A request to a bank
+    /// without a connection is in no queue.
+    fn are_all_late(&self, mut banks: impl Iterator<Item = BankId>) -> bool {
+        let (network, topology) = (&self.agent.network, self.agent.get_topology());
+        let is_connected =
+            |agent| network.has_outbound_connection(NodeId::Agent(agent), Channel::Agent);
+        banks.all(|bank| {
+            self.shard.late_agents.is_late(bank)
+                || (bank != self.agent.bank && !topology.list_bank_agents(bank).any(is_connected))
+        })
     }
 
     /// Runs `task`. The open requests must progress meanwhile, since this bank's own can hold a lock.
@@ -215,6 +235,7 @@ impl<'a> Collection<'a> {
         is_done: fn(&Self) -> bool,
     ) -> Result<(), SubmitError> {
         let mut timer = pin!(sleep_until(deadline));
+        let is_timer_pending = Instant::now() < deadline;
         loop {
             if let Some(bank) = self.refusing_bank {
                 return Err(self.build_error(bank, ""));
@@ -226,8 +247,20 @@ impl<'a> Collection<'a> {
             tokio::select! {
                 biased;
                 Some((bank, response)) = self.requests.next() => self.record_answer(bank, response),
-                () = &mut timer => return Ok(()),
+                () = &mut timer => break,
             }
+        }
+        if is_timer_pending {
+            self.record_timer_lateness(deadline.elapsed());
+        }
+        Ok(())
+    }
+
+    /// After a pause of this agent, the timer fires before the answers in its sockets are read.
+    fn record_timer_lateness(&mut self, lateness: Duration) {
+        let end = Instant::now() + lateness.min(MAX_PAUSE_EXTENSION);
+        if lateness > MAX_LATE_BANK_WAIT && end > self.period.end && self.own_pause.is_none() {
+            (self.period.end, self.own_pause) = (end, Some(lateness));
         }
     }
 
@@ -280,7 +313,16 @@ impl<'a> Collection<'a> {
 
     /// Returns why `bank` has not contributed, followed by `note`.
     fn build_error(&self, bank: BankId, note: &str) -> SubmitError {
+        let was_paused =
+            (self.own_pause).is_some_and(|pause| 2 * pause > self.period.end - self.period.start);
         let (reason, cause) = match self.failures.get(&bank) {
+            failure
+                if was_paused && failure.is_none_or(|failure| failure.reason.may_be_lateness()) =>
+            {
+                return SubmitError::Unknown(
+                    "this agent was paused for most of the collection time".into(),
+                );
+            }
             Some(failure) => {
                 let detail = String::from_iter(failure.detail.chars().take(MAX_DETAIL_LENGTH));
                 (failure.reason, format!("refused: {detail}"))

@@ -16,7 +16,7 @@ use bulwark_node::NodeContext;
 use bulwark_node::agent_config::{AgentConfig, PositionSourceConfig};
 use bulwark_protocol::{
     agent_api::{AgentRequest, ContributionReply, ContributionRequest, ContributionResponse},
-    heartbeat::HeartbeatResponse,
+    heartbeat::{Heartbeat, HeartbeatResponse},
     ids::{BankId, GroupId, NodeId, ReplicaId, ShardId},
     ledger_api::{
         BankRequest, BankResponse, Directory, GroupStatus, LeaderHint, LedgerRequest,
@@ -27,7 +27,7 @@ use bulwark_protocol::{
     time::Timestamp,
     wire,
 };
-use bulwark_transport::{Channel, Inbox, Network, Responder, testing::TestNetwork};
+use bulwark_transport::{Channel, Inbox, Incoming, Network, Responder, testing::TestNetwork};
 use bytes::Bytes;
 use http_body_util::{BodyExt, Full};
 use hyper::Request;
@@ -71,8 +71,8 @@ pub struct TestWorld {
     pub cluster: TestCluster,
     pub policy: Policy,
     pub started_at: Instant,
-    /// The network and the inbox of bank 1.
-    pub peer: (Network, Inbox),
+    /// The network of bank 1, and its inbox without the probes.
+    pub peer: (Network, mpsc::UnboundedReceiver<Incoming>),
     /// Banks 0 to 4 operate group 0, which is always available, and the others group 1.
     pub is_group_1_available: Arc<AtomicBool>,
     ledger_calls: mpsc::UnboundedReceiver<LedgerCall>,
@@ -83,6 +83,10 @@ pub struct TestWorld {
 
 impl TestWorld {
     pub async fn start() -> Self {
+        Self::start_with_positions(PositionSourceConfig::None {}).await
+    }
+
+    pub async fn start_with_positions(positions: PositionSourceConfig) -> Self {
         let mut rng = ChaCha8Rng::seed_from_u64(1);
         let cluster = TestCluster::new(10, 2, &mut rng);
         let network = TestNetwork::new(cluster.topology.clone());
@@ -94,8 +98,7 @@ impl TestWorld {
         let secret = cluster.secrets[&node].clone();
         let mut context =
             NodeContext::build_for_test(&network, node, secret, policies, directory.path());
-        let mut config =
-            AgentConfig::generate(find_free_address(), PositionSourceConfig::None {}, &mut rng);
+        let mut config = AgentConfig::generate(find_free_address(), positions, &mut rng);
         config.query_budget.max_query_count = 5;
         let table = toml::Table::try_from(&config).unwrap();
         context.agent_table = tokio::sync::watch::channel(Some(table).into()).1;
@@ -120,11 +123,23 @@ impl TestWorld {
             assert!(!agent.is_finished() && started_at.elapsed() < WAIT_TIMEOUT);
             sleep(Duration::from_millis(5)).await;
         }
+        let (peer_network, mut inbox) = network.start_node(NodeId::Agent(BankId(1).into()));
+        let (sender, peer_requests) = mpsc::unbounded_channel();
+        tokio::spawn(async move {
+            while let Some(incoming) = inbox.recv().await {
+                if !matches!(
+                    wire::decode(&incoming.payload),
+                    Ok(AgentRequest::RequestProbe)
+                ) {
+                    drop(sender.send(incoming));
+                }
+            }
+        });
         Self {
             cluster,
             policy,
             started_at,
-            peer: network.start_node(NodeId::Agent(BankId(1).into())),
+            peer: (peer_network, peer_requests),
             is_group_1_available,
             ledger_calls,
             heartbeats,
@@ -169,11 +184,17 @@ impl TestWorld {
     }
 
     /// Answers two heartbeats with `response`. The second shows that the agent has applied the first.
-    pub async fn answer_heartbeats(&mut self, response: HeartbeatResponse) {
+    /// Returns the second.
+    pub async fn answer_heartbeats(&mut self, response: HeartbeatResponse) -> Heartbeat {
+        let mut last_heartbeat = Heartbeat::default();
         for _ in 0..2 {
-            let call = timeout(WAIT_TIMEOUT, self.heartbeats.recv()).await.unwrap();
-            (call.unwrap()).respond(BankResponse::Heartbeat(response.clone()));
+            let call = (timeout(WAIT_TIMEOUT, self.heartbeats.recv()).await.unwrap()).unwrap();
+            if let BankRequest::Heartbeat(heartbeat) = call.request {
+                last_heartbeat = heartbeat;
+            }
+            call.respond(BankResponse::Heartbeat(response.clone()));
         }
+        last_heartbeat
     }
 
     /// Answers every ledger request with `get_response` until `task` ends.

@@ -16,7 +16,7 @@ use crate::support::{
     BINARY, CSV_HEADER, QUERY_COUNT, TIMEOUT, Workspace, build_client, build_small_options,
     connect_desk,
     desk::{Desk, assert_approved, build_request},
-    fetch_metric, parse_node, run_successfully, wait_until,
+    fetch_metric, parse_node, run_successfully, wait_for_fault, wait_until,
 };
 
 /// Submits until the answer is neither 429 nor 503, and returns the problem unless that is 202.
@@ -231,7 +231,9 @@ async fn damaged_journal_restores_no_query() {
         let mut bytes = fs::read(&path).unwrap();
         bytes[0] ^= 1;
         fs::write(path, bytes).unwrap();
-        start_agent(&cluster, agent).await;
+        cluster.spawn_process(agent).unwrap();
+        let admin_url = cluster.get_process(agent).unwrap().admin_url;
+        wait_for_fault(&admin_url, "degraded\nquery budget: ").await;
     }
     let expected = (0, "storage_failed".into());
     assert_eq!(exhaust_budget(&desk, "new", "b-1").await, expected);

@@ -1,6 +1,6 @@
 //! A check that asks every bank goes ahead without one that cannot answer, and is then never approved.
 
-use std::{fs, time::Duration};
+use std::{fs, path::Path, time::Duration};
 
 use bulwark_deploy::{ClusterOptions, LocalCluster, Signal};
 use bulwark_protocol::{
@@ -8,12 +8,13 @@ use bulwark_protocol::{
     ids::{BankId, NodeId},
     verdict::Verdict,
 };
+use rustix::fs::{CWD, Mode, mkfifoat};
 use serde_json::{Value, json};
 
 use crate::support::{
     CSV_HEADER, TIMEOUT, Workspace, build_small_options, connect_desk,
     desk::{Desk, build_request},
-    run_successfully, wait_until,
+    run_successfully, wait_for_fault, wait_until,
 };
 
 /// The only bank that is owed anything, by [`DEBTOR`].
@@ -238,4 +239,90 @@ async fn consortium_can_require_that_every_bank_is_asked() {
     let (status, problem) = fixture.fetch_problem(&build_request(DEBTOR)).await;
     assert_eq!((status, &problem["field"]), (422, &"contributors".into()));
     fixture.assert_debtor_declined(20_000).await;
+}
+
+#[tokio::test]
+async fn bank_that_no_agent_can_connect_to_is_missing_and_not_ready() {
+    let fixture = Fixture::start(build_small_options()).await;
+    let (cluster, agent) = (&fixture.cluster, NodeId::Agent(LENDER.into()));
+    let process = cluster.get_process(agent).unwrap();
+    let config = fs::read_to_string(&process.config_file).unwrap();
+    let restart_with = async |config: &str| {
+        cluster.stop_process(agent).await;
+        fs::write(&process.config_file, config).unwrap();
+        cluster.spawn_process(agent).unwrap();
+    };
+    restart_with(&config.replace(&format!("\"{}\"", process.address), "\"127.0.0.1:0\"")).await;
+    let admin_url = cluster.get_process(agent).unwrap().admin_url;
+    wait_for_fault(&admin_url, "degraded\nreachability: ").await;
+    fixture.assert_lender_missing().await;
+
+    restart_with(&config).await;
+    cluster.wait_until_ready(TIMEOUT).await.unwrap();
+    fixture.assert_debtor_declined(20_000).await;
+}
+
+/// Makes each `open` of `path` block, as on a file system that hangs.
+fn replace_with_fifo(path: &Path) {
+    let fifo_path = path.with_extension("fifo");
+    mkfifoat(CWD, &fifo_path, Mode::RUSR | Mode::WUSR).unwrap();
+    fs::rename(fifo_path, path).unwrap();
+}
+
+#[tokio::test]
+async fn bank_whose_book_hangs_is_missing() {
+    let fixture = Fixture::start(build_small_options()).await;
+    replace_with_fifo(&fixture.workspace.join(format!("{LENDER}.csv")));
+    assert!(has_waited(&fixture.assert_lender_missing().await));
+}
+
+#[tokio::test]
+async fn bank_whose_budget_store_fails_or_hangs_is_missing_and_not_ready() {
+    let fixture = Fixture::start(build_small_options()).await;
+    let (cluster, agent) = (&fixture.cluster, NodeId::Agent(LENDER.into()));
+    let path = (cluster.get_process(agent).unwrap().data_directory).join("query-budget/checkpoint");
+    cluster.stop_process(agent).await;
+    fs::remove_file(&path).unwrap();
+    cluster.spawn_process(agent).unwrap();
+    fixture.assert_lender_missing().await;
+    // The next attempt to open the store keeps its lock, as a stalled sync does.
+    replace_with_fifo(&path);
+    tokio::time::sleep(Duration::from_secs(1)).await;
+    assert!(has_waited(&fixture.assert_lender_missing().await));
+    let admin_url = cluster.get_process(agent).unwrap().admin_url;
+    wait_for_fault(&admin_url, "degraded\nquery budget: ").await;
+}
+
+#[tokio::test]
+async fn bank_whose_running_agent_has_no_share_of_the_budget_is_missing() {
+    let options = ClusterOptions {
+        agents_per_bank: 2,
+        max_query_count: Some(1),
+        ..build_small_options()
+    };
+    let fixture = Fixture::start(options).await;
+    fixture
+        .cluster
+        .stop_process(NodeId::Agent(LENDER.into()))
+        .await;
+    fixture.assert_lender_missing().await;
+}
+
+#[tokio::test]
+async fn paused_submitter_blames_no_bank_that_has_answered() {
+    let fixture = Fixture::start(build_small_options()).await;
+    let mut request = build_consortium_request(DEBTOR, 3000);
+    request["contributors"] = json!([LENDER]);
+    for _ in 0..3 {
+        fixture.pause_agent(LENDER);
+        let ((status, body), ()) = tokio::join!(fixture.fetch_problem(&request), async {
+            tokio::time::sleep(Duration::from_millis(200)).await;
+            fixture.pause_agent(BankId(0));
+            tokio::time::sleep(Duration::from_millis(50)).await;
+            fixture.resume_agent(LENDER);
+            tokio::time::sleep(Duration::from_secs(2)).await;
+            fixture.resume_agent(BankId(0));
+        });
+        assert_ne!(status, 424, "{body}");
+    }
 }

@@ -11,7 +11,7 @@ use bulwark_protocol::{
     job::JobManifest,
     ledger_api::BankResponse,
     outage::{
-        MIN_OUTAGE_DELAY_MS, MIN_SATURATED_OUTAGE_DELAY_MS, OutageStatement,
+        MIN_DOWN_DELAY, MIN_OUTAGE_DELAY_MS, MIN_SATURATED_OUTAGE_DELAY_MS, OutageStatement,
         compute_collection_time_ms,
     },
 };
@@ -22,8 +22,6 @@ use super::{Ledger, RequestError, validation::check_ownership};
 
 /// The time from a heartbeat to the next probe. An outage is noticed at most this late.
 const PROBE_INTERVAL: Duration = Duration::from_millis(HEARTBEAT_INTERVAL_MS);
-/// The whole collection time of a default job.
-const MIN_DOWN_DELAY_MS: u32 = 2000;
 
 /// The leader's measurements in one term. They are in memory, so a new leader starts without any.
 pub(super) struct BankProbes {
@@ -93,6 +91,13 @@ impl BankProbes {
         self.get_probe(agent).sent_at = now;
     }
 
+    /// An agent without a connection has no heartbeat in a queue, so its saturation excuses no silence.
+    fn record_connections(&mut self, is_connected: impl Fn(AgentId) -> bool) {
+        for (&agent, probe) in &mut self.probes {
+            probe.is_saturated = probe.is_saturated && is_connected(agent);
+        }
+    }
+
     /// Returns how long `agent` takes to answer, at least.
     fn get_delay_ms(&mut self, agent: AgentId, now: Instant) -> u32 {
         let probe = self.get_probe(agent);
@@ -105,7 +110,7 @@ impl BankProbes {
 
     /// Returns whether `agent` is too late for a job with the default timeout.
     pub(super) fn is_down(&mut self, agent: AgentId, now: Instant) -> bool {
-        self.get_delay_ms(agent, now) >= MIN_DOWN_DELAY_MS
+        self.get_delay_ms(agent, now) >= convert_to_ms(MIN_DOWN_DELAY)
     }
 
     /// Returns the delay of each of `agents` that has one of at least [`MIN_OUTAGE_DELAY_MS`].
@@ -128,6 +133,11 @@ impl Ledger {
             *probes = BankProbes::new(term, Instant::now());
         }
         probes
+    }
+
+    /// Records which agents have a connection to this replica.
+    pub(crate) fn record_connections(&self, is_connected: impl Fn(AgentId) -> bool) {
+        self.lock_probes().record_connections(is_connected);
     }
 
     /// Submits `job` if each missing bank is its submitter or is joining, or each of its agents has signed one of
@@ -224,6 +234,30 @@ mod tests {
         assert_eq!(
             probes.get_delay_ms(agent, due_at + Duration::from_secs(3)),
             3000
+        );
+    }
+
+    fn measure_silence_after_saturation(is_connected: bool) -> u32 {
+        let (start, agent) = (Instant::now(), BankId(1).into());
+        let mut probes = BankProbes::new(1, start);
+        let due_at = probes.record_heartbeat(agent, &build_heartbeat(0, true), start);
+        probes.record_connections(|_| is_connected);
+        probes.get_delay_ms(agent, due_at + MIN_DOWN_DELAY)
+    }
+
+    #[test]
+    fn saturated_agent_that_loses_its_connection_is_late() {
+        assert_eq!(measure_silence_after_saturation(false), 2000);
+    }
+
+    /// See `journal/bug-saturated-agent-stops.md`.
+    #[test]
+    #[should_panic(expected = "a pause is taken for a queue")]
+    fn saturated_agent_that_is_paused_is_late() {
+        assert_eq!(
+            measure_silence_after_saturation(true),
+            2000,
+            "a pause is taken for a queue"
         );
     }
 

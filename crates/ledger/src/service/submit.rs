@@ -36,8 +36,11 @@ impl Drop for ReservationGuard<'_> {
 
 fn build_refusal_response(refusal: Refusal) -> BankResponse {
     refusal.register_counter().increment(1);
-    BankResponse::Overloaded {
-        retry_after_ms: RETRY_AFTER_MS,
+    match refusal {
+        Refusal::Backlog => BankResponse::Backlogged,
+        _ => BankResponse::Overloaded {
+            retry_after_ms: RETRY_AFTER_MS,
+        },
     }
 }
 
@@ -92,7 +95,7 @@ impl Ledger {
             }))
     }
 
-    /// Returns `Job`, `MissingCopies` or `Overloaded`, or `None` if the job has to be looked up.
+    /// Returns `Job`, `MissingCopies` or a refusal, or `None` if the job has to be looked up.
     async fn propose_job(
         &self,
         view: &ClusterView,

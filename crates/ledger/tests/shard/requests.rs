@@ -12,6 +12,8 @@ use bulwark_protocol::{
     time::Timestamp,
 };
 
+use futures::future::join_all;
+
 use crate::support::{
     client::{BANK, Client, WORKER, expect_variant},
     signer::Signer,
@@ -240,4 +242,26 @@ async fn listings_and_totals_wait_for_a_decision_whose_commit_is_slow() {
         end_stall
     );
     assert_eq!((jobs.len(), account.held_count), (1, 0));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn concurrent_jobs_beyond_the_backlog_are_refused() {
+    let client = Client::create().await;
+    let jobs = join_all((0..100).map(|number| client.build_job(number, 60_000))).await;
+    let responses = wait_until(async || {
+        (client.call_as_bank(BANK, BankRequest::Heartbeat(Default::default()))).await;
+        client.send_report(Vec::new()).await;
+        let submissions = jobs
+            .iter()
+            .map(|job| client.submit_as_bank(BANK, job.clone()));
+        let is_decided =
+            |response: &_| matches!(response, BankResponse::Job(_) | BankResponse::Backlogged);
+        Some(join_all(submissions).await).filter(|responses| responses.iter().all(is_decided))
+    })
+    .await;
+    let saved_count = (responses.iter())
+        .filter(|response| matches!(response, BankResponse::Job(_)))
+        .count();
+    // One cold group is assumed to finish 34 jobs in two thirds of the default timeout.
+    assert!((1..=35).contains(&saved_count), "{saved_count}");
 }

@@ -92,6 +92,8 @@ pub enum Denial {
     NeedsHistory,
     /// No unit is left, unless the ledger proves that one of these jobs was never leased.
     Exhausted(Vec<ContributionSpan>),
+    /// No unit is left, through no query of this submitter: the share is 0, or the floor fills it.
+    NoShare,
 }
 
 /// The budget of one submitter for one borrower. Its level is computed from `base` and `charges`, so
@@ -140,7 +142,10 @@ impl Bucket {
             }
         }
         if query_count + 1.0 > f64::from(config.max_query_count) {
-            return Err(Denial::Exhausted(self.list_refundable_spans()));
+            return Err(match own_count == 0.0 {
+                true => Denial::NoShare,
+                false => Denial::Exhausted(self.list_refundable_spans()),
+            });
         }
         self.charges.push(JobCharge {
             job_id: request.job_id,

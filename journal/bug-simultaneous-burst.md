@@ -1,0 +1,41 @@
+# A burst from many banks was admitted at many times the window
+
+HANG1, found by an independent model tester.
+
+## How it showed
+
+Twenty banks each submitted 50 checks at one instant, on a healthy shard at half load. With a window of about 60 jobs, 388 to 527 were admitted, and 54 to 59% of
+those expired.
+
+## Cause
+
+While all demand fits, each bank's credits include the whole spare window, so N banks hold N windows until the next heartbeat. The leader never enforced the window.
+
+## Fix
+
+The leader refuses a job unless it, and each live job that it would overtake, can finish in two thirds of its remaining time at the recent throughput. Jobs whose
+proposals are open count too. The rule uses the window's own estimates, so steady overload, which the credits hold at 1.2 s, does not reach it. A long timeout counts
+as 3 s, since a longer backlog would take every bank's credits. The refusal is `Backlogged`: the agent keeps the contributions, and submits again with a later credit.
+
+| Tried in the queueing model | Result |
+|---|---|
+| Counting all live jobs, whatever their cut-offs | Refusals below capacity: jobs that had waited for a dead bank or a failover have little time left, but go first. |
+| Dividing the window again at each submission | It shifted the credits' timing, and light banks lost 15 of 1,325 jobs, above the test's 1%. Only a stale division is repeated. |
+
+Splitting the spare window among the banks was not built: one bank could no longer use it at once.
+
+## Tests
+
+`simultaneous_burst_of_many_banks_expires_no_admitted_job`, `concurrent_jobs_beyond_the_backlog_are_refused`, `job_that_meets_a_backlog_is_submitted_again`.
+The queueing model now applies the rule in all its scenarios.
+
+## Cost
+
+One response in wire version 5; an older agent gets `Overloaded`. A burst on a shard whose capacity is far above its recent load starts at 34 jobs for each group,
+and the rest waits for a heartbeat or gets 429. A repeated submission copies its inputs again.
+
+## What remains
+
+The excess is refused only after its collection and its copies. In the model, with the ledger's links as one first-come queue, those copies delay the jobs that were admitted
+before, and 6% of a run's admitted jobs expire. `simultaneous_burst_on_full_ledger_links_expires_no_admitted_job` is expected to fail. A fix needs a
+request for credits that does not wait for a heartbeat.
