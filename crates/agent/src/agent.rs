@@ -146,7 +146,11 @@ impl Agent {
     }
 
     pub fn build_document(&self, record: &JobRecord) -> Result<JobDocument, UnmaskError> {
-        JobDocument::build(record, &self.get_secret())
+        let secret = self.get_secret();
+        match (self.get_topology().banks.get(&self.bank)).and_then(|entry| entry.secret_lost_at) {
+            Some(time) => Ok(JobDocument::build_after_secret_loss(record, &secret, time)),
+            None => JobDocument::build(record, &secret),
+        }
     }
 
     pub fn seal_application(

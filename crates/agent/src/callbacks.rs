@@ -206,7 +206,13 @@ async fn deliver_callback(
     webhook: &Webhook,
     record: &JobRecord,
 ) -> anyhow::Result<()> {
-    webhook.post_document(&agent.build_document(record)?).await
+    let document = agent.build_document(record)?;
+    // An earlier attempt may have delivered the whole body, which must not change.
+    if document.unreadable {
+        tracing::error!(job_id = %document.job_id, "dropping the callback of a job whose root secret is lost");
+        return Ok(());
+    }
+    webhook.post_document(&document).await
 }
 
 /// Delays a failure, so that a ledger that rejects every request is not asked in a busy loop.

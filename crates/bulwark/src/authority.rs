@@ -2,9 +2,7 @@
 
 use std::{path::PathBuf, time::Duration};
 
-use bulwark_deploy::{
-    Authority, DeployError, JoinRequest, JoinRole, Plan, PublicBundle, RotationRequest,
-};
+use bulwark_deploy::{Authority, DeployError, JoinRequest, Plan, PublicBundle, RotationRequest};
 use bulwark_protocol::ids::{BankId, GroupId, NodeId};
 
 use bulwark_transport::certificates::CERTIFICATE_VALIDITY;
@@ -182,22 +180,12 @@ pub fn run_authority_command(command: AuthorityCommand) -> anyhow::Result<()> {
 }
 
 fn check_root_secret(authority: &Authority, request: &JoinRequest) -> anyhow::Result<()> {
-    if let (
-        NodeId::Agent(id),
-        JoinRole::Bank {
-            verifying_key,
-            next_verifying_key,
-        },
-    ) = (request.name, request.role)
-        && let Some(entry) = authority.bundle.read_topology()?.banks.get(&id.bank)
-    {
-        anyhow::ensure!(
-            entry.verifying_key == verifying_key || Some(entry.verifying_key) == next_verifying_key,
-            "{} has another root secret, under which the bank's jobs are unreadable; pass the former one to \
-             `keygen --root-secret` and then use `bulwark rotate root-secret`, or --accept-data-loss if it is lost",
-            request.name
-        );
-    }
+    anyhow::ensure!(
+        (request.find_bank_with_other_secret(&authority.bundle.read_topology()?)).is_none(),
+        "{} has another root secret, under which the bank's jobs are unreadable; pass the former one to \
+         `keygen --root-secret` and then use `bulwark rotate root-secret`, or --accept-data-loss if it is lost",
+        request.name
+    );
     Ok(())
 }
 

@@ -159,6 +159,10 @@ impl Authority {
             {
                 topology.revoked_keys.insert(key);
             }
+            if let Some(bank) = request.find_bank_with_other_secret(topology) {
+                (topology.banks.entry(bank))
+                    .and_modify(|entry| entry.secret_lost_at = Some(SystemTime::now().into()));
+            }
             insert_processes(
                 &self.load_issuer(CERTIFICATE_VALIDITY)?,
                 topology,

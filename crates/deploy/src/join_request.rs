@@ -59,6 +59,22 @@ pub enum JoinRole {
 }
 
 impl JoinRequest {
+    /// Returns the bank of an agent's request whose root secret is not the one that `topology` has.
+    pub fn find_bank_with_other_secret(&self, topology: &Topology) -> Option<BankId> {
+        let (
+            NodeId::Agent(id),
+            JoinRole::Bank {
+                verifying_key,
+                next_verifying_key,
+            },
+        ) = (self.name, self.role)
+        else {
+            return None;
+        };
+        let key = topology.banks.get(&id.bank)?.verifying_key;
+        (key != verifying_key && Some(key) != next_verifying_key).then_some(id.bank)
+    }
+
     /// Reads the request file at `path`.
     pub fn load(path: &Path) -> Result<Self, DeployError> {
         let request: Self = files::read_json(path)?;
@@ -211,6 +227,7 @@ impl Membership {
                         endpoint,
                         further_endpoints: Vec::new(),
                         first_added_index: None,
+                        secret_lost_at: None,
                         verifying_key,
                     },
                 )),
@@ -230,6 +247,7 @@ impl Membership {
             let count = previous.list_endpoints().count();
             topology.banks.entry(bank).and_modify(|entry| {
                 let has_grown = entry.list_endpoints().count() > count;
+                entry.secret_lost_at = previous.secret_lost_at;
                 entry.first_added_index =
                     (previous.first_added_index).or(has_grown.then_some(count as u8));
             });

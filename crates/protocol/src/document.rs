@@ -171,16 +171,62 @@ pub struct JobDocument {
     /// The group's signed result, as a compact JWS.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub receipt: Option<String>,
+    /// True if the bank has lost the job's root secret. The document then has no verdict, keys or reference.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub unreadable: bool,
 }
 
 impl JobDocument {
     /// Builds the document of `record`, whose submitter has `secret`.
     pub fn build(record: &JobRecord, secret: &RootSecret) -> Result<Self, UnmaskError> {
+        let (header, mut document) = (&record.header, Self::build_without_secret(record));
+        let subject = header.subject.as_deref();
+        document.reference = secret.open_reference(header);
+        let JobState::Completed { result, .. } = &record.state else {
+            return Ok(document);
+        };
+        document.request_key = subject.map(|_| secret.derive_request_key(header));
+        if let Outcome::Succeeded {
+            masked_verdict,
+            mask_commitment,
+        } = result.outcome
+        {
+            let verdict_key = secret.derive_verdict_key(header);
+            document.verdict = Some(verdict_key.unmask_verdict(
+                result.group,
+                result.attempt,
+                masked_verdict,
+                mask_commitment,
+                subject.map(JobSubject::is_complete),
+            )?);
+            document.verdict_key = Some(verdict_key);
+        }
+        Ok(document)
+    }
+
+    /// Like [`Self::build`] for a bank that lost another secret at `lost_at`, whose jobs are `unreadable`.
+    pub fn build_after_secret_loss(
+        record: &JobRecord,
+        secret: &RootSecret,
+        lost_at: Timestamp,
+    ) -> Self {
+        // Only its time tells the secret of a failure without a reference.
+        let is_readable = |document: &Self| {
+            document.reference.is_some() == record.header.reference.is_some()
+                && (document.error.is_none() || document.decided_at >= Some(lost_at))
+        };
+        (Self::build(record, secret).ok().filter(is_readable)).unwrap_or_else(|| Self {
+            unreadable: true,
+            ..Self::build_without_secret(record)
+        })
+    }
+
+    fn build_without_secret(record: &JobRecord) -> Self {
         let subject = record.header.subject.as_deref();
         let has_scope = record.header.document_revision >= 1;
         let mut document = Self {
             job_id: record.header.job_id,
-            reference: secret.open_reference(&record.header),
+            reference: None,
             state: DocumentState::Queued,
             deadline: record.header.deadline,
             decided_at: None,
@@ -195,6 +241,7 @@ impl JobDocument {
             request_key: None,
             error: None,
             receipt: None,
+            unreadable: false,
         };
         match &record.state {
             JobState::Queued => {}
@@ -204,22 +251,9 @@ impl JobDocument {
             }
             JobState::Completed { decided_at, result } => {
                 document.receipt = Some(result.build_receipt(&record.header));
-                document.request_key = subject.map(|_| secret.derive_request_key(&record.header));
                 match result.outcome {
-                    Outcome::Succeeded {
-                        masked_verdict,
-                        mask_commitment,
-                    } => {
-                        document.set_terminal_state(DocumentState::Succeeded, *decided_at);
-                        let verdict_key = secret.derive_verdict_key(&record.header);
-                        document.verdict = Some(verdict_key.unmask_verdict(
-                            result.group,
-                            result.attempt,
-                            masked_verdict,
-                            mask_commitment,
-                            subject.map(JobSubject::is_complete),
-                        )?);
-                        document.verdict_key = Some(verdict_key);
+                    Outcome::Succeeded { .. } => {
+                        document.set_terminal_state(DocumentState::Succeeded, *decided_at)
                     }
                     Outcome::Failed(reason) => {
                         document.set_terminal_state(DocumentState::Failed, *decided_at);
@@ -228,7 +262,7 @@ impl JobDocument {
                 }
             }
         }
-        Ok(document)
+        document
     }
 
     fn set_terminal_state(&mut self, state: DocumentState, decided_at: Timestamp) {

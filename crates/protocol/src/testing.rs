@@ -97,6 +97,7 @@ impl TestCluster {
                     endpoint: build_endpoint(),
                     further_endpoints: Vec::new(),
                     first_added_index: None,
+                    secret_lost_at: None,
                     verifying_key: secret.derive_verifying_key(),
                 },
             );

@@ -121,6 +121,9 @@ pub struct BankEntry {
     /// The agents from this index on joined after the bank, whose query budgets may then have been used.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub first_added_index: Option<u8>,
+    /// When the authority last accepted an unrelated root secret, which cannot read earlier jobs.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub secret_lost_at: Option<crate::time::Timestamp>,
     /// The Ed25519 key that verifies the contributions of all of the bank's agents.
     pub verifying_key: PublicKey,
 }

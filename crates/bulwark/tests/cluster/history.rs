@@ -1,9 +1,14 @@
 //! Listings, exports and statements.
 
+use bulwark_protocol::document::JobDocument;
 use futures::{StreamExt, stream};
 use serde_json::{Value, json};
 
-use crate::support::{Workspace, build_small_options, connect_desk, desk::build_request};
+use crate::{
+    agents::start_agent,
+    membership::{generate_keys, plan_agent, revise_topology},
+    support::{Workspace, build_small_options, connect_desk, desk::build_request, parse_node},
+};
 
 #[tokio::test]
 async fn a_bound_within_a_millisecond_follows_the_jobs_of_that_millisecond() {
@@ -53,4 +58,34 @@ async fn a_cursor_passes_a_run_of_redeliveries_that_takes_several_ledger_request
     assert_eq!(page["jobs"], json!([second_job]));
     let page: Value = desk.fetch_json("/v1/checks").await;
     assert_eq!(page["jobs"], json!([first_job, second_job]));
+}
+
+#[tokio::test]
+async fn jobs_of_a_lost_root_secret_are_listed_as_unreadable() {
+    let workspace = Workspace::acquire().await;
+    let cluster = workspace.start_cluster(build_small_options()).await;
+    let earlier_job = connect_desk(&cluster)
+        .run_check("earlier", &build_request("b-1"))
+        .await;
+    let agent = parse_node("bank:bank-00");
+    cluster.stop_process(agent).await;
+    std::fs::remove_dir_all(cluster.get_process_directory(agent).path).unwrap();
+    let request = generate_keys(&cluster, vec![plan_agent(&cluster, agent)], "").await;
+    revise_topology(&cluster, &format!("replace {request} --accept-data-loss")).await;
+    start_agent(&cluster, agent).await;
+
+    let desk = connect_desk(&cluster);
+    let later_job = desk.run_check("later", &build_request("b-2")).await;
+    let unreadable_job = JobDocument {
+        verdict: None,
+        verdict_key: None,
+        request_key: None,
+        unreadable: true,
+        ..earlier_job
+    };
+    let page: Value = desk.fetch_json("/v1/checks").await;
+    assert_eq!(page["jobs"], json!([unreadable_job, later_job]));
+    assert!(!later_job.unreadable);
+    let statement: Value = desk.fetch_json("/v1/statement").await;
+    assert_eq!(statement["total"]["charged_count"], 2);
 }
