@@ -47,7 +47,14 @@ pub async fn deliver_callbacks(agent: &Agent, shard: &Shard, webhook: &Webhook) 
             () = lease.wait_for_revocation() => {}
             () = shutdown.cancelled() => {}
         }
-        dispatcher.stop().await;
+        // If the lease lapsed before the last acknowledgement, another agent would repeat the callbacks.
+        let renew_lease = lease
+            .wait_for_revocation()
+            .then(|()| std::future::pending());
+        tokio::select! {
+            () = dispatcher.stop() => {}
+            () = renew_lease, if shutdown.is_cancelled() => {}
+        }
     }
     drop(timeout(STOP_TIMEOUT, lease.release()).await);
 }

@@ -131,7 +131,10 @@ pub(super) async fn resolve_job_id(agent: &Agent, key: &[u8]) -> Result<JobId, P
     let (canonical_key, spellings) = canonicalize_key(key);
     for spelling in spellings {
         let job_id = agent.get_secret().derive_job_id(&spelling);
-        if agent.find_job_by_key(job_id).await?.is_some() {
+        // A later release's job belongs to another key, whose canonical form is this spelling.
+        if (agent.find_job_by_key(job_id).await?)
+            .is_some_and(|record| !record.header.has_unique_id())
+        {
             return Ok(job_id);
         }
     }

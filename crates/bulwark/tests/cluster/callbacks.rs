@@ -12,8 +12,9 @@ use axum::{
 };
 use tokio::net::TcpListener;
 
+use crate::agents::{connect_desks, start_agent};
 use crate::support::{
-    Workspace, build_small_options, connect_desk, desk::build_request, wait_until,
+    Workspace, build_small_options, connect_desk, desk::build_request, parse_node, wait_until,
 };
 
 #[tokio::test]
@@ -54,4 +55,56 @@ async fn callback_has_a_user_agent_and_is_repeated_only_after_retry_after() {
     );
     assert!(*repeated_at >= *refused_at + Duration::from_secs(2));
     assert_eq!(repeated_body, body);
+}
+
+#[tokio::test]
+async fn sigterm_during_a_slow_callback_repeats_no_delivered_one() {
+    let workspace = Workspace::acquire().await;
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let mut options = build_small_options();
+    options.agents_per_bank = 2;
+    options.set_callback_url(&format!("http://{}/", listener.local_addr().unwrap()));
+    let bodies = Arc::new(Mutex::new(Vec::new()));
+    let recorded_bodies = bodies.clone();
+    let delay_slow_job = async move |body: String| {
+        recorded_bodies.lock().unwrap().push(body.clone());
+        if body.contains("slow job") {
+            tokio::time::sleep(Duration::from_secs(3)).await;
+        }
+    };
+    let router = Router::new().route("/", post(delay_slow_job));
+    tokio::spawn(axum::serve(listener, router).into_future());
+    let cluster = workspace.start_cluster(options).await;
+    let [holder, sibling] = ["bank:bank-00", "bank:bank-00:1"].map(parse_node);
+    let desk = &connect_desks(&cluster, 0)[1];
+    let count_callbacks = |reference: &str| {
+        let bodies = bodies.lock().unwrap();
+        bodies
+            .iter()
+            .filter(|body| body.contains(reference))
+            .count()
+    };
+    let deliver_job = async |name: &str| {
+        let id = rand::random::<u32>();
+        let (reference, mut request) = (format!("{name} {id}"), build_request(&format!("b-{id}")));
+        request["reference"] = reference.as_str().into();
+        desk.run_check(&reference, &request).await;
+        wait_until("the callback arrives", async || {
+            count_callbacks(&reference) > 0
+        })
+        .await;
+        reference
+    };
+    // A machine that stalls the holder for the length of its lease also causes a repeat.
+    wait_until("a takeover repeats no delivered callback", async || {
+        cluster.stop_process(sibling).await;
+        start_agent(&cluster, sibling).await;
+        let reference = deliver_job("delivered job").await;
+        deliver_job("slow job").await;
+        cluster.stop_process(holder).await;
+        deliver_job("later job").await;
+        start_agent(&cluster, holder).await;
+        count_callbacks(&reference) == 1
+    })
+    .await;
 }

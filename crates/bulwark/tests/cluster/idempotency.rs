@@ -12,6 +12,7 @@ async fn quoted_key_names_the_job_of_its_content() {
         ("k2", r#""k2""#, true),
         (r#""k\"3""#, r#"k"3"#, true),
         (r#""k"4""#, r#"k"4"#, false),
+        (r#""\"k5\"""#, r#""k5""#, false),
     ] {
         let request = build_request(&format!("b-{}", hex::encode(second_key)));
         let first_job = desk.submit_check(first_key, &request).await;

@@ -85,7 +85,8 @@ impl Ledger {
     }
 
     async fn prune_entries(&self) -> Result<(), RequestError> {
-        self.get_leader_time()?;
+        // Deletion follows the time of the newest entry, and a shard without running groups has no others.
+        self.commit_current_time().await?;
         self.fetch_installations().await;
         // A shorter retention needs this replica's file too, so no follower's file alone deletes a job.
         let (Some(shard_seconds), Some(own_seconds)) = (

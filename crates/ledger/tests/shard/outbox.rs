@@ -174,3 +174,20 @@ async fn no_acknowledgement_is_dropped_from_an_outbox_with_many_gaps() {
     }
     assert_eq!(client.list_callback_ids(BANK).await.len(), 0);
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn retention_ends_while_no_group_reports() {
+    let client = Client::create().await;
+    client.submit_job(0, 1000).await;
+    client.get_job(BANK, 0, 60_000).await;
+    Arc::make_mut(&mut client.shard.view.write().topology)
+        .settings
+        .retention_seconds = Some(3);
+    Arc::make_mut(&mut client.shard.view.write().topology).revision += 1;
+    let ids = client.list_callback_ids(BANK).await;
+    client.acknowledge_callbacks(BANK, &ids).await;
+    wait_until(async || {
+        matches!(client.get_job(BANK, 0, 0).await, BankResponse::NotFound).then_some(())
+    })
+    .await;
+}
