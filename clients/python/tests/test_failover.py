@@ -4,6 +4,7 @@ import json
 import os
 import signal
 import threading
+import time
 from collections.abc import Iterator
 from datetime import UTC
 from http.server import BaseHTTPRequestHandler, HTTPServer
@@ -104,6 +105,7 @@ class FixedAgent(HTTPServer):
 
     status = 200
     code = ""
+    delay_seconds = 0.0
 
 
 class FixedHandler(BaseHTTPRequestHandler):
@@ -111,6 +113,7 @@ class FixedHandler(BaseHTTPRequestHandler):
 
     def do_GET(self) -> None:
         self.rfile.read(int(self.headers.get("Content-Length", 0)))
+        time.sleep(self.server.delay_seconds)
         self.send_response(self.server.status)
         self.send_header("Content-Type", "application/problem+json")
         self.end_headers()
@@ -162,3 +165,28 @@ def test_conflict_is_final_after_an_unknown_outcome(agents: list[FixedAgent]) ->
     agents[0].status, agents[1].status, agents[1].code = 503, 422, "idempotency_conflict"
     with connect_client(agents) as client, pytest.raises(ApiError):
         submit_check(client, "bank-01")
+
+
+def test_refusal_that_is_slower_than_the_failover_is_definite(agents: list[FixedAgent]) -> None:
+    for agent in agents:
+        agent.status, agent.delay_seconds = 424, 1.5
+    urls = [f"http://127.0.0.1:{agent.server_port}" for agent in agents]
+    with Client(urls, "token", max_attempt_count=2) as client, pytest.raises(ApiError):
+        submit_check(client, "bank-01", timeout_ms=30_000)
+
+
+def test_submission_waits_for_the_checks_timeout(
+    agents: list[FixedAgent], monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr("bulwark_client.client._REQUEST_TIMEOUT_SECONDS", 0.1)
+    agents[0].status, agents[0].delay_seconds = 424, 0.5
+    with connect_client(agents[:1]) as client, pytest.raises(ApiError):
+        submit_check(client, "bank-01", timeout_ms=30_000)
+
+
+def test_long_poll_asks_the_next_agent_while_the_first_is_silent(agents: list[FixedAgent]) -> None:
+    agents[0].shutdown()
+    agents[1].status, start_time = 404, time.monotonic()
+    with connect_client(agents) as client, pytest.raises(ApiError):
+        client.get_job("0" * 32, wait_ms=10_000)
+    assert time.monotonic() - start_time < 10

@@ -10,6 +10,7 @@ use bulwark_protocol::{
     document::JobDocument,
     ids::{BankId, JobId},
 };
+use futures::{StreamExt, stream::FuturesUnordered};
 use reqwest::{Certificate, RequestBuilder, Response, StatusCode, Url, header::HeaderValue};
 use serde::{Serialize, de::DeserializeOwned};
 
@@ -19,6 +20,7 @@ const LONG_POLL_MS: u64 = 20_000;
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(70);
 const MAX_RETRY_COUNT: usize = 4;
 const RETRY_DELAY: Duration = Duration::from_secs(1);
+const FAILOVER_DELAY: Duration = Duration::from_secs(1);
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
 
 #[derive(clap::Args)]
@@ -213,22 +215,64 @@ impl AgentClient {
         self.send_to_agents(&build_request).await
     }
 
-    /// Returns the response of the first agent that has one.
+    /// Asks the next agent whenever one fails or [`FAILOVER_DELAY`] passes. Returns the first response
+    /// below 500, or else a server error in preference to no response.
     async fn send_to_agents(
         &self,
         build_request: impl Fn(&str) -> RequestBuilder,
     ) -> anyhow::Result<Response> {
-        let mut error = anyhow!("the bank has no URL");
-        for base_url in &self.base_urls {
-            match build_request(base_url)
+        let mut requests = (self.base_urls.iter()).map(|base_url| {
+            build_request(base_url)
                 .bearer_auth(self.api_token.expose())
                 .send()
-                .await
-            {
-                Ok(response) => return Ok(response),
-                Err(cause) => error = cause.into(),
+        });
+        let mut attempts = FuturesUnordered::from_iter(requests.next());
+        let mut failure = Err(anyhow!("the bank has no URL"));
+        loop {
+            match tokio::time::timeout(FAILOVER_DELAY, attempts.next()).await {
+                Ok(None) => return failure,
+                Ok(Some(Ok(response))) if response.status().is_server_error() => {
+                    failure = Ok(response)
+                }
+                Ok(Some(Ok(response))) => return Ok(response),
+                Ok(Some(Err(error))) => failure = failure.or(Err(error.into())),
+                Err(_) => {}
             }
+            attempts.extend(requests.next());
         }
-        Err(error)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::net::TcpListener;
+
+    use super::*;
+
+    /// Returns the URL of an agent that answers with `status`, or never.
+    async fn start_agent(status: Option<StatusCode>) -> anyhow::Result<Url> {
+        let listener = TcpListener::bind("127.0.0.1:0").await?;
+        let url = format!("http://{}", listener.local_addr()?).parse()?;
+        let respond = async move || match status {
+            Some(status) => (status, "7"),
+            None => std::future::pending().await,
+        };
+        tokio::spawn(axum::serve(listener, axum::Router::new().fallback(respond)).into_future());
+        Ok(url)
+    }
+
+    #[tokio::test]
+    async fn the_second_agent_answers_while_the_first_is_silent_or_unavailable()
+    -> anyhow::Result<()> {
+        for status in [Some(StatusCode::SERVICE_UNAVAILABLE), None] {
+            let urls = [
+                start_agent(status).await?,
+                start_agent(Some(StatusCode::OK)).await?,
+            ];
+            let client = AgentClient::new(&urls, "token".to_owned().into(), None)?;
+            let read = tokio::time::timeout(REQUEST_TIMEOUT / 2, client.fetch_json::<u8>("/"));
+            assert_eq!(read.await??, 7);
+        }
+        Ok(())
     }
 }

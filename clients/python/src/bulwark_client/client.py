@@ -7,6 +7,8 @@ import time
 from collections.abc import Iterator, Mapping, Sequence
 from contextlib import suppress
 from datetime import datetime
+from queue import Empty, SimpleQueue
+from threading import Thread
 from typing import Any, Self
 from urllib.parse import quote
 
@@ -17,8 +19,10 @@ from .models import Account, Application, Job, Statement, select_fields
 
 _WAIT_MS = 10_000
 _REQUEST_TIMEOUT_SECONDS = 30.0
-# With several agents, the timeout of the first round of attempts. It doubles in each round.
-_FAILOVER_TIMEOUT_SECONDS = 1.0
+_DEFAULT_TIMEOUT_MS = 3000
+_MAX_TIMEOUT_MS = 60_000
+# When the next agent is asked. Also the timeout of the first round, which doubles in each round.
+_FAILOVER_DELAY_SECONDS = 1.0
 _FIRST_RETRY_DELAY_SECONDS = 0.1
 _PAGE_SIZE = 500
 _HEADER_VALUE = re.compile(r"[^\x00-\x20\x7f]+([ \t]+[^\x00-\x20\x7f]+)*")
@@ -97,7 +101,14 @@ class Client:
         }
         body = {name: value for name, value in body.items() if value is not None}
         headers = {"Idempotency-Key": idempotency_key.encode()}
-        return Job.from_document(self._request("POST", "/v1/checks", json=body, headers=headers))
+        # The agent refuses any other `timeout_ms` at once.
+        wait_ms = _DEFAULT_TIMEOUT_MS
+        if isinstance(timeout_ms, int) and 0 < timeout_ms <= _MAX_TIMEOUT_MS:
+            wait_ms = timeout_ms
+        document = self._request(
+            "POST", "/v1/checks", json=body, headers=headers, wait_seconds=wait_ms / 1000
+        )
+        return Job.from_document(document)
 
     def get_job(self, job_id: str, *, wait_ms: int = 0) -> Job:
         """Returns a job, after waiting up to `wait_ms` for its terminal state."""
@@ -184,45 +195,85 @@ class Client:
     def _send_to_agents(
         self, method: str, path: str, wait_seconds: float, arguments: Mapping[str, Any]
     ) -> dict[str, Any]:
-        """Tries the agents in rounds, starting with the one that succeeded last."""
-        agent_count, first_index = len(self._base_urls), self._agent_index
+        """Tries the agents in rounds. A healthy agent can take `wait_seconds` to answer."""
         cause: Exception | None = None
         may_have_effect = False
-        for attempt in range(self._max_attempt_count * agent_count):
-            round_index, offset = divmod(attempt, agent_count)
-            if round_index > 0 and offset == 0:
+        for round_index in range(self._max_attempt_count):
+            if round_index > 0:
                 time.sleep(_FIRST_RETRY_DELAY_SECONDS * 2 ** (round_index - 1))
             timeout_seconds = _REQUEST_TIMEOUT_SECONDS
-            if agent_count > 1 and round_index < self._max_attempt_count - 1:
-                timeout_seconds = min(timeout_seconds, _FAILOVER_TIMEOUT_SECONDS * 2**round_index)
-            index = (first_index + offset) % agent_count
-            url = self._base_urls[index] + path
-            try:
-                response = self._http.request(
-                    method, url, timeout=timeout_seconds + wait_seconds, **arguments
-                )
-            except httpx.TransportError as error:
-                cause = error
-                may_have_effect |= not isinstance(error, httpx.ConnectError | httpx.ConnectTimeout)
-                continue
-            is_problem = response.headers.get("Content-Type") == "application/problem+json"
-            problem = response.json() if is_problem else {}
-            # A gateway in front of the agent sends only the header.
-            if (retry_after := response.headers.get("Retry-After", "")).isdecimal():
-                problem.setdefault("retry_after_ms", 1000 * int(retry_after))
-            if response.is_server_error:
-                cause = BulwarkError(f"HTTP {response.status_code}: {problem.get('detail')}")
-                may_have_effect = True
-                continue
-            if response.is_success:
-                self._agent_index = index
-                document: dict[str, Any] = response.json()
-                return document
-            cause = refusal = ApiError(response.status_code, problem)
-            # Only a conflict shows that an earlier attempt can no longer be saved.
-            if method == "GET" or not may_have_effect or refusal.code == "idempotency_conflict":
+            if len(self._base_urls) > 1 and round_index < self._max_attempt_count - 1:
+                timeout_seconds = min(timeout_seconds, _FAILOVER_DELAY_SECONDS * 2**round_index)
+            round_arguments = {**arguments, "timeout": timeout_seconds + wait_seconds}
+            refusal: ApiError | None = None
+            for index, response in self._run_round(method, path, round_arguments):
+                if isinstance(response, httpx.TransportError):
+                    cause = response
+                    may_have_effect |= not isinstance(
+                        cause, httpx.ConnectError | httpx.ConnectTimeout
+                    )
+                elif response.is_server_error:
+                    detail = _parse_problem(response).get("detail")
+                    cause = BulwarkError(f"HTTP {response.status_code}: {detail}")
+                    may_have_effect = True
+                elif response.is_success:
+                    self._agent_index = index
+                    document: dict[str, Any] = response.json()
+                    return document
+                else:
+                    refusal = ApiError(response.status_code, _parse_problem(response))
+                    # Only a conflict shows that an earlier attempt can no longer be saved.
+                    is_final_read = method == "GET" and refusal.status != 429
+                    if is_final_read or refusal.code == "idempotency_conflict":
+                        raise refusal
+            if refusal is not None and (method == "GET" or not may_have_effect):
                 raise refusal
+            cause = refusal or cause
         raise OutcomeUnknownError(f"{method} {path} has an unknown outcome: {cause}") from cause
+
+    def _run_round(
+        self, method: str, path: str, arguments: Mapping[str, Any]
+    ) -> Iterator[tuple[int, httpx.Response | httpx.TransportError]]:
+        """Yields each agent's index and result, starting with the agent that succeeded last.
+
+        The next agent is asked after a failure or the failover delay. Earlier requests stay
+        open, since only their answers can make a refusal definite.
+        """
+        results: SimpleQueue[tuple[int, httpx.Response | Exception]] = SimpleQueue()
+
+        def send_request(index: int) -> None:
+            try:
+                url = self._base_urls[index] + path
+                results.put((index, self._http.request(method, url, **arguments)))
+            except Exception as error:
+                results.put((index, error))
+
+        agent_count, first_index = len(self._base_urls), self._agent_index
+        asked_count, started_count, finished_count = agent_count, 0, 0
+        while finished_count < asked_count:
+            if started_count < asked_count:
+                index = (first_index + started_count) % agent_count
+                Thread(target=send_request, args=(index,), daemon=True).start()
+                started_count += 1
+            try:
+                index, result = results.get(timeout=_FAILOVER_DELAY_SECONDS)
+            except Empty:
+                continue
+            if not isinstance(result, httpx.Response | httpx.TransportError):
+                raise result
+            if isinstance(result, httpx.Response) and not result.is_server_error:
+                asked_count = started_count
+            finished_count += 1
+            yield index, result
+
+
+def _parse_problem(response: httpx.Response) -> dict[str, Any]:
+    is_problem = response.headers.get("Content-Type") == "application/problem+json"
+    problem: dict[str, Any] = response.json() if is_problem else {}
+    # A gateway in front of the agent sends only the header.
+    if (retry_after := response.headers.get("Retry-After", "")).isdecimal():
+        problem.setdefault("retry_after_ms", 1000 * int(retry_after))
+    return problem
 
 
 def _format_period(
