@@ -12,6 +12,9 @@ current group counts.
 rejects submissions, key lookups, directories and summaries until every later shard without a rule has answered. One entry then restores the rules
 and ends the wait. The leader also checks the copies every 5 s, which covers the rules of b509b2b and a restored target.
 
+At first this still failed in 2 of 4 restores of a backup from before version 5, whose recovery ID is logged after the first entry: an agent's report
+came between the two. The leader now logs that ID before it answers any request.
+
 **Rejected.**
 
 - Agents could carry the copies without a link between shards, but an agent may send anything.

@@ -14,6 +14,8 @@ use crate::{
 };
 
 const SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
+/// A new shard should turn on its version before it is ready, even if its last replica starts late.
+const VERSION_RETRY_INTERVAL: Duration = Duration::from_millis(100);
 /// The median of this many samples ignores a pause.
 const SAMPLE_COUNT: usize = 5;
 /// A smaller change of the round trip changes no parameter.
@@ -95,7 +97,11 @@ impl Ledger {
             {
                 tracing::info!(chosen.version, chosen.lease_duration_ms, "new parameters");
             }
-            sleep(SAMPLE_INTERVAL).await;
+            sleep(match common_version {
+                0 => VERSION_RETRY_INTERVAL,
+                _ => SAMPLE_INTERVAL,
+            })
+            .await;
             let start = Instant::now();
             match self.replica.wait_for_linearizable_read().await {
                 Ok(_) => samples_ms.push_front(start.elapsed().as_millis() as u64),
