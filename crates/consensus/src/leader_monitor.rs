@@ -15,10 +15,19 @@ use crate::peer::spawn_probe;
 use crate::queue::CommandQueue;
 use crate::shared::Shared;
 use crate::slow_leader::{CHECK_INTERVAL, SlowLeaderDetector};
+use crate::types::LogId;
 use crate::{ReplicaIndex, Role};
 
 /// A peer is present if it has answered within this time.
 const PRESENCE_WINDOW: Duration = Duration::from_millis(500);
+
+#[derive(Default)]
+struct Absences {
+    /// The consecutive checks that missed each peer.
+    missed_counts: BTreeMap<ReplicaIndex, u32>,
+    /// The end of the log when the last absence began.
+    start_log_id: Option<LogId>,
+}
 
 /// Checks each term of leadership, until the task is cancelled.
 pub(crate) async fn monitor_leadership<R: Send + 'static>(
@@ -29,7 +38,8 @@ pub(crate) async fn monitor_leadership<R: Send + 'static>(
     let mut status = shared.status.subscribe();
     while (status.wait_for(|status| status.role == Role::Leader).await).is_ok() {
         let first_ballot = shared.get_serving_ballot().ok();
-        let (mut detector, mut missed_counts) = (SlowLeaderDetector::new(), BTreeMap::new());
+        let (mut detector, mut absences) = (SlowLeaderDetector::new(), Absences::default());
+        let mut last_progress = (None, Duration::ZERO);
         loop {
             let due_at = Instant::now() + CHECK_INTERVAL;
             sleep_until(due_at).await;
@@ -40,9 +50,21 @@ pub(crate) async fn monitor_leadership<R: Send + 'static>(
             };
             request_samples(&shared, due_at, !detector.slow_duration.is_zero());
             let planned = queue.get_planned_exclusion(ballot);
-            if let Some(exclusion) = select_exclusion_step(&shared, planned, &mut missed_counts) {
+            if let Some(exclusion) = select_exclusion_step(&shared, &queue, planned, &mut absences)
+            {
                 tracing::info!(?exclusion, "changing which replicas count");
                 queue.plan_exclusion(ballot, exclusion);
+            }
+            let successor_mask = find_better_connected(&shared, &absences);
+            if measure_commit_stall(&shared, &mut last_progress)
+                >= shared.config.get_stall_timeout()
+                && successor_mask != 0
+            {
+                tracing::warn!(
+                    "no entry commits, and a follower reaches more replicas; handing leadership over"
+                );
+                hand_over_leadership(&shared, &queue, &raft, successor_mask).await;
+                break;
             }
             if is_leader_slow(&shared, &mut detector) {
                 hand_over_leadership(&shared, &queue, &raft, u8::MAX).await;
@@ -66,21 +88,56 @@ fn request_samples(shared: &Arc<Shared>, due_at: Instant, is_relayed: bool) {
     }
 }
 
-/// Returns the step that follows `planned`, once that is committed.
-fn select_exclusion_step(
+/// Returns the step that follows `planned`, once that is committed. An exclusion holds before its
+/// commit, so it begins only after an entry has been committed without the absent replica.
+fn select_exclusion_step<R: Send + 'static>(
     shared: &Shared,
+    queue: &CommandQueue<R>,
     planned: Exclusion,
-    missed_counts: &mut BTreeMap<ReplicaIndex, u32>,
+    absences: &mut Absences,
 ) -> Option<Exclusion> {
     for index in shared.config.list_peers() {
         let is_fenced = shared.get_peer_state(index).fence.is_some();
         let is_present = !is_fenced && shared.latencies.lock().has_answered(index, PRESENCE_WINDOW);
-        let count = missed_counts.entry(index).or_default();
+        let count = absences.missed_counts.entry(index).or_default();
         *count = u32::from(!is_present) * count.saturating_add(1);
+        if *count == 1 {
+            absences.start_log_id = shared.log.lock().get_last_log_id();
+            queue.request_tick();
+        }
     }
-    let is_committed = shared.log.lock().applied.exclusion == planned;
-    let next = planned.select_next(missed_counts);
-    (is_committed && next != planned).then_some(next)
+    let applied = shared.log.lock().applied;
+    let has_majority = planned != Exclusion::None || applied.last_log_id > absences.start_log_id;
+    let next = planned.select_next(&absences.missed_counts);
+    (applied.exclusion == planned && has_majority && next != planned).then_some(next)
+}
+
+/// Returns the mask of the present followers that reach a counted replica which this leader misses.
+fn find_better_connected(shared: &Shared, absences: &Absences) -> u8 {
+    let list_peers = |is_present: bool| {
+        (absences.missed_counts.iter())
+            .filter(move |&(&index, &count)| (count == 0) == is_present && shared.is_counted(index))
+            .map(|(&index, _)| (index, shared.get_peer_state(index)))
+    };
+    let missed_mask = (list_peers(false).filter(|(_, peer)| peer.fence.is_none()))
+        .fold(0, |mask, (index, _)| mask | 1 << index);
+    (list_peers(true).filter(|(_, peer)| peer.reachable_mask & missed_mask != 0))
+        .fold(0, |mask, (index, _)| mask | 1 << index)
+}
+
+/// Returns for how long the log has had entries, and none of them was committed. `last_progress` is
+/// the last commit and that duration. A stall of this process counts as one check.
+fn measure_commit_stall(
+    shared: &Shared,
+    last_progress: &mut (Option<LogId>, Duration),
+) -> Duration {
+    let log = shared.log.lock();
+    if log.locally_committed != last_progress.0 || log.locally_committed == log.get_last_log_id() {
+        *last_progress = (log.locally_committed, Duration::ZERO);
+    } else {
+        last_progress.1 += CHECK_INTERVAL;
+    }
+    last_progress.1
 }
 
 fn is_leader_slow(shared: &Shared, detector: &mut SlowLeaderDetector) -> bool {

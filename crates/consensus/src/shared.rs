@@ -58,6 +58,8 @@ pub(crate) struct PeerState {
     pub fence: Option<Fence>,
     /// It runs a release without histories.
     pub is_earlier_release: bool,
+    /// The replicas that answer its probes.
+    pub reachable_mask: u8,
 }
 
 pub(crate) struct Shared {
@@ -155,6 +157,14 @@ impl Shared {
     pub fn record_round_trip(&self, index: ReplicaIndex, round_trip: Duration) {
         let segments = self.network.count_segments(index);
         (self.latencies.lock()).record_sample(index, round_trip, segments);
+    }
+
+    /// Returns the mask of the peers that have answered within `window`.
+    pub fn compute_answer_mask(&self, window: Duration) -> u8 {
+        let latencies = self.latencies.lock();
+        (self.config.list_peers())
+            .filter(|index| latencies.has_answered(*index, window))
+            .fold(0, |mask, index| mask | 1 << index)
     }
 
     pub fn get_round_trip(&self) -> Duration {

@@ -1,5 +1,7 @@
 //! Builds the trailer of each message, and by it refuses peers that are foreign or replaced.
 
+use std::time::Duration;
+
 use parking_lot::MutexGuard;
 
 use super::message::{Refusal, Trailer};
@@ -8,6 +10,9 @@ use crate::membership::Members;
 use crate::shared::{PeerState, Shared};
 use crate::types::Ballot;
 use crate::{Fence, NetworkError, ReplicaIndex};
+
+/// Covers the interval between two rounds of a follower's probes.
+const REACHABILITY_WINDOW: Duration = Duration::from_secs(1);
 
 fn lock_members(shared: &Shared) -> MutexGuard<'_, Members> {
     let mut members = shared.members.lock();
@@ -20,6 +25,7 @@ pub(super) fn build_trailer(shared: &Shared) -> Trailer {
     let is_diverged = shared.leadership.lock().is_diverged;
     let is_restored = shared.recovery.lock().is_restored;
     Trailer {
+        reachable_mask: shared.compute_answer_mask(REACHABILITY_WINDOW),
         is_restored,
         is_absent: false,
         origin,
@@ -41,6 +47,7 @@ pub(super) fn record_trailer(
         fence: (is_foreign.then_some(Fence::Foreign))
             .or(trailer.is_diverged.then_some(Fence::Diverged)),
         is_earlier_release: trailer.is_absent,
+        reachable_mask: trailer.reachable_mask,
     };
     let previous = shared.peer_states.lock().insert(index, state);
     if is_foreign {

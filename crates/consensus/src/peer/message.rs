@@ -69,6 +69,8 @@ pub(super) struct Trailer {
     pub is_diverged: bool,
     /// The sender's disk is from a backup, and it has no floor yet.
     pub is_restored: bool,
+    /// The replicas that answer the sender's probes.
+    pub reachable_mask: u8,
     /// That of the snapshot, if the message is its last chunk.
     pub lineage: Option<Lineage>,
 }

@@ -10,7 +10,7 @@ use bulwark_simulation_runtime::sleep_ms;
 use crate::leadership::{count_terms, measure_worst_of};
 use crate::links::Interface;
 use crate::scenarios::{measure_outage_ms, start_loaded_shard};
-use crate::world::{ALL, World};
+use crate::world::{ALL, World, simulate};
 
 const SEED_COUNT: u64 = 3;
 
@@ -230,4 +230,50 @@ fn the_failover_time_follows_the_round_trip() {
         });
         assert!(worst_ms <= expected_ms);
     }
+}
+
+fn stall_disk(world: &World, index: ReplicaIndex) {
+    world.get_disk(index).state.lock().max_latency_ms = 1 << 32;
+}
+
+#[test]
+fn a_leader_does_not_exclude_the_follower_that_its_commits_need() {
+    for seed in 0..5 {
+        simulate(seed, |world| async move {
+            let (_, [a, b, paused, _]) = world.converge_shard().await;
+            [a, b]
+                .into_iter()
+                .for_each(|index| stall_disk(&world, index));
+            world.scheduler.set_paused(paused, true);
+            sleep_ms(2500).await;
+            world.scheduler.set_paused(paused, false);
+            assert_writes_resume(&world, 5000).await;
+        });
+    }
+}
+
+#[test]
+fn a_leader_that_cannot_commit_hands_over_to_a_better_connected_follower() {
+    for seed in 0..6 {
+        simulate(seed, |world| async move {
+            let (l, [a, b, c, _]) = world.converge_shard().await;
+            world.cut_links(move |from, to| {
+                [from, to].contains(&l) && [a, b].iter().any(|index| [from, to].contains(index))
+            });
+            sleep_ms(2000).await;
+            stall_disk(&world, if seed % 2 == 0 { l } else { c });
+            assert_writes_resume(&world, 1200).await;
+        });
+    }
+}
+
+async fn assert_writes_resume(world: &Arc<World>, timeout_ms: u64) {
+    let count_writes = || world.checker.lock().acknowledgement_times_ms.len();
+    let earlier_count = count_writes();
+    world.start_load(10);
+    sleep_ms(timeout_ms).await;
+    assert!(
+        count_writes() > earlier_count,
+        "no write within {timeout_ms} ms"
+    );
 }
