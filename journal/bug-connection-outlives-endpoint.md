@@ -11,4 +11,5 @@ timeline, all older ones are closed.
 
 **Test.** `test_connections_follow_an_address_that_has_moved`, in `clients/python/tests/test_postgresql_currency.py`.
 
-**Cost.** Up to 16 new connections for each host every 30 s. A pooler's own connections are beyond the agent's control.
+**Cost.** Up to 16 new connections for each host every 30 s, so an outage of DNS becomes one of the source.
+A pooler's own connections are beyond the agent's control.

@@ -174,7 +174,7 @@ def start_pgbouncer(server: Server, pool_size: int) -> Iterator[int]:
     (server.directory / "users.txt").write_text(f'"bulwark" "{PASSWORD}"\n')
     (server.directory / "pgbouncer.ini").write_text(
         f"[databases]\npostgres = host={server.directory} port={server.port}\n[pgbouncer]\n"
-        f"listen_addr=127.0.0.1\nlisten_port={port}\nunix_socket_dir=\n"
+        f"listen_addr=127.0.0.1\nlisten_port={port}\nunix_socket_dir=\nlogfile=pgbouncer.log\n"
         f"pool_mode=transaction\ndefault_pool_size={pool_size}\nserver_round_robin=1\n"
         "auth_type=scram-sha-256\nauth_file=users.txt\nserver_login_retry=1\n"
         "client_tls_sslmode=require\n"

@@ -409,6 +409,19 @@ def test_each_union_branch_needs_a_probe(server: Server, source: Source) -> None
         source.assert_unavailable("no probe has a row in the UNION branch that reads leases")
 
 
+def test_empty_partition_and_join_need_no_probe(server: Server, source: Source) -> None:
+    server.run_sql("""
+        CREATE TABLE ranged (LIKE loans) PARTITION BY RANGE (balance);
+        CREATE TABLE ranged_credits PARTITION OF ranged FOR VALUES FROM (MINVALUE) TO (0);
+        CREATE TABLE ranged_debts PARTITION OF ranged DEFAULT;
+        INSERT INTO ranged TABLE loans;
+        CREATE TABLE closed (id text); CREATE TABLE sold (id text)
+    """)
+    condition = "borrower = $1 AND borrower NOT IN (TABLE closed UNION ALL TABLE sold)"
+    with source.start_agent(server.build_connection(), build_query("ranged", condition)):
+        source.assert_working()
+
+
 def test_variable_rate_balance_of_an_unconfirmed_unit_is_not_used(
     server: Server, source: Source
 ) -> None:

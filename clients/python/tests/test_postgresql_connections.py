@@ -4,6 +4,7 @@ import os
 import signal
 import socket
 import subprocess
+import time
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
@@ -115,6 +116,13 @@ def test_revoked_certificate_is_not_queried(source: Source) -> None:
         run_openssl(server.directory, f"{command} -gencrl -out crl.pem")
         with source.start_agent(server.build_connection(options=options)):
             source.assert_unavailable("Revoked")
+            (server.directory / "index").write_text("")
+            expired = "-crl_lastupdate 200101000000Z -crl_nextupdate 200102000000Z"
+            run_openssl(server.directory, f"{command} -gencrl {expired} -out crl.pem")
+            source.contributor.restart_agent()
+            source.assert_unavailable("revocation list expired")
+            run_openssl(server.directory, f"{command} -gencrl -out crl.pem")
+            source.assert_working()
 
 
 def test_stopped_server_fails_checks_until_it_is_back(server: Server, source: Source) -> None:
@@ -213,6 +221,19 @@ def pause_server(server: Server) -> Iterator[None]:
     finally:
         for pid in pids:
             os.kill(pid, signal.SIGCONT)
+
+
+def test_pgbouncer_gets_no_cancel_request_for_a_silent_server(
+    server: Server, source: Source
+) -> None:
+    with start_pgbouncer(server, pool_size=4) as port:
+        connection = server.build_connection(port)
+        server.run_program("psql", "-Xc", "SELECT", connection)
+        with pause_server(server), source.start_agent(connection):
+            # Longer than the timeout of the first health check's rollback.
+            time.sleep(5)
+        assert "cancel request" not in (server.directory / "pgbouncer.log").read_text()
+        assert server.run_program("psql", "-XAtc", "SELECT 1", connection) == "1"
 
 
 def get_commit_time(standby: Server) -> str:

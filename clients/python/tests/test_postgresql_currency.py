@@ -7,6 +7,7 @@ from collections.abc import Iterator
 from contextlib import contextmanager, suppress
 from socketserver import BaseRequestHandler, ThreadingTCPServer
 
+import pytest
 from postgresql import QUERY, Server, Source, start_server
 from support import wait_until
 
@@ -60,6 +61,22 @@ def test_materialized_view_needs_a_lag_query(server: Server, source: Source) -> 
         server.build_connection(), query, lag_query=lag_query, max_standby_lag_seconds=3600
     ):
         source.assert_working()
+
+
+@pytest.mark.parametrize(
+    ("lag_query", "cause"),
+    [
+        ("VALUES (0), (86400)", "2 rows, expected 1"),
+        ("SELECT 0; SELECT 86400", "2 rows, expected 1"),
+        ("SELECT 0, 86400", "2 columns, expected 1"),
+    ],
+)
+def test_lag_query_must_return_one_number(
+    server: Server, source: Source, lag_query: str, cause: str
+) -> None:
+    with source.start_agent(server.build_connection(), lag_query=lag_query):
+        assert source.get_outcome("new") == "refused"
+        source.assert_unavailable(cause)
 
 
 def test_logical_replica_is_no_fallback_without_a_lag_query(server: Server, source: Source) -> None:

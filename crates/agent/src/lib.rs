@@ -11,6 +11,7 @@ mod candidates;
 mod contribution;
 mod contributor;
 mod credentials;
+mod durable_file;
 mod forwarding;
 mod heartbeats;
 mod history;

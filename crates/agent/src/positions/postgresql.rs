@@ -91,15 +91,18 @@ impl PostgresqlSource {
     /// Returns the error that every lookup gets until the next call, if any.
     pub(super) async fn check_health(&self) -> Result<(), PostgresqlError> {
         self.hosts.close_expired_connections();
-        let result = (self.run_health_check(false).await)
-            .map(|(hosts, _)| Arc::from(hosts))
-            .map_err(PostgresqlError::from);
-        let previous = std::mem::replace(&mut *self.healthy_hosts.lock(), result.clone());
-        let index = result?[0].index;
-        if previous.map_or(0, |hosts| hosts[0].index) != index {
-            let host = self.hosts.get_label(index);
-            tracing::info!(host, "switched to another PostgreSQL host");
+        let result = (self.run_health_check(false).await).map_err(PostgresqlError::from);
+        let mut stored = self.healthy_hosts.lock();
+        let (hosts, errors) = result.inspect_err(|error| *stored = Err(error.clone()))?;
+        let summarize_hosts = |hosts: &[HealthyHost]| (hosts[0].index, hosts.len());
+        let previous = stored
+            .as_deref()
+            .map_or((0, self.hosts.get_count()), summarize_hosts);
+        if summarize_hosts(&hosts) != previous {
+            let (host, unusable) = (self.hosts.get_label(hosts[0].index), errors.join("; "));
+            tracing::info!(host, unusable, "the usable PostgreSQL hosts have changed");
         }
+        *stored = Ok(hosts.into());
         Ok(())
     }
 

@@ -2,7 +2,7 @@
 
 use std::{
     fs::{self, File},
-    io::{ErrorKind, Write},
+    io::ErrorKind,
     os::unix::fs::FileExt,
     path::Path,
 };
@@ -53,13 +53,7 @@ pub fn mark_damaged(directory: &Path) -> Result<(), BudgetError> {
 }
 
 fn replace_file(directory: &Path, bytes: &[u8]) -> Result<(), BudgetError> {
-    let path = directory.join(FILE_NAME);
-    let temporary_path = path.with_extension("new");
-    let mut file = File::create(&temporary_path)?;
-    file.write_all(bytes)?;
-    file.sync_all()?;
-    fs::rename(temporary_path, path)?;
-    File::open(directory)?.sync_all()?;
+    crate::durable_file::replace_file(&directory.join(FILE_NAME), bytes)?;
     Ok(File::open(directory.join(".."))?.sync_all()?)
 }
 

@@ -1,8 +1,7 @@
 //! The one rule by which a well-formed book may replace the previous one, and the files that it uses.
 
 use std::{
-    fs,
-    io::{self, Write},
+    fs, io,
     path::{Path, PathBuf},
 };
 
@@ -277,12 +276,7 @@ pub fn write_json_file(path: &Path, value: &impl Serialize) -> Result<(), CsvErr
         if fs::read(path).is_ok_and(|stored| stored == bytes) {
             return Ok(());
         }
-        let temporary_path = path.with_added_extension("new");
-        let mut file = fs::File::create(&temporary_path)?;
-        file.write_all(&bytes)?;
-        file.sync_all()?;
-        fs::rename(temporary_path, path)?;
-        fs::File::open(get_directory(path))?.sync_all()
+        crate::durable_file::replace_file(path, &bytes)
     };
     write_file().map_err(|error| CsvError::new(path, format!("cannot write the file: {error}")))
 }

@@ -224,6 +224,11 @@ impl Hosts {
         if let Some(query) = self.lag_query.as_deref().or(default_query) {
             let row = (transaction.query_row(query).await)
                 .context("cannot read the server's lag; set or correct lag_query")?;
+            ensure!(
+                row.len() == 1,
+                "lag_query returns {} columns, expected 1",
+                row.len()
+            );
             let lag_seconds = row.try_get(0)?.and_then(|text| text.parse::<f64>().ok());
             ensure!(
                 lag_seconds.is_some_and(|seconds| seconds.abs() <= self.max_lag_seconds.into()),

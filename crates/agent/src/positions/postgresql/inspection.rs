@@ -68,15 +68,19 @@ impl PlanNode {
         [self].into_iter().chain(descendants).collect()
     }
 
-    /// Returns the tables and functions that this subtree scans. A partition counts as its table.
+    /// Returns the tables and functions that this subtree scans, apart from those in its expressions.
+    /// A partition counts as its table.
     fn list_sources<'a>(&'a self, relations: &'a [Relation]) -> BTreeSet<&'a str> {
-        let get_source = |node: &'a Self| {
-            let name = node.source_name.as_ref()?;
+        let source = self.source_name.as_ref().map(|name| {
             let relation = (relations.iter())
-                .find(|relation| relation.schema == node.schema && relation.name == *name);
-            Some(relation.map_or(name, |relation| &relation.root).as_str())
-        };
-        (self.list_nodes().into_iter().filter_map(get_source)).collect()
+                .find(|relation| relation.schema == self.schema && relation.name == *name);
+            relation.map_or(name, |relation| &relation.root).as_str()
+        });
+        (self.plans.iter())
+            .filter(|node| !matches!(&*node.parent_relationship, "SubPlan" | "InitPlan"))
+            .flat_map(|node| node.list_sources(relations))
+            .chain(source)
+            .collect()
     }
 }
 
@@ -111,7 +115,10 @@ pub async fn inspect_query(
         "the query has a SUM, which lets a credit balance offset debt and skips NULL amounts; return one row for each loan, and if a SUM only adds up the entries of one loan, set allow_sum_within_loan = true"
     );
     check_branches(&plans, &relations)?;
-    let planned = BTreeSet::from_iter(plans.iter().flat_map(|plan| plan.list_sources(&relations)));
+    let planned = BTreeSet::from_iter(
+        (plans.iter().flat_map(PlanNode::list_nodes))
+            .flat_map(|node| node.list_sources(&relations)),
+    );
     for relation in &relations {
         let name = relation.root.as_str();
         ensure!(

@@ -1,16 +1,12 @@
 //! Remembers each promotion of a standby, so that a former primary is never used again.
 
-use std::{
-    collections::BTreeMap,
-    fs::{self, File},
-    io::{ErrorKind, Write},
-    path::Path,
-};
+use std::{collections::BTreeMap, fs, io::ErrorKind, path::Path};
 
 use anyhow::{Result, ensure};
 use serde::{Deserialize, Serialize};
 
 use super::transaction::{DatabaseId, ServerState};
+use crate::durable_file::replace_file;
 
 /// In the agent's data directory.
 pub const FILE_NAME: &str = "postgresql-timelines.json";
@@ -48,13 +44,10 @@ impl Timelines {
     }
 
     pub fn save_file(&self, data_directory: &Path) -> Result<()> {
-        let path = data_directory.join(FILE_NAME);
-        let temporary_path = path.with_extension("new");
-        let mut file = File::create(&temporary_path)?;
-        file.write_all(&serde_json::to_vec(self)?)?;
-        file.sync_all()?;
-        fs::rename(temporary_path, path)?;
-        Ok(File::open(data_directory)?.sync_all()?)
+        Ok(replace_file(
+            &data_directory.join(FILE_NAME),
+            &serde_json::to_vec(self)?,
+        )?)
     }
 
     /// `servers` has the state of each host, or `None` if it did not answer.

@@ -144,6 +144,30 @@ impl TlsOptions {
         let certificates = read_trusted_certificates(self.ca_file.as_deref())?;
         let mut roots = RootCertStore::empty();
         roots.add_parsable_certificates(certificates.iter().cloned());
+        let trust = Trust {
+            roots: roots.into(),
+            crl_file: self.crl_file.clone(),
+            certificates,
+            checks_name: self.mode != TlsMode::VerifyChain,
+        };
+        trust.build_chain_verifier()?;
+        Ok(trust)
+    }
+}
+
+/// Accepts what WebPKI does, and two forms that PostgreSQL's manual creates and libpq accepts: a
+/// self-signed CA certificate as the server's, and the host name in the common name only.
+#[derive(Debug)]
+struct Trust {
+    roots: Arc<RootCertStore>,
+    crl_file: Option<PathBuf>,
+    certificates: Vec<CertificateDer<'static>>,
+    checks_name: bool,
+}
+
+impl Trust {
+    /// Reads `crl_file` for each connection, since a CRL expires within days.
+    fn build_chain_verifier(&self) -> Result<Arc<WebPkiServerVerifier>> {
         let mut revocation_lists = Vec::new();
         if let Some(path) = &self.crl_file {
             revocation_lists = CertificateRevocationListDer::pem_file_iter(path)
@@ -152,29 +176,13 @@ impl TlsOptions {
                 .with_context(|| format!("cannot read sslcrl from {}", path.display()))?;
             ensure!(!revocation_lists.is_empty(), "sslcrl has no PEM CRL");
         }
-        let chain_verifier =
-            WebPkiServerVerifier::builder_with_provider(roots.into(), default_provider().into())
-                .with_crls(revocation_lists)
-                .build()
-                .context("cannot verify certificates; check sslrootcert and sslcrl")?;
-        Ok(Trust {
-            chain_verifier,
-            certificates,
-            checks_name: self.mode != TlsMode::VerifyChain,
-        })
+        WebPkiServerVerifier::builder_with_provider(self.roots.clone(), default_provider().into())
+            .with_crls(revocation_lists)
+            .enforce_revocation_expiration()
+            .build()
+            .context("cannot verify certificates; check sslrootcert and sslcrl")
     }
-}
 
-/// Accepts what WebPKI does, and two forms that PostgreSQL's manual creates and libpq accepts: a
-/// self-signed CA certificate as the server's, and the host name in the common name only.
-#[derive(Debug)]
-struct Trust {
-    chain_verifier: Arc<WebPkiServerVerifier>,
-    certificates: Vec<CertificateDer<'static>>,
-    checks_name: bool,
-}
-
-impl Trust {
     fn verify_certificate(
         &self,
         leaf: &CertificateDer,
@@ -183,9 +191,9 @@ impl Trust {
         now: UnixTime,
     ) -> Result<(), Error> {
         use CertificateError::{BadEncoding, NotValidForName, NotValidForNameContext};
-        let Err(error) =
-            (self.chain_verifier).verify_server_cert(leaf, intermediates, name, &[], now)
-        else {
+        let verifier =
+            (self.build_chain_verifier()).map_err(|error| Error::General(format!("{error:#}")))?;
+        let Err(error) = verifier.verify_server_cert(leaf, intermediates, name, &[], now) else {
             return Ok(());
         };
         let (_, parsed) = x509_parser::parse_x509_certificate(leaf).map_err(|_| BadEncoding)?;

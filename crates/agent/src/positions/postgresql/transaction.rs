@@ -5,8 +5,9 @@
 
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, anyhow};
 use deadpool_postgres::Object;
+use futures::future::OptionFuture;
 use tokio::time::timeout;
 use tokio_postgres::{
     Client, Row, SimpleQueryMessage, SimpleQueryRow,
@@ -22,6 +23,8 @@ pub const STATEMENT_TIMEOUT: Duration = Duration::from_millis(1500);
 const LOCK_TIMEOUT: Duration = Duration::from_millis(700);
 /// A server that is silent for this long has not applied [`STATEMENT_TIMEOUT`].
 const RESPONSE_TIMEOUT: Duration = Duration::from_millis(2000);
+/// Lets both statements of an abandoned lookup end before a cancel request is sent.
+const ROLLBACK_TIMEOUT: Duration = STATEMENT_TIMEOUT.saturating_add(RESPONSE_TIMEOUT);
 /// How long a connection whose backend ignores a cancel request keeps its slot in the pool.
 const UNRESPONSIVE_TIMEOUT: Duration = Duration::from_secs(60);
 /// Returns the fields of [`ServerState`]. The instances of Amazon Aurora share their storage, and have
@@ -54,7 +57,12 @@ pub struct ServerState {
 }
 
 /// Dropping it, at any await point, rolls back in the background.
-pub struct Transaction(Option<(Object, MakeRustlsConnect)>);
+pub struct Transaction {
+    connection: Option<Object>,
+    /// Set once the server has answered `BEGIN`. Before that no statement needs a cancel request, and
+    /// the driver's can crash PgBouncer 1.18 (journal/bug-cancel-crashes-pooler.md).
+    cancel_connector: Option<MakeRustlsConnect>,
+}
 
 impl Transaction {
     /// Starts a transaction on `connection`. `connector` sends the cancel request, if one is needed.
@@ -72,9 +80,13 @@ impl Transaction {
             STATEMENT_TIMEOUT.as_millis(),
             LOCK_TIMEOUT.as_millis()
         );
-        let transaction = Self(Some((connection, connector)));
+        let mut transaction = Self {
+            connection: Some(connection),
+            cancel_connector: None,
+        };
         let row =
             (transaction.query_row(&statements).await).context("cannot start a transaction")?;
+        transaction.cancel_connector = Some(connector);
         let [is_standby, is_read_only] = [0, 1].map(|index| row.get(index) == Some("t"));
         let parse_integer = |index| {
             (row.get(index).and_then(|text| text.parse::<i64>().ok())).context(
@@ -94,8 +106,7 @@ impl Transaction {
     }
 
     fn get_client(&self) -> &Client {
-        let (connection, _) = self.0.as_ref().expect("only drop takes the connection");
-        connection
+        (self.connection.as_ref()).expect("only drop takes the connection")
     }
 
     /// Makes a later statement fail if it needs a lock that is not free. A timeout of 0 would mean none.
@@ -122,14 +133,17 @@ impl Transaction {
         wait_for_response(self.get_client().query_typed(statement, &parameters)).await
     }
 
-    /// Runs `statements`, and returns the first row.
+    /// Runs `statements`, which must return one row in all.
     pub async fn query_row(&self, statements: &str) -> Result<SimpleQueryRow> {
         let messages = self.run_commands(statements).await?;
         let find_row = |message| match message {
             SimpleQueryMessage::Row(row) => Some(row),
             _ => None,
         };
-        (messages.into_iter().find_map(find_row)).context("the server returned no row")
+        let rows = Vec::from_iter(messages.into_iter().filter_map(find_row));
+        let [row] = <[_; 1]>::try_from(rows)
+            .map_err(|rows| anyhow!("the server returned {} rows, expected 1", rows.len()))?;
+        Ok(row)
     }
 }
 
@@ -142,22 +156,25 @@ async fn wait_for_response<T>(
 
 impl Drop for Transaction {
     fn drop(&mut self) {
-        if let Some((connection, connector)) = self.0.take() {
-            tokio::spawn(release_connection(connection, connector));
+        if let Some(connection) = self.connection.take() {
+            tokio::spawn(release_connection(connection, self.cancel_connector.take()));
         }
     }
 }
 
 /// Frees the connection's slot only when its backend is idle. A backend that waits does not notice
 /// a closed socket, so replacing its connection at once would add a backend for every timeout.
-async fn release_connection(connection: Object, connector: MakeRustlsConnect) {
+async fn release_connection(connection: Object, connector: Option<MakeRustlsConnect>) {
     let is_reusable = {
         let mut rollback = std::pin::pin!(connection.batch_execute("ROLLBACK"));
-        match timeout(RESPONSE_TIMEOUT, &mut rollback).await {
+        match timeout(ROLLBACK_TIMEOUT, &mut rollback).await {
             Ok(result) => result.is_ok(),
             Err(_) => {
                 let token = connection.cancel_token();
-                let cancel_request = timeout(RESPONSE_TIMEOUT, token.cancel_query(connector));
+                let cancel_request = OptionFuture::from(
+                    connector
+                        .map(|connector| timeout(RESPONSE_TIMEOUT, token.cancel_query(connector))),
+                );
                 _ = tokio::join!(cancel_request, timeout(UNRESPONSIVE_TIMEOUT, rollback));
                 // A delayed cancel request would end another borrower's query.
                 false
