@@ -115,8 +115,9 @@ impl BorrowerIdFormat {
         let reduced = self.reduce_id(id.as_str().into(), canonical);
         if self.width.is_none() {
             // A database may store the ID with or without an optional zero.
+            let comparable = id.replace(|c: char| !c.is_alphanumeric() && !reduced.contains(c), "");
             let has_optional_zero =
-                find_leading_zeros(&reduced).len() < find_leading_zeros(&id).len();
+                find_leading_zeros(&reduced).len() < find_leading_zeros(&comparable).len();
             let is_between_lengths = is_digits(&id)
                 && digits.len() > id.len()
                 && (digits.len()..=MAX_BORROWER_ID_LENGTH)

@@ -214,6 +214,8 @@ fn request_with_an_optional_leading_zero_is_refused() {
         ("[0-9]{4,9}", "0012", Ok("0012")),
         ("[0-9]{7,8}-[0-9K]", "01234567-4", Err(AmbiguousFormat)),
         ("[0-9]{7,8}-[0-9K]", "01234567-K", Err(AmbiguousFormat)),
+        ("[A-Z0-9-]+", "AB-01-23", Err(AmbiguousFormat)),
+        ("[0-9]+-[0-9]+", "01-23", Ok("01-23")),
         ("[0-9a-f]+", "a01b23", Ok("a01b23")),
     ] {
         assert_formatted(json!({"pattern": pattern}), &[(id, expected)]);
