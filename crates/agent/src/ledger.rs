@@ -3,6 +3,7 @@
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use bulwark_protocol::{
+    book_stamp::BookStamp,
     heartbeat::{Heartbeat, HeartbeatResponse},
     ids::{BankId, GroupId, JobId, PublicKey, ShardId},
     job::Job,
@@ -241,6 +242,22 @@ impl Ledger {
         self.send_request(request, DIRECTORY_TIMEOUT)
             .await
             .map(drop)
+    }
+
+    /// Reports `stamp`, and returns the bank's newest. A shard before version 5 knows of no other.
+    pub async fn exchange_book_stamps(
+        &self,
+        stamp: Option<BookStamp>,
+    ) -> Result<Option<BookStamp>, LedgerError> {
+        let response = self
+            .send_request(BankRequest::ExchangeBookStamps(stamp), REQUEST_TIMEOUT)
+            .await;
+        if matches!(response, Err(LedgerError::Rejected(_)))
+            && !self.fetch_unique_id_support().await?
+        {
+            return Ok(stamp);
+        }
+        expect_variant!(response?, BookStamp)
     }
 
     pub async fn report_ready_shards(&self, shards: Vec<ShardId>) -> Result<(), LedgerError> {

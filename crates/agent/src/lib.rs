@@ -39,6 +39,7 @@ use bulwark_node::agent_config as config;
 pub use credentials::is_valid_token;
 pub use http::build_openapi;
 pub use positions::{
-    Book, BookGuard, BookStatistics, CsvError, Position, PostgresqlSource, get_staged_path,
+    BOOK_STAMP_LEASE, Book, BookGuard, BookStatistics, CsvError, Position, PostgresqlSource,
+    get_staged_path,
 };
 pub use runtime::run;

@@ -11,10 +11,10 @@ use bulwark_node::{NodeContext, Readiness};
 use bulwark_protocol::{MAX_AMOUNT_CENTS, borrower_id::BorrowerId, sealing::VALUE_COUNT};
 use zeroize::ZeroizeOnDrop;
 
-use self::csv_file::CsvFile;
+pub(crate) use self::csv_file::CsvFile;
 pub use self::{
     csv_book::{Book, BookStatistics, CsvError},
-    csv_file::{Announcement, BookGuard, get_staged_path},
+    csv_file::{Announcement, BOOK_STAMP_LEASE, BookGuard, get_staged_path},
     postgresql::{PostgresqlError, PostgresqlSource},
 };
 use crate::config::PositionSourceConfig;
@@ -128,7 +128,7 @@ impl PositionSource {
         Ok(match &self.0 {
             Backend::Empty => Position::default(),
             Backend::Csv(file) => {
-                file.has_asked_siblings.wait().await;
+                file.wait_for_lease().await?;
                 file.get_book().await?.get_position(borrower_id)
             }
             Backend::Postgresql(source) => source.get_position(borrower_id).await?,

@@ -6,7 +6,7 @@ use std::{
 };
 
 use anyhow::{Context, bail, ensure};
-use bulwark_agent::{Book, BookGuard, PostgresqlSource, get_staged_path};
+use bulwark_agent::{BOOK_STAMP_LEASE, Book, BookGuard, PostgresqlSource, get_staged_path};
 use bulwark_node::{
     ConfigFile,
     agent_config::{AgentConfig, CsvConfig, PositionSourceConfig},
@@ -180,15 +180,16 @@ fn switch_book(file: &ConfigFile) -> anyhow::Result<()> {
     Ok(())
 }
 
-/// Returns once the bank's other agents, as far as they are reachable, no longer use the former book.
+/// Returns once the bank's other agents no longer use the former book.
 fn wait_for_announcement(guard: &BookGuard) -> anyhow::Result<()> {
     let deadline = Instant::now() + SWITCH_TIMEOUT;
     loop {
         if let Some(agents) = guard.find_unreached_agents() {
+            if !agents.is_empty() {
+                std::thread::sleep(BOOK_STAMP_LEASE);
+            }
             for agent in agents {
-                eprintln!(
-                    "warning: {agent} has not confirmed the switch; give it the new book before it answers checks"
-                );
+                eprintln!("warning: {agent} did not answer; give it the new book too");
             }
             return Ok(());
         }

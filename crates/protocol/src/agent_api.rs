@@ -3,6 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::{
+    book_stamp::BookStamp,
     job::{JobHeader, SealedInput},
     ledger_api::ContributionSpan,
     outage::OutageStatement,
@@ -26,22 +27,6 @@ pub enum AgentRequest {
     RequestProbe,
     /// A message that shows that the sender can connect to the receiver, which has asked for it.
     Probe,
-}
-
-/// Orders the CSV books of one bank. It never leaves that bank.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct BookStamp {
-    /// The file's modification time, and its change time for a tie, in Unix seconds and nanoseconds.
-    pub times: [(i64, i64); 2],
-    /// Equal for files with the same rows.
-    pub digest: [u8; 16],
-}
-
-impl BookStamp {
-    /// Returns whether `other` is a later book with different rows.
-    pub fn is_superseded_by(&self, other: &Self) -> bool {
-        self.times < other.times && self.digest != other.digest
-    }
 }
 
 /// Asks an agent to answer for the jobs that it has charged too, so that the sender can refund them.

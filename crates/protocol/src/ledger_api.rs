@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     GROUP_SIZE,
+    book_stamp::BookStamp,
     forwarding::{ForwardingStatus, RuleCopy},
     heartbeat::{Heartbeat, HeartbeatResponse, SubmissionCounts},
     ids::{
@@ -166,6 +167,9 @@ pub enum BankRequest {
     /// Like `ListJobs`, but examines a bounded number of entries. Answered with `JobBatch`. A leader of
     /// wire version 4 rejects it.
     ScanJobs(JobScan),
+    /// Records the newest CSV book that the caller knows of, with a masked digest. Answered with
+    /// `BookStamp`, linearizably, and rejected until the shard has turned on version 5.
+    ExchangeBookStamps(Option<BookStamp>),
 }
 
 /// Selects terminal jobs of the caller's bank, as [`BankRequest::ListJobs`] does.
@@ -292,6 +296,8 @@ pub enum BankResponse {
     /// Like `Overloaded`, but only the live jobs are too many, so the agent may submit the job again
     /// with a new credit. From [`BACKLOG_WIRE_VERSION`].
     Backlogged,
+    /// The newest CSV book that any agent of the caller's bank has reported.
+    BookStamp(Option<BookStamp>),
 }
 
 /// The first wire version with [`BankResponse::Backlogged`].

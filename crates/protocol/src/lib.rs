@@ -3,6 +3,7 @@
 
 pub mod agent_api;
 mod application;
+pub mod book_stamp;
 pub mod borrower_id;
 pub mod config;
 pub mod document;

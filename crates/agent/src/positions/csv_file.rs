@@ -18,15 +18,18 @@ use std::{
     time::{Duration, Instant},
 };
 
-use bulwark_protocol::{agent_api::BookStamp, borrower_id::BorrowerIdFormat, topology::Topology};
+use bulwark_protocol::{book_stamp::BookStamp, borrower_id::BorrowerIdFormat, topology::Topology};
 use metrics::{Gauge, gauge};
 use parking_lot::{Mutex, RwLock};
 use tokio::{
-    sync::{SetOnce, mpsc, oneshot, watch},
+    sync::{mpsc, oneshot, watch},
     time::timeout,
 };
 
-pub use self::guard::{Announcement, BookGuard, get_staged_path};
+pub use self::{
+    guard::{Announcement, BookGuard, get_staged_path},
+    newest_book::BOOK_STAMP_LEASE,
+};
 use self::{
     guard::{Baseline, StagingReport, read_json_file, write_json_file},
     local_book::LocalBook,
@@ -305,8 +308,7 @@ impl Loader {
             return Err(CsvError::new(path, cause));
         }
         guard.check_profile(path, loaded.version, &book.profile, newest_stamp)?;
-        newest.merge_stamp(stamp);
-        newest.save_stamp()?;
+        newest.accept_stamp(stamp)?;
         let baseline = Baseline {
             profile: book.profile.clone(),
             version: Some(loaded.version),
@@ -348,8 +350,6 @@ fn is_finished_before_start(
 pub struct CsvFile {
     source: Arc<Source>,
     requests: mpsc::Sender<oneshot::Sender<LoadResult>>,
-    /// Set once the agent has asked the bank's other agents for their newest book.
-    pub has_asked_siblings: SetOnce<()>,
 }
 
 impl CsvFile {
@@ -382,11 +382,17 @@ impl CsvFile {
                     .for_each(|reply| _ = reply.send(result.clone()));
             }
         });
-        Ok(Arc::new(Self {
-            source,
-            requests,
-            has_asked_siblings: SetOnce::new(),
-        }))
+        Ok(Arc::new(Self { source, requests }))
+    }
+
+    /// Fails if another agent of the bank may have a newer book that this one has not heard of.
+    pub async fn wait_for_lease(&self) -> Result<(), CsvError> {
+        let cause =
+            "neither the ledger nor the bank's other agents answer, so a newer book may be in use";
+        match self.source.newest.wait_for_lease().await {
+            true => Ok(()),
+            false => Err(CsvError::new(&self.source.guard.config.path, cause)),
+        }
     }
 
     pub fn get_newest_book(&self) -> &NewestBook {

@@ -622,9 +622,7 @@ async fn second_agent_never_answers_from_a_replaced_book_and_a_rollout_fails_no_
     cluster.stop().await;
 }
 
-/// The open part of journal/bug-two-agents-different-books.md.
 #[tokio::test]
-#[should_panic(expected = "a debtor is approved from a replaced book")]
 async fn agent_that_has_not_reached_its_sibling_since_a_switch_approves_no_debtor() {
     let fixture = Fixture::start_with_two_agents().await;
     let (cluster, agents) = (&fixture.cluster, [AGENT, SECOND_AGENT].map(parse_node));
@@ -633,11 +631,18 @@ async fn agent_that_has_not_reached_its_sibling_since_a_switch_approves_no_debto
     fixture.switch_book(AGENT).await;
     cluster.stop_process(agents[0]).await;
     start_agent(cluster, agents[1]).await;
-    let outcome = fixture.run_check("b-2").await;
-    assert_ne!(
-        outcome, Approved,
-        "a debtor is approved from a replaced book"
-    );
+    assert_eq!(fixture.run_check("b-2").await, Refused(424));
+    fixture.stage_debtor("second.csv", "b-2");
+    assert_eq!(fixture.run_check("b-2").await, Declined);
+
+    start_agent(cluster, agents[0]).await;
+    cluster.pause_process(agents[1]).unwrap();
+    fixture.stage_debtor("bank-01.csv", "b-3");
+    fixture.switch_book(AGENT).await;
+    cluster.kill_process(agents[0]).unwrap();
+    cluster.signal_process(agents[1], Signal::CONT).unwrap();
+    assert_eq!(fixture.run_check("b-3").await, Refused(424));
+    cluster.stop().await;
 }
 
 #[tokio::test]

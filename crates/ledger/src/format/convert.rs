@@ -112,6 +112,7 @@ convert_scalars! {
     u8 as u8: |value| value, *value;
     u32 as u32: |value| value, *value;
     u64 as u64: |value| value, *value;
+    i64 as i64: |value| value, *value;
     String as String: |value| value, value.clone();
     Bytes as Bytes: |value| value, value.clone();
     SealedInput as Bytes: |value| Self(value), value.0.clone();

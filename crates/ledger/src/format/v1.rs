@@ -85,6 +85,7 @@ define_stored_types! {
     } without {
         SetSettings,
         SetWebhook,
+        RecordBookStamp,
         DiscardCallbacks,
         RedeliverEntry,
         StoreRuleCopy,
@@ -137,6 +138,7 @@ define_stored_types! {
         account: Account, live_bytes: u64, pruned_count: u64, entry_count: u64, outbox: Vec<(u64, u64)>,
     } defaults {
         webhooks: Default::default(),
+        book_stamp: None,
         redeliveries: Default::default(),
     };
     struct LedgerState = state::LedgerState {

@@ -107,6 +107,7 @@ define_stored_types! {
     } without {
         SetSettings,
         SetWebhook,
+        RecordBookStamp,
         DiscardCallbacks,
         RedeliverEntry,
         StoreRuleCopy,
@@ -168,6 +169,7 @@ define_stored_types! {
         account: Account, live_bytes: u64, pruned_count: u64, entry_count: u64, outbox: Vec<(u64, u64)>,
     } defaults {
         webhooks: Default::default(),
+        book_stamp: None,
         redeliveries: Default::default(),
     };
     struct Forwarding = state::forwarding::Forwarding {

@@ -1,7 +1,7 @@
 //! Format version 4, the newest. It can change until a release has written it.
 
 use bulwark_protocol::{
-    forwarding, ids, job, ledger_api, policy, reference, shard_settings, subject,
+    book_stamp, forwarding, ids, job, ledger_api, policy, reference, shard_settings, subject,
 };
 use bytes::Bytes;
 
@@ -104,6 +104,7 @@ define_stored_types! {
         joining_banks: Vec<(u16, u64)>,
         draining_groups: Vec<u16>,
     };
+    struct BookStamp = book_stamp::BookStamp { times: [(i64, i64); 2], digest: [u8; 16] };
     struct Submission = command::Submission { job: LoggedJob, fee_cents: u64, cutoff: u64, checked_sequence: u64 };
     enum Command = command::Command {
         Submit(submission: Submission),
@@ -124,6 +125,7 @@ define_stored_types! {
         RestoreForwardingRules { recovery_id: u64, rules: Vec<ForwardingRule> },
         SetSettings(settings: ShardSettings),
         MoveEntries { first_sequence: u64, entries: Vec<TerminalEntry> },
+        RecordBookStamp { bank: u16, stamp: BookStamp },
     };
 
     struct TerminalEntry = state::TerminalEntry {
@@ -180,6 +182,7 @@ define_stored_types! {
         account: Account, live_bytes: u64, pruned_count: u64, entry_count: u64, outbox: Vec<(u64, u64)>,
         webhooks: Vec<(u8, bool)>,
         redeliveries: Vec<(u64, u64)>,
+        book_stamp: Option<BookStamp>,
     };
     struct Forwarding = state::forwarding::Forwarding {
         rule: ForwardingRule, last_cutoff: u64, end_sequence: Option<u64>,

@@ -1,9 +1,13 @@
 //! The requests of agents. Each acts on the caller's own jobs, contributions, outbox and account.
 
-use std::sync::atomic::Ordering;
+use std::{
+    sync::atomic::Ordering,
+    time::{Duration, UNIX_EPOCH},
+};
 
 use bulwark_protocol::{
-    ids::AgentId,
+    book_stamp::BookStamp,
+    ids::{AgentId, BankId},
     ledger_api::{
         BankRequest, BankResponse, Directory, JobScan, LeaderHint, MAX_BATCH_COUNT, ShardTotals,
     },
@@ -13,7 +17,7 @@ use super::{
     Ledger, RequestError,
     validation::{check_count, require},
 };
-use crate::state::JobKey;
+use crate::{command::Command, state::JobKey};
 
 impl Ledger {
     pub(super) async fn handle_bank_request(
@@ -107,6 +111,9 @@ impl Ledger {
             BankRequest::ReportWebhook(setting) => {
                 BankResponse::HasWebhook(self.handle_webhook_report(agent, setting).await?)
             }
+            BankRequest::ExchangeBookStamps(stamp) => {
+                BankResponse::BookStamp(self.exchange_book_stamps(bank, stamp).await?)
+            }
             BankRequest::Redeliver(job_id) => {
                 wrap_job(self.redeliver_callback(JobKey { bank, job_id }).await?)
             }
@@ -136,6 +143,24 @@ impl Ledger {
                 BankResponse::JobBatch(self.scan_jobs(bank, scan, MAX_BATCH_COUNT).await?)
             }
         })
+    }
+
+    async fn exchange_book_stamps(
+        &self,
+        bank: BankId,
+        stamp: Option<BookStamp>,
+    ) -> Result<Option<BookStamp>, RequestError> {
+        self.require_rules_version(5)?;
+        let get_stamp = || self.shared.core.lock().state.get_book_stamp(bank);
+        let now = UNIX_EPOCH + Duration::from_millis(self.get_leader_time()?.0);
+        match stamp.filter(|&stamp| Some(stamp) > get_stamp() && !stamp.is_in_future(now)) {
+            Some(stamp) => drop(
+                self.propose_command(Command::RecordBookStamp { bank, stamp })
+                    .await?,
+            ),
+            None => self.replica.wait_for_linearizable_read().await.map(drop)?,
+        }
+        Ok(get_stamp())
     }
 
     fn build_directory(&self) -> Result<Directory, RequestError> {

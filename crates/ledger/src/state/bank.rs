@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use bulwark_protocol::ledger_api::Account;
+use bulwark_protocol::{book_stamp::BookStamp, ledger_api::Account};
 
 use super::{Parameters, range_set::RangeSet};
 
@@ -18,6 +18,8 @@ pub(crate) struct Bank {
     pub redeliveries: BTreeMap<u64, u64>,
     /// For the index of each agent that has reported, whether it has had a webhook that it has not disabled.
     pub webhooks: BTreeMap<u8, bool>,
+    /// Of the newest CSV book that any of the bank's agents has accepted, if it has several.
+    pub book_stamp: Option<BookStamp>,
 }
 
 impl Bank {

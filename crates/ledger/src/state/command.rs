@@ -6,6 +6,7 @@
 use std::sync::Arc;
 
 use bulwark_protocol::{
+    book_stamp::BookStamp,
     forwarding::{ForwardingRule, RuleCopy},
     ids::{BankId, FencingToken, GroupId, ShardId, WorkerId},
     ledger_api::{GroupKey, GroupRecord, GroupReport, JobRecord},
@@ -121,6 +122,13 @@ pub enum Command {
         first_sequence: u64,
         /// The retained entries before it.
         entries: Vec<Arc<TerminalEntry>>,
+    },
+    /// Records a bank's CSV book, unless a later one is recorded.
+    RecordBookStamp {
+        /// The book's owner.
+        bank: BankId,
+        /// Its digest is masked.
+        stamp: BookStamp,
     },
 }
 

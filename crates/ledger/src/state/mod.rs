@@ -178,6 +178,11 @@ impl LedgerState {
                 bank.webhooks.insert(agent_index, has_webhook);
                 CommandResult::Done
             }
+            Command::RecordBookStamp { bank, stamp } => {
+                let bank = self.banks.entry(bank).or_default();
+                bank.book_stamp = bank.book_stamp.max(Some(stamp));
+                CommandResult::Done
+            }
             Command::DiscardCallbacks { bank, end_sequence } => {
                 (self.banks.entry(bank).or_default()).discard_callbacks(end_sequence);
                 CommandResult::Done

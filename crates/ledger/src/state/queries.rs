@@ -7,6 +7,7 @@ use std::{
 };
 
 use bulwark_protocol::{
+    book_stamp::BookStamp,
     ids::{BankId, Digest, FencingToken, GroupId, JobId, PublicKey},
     job::{Lease, SignedResult},
     ledger_api::{Account, GroupRecord, GroupStatus, JobRecord, ShardTotals},
@@ -267,5 +268,10 @@ impl LedgerState {
         } else {
             now.get_ms_since(load.reported_at)
         }
+    }
+
+    /// Returns the stamp of the newest CSV book that the agents of `bank` have reported.
+    pub fn get_book_stamp(&self, bank: BankId) -> Option<BookStamp> {
+        self.banks.get(&bank)?.book_stamp
     }
 }

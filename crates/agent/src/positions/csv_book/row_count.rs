@@ -1,7 +1,12 @@
 //! Recognizes a line that states the number of rows.
 
-use super::id_cell::is_totals_label;
+use bulwark_protocol::sealing::VALUE_COUNT;
 
+use super::id_cell::is_totals_label;
+use crate::positions::amount::parse_cell;
+
+/// These are compared with their case, since a loan can be for a trailer.
+const TRAILER_IDS: [&str; 2] = ["TRL", "TRAILER"];
 /// These mark a trailer even if its number is in the ID column of a complete record.
 const TRAILER_LABELS: [&str; 4] = ["trl", "trailer", "eof", "count"];
 /// The other words before the number. They can also be a column's values, such as the boolean `t`.
@@ -22,7 +27,20 @@ fn is_listed(word: &str, lists: &[&[&str]]) -> bool {
 
 /// Returns whether a cell marks its record as control totals or a trailer.
 pub fn is_control_label(cell: &str) -> bool {
-    is_totals_label(cell) || matches!(cell, "TRL" | "TRAILER")
+    is_totals_label(cell) || TRAILER_IDS.contains(&cell)
+}
+
+/// Parses a trailer that a query or a data frame writes as a row: its ID is the label, and its only
+/// amount is the count.
+pub fn parse_trailer_row(id_cell: &str, amount_cells: [&[u8]; VALUE_COUNT]) -> Option<RowCount> {
+    let mut cells = amount_cells.into_iter().filter(|cell| !cell.is_empty());
+    match (cells.next(), cells.next()) {
+        (Some(cell), None) if TRAILER_IDS.contains(&id_cell) => Some(RowCount {
+            count: parse_cell(cell, true).ok()?.cents.try_into().ok()?,
+            is_from_client: false,
+        }),
+        _ => None,
+    }
 }
 
 /// Parses a line that states a row count and nothing else. `id_cell` is the text in its ID column,

@@ -13,7 +13,7 @@ use super::{
     id_cell::{is_rounded_number, is_totals_label},
     index::{Index, RowBatch},
     records::{Field, RecordReader},
-    row_count::{is_control_label, parse_row_count},
+    row_count::{is_control_label, parse_row_count, parse_trailer_row},
     summary::{Control, Summary},
 };
 use crate::{
@@ -270,13 +270,17 @@ impl RowParser<'_> {
             .get(self.header.borrower_index)
             .filter(|_| may_be_row);
         let id_cell = id_field.map(|field| field.decode_text());
+        let amount_cells = (self.header.amount_indexes)
+            .map(|index| fields.get(index).map_or(&[][..], |field| field.bytes));
+        let trailer = (id_cell.as_deref()).and_then(|cell| parse_trailer_row(cell, amount_cells));
         let line = TextLine::new(fields);
         if line.is_blank_or_rule() {
             return Ok(true);
         }
         if line.has_prefix(&self.config.footer_prefixes) {
             (self.summary.first_footer_row).get_or_insert_with(get_row);
-        } else if let Some(count) = parse_row_count(&line.0, id_cell.as_deref()) {
+        } else if let Some(count) = trailer.or_else(|| parse_row_count(&line.0, id_cell.as_deref()))
+        {
             self.summary
                 .add_control(get_row(), Control::RowCount(count))?;
         } else if !is_header(fields) {

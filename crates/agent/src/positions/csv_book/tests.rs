@@ -805,3 +805,13 @@ fn unquoted_name_in_shift_jis_is_read_between_pipes() {
         "a name in Shift_JIS refuses the book"
     );
 }
+
+#[test]
+fn trailer_row_is_read_in_any_column_order_and_number_format() {
+    let header = Vec::from_iter(HEADER.rsplit(',')).join(",");
+    for count in ["1000", "1000.0", "\"1,000\""] {
+        let rows = "north,1,0,1,b-2\n".repeat(1000);
+        let book = parse_bytes(format!("branch,{header}\n{rows}all,,,{count},TRL\n").as_bytes());
+        assert!(book.unwrap().get_statistics().has_row_count, "{count}");
+    }
+}

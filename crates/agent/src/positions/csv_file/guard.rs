@@ -3,12 +3,13 @@
 use std::{
     fs, io,
     path::{Path, PathBuf},
+    time::SystemTime,
 };
 
-use bulwark_protocol::agent_api::BookStamp;
+use bulwark_protocol::book_stamp::BookStamp;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
-use super::version::{FileVersion, check_not_mounted, get_directory, is_in_future};
+use super::version::{FileVersion, check_not_mounted, get_directory};
 use crate::{
     config::CsvConfig,
     positions::{Book, CsvError, csv_book::BookProfile},
@@ -50,6 +51,8 @@ pub struct Announcement {
     pub stamp: Option<BookStamp>,
     /// The names of the agents that did not answer.
     pub unreached_agents: Vec<String>,
+    /// Whether those find the stamp in the ledger.
+    pub is_in_ledger: bool,
 }
 
 /// Returns the path at which the agent looks for the successor of the book at `path`.
@@ -104,11 +107,13 @@ impl BookGuard {
     }
 
     /// Returns the bank's other agents that have not heard of the current book, or `None` until the
-    /// agent has tried to tell them.
+    /// agent has told all of them or the ledger.
     pub fn find_unreached_agents(&self) -> Option<Vec<String>> {
         let announcement: Announcement = read_json_file(&self.announcement_path).ok()?;
         let times = FileVersion::find(&self.config.path)?.get_times();
-        (announcement.stamp?.times >= times).then_some(announcement.unreached_agents)
+        let is_published = announcement.is_in_ledger || announcement.unreached_agents.is_empty();
+        (is_published && announcement.stamp?.times >= times)
+            .then_some(announcement.unreached_agents)
     }
 
     pub(super) fn read_newest_stamp(&self) -> Option<BookStamp> {
@@ -183,7 +188,7 @@ impl BookGuard {
         self.check_age(path, version)?;
         let mut changes = self.list_changes(version, profile);
         match newest.filter(|newest| version.build_stamp(profile).is_superseded_by(newest)) {
-            Some(newest) if is_in_future(&newest) => {
+            Some(newest) if newest.is_in_future(SystemTime::now()) => {
                 changes.push("the previous modification time is in the future".into());
             }
             Some(_) => return Err(CsvError::new(path, SUPERSEDED_CAUSE)),

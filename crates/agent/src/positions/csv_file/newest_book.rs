@@ -1,18 +1,26 @@
 //! Remembers the newest book that any of the bank's agents has accepted, so that none uses an older one.
 
-use std::path::PathBuf;
-
-use bulwark_protocol::agent_api::BookStamp;
-use parking_lot::Mutex;
-use tokio::sync::watch;
-
-use super::{
-    guard::{Announcement, BookGuard, write_json_file},
-    version::is_in_future,
+use std::{
+    path::PathBuf,
+    time::{Duration, SystemTime},
 };
+
+use bulwark_protocol::book_stamp::BookStamp;
+use parking_lot::Mutex;
+use tokio::{
+    sync::watch,
+    time::{Instant, timeout},
+};
+
+use super::guard::{Announcement, BookGuard, write_json_file};
 use crate::positions::CsvError;
 
+/// How long after asking the ledger, or all other agents, an agent relies on its stamp of the newest book.
+pub const BOOK_STAMP_LEASE: Duration = Duration::from_secs(4);
+
 pub struct NewestBook {
+    /// `None` for a bank's only agent, which needs no lease.
+    lease_end: watch::Sender<Option<Instant>>,
     stamp: watch::Sender<Option<BookStamp>>,
     /// Locked during a write.
     path: Mutex<PathBuf>,
@@ -22,6 +30,7 @@ pub struct NewestBook {
 impl NewestBook {
     pub(super) fn load(guard: &BookGuard) -> Self {
         Self {
+            lease_end: watch::Sender::new(Some(Instant::now())),
             stamp: watch::Sender::new(guard.read_newest_stamp()),
             path: guard.newest_path.clone().into(),
             announcement_path: guard.announcement_path.clone(),
@@ -36,17 +45,39 @@ impl NewestBook {
         self.stamp.subscribe()
     }
 
-    /// Keeps `stamp` in memory if it is the newest, and returns whether it is. A time in the future
-    /// is from a wrong clock, and never wins.
+    /// Keeps `stamp` in memory if it is the newest, and returns whether it is.
     pub fn merge_stamp(&self, stamp: BookStamp) -> bool {
         self.stamp.send_if_modified(|newest| {
-            let is_newest = !is_in_future(&stamp)
-                && newest.is_none_or(|newest| newest < stamp || is_in_future(&newest));
-            if is_newest {
-                *newest = Some(stamp);
-            }
+            let is_newest = *newest < Some(stamp);
+            *newest = Some(stamp).max(*newest);
             is_newest
         })
+    }
+
+    /// Stores the `stamp` of a book that this agent has accepted. It replaces one from a wrong clock.
+    pub(super) fn accept_stamp(&self, stamp: BookStamp) -> Result<(), CsvError> {
+        self.stamp.send_modify(|newest| {
+            *newest =
+                Some(stamp).max(newest.filter(|newest| !newest.is_in_future(SystemTime::now())));
+        });
+        self.save_stamp()
+    }
+
+    /// Records that no newer book was in use at `asked_at`.
+    pub fn renew_lease(&self, asked_at: Instant) {
+        (self.lease_end).send_modify(|end| *end = Some(asked_at + BOOK_STAMP_LEASE).max(*end));
+    }
+
+    /// Lets lookups proceed without a lease, until the next renewal.
+    pub fn disable_lease(&self) {
+        self.lease_end.send_replace(None);
+    }
+
+    /// Returns whether the agent has a lease, after waiting briefly for one.
+    pub(super) async fn wait_for_lease(&self) -> bool {
+        let mut lease_end = self.lease_end.subscribe();
+        let renewal = lease_end.wait_for(|end| end.is_none_or(|end| Instant::now() < end));
+        timeout(BOOK_STAMP_LEASE, renewal).await.is_ok()
     }
 
     /// Blocks until the newest stamp is on disk.

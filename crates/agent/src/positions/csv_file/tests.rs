@@ -673,7 +673,6 @@ fn stamp_from_a_wrong_clock_needs_a_confirmation_and_is_then_replaced() {
     assert_refused(loader, "in the future; if it is right, write 2-");
     fs::write(guard.confirmation_path, "2").unwrap();
     assert_eq!(get_balance(loader), Ok(2));
-    assert!(!loader.source.newest.merge_stamp(stamp));
     fixture.replace_book(&build_rows(3));
     assert_eq!(get_balance(loader), Ok(3));
 }

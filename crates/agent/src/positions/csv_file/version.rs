@@ -8,7 +8,7 @@ use std::{
     time::{Duration, SystemTime, UNIX_EPOCH},
 };
 
-use bulwark_protocol::agent_api::BookStamp;
+use bulwark_protocol::book_stamp::BookStamp;
 use rustix::fs::{AtFlags, CWD, StatxAttributes, StatxFlags, statx};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::Xxh3;
@@ -16,18 +16,12 @@ use zeroize::Zeroizing;
 
 use crate::positions::{CsvError, csv_book::BookProfile};
 
-/// How far the clock of the machine that writes a file may be ahead.
-const MAX_CLOCK_SKEW: Duration = Duration::from_secs(60);
 /// Each reading of an unlinked file takes a concurrent rename, unless a mount keeps the file.
 const MAX_UNLINKED_READ_COUNT: usize = 100;
 const HASH_BUFFER_BYTES: usize = 1 << 18;
 
 fn convert_time((seconds, nanoseconds): (i64, i64)) -> SystemTime {
     UNIX_EPOCH + Duration::new(seconds.max(0) as u64, nanoseconds as u32)
-}
-
-pub fn is_in_future(stamp: &BookStamp) -> bool {
-    convert_time(stamp.times[0]) > SystemTime::now() + MAX_CLOCK_SKEW
 }
 
 /// Refuses a bind mount of one file, which keeps that file when its source is replaced.
@@ -152,7 +146,7 @@ impl FileVersion {
     pub fn get_age(self) -> Option<Duration> {
         let [modified_at, changed_at] = self.get_times().map(convert_time);
         let now = SystemTime::now();
-        (modified_at <= now.min(changed_at) + MAX_CLOCK_SKEW)
+        (modified_at <= now.min(changed_at) + BookStamp::MAX_CLOCK_SKEW)
             .then(|| now.duration_since(modified_at).unwrap_or_default())
     }
 }
