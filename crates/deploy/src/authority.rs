@@ -1,5 +1,6 @@
 //! The consortium's authority: it issues certificates and the revisions of the topology.
 
+mod retired_keys;
 mod rotation;
 
 use std::{
@@ -16,6 +17,7 @@ use bulwark_protocol::{
 use bulwark_transport::certificates::{self, CERTIFICATE_VALIDITY, compute_key_digest};
 use rcgen::PublicKeyData;
 
+use self::retired_keys::{check_new_keys, record_retired_keys};
 use crate::{
     DeployError, JoinRequest, JoinRole, Plan, PublicBundle,
     error::WithPath,
@@ -133,8 +135,7 @@ impl Authority {
     /// that has the revision refuses the former TLS key, and a worker's group refreshes its key shares.
     pub fn replace_process(&self, request: &JoinRequest) -> Result<(), DeployError> {
         self.revise_topology(|topology| {
-            topology
-                .get_endpoint(request.name)
+            let endpoint = (topology.get_endpoint(request.name).cloned())
                 .ok_or(DeployError::UnknownProcess(request.name))?;
             if let NodeId::Worker(id) = request.name
                 && !id.is_spare()
@@ -163,11 +164,18 @@ impl Authority {
                 (topology.banks.entry(bank))
                     .and_modify(|entry| entry.secret_lost_at = Some(SystemTime::now().into()));
             }
-            insert_processes(
+            let certificates = insert_processes(
                 &self.load_issuer(CERTIFICATE_VALIDITY)?,
                 topology,
                 std::slice::from_ref(request),
-            )
+            )?;
+            if topology.get_endpoint(request.name) == Some(&endpoint) {
+                return Err(DeployError::Invalid(format!(
+                    "the request of {} has the address and the TLS key of the process that is to be replaced; use the new machine's request",
+                    request.name
+                )));
+            }
+            Ok(certificates)
         })
     }
 
@@ -250,6 +258,8 @@ impl Authority {
             topology.rotation = Some(rotation);
         }
         previous.validate_successor(&topology)?;
+        check_new_keys(&self.directory, &previous, &topology)?;
+        record_retired_keys(&self.directory, &previous, &topology)?;
         self.bundle.publish(&topology, certificates)
     }
 }

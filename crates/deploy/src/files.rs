@@ -14,6 +14,8 @@ use zeroize::Zeroizing;
 
 use crate::error::{DeployError, WithPath};
 
+const GROUP_PERMISSION_MASK: u32 = 0o070;
+
 /// Who may read a new file.
 #[derive(Debug, Clone, Copy)]
 pub enum Access {
@@ -44,19 +46,25 @@ pub fn read_root_secret(path: &Path) -> Result<RootSecret, DeployError> {
         .with_path(path)
 }
 
-/// Replaces `path` atomically and durably, and creates its directory if necessary.
+/// Replaces `path` atomically and durably, and creates its directory if necessary. A private file keeps
+/// its symbolic link, owner and mode, so that the service's user still reads one that root replaces.
 pub fn write_file(path: &Path, content: &str, access: Access) -> Result<(), DeployError> {
+    let previous = (path.metadata().ok()).filter(|_| matches!(access, Access::Private));
+    let path = &match previous {
+        Some(_) => path.canonicalize().with_path(path)?,
+        None => path.to_owned(),
+    };
     let directory = path.parent().unwrap_or(path);
     fs::create_dir_all(directory).with_path(directory)?;
     let mut file = tempfile::NamedTempFile::new_in(directory).with_path(directory)?;
-    // Set after creation, so that the umask cannot hide a public file from the service's user.
-    file.as_file()
-        .set_permissions(Permissions::from_mode(access as u32))
-        .with_path(path)?;
-    // The service's user must still read a private file that root replaces.
-    if let (Access::Private, Ok(previous)) = (access, path.metadata()) {
-        fchown(file.as_file(), Some(previous.uid()), None).with_path(path)?;
+    let mode = previous.as_ref().map_or(access as u32, MetadataExt::mode);
+    if let Some(previous) = previous {
+        // The owner need not be in a group that has no access, and could then not assign it.
+        let group = (mode & GROUP_PERMISSION_MASK != 0).then_some(previous.gid());
+        fchown(file.as_file(), Some(previous.uid()), group).with_path(path)?;
     }
+    // Set after creation, so that the umask cannot hide a public file from the service's user.
+    (file.as_file().set_permissions(Permissions::from_mode(mode))).with_path(path)?;
     file.write_all(content.as_bytes()).with_path(path)?;
     file.as_file().sync_all().with_path(path)?;
     file.persist(path).with_path(path)?;

@@ -1,7 +1,12 @@
 //! The files of a rotation, without running processes.
 #![allow(clippy::unwrap_used)]
 
-use std::{fs, path::Path, time::Duration};
+use std::{
+    fs,
+    os::unix::fs::{PermissionsExt, symlink},
+    path::Path,
+    time::Duration,
+};
 
 use bulwark_deploy::{
     Authority, ClusterOptions, JoinRequest, LocalCluster, ProcessDirectory, ProcessPlan,
@@ -185,4 +190,88 @@ fn the_error_for_a_malformed_key_file_has_no_part_of_the_key() {
     fs::write(agent.path.join("identity/tls-key.pem"), malformed_text).unwrap();
     let error = authority.bundle.install_into(&agent).unwrap_err();
     assert!(!format!("{error:?}").contains(text.lines().nth(1).unwrap()));
+}
+
+fn complete_rotation(authority: &Authority, agent: &ProcessDirectory) {
+    authority.switch_rotation().unwrap();
+    authority.finish_rotation().unwrap();
+    authority.bundle.install_into(agent).unwrap();
+}
+
+#[test]
+fn the_topology_lists_a_rotated_secret_only_with_all_of_its_former_lines() {
+    let directory = tempfile::tempdir().unwrap();
+    let (authority, agents) = create_cluster(directory.path());
+    for _ in 0..2 {
+        begin_rotation(&authority, &agents);
+        complete_rotation(&authority, &agents[0]);
+    }
+    let topology = authority.bundle.read_topology().unwrap();
+    let is_listed = |lines: &[&str]| {
+        (lines.join("\n").parse())
+            .is_ok_and(|secret| topology.lists_root_secret(NodeId::Agent(BANK.into()), &secret))
+    };
+    let text = read_identity_file(&agents[0], "root-secret");
+    let [first, second, third] = Vec::from_iter(text.lines()).try_into().unwrap();
+    assert!(is_listed(&[first, second, third]));
+    assert!(!is_listed(&[&"11".repeat(32), second, third]));
+    assert!(!is_listed(&[first, third]));
+    assert!(!is_listed(&[third]));
+    assert!(!is_listed(&[third.rsplit(' ').next().unwrap()]));
+}
+
+#[test]
+fn no_old_request_readmits_a_retired_key() {
+    let directory = tempfile::tempdir().unwrap();
+    let (authority, [agent]) = create_cluster(directory.path());
+    let replace_agent = |agent: &ProcessDirectory| {
+        let secret_text = read_identity_file(agent, "root-secret");
+        let (agent, request) = generate_agent(directory.path(), Some(&secret_text));
+        authority.replace_process(&request).unwrap();
+        authority.bundle.install_into(&agent).unwrap();
+        (agent, request)
+    };
+    let (agent, first_request) = replace_agent(&agent);
+    let rotation_requests = [agent.prepare_tls_key().unwrap()];
+    authority.begin_rotation(&rotation_requests, false).unwrap();
+    complete_rotation(&authority, &agent);
+    let (_, second_request) = replace_agent(&agent);
+    for (result, expected) in [
+        (
+            authority.begin_rotation(&rotation_requests, true),
+            "retired",
+        ),
+        (authority.replace_process(&first_request), "retired"),
+        (
+            authority.replace_process(&second_request),
+            "that is to be replaced",
+        ),
+    ] {
+        let message = result.unwrap_err().to_string();
+        assert!(
+            message.contains(expected) && message.contains("bank-01"),
+            "{message}"
+        );
+    }
+    let ca_text = fs::read_to_string(authority.bundle.path.join("ca.pem")).unwrap();
+    assert_eq!(ca_text.matches("BEGIN").count(), 1);
+}
+
+#[test]
+fn a_rotation_keeps_the_mode_and_the_symbolic_link_of_a_secret_file() {
+    let directory = tempfile::tempdir().unwrap();
+    let (_, agents) = create_cluster(directory.path());
+    let (link, target) = (
+        agents[0].path.join("identity/root-secret"),
+        directory.path().join("secret"),
+    );
+    fs::rename(&link, &target).unwrap();
+    symlink(&target, link).unwrap();
+    fs::set_permissions(&target, fs::Permissions::from_mode(0o640)).unwrap();
+    ProcessDirectory::prepare_root_secret(&agents).unwrap();
+    assert_eq!(fs::read_to_string(&target).unwrap().lines().count(), 2);
+    assert_eq!(
+        target.metadata().unwrap().permissions().mode() & 0o777,
+        0o640
+    );
 }

@@ -29,12 +29,17 @@ const REFERENCE_KEY_PURPOSE: &str = "bulwark v4 reference key";
 #[derive(Clone, PartialEq, Eq, ZeroizeOnDrop)]
 pub struct RootSecret {
     versions: Vec<[u8; 32]>,
+    /// The versions from this index on are *chained*: their signing key also derives from all former
+    /// versions, so the topology lists no file that has lost one. Earlier releases chained none.
+    first_chained_index: usize,
     /// Whether the last version is not in use yet. Another agent of the bank may already use it.
     has_next_version: bool,
 }
 
 /// Starts the line of a version that is not in use yet.
 const NEXT_VERSION_PREFIX: &str = "next ";
+/// Precedes the digits of a chained version.
+const CHAINED_VERSION_PREFIX: &str = "chained ";
 /// The end of a request digest, which tells the version that derived it.
 const VERSION_TAG_LENGTH: usize = 12;
 
@@ -49,26 +54,43 @@ impl fmt::Debug for RootSecret {
     }
 }
 
-impl FromStr for RootSecret {
-    type Err = ParseSecretError;
+/// The text of a root secret is malformed.
+#[derive(Debug, thiserror::Error)]
+#[error(
+    "each line must have 64 hexadecimal digits, and one with `chained` or `next` needs all lines before it"
+)]
+pub struct ParseRootSecretError;
 
-    fn from_str(text: &str) -> Result<Self, ParseSecretError> {
+impl FromStr for RootSecret {
+    type Err = ParseRootSecretError;
+
+    fn from_str(text: &str) -> Result<Self, ParseRootSecretError> {
         let mut secret = Self {
             versions: Vec::new(),
+            first_chained_index: 0,
             has_next_version: false,
         };
         for line in text.trim().lines().map(str::trim) {
             if secret.has_next_version {
-                return Err(ParseSecretError);
+                return Err(ParseRootSecretError);
             }
             let next_version = line.strip_prefix(NEXT_VERSION_PREFIX);
             secret.has_next_version = next_version.is_some();
-            let version = hex::FromHex::from_hex(next_version.unwrap_or(line));
-            secret.versions.push(version.map_err(|_| ParseSecretError)?);
+            let line = next_version.unwrap_or(line);
+            let chained_version = line.strip_prefix(CHAINED_VERSION_PREFIX);
+            if chained_version.is_none() {
+                secret.first_chained_index = secret.versions.len() + 1;
+            }
+            let version = hex::FromHex::from_hex(chained_version.unwrap_or(line));
+            secret
+                .versions
+                .push(version.map_err(|_| ParseRootSecretError)?);
         }
-        match secret.versions.len() > secret.has_next_version.into() {
+        match secret.first_chained_index > 0
+            && secret.versions.len() > secret.has_next_version.into()
+        {
             true => Ok(secret),
-            false => Err(ParseSecretError),
+            false => Err(ParseRootSecretError),
         }
     }
 }
@@ -95,24 +117,12 @@ fn tag_digest(version: &[u8; 32], mut digest: Digest) -> Digest {
     digest
 }
 
-fn derive_signing_seed(version: &[u8; 32]) -> Zeroizing<[u8; 32]> {
-    evaluate_prf(version, "bulwark v1 signing key", &[])
-}
-
-fn derive_signing_key(version: &[u8; 32]) -> Ed25519KeyPair {
-    Ed25519KeyPair::from_seed_unchecked(&*derive_signing_seed(version))
-        .expect("any 32 bytes are an Ed25519 seed")
-}
-
-fn derive_verifying_key(version: &[u8; 32]) -> PublicKey {
-    to_public_key(derive_signing_key(version).public_key().as_ref())
-}
-
 impl RootSecret {
     /// Draws a new secret.
     pub fn generate(rng: &mut impl CryptoRng) -> Self {
         Self {
             versions: vec![draw_version(rng)],
+            first_chained_index: 1,
             has_next_version: false,
         }
     }
@@ -120,6 +130,9 @@ impl RootSecret {
     /// Returns the content of the root secret file.
     pub fn to_hex(&self) -> Zeroizing<String> {
         let mut lines = Zeroizing::new(Vec::from_iter(self.versions.iter().map(hex::encode)));
+        for line in &mut lines[self.first_chained_index..] {
+            line.insert_str(0, CHAINED_VERSION_PREFIX);
+        }
         if let Some(line) = lines.last_mut().filter(|_| self.has_next_version) {
             line.insert_str(0, NEXT_VERSION_PREFIX);
         }
@@ -131,18 +144,19 @@ impl RootSecret {
         if !std::mem::replace(&mut self.has_next_version, true) {
             self.versions.push(draw_version(rng));
         }
-        derive_verifying_key(&self.versions[self.versions.len() - 1])
+        self.derive_version_key(self.versions.len() - 1)
     }
 
     /// Returns the verifying key of the version that is not in use yet.
     pub fn derive_next_verifying_key(&self) -> Option<PublicKey> {
-        (self.versions.get(self.get_active_index() + 1)).map(derive_verifying_key)
+        (self.has_next_version).then(|| self.derive_version_key(self.versions.len() - 1))
     }
 
     /// Deletes the version that is not in use yet, if there is one.
     pub fn discard_next_version(&mut self) {
         self.versions.truncate(self.get_active_index() + 1);
         self.has_next_version = false;
+        self.first_chained_index = self.first_chained_index.min(self.versions.len());
     }
 
     /// Starts to use the next version, if `verifying_key` is its.
@@ -152,7 +166,30 @@ impl RootSecret {
 
     /// Iterates over the verifying keys of all versions, from the oldest.
     pub fn list_verifying_keys(&self) -> impl Iterator<Item = PublicKey> {
-        self.versions.iter().map(derive_verifying_key)
+        (0..self.versions.len()).map(|index| self.derive_version_key(index))
+    }
+
+    fn derive_signing_seed(&self, index: usize) -> Zeroizing<[u8; 32]> {
+        let former_count = if index < self.first_chained_index {
+            0
+        } else {
+            index
+        };
+        let former_versions = self.versions[..former_count].as_flattened();
+        evaluate_prf(
+            &self.versions[index],
+            "bulwark v1 signing key",
+            former_versions,
+        )
+    }
+
+    fn derive_key_pair(&self, index: usize) -> Ed25519KeyPair {
+        Ed25519KeyPair::from_seed_unchecked(&*self.derive_signing_seed(index))
+            .expect("any 32 bytes are an Ed25519 seed")
+    }
+
+    fn derive_version_key(&self, index: usize) -> PublicKey {
+        to_public_key(self.derive_key_pair(index).public_key().as_ref())
     }
 
     /// Returns whether this secret has all versions that `previous` has used, and so reads its jobs.
@@ -253,7 +290,7 @@ impl RootSecret {
 
     /// Returns a bank's `verifying_key` for the topology.
     pub fn derive_verifying_key(&self) -> PublicKey {
-        derive_verifying_key(&self.versions[self.get_active_index()])
+        self.derive_version_key(self.get_active_index())
     }
 
     /// Returns a worker's `sealing_key` for the topology.
@@ -262,15 +299,12 @@ impl RootSecret {
     }
 
     pub(crate) fn derive_signing_key(&self) -> Ed25519KeyPair {
-        derive_signing_key(&self.versions[self.get_active_index()])
+        self.derive_key_pair(self.get_active_index())
     }
 
     /// Returns a bank's signing key as an X25519 key, whose public key is [`convert_verifying_key`].
     pub(crate) fn derive_bank_agreement_key(&self) -> AgreementKey {
-        let hash = digest(
-            &SHA512,
-            &*derive_signing_seed(&self.versions[self.get_active_index()]),
-        );
+        let hash = digest(&SHA512, &*self.derive_signing_seed(self.get_active_index()));
         AgreementKey::from_seed(&Zeroizing::new(std::array::from_fn(|index| {
             hash.as_ref()[index]
         })))

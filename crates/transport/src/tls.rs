@@ -72,11 +72,12 @@ struct Credentials {
 }
 
 impl Credentials {
-    fn verify_certificate(&self, certificate: &CertificateDer) -> Result<(), rustls::Error> {
-        (self
-            .verifier
-            .verify_client_cert(certificate, &[], UnixTime::now()))
-        .map(drop)
+    fn verify_certificate(
+        &self,
+        certificate: &CertificateDer,
+        time: UnixTime,
+    ) -> Result<(), rustls::Error> {
+        (self.verifier.verify_client_cert(certificate, &[], time)).map(drop)
     }
 }
 
@@ -155,7 +156,7 @@ impl Identity {
         let (ca, key) = (read_file(CA_CERTIFICATE_FILE)?, read_file(TLS_KEY_FILE)?);
         let identity = Self::from_pem(node, &ca, &certificate, &key)?;
         let certificate = parse_certificate("certificate", &certificate)?;
-        (identity.credentials.borrow()).verify_certificate(&certificate)?;
+        (identity.credentials.borrow()).verify_certificate(&certificate, UnixTime::now())?;
         Ok(identity)
     }
 
@@ -221,11 +222,15 @@ impl Identity {
         let certificate = (stream.get_ref().1.peer_certificates())
             .and_then(<[_]>::first)
             .cloned();
-        let sender = self.credentials.clone();
+        // A connection outlives the certificate of its handshake, which the peer renews.
+        let (sender, handshake_time) = (self.credentials.clone(), UnixTime::now());
         async move {
             let is_distrusted = |credentials: &Credentials| {
-                (certificate.as_ref())
-                    .is_none_or(|certificate| credentials.verify_certificate(certificate).is_err())
+                (certificate.as_ref()).is_none_or(|certificate| {
+                    credentials
+                        .verify_certificate(certificate, handshake_time)
+                        .is_err()
+                })
             };
             drop(sender.subscribe().wait_for(is_distrusted).await);
         }

@@ -3,7 +3,10 @@
 
 mod support;
 
-use std::sync::Arc;
+use std::{
+    sync::Arc,
+    time::{Duration, SystemTime},
+};
 
 use bulwark_protocol::{ids::NodeId, topology::Topology};
 use bulwark_transport::{
@@ -12,7 +15,7 @@ use bulwark_transport::{
     testing::{TestNetwork, issue_identity},
 };
 use support::{TIMEOUT, build_network, call_peer, parse_node, spawn_name_server};
-use tokio::sync::watch;
+use tokio::{sync::watch, time::sleep};
 
 const REFUSED: CallError = CallError::NotSent(SendError::Unreachable);
 
@@ -168,6 +171,29 @@ async fn a_pinned_key_loses_its_connection_once_its_ca_is_removed() {
     );
     client_identity.replace_credentials(&build_identity(client, 1, 1));
     call_peer(&network, server, Channel::Ledger).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_reload_keeps_a_connection_whose_certificate_has_expired_since_its_handshake() {
+    let mut cluster = build_network();
+    let (client, server) = (parse_node("worker:0:0"), parse_node("ledger:0:0"));
+    let server_identity = issue_identity(&cluster.authority, server);
+    let validity = Duration::from_secs(5);
+    cluster.authority.not_after = SystemTime::now() + validity;
+    let client_identity = issue_identity(&cluster.authority, client);
+    for identity in [&client_identity, &server_identity] {
+        (cluster.topology).send_modify(|topology| pin_key(topology, identity));
+    }
+    let (topology, listener) = (cluster.topology.subscribe(), cluster.get_listener(server));
+    let (_server, mut inbox) = Network::start(server_identity.clone(), topology, listener);
+    let network = start_client(&cluster, client_identity);
+    let open_call = network.call(server, Channel::Ledger, "poll".into(), TIMEOUT + validity);
+    let incoming = inbox.recv().await.unwrap();
+    sleep(validity + Duration::from_secs(1)).await;
+    server_identity.replace_credentials(&server_identity);
+    sleep(Duration::from_millis(100)).await;
+    incoming.responder.respond("response".into());
+    open_call.await.unwrap();
 }
 
 #[test]

@@ -18,7 +18,7 @@ use bulwark_protocol::{
 use bulwark_transport::certificates::{self, CERTIFICATE_VALIDITY, compute_key_digest};
 use rcgen::SubjectPublicKeyInfo;
 
-use super::{Authority, CA_KEY_FILE};
+use super::{Authority, CA_KEY_FILE, retired_keys::check_new_keys};
 use crate::{
     DeployError, RotationRequest,
     error::WithPath,
@@ -65,7 +65,9 @@ impl Authority {
                 self.insert_next_key(topology, &issuer, &mut rotation, request)?;
             }
             topology.rotation = Some(rotation);
+            // These checks precede the new CA, which is published before the topology.
             topology.validate()?;
+            check_new_keys(&self.directory, &self.bundle.read_topology()?, topology)?;
             let mut ca_certificates = issuer.certificate_pem;
             if has_new_ca {
                 let next_issuer = certificates::Authority::create()?;
