@@ -8,6 +8,6 @@
 
 **Fix.** The new bank finds at the ledger that the candidate lacks its key, and is missing. Submitters prefer groups that have every member bank.
 
-**Test.** `a_new_bank_is_missing_until_the_submitter_and_three_members_have_it` and `a_job_is_refused_if_no_three_members_can_read_all_of_its_inputs`.
+**Test.** `a_new_bank_is_missing_until_the_submitter_and_four_members_have_it` and `a_job_is_refused_if_no_three_members_can_read_all_of_its_inputs`.
 
 **Cost.** See [the design](revision-agreement.md).

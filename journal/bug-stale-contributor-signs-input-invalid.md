@@ -7,7 +7,7 @@ member down, they expired. The agent was ready.
 
 **Cause.** It sealed to the former workers' keys, and nothing told it so.
 
-**Fix.** It compares its sealing keys with those that the members report. Without three live readers it seals nothing, is missing, and is not ready.
+**Fix.** It compares its sealing keys with those that the members report. With too few live readers it seals nothing, is missing, and is not ready.
 
 **Test.** `an_agent_that_missed_worker_replacements_is_missing_and_says_why`.
 

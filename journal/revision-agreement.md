@@ -24,6 +24,9 @@ bank, so the absence is accepted only until most banks have the revision.
 **Wrong guess.** Three readers were taken to be enough. A test expired a job whose third reader had just been replaced, and lacked the older stock: all
 three leases came from that stock, within 50 ms. Stock on which a lease has failed is now offered after stock that every member holds.
 
+With three readers for each input, the test with random orders also got 503 for 46 of 862 checks: one agent lacked a replacement, and two other members
+a new bank. A bank now contributes only if at most one live member cannot read it, so that takes three such differences, or two and a member that is down.
+
 **Cost.** Wire version 5 and ledger format 4. One more request with each directory, one report per worker and replica every 10 s, and 16 small
 requests per second between a shard's replicas. None of this was measured. One replica's file now changes the shard's settings without leading.
 

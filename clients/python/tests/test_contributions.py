@@ -127,7 +127,7 @@ def test_second_policy_runs_once_the_contributor_has_approved_it(
 
     replace_file(contributor_file, policy)
     wait_until(lambda: contributor.http.get("/v1/policies/strict").is_success, "it is approved")
-    # The workers load the file in their own time; until then a check expires.
+    # The workers load the file in their own time; until then a check gets 503.
     verdict = wait_until(
         lambda: run_check(bank.client, contributor.id, policy="strict", timeout_ms=3000).verdict,
         "the workers evaluate the policy",

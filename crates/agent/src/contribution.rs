@@ -165,11 +165,8 @@ async fn check_readers(agent: &Agent, header: &JobHeader) -> Result<Vec<u8>, Ref
     let compute_masks = |view: Option<Arc<ShardView>>| {
         let view = view.ok_or(Refusal::LedgerUnavailable)?;
         let readers = agent.find_readers(&view);
-        let compute_mask = |&group| {
-            Some(readers.compute_reader_mask(group))
-                .filter(|&mask| readers.has_quorum(group, mask))
-                .ok_or(Refusal::KeyMismatch(group))
-        };
+        let compute_mask =
+            |&group| (readers.find_contribution_mask(group)).ok_or(Refusal::KeyMismatch(group));
         header.candidates.iter().map(compute_mask).collect()
     };
     let shard = agent.get_job_shard(header.job_id);

@@ -59,13 +59,24 @@ impl Readers<'_> {
             })
     }
 
+    fn compute_live_mask(&self, group: GroupId) -> u8 {
+        let status = self.statuses.iter().find(|status| status.group == group);
+        build_mask(|index| status.is_some_and(|status| status.health.live_members[index]))
+    }
+
     /// Returns whether the members in `mask` can finish a job now, or once a group without a quorum is back.
     pub fn has_quorum(&self, group: GroupId, mask: u8) -> bool {
         let is_quorum = |mask: u8| mask.count_ones() as usize >= GROUP_QUORUM;
-        let status = self.statuses.iter().find(|status| status.group == group);
-        let live_mask =
-            build_mask(|index| status.is_some_and(|status| status.health.live_members[index]));
+        let live_mask = self.compute_live_mask(group);
         is_quorum(mask) && (is_quorum(mask & live_mask) || !is_quorum(live_mask))
+    }
+
+    /// Returns the readers if the agent may contribute to a job of `group`: they are a quorum, and lack at
+    /// most one live member. The readers of two such banks then include three of five live members.
+    pub fn find_contribution_mask(&self, group: GroupId) -> Option<u8> {
+        let mask = self.compute_reader_mask(group);
+        let excluded_count = (self.compute_live_mask(group) & !mask).count_ones();
+        (excluded_count <= 1 && self.has_quorum(group, mask)).then_some(mask)
     }
 
     /// Returns whether three members of `group` have a key of every member bank.

@@ -29,7 +29,7 @@ fn describe_unusable_group(agent: &Agent, shard: &Shard, view: &ShardView) -> Op
         (readers.topology.list_shard_groups(shard.id))
             .map(|(group, _)| group)
             .filter(|&group| !readers.is_draining(group))
-            .partition(|&group| readers.has_quorum(group, readers.compute_reader_mask(group)));
+            .partition(|&group| readers.find_contribution_mask(group).is_some());
     let group = (unusable_groups.into_iter())
         .find(|&group| usable_groups.is_empty() || readers.has_newer_keys(group))?;
     Some(format!(

@@ -36,7 +36,6 @@ use crate::{
     ledger::{Admission, LedgerError},
     pending_submissions::{PendingSubmission, SubmitResult},
     policies::DIRECTORY_TIMEOUT,
-    readers::ALL_MEMBERS_MASK,
     revisions::describe_unreachable_bank,
     shard::{Shard, ShardView},
     submit_error::SubmitError,
@@ -267,9 +266,7 @@ impl Submission {
         {
             return ControlFlow::Continue(SubmitError::Mismatch(cause));
         }
-        if let Err(error) =
-            self.check_evaluators(&view, &header, [ALL_MEMBERS_MASK; MAX_CANDIDATE_COUNT])
-        {
+        if let Err(error) = self.check_evaluators(&view, &header, None) {
             return ControlFlow::Continue(error);
         }
         let started_at = Instant::now();
@@ -291,7 +288,8 @@ impl Submission {
                 },
                 result = &mut saved_job => return ControlFlow::Break(result),
             };
-            if let Err(error) = self.check_evaluators(&view, &header, collection.get_reader_masks())
+            if let Err(error) =
+                self.check_evaluators(&view, &header, Some(collection.get_reader_masks()))
             {
                 return ControlFlow::Continue(error);
             }
@@ -332,17 +330,22 @@ impl Submission {
         }
     }
 
-    /// Fails unless three members of each candidate have the policy, can read this agent's inputs, and
-    /// are in that candidate's mask of `reader_masks`.
+    /// Fails unless three members of each candidate can read this agent's inputs. With the contributions'
+    /// `reader_masks`, they must also be in those, and have the policy. A bank's refusal of it comes first.
     fn check_evaluators(
         &self,
         view: &ShardView,
         header: &JobHeader,
-        reader_masks: [u8; MAX_CANDIDATE_COUNT],
+        reader_masks: Option<[u8; MAX_CANDIDATE_COUNT]>,
     ) -> Result<(), SubmitError> {
         let readers = self.agent.find_readers(view);
-        for (&group, reader_mask) in header.candidates.iter().zip(reader_masks) {
-            let mask = reader_mask & readers.compute_evaluator_mask(group, header.policy_digest);
+        for (index, &group) in header.candidates.iter().enumerate() {
+            let mask = match reader_masks {
+                Some(masks) => {
+                    masks[index] & readers.compute_evaluator_mask(group, header.policy_digest)
+                }
+                None => readers.compute_reader_mask(group),
+            };
             if !readers.has_quorum(group, mask) {
                 return Err(SubmitError::Mismatch(format!(
                     "too few members of group {group} have the policy and the same keys as the banks; \

@@ -100,7 +100,7 @@ fn list_members<const COUNT: usize>(indexes: [u8; COUNT]) -> [NodeId; COUNT] {
 }
 
 #[tokio::test]
-async fn a_new_bank_is_missing_until_the_submitter_and_three_members_have_it() {
+async fn a_new_bank_is_missing_until_the_submitter_and_four_members_have_it() {
     let workspace = Workspace::acquire().await;
     let cluster = workspace.start_cluster(build_small_options()).await;
     let desk = connect_desk(&cluster);
@@ -122,7 +122,7 @@ async fn a_new_bank_is_missing_until_the_submitter_and_three_members_have_it() {
         .await
         .unwrap();
     wait_for_missing_banks(&desk, &[BankId(3)]).await;
-    install_selectively(&cluster, |node| *node == late_members[0]).await;
+    install_selectively(&cluster, |node| late_members[..2].contains(node)).await;
     wait_for_missing_banks(&desk, &[]).await;
 }
 
@@ -185,26 +185,22 @@ async fn a_job_is_refused_if_no_three_members_can_read_all_of_its_inputs() {
     let workspace = Workspace::acquire().await;
     let cluster = workspace.start_cluster(build_small_options()).await;
     let [new_agent, late_agent] = ["bank:bank-03", "bank:bank-01"].map(parse_node);
-    let [replaced_member, late_members @ ..] = list_members([2, 3, 4]);
+    let [replaced_member, late_member, stopped_member] = list_members([2, 3, 4]);
     publish_replacement(&cluster, replaced_member).await;
     install_selectively(&cluster, |node| *node != late_agent).await;
     start_process(&cluster, replaced_member).await;
+    cluster.stop_process(stopped_member).await;
     publish_new_bank(&cluster, new_agent).await;
-    install_selectively(&cluster, |node| {
-        *node != late_agent && !late_members.contains(node)
-    })
-    .await;
+    install_selectively(&cluster, |node| ![late_agent, late_member].contains(node)).await;
     start_process(&cluster, new_agent).await;
     let desk = connect_desk(&cluster);
-    let mut request = build_request("b-1");
-    request["contributors"] = serde_json::json!(["bank-01", "bank-03"]);
-    let response = desk.build_submission("key", &request).send().await.unwrap();
-    assert_eq!(response.status(), 503);
+    // After its start, the submitter's directory has the stopped member.
+    let submitter = parse_node("bank:bank-00");
+    cluster.stop_process(submitter).await;
+    start_process(&cluster, submitter).await;
+    assert_refused_for_keys(&desk).await;
     install_selectively(&cluster, |node| *node == late_agent).await;
-    assert_approved(
-        &desk.run_check("key", &request).await,
-        &desk.fetch_jwks().await,
-    );
+    wait_for_missing_banks(&desk, &[]).await;
 }
 
 #[tokio::test]

@@ -10,7 +10,7 @@ use bulwark_ledger::{
 use bulwark_protocol::{
     ids::{Digest, GroupId, JobId, SeedTableId, WorkerId},
     job::{Job, SignedResult},
-    ledger_api::{GroupRecord, GroupRequest, GroupResponse, JobState, ReleaseReason},
+    ledger_api::{GroupRecord, GroupRequest, GroupResponse, JobState, PolledLeases, ReleaseReason},
     sealing::trim_job,
 };
 use bulwark_worker::LedgerCall;
@@ -27,6 +27,8 @@ pub struct Ledger {
     pub responses: Vec<(WorkerId, LedgerCall, GroupResponse)>,
     /// A fetch of inputs that are not here gets no response.
     pub inputs: BTreeMap<Digest, Arc<Job>>,
+    /// Returns whether the response to a poll is delivered.
+    pub lease_filter: Box<dyn FnMut(&PolledLeases) -> bool>,
     cursors: LeaseCursors,
     /// Each waiting poll with its arrival time.
     polls: Vec<(WorkerId, LedgerCall, GroupRequest, Duration)>,
@@ -52,6 +54,7 @@ impl Ledger {
             fetch_count: 0,
             responses: Vec::new(),
             inputs: BTreeMap::new(),
+            lease_filter: Box::new(|_| true),
             cursors: LeaseCursors::default(),
             polls: Vec::new(),
         }
@@ -170,6 +173,9 @@ impl Ledger {
                         && now < start_time + Duration::from_millis(wait_ms.into())
                     {
                         return true;
+                    }
+                    if !(self.lease_filter)(&polled) {
+                        return false;
                     }
                     GroupResponse::Leases(polled)
                 } else {
