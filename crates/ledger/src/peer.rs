@@ -56,6 +56,8 @@ pub(crate) struct Installation {
     pub settings: ShardSettings,
     /// Whether it has the version in force of each of its policies.
     pub has_policies: bool,
+    /// How many of the policies in force it has any version of.
+    pub policy_count: u32,
 }
 
 /// Sends `request`, and converts any failure to [`PeerResponse::Failed`].

@@ -73,7 +73,8 @@ impl Channel {
             (Self::Ledger | Self::Inputs, Agent(_), Ledger(_))
             | (Self::Agent, Agent(_), Agent(_)) => true,
             (Self::Ledger, Ledger(source), Ledger(target))
-                if topology.is_later_shard(source.shard, target.shard) =>
+                if topology.is_later_shard(source.shard, target.shard)
+                    || topology.is_later_shard(target.shard, source.shard) =>
             {
                 true
             }

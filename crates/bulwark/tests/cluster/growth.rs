@@ -13,6 +13,7 @@ use serde_json::Value;
 use crate::{
     agents::{connect_desks, start_agent},
     membership::{generate_keys, get_directory_name, revise_topology, run_authority},
+    policies::install_new_version,
     revisions::{install_selectively, wait_for_missing_banks},
     support::{
         TIMEOUT, Workspace, assert_refused, build_small_options, connect_desk,
@@ -232,6 +233,36 @@ async fn a_shard_that_is_restored_without_its_forwarding_rule_gives_no_key_a_sec
         cluster.spawn_process(replica).unwrap();
     }
     assert_eq!(desk.run_check(&key, &build_request(&key)).await, job);
+}
+
+#[tokio::test]
+async fn a_shard_that_starts_during_a_rollout_takes_the_version_in_force() {
+    let workspace = Workspace::acquire().await;
+    let options = ClusterOptions {
+        group_count: 1,
+        ..build_small_options()
+    };
+    let cluster = workspace.start_cluster(options).await;
+    let plans = plan_shard(&cluster, 1);
+    let nodes = Vec::from_iter(plans.iter().map(|plan| plan.name));
+    let requests = generate_keys(&cluster, plans, "").await;
+    revise_topology(&cluster, &format!("add {requests}")).await;
+    for &node in &nodes {
+        install_new_version(&cluster, node);
+    }
+    start_new_processes(&cluster, &nodes).await;
+    wait_until("shard 0 forwards keys", async || {
+        let status: ClusterStatus = connect_desk(&cluster).fetch_json("/v1/cluster").await;
+        let mut directories = status.shards.values().flatten();
+        for policy in directories
+            .clone()
+            .flat_map(|directory| directory.policies.values())
+        {
+            assert_eq!(policy.version, 2);
+        }
+        directories.any(|directory| !directory.forwardings.is_empty())
+    })
+    .await;
 }
 
 #[tokio::test]

@@ -26,7 +26,7 @@ fn get_new_file(cluster: &LocalCluster, node: NodeId) -> PathBuf {
     (cluster.get_process_directory(node).path).join("policies/default-v3.json")
 }
 
-fn install_new_version(cluster: &LocalCluster, node: NodeId) {
+pub fn install_new_version(cluster: &LocalCluster, node: NodeId) {
     let policy = PolicyFile {
         version: NEW_VERSION,
         ..PolicyFile::default()
@@ -252,4 +252,19 @@ async fn processes_that_lose_the_version_in_force_say_so_and_stop_no_other_bank(
         wait_for_missing_version(&cluster.get_process(node).unwrap().admin_url).await;
     }
     wait_for_missing_banks(&desk, &[BankId(2)]).await;
+}
+
+#[tokio::test]
+async fn leader_without_any_file_of_a_policy_hands_over() {
+    let workspace = Workspace::acquire().await;
+    let cluster = workspace.start_cluster(build_small_options()).await;
+    let desk = connect_desk(&cluster);
+    let leader = find_leader(&desk).await;
+    fs::remove_file((cluster.get_process_directory(leader).path).join("policies/default.json"))
+        .unwrap();
+    wait_until("another replica leads", async || {
+        find_leader(&desk).await != leader
+    })
+    .await;
+    wait_for_missing_banks(&desk, &[]).await;
 }

@@ -38,6 +38,7 @@ impl Ledger {
             never = self.enforce_retention() => match never {},
             never = self.record_forced_recoveries() => match never {},
             never = self.adapt_parameters() => match never {},
+            never = self.adopt_first_versions() => match never {},
             never = self.follow_revisions() => match never {},
             never = self.publish_status() => match never {},
         }

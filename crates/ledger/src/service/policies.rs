@@ -1,17 +1,17 @@
 //! Decides which version of each policy is in force. `docs/policies.md` has the rules.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, convert::Infallible, time::Duration};
 
 use bulwark_protocol::{
     TIMEOUT_RANGE_MS,
     ids::{AgentId, BankId, Digest},
     job::JobHeader,
-    ledger_api::{MAX_BATCH_COUNT, PolicyStatus},
+    ledger_api::{LedgerRequest, LedgerResponse, MAX_BATCH_COUNT, PolicyStatus},
     outage::compute_collection_time_ms,
     policy::Policy,
     time::Timestamp,
 };
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep};
 
 use super::{
     ClusterView, Ledger, RequestError,
@@ -26,6 +26,7 @@ const SETTLING_TIME_MS: u64 = 1500;
 /// How long the replaced version is still admitted: an agent reads the directory every 2 s, and
 /// collects named contributors' inputs for up to 10 s.
 const GRACE_PERIOD_MS: u64 = 15_000;
+const ADOPTION_INTERVAL: Duration = Duration::from_millis(500);
 
 /// Returns the earliest start of a consortium-wide collection that ends at `now`.
 fn compute_earliest_start(now: Timestamp) -> Timestamp {
@@ -119,38 +120,78 @@ impl Ledger {
         self.update_policies().await
     }
 
-    /// Puts in force the highest version that every bank has approved. A policy without a version in
-    /// force starts at this replica's highest one, so that it needs no answer from every bank.
+    /// Puts in force the highest version that every bank has approved. In a shard of the first revision, a
+    /// policy starts at this replica's highest version, so that it needs no answer from every bank.
     pub(super) async fn update_policies(&self) -> Result<(), RequestError> {
         let (view, now) = ((self.get_view)(), self.get_leader_time()?);
         let in_force = self.shared.core.lock().state.get_policies().clone();
+        let is_initial_shard = view.topology.shard_table.contains(&self.shard);
         let mut new_versions = BTreeMap::<&str, u32>::new();
         for policy in view.policies.iter() {
-            if in_force.get(&policy.name).is_none_or(|current| {
-                policy.version > current.version
-                    && self.list_awaited_banks(&view, policy, now).is_empty()
-            }) {
+            if in_force
+                .get(&policy.name)
+                .map_or(is_initial_shard, |current| {
+                    policy.version > current.version
+                        && self.list_awaited_banks(&view, policy, now).is_empty()
+                })
+            {
                 let version = new_versions.entry(&policy.name).or_default();
                 *version = policy.version.max(*version);
             }
         }
         for (name, version) in new_versions {
-            let current = in_force.get(name);
-            tracing::info!(name, version, "putting a policy version in force");
-            let command = Command::SetPolicy {
-                name: name.to_owned(),
-                previous_version: current.map(|current| current.version),
-                policy: PolicyInForce {
-                    version,
-                    grace_version: current.map_or(version, |current| {
-                        current.get_min_version(compute_earliest_start(now))
-                    }),
-                    grace_end: now.add_ms(GRACE_PERIOD_MS),
-                },
-            };
-            self.propose_command(command).await?;
+            self.log_policy_version(name, version, in_force.get(name))
+                .await?;
         }
         Ok(())
+    }
+
+    async fn log_policy_version(
+        &self,
+        name: &str,
+        version: u32,
+        current: Option<&PolicyInForce>,
+    ) -> Result<(), RequestError> {
+        let now = self.get_leader_time()?;
+        tracing::info!(name, version, "putting a policy version in force");
+        let command = Command::SetPolicy {
+            name: name.to_owned(),
+            previous_version: current.map(|current| current.version),
+            policy: PolicyInForce {
+                version,
+                grace_version: current.map_or(version, |current| {
+                    current.get_min_version(compute_earliest_start(now))
+                }),
+                grace_end: now.add_ms(GRACE_PERIOD_MS),
+            },
+        };
+        self.propose_command(command).await.map(drop)
+    }
+
+    /// Starts each policy of an added shard at the version in force in the first shard. This replica's
+    /// highest version may still await approval.
+    pub(super) async fn adopt_first_versions(&self) -> Infallible {
+        let shard_table = (self.get_view)().topology.shard_table.clone();
+        if shard_table.contains(&self.shard) {
+            return std::future::pending().await;
+        }
+        loop {
+            self.wait_for_leadership().await;
+            let (policies, in_force) = ((self.get_view)().policies, self.list_policy_versions());
+            let is_complete = policies
+                .iter()
+                .all(|policy| in_force.contains_key(&policy.name));
+            if !is_complete
+                && let Some(LedgerResponse::PolicyVersions(mut versions)) =
+                    (self.call_shard)(shard_table[0], LedgerRequest::GetPolicyVersions).await
+            {
+                versions.retain(|name, _| !in_force.contains_key(name));
+                for (name, version) in versions {
+                    drop(self.log_policy_version(&name, version, None).await);
+                }
+            }
+            sleep(ADOPTION_INTERVAL).await;
+        }
     }
 
     pub(super) fn list_policy_versions(&self) -> BTreeMap<String, u32> {

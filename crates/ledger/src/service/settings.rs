@@ -33,23 +33,33 @@ pub(super) struct RevisionReports {
 }
 
 /// Returns the mask of the peers that should lead instead of the replica with `own` files. A leader
-/// cannot reach processes that its topology lacks, nor admit jobs under a policy that it lacks. A
-/// revision counts only once a majority has it, so that a slow replica never holds leadership by it.
+/// cannot reach processes that its topology lacks, nor admit jobs under a policy that it lacks. A further
+/// revision or policy counts only once a majority has it, so that a slow replica never holds leadership by it.
 fn select_successors(
     own: &Installation,
     peers: &[(ReplicaIndex, Installation)],
     majority: u32,
 ) -> u8 {
-    let select_peers = |min_revision| {
+    let select_peers = |min_revision, min_policy_count| {
         (peers.iter())
-            .filter(|(_, peer)| peer.has_policies && peer.settings.revision >= min_revision)
+            .filter(|(_, peer)| {
+                peer.has_policies
+                    && peer.settings.revision >= min_revision
+                    && peer.policy_count >= min_policy_count
+            })
             .fold(0u8, |mask, (index, _)| mask | 1 << index)
     };
-    match select_peers(own.settings.revision.saturating_add(1)) {
-        mask if mask.count_ones() >= majority => mask,
-        _ if own.has_policies => 0,
-        _ => select_peers(0),
+    if !own.has_policies {
+        return select_peers(0, 0);
     }
+    let (revision, policy_count) = (own.settings.revision, own.policy_count);
+    let masks = [
+        select_peers(revision.saturating_add(1), 0),
+        select_peers(0, policy_count + 1),
+    ];
+    let majority_mask = masks.into_iter().find(|mask| mask.count_ones() >= majority);
+    // A successor lacks nothing that this replica has, or it would hand back.
+    majority_mask.unwrap_or(0) & select_peers(revision, policy_count)
 }
 
 impl Ledger {
@@ -141,9 +151,12 @@ impl Ledger {
     }
 
     pub(super) fn build_installation(&self) -> Installation {
+        let (view, in_force) = ((self.get_view)(), self.list_policy_versions());
+        let names = (in_force.keys()).filter(|name| view.policies.get_by_name(name).is_some());
         Installation {
-            settings: ShardSettings::new(&(self.get_view)().topology),
-            has_policies: self.describe_missing_policy().is_none(),
+            settings: ShardSettings::new(&view.topology),
+            has_policies: view.policies.describe_missing_version(&in_force).is_none(),
+            policy_count: names.count() as u32,
         }
     }
 }

@@ -4,6 +4,7 @@ use std::{array, collections::BTreeMap, sync::Arc, time::Duration};
 
 use bulwark_protocol::{
     ids::{BankId, PublicKey, WorkerId},
+    ledger_api::MAX_BATCH_COUNT,
     shard_settings::ShardSettings,
     worker_keys::{MemberKeys, ShardConfiguration, WorkerKeys},
 };
@@ -13,13 +14,20 @@ use super::Ledger;
 
 /// Several intervals of a running worker's reports.
 const REPORT_LIFETIME: Duration = Duration::from_secs(60);
+/// The key in a bank's entry, and its other one in a rotation.
+const MAX_BANK_KEY_COUNT: usize = 2;
 
 /// The newest report of each worker, with its arrival time.
 pub(super) type KeyReports = BTreeMap<WorkerId, (Arc<WorkerKeys>, Instant)>;
 
 impl Ledger {
     pub(super) fn record_worker_keys(&self, worker: WorkerId, keys: Arc<WorkerKeys>) {
-        (self.key_reports.lock()).insert(worker, (keys, Instant::now()));
+        // Every agent downloads these lists with its directory.
+        if keys.policy_digests.len() <= MAX_BATCH_COUNT
+            && (keys.verifying_keys.values()).all(|keys| keys.len() <= MAX_BANK_KEY_COUNT)
+        {
+            (self.key_reports.lock()).insert(worker, (keys, Instant::now()));
+        }
     }
 
     /// A member without a report is down or has wire version 4. It is taken to have this replica's files.
