@@ -1,4 +1,4 @@
-# CLIENT8 and CLIENT9: clients stayed with a paused or unavailable agent
+# CLIENT8: clients stayed with a paused or unavailable agent
 
 **Found by** an independent model tester.
 

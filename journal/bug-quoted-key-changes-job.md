@@ -10,4 +10,4 @@
 
 **Test.** `quoted_key_names_the_job_of_its_content` in `crates/bulwark/tests/cluster/idempotency.rs`.
 
-**Cost.** None.
+**Cost.** None. Two such keys can still collide if the second one's job is from before version 5.

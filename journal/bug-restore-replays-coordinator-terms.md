@@ -1,4 +1,4 @@
-# LOSS26 and LOSS27: a restore lowered the groups' coordinator terms
+# LOSS26: a restore lowered the groups' coordinator terms
 
 **Found by** two independent model testers.
 
