@@ -86,8 +86,8 @@ impl Contributor {
         let audit_error = (self.last_audit_error.lock().clone())
             .filter(|(time, _)| time.elapsed() < AUDIT_FAULT_LIFETIME);
         readiness.set_fault("audit log", audit_error.map(|(_, cause)| cause));
-        let cause = match timeout(MIN_DOWN_DELAY, self.budget.check_health(Uptime::now())).await {
-            Ok(result) => result.err().map(|error| error.to_string()),
+        let cause = match timeout(MIN_DOWN_DELAY, self.budget.describe_fault(Uptime::now())).await {
+            Ok(cause) => cause,
             Err(_) => Some(format!(
                 "its disk has not answered within {MIN_DOWN_DELAY:?}"
             )),

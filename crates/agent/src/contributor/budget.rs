@@ -106,6 +106,8 @@ struct State {
     store: Option<Store>,
     /// When to open the store again, after an error.
     reopen_at: Option<Instant>,
+    /// Why `store` was last closed, or could not be opened.
+    last_error: String,
     /// Identifies `store`, since syncing its successor would not save its writes.
     open_count: u64,
 }
@@ -117,7 +119,8 @@ impl State {
         operation: impl FnOnce(&mut Store) -> Result<T, BudgetError>,
     ) -> Result<T, BudgetError> {
         let result = operation(self.store.as_mut().ok_or(BudgetError::Closed)?);
-        if matches!(result, Err(BudgetError::Database(_) | BudgetError::Io(_))) {
+        if let Err(error @ (BudgetError::Database(_) | BudgetError::Io(_))) = &result {
+            self.last_error = error.to_string();
             self.store = None;
             self.reopen_at = Some(Instant::now() + REOPEN_DELAY);
         }
@@ -139,6 +142,7 @@ impl QueryBudget {
             config,
             store: None,
             reopen_at: Some(Instant::now()),
+            last_error: BudgetError::Closed.to_string(),
             open_count: 0,
         };
         let budget = Self {
@@ -162,16 +166,20 @@ impl QueryBudget {
         let reopen_store = move || {
             let result = Store::open(&directory, config, now);
             state.reopen_at = result.is_err().then(|| Instant::now() + REOPEN_DELAY);
-            state.store = Some(result.map_err(|error| BudgetError::Open(directory, error.into()))?);
+            let result = result.map_err(|error| BudgetError::Open(directory, error.into()));
+            state.store = Some(result.inspect_err(|error| state.last_error = error.to_string())?);
             state.open_count += 1;
             Ok(state)
         };
         spawn_blocking(reopen_store).await?
     }
 
-    /// Waits for the store as a request does, and fails unless it is open.
-    pub async fn check_health(&self, now: Uptime) -> Result<(), BudgetError> {
-        self.lock_state(now).await?.access_store(|_| Ok(()))
+    /// Waits for the store as a request does, and returns why it is not open.
+    pub async fn describe_fault(&self, now: Uptime) -> Option<String> {
+        match self.lock_state(now).await {
+            Ok(state) => state.store.is_none().then(|| state.last_error.clone()),
+            Err(error) => Some(error.to_string()),
+        }
     }
 
     /// Returns what [`Self::stage_charge`] would deny, and counts nothing.
