@@ -16,7 +16,8 @@ An agent without a connection to the leader has no heartbeat in a queue, so its 
 
 ## Tests
 
-`saturated_agent_that_loses_its_connection_is_late`.
+`saturated_agent_that_loses_its_connection_is_late`. On real processes every check succeeded in three runs. In a further run, with four clusters on three cores,
+the absence was confirmed too, but 8 jobs expired in their last third and 4 got 429.
 
 ## Cost
 

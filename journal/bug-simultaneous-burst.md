@@ -27,7 +27,8 @@ Splitting the spare window among the banks was not built: one bank could no long
 ## Tests
 
 `simultaneous_burst_of_many_banks_expires_no_admitted_job`, `concurrent_jobs_beyond_the_backlog_are_refused`, `job_that_meets_a_backlog_is_submitted_again`.
-The queueing model now applies the rule in all its scenarios.
+The queueing model now applies the rule in all its scenarios. On real processes, three runs of four bursts each admitted 105 to 195 jobs of a burst, and none expired.
+Their steady overload carried 74, 78 and 92 jobs/s, and one run before the fix 77, on three cores of a shared machine.
 
 ## Cost
 

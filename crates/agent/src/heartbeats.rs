@@ -13,7 +13,7 @@ use tokio::{
     time::{Instant, sleep, timeout_at},
 };
 
-use crate::{agent::Agent, reachability::request_probes};
+use crate::{agent::Agent, probes::request_probes};
 
 const RETRY_DELAY: Duration = Duration::from_millis(50);
 /// Threads that are busy for this fraction of the time have a queue of tasks.

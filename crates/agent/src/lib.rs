@@ -23,6 +23,7 @@ mod log_limit;
 mod pending_submissions;
 mod policies;
 mod positions;
+mod probes;
 mod reachability;
 mod readers;
 mod revisions;

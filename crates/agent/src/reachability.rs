@@ -6,23 +6,11 @@
 
 use std::time::Duration;
 
-use bulwark_protocol::{
-    agent_api::{AgentRequest, PROBE_WIRE_VERSION},
-    heartbeat::HEARTBEAT_INTERVAL_MS,
-    ids::{AgentId, NodeId},
-    outage::MIN_DOWN_DELAY,
-    wire,
-};
-use bulwark_transport::Channel;
+use bulwark_protocol::{heartbeat::HEARTBEAT_INTERVAL_MS, outage::MIN_DOWN_DELAY};
 use parking_lot::Mutex;
-use rand::seq::IndexedRandom;
 use tokio::time::Instant;
 
-use crate::{agent::Agent, late_agents::LateAgents};
-
 const MAX_SILENCE: Duration = Duration::from_millis(HEARTBEAT_INTERVAL_MS);
-/// One bank's failure to send a probe proves nothing.
-const MIN_RUNNING_BANK_COUNT: usize = 2;
 /// The banks that get a repeated request: one more than may collude.
 const RETRY_BANK_COUNT: usize = 3;
 
@@ -64,7 +52,7 @@ impl Reachability {
     }
 
     /// Returns how many banks to ask for a probe now.
-    fn start_request(&self) -> usize {
+    pub fn start_request(&self) -> usize {
         let (state, now) = (&mut *self.0.lock(), Instant::now());
         if let Some(requests) = &mut state.open_requests {
             requests.delay = requests.last_sent_at - requests.first_sent_at;
@@ -81,50 +69,6 @@ impl Reachability {
         });
         1
     }
-}
-
-/// Asks for a probe unless another bank has just sent a message. `late_agents` must be a fresh list.
-pub fn request_probes(agent: &Agent, late_agents: &LateAgents) {
-    let asked_count = agent.reachability.start_request();
-    if asked_count == 0 {
-        return;
-    }
-    let mut peers = Vec::from_iter(agent.get_topology().list_agents());
-    peers.retain(|&peer| {
-        peer.bank != agent.bank && late_agents.get_agent_delay(peer) < MIN_DOWN_DELAY
-    });
-    let banks = Vec::from_iter(peers.chunk_by(|a, b| a.bank == b.bank));
-    let is_old_release = |&peer: &AgentId| {
-        !supports_probes(agent, peer)
-            && (agent.network).has_outbound_connection(NodeId::Agent(peer), Channel::Agent)
-    };
-    if banks.len() < MIN_RUNNING_BANK_COUNT || peers.iter().any(is_old_release) {
-        return agent.reachability.record_contact();
-    }
-    for &peer in banks
-        .choose_multiple(&mut rand::rng(), asked_count)
-        .copied()
-        .flatten()
-    {
-        if supports_probes(agent, peer) {
-            send_message(agent, peer, &AgentRequest::RequestProbe);
-        }
-    }
-}
-
-/// Answers the [`AgentRequest::RequestProbe`] of `peer`, at its address in the topology.
-pub fn send_probe(agent: &Agent, peer: AgentId) {
-    send_message(agent, peer, &AgentRequest::Probe);
-}
-
-fn supports_probes(agent: &Agent, peer: AgentId) -> bool {
-    (agent.network).get_wire_version(NodeId::Agent(peer), Channel::Agent) >= PROBE_WIRE_VERSION
-}
-
-fn send_message(agent: &Agent, peer: AgentId, message: &AgentRequest) {
-    (agent.network)
-        .send(NodeId::Agent(peer), Channel::Agent, wire::encode(message))
-        .ok();
 }
 
 #[cfg(test)]

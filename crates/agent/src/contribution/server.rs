@@ -20,7 +20,7 @@ use tokio::{
 use tokio_util::sync::CancellationToken;
 
 use super::{answer::Answer, book_stamps::merge_book_stamp, siblings::adopt_charges};
-use crate::{agent::Agent, contributor::Refusal, reachability::send_probe};
+use crate::{agent::Agent, contributor::Refusal, probes::send_probe};
 
 /// Well above a valid request, so that a request in progress holds little memory.
 const MAX_REQUEST_BYTES: usize = 2048;

@@ -1,0 +1,59 @@
+//! Exchanges the messages by which an agent learns whether other banks reach it.
+
+use bulwark_protocol::{
+    agent_api::{AgentRequest, PROBE_WIRE_VERSION},
+    ids::{AgentId, NodeId},
+    outage::MIN_DOWN_DELAY,
+    wire,
+};
+use bulwark_transport::Channel;
+use rand::seq::IndexedRandom;
+
+use crate::{agent::Agent, late_agents::LateAgents};
+
+/// One bank's failure to send a probe proves nothing.
+const MIN_RUNNING_BANK_COUNT: usize = 2;
+
+/// Asks for a probe unless another bank has just sent a message. `late_agents` must be a fresh list.
+pub fn request_probes(agent: &Agent, late_agents: &LateAgents) {
+    let asked_count = agent.reachability.start_request();
+    if asked_count == 0 {
+        return;
+    }
+    let mut peers = Vec::from_iter(agent.get_topology().list_agents());
+    peers.retain(|&peer| {
+        peer.bank != agent.bank && late_agents.get_agent_delay(peer) < MIN_DOWN_DELAY
+    });
+    let banks = Vec::from_iter(peers.chunk_by(|a, b| a.bank == b.bank));
+    let is_old_release = |&peer: &AgentId| {
+        !supports_probes(agent, peer)
+            && (agent.network).has_outbound_connection(NodeId::Agent(peer), Channel::Agent)
+    };
+    if banks.len() < MIN_RUNNING_BANK_COUNT || peers.iter().any(is_old_release) {
+        return agent.reachability.record_contact();
+    }
+    for &peer in banks
+        .choose_multiple(&mut rand::rng(), asked_count)
+        .copied()
+        .flatten()
+    {
+        if supports_probes(agent, peer) {
+            send_message(agent, peer, &AgentRequest::RequestProbe);
+        }
+    }
+}
+
+/// Answers the [`AgentRequest::RequestProbe`] of `peer`, at its address in the topology.
+pub fn send_probe(agent: &Agent, peer: AgentId) {
+    send_message(agent, peer, &AgentRequest::Probe);
+}
+
+fn supports_probes(agent: &Agent, peer: AgentId) -> bool {
+    (agent.network).get_wire_version(NodeId::Agent(peer), Channel::Agent) >= PROBE_WIRE_VERSION
+}
+
+fn send_message(agent: &Agent, peer: AgentId, message: &AgentRequest) {
+    (agent.network)
+        .send(NodeId::Agent(peer), Channel::Agent, wire::encode(message))
+        .ok();
+}
