@@ -93,3 +93,13 @@ connections instead of one, an error for one borrower takes 0.9 s, and recovery 
 
 **Standbys.** An idle primary now makes its standby unusable. An unprivileged role has no other evidence, and a function for Aurora would be
 one more guess, so `lag_query` lets the bank declare its own. It is tested with a standby whose replay function is revoked, not with Aurora.
+
+## Evidence for the borrower's own rows
+
+At b509b2b the probes had [another snapshot](bug-delete-after-probes.md) than the borrower, and a short `lock_timeout` only narrowed
+[the race with `TRUNCATE`](bug-truncate-reload-approves.md). Those entries, and the ones on [failover](bug-former-primary-preferred.md) and
+[whose fault a timeout is](bug-slow-source-fails-valid-jobs.md), replace the decisions above.
+
+With `BULWARK_POSTGRESQL_VERDICT_COUNT=10000`, `test_reloads_a_restart_and_a_failover_behind_pgbouncer` checked a debtor from eight clients during reloads by
+`DELETE`, `TRUNCATE` and renaming, a restart and a failover: 10,144 checks were declined, 26 refused and none approved (a development build on four cores).
+b509b2b approved the debtor within the test's default of 180 verdicts. Capacity was not measured again.
