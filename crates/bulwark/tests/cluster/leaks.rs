@@ -8,7 +8,10 @@ use std::{
 
 use aho_corasick::AhoCorasick;
 use bulwark_deploy::{ClusterOptions, ProcessManifest};
-use bulwark_protocol::{document::DocumentState, ids::NodeId};
+use bulwark_protocol::{
+    document::{DocumentState, JobDocument},
+    ids::NodeId,
+};
 use serde_json::json;
 
 use crate::support::{
@@ -119,12 +122,20 @@ async fn storage_and_logs_hold_no_input() {
     ] {
         let mut invalid_request = request.clone();
         invalid_request[member] = value;
-        let response = desk
-            .build_submission("key-0", &invalid_request)
-            .send()
-            .await
-            .unwrap();
-        assert!(response.status().is_client_error(), "{member}");
+        for key in ["unused-key", "key-0"] {
+            let response = desk
+                .build_submission(key, &invalid_request)
+                .send()
+                .await
+                .unwrap();
+            // A retry is not compared by its `timeout_ms`, so it returns the saved job.
+            if (key, member) == ("key-0", "timeout_ms") {
+                let document: JobDocument = response.json().await.unwrap();
+                assert_eq!(job_ids[0], document.job_id.0);
+            } else {
+                assert!(response.status().is_client_error(), "{key}: {member}");
+            }
+        }
     }
     cluster.stop().await;
 
