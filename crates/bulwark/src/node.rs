@@ -26,8 +26,8 @@ a fee can be wrong. Start the missing replicas instead if you can. One that retu
 lost writes is refused until its data directory is emptied.";
 
 const RESTORE_RISK: &str = "\
-A restore loses every job and fee after the backup, and a retry of such a job's key gets a second \
-result. A job that was live in the backup expires, even if it had a verdict later. Restore only if \
+A restore loses every job that was not decided before the backup, with its fee, even if it had a \
+verdict later. A retry of such a job's key is a new job. Restore only if \
 no replica of the shard has its data; otherwise start the replicas, and force their recovery if \
 needed. Stop all five replicas first, and restore or empty each before it starts again.";
 
@@ -149,7 +149,7 @@ pub fn run_ledger_command(command: LedgerCommand) -> anyhow::Result<()> {
             node.check_identity(&backup, shard)?;
             let time = bulwark_ledger::restore_backup(shard, &directory, &backup)?;
             println!(
-                "Restored shard {shard} from the backup of {time}. Restart the shard's workers, then start all five replicas, and tell the banks that time."
+                "Restored shard {shard} with every job decided before {time}. Start all five replicas, and tell the banks that time."
             );
         }
         LedgerCommand::Reinstate(node) => {
