@@ -20,7 +20,7 @@ as 3 s, since a longer backlog would take every bank's credits. The refusal is `
 | Tried in the queueing model | Result |
 |---|---|
 | Counting all live jobs, whatever their cut-offs | Refusals below capacity: jobs that had waited for a dead bank or a failover have little time left, but go first. |
-| Dividing the window again at each submission | It shifted the credits' timing, and light banks lost 15 of 1,325 jobs, above the test's 1%. Only a stale division is repeated. |
+| Dividing the window again at each submission | It shifted the credits' timing, and light banks lost 15 of 1,325 jobs, above the test's 1%. Only a new leader does so. |
 
 Splitting the spare window among the banks was not built: one bank could no longer use it at once.
 

@@ -102,6 +102,19 @@ impl Bank {
         }
     }
 
+    /// A delay above the target puts more of every bank's jobs in flight. Only the banks that offer
+    /// clearly more than `share_cost` carries at the target must give way, so the others keep that rate.
+    fn compute_limit(&self, share_cost: f64, delay_ms: f64) -> f64 {
+        let offered_rate = self.sum_demands(|demand| demand.offered_cost_per_second);
+        let demand_cost =
+            offered_rate * TARGET_DELAY_MS / 1000.0 + self.sum_demands(|demand| demand.queued_cost);
+        let excess_ratio = match demand_cost > MARGIN_FACTOR * share_cost {
+            true => 0.0,
+            false => (compute_credit_time_ms(delay_ms) / TARGET_DELAY_MS - 1.0).max(0.0),
+        };
+        share_cost + excess_ratio * share_cost
+    }
+
     /// Returns the part of the bank's limit for agent `index`, in proportion to its demand.
     fn compute_agent_fraction(&self, index: u8, job_cost: f64) -> f64 {
         let get_weight = |(demand, _): &(Demand, Timestamp)| {
@@ -178,7 +191,8 @@ impl Allocator {
             .is_overloaded()
             .then(|| self.compute_reserved_time_ms());
         let bank = self.banks.entry(agent.bank).or_default();
-        let limit_cost = self.level_cost - bank.build_claim(agent.bank, 0.0).usage_cost;
+        let share_cost = self.level_cost - bank.build_claim(agent.bank, 0.0).usage_cost;
+        let limit_cost = bank.compute_limit(share_cost, delay_ms);
         let fraction = bank.compute_agent_fraction(agent.index, job_cost);
         Credits {
             available_cost: (fraction * (limit_cost - bank.live_cost)).ceil() as u32,
@@ -204,7 +218,7 @@ impl Allocator {
             return true;
         }
         // A new leader gets jobs before it has granted credits.
-        if now.get_ms_since(self.divided_at) > HEARTBEAT_INTERVAL_MS {
+        if now.get_ms_since(self.divided_at) as f64 >= MEMORY_MS {
             self.divide_window(shard, now);
         }
         let can_finish = |live_count: usize, cutoff: Timestamp| {
