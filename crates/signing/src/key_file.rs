@@ -47,7 +47,9 @@ fn open_key_file(file: &[u8]) -> Result<(u8, &[u8]), SigningError> {
     // Shares that are intact are never given up for repair, even if only the version byte is wrong.
     match known_versions.clone().chain([version]).find(is_intact) {
         None => Err(SigningError::CorruptKeyFile),
-        Some(intact_version) if known_versions.contains(&version) => Ok((intact_version, entries)),
+        Some(intact_version) if known_versions.contains(&intact_version) => {
+            Ok((intact_version, entries))
+        }
         Some(_) => Err(SigningError::UnsupportedKeyFile(version)),
     }
 }

@@ -35,6 +35,8 @@ const INITIATOR: u8 = 0;
 const RETRY_INTERVAL_MS: u64 = 250;
 /// A session that a restart has broken is replaced after this time.
 const GENERATION_TIMEOUT_MS: u64 = 3000;
+/// The longest repair session lasts `RETRY_INTERVAL_MS`, doubled this many times.
+const MAX_REPAIR_DOUBLING_COUNT: u32 = 5;
 const MAX_STORED_SHARE_COUNT: usize = 16;
 
 /// A message between two members of one group. It can hold secrets, so it needs a confidential link.
@@ -98,6 +100,8 @@ pub struct KeyManager {
     generation: Option<Generation>,
     generation_deadline_ms: u64,
     repair: Option<RepairTarget>,
+    repair_retry_count: u64,
+    repair_deadline_ms: u64,
     /// By the index of the member under repair.
     repair_helpers: BTreeMap<u8, RepairHelper>,
     /// The newest delta that came before its session's request, by target and helper. Only a request
@@ -122,6 +126,8 @@ impl KeyManager {
             generation: None,
             generation_deadline_ms: 0,
             repair: None,
+            repair_retry_count: 0,
+            repair_deadline_ms: 0,
             repair_helpers: BTreeMap::new(),
             early_deltas: BTreeMap::new(),
             next_retry_ms: 0,
@@ -235,7 +241,7 @@ impl KeyManager {
             }
         }
         match self.get_key_share() {
-            None => self.start_repair(rng),
+            None => self.renew_repair(now_ms, rng),
             Some(share) if self.member == INITIATOR && self.is_refresh_pending() => {
                 self.renew_session(Some((share.clone(), self.required_generation)), now_ms, rng)?
             }
@@ -312,6 +318,7 @@ impl KeyManager {
     fn activate_share(&mut self, share: KeyShare) -> Result<(), SigningError> {
         // A refresh session has the former share, and its difference to the new one.
         (self.generation, self.repair, self.is_share_unusable) = (None, None, false);
+        (self.repair_retry_count, self.repair_deadline_ms) = (0, 0);
         self.repair_helpers.clear();
         self.early_deltas.clear();
         let Some(index) = self.find_share_index() else {
@@ -399,6 +406,21 @@ impl KeyManager {
             self.broadcast_generation()?;
         }
         Ok(())
+    }
+
+    /// Replaces a repair session that has timed out. The timeouts are 1, 2, 1, 4, 1, 2, 1, 8, ... retry
+    /// intervals: a slow link needs a long session, and a lost message or a dead helper many sessions.
+    fn renew_repair(&mut self, now_ms: u64, rng: &mut impl CryptoRng) {
+        if now_ms < self.repair_deadline_ms {
+            return;
+        }
+        self.start_repair(rng);
+        if self.repair.is_some() {
+            self.repair_retry_count += 1;
+            let exponent =
+                (self.repair_retry_count.trailing_zeros()).min(MAX_REPAIR_DOUBLING_COUNT);
+            self.repair_deadline_ms = now_ms + (RETRY_INTERVAL_MS << exponent);
+        }
     }
 
     fn start_repair(&mut self, rng: &mut impl CryptoRng) {
