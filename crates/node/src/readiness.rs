@@ -11,6 +11,7 @@ pub struct Readiness(Arc<Mutex<ReadinessState>>);
 #[derive(Debug, Default)]
 struct ReadinessState {
     is_ready: bool,
+    unready_cause: Option<&'static str>,
     /// The cause of each component's failure.
     faults: BTreeMap<&'static str, String>,
 }
@@ -21,6 +22,12 @@ impl Readiness {
         if std::mem::replace(&mut self.0.lock().is_ready, is_ready) != is_ready {
             tracing::info!(is_ready, "readiness changed");
         }
+    }
+
+    /// Like [`Self::set_ready`], with the line `COMPONENT: CAUSE` that says what the process waits for.
+    pub fn set_unready_cause(&self, cause: Option<&'static str>) {
+        self.0.lock().unready_cause = cause;
+        self.set_ready(cause.is_none());
     }
 
     /// Sets or clears the `cause` for which `component` fails. A process with a fault is not ready.
@@ -54,7 +61,9 @@ impl Readiness {
         } else {
             "not ready"
         };
-        (state.faults.iter()).fold(format!("{summary}\n"), |body, (component, cause)| {
+        let lines = std::iter::once(summary).chain(state.unready_cause);
+        let header: String = lines.flat_map(|line| [line, "\n"]).collect();
+        (state.faults.iter()).fold(header, |body, (component, cause)| {
             format!("{body}{component}: {}\n", cause.replace('\n', " "))
         })
     }

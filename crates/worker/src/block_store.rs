@@ -8,7 +8,7 @@ use bulwark_protocol::{ids::EpochId, job::BlockRange};
 use crate::message::{EpochPlan, Holding};
 
 /// The oldest epoch is dropped beyond this count, whatever the coordinator says.
-const MAX_EPOCH_COUNT: usize = 32;
+pub(crate) const MAX_EPOCH_COUNT: usize = 32;
 
 #[derive(Default)]
 struct EpochBlocks {

@@ -6,6 +6,11 @@ use bulwark_protocol::{GROUP_SIZE, ledger_api::GroupRequest};
 
 use crate::{context::Context, liveness::Liveness, message::Leadership};
 
+/// A coordinator whose group generates nothing for this long asks to be replaced. A pool lasts much longer.
+const MAX_GENERATION_OUTAGE: Duration = Duration::from_secs(2);
+/// Each resignation that no finished batch has followed doubles that time, up to this many times.
+const MAX_OUTAGE_DOUBLING_COUNT: u32 = 4;
+
 #[derive(Default)]
 pub(crate) struct Election {
     leadership: Leadership,
@@ -15,6 +20,9 @@ pub(crate) struct Election {
     next_claim_time: Option<Duration>,
     /// When this member last claimed.
     claim_time: Option<Duration>,
+    /// The terms that this member has resigned since it last finished a batch, and the newest of them.
+    resignation_count: u32,
+    resigned_term: Option<u64>,
 }
 
 impl Election {
@@ -67,6 +75,26 @@ impl Election {
             && (self.claim_time).is_some_and(|time| {
                 context.get_now() < time + context.config.slow_heartbeat_interval
             })
+    }
+
+    /// Returns whether this coordinator resigns after a `generation_outage`. The fault may be in its own
+    /// links, which no other member can show, so each gets its turn.
+    pub(crate) fn check_resignation(&mut self, generation_outage: Duration) -> bool {
+        let term = Some(self.leadership.term);
+        let timeout =
+            MAX_GENERATION_OUTAGE * (1 << self.resignation_count.min(MAX_OUTAGE_DOUBLING_COUNT));
+        if self.resigned_term != term && generation_outage >= timeout {
+            tracing::warn!(
+                ?generation_outage,
+                "the group generates no triples, so its coordinator resigns"
+            );
+            (self.resigned_term, self.resignation_count) = (term, self.resignation_count + 1);
+        }
+        self.resigned_term == term && !generation_outage.is_zero()
+    }
+
+    pub(crate) fn record_finished_batch(&mut self) {
+        (self.resigned_term, self.resignation_count) = (None, 0);
     }
 
     /// Claims the next term once three live members need a coordinator and it is this member's turn.

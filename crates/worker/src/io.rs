@@ -97,7 +97,7 @@ pub struct WorkerStatus {
     pub is_spare: bool,
     /// Whether the worker has its key share.
     pub has_key: bool,
-    /// Whether it lacks the seed table that another live member has.
+    /// Whether it lacks a seed table that the live members can send it.
     pub is_seed_table_missing: bool,
     /// The generation of that share.
     pub key_generation: u32,
@@ -115,7 +115,7 @@ pub struct WorkerStatus {
     pub round_trip: Duration,
     /// The recent fraction of the time for which it was not idle.
     pub utilization: f64,
-    /// Whether, since its boot, the ledger has had the group's full pool on offer or has granted a lease.
+    /// Whether, since its boot, it has held blocks while the coordinator announced `is_stocked`.
     pub was_stocked: bool,
     /// The groups that it serves as a guest.
     pub guest_seat_count: usize,
@@ -126,13 +126,28 @@ pub struct WorkerStatus {
 }
 
 impl WorkerStatus {
-    /// Returns whether the worker can take part in a job, and its group can serve its full rate.
-    /// A spare is always ready.
+    /// Returns whether the worker can take part in a job, its group can serve its full rate, and the
+    /// next member may restart. A spare is always ready.
     pub fn is_ready(&self) -> bool {
-        self.is_spare
-            || (self.has_key
-                && !self.is_seed_table_missing
-                && self.stock_block_count > 0
-                && self.was_stocked)
+        self.find_unready_cause().is_none()
+    }
+
+    /// Returns why the worker is not ready, as `COMPONENT: CAUSE`.
+    pub fn find_unready_cause(&self) -> Option<&'static str> {
+        if self.is_spare {
+            None
+        } else if !self.has_key {
+            Some(
+                "key share: waiting for the ledger's record, or for generation or repair by the members",
+            )
+        } else if self.is_seed_table_missing {
+            Some("seed table: waiting for the other members to send it")
+        } else if self.stock_block_count == 0 {
+            Some("stock: this member holds no blocks")
+        } else if !self.was_stocked {
+            Some("stock: the group is filling its pool")
+        } else {
+            None
+        }
     }
 }

@@ -11,6 +11,7 @@ mod config;
 mod context;
 mod coordinator;
 mod election;
+mod incarnations;
 mod io;
 mod lateness;
 mod link;

@@ -7,6 +7,7 @@ use bulwark_protocol::{GROUP_QUORUM, GROUP_SIZE, ids::EpochId};
 use crate::{
     MemberSet, Message,
     context::Context,
+    incarnations::Incarnations,
     link::{Link, encode_timestamp},
     message::{Heartbeat, Holding, Measurements, MemberState, Retention},
 };
@@ -34,6 +35,7 @@ struct Peer {
     suspicion_time: Option<Duration>,
     next_send_time: Duration,
     link: Link,
+    incarnations: Incarnations,
 }
 
 /// This member's view of the other members.
@@ -169,7 +171,7 @@ impl Liveness {
         self.extra_timeout
     }
 
-    /// Returns false if `heartbeat` is older than one that was recorded before.
+    /// Returns false if `heartbeat` is older than one that was recorded before, or if `member` runs twice.
     pub(crate) fn record_heartbeat(
         &mut self,
         context: &Context,
@@ -178,6 +180,10 @@ impl Liveness {
     ) -> bool {
         let now = context.get_now();
         let peer = &mut self.peers[usize::from(member)];
+        if (peer.incarnations).check_conflict(context, member, heartbeat.incarnation) {
+            (peer.is_heard, peer.suspicion_time) = (false, Some(now));
+            return false;
+        }
         if heartbeat.incarnation != peer.heartbeat.incarnation {
             (peer.suspicion_time, peer.next_send_time) = (None, now);
         } else if heartbeat.sequence <= peer.heartbeat.sequence {
@@ -273,22 +279,21 @@ impl Liveness {
         measurements.late_links.contains(member) && !measurements.is_saturated && others.is_quorum()
     }
 
-    /// Returns whether three of `witnesses`, other than `seat` itself, report it in `get_seats`.
+    /// Returns the `witnesses`, other than `seat` itself, that report it in `get_seats`.
     ///
     /// A saturated witness does not count: if all are busy, one of them is still the bottleneck, and
     /// a guest would be a worse one.
-    pub(crate) fn is_reported(
+    pub(crate) fn list_reporters(
         &self,
         witnesses: MemberSet,
         seat: u8,
         get_seats: impl Fn(&Measurements) -> MemberSet,
-    ) -> bool {
+    ) -> MemberSet {
         let witnesses = witnesses - MemberSet::from_member(seat);
-        let reporters = witnesses.filter(|member| {
+        witnesses.filter(|member| {
             let measurements = &self.get_heartbeat(member).measurements;
             !measurements.is_saturated && get_seats(measurements).contains(seat)
-        });
-        reporters.is_quorum()
+        })
     }
 
     /// Records this member's own stock. The coordinator learns of it at once if `is_urgent`.

@@ -6,7 +6,7 @@ use bulwark_mpc::{field::Fp, shamir::Polynomial};
 use bulwark_protocol::{
     GROUP_SIZE,
     ids::{EpochId, FencingToken, GroupId, SeedTableId, WorkerId},
-    job::{BlockRange, Lease, Outcome},
+    job::{BlockRange, InputLocation, Lease, Outcome},
     sealing::SeedMessage,
 };
 use bulwark_signing::{Commitment, KeyMessage, SignatureShare};
@@ -39,6 +39,18 @@ pub enum Message {
     GuestStatus(GuestStatus),
     /// Between the seats of a committee.
     Generation(Generation),
+    /// From a coordinator whose ledger request is overdue. It asks a member to read from the ledger too.
+    ProbeRequest {
+        /// Identifies the probe among those of the coordinator's boot.
+        id: u64,
+        /// The inputs to fetch, or `None` for the group's record.
+        inputs: Option<InputLocation>,
+    },
+    /// The ledger has answered the read of a `ProbeRequest`.
+    ProbeResponse {
+        /// That of the request.
+        id: u64,
+    },
 }
 
 impl Message {
@@ -76,7 +88,8 @@ pub struct MemberState {
     pub is_leaving: bool,
     /// The members that the coordinator has found slow. The others repeat it, for its successor.
     pub slow_members: MemberSet,
-    /// Whether the ledger has an offer of a full pool, or has granted leases, in this term.
+    /// Whether the ledger has an offer of a full pool, or has granted leases, in this term, and the
+    /// stock would survive the restart of another member.
     pub is_stocked: bool,
 }
 

@@ -20,7 +20,7 @@ use crate::{
     block_store::BlockStore,
     clock::RunningClock,
     context::Context,
-    coordinator::Coordinator,
+    coordinator::{Coordinator, build_probe_read},
     election::Election,
     liveness::Liveness,
     message::{
@@ -53,6 +53,8 @@ pub struct Worker {
     coordinator: Option<Coordinator>,
     /// The newest term that this boot has coordinated. No term is coordinated twice.
     coordinated_term: u64,
+    /// The read for the newest `ProbeRequest`, with that request's sender and ID.
+    probe_read: Option<(LedgerCall, u8, u64)>,
     next_retention_time: Duration,
     next_measurement_time: Duration,
     shutdown_time: Option<Duration>,
@@ -111,6 +113,7 @@ impl Worker {
             participant: Participant::new(Unsealer::new(id, &secret), seeds, policies),
             coordinator: None,
             coordinated_term: 0,
+            probe_read: None,
             next_retention_time: Duration::ZERO,
             next_measurement_time: Duration::ZERO,
             shutdown_time: None,
@@ -131,6 +134,12 @@ impl Worker {
     /// Handles the ledger's response to `call`. A failed call needs no notice.
     pub fn handle_ledger_response(&mut self, now: Now, call: LedgerCall, response: GroupResponse) {
         self.set_time(now);
+        if let Some((_, member, id)) = self.probe_read.take_if(|read| read.0 == call) {
+            (self.context).send_to_member(member, Message::ProbeResponse { id });
+        }
+        if let Some(coordinator) = &mut self.coordinator {
+            coordinator.record_ledger_response(call);
+        }
         match (response, &mut self.coordinator) {
             (GroupResponse::Group(record), _) => self.handle_record(record),
             // The next term withdraws all stock from before the recovery.
@@ -277,6 +286,7 @@ impl Worker {
                     .seats
                     .handle_generation(context, &mut self.store, sender, message)
                 {
+                    self.election.record_finished_batch();
                     self.liveness
                         .set_own_stock(context, self.store.list_holdings(), true);
                 }
@@ -330,6 +340,14 @@ impl Worker {
                     (&mut self.coordinator, self.keys.get_key_share())
                 {
                     coordinator.handle_answer(context, key, member, token, answer);
+                }
+            }
+            Message::ProbeRequest { id, inputs } => {
+                self.probe_read = Some((context.call_ledger(build_probe_read(inputs)), member, id));
+            }
+            Message::ProbeResponse { id } => {
+                if let Some(coordinator) = &mut self.coordinator {
+                    coordinator.handle_probe_response(context, member, id);
                 }
             }
             _ => tracing::warn!(member, "ignored a message that a member may not send"),
@@ -447,7 +465,11 @@ impl Worker {
         let is_leaving = self.shutdown_time.is_some();
         let has_coordinator = match &self.coordinator {
             Some(coordinator) => {
-                !is_leaving && coordinator.is_healthy(&mut self.context, &self.liveness)
+                let outage =
+                    coordinator.measure_generation_outage(self.context.get_now(), &self.liveness);
+                !is_leaving
+                    && !self.election.check_resignation(outage)
+                    && coordinator.is_healthy(&mut self.context, &self.liveness)
             }
             None => {
                 self.election.is_awaiting_record(&self.context)
@@ -459,7 +481,9 @@ impl Worker {
             Some(coordinator) => coordinator.build_state(),
             None => self.liveness.get_heartbeat(leadership.member).state,
         };
-        self.was_stocked |= coordinator_state.is_stocked;
+        // An announcement from before this member's first blocks may not know of its restart.
+        self.was_stocked =
+            self.was_stocked || (coordinator_state.is_stocked && self.store.count_blocks() > 0);
         let state = MemberState {
             heard_members: self.liveness.get_heard_members(),
             leadership,

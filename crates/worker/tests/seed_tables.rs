@@ -157,3 +157,20 @@ fn positions_carry_their_seeds_from_a_key_change_until_all_members_have_been_up(
     world.run_for(to_duration(1000));
     assert_eq!(run_job(&mut world), SHORT_LENGTH);
 }
+
+#[test]
+fn members_stay_ready_after_a_key_change_while_another_is_dead() {
+    for dead_member in 0..5 {
+        let mut world = World::start(8, 1);
+        world.kill_worker(get_member(dead_member));
+        world.run_for(to_duration(1000));
+        let verifying_key = RootSecret::generate(&mut world.rng).derive_verifying_key();
+        let banks = &mut world.cluster.topology.banks;
+        banks.get_mut(&BankId(7)).unwrap().verifying_key = verifying_key;
+        reload_topology(&mut world);
+        world.run_for(to_duration(1000));
+        for member in (0..5).filter(|&member| member != dead_member) {
+            assert!(world.get_status(get_member(member)).is_ready());
+        }
+    }
+}

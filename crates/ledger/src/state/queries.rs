@@ -250,6 +250,7 @@ impl LedgerState {
             GroupStatus {
                 group: id,
                 is_available: load.has_quorum
+                    && (load.stock_block_count > 0 || load.production_blocks_per_second > 0)
                     && self.measure_silence_ms(&load, now) < self.parameters.offer_lifetime_ms,
                 coordinator: group.coordinator,
                 stock_block_count: load.stock_block_count,

@@ -18,6 +18,7 @@ use super::{
 };
 use crate::{
     MemberSet,
+    block_store::MAX_EPOCH_COUNT,
     context::Context,
     liveness::Liveness,
     message::{EpochPlan, Seat},
@@ -33,6 +34,14 @@ const INITIAL_BATCH_DURATION: Duration = Duration::from_millis(20);
 const BATCH_ROUND_TRIP_COUNT: u32 = 16;
 /// A late seat is slow once a batch is this old.
 const MAX_BATCH_AGE: Duration = Duration::from_secs(1);
+/// The round trips in which a seat's new connections finish their handshakes and TCP slow start, level
+/// by level, and the batches that waited meanwhile finish.
+const WARM_UP_ROUND_TRIP_COUNT: u32 = 64;
+
+/// Returns for how long after an epoch's first batch only a stall makes a seat slow.
+fn get_warm_up_duration(liveness: &Liveness) -> Duration {
+    liveness.get_quorum_round_trip() * WARM_UP_ROUND_TRIP_COUNT
+}
 
 pub(super) struct Committee {
     next_epoch: EpochId,
@@ -42,7 +51,10 @@ pub(super) struct Committee {
     pub(super) guests: Guests,
     pub(super) pacer: Pacer,
     pub(super) slow_members: SlowMembers,
+    /// The main epochs that have stalled since the last finished batch.
     stall_count: u32,
+    /// Since when [`Self::is_generating`] has been false.
+    outage_start_time: Option<Duration>,
     /// The mean time from one finished batch to the next while any is running.
     batch_duration: Duration,
 }
@@ -57,6 +69,7 @@ impl Committee {
             pacer: Pacer::default(),
             slow_members,
             stall_count: 0,
+            outage_start_time: None,
             batch_duration: INITIAL_BATCH_DURATION,
         }
     }
@@ -84,9 +97,26 @@ impl Committee {
             .collect()
     }
 
+    /// Returns the blocks that the main epoch has made.
+    pub(super) fn count_finished_blocks(&self) -> u64 {
+        (self.main.as_ref()).map_or(0, RunningEpoch::count_finished_blocks)
+    }
+
+    fn is_generating(&self) -> bool {
+        (self.main.as_ref())
+            .is_some_and(|epoch| self.stall_count == 0 || epoch.count_running_batches() == 0)
+    }
+
+    /// Returns for how long generation has been failing, beyond the time that a batch takes on this network.
+    pub(super) fn measure_outage(&self, now: Duration, liveness: &Liveness) -> Duration {
+        self.outage_start_time.map_or(Duration::ZERO, |time| {
+            (now - time).saturating_sub(liveness.get_quorum_round_trip() * BATCH_ROUND_TRIP_COUNT)
+        })
+    }
+
     pub(super) fn get_blocks_per_second(&self) -> u64 {
         let seconds = (self.batch_duration.max(Duration::from_micros(100))).as_secs_f64();
-        self.main.as_ref().map_or(0, |epoch| {
+        (self.main.as_ref().filter(|_| self.is_generating())).map_or(0, |epoch| {
             (f64::from(epoch.plan.batch_block_count) / seconds) as u64
         })
     }
@@ -118,6 +148,13 @@ impl Committee {
             + context.config.batch_timeout * (1 << self.stall_count.min(MAX_STALL_DOUBLING_COUNT));
         let late_members = self.check_main(context, liveness, stall_timeout)
             | self.check_trial(context, liveness, stall_timeout);
+        // Members and the ledger drop their oldest epoch, which failed trials would make the main one.
+        let is_outdated = |epoch: &RunningEpoch| {
+            (self.next_epoch.sequence - epoch.plan.epoch.sequence) as usize >= MAX_EPOCH_COUNT
+        };
+        if self.trial.is_none() && self.main.as_ref().is_some_and(is_outdated) {
+            self.end_epochs("too many trials have followed it");
+        }
         let members = self.get_members();
         (self.slow_members).update_members(
             context,
@@ -155,7 +192,13 @@ impl Committee {
         let Some(epoch) = &mut self.main else {
             return MemberSet::default();
         };
-        let (now, late_seats) = (context.get_now(), epoch.find_late_seats(liveness));
+        let now = context.get_now();
+        // If another guest has not helped, the member's end of a late link is the likelier fault.
+        let suspects = match self.guests.has_replaced_guest() {
+            true => epoch.members,
+            false => epoch.members & self.slow_members.get_members(),
+        };
+        let late_seats = epoch.find_late_seats(liveness, context.id.member, suspects);
         while let Some(duration) = epoch.pop_finished_batch(now, liveness) {
             self.batch_duration = (self.batch_duration * 15 + duration) / 16;
             self.stall_count = 0;
@@ -167,13 +210,14 @@ impl Committee {
             return (late_seats & members).filter(|member| !liveness.is_heard_by(members, member));
         }
         let is_stalled = epoch.check_stall(context, stall_timeout);
+        let is_warm = epoch.is_warm(now, get_warm_up_duration(liveness));
         let guest_seats = MemberSet::ALL - epoch.members;
         let slow_seats = match is_stalled && late_seats.is_empty() {
             true => guest_seats,
             // A guest starts on new connections, and its replacement may be no faster.
             false => late_seats.filter(|seat| {
                 let max_age = MAX_BATCH_AGE * (1 + u32::from(guest_seats.contains(seat)));
-                is_stalled || epoch.is_overdue(now, max_age)
+                is_stalled || (is_warm && epoch.is_overdue(now, max_age))
             }),
         };
         for seat in (slow_seats & guest_seats).iter() {
@@ -199,13 +243,15 @@ impl Committee {
         };
         let (now, member) = (context.get_now(), trial.members - main.members);
         while trial.pop_finished_batch(now, liveness).is_some() {}
+        let warm_up_duration = get_warm_up_duration(liveness);
         // Under load, a seat that carries most of its traffic needs time to build up a queue.
         let duration = context.config.readmission_delay * (1 + u32::from(!self.pacer.is_idle(now)))
-            + liveness.get_quorum_round_trip() * BATCH_ROUND_TRIP_COUNT;
+            + warm_up_duration;
         let has_ended = context.clock.check_timer(trial.start_time + duration);
         let is_overdue = trial.is_overdue(now, MAX_BATCH_AGE);
-        let is_late =
-            !(trial.find_late_seats(liveness) & member).is_empty() && (has_ended || is_overdue);
+        let late_seats = trial.find_late_seats(liveness, context.id.member, member);
+        let is_late = !(late_seats & member).is_empty()
+            && (has_ended || (is_overdue && trial.is_warm(now, warm_up_duration)));
         let has_failed = is_late
             || trial.check_stall(context, stall_timeout)
             || !(self.slow_members.get_penalized(now, liveness) & member).is_empty()
@@ -328,7 +374,7 @@ impl Committee {
         &mut self,
         context: &mut Context,
         missing_block_count: u64,
-        stock_block_count: u64,
+        is_stock_low: bool,
     ) {
         let running_count: u64 = (self.main.iter().chain(&self.trial))
             .map(RunningEpoch::count_running_batches)
@@ -336,7 +382,7 @@ impl Committee {
         let mut count = missing_block_count
             .div_ceil(context.config.batch_block_count.into())
             .saturating_sub(running_count)
-            .min((self.pacer).take_batch_count(context, running_count, stock_block_count));
+            .min((self.pacer).take_batch_count(context, running_count, is_stock_low));
         for (epoch, window) in [
             (&mut self.trial, context.config.refill_batch_count),
             (&mut self.main, context.config.max_batch_count),
@@ -347,5 +393,7 @@ impl Committee {
                 count -= new_count;
             }
         }
+        self.outage_start_time =
+            (!self.is_generating()).then(|| self.outage_start_time.unwrap_or(context.get_now()));
     }
 }

@@ -2,6 +2,7 @@
 
 use std::{collections::VecDeque, sync::Arc, time::Duration};
 
+use bulwark_protocol::GROUP_SIZE;
 use bytes::Bytes;
 
 use super::guests::Guests;
@@ -19,6 +20,7 @@ pub(super) struct RunningEpoch {
     pub(super) plan: Arc<EpochPlan>,
     pub(super) members: MemberSet,
     pub(super) start_time: Duration,
+    first_batch_time: Option<Duration>,
     /// For each unfinished batch, when it was started and how many were running from then on.
     batch_starts: VecDeque<(Duration, u32)>,
     /// The batches that every seated member has finished.
@@ -35,6 +37,7 @@ impl RunningEpoch {
             plan: Arc::new(plan),
             members,
             start_time: now,
+            first_batch_time: None,
             batch_starts: VecDeque::new(),
             finished_count: 0,
             progress_time: now,
@@ -46,14 +49,59 @@ impl RunningEpoch {
         self.batch_starts.len() as u64
     }
 
-    /// Returns the seats that three seated members report late in this epoch's batches.
-    pub(super) fn find_late_seats(&self, liveness: &Liveness) -> MemberSet {
-        MemberSet::ALL.filter(|seat| {
-            liveness.is_reported(self.members, seat, |report| {
-                let entry = (report.late_seats.iter()).find(|entry| entry.0 == self.plan.epoch);
-                entry.map(|entry| entry.1).unwrap_or_default()
-            })
+    pub(super) fn count_finished_blocks(&self) -> u64 {
+        self.finished_count * u64::from(self.plan.batch_block_count)
+    }
+
+    /// Returns whether the first batch started at least `warm_up_duration` ago.
+    pub(super) fn is_warm(&self, now: Duration, warm_up_duration: Duration) -> bool {
+        (self.first_batch_time).is_some_and(|time| now >= time + warm_up_duration)
+    }
+
+    /// Returns the seated members that report `seat` late in this epoch's batches.
+    fn list_reporters(&self, liveness: &Liveness, seat: u8) -> MemberSet {
+        liveness.list_reporters(self.members, seat, |report| {
+            let entry = (report.late_seats.iter()).find(|entry| entry.0 == self.plan.epoch);
+            entry.map(|entry| entry.1).unwrap_or_default()
         })
+    }
+
+    /// Returns the seats that three seated members report late, or else one end of a link whose ends
+    /// report each other. A guest sends no reports, so the member's end speaks for both.
+    ///
+    /// Nobody can tell which end is at fault. The choice prefers one of `suspects`, then more reports,
+    /// then a guest, and then any member but `own_member`.
+    pub(super) fn find_late_seats(
+        &self,
+        liveness: &Liveness,
+        own_member: u8,
+        suspects: MemberSet,
+    ) -> MemberSet {
+        let reporters: [_; GROUP_SIZE] =
+            std::array::from_fn(|seat| self.list_reporters(liveness, seat as u8));
+        let get_reporters = |seat: u8| reporters[usize::from(seat)];
+        let late_seats = MemberSet::ALL.filter(|seat| get_reporters(seat).is_quorum());
+        if !late_seats.is_empty() {
+            return late_seats;
+        }
+        let is_guest = |seat| !self.members.contains(seat);
+        let waits_for = |seat, other| is_guest(seat) || get_reporters(other).contains(seat);
+        let link_ends = MemberSet::ALL.filter(|seat| {
+            (MemberSet::ALL.iter()).any(|other| {
+                !(is_guest(seat) && is_guest(other))
+                    && waits_for(seat, other)
+                    && waits_for(other, seat)
+            })
+        });
+        let get_rank = |&seat: &u8| {
+            (
+                suspects.contains(seat),
+                get_reporters(seat).len(),
+                is_guest(seat),
+                seat != own_member,
+            )
+        };
+        link_ends.iter().max_by_key(get_rank).into_iter().collect()
     }
 
     /// Removes the oldest batch if every seated member has confirmed it. Returns the time since
@@ -105,6 +153,7 @@ impl RunningEpoch {
         if count == 0 {
             return;
         }
+        self.first_batch_time.get_or_insert(context.get_now());
         if self.batch_starts.is_empty() {
             self.progress_time = context.get_now();
         }

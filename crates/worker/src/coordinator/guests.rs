@@ -62,7 +62,11 @@ impl Guests {
         worker: WorkerId,
         status: GuestStatus,
     ) {
-        self.statuses.insert(worker, (status, context.get_now()));
+        let previous = self.statuses.insert(worker, (status, context.get_now()));
+        // A worker that runs twice would end each epoch at once.
+        if previous.is_some_and(|(previous, _)| previous.incarnation != status.incarnation) {
+            (self.penalty_end_times).insert(worker, context.get_now() + PENALTY_DURATION);
+        }
     }
 
     /// Counts a message of a seated guest's generator as a sign of life.
@@ -103,6 +107,11 @@ impl Guests {
 
     fn is_penalized(&self, worker: WorkerId) -> bool {
         self.penalty_end_times.contains_key(&worker)
+    }
+
+    /// Returns whether a guest has recently lost its seat for being slow.
+    pub(super) fn has_replaced_guest(&self) -> bool {
+        (self.penalty_end_times.keys()).any(|worker| !self.seated.contains(worker))
     }
 
     /// Returns whether an idle worker would be better than one of the seated guests.

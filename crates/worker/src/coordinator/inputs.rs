@@ -15,8 +15,8 @@ const FETCH_TIMEOUT: Duration = Duration::from_millis(500);
 /// Longer than a lease lasts without a renewal.
 const RETRY_INTERVAL: Duration = Duration::from_millis(1750);
 
-#[derive(Default)]
 struct Fetch {
+    start_time: Duration,
     /// The newest lease of the job. The fetch of an upcoming job has none yet.
     lease: Option<Lease<InputLocation>>,
     job: Option<Arc<Job>>,
@@ -33,8 +33,11 @@ impl Fetches {
         self.0.entry(inputs.digest).or_insert_with(|| {
             context.call_ledger(GroupRequest::FetchInputs(inputs));
             Fetch {
+                start_time: context.get_now(),
+                lease: None,
+                job: None,
+                timeout_count: 0,
                 timeout_time: context.get_now() + FETCH_TIMEOUT,
-                ..Fetch::default()
             }
         });
     }
@@ -73,6 +76,13 @@ impl Fetches {
                 .map(|lease| context.call_ledger(GroupRequest::FetchInputs(lease.job)))
                 .is_some()
         });
+    }
+
+    /// Returns the start time and the inputs of the oldest fetch that a lease waits for.
+    pub(super) fn find_oldest_fetch(&self) -> Option<(Duration, InputLocation)> {
+        (self.0.values())
+            .filter_map(|fetch| Some((fetch.start_time, fetch.lease.as_ref()?.job)))
+            .min_by_key(|entry| entry.0)
     }
 
     pub(super) fn remove_lost(&mut self, lost_tokens: &[FencingToken]) {

@@ -6,6 +6,7 @@ mod guests;
 mod inputs;
 mod lease_run;
 mod leases;
+mod ledger_probes;
 mod pacer;
 mod planner;
 mod polls;
@@ -21,10 +22,12 @@ use bulwark_protocol::{
 };
 use bulwark_signing::KeyShare;
 
+pub(crate) use self::ledger_probes::build_probe_read;
 use self::{
     committee::Committee,
     inputs::Fetches,
     leases::{Leases, count_lease_slots},
+    ledger_probes::LedgerProbes,
     polls::{Polls, count_extra_polls},
     slow_members::SlowMembers,
     stock::Stock,
@@ -50,6 +53,7 @@ pub(crate) struct Coordinator {
     /// Live leases of the newest group record that no poll has returned yet.
     unpolled_leases: Vec<(FencingToken, BlockRange)>,
     polls: Polls,
+    probes: LedgerProbes,
     /// In monotonic time, since leases expire while this process is starved.
     next_renewal_time: Duration,
     next_record_time: Duration,
@@ -59,6 +63,7 @@ pub(crate) struct Coordinator {
     /// The first report that offered a full pool, or any stock once leases were granted.
     stocked_report: Option<LedgerCall>,
     is_stocked: bool,
+    can_restart_member: bool,
     stock: Stock,
     committee: Committee,
 }
@@ -73,6 +78,7 @@ impl Coordinator {
             last_token: FencingToken::default(),
             unpolled_leases: Vec::new(),
             polls: Polls::default(),
+            probes: LedgerProbes::default(),
             next_renewal_time: Duration::ZERO,
             next_record_time: now + RECORD_INTERVAL,
             ledger_response_time: now,
@@ -80,6 +86,7 @@ impl Coordinator {
             reported_offer: Offer::default(),
             stocked_report: None,
             is_stocked: false,
+            can_restart_member: false,
             stock: Stock::default(),
             committee: Committee::new(term, SlowMembers::new(now, liveness)),
         }
@@ -92,14 +99,30 @@ impl Coordinator {
             + liveness.get_quorum_round_trip() * FAILOVER_ROUND_TRIP_COUNT;
         liveness.get_live_members().is_quorum()
             && !liveness.get_slow_members().contains(context.id.member)
+            && !self.probes.is_coordinator_late()
             && !(context.clock).check_timer(self.ledger_response_time + timeout)
+    }
+
+    /// Returns for how long the group has had no committee, or only stalled ones, beyond the network's delay.
+    pub(crate) fn measure_generation_outage(&self, now: Duration, liveness: &Liveness) -> Duration {
+        self.committee.measure_outage(now, liveness)
+    }
+
+    /// Takes the `call` of every response of the ledger.
+    pub(crate) fn record_ledger_response(&mut self, call: LedgerCall) {
+        self.probes.record_ledger_response(call);
+    }
+
+    pub(crate) fn handle_probe_response(&mut self, context: &Context, member: u8, id: u64) {
+        self.probes
+            .record_member_response(context.get_now(), member, id);
     }
 
     /// Returns a state with the parts that only the coordinator decides.
     pub(crate) fn build_state(&self) -> MemberState {
         MemberState {
             slow_members: self.committee.slow_members.get_members(),
-            is_stocked: self.is_stocked,
+            is_stocked: self.is_stocked && self.can_restart_member,
             ..MemberState::default()
         }
     }
@@ -195,6 +218,7 @@ impl Coordinator {
     ) {
         self.ledger_response_time = context.get_now();
         self.is_stocked |= self.stocked_report.is_some_and(|report| call >= report);
+        self.probes.record_acknowledgement(call);
         self.leases.remove_ended(call, lost_tokens);
         self.fetches.remove_lost(lost_tokens);
     }
@@ -225,6 +249,7 @@ impl Coordinator {
         let round_trip = liveness.get_quorum_round_trip();
         let min_round_trip = liveness.get_min_round_trip();
         self.fetches.check_timeouts(context);
+        (self.probes).update_probe(context, liveness, self.fetches.find_oldest_fetch());
         let extra_poll_count = count_extra_polls(self.leases.list_ranges().count(), min_round_trip);
         (self.polls).send_polls(
             context,
@@ -241,11 +266,14 @@ impl Coordinator {
         }
         self.committee.update_epochs(context, liveness);
         let assessment = self.stock.assess(context, liveness, &self.committee);
-        self.committee.start_batches(
-            context,
-            assessment.missing_block_count,
-            assessment.count_blocks(),
-        );
+        let (block_count, pool_size) = (assessment.count_blocks(), context.config.pool_block_count);
+        // Under overload the pool never fills.
+        self.can_restart_member = assessment.is_redundant
+            && (block_count >= pool_size * 3 / 4
+                || self.committee.count_finished_blocks() >= pool_size);
+        let is_stock_low = !assessment.is_redundant || block_count < pool_size / 3;
+        self.committee
+            .start_batches(context, assessment.missing_block_count, is_stock_low);
 
         let offer = match signers.is_quorum() {
             true => Offer {
@@ -327,6 +355,7 @@ impl Coordinator {
         }
         self.leases
             .add_conclusions(&mut report, context.get_next_call(), is_periodic);
-        context.call_ledger(GroupRequest::Report(report));
+        let call = context.call_ledger(GroupRequest::Report(report));
+        self.probes.record_report(call, context.get_now());
     }
 }

@@ -40,13 +40,12 @@ impl Pacer {
         &mut self,
         context: &Context,
         running_count: u64,
-        stock_block_count: u64,
+        is_stock_low: bool,
     ) -> u64 {
         let config = &context.config;
         let credit_count = self.credit_block_count / u64::from(config.batch_block_count);
         self.credit_block_count %= u64::from(config.batch_block_count);
-        let is_unpaced =
-            self.is_idle(context.get_now()) || stock_block_count < config.pool_block_count / 3;
+        let is_unpaced = self.is_idle(context.get_now()) || is_stock_low;
         let refill_window = if is_unpaced {
             config.refill_batch_count
         } else {

@@ -51,7 +51,9 @@ impl SlowMembers {
         let (now, staying_members) = (context.get_now(), liveness.get_staying_members());
         for member in MemberSet::ALL.iter() {
             let witnesses = staying_members - self.members - MemberSet::from_member(member);
-            let has_late_link = liveness.is_reported(witnesses, member, |report| report.late_links);
+            let has_late_link = (liveness
+                .list_reporters(witnesses, member, |report| report.late_links))
+            .is_quorum();
             if !has_late_link && !late_members.contains(member) {
                 continue;
             }

@@ -47,6 +47,8 @@ pub(super) struct Assessment {
     pub(super) ranges: Vec<BlockRange>,
     /// The blocks that the pool lacks.
     pub(super) missing_block_count: u64,
+    /// Whether one more dropout would leave most of a pool, or all the stock that there is.
+    pub(super) is_redundant: bool,
 }
 
 impl Assessment {
@@ -167,9 +169,18 @@ impl Stock {
             .saturating_sub(safe_total)
             .max((pool_size / 4).saturating_sub(complete_total));
 
+        // After one more dropout, slow members may have to finish the leases.
+        let staying_members = liveness.get_staying_members();
+        let redundant_total = sum_blocks(&|remainder| {
+            let BlockRange { epoch, start, .. } = remainder.range;
+            let holders =
+                staying_members.filter(|member| liveness.get_held_end(member, epoch) > start);
+            holders.len() >= SAFE_HOLDER_COUNT.min(staying_members.len()) || is_current(remainder)
+        });
         let mut assessment = Assessment {
             ranges: Vec::new(),
             missing_block_count,
+            is_redundant: redundant_total >= sum_blocks(&|_| true).min(pool_size * 3 / 4),
         };
         let (mut kept_total, mut kept_count) = (0, 0);
         for remainder in &remainders {

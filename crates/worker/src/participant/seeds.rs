@@ -21,12 +21,18 @@ impl Seeds {
         }
     }
 
-    /// Returns whether a live member announces the table that this one lacks, so that jobs may rely on it.
+    /// Returns whether this member lacks a table that a live member announces, and can get it: from three
+    /// holders, or from all members. Otherwise the group reports no table, and new jobs need none.
     pub(crate) fn is_table_missing(&self, context: &Context, liveness: &Liveness) -> bool {
-        self.exchange.get_table_id().is_none()
-            && (liveness.get_live_members().iter())
-                .filter_map(|member| liveness.get_heartbeat(member).state.seed_table_id)
-                .any(|id| id == compute_table_id(&context.topology, context.id.group))
+        if self.exchange.get_table_id().is_some() {
+            return false;
+        }
+        let live_members = liveness.get_live_members();
+        let holders = live_members.filter(|member| {
+            (liveness.get_heartbeat(member).state.seed_table_id)
+                .is_some_and(|id| id == compute_table_id(&context.topology, context.id.group))
+        });
+        holders.is_quorum() || (!holders.is_empty() && live_members == MemberSet::ALL)
     }
 
     /// Asks the `live_members` for the seeds that the table lacks, and a member that has just appeared at once.

@@ -29,7 +29,7 @@ use tokio::{
 
 use self::key_reports::KeyReporter;
 use self::registration_file::RegistrationFile;
-use crate::{LedgerCall, Now, Output, Worker, WorkerConfig, WorkerSetup};
+use crate::{LedgerCall, Message, Now, Output, Worker, WorkerConfig, WorkerSetup};
 
 /// Longer than a ledger election. The worker repeats its requests much sooner.
 const LEDGER_TIMEOUT: Duration = Duration::from_secs(2);
@@ -37,6 +37,8 @@ const LEDGER_TIMEOUT: Duration = Duration::from_secs(2);
 const STATUS_INTERVAL: Duration = Duration::from_millis(100);
 /// Preprocessing messages beyond this backlog are dropped, which ends their epoch.
 const MAX_BULK_BACKLOG_BYTES: usize = 64 << 20;
+/// The first wire version with [`Message::ProbeRequest`].
+const PROBE_WIRE_VERSION: u8 = 5;
 
 /// Runs the worker of `context` until it is told to shut down.
 pub async fn run(context: NodeContext) -> Result<()> {
@@ -218,6 +220,10 @@ impl Runtime {
     fn flush_outputs(&mut self) -> Result<()> {
         while let Some(output) = self.worker.poll_output() {
             match output {
+                Output::Send(recipient, Message::ProbeRequest { .. })
+                    if (self.node.network)
+                        .get_wire_version(NodeId::Worker(recipient), Channel::Worker)
+                        < PROBE_WIRE_VERSION => {}
                 Output::Send(recipient, message) => {
                     let (channel, parts) = codec::encode_message(&message);
                     if let Err(error) =
@@ -274,7 +280,9 @@ impl Runtime {
         let status = self.worker.get_status();
         let cause = policies.describe_missing_version(&self.key_reporter.get_policy_versions());
         (self.node.readiness).set_fault("policies", cause.filter(|_| !status.is_spare));
-        self.node.readiness.set_ready(status.is_ready());
+        self.node
+            .readiness
+            .set_unready_cause(status.find_unready_cause());
         metrics::record_status(&status);
     }
 }

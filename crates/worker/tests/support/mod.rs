@@ -62,6 +62,10 @@ pub struct Node {
     pub pause_end_time: Duration,
     pub wall_offset_ms: u64,
     pub is_cut_off_from_ledger: bool,
+    /// Whether its fetches of inputs are lost.
+    pub is_cut_off_from_holders: bool,
+    /// Added to each of its ledger requests.
+    pub ledger_delay: Duration,
     pub usage: Usage,
     /// The fraction by which its writes and bytes cost more than the model says.
     pub extra_cost: f64,
@@ -84,6 +88,8 @@ pub struct World {
     pub ledger: Ledger,
     pub filter: Filter,
     pub delay: RangeInclusive<Duration>,
+    /// By sender and recipient, the transmission time of a preprocessing message, and when the link is idle again.
+    pub congested_links: BTreeMap<(WorkerId, WorkerId), (Duration, Duration)>,
     pub job_timeout_ms: u64,
     /// Whether banks use the reported tables. Otherwise positions have records.
     pub uses_seed_tables: bool,
@@ -130,6 +136,7 @@ impl World {
             ledger: Ledger::new(),
             filter: Box::new(|_, _, _| true),
             delay: Duration::from_micros(200)..=Duration::from_micros(900),
+            congested_links: BTreeMap::new(),
             job_timeout_ms: 3000,
             uses_seed_tables: true,
             cost_model: None,

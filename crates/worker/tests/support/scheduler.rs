@@ -133,6 +133,8 @@ impl World {
     fn deliver_event(&mut self, event: Event) {
         match event {
             Event::Request(id, ..) if self.nodes[&id].is_cut_off_from_ledger => {}
+            Event::Request(id, _, GroupRequest::FetchInputs(_))
+                if self.nodes[&id].is_cut_off_from_holders => {}
             Event::Request(id, call, request) => {
                 self.ledger.handle_request(self.now, id, call, request)
             }
@@ -207,16 +209,21 @@ impl World {
                             },
                             cost,
                         };
-                        self.schedule_event(
-                            self.nodes[&id].busy_end_time,
-                            Event::Input(recipient, input),
-                        );
+                        let mut departure_time = self.nodes[&id].busy_end_time;
+                        if is_bulk
+                            && let Some((duration, idle_time)) =
+                                self.congested_links.get_mut(&(id, recipient))
+                        {
+                            departure_time = departure_time.max(*idle_time) + *duration;
+                            *idle_time = departure_time;
+                        }
+                        self.schedule_event(departure_time, Event::Input(recipient, input));
                     }
                 }
                 Output::CallLedger(call, request) => {
                     self.charge_write(id, connections.insert(None), 0);
                     self.schedule_event(
-                        self.nodes[&id].busy_end_time,
+                        self.nodes[&id].busy_end_time + self.nodes[&id].ledger_delay,
                         Event::Request(id, call, request),
                     );
                 }
