@@ -193,23 +193,24 @@ impl Committee {
             return MemberSet::default();
         };
         let now = context.get_now();
-        // If another guest has not helped, the member's end of a late link is the likelier fault.
-        let suspects = match self.guests.has_replaced_guest() {
-            true => epoch.members,
-            false => epoch.members & self.slow_members.get_members(),
-        };
-        let late_seats = epoch.find_late_seats(liveness, context.id.member, suspects);
         while let Some(duration) = epoch.pop_finished_batch(now, liveness) {
             self.batch_duration = (self.batch_duration * 15 + duration) / 16;
             self.stall_count = 0;
         }
+        let is_stalled = epoch.check_stall(context, stall_timeout);
+        // If batches stall with another guest too, the member's end of the link is the likelier fault.
+        // Overdue batches show no such thing: under overload every guest is late.
+        let suspects = match is_stalled && self.guests.has_replaced_guest() {
+            true => epoch.members,
+            false => epoch.members & self.slow_members.get_members(),
+        };
+        let late_seats = epoch.find_late_seats(liveness, context.id.member, suspects);
         if let Some(reason) = epoch.find_absence(liveness, &self.guests) {
             // A member that was late and then fell silent is slow, and a new epoch would forget that.
             let members = epoch.members;
             self.end_epochs(reason);
             return (late_seats & members).filter(|member| !liveness.is_heard_by(members, member));
         }
-        let is_stalled = epoch.check_stall(context, stall_timeout);
         let is_warm = epoch.is_warm(now, get_warm_up_duration(liveness));
         let guest_seats = MemberSet::ALL - epoch.members;
         let slow_seats = match is_stalled && late_seats.is_empty() {
