@@ -52,7 +52,7 @@ impl FaultTarget {
 
     /// Copies the data directory while the process is paused, as a disk snapshot would.
     pub fn take_backup(&self) -> Result<()> {
-        self.cluster.signal_process(self.node, Signal::STOP)?;
+        self.cluster.pause_process(self.node)?;
         let result = replace_directory(&self.backup_directory, Some(&self.data_directory));
         self.cluster.signal_process(self.node, Signal::CONT)?;
         Ok(result?)
@@ -156,12 +156,11 @@ impl FaultTarget {
             block_in_place(|| self.cluster.spawn_process(self.node))?;
         }
         if self.cluster.get_pid(self.node).is_some() {
-            let signal = if self.is_active(Action::Pause) {
-                Signal::STOP
+            if self.is_active(Action::Pause) {
+                block_in_place(|| self.cluster.pause_process(self.node))?;
             } else {
-                Signal::CONT
-            };
-            self.cluster.signal_process(self.node, signal)?;
+                self.cluster.signal_process(self.node, Signal::CONT)?;
+            }
         }
         Ok(())
     }
