@@ -126,6 +126,24 @@ fn plans_with_inconsistent_shares_open_one_transcript() {
 }
 
 #[test]
+fn verdict_is_right_despite_inconsistent_shares_outside_the_plan() {
+    let mut verdict_count = 0;
+    for wrong_member in 0..5 {
+        let mut world = start_distant_world(4, HOP_MS);
+        let job = world.build_job_with_shares(Fp::ONE, Some(wrong_member));
+        // With a first balance of one cent, the total is within the exposure limit.
+        world.jobs[0].2 = true;
+        world.submit_job(job);
+        world.run_for(to_duration(1500));
+        if let Outcome::Succeeded { .. } = world.get_outcome(&world.jobs[0].0) {
+            world.check_verdicts();
+            verdict_count += 1;
+        }
+    }
+    assert!(verdict_count > 0);
+}
+
+#[test]
 fn leases_finish_despite_loss_and_reordering() {
     for seed in 0..6 {
         let mut world = start_distant_world(seed, HOP_MS);

@@ -78,6 +78,11 @@ async fn assert_all_approved(cluster: &LocalCluster, documents: &[JobDocument]) 
 
 #[tokio::test]
 async fn inputs_survive_the_loss_of_two_replicas_that_had_them() {
+    check_loss_of_two_replicas(false).await;
+}
+
+/// Deletes the two replicas with the most inputs, or with `includes_leader` the leader and one such.
+async fn check_loss_of_two_replicas(includes_leader: bool) {
     let workspace = Workspace::acquire().await;
     let cluster = workspace.start_cluster(build_small_options()).await;
     let documents = submit_to_paused_workers(&cluster).await;
@@ -88,11 +93,18 @@ async fn inputs_survive_the_loss_of_two_replicas_that_had_them() {
         let input_bytes: u64 = (fs::read_dir(data_directory.join("inputs")).unwrap())
             .map(|entry| entry.unwrap().metadata().unwrap().len())
             .sum();
-        replicas.push((input_bytes, is_leader, replica, data_directory));
+        let is_preferred = includes_leader && is_leader;
+        replicas.push((
+            is_preferred,
+            input_bytes,
+            is_leader,
+            replica,
+            data_directory,
+        ));
     }
     replicas.sort();
-    for (input_bytes, _, replica, data_directory) in &replicas[3..] {
-        assert!(*input_bytes > 0);
+    for (is_preferred, input_bytes, _, replica, data_directory) in &replicas[3..] {
+        assert!(*is_preferred || *input_bytes > 0);
         cluster.kill_process(*replica).unwrap();
         fs::remove_dir_all(data_directory).unwrap();
     }
@@ -110,4 +122,9 @@ async fn inputs_survive_sigkill_of_every_process() {
     let documents = submit_to_paused_workers(&cluster).await;
     restart_processes(&cluster, &list_nodes(&cluster, |_| true));
     assert_all_approved(&cluster, &documents).await;
+}
+
+#[tokio::test]
+async fn inputs_survive_the_loss_of_the_leader_and_of_another_replica_that_had_them() {
+    check_loss_of_two_replicas(true).await;
 }
