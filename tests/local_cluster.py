@@ -2,6 +2,7 @@
 
 import json
 import os
+import select
 import signal
 import subprocess
 import time
@@ -9,7 +10,7 @@ import uuid
 from collections import Counter
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack, contextmanager
+from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 from typing import Any, TypeVar
 
@@ -25,6 +26,10 @@ APPLICATION = {
 REFUSALS = {424: "contributor_failed", 429: "overloaded", 503: "unknown"}
 
 T = TypeVar("T")
+
+
+class KnownBugError(Exception):
+    """The only failure that the test of an open bug expects."""
 
 
 def wait_until(get_value: Callable[[], T], describe_state: Callable[[], object] = str) -> T:
@@ -80,6 +85,22 @@ class Cluster:
             process = self._stack.enter_context(subprocess.Popen(entry["command"]))
             self._stack.callback(process.kill)
             entry["pid"] = process.pid
+
+    def restart_process(self, name: str, *wrapper: str) -> None:
+        """Restarts `name` cleanly under the command `wrapper`, and waits until it is ready."""
+        entry = self.get_process(name)
+        with open(os.pidfd_open(entry["pid"])) as pidfd:
+            os.kill(entry["pid"], signal.SIGTERM)
+            assert select.select([pidfd], [], [], TIMEOUT_SECONDS)[0], f"{name} still runs"
+        entry["command"] = [*wrapper, *entry["command"]]
+        self.start_processes(name)
+
+        def is_ready() -> bool:
+            with suppress(httpx.TransportError):
+                return self.http.get(entry["admin_url"] + "/readyz").is_success
+            return False
+
+        wait_until(is_ready)
 
     def run_checks(self, count: int, bank: int = 0, **members: object) -> Counter[str]:
         """Submits `count` checks at once, and counts their outcomes, also in `received`."""

@@ -6,7 +6,15 @@ from collections.abc import Iterator
 from pathlib import Path
 
 import pytest
-from local_cluster import BINARY, TIMEOUT_SECONDS, Cluster, run_cluster, run_command, wait_until
+from local_cluster import (
+    BINARY,
+    TIMEOUT_SECONDS,
+    Cluster,
+    KnownBugError,
+    run_cluster,
+    run_command,
+    wait_until,
+)
 from playwright.sync_api import Browser, Locator, Page, Route, expect, sync_playwright
 
 HEALTHY = "No process is down."
@@ -240,3 +248,18 @@ def test_the_dashboard_command_hides_the_token_and_marks_stale_figures(
         status["history"]["error"] = "<b>markup</b>"
         page.route("**/status.json", lambda route: route.fulfill(json=status))
         expect(page.get_by_role("status")).to_contain_text("<b>markup</b>")
+
+
+@pytest.mark.xfail(raises=KnownBugError, strict=True, reason="CLIENT20")
+def test_a_bank_with_an_unreadable_book_is_named(tmp_path: Path, page: Page) -> None:
+    book = tmp_path / "bank-01.csv"
+    header = "borrower_id,balance_cents,variable_rate_balance_cents,monthly_payment_cents"
+    book.write_text(f"{header}\nb-1,100,0,1\n")
+    with run_cluster(tmp_path / "cluster", "--positions", str(tmp_path)) as cluster:
+        open_page(page, cluster.dashboard_url)
+        book.unlink()
+        assert cluster.run_checks(3)["incomplete"] == 3
+        expect_totals(page, cluster)
+        page.wait_for_timeout(3000)
+        if "bank-01" not in (status := page.get_by_role("status").inner_text()):
+            raise KnownBugError(f"every check lacks bank-01, and the status is {status!r}")

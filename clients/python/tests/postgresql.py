@@ -224,6 +224,7 @@ class Source:
     def __init__(self, cluster: Cluster) -> None:
         self.directory = cluster.manifest_file.parent
         self.submitter, self.contributor = cluster.banks[0], cluster.banks[5]
+        self.other_submitter = cluster.banks[2]
 
     def install_format(self, id_format: dict[str, Any]) -> None:
         authority, plan = self.directory / "authority", write_settings(self.directory, id_format)

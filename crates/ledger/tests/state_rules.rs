@@ -470,3 +470,22 @@ fn a_moved_entry_is_emitted_once_and_still_precedes_its_forwarding_rule() {
     assert_eq!(log.state.count_callbacks(), 1);
     assert!(log.state.list_forwardings()[0].has_earlier_jobs);
 }
+
+#[test]
+#[should_panic(expected = "CLIENT17: the retention exceeds 5000 ms")]
+fn long_timeout_extends_the_retention_of_no_later_job() {
+    let mut scenario = Scenario::new();
+    for (number, timeout_ms) in [(0, 60_000), (1, 3000)] {
+        scenario.offer_stock(GROUPS[0]);
+        assert_eq!(
+            scenario.submit_job(number, timeout_ms),
+            CommandResult::Admitted
+        );
+        scenario.advance_time(300_000, &[]);
+    }
+    assert_eq!(
+        scenario.0.state.get_prune_limit(5000),
+        scenario.0.now.subtract_ms(5000),
+        "CLIENT17: the retention exceeds 5000 ms"
+    );
+}

@@ -127,3 +127,19 @@ fn workers_read_both_keys_of_a_bank_only_during_the_rotation() {
     topology.rotation = None;
     assert_eq!(list_errors(&topology), [refusal, None]);
 }
+
+#[test]
+#[should_panic(expected = "LEAK27: the retired secret matches a guessed reference to a later job")]
+fn retired_first_secret_derives_no_digest_of_a_later_job() {
+    let rng = &mut ChaCha8Rng::seed_from_u64(1);
+    let retired = RootSecret::generate(rng);
+    let [_, current] = rotate_secret(&retired, rng);
+    assert_ne!(
+        retired.derive_verifying_key(),
+        current.derive_verifying_key()
+    );
+    assert!(
+        retired.derive_reference_digest("loan-1") != current.derive_reference_digest("loan-1"),
+        "LEAK27: the retired secret matches a guessed reference to a later job"
+    );
+}

@@ -39,3 +39,15 @@ fn overload_of_the_triples_with_long_timeouts_is_refused() {
 fn overload_of_the_worker_cpus_is_refused() {
     run_conditions(Bottleneck::WorkerCpus, 2.0, 3000);
 }
+
+/// TEST2.
+#[test]
+#[should_panic(expected = "liveness: message storm")]
+fn overload_of_faster_ledger_links_with_the_longest_timeout_is_refused() {
+    run_conditions(Bottleneck::FastLedgerLinks, 4.0, 60_000);
+}
+
+#[test]
+fn overload_of_the_triples_is_refused() {
+    run_conditions(Bottleneck::WorkerLinks, 4.0, 3000);
+}

@@ -1,5 +1,6 @@
 //! Admission control against a queueing model, in virtual time. `--nocapture` prints each run.
 
+mod known_bugs;
 mod model;
 
 use self::model::{BANK_COUNT, Bottleneck, Job, Load, Outcome, Scenario, run_scenario};

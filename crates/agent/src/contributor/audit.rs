@@ -273,4 +273,47 @@ mod tests {
         assert_eq!(check_lines("1970-01-01"), [false, true, true]);
         assert_eq!(check_lines("1970-01-02"), [true]);
     }
+
+    fn append_record(log: &AuditLog, time_ms: u64) {
+        (log.append_records(Timestamp(time_ms), [build_record(time_ms)].into_iter())).unwrap();
+    }
+
+    fn has_record(directory: &Path, time_ms: u64) -> bool {
+        let line = serde_json::to_string(&build_record(time_ms)).unwrap();
+        (fs::read_dir(directory).unwrap())
+            .any(|entry| (fs::read_to_string(entry.unwrap().path()).unwrap()).contains(&line))
+    }
+
+    #[test]
+    #[should_panic(expected = "LEAK12: the record is in no file")]
+    fn record_after_the_removal_of_the_open_file_is_kept() {
+        let directory = tempfile::tempdir().unwrap();
+        let log = AuditLog::new(directory.path().to_owned());
+        append_record(&log, 0);
+        assert!(has_record(directory.path(), 0));
+        fs::remove_file(log.get_path(Timestamp(0))).unwrap();
+        append_record(&log, 1);
+        assert!(
+            has_record(directory.path(), 1),
+            "LEAK12: the record is in no file"
+        );
+    }
+
+    #[test]
+    #[should_panic(expected = "audit-retention-deletes-open-file: the record is in no file")]
+    fn retention_keeps_the_open_file_after_a_backward_clock_step() {
+        const DAY_MS: u64 = 24 * 3600 * 1000;
+        let directory = tempfile::tempdir().unwrap();
+        let log = AuditLog::new(directory.path().to_owned());
+        for day in [1, 2, 3, 0] {
+            append_record(&log, day * DAY_MS);
+            maintain_files(directory.path(), NonZeroUsize::new(2)).unwrap();
+        }
+        assert!(has_record(directory.path(), 3 * DAY_MS));
+        append_record(&log, 1);
+        assert!(
+            has_record(directory.path(), 1),
+            "audit-retention-deletes-open-file: the record is in no file"
+        );
+    }
 }

@@ -43,7 +43,7 @@ pub async fn start_agent(cluster: &LocalCluster, agent: NodeId) {
         .unwrap();
 }
 
-fn read_audit_log(cluster: &LocalCluster, agent: NodeId) -> String {
+pub fn read_audit_log(cluster: &LocalCluster, agent: NodeId) -> String {
     let files = fs::read_dir(
         cluster
             .get_process(agent)

@@ -645,6 +645,21 @@ async fn agent_that_has_not_reached_its_sibling_since_a_switch_approves_no_debto
     cluster.stop().await;
 }
 
+/// The pause stands for the time in which the first agent loads a large book.
+#[tokio::test]
+#[should_panic(expected = "BOOK2: the second agent has approved a debtor")]
+async fn second_agent_approves_no_debtor_after_a_plain_rename_at_the_first() {
+    let fixture = Fixture::start_with_two_agents().await;
+    fixture.cluster.pause_process(parse_node(AGENT)).unwrap();
+    fixture.replace_rows(&format!("b-2,{DEBT}"));
+    let outcome = fixture.run_check("b-2").await;
+    drop(fixture);
+    assert_ne!(
+        outcome, Approved,
+        "BOOK2: the second agent has approved a debtor"
+    );
+}
+
 #[tokio::test]
 async fn book_check_does_not_skip_the_comparison_silently() {
     let fixture = Fixture::start(build_small_options()).await;

@@ -25,7 +25,7 @@ use crate::{
 };
 
 /// Plans the replicas of `shard`, and one group with the same number.
-fn plan_shard(cluster: &LocalCluster, shard: u16) -> Vec<ProcessPlan> {
+pub fn plan_shard(cluster: &LocalCluster, shard: u16) -> Vec<ProcessPlan> {
     let plan_process = |name: String| cluster.plan_process(parse_node(&name)).unwrap();
     let replicas = (0..5).map(|replica| plan_process(format!("ledger:{shard}:{replica}")));
     let workers = (0..5).map(|member| ProcessPlan {

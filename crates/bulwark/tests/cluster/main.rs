@@ -14,6 +14,7 @@ mod growth;
 mod history;
 mod idempotency;
 mod inputs;
+mod known_bugs;
 mod layouts;
 mod leaks;
 mod listeners;

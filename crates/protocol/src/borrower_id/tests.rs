@@ -413,3 +413,13 @@ fn invalid_pattern_is_refused() {
         );
     }
 }
+
+#[test]
+#[should_panic(expected = "BOOK12: the list 101,102 is read as one ID")]
+fn list_that_looks_like_a_grouped_number_is_not_joined_into_an_id() {
+    let format = serde_json::from_value(json!({"pattern": "[1-9][0-9]{2,11}"})).unwrap();
+    assert!(
+        IdKey::parse("101,102", Some(&format)).is_err(),
+        "BOOK12: the list 101,102 is read as one ID"
+    );
+}

@@ -248,3 +248,38 @@ impl SeedExchange {
         Some(Zeroizing::new(key))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use rand::SeedableRng;
+    use rand_chacha::ChaCha8Rng;
+
+    use super::*;
+    use crate::{
+        ids::{GroupId, NodeId},
+        testing::{TestCluster, deliver_seed_requests},
+    };
+
+    #[test]
+    #[should_panic(expected = "LEAK24: the repaired table has a wrong master seed")]
+    fn repair_accepts_no_wrong_master_seed_from_one_member() {
+        let rng = &mut ChaCha8Rng::seed_from_u64(1);
+        let mut cluster = TestCluster::new(6, 1, rng);
+        let mut exchanges = cluster.exchange_seeds(GroupId(0), rng);
+        let (worker, expected) = (exchanges[0].worker, exchanges[0].table.columns.clone());
+        let mut repair_table = |exchanges: &mut [SeedExchange; GROUP_SIZE]| {
+            let secret = &cluster.secrets[&NodeId::Worker(worker)];
+            exchanges[0] = SeedExchange::new(worker, secret, &cluster.topology, None);
+            deliver_seed_requests(exchanges, &[0, 1, 2, 3, 4], rng);
+            (exchanges[0].get_table_id()).map(|_| exchanges[0].table.columns == expected)
+        };
+        assert_eq!(repair_table(&mut exchanges), Some(true));
+        for column in &mut exchanges[1].table.columns {
+            column[0][0] ^= 1;
+        }
+        assert!(
+            repair_table(&mut exchanges) != Some(false),
+            "LEAK24: the repaired table has a wrong master seed"
+        );
+    }
+}

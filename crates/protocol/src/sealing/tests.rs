@@ -1,5 +1,6 @@
 //! Tests that need a worker's share keys or the envelope's layout.
 
+mod known_bugs;
 mod privacy;
 mod seed_tables;
 

@@ -815,3 +815,25 @@ fn trailer_row_is_read_in_any_column_order_and_number_format() {
         assert!(book.unwrap().get_statistics().has_row_count, "{count}");
     }
 }
+
+#[test]
+#[should_panic(expected = "BOOK17: the debt counts as zero")]
+fn reversed_sign_in_a_row_without_a_payment_is_not_zero_debt() {
+    let book = parse_rows(&format!("b-1,-40000000,0,0\nb-2,{DEBT_CELLS}")).unwrap();
+    assert_ne!(
+        get_amounts(&book, "b-1"),
+        Some([0; 3]),
+        "BOOK17: the debt counts as zero"
+    );
+}
+
+#[test]
+#[should_panic(expected = "BOOK27: a borrower gets the debt of another")]
+fn id_that_ends_in_zero_gets_no_rounded_row_of_another_borrower() {
+    let debtor_ids = (10..30).map(|index| 4_000_000_000_000_003u64 + 10 * index);
+    let rows = String::from_iter(debtor_ids.map(|id| format!("{},{DEBT_CELLS}\n", id / 10 * 10)));
+    let text = format!("{HEADER}\n{rows}");
+    let book = parse_with_settings(text.as_bytes(), "", "pattern = '[0-9]{16}'").unwrap();
+    let amounts = get_amounts(&book, "4000000000000110");
+    assert_ne!(amounts, DEBT, "BOOK27: a borrower gets the debt of another");
+}

@@ -751,3 +751,23 @@ fn source_without_positions_refuses_the_keys_of_a_book() {
         "{error}"
     );
 }
+
+#[test]
+#[should_panic(expected = "confirmation-accepts-other-book: the other book is in force")]
+fn bare_row_count_confirms_no_other_book_that_arrives_later() {
+    let fixture = Fixture::new();
+    let loader = &mut fixture.start_with_rows(100);
+    fixture.replace_book(&"b-1,100,0,0\n".repeat(400));
+    assert_refused(loader, "write 400-");
+    wait_for_timer_tick();
+    let other_path = fixture.directory.path().join("in-dollars.csv");
+    replace_file(&other_path, &build_rows(400));
+    wait_for_timer_tick();
+    fs::write(fixture.build_guard().confirmation_path, "400\n").unwrap();
+    wait_for_timer_tick();
+    fs::rename(other_path, &fixture.config.path).unwrap();
+    assert!(
+        get_balance(loader).is_err(),
+        "confirmation-accepts-other-book: the other book is in force"
+    );
+}

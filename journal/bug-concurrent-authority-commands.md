@@ -1,0 +1,11 @@
+# CLIENT11: of two concurrent `authority` commands, one change is lost
+
+**Found by** an independent model tester.
+
+**Symptom.** Two `authority remove` commands both exited with 0, and one bank was still a member, in 5 to 9 of 10 pairs.
+
+**Cause.** `revise_topology` reads, changes and writes the topology without a lock.
+
+**Fix.** Not fixed yet, and no fix was tried.
+
+**Test.** `test_concurrent_authority_commands_lose_no_revision` in `tests/known_bugs/test_operations.py` is expected to fail.
