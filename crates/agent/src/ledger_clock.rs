@@ -1,5 +1,7 @@
 //! Estimates a shard's ledger time from the local monotonic clock. The wall clock plays no part.
 
+use std::time::Duration;
+
 use bulwark_protocol::time::Timestamp;
 use tokio::time::Instant;
 
@@ -8,6 +10,8 @@ use tokio::time::Instant;
 pub struct LedgerClock {
     ledger_time: Timestamp,
     received_at: Instant,
+    /// The shortest round trip of any sample, which bounds the error.
+    pub min_round_trip: Duration,
 }
 
 impl LedgerClock {
@@ -21,14 +25,29 @@ impl LedgerClock {
         sent_at: Instant,
         received_at: Instant,
     ) -> Self {
-        let round_trip_ms = (received_at - sent_at).as_millis() as u64;
-        let possible_times = ledger_time..=ledger_time.add_ms(round_trip_ms);
-        previous
-            .filter(|clock| possible_times.contains(&clock.get_time_at(received_at)))
-            .unwrap_or(Self {
-                ledger_time,
-                received_at,
-            })
+        let round_trip = received_at - sent_at;
+        let mut sample = Self {
+            ledger_time,
+            received_at,
+            min_round_trip: round_trip,
+        };
+        let Some(previous) = previous else {
+            return sample;
+        };
+        let min_round_trip = previous.min_round_trip.min(round_trip);
+        let estimate = previous.get_time_at(received_at);
+        if estimate > ledger_time.add_ms(round_trip.as_millis() as u64) {
+            // Rounding, drift or a new leader made the estimate too late. A delayed request would have
+            // hidden that, so any delay was the response's.
+            let delay = round_trip - min_round_trip;
+            sample.ledger_time = ledger_time.add_ms(delay.as_millis() as u64);
+        } else if estimate >= ledger_time {
+            sample = previous;
+        }
+        Self {
+            min_round_trip,
+            ..sample
+        }
     }
 
     /// Returns the ledger time at `instant`, which can precede the sample.
@@ -41,9 +60,19 @@ impl LedgerClock {
 
 #[cfg(test)]
 mod tests {
-    use std::time::Duration;
-
     use super::*;
+
+    #[test]
+    fn delayed_response_corrects_a_late_estimate_only_by_its_error() {
+        let start = Instant::now();
+        let at = |milliseconds| start + Duration::from_millis(milliseconds);
+        let clock = LedgerClock::update(None, Timestamp(50_000), at(0), at(0));
+        for error_ms in [1, 40] {
+            let ledger_time = Timestamp(52_000 - error_ms);
+            let clock = LedgerClock::update(Some(clock), ledger_time, at(2000), at(3000));
+            assert_eq!(clock.get_time_at(at(3000)), ledger_time.add_ms(1000));
+        }
+    }
 
     #[test]
     fn estimate_ignores_a_delayed_sample_and_follows_a_contradicting_one() {

@@ -14,7 +14,7 @@ use bulwark_protocol::{
     forwarding::ForwardingStatus,
     heartbeat::{Credits, SubmissionCounts},
     ids::{GroupId, PublicKey, SeedTableId, ShardId},
-    ledger_api::{GroupStatus, PolicyStatus},
+    ledger_api::{Directory, GroupStatus, PolicyStatus},
     time::Timestamp,
     topology::Topology,
     worker_keys::ShardConfiguration,
@@ -37,6 +37,8 @@ const SHORT_REFRESH_INTERVAL: Duration = Duration::from_millis(250);
 const REFRESH_INTERVAL: Duration = Duration::from_secs(2);
 /// Bounds the reads of the directory that requests can cause.
 const MIN_REFRESH_INTERVAL: Duration = Duration::from_millis(50);
+/// How often the first read of the directory is repeated if it takes over `MIN_REFRESH_INTERVAL`.
+const FIRST_READ_RETRY_COUNT: u32 = 2;
 /// Bounds the ledger reads that unauthenticated requests for the key set can cause.
 const KEY_REFRESH_INTERVAL: Duration = Duration::from_millis(200);
 
@@ -112,20 +114,30 @@ impl Shard {
         }
     }
 
+    /// Returns the directory, and the clock updated with its time. A slow first read is repeated,
+    /// since no earlier estimate can make up for its delay.
+    async fn fetch_directory(&self) -> Result<(Directory, LedgerClock), LedgerError> {
+        let mut previous = self.view.borrow().as_ref().map(|view| view.clock);
+        let mut retries = 0..previous.map_or(FIRST_READ_RETRY_COUNT, |_| 0);
+        loop {
+            let sent_at = Instant::now();
+            let directory = self.ledger.get_directory().await?;
+            let clock =
+                LedgerClock::update(previous, directory.ledger_time, sent_at, Instant::now());
+            if clock.min_round_trip <= MIN_REFRESH_INTERVAL || retries.next().is_none() {
+                return Ok((directory, clock));
+            }
+            previous = Some(clock);
+        }
+    }
+
     /// Returns whether the shard has an available group with stock.
     async fn refresh_directory(&self, revision: u64) -> Result<bool, LedgerError> {
         let sent_at = Instant::now();
-        let (directory, has_unique_ids) = tokio::try_join!(
-            self.ledger.get_directory(),
+        let ((directory, clock), has_unique_ids) = tokio::try_join!(
+            self.fetch_directory(),
             self.ledger.fetch_unique_id_support()
         )?;
-        let previous_clock = self.view.borrow().as_ref().map(|view| view.clock);
-        let clock = LedgerClock::update(
-            previous_clock,
-            directory.ledger_time,
-            sent_at,
-            Instant::now(),
-        );
         let known = self
             .get_newest_view()
             .and_then(|view| view.configuration.clone());

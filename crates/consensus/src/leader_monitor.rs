@@ -81,7 +81,7 @@ fn request_samples(shared: &Arc<Shared>, due_at: Instant, is_relayed: bool) {
         let mut latencies = shared.latencies.lock();
         let is_unsent = (latencies.due_samples.remove(&index)).is_some();
         if is_relayed || is_unsent || !latencies.has_answered(index, PRESENCE_WINDOW / 2) {
-            spawn_probe(shared, index, due_at, is_relayed);
+            spawn_probe(shared, index, Some(due_at), is_relayed);
         } else {
             latencies.due_samples.insert(index, due_at.elapsed());
         }

@@ -1,157 +1,213 @@
 //! Ledger time: the local monotonic clock, plus an offset on which a majority's wall clocks agree.
+//! `docs/replication.md` has the error bounds.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use tokio::time::Instant;
 
-use crate::{Config, ReplicaIndex};
+use crate::{Clock, Config, ReplicaIndex};
 
-/// The age at which a sample of a silent replica stops counting.
+/// The age at which the samples of a silent replica stop counting.
 const SAMPLE_LIFETIME: Duration = Duration::from_secs(5);
+/// A longer time between two readings is a gap: a pause or a step, which only peers can tell apart.
+pub(crate) const MAX_READING_INTERVAL: Duration = Duration::from_millis(50);
+/// How often a task that needs ledger time checks whether a gap is still unconfirmed.
+pub(crate) const GAP_POLL_INTERVAL: Duration = Duration::from_millis(2);
+/// An interval wider than half the skew bound counts after this many samples, which show that the
+/// width is the link's round trip and not the delay of one message.
+const MIN_SLOW_SAMPLE_COUNT: u32 = 4;
+/// Two clocks drift apart by at most the elapsed time divided by this. NTP slews each by 500 ppm.
+const DRIFT_DIVISOR: u32 = 1000;
+const WALL_CLOCK_RESOLUTION: Duration = Duration::from_millis(1);
 
-struct Sample {
-    taken_at: Instant,
-    /// What the replica's wall clock showed at `LedgerClock::origin`.
-    offset: Duration,
+/// Simultaneous values of this replica's clocks.
+#[derive(Clone, Copy)]
+pub(crate) struct ClockReading {
+    pub instant: Instant,
+    pub wall_time: Duration,
+}
+
+impl ClockReading {
+    pub fn new(clock: &dyn Clock) -> Self {
+        Self {
+            instant: Instant::now(),
+            wall_time: clock.get_wall_time(),
+        }
+    }
+}
+
+/// Bounds on what a replica's wall clock showed at `LedgerClock::origin`.
+#[derive(Clone, Copy)]
+struct OffsetInterval {
+    lower: Duration,
+    upper: Duration,
+    /// The start of the newest sample's exchange.
+    sent_at: Instant,
+    /// The number of samples whose intersection this is.
+    sample_count: u32,
+    /// The clock advanced as far as the local monotonic clock during the last gap.
+    confirms_gap: bool,
+}
+
+impl OffsetInterval {
+    fn get_midpoint(&self) -> Duration {
+        self.lower + (self.upper - self.lower) / 2
+    }
+
+    /// Returns the offsets that also fit `previous`, if there are any.
+    fn intersect_with(self, previous: &Self, now: Instant) -> Option<Self> {
+        let drift = (now - previous.sent_at) / DRIFT_DIVISOR;
+        let lower = self.lower.max(previous.lower.saturating_sub(drift));
+        let upper = self.upper.min(previous.upper.saturating_add(drift));
+        (lower <= upper).then_some(Self {
+            lower,
+            upper,
+            sent_at: self.sent_at.max(previous.sent_at),
+            sample_count: previous.sample_count.saturating_add(1),
+            confirms_gap: previous.confirms_gap,
+        })
+    }
 }
 
 pub(crate) struct LedgerClock {
+    config: Config,
     origin: Instant,
-    skew_bound: Duration,
-    majority: usize,
-    samples: BTreeMap<ReplicaIndex, Sample>,
+    last_reading: ClockReading,
+    peers: BTreeMap<ReplicaIndex, OffsetInterval>,
     offset: Option<Duration>,
-    /// The highest time returned or applied.
-    latest_ms: u64,
+    /// Only exchanges that began at or after this time count.
+    gap_ended_at: Instant,
+    is_gap_unconfirmed: bool,
+    /// The time of the last applied entry.
+    applied_ms: u64,
 }
 
 impl LedgerClock {
-    pub fn new(config: &Config, origin: Instant) -> Self {
+    pub fn new(config: &Config, reading: ClockReading) -> Self {
         Self {
-            origin,
-            skew_bound: config.clock_skew_bound,
-            majority: config.get_majority(),
-            samples: BTreeMap::new(),
+            config: config.clone(),
+            origin: reading.instant,
+            last_reading: reading,
+            peers: BTreeMap::new(),
             offset: None,
-            latest_ms: 0,
+            gap_ended_at: reading.instant,
+            is_gap_unconfirmed: false,
+            applied_ms: 0,
         }
     }
 
-    /// Records that the clock of `replica_index` showed `wall_time` between `sent_at` and
-    /// `received_at`. The error is half that interval, so a slow exchange is ignored.
+    /// Returns whether `reading` follows a gap that the peers have yet to confirm or correct.
+    pub fn detect_gap(&mut self, reading: ClockReading) -> bool {
+        let previous = std::mem::replace(&mut self.last_reading, reading);
+        // The monotonic clock stops while the host is suspended.
+        let elapsed = (reading.instant - previous.instant)
+            .max(reading.wall_time.saturating_sub(previous.wall_time));
+        // Otherwise a process that is throttled during every probe would never have a time.
+        let limit = match self.is_gap_unconfirmed || self.offset.is_none() {
+            true => self.config.get_stall_timeout(),
+            false => MAX_READING_INTERVAL,
+        };
+        if elapsed > limit {
+            self.gap_ended_at = reading.instant;
+            self.is_gap_unconfirmed = self.offset.is_some();
+        }
+        self.is_gap_unconfirmed
+    }
+
+    /// Records that the clock of peer `index` showed `wall_time` between `sent_at` and `reading`.
     pub fn add_sample(
         &mut self,
-        replica_index: ReplicaIndex,
+        index: ReplicaIndex,
+        wall_time: Duration,
+        sent_at: Instant,
+        reading: ClockReading,
+    ) {
+        self.detect_gap(reading);
+        if sent_at < self.gap_ended_at {
+            return;
+        }
+        let mut interval = self.build_interval(wall_time, sent_at, reading.instant);
+        if let Some(previous) = self.peers.get(&index)
+            && let Some(intersection) = interval.intersect_with(previous, reading.instant)
+        {
+            if previous.sent_at < self.gap_ended_at {
+                interval.confirms_gap = true;
+            } else {
+                interval = intersection;
+            }
+        }
+        self.peers.insert(index, interval);
+    }
+
+    fn build_interval(
+        &self,
         wall_time: Duration,
         sent_at: Instant,
         received_at: Instant,
-    ) {
-        let round_trip = received_at - sent_at;
-        if round_trip <= self.skew_bound {
-            let offset = wall_time.saturating_sub(sent_at + round_trip / 2 - self.origin);
-            self.samples.insert(
-                replica_index,
-                Sample {
-                    taken_at: received_at,
-                    offset,
-                },
-            );
+    ) -> OffsetInterval {
+        OffsetInterval {
+            lower: wall_time.saturating_sub(received_at - self.origin),
+            upper: (wall_time.saturating_add(WALL_CLOCK_RESOLUTION))
+                .saturating_sub(sent_at - self.origin),
+            sent_at,
+            sample_count: 1,
+            confirms_gap: false,
         }
     }
 
-    /// Adopts the median of the majority of clocks that are closest together, if they are within
-    /// the skew bound. Otherwise the previous offset stays, and the result is `false`.
-    pub fn update_offset(&mut self, now: Instant) -> bool {
-        self.samples
-            .retain(|_, sample| now - sample.taken_at <= SAMPLE_LIFETIME);
-        let mut offsets: Vec<_> = self.samples.values().map(|sample| sample.offset).collect();
-        offsets.sort();
-        let measure_spread = |window: &&[Duration]| window[window.len() - 1] - window[0];
-        let agreed = offsets
-            .windows(self.majority)
-            .min_by_key(measure_spread)
-            .filter(|window| measure_spread(window) <= self.skew_bound)
-            .map(|window| window[window.len() / 2]);
+    /// Adopts the offset on which a majority agrees. Without one the previous offset stays, and the
+    /// result is `false`.
+    pub fn update_offset(&mut self, reading: ClockReading) -> bool {
+        self.detect_gap(reading);
+        let now = reading.instant;
+        let mut intervals: Vec<_> = (self.peers.values().copied())
+            .filter(|peer| peer.sent_at >= self.gap_ended_at)
+            .filter(|peer| now - peer.sent_at <= SAMPLE_LIFETIME)
+            .collect();
+        let confirming_count = 1 + intervals.iter().filter(|peer| peer.confirms_gap).count();
+        intervals.retain(|peer| {
+            peer.upper - peer.lower <= self.config.clock_skew_bound / 2
+                || peer.sample_count >= MIN_SLOW_SAMPLE_COUNT
+        });
+        intervals.push(self.build_interval(reading.wall_time, now, now));
+        let agreed = self.compute_offset(&intervals);
         self.offset = agreed.or(self.offset);
+        if agreed.is_some() || confirming_count >= self.config.get_majority() {
+            self.is_gap_unconfirmed = false;
+        }
         agreed.is_some()
+    }
+
+    /// Returns the median of the majority of clocks that are closest together, if they are within the
+    /// skew bound. It is raised until it cannot lag true time by more than that bound.
+    fn compute_offset(&self, intervals: &[OffsetInterval]) -> Option<Duration> {
+        let (majority, skew_bound) = (self.config.get_majority(), self.config.clock_skew_bound);
+        let mut midpoints: Vec<_> = intervals.iter().map(OffsetInterval::get_midpoint).collect();
+        midpoints.sort();
+        let measure_spread = |window: &&[Duration]| window[majority - 1] - window[0];
+        let closest = (midpoints.windows(majority).min_by_key(measure_spread))
+            .filter(|window| measure_spread(window) <= skew_bound)?;
+        // Every majority has a correct clock, which lags by at most half the bound.
+        let mut upper_bounds: Vec<_> = intervals.iter().map(|interval| interval.upper).collect();
+        upper_bounds.sort();
+        Some(closest[majority / 2].max(upper_bounds[majority - 1].saturating_sub(skew_bound / 2)))
     }
 
     /// Keeps later readings at or above the time of an applied entry.
     pub fn observe_time(&mut self, time_ms: u64) {
-        self.latest_ms = self.latest_ms.max(time_ms);
+        self.applied_ms = self.applied_ms.max(time_ms);
     }
 
-    pub fn read_time_ms(&mut self, now: Instant) -> Option<u64> {
-        let estimate = self.offset?.saturating_add(now - self.origin);
-        self.observe_time(estimate.as_millis() as u64);
-        Some(self.latest_ms)
+    /// Returns `None` before the first agreement, and while a gap is unconfirmed.
+    pub fn read_time_ms(&mut self, reading: ClockReading) -> Option<u64> {
+        if self.detect_gap(reading) {
+            return None;
+        }
+        let estimate = self.offset?.saturating_add(reading.instant - self.origin);
+        Some(self.applied_ms.max(estimate.as_millis() as u64))
     }
 }
 
 #[cfg(test)]
-mod tests {
-    use super::*;
-
-    const TRUE_MS: u64 = 1_000_000;
-
-    fn sample_clocks(clock: &mut LedgerClock, now: Instant, errors_ms: &[i64]) -> Option<i64> {
-        let true_ms = TRUE_MS as i64 + (now - clock.origin).as_millis() as i64;
-        for (index, error_ms) in errors_ms.iter().enumerate() {
-            let wall_time = Duration::from_millis((true_ms + error_ms) as u64);
-            clock.add_sample(index as u8, wall_time, now, now);
-        }
-        clock.update_offset(now);
-        clock
-            .read_time_ms(now)
-            .map(|time_ms| time_ms as i64 - true_ms)
-    }
-
-    fn create_clock() -> (LedgerClock, Instant) {
-        let now = Instant::now();
-        (LedgerClock::new(&Config::new(0, 5), now), now)
-    }
-
-    #[test]
-    fn two_wrong_clocks_do_not_move_ledger_time() {
-        for errors_ms in [
-            [9000, 9000, -3, 0, 4],
-            [-9000, -9000, -3, 0, 4],
-            [9000, -9000, -3, 0, 4],
-        ] {
-            let (mut clock, now) = create_clock();
-            assert_eq!(sample_clocks(&mut clock, now, &errors_ms), Some(0));
-        }
-    }
-
-    #[test]
-    fn no_time_exists_until_a_majority_agrees() {
-        let (mut clock, now) = create_clock();
-        assert_eq!(sample_clocks(&mut clock, now, &[9000, 9000, 0, 0]), None);
-    }
-
-    #[test]
-    fn the_offset_survives_disagreement() {
-        let (mut clock, now) = create_clock();
-        sample_clocks(&mut clock, now, &[0, 0, 0]);
-        let later = now + Duration::from_secs(60);
-        assert_eq!(sample_clocks(&mut clock, later, &[9000, 9000, 0]), Some(0));
-    }
-
-    #[test]
-    fn time_does_not_decrease_when_all_clocks_step_back() {
-        let (mut clock, now) = create_clock();
-        sample_clocks(&mut clock, now, &[0; 5]);
-        assert_eq!(sample_clocks(&mut clock, now, &[-9000; 5]), Some(0));
-    }
-
-    #[test]
-    fn a_slow_exchange_gives_no_sample() {
-        let (mut clock, now) = create_clock();
-        let later = now + Duration::from_millis(101);
-        for index in 0..5 {
-            clock.add_sample(index, Duration::from_millis(TRUE_MS), now, later);
-        }
-        assert!(!clock.update_offset(later));
-    }
-}
+mod tests;

@@ -2,6 +2,7 @@
 //! an application [`StateMachine`]. `docs/replication.md` describes the protocols.
 
 mod applier;
+mod clock_monitor;
 mod compaction;
 mod competitors;
 mod config;

@@ -4,10 +4,11 @@ use std::sync::Arc;
 
 use openraft::errors::ClientWriteError;
 use openraft::raft::ClientWriteResult;
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::ProposeError;
 use crate::applier::Raft;
+use crate::ledger_clock::GAP_POLL_INTERVAL;
 use crate::queue::CommandQueue;
 use crate::shared::Shared;
 use crate::types::{Ballot, Types, WriteCallback};
@@ -44,7 +45,10 @@ async fn append_batches<R: Send + 'static>(
     loop {
         queue.wait_for_batch().await;
         let next_at = Instant::now() + queue.compute_interval();
-        let batch = queue.build_batch(ballot)?;
+        let Some(batch) = queue.build_batch(ballot) else {
+            sleep(GAP_POLL_INTERVAL).await;
+            continue;
+        };
         let (shared, queue, seed) = (shared.clone(), queue.clone(), batch.seed);
         // A batch that was applied has already been answered by the applier.
         let callback = WriteCallback(Box::new(move |result: ClientWriteResult<Types>| {

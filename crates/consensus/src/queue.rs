@@ -239,17 +239,16 @@ impl<R: Send + 'static> CommandQueue<R> {
                 .is_none_or(|age| age < lease)
     }
 
-    /// The order matters: the commands, then the commit index, then the time.
+    /// The order matters: the lock fixes the commands, then come the commit index and the time.
+    /// Without ledger time the commands stay queued.
     pub fn build_batch(&self, ballot: Ballot) -> Option<Batch> {
         let exclusion = self.get_planned_exclusion(ballot);
         let seed = self.shared.draw_random();
-        let commands = self.state.lock().take_batch(seed);
+        let mut state = self.state.lock();
         let commit_index = self.shared.applied_index.load(Ordering::SeqCst);
-        let time_ms = self
-            .shared
-            .ledger_clock
-            .lock()
-            .read_time_ms(Instant::now())?;
+        let time_ms = self.shared.read_ledger_time()?;
+        let commands = state.take_batch(seed);
+        drop(state);
         Some(Batch {
             time_ms,
             commit_index,

@@ -9,9 +9,10 @@ use parking_lot::Mutex;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha12Rng;
 use tokio::sync::{mpsc, oneshot, watch};
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep};
 
 use crate::applier::{Applier, Machine, Raft};
+use crate::clock_monitor::monitor_clocks;
 use crate::compaction::run_compaction;
 use crate::election::{build_raft_config, run_elections};
 use crate::epochs::Epochs;
@@ -21,7 +22,7 @@ use crate::history::describe_recovery;
 use crate::latency::Latencies;
 use crate::leader_monitor::monitor_leadership;
 use crate::leadership::Leadership;
-use crate::ledger_clock::LedgerClock;
+use crate::ledger_clock::{ClockReading, GAP_POLL_INTERVAL, LedgerClock};
 use crate::peer::{Server, build_report};
 use crate::proposer::run_proposer;
 use crate::queue::{CommandQueue, Urgency};
@@ -75,6 +76,7 @@ impl<R: Send + 'static> Replica<R> {
         let disk = environment.disk.clone();
         let loaded = restore_from_disk(&*disk, &mut state_machine).await?;
         let shared = start_storage(config, environment, network, loaded);
+        shared.tasks.spawn_task(monitor_clocks(shared.clone()));
 
         let queue = Arc::new(CommandQueue::new(shared.clone()));
         let machine = Machine::new(state_machine, queue.clone(), shared.clone());
@@ -150,13 +152,17 @@ impl<R: Send + 'static> Replica<R> {
     }
 
     /// Returns current ledger time in milliseconds since the Unix epoch. It is `None` until this
-    /// replica has compared clocks with a majority, and never `None` in [`crate::Role::Leader`].
+    /// replica has compared clocks with a majority: after its boot, and after a pause or a clock step.
     pub fn get_ledger_time(&self) -> Option<u64> {
-        self.0
-            .shared
-            .ledger_clock
-            .lock()
-            .read_time_ms(Instant::now())
+        self.0.shared.read_ledger_time()
+    }
+
+    /// After a pause or a clock step, waits until the peers have answered, or for a request's timeout.
+    pub async fn wait_for_ledger_time(&self) {
+        let (shared, started_at) = (&self.0.shared, Instant::now());
+        while shared.has_clock_gap() && started_at.elapsed() < shared.get_request_timeout() {
+            sleep(GAP_POLL_INTERVAL).await;
+        }
     }
 
     /// Returns a receiver of this replica's role, leader and term.
@@ -280,6 +286,7 @@ fn start_storage(
         .as_ref()
         .and_then(|snapshot| snapshot.applied.last_log_id);
     let leadership = Leadership::default();
+    let ledger_clock = LedgerClock::new(&config, ClockReading::new(&*clock));
     let shared = Arc::new(Shared {
         booted_at,
         network,
@@ -310,7 +317,7 @@ fn start_storage(
         applied_index: Default::default(),
         bytes_since_snapshot: Default::default(),
         retained_index: Default::default(),
-        ledger_clock: Mutex::new(LedgerClock::new(&config, Instant::now())),
+        ledger_clock: Mutex::new(ledger_clock),
         status: watch::Sender::new(leadership.build_status(&config)),
         leadership: Mutex::new(leadership),
         config,

@@ -47,14 +47,12 @@ pub(crate) async fn probe_peers(shared: &Shared) -> Vec<Report> {
     // A new boot changes every epoch. A transfer of leadership has no pre-vote that would refresh them.
     let is_relayed = !shared.leadership.lock().is_recovered;
     let (due_at, timeout) = (Instant::now(), shared.get_request_timeout());
-    let probe = |index| probe_peer(shared, index, due_at, timeout, is_relayed);
+    let probe = |index| probe_peer(shared, index, Some(due_at), timeout, is_relayed);
     let reports = join_all(shared.config.list_peers().map(probe)).await;
     let fence = find_fence(shared);
     shared.update_leadership(|leadership| leadership.peer_fence = fence);
-    let (before, wall_time, now) = (Instant::now(), shared.clock.get_wall_time(), Instant::now());
-    let mut clock = shared.ledger_clock.lock();
-    clock.add_sample(shared.config.replica_index, wall_time, before, now);
-    if !clock.update_offset(now) {
+    let (mut clock, reading) = shared.lock_ledger_clock();
+    if !clock.update_offset(reading) {
         tracing::debug!("no majority of wall clocks is within clock_skew_bound");
     }
     let is_known = |report: &Report| known.get(&report.replica_index) == Some(&report.epoch);
@@ -65,7 +63,7 @@ pub(crate) async fn probe_peers(shared: &Shared) -> Vec<Report> {
 pub(crate) fn spawn_probe(
     shared: &Arc<Shared>,
     index: ReplicaIndex,
-    due_at: Instant,
+    due_at: Option<Instant>,
     is_relayed: bool,
 ) {
     let (prober, timeout) = (shared.clone(), shared.config.get_stall_timeout());
@@ -74,11 +72,12 @@ pub(crate) fn spawn_probe(
     });
 }
 
-/// The round trip counts from `due_at`, so it includes this replica's wait for a CPU.
+/// The round trip counts from `due_at`, so it includes this replica's wait for a CPU. Without
+/// `due_at` it is not recorded.
 async fn probe_peer(
     shared: &Shared,
     index: ReplicaIndex,
-    due_at: Instant,
+    due_at: Option<Instant>,
     timeout: Duration,
     is_relayed: bool,
 ) -> Option<Report> {
@@ -101,11 +100,16 @@ async fn probe_peer(
         );
         return None;
     }
-    shared
-        .ledger_clock
-        .lock()
-        .add_sample(index, report.wall_time, sent_at, Instant::now());
-    shared.record_round_trip(index, due_at.elapsed());
+    let (mut clock, reading) = shared.lock_ledger_clock();
+    clock.add_sample(index, report.wall_time, sent_at, reading);
+    // Entries wait for the end of a gap, so that must not wait for the slowest peer.
+    if clock.detect_gap(reading) {
+        clock.update_offset(reading);
+    }
+    drop(clock);
+    if let Some(due_at) = due_at {
+        shared.record_round_trip(index, due_at.elapsed());
+    }
     shared.latencies.lock().record_health(index, report.health);
     shared.epochs.lock().known.insert(index, report.epoch);
     Some(report)

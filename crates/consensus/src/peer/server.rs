@@ -158,7 +158,7 @@ impl Server {
     ) -> Report {
         (self.shared.epochs.lock()).record_probe(from_index, boot_id, is_recovered);
         for index in self.shared.config.list_peers().filter(|_| is_relayed) {
-            spawn_probe(&self.shared, index, Instant::now(), false);
+            spawn_probe(&self.shared, index, Some(Instant::now()), false);
         }
         let mut report = build_report(&self.shared);
         if self.shared.leadership.lock().is_diverged {

@@ -14,7 +14,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use openraft::raft::VoteRequest;
 use openraft::storage::RaftLogStorage;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{sleep, timeout};
 
 use self::floor::{
     Floor, compute_floor, has_original_majority, is_contradicted, is_majority_running,
@@ -84,7 +84,7 @@ impl Recovery {
         own: &Report,
         peers: &[Report],
     ) -> Option<Floor> {
-        let time_ms = (self.shared.ledger_clock.lock()).read_time_ms(Instant::now())?;
+        let time_ms = self.shared.read_ledger_time()?;
         let log_id = floor.log_id.max(log_bound);
         let longest = log_id.max(own.last_log_id);
         let may_lack_entries = !has_original_majority(&self.shared.config, own, peers)
@@ -236,11 +236,7 @@ impl Recovery {
     async fn wait_for_catch_up(&self, raft: &Raft, forcing: &mut Forcing) -> Result<()> {
         let shared = &self.shared;
         loop {
-            let has_time = shared
-                .ledger_clock
-                .lock()
-                .read_time_ms(Instant::now())
-                .is_some();
+            let has_time = shared.read_ledger_time().is_some();
             let log_floor = shared.recovery.lock().log_floor;
             let has_log = build_report(shared).last_log_id >= log_floor;
             if has_time && has_log {

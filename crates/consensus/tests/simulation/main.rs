@@ -9,6 +9,7 @@ mod exclusion_traces;
 mod fuzzing;
 mod histories;
 mod leadership;
+mod ledger_time;
 mod links;
 mod machine;
 mod network;

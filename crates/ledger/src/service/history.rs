@@ -256,7 +256,7 @@ impl Ledger {
         let read = async {
             // Until it leads, it may lack entries that a `Prune` in its log removes: releases up to
             // b509b2b did not transfer those.
-            let is_leader = self.get_leader_time().is_ok();
+            let is_leader = self.require_leadership().is_ok();
             let entries = self.shared.read_stored_entries(sequences.clone()).await?;
             if is_leader {
                 let start = sequences.start.max(self.get_retained_sequences().start);

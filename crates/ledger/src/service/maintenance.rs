@@ -63,11 +63,12 @@ impl Ledger {
             self.wait_for_leadership().await;
             let tick_time = self.shared.core.lock().state.get_tick_time();
             let applied = self.shared.entry_applied.notified();
-            let (Some(tick_time), Ok(now)) = (tick_time, self.get_leader_time()) else {
+            let Some(tick_time) = tick_time else {
                 applied.await;
                 continue;
             };
-            let mut delay_ms = tick_time.get_ms_since(now);
+            let mut delay_ms =
+                (self.get_leader_time()).map_or(0, |now| tick_time.get_ms_since(now));
             if delay_ms == 0 {
                 self.replica.request_tick();
                 delay_ms = LEASE_TICK_INTERVAL_MS;

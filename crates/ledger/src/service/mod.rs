@@ -243,6 +243,9 @@ impl Ledger {
         if !is_for_holder {
             self.wait_for_first_commit().await;
         }
+        if is_for_holder || self.status.borrow().role == Role::Leader {
+            self.replica.wait_for_ledger_time().await;
+        }
         let needs_history =
             !is_for_holder && matches!(request, LedgerRequest::Bank(_) | LedgerRequest::Group(_));
         let recovery_id = self.replica.get_forced_recovery_id();
@@ -422,10 +425,15 @@ impl Ledger {
         build_leader_hint(&status).filter(|_| is_known(&status))
     }
 
-    /// Returns the current ledger time if this replica leads.
-    fn get_leader_time(&self) -> Result<Timestamp, RequestError> {
+    fn require_leadership(&self) -> Result<(), RequestError> {
         let is_leader = self.status.borrow().role == Role::Leader;
-        let time = is_leader.then(|| self.replica.get_ledger_time()).flatten();
+        is_leader.then_some(()).ok_or(RequestError::NotLeader)
+    }
+
+    /// Returns the current ledger time if this replica leads. It also fails for a round trip after a pause.
+    fn get_leader_time(&self) -> Result<Timestamp, RequestError> {
+        self.require_leadership()?;
+        let time = self.replica.get_ledger_time();
         time.map(Timestamp).ok_or(RequestError::NotLeader)
     }
 

@@ -99,7 +99,7 @@ impl Ledger {
                 self.shared.has_replayed_log.store(true, Ordering::Relaxed);
             }
             self.export_metrics();
-            let voter_mask = match self.get_leader_time() {
+            let voter_mask = match self.require_leadership() {
                 Ok(_) => self.probe_voters().await | 1 << self.config.replica_index,
                 Err(_) => 0,
             };

@@ -1,0 +1,42 @@
+//! Reads the clocks often enough that a gap means a pause or a step, and has the peers tell which.
+
+use std::sync::Arc;
+
+use parking_lot::MutexGuard;
+use tokio::time::sleep;
+
+use crate::ledger_clock::{ClockReading, LedgerClock, MAX_READING_INTERVAL};
+use crate::peer::spawn_probe;
+use crate::shared::Shared;
+
+impl Shared {
+    /// The clocks are read under the lock, so that readings reach [`LedgerClock`] in order.
+    pub fn lock_ledger_clock(&self) -> (MutexGuard<'_, LedgerClock>, ClockReading) {
+        (self.ledger_clock.lock(), ClockReading::new(&*self.clock))
+    }
+
+    /// See [`LedgerClock::read_time_ms`].
+    pub fn read_ledger_time(&self) -> Option<u64> {
+        let (mut clock, reading) = self.lock_ledger_clock();
+        clock.read_time_ms(reading)
+    }
+
+    /// See [`LedgerClock::detect_gap`].
+    pub fn has_clock_gap(&self) -> bool {
+        let (mut clock, reading) = self.lock_ledger_clock();
+        clock.detect_gap(reading)
+    }
+}
+
+/// Runs until the task is cancelled.
+pub(crate) async fn monitor_clocks(shared: Arc<Shared>) {
+    loop {
+        sleep(MAX_READING_INTERVAL / 3).await;
+        if shared.has_clock_gap() {
+            for index in shared.config.list_peers() {
+                // A round trip that starts right after each pause would hide a lack of CPU time.
+                spawn_probe(&shared, index, None, false);
+            }
+        }
+    }
+}

@@ -1,0 +1,177 @@
+use rand::seq::SliceRandom;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha12Rng;
+
+use super::*;
+
+const START_MS: i64 = 1_000_000_000;
+
+/// The clocks of replica 0.
+struct Fixture {
+    clock: LedgerClock,
+    instant: Instant,
+    true_ms: i64,
+    own_error_ms: i64,
+}
+
+fn convert_ms(milliseconds: i64) -> Duration {
+    Duration::from_millis(milliseconds as u64)
+}
+
+impl Fixture {
+    fn new() -> Self {
+        let (instant, wall_time) = (Instant::now(), convert_ms(START_MS));
+        Self {
+            clock: LedgerClock::new(&Config::new(0, 5), ClockReading { instant, wall_time }),
+            instant,
+            true_ms: START_MS,
+            own_error_ms: 0,
+        }
+    }
+
+    fn read_clocks(&self) -> ClockReading {
+        ClockReading {
+            instant: self.instant,
+            wall_time: convert_ms(self.true_ms + self.own_error_ms),
+        }
+    }
+
+    fn pause_process(&mut self, duration_ms: i64) {
+        self.instant += convert_ms(duration_ms);
+        self.true_ms += duration_ms;
+    }
+
+    fn advance_time(&mut self, duration_ms: i64) {
+        for _ in 0..duration_ms {
+            self.pause_process(1);
+            self.measure_error_ms();
+        }
+    }
+
+    fn measure_error_ms(&mut self) -> Option<i64> {
+        Some(self.clock.read_time_ms(self.read_clocks())? as i64 - self.true_ms)
+    }
+
+    /// Runs a round of probes with the one-way `delays_ms`. `errors_ms` starts with the own clock's.
+    fn sample_with_delays(&mut self, errors_ms: &[i64], delays_ms: [i64; 2]) -> Option<i64> {
+        self.own_error_ms = errors_ms[0];
+        self.advance_time(1);
+        let (sent_at, answered_ms) = (self.instant, self.true_ms + delays_ms[0]);
+        self.advance_time(delays_ms[0] + delays_ms[1]);
+        let reading = self.read_clocks();
+        for (index, error_ms) in (1..).zip(&errors_ms[1..]) {
+            (self.clock).add_sample(index, convert_ms(answered_ms + error_ms), sent_at, reading);
+        }
+        self.clock.update_offset(reading);
+        self.measure_error_ms()
+    }
+
+    fn sample_clocks(&mut self, errors_ms: &[i64]) -> Option<i64> {
+        self.sample_with_delays(errors_ms, [0, 0])
+    }
+}
+
+#[test]
+fn two_wrong_clocks_do_not_move_ledger_time() {
+    for errors_ms in [
+        [9000, 9000, -3, 0, 4],
+        [-9000, -9000, -3, 0, 4],
+        [9000, -9000, -3, 0, 4],
+    ] {
+        assert_eq!(Fixture::new().sample_clocks(&errors_ms), Some(0));
+    }
+}
+
+#[test]
+fn no_time_exists_until_a_majority_agrees() {
+    assert_eq!(Fixture::new().sample_clocks(&[9000, 9000, 0, 0]), None);
+}
+
+#[test]
+fn the_offset_survives_disagreement() {
+    let mut fixture = Fixture::new();
+    fixture.sample_clocks(&[0, 0, 0]);
+    fixture.advance_time(60_000);
+    assert_eq!(fixture.sample_clocks(&[0, 9000, 9000]), Some(0));
+    assert_eq!(fixture.sample_clocks(&[5000, 9000, 9000]), Some(0));
+    fixture.pause_process(60_000);
+    assert_eq!(fixture.sample_clocks(&[5000, 9000, 9000]), Some(0));
+}
+
+#[test]
+fn time_does_not_decrease_when_all_clocks_step_back() {
+    let mut fixture = Fixture::new();
+    fixture.sample_clocks(&[0; 5]);
+    let applied_ms = fixture.true_ms;
+    fixture.clock.observe_time(applied_ms as u64);
+    let error_ms = fixture.sample_clocks(&[-9000; 5]);
+    assert_eq!(error_ms, Some(applied_ms - fixture.true_ms));
+}
+
+#[test]
+fn one_slow_exchange_neither_sets_nor_moves_the_time() {
+    let mut fixture = Fixture::new();
+    assert_eq!(fixture.sample_with_delays(&[0; 5], [101, 0]), None);
+    assert_eq!(fixture.sample_clocks(&[0; 5]), Some(0));
+    for delays_ms in [[400, 0], [0, 400]] {
+        let error_ms = fixture.sample_with_delays(&[0; 5], delays_ms).unwrap();
+        assert!(error_ms.abs() <= 1, "error_ms is {error_ms}");
+    }
+}
+
+#[test]
+fn a_step_of_the_monotonic_clock_does_not_move_ledger_time() {
+    for step_ms in [51, 400, 3_600_000] {
+        for own_error_ms in [0, step_ms] {
+            let mut fixture = Fixture::new();
+            fixture.sample_clocks(&[0; 5]);
+            let sent_at = fixture.instant;
+            fixture.instant += convert_ms(step_ms);
+            fixture.own_error_ms = own_error_ms;
+            let (wall_time, reading) = (convert_ms(fixture.true_ms), fixture.read_clocks());
+            for index in 1..5 {
+                fixture.clock.add_sample(index, wall_time, sent_at, reading);
+            }
+            fixture.clock.update_offset(reading);
+            assert_eq!(fixture.measure_error_ms(), None);
+            // A second replica on the same host has the same step.
+            assert_eq!(fixture.sample_clocks(&[own_error_ms, step_ms]), None);
+            let errors_ms = [own_error_ms, step_ms, 0, 0, 0];
+            assert_eq!(fixture.sample_clocks(&errors_ms), Some(0));
+        }
+    }
+}
+
+#[test]
+fn a_suspended_host_has_no_time_until_its_peers_answer() {
+    let mut fixture = Fixture::new();
+    fixture.sample_clocks(&[0; 5]);
+    fixture.advance_time(1);
+    fixture.true_ms += 5000;
+    assert_eq!(fixture.measure_error_ms(), None);
+    assert_eq!(fixture.sample_clocks(&[0; 5]), Some(0));
+}
+
+#[test]
+fn three_correct_clocks_bound_the_lag_at_any_delays() {
+    let error_ms = Fixture::new().sample_clocks(&[-135, -135, -45, 20]);
+    assert_eq!(error_ms, Some(-94));
+    let mut random = ChaCha12Rng::seed_from_u64(0);
+    let mut agreement_count = 0;
+    for _ in 0..2000 {
+        let mut errors_ms = [50, 50, 50, 300, 300].map(|limit| random.random_range(-limit..=limit));
+        errors_ms.shuffle(&mut random);
+        let errors_ms = &errors_ms[..random.random_range(3..=5)];
+        let round_trip_ms = random.random_range(0..=200);
+        let request_ms = random.random_range(0..=round_trip_ms);
+        let delays_ms = [request_ms, round_trip_ms - request_ms];
+        let mut fixture = Fixture::new();
+        for _ in 0..MIN_SLOW_SAMPLE_COUNT {
+            if let Some(error_ms) = fixture.sample_with_delays(errors_ms, delays_ms) {
+                assert!(error_ms >= -100, "{error_ms}: {errors_ms:?}, {delays_ms:?}");
+                agreement_count += 1;
+            }
+        }
+    }
+    assert!(agreement_count > 1000);
+}

@@ -1,0 +1,42 @@
+//! Ledger time at long round trips and across pauses. The checker compares each entry with true time.
+
+use bulwark_simulation_runtime::sleep_ms;
+
+use crate::slow_replicas::change_interface;
+use crate::world::{ALL, simulate};
+
+#[test]
+fn replicas_start_and_restart_at_long_round_trips() {
+    for round_trip_ms in [120, 200] {
+        simulate(0, |world| async move {
+            for index in ALL {
+                change_interface(&world, index, |link| link.delay_ms = round_trip_ms / 2);
+            }
+            world.converge_shard().await;
+            for index in ALL {
+                world.restart_replica(index);
+                world.converge_shard().await;
+            }
+        });
+    }
+}
+
+#[test]
+fn a_paused_majority_continues_although_its_clocks_disagree() {
+    simulate(0, |world| async move {
+        let (leader, [first, second, stopped @ ..]) = world.converge_shard().await;
+        world.lock_node(first).clock_offset_ms = 9000;
+        world.lock_node(second).clock_offset_ms = -9000;
+        sleep_ms(2000).await;
+        stopped
+            .into_iter()
+            .for_each(|index| world.crash_replica(index));
+        for is_paused in [true, false] {
+            for index in [leader, first, second] {
+                world.scheduler.set_paused(index, is_paused);
+            }
+            sleep_ms(6000).await;
+        }
+        world.write_until_acknowledged().await;
+    });
+}
