@@ -14,6 +14,7 @@ mod error;
 mod exclusion;
 mod handover;
 mod history;
+mod lag;
 mod latency;
 mod leader_monitor;
 mod leadership;
@@ -47,7 +48,7 @@ pub use state_machine::{
     AppliedEntry, Certification, RecoveryMark, RestoreSource, SnapshotFuture, StateMachine,
     StateMachineError,
 };
-pub use status::{Fence, Role, Statistics, Status};
+pub use status::{Fence, Lag, Role, Statistics, Status};
 pub use storage::{
     FORCE_MARKER, FileDisk, INTACT_MARKER, OUTAGE_FILE, RESTORE_MARKER, STORAGE_DIRECTORY,
     StoredLog, decode_frame, encode_frame, force_recovery, has_storage, initialize, is_intact,

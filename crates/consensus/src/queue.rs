@@ -11,6 +11,7 @@ use tokio::sync::{Notify, oneshot};
 use tokio::time::{Instant, sleep, timeout_at};
 
 use crate::exclusion::Exclusion;
+use crate::recent_peak::RecentPeak;
 use crate::shared::Shared;
 use crate::types::{Ballot, Batch, measure_command};
 use crate::{MAX_COMMAND_BYTES, ProposeError};
@@ -47,6 +48,7 @@ struct State<R> {
     planned_exclusion: Option<(Ballot, Exclusion)>,
     /// The batches passed to Raft and not yet applied, oldest first.
     appended: VecDeque<AppendedBatch<R>>,
+    commit_duration: RecentPeak<1>,
 }
 
 struct AppendedBatch<R> {
@@ -107,6 +109,7 @@ impl<R: Send + 'static> CommandQueue<R> {
             closed_ballot: None,
             planned_exclusion: None,
             appended: VecDeque::new(),
+            commit_duration: RecentPeak::default(),
         };
         Self {
             shared,
@@ -193,6 +196,7 @@ impl<R: Send + 'static> CommandQueue<R> {
         let Some(batch) = position.and_then(|index| state.appended.remove(index)) else {
             return;
         };
+        (state.commit_duration).record_value(batch.created_at.elapsed());
         drop(state);
         for (responder, result) in batch.responders.into_iter().zip(results) {
             responder.send(result).ok();
@@ -200,6 +204,10 @@ impl<R: Send + 'static> CommandQueue<R> {
         if was_window_full {
             self.wake_up.notify_one();
         }
+    }
+
+    pub fn get_commit_duration(&self) -> Duration {
+        self.state.lock().commit_duration.get_peak()
     }
 
     pub fn fail_pending(&self) {

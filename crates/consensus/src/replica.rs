@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::BoxFuture;
@@ -23,7 +24,7 @@ use crate::latency::Latencies;
 use crate::leader_monitor::monitor_leadership;
 use crate::leadership::Leadership;
 use crate::ledger_clock::{ClockReading, GAP_POLL_INTERVAL, LedgerClock};
-use crate::peer::{Server, build_report};
+use crate::peer::{Server, build_report, spawn_probe};
 use crate::proposer::run_proposer;
 use crate::queue::{CommandQueue, Urgency};
 use crate::reader::{MAX_READ_WAITERS, ReadWaiter, serve_reads};
@@ -34,8 +35,8 @@ use crate::storage::{
     LoadError, Loaded, Log, LogWriter, SnapshotStore, load_storage, set_aside_storage,
 };
 use crate::{
-    Config, Disk, Environment, Network, NotLeader, ProposeError, ReplicaIndex, RestoreSource,
-    StartError, StateMachine, StateMachineError, Statistics, Status,
+    Config, Disk, Environment, Lag, Network, NotLeader, ProposeError, ReplicaIndex, RestoreSource,
+    Role, StartError, StateMachine, StateMachineError, Statistics, Status,
 };
 
 const MAX_OBSOLETE_FILES: usize = 16;
@@ -179,6 +180,40 @@ impl<R: Send + 'static> Replica<R> {
         (mark.map(|mark| mark.id)).or(shared.recovery.lock().forced_id)
     }
 
+    /// Returns why this replica cannot complete a majority now, if it cannot. While the answer is in
+    /// doubt, each call probes the leader for the next one.
+    pub fn check_lag(&self) -> Option<Lag> {
+        let (shared, config) = (&self.0.shared, &self.0.shared.config);
+        let Status { role, leader, .. } = shared.status.borrow().clone();
+        match role {
+            Role::Recovering | Role::Stopped => Some(Lag::Recovering),
+            _ if shared.is_disk_stalled(config.get_disk_timeout()) => Some(Lag::DiskStalled),
+            Role::Leader => (shared.measure_lease_age() > Some(config.get_stall_timeout()))
+                .then_some(Lag::NoLeader),
+            Role::Follower => {
+                let leader = leader.filter(|leader| *leader != config.replica_index);
+                let last_log_id = build_report(shared).last_log_id;
+                let lag = shared.log_reports.lock().find_lag(leader, last_log_id);
+                if let Some(leader) = leader
+                    && (lag.is_some() || shared.log_reports.lock().is_report_due(leader))
+                {
+                    spawn_probe(shared, leader, None, false);
+                }
+                lag
+            }
+        }
+    }
+
+    /// Returns the longest time that an entry of this leader took to be applied, in the last second.
+    pub fn get_commit_duration(&self) -> Duration {
+        self.0.queue.get_commit_duration()
+    }
+
+    /// Makes this replica count as slow for a minute, so that it leads only if no other can.
+    pub fn record_demotion(&self) {
+        (self.0.shared.latencies.lock()).record_demotion(Duration::ZERO);
+    }
+
     /// Returns this replica's progress.
     pub fn get_statistics(&self) -> Statistics {
         let shared = &self.0.shared;
@@ -302,6 +337,7 @@ fn start_storage(
         random: Mutex::new(random),
         members: Default::default(),
         peer_states: Default::default(),
+        log_reports: Default::default(),
         contacts: Default::default(),
         latencies: Mutex::new(Latencies::new(&config)),
         competitors: Default::default(),

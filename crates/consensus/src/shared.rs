@@ -20,6 +20,7 @@ use tokio::time::Instant;
 use crate::competitors::Competitors;
 use crate::contact::Contacts;
 use crate::epochs::Epochs;
+use crate::lag::LogReports;
 use crate::latency::Latencies;
 use crate::leadership::Leadership;
 use crate::ledger_clock::LedgerClock;
@@ -76,6 +77,7 @@ pub(crate) struct Shared {
     pub epochs: Mutex<Epochs>,
     pub members: Mutex<Members>,
     pub peer_states: Mutex<BTreeMap<ReplicaIndex, PeerState>>,
+    pub log_reports: Mutex<LogReports>,
     pub contacts: Mutex<Contacts>,
     pub latencies: Mutex<Latencies>,
     pub competitors: Mutex<Competitors>,

@@ -33,6 +33,21 @@ pub enum Fence {
     Replaced,
 }
 
+/// Why a replica cannot complete a majority at present.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Lag {
+    /// Its role is neither [`Role::Follower`] nor [`Role::Leader`].
+    Recovering,
+    /// No leader has recently answered it.
+    NoLeader,
+    /// The leader does not count it.
+    Excluded,
+    /// It lacks entries that the leader had about a second ago, or needs a snapshot.
+    Behind,
+    /// A write to its log does not end.
+    DiskStalled,
+}
+
 /// A replica's role and its view of the shard. It does not change with each entry.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Status {

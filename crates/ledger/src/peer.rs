@@ -33,6 +33,8 @@ pub(crate) enum PeerRequest {
     FetchInputs(Digest),
     /// Asks what the replica's operator has installed. Answered with `Installation`. From wire version 5.
     GetInstallation,
+    /// Asks how well the replica could serve clients. Answered with `ServiceHealth`. From wire version 5.
+    GetServiceHealth,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -47,6 +49,18 @@ pub(crate) enum PeerResponse {
     Failed(String),
     Inputs(Option<Box<Job>>),
     Installation(Installation),
+    ServiceHealth(ServiceHealth),
+}
+
+/// What a replica needs besides its log to serve as the leader.
+#[derive(Debug, Clone, Copy, Default, Serialize, Deserialize)]
+pub(crate) struct ServiceHealth {
+    /// The agents that have a connection to it. Every client polls every replica.
+    pub agent_count: u32,
+    /// The same for workers.
+    pub worker_count: u32,
+    /// A read of its terminal store does not end.
+    pub is_store_stalled: bool,
 }
 
 /// The state of one replica's files.

@@ -44,6 +44,9 @@ static OFFLOAD_PERMITS: Semaphore = Semaphore::const_new(32);
 const FLUSH_DELAY: Duration = Duration::from_millis(20);
 /// Covers a change of the other shard's leader.
 const SHARD_CALL_TIMEOUT: Duration = Duration::from_secs(2);
+const READINESS_CHECK_INTERVAL: Duration = Duration::from_millis(50);
+/// Below the pause after which a replica is excluded.
+const READINESS_LIFETIME: Duration = Duration::from_secs(1);
 const POLICY_CHECK_INTERVAL: Duration = Duration::from_millis(250);
 
 struct ShardNetwork {
@@ -168,7 +171,7 @@ async fn serve_replica(mut context: NodeContext, client_runtime: &Handle) -> Res
             () = context.shutdown.cancelled() => Ok(()),
             never = check_policies_forever(&ledger, &context.readiness) => match never {},
             Err(error) = record_identity(&ledger, &context.config.data_directory, shard, context.topology.clone()) => Err(format!("{error:#}")),
-            never = report_connections_forever(&ledger, &context.network) => match never {},
+            never = report_connections_forever(&ledger, &context.network, &context.topology) => match never {},
             never = publish_readiness(&ledger, &context.readiness) => match never {},
         };
         ledger.shutdown().await;
@@ -253,16 +256,18 @@ async fn record_identity(
 
 async fn publish_readiness(ledger: &Ledger, readiness: &Readiness) -> Infallible {
     let mut receiver = ledger.watch_status();
-    let mut input_repair = ledger.watch_input_repair();
     loop {
         let status = receiver.borrow_and_update().clone();
         tracing::info!(role = ?status.role, leader = status.leader, term = status.term, "replica status");
         readiness.set_fault("replication", status.fence.map(|fence| fence.to_string()));
-        let has_inputs = *input_repair.borrow_and_update();
-        readiness.set_ready(ledger.is_voter() && status.leader.is_some() && has_inputs);
-        tokio::select! {
-            Ok(()) = receiver.changed() => {}
-            _ = input_repair.changed() => {}
+        loop {
+            let expires_at = std::time::Instant::now() + READINESS_LIFETIME;
+            readiness.set_unready_cause(ledger.find_unready_cause());
+            readiness.set_expiry(expires_at);
+            tokio::select! {
+                Ok(()) = receiver.changed() => break,
+                () = tokio::time::sleep(READINESS_CHECK_INTERVAL) => {}
+            }
         }
     }
 }
@@ -278,12 +283,18 @@ async fn check_policies_forever(ledger: &Ledger, readiness: &Readiness) -> Infal
     }
 }
 
-async fn report_connections_forever(ledger: &Ledger, network: &Network) -> Infallible {
+async fn report_connections_forever(
+    ledger: &Ledger,
+    network: &Network,
+    topology: &watch::Receiver<Arc<Topology>>,
+) -> Infallible {
     loop {
         tokio::time::sleep(Duration::from_millis(HEARTBEAT_INTERVAL_MS)).await;
-        ledger.record_connections(|agent| {
-            network.has_inbound_connection(NodeId::Agent(agent), Channel::Ledger)
-        });
+        let is_connected = |node| network.has_inbound_connection(node, Channel::Ledger);
+        ledger.record_connections(|agent| is_connected(NodeId::Agent(agent)));
+        let topology = topology.borrow().clone();
+        let nodes = topology.list_endpoints().map(|(node, _)| node);
+        ledger.record_clients(nodes.filter(|&node| is_connected(node)));
     }
 }
 

@@ -1,6 +1,6 @@
 //! Whether a process can do its work, and why not.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{collections::BTreeMap, sync::Arc, time::Instant};
 
 use parking_lot::Mutex;
 
@@ -12,8 +12,15 @@ pub struct Readiness(Arc<Mutex<ReadinessState>>);
 struct ReadinessState {
     is_ready: bool,
     unready_cause: Option<&'static str>,
+    expires_at: Option<Instant>,
     /// The cause of each component's failure.
     faults: BTreeMap<&'static str, String>,
+}
+
+impl ReadinessState {
+    fn is_expired(&self) -> bool {
+        self.expires_at.is_some_and(|time| time <= Instant::now())
+    }
 }
 
 impl Readiness {
@@ -28,6 +35,11 @@ impl Readiness {
     pub fn set_unready_cause(&self, cause: Option<&'static str>) {
         self.0.lock().unready_cause = cause;
         self.set_ready(cause.is_none());
+    }
+
+    /// Makes the process not ready from `expires_at` on, so that it reports no outdated state after a pause.
+    pub fn set_expiry(&self, expires_at: Instant) {
+        self.0.lock().expires_at = Some(expires_at);
     }
 
     /// Sets or clears the `cause` for which `component` fails. A process with a fault is not ready.
@@ -48,23 +60,43 @@ impl Readiness {
     /// Returns whether the process can do its work.
     pub fn is_ready(&self) -> bool {
         let state = self.0.lock();
-        state.is_ready && state.faults.is_empty()
+        state.is_ready && !state.is_expired() && state.faults.is_empty()
     }
 
     /// Returns the body of a failing `/readyz`. Its first line is `not ready: degraded` if only faults
     /// keep the process from being ready. Each further line is `COMPONENT: CAUSE`.
     pub(crate) fn describe_failure(&self, is_stopping: bool) -> String {
         let state = self.0.lock();
-        let is_degraded = state.is_ready && !is_stopping;
+        let is_expired = state.is_expired();
+        let is_degraded = state.is_ready && !is_expired && !is_stopping;
         let summary = if is_degraded {
             "not ready: degraded"
         } else {
             "not ready"
         };
-        let lines = std::iter::once(summary).chain(state.unready_cause);
+        let lines = std::iter::once(summary)
+            .chain(state.unready_cause)
+            .chain(is_expired.then_some("process: it has not checked its state since a pause"));
         let header: String = lines.flat_map(|line| [line, "\n"]).collect();
         (state.faults.iter()).fold(header, |body, (component, cause)| {
             format!("{body}{component}: {}\n", cause.replace('\n', " "))
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use super::*;
+
+    #[test]
+    fn expired_readiness_counts_only_after_its_renewal() {
+        let readiness = Readiness::default();
+        readiness.set_ready(true);
+        readiness.set_expiry(Instant::now());
+        assert!(!readiness.is_ready());
+        readiness.set_expiry(Instant::now() + Duration::from_secs(3600));
+        assert!(readiness.is_ready());
     }
 }

@@ -10,6 +10,7 @@ use super::client::exchange_messages;
 use super::fencing::find_fence;
 use super::message::{Report, Request};
 use crate::ReplicaIndex;
+use crate::lag::LogReport;
 use crate::shared::Shared;
 
 pub(crate) fn build_report(shared: &Shared) -> Report {
@@ -107,6 +108,12 @@ async fn probe_peer(
         clock.update_offset(reading);
     }
     drop(clock);
+    shared.log_reports.lock().record_report(LogReport {
+        replica_index: index,
+        sent_at,
+        last_log_id: report.last_log_id,
+        is_excluded: report.exclusion.get_index() == Some(shared.config.replica_index),
+    });
     if let Some(due_at) = due_at {
         shared.record_round_trip(index, due_at.elapsed());
     }

@@ -15,6 +15,7 @@ mod machine;
 mod network;
 mod peer_messages;
 mod random_faults;
+mod readiness;
 mod recovery_traces;
 mod scenarios;
 mod slow_replicas;

@@ -40,6 +40,7 @@ impl Ledger {
             never = self.adapt_parameters() => match never {},
             never = self.adopt_first_versions() => match never {},
             never = self.follow_revisions() => match never {},
+            never = self.monitor_health() => match never {},
             never = self.publish_status() => match never {},
         }
         let store_failure = self

@@ -6,6 +6,7 @@ mod callback_leases;
 mod contributions;
 mod forwarding;
 mod group;
+mod health;
 mod heartbeats;
 mod history;
 mod input_repair;
@@ -115,6 +116,8 @@ pub struct Ledger {
     clock: Arc<dyn Clock>,
     get_view: Box<dyn Fn() -> ClusterView + Send + Sync>,
     voter_mask: AtomicU8,
+    /// The numbers of connected agents and workers.
+    client_counts: parking_lot::Mutex<(u32, u32)>,
     observations: parking_lot::Mutex<monitoring::Observations>,
     approvals: parking_lot::Mutex<policies::Approvals>,
     shard_reports: parking_lot::Mutex<forwarding::ShardReports>,
@@ -212,6 +215,7 @@ impl Ledger {
             clock,
             get_view: options.get_view,
             voter_mask: AtomicU8::new(0),
+            client_counts: Default::default(),
             observations: monitoring::Observations::new(Instant::now()).into(),
             approvals: Default::default(),
             shard_reports: Default::default(),
@@ -349,6 +353,9 @@ impl Ledger {
                 }
                 Ok(PeerRequest::GetInstallation) => {
                     PeerResponse::Installation(ledger.build_installation())
+                }
+                Ok(PeerRequest::GetServiceHealth) => {
+                    PeerResponse::ServiceHealth(ledger.measure_health())
                 }
                 Ok(PeerRequest::GetVersion) => PeerResponse::Version(wire::WIRE_VERSION),
                 Ok(PeerRequest::FetchEntries(sequences)) => ledger.serve_fetch(sequences).await,

@@ -26,23 +26,46 @@ const OFFER_LIFETIME_MS: u64 = 500;
 const OUTAGE_THRESHOLD_MS: u64 = 400;
 /// A grant's commit, its way to the coordinator and the renewal's way back, and one retransmission.
 const ROUND_TRIPS_PER_LEASE: u64 = 3;
+/// The part of a commit's duration beyond the round trip that the values above allow for. A longer
+/// one is rounded down to a multiple of this.
+const COMMIT_DELAY_STEP_MS: u64 = 200;
+/// A longer commit is an outage, however regular it is.
+const MAX_COMMIT_DELAY_MS: u64 = 4000;
+/// A grant's commit, and the commit of the report that precedes its renewal.
+const COMMITS_PER_LEASE: u64 = 2;
 /// Far above the leases that a shard can grant in one millisecond.
 const TOKENS_PER_MS: u32 = 1024;
 const DEFERRAL_THRESHOLD_MS: u64 = 4000;
 const RESERVED_PERCENT: u8 = 25;
 
 /// Returns this build's parameters for a shard that has `current` ones, and whose leader reaches a
-/// majority in `measured_ms`. They leave the same margins at any round trip.
-pub(crate) fn choose_parameters(current: &Parameters, measured_ms: Option<u64>) -> Parameters {
-    let current_ms = current.offer_lifetime_ms.saturating_sub(OFFER_LIFETIME_MS);
+/// majority in `measured_ms` and commits in `commit_ms`. They leave the same margins at any delay.
+pub(crate) fn choose_parameters(
+    current: &Parameters,
+    measured_ms: Option<u64>,
+    commit_ms: Option<u64>,
+) -> Parameters {
+    let offer_extension_ms = current.offer_lifetime_ms.saturating_sub(OFFER_LIFETIME_MS);
+    let current_ms = (current.lease_duration_ms)
+        .saturating_sub(LEASE_DURATION_MS + offer_extension_ms)
+        / (ROUND_TRIPS_PER_LEASE - 1);
     let round_trip_ms = (measured_ms.map(|measured_ms| measured_ms.min(MAX_ROUND_TRIP_MS)))
         .filter(|measured_ms| measured_ms.abs_diff(current_ms) >= MIN_CHANGE_MS)
         .unwrap_or(current_ms);
+    let commit_margin_ms =
+        commit_ms.map_or(offer_extension_ms.saturating_sub(current_ms), |commit_ms| {
+            let delay_ms = commit_ms
+                .saturating_sub(round_trip_ms)
+                .min(MAX_COMMIT_DELAY_MS);
+            COMMITS_PER_LEASE * (delay_ms - delay_ms % COMMIT_DELAY_STEP_MS)
+        });
     Parameters {
         version: current.version,
-        lease_duration_ms: LEASE_DURATION_MS + ROUND_TRIPS_PER_LEASE * round_trip_ms,
-        offer_lifetime_ms: OFFER_LIFETIME_MS + round_trip_ms,
-        outage_threshold_ms: OUTAGE_THRESHOLD_MS + round_trip_ms,
+        lease_duration_ms: LEASE_DURATION_MS
+            + ROUND_TRIPS_PER_LEASE * round_trip_ms
+            + commit_margin_ms,
+        offer_lifetime_ms: OFFER_LIFETIME_MS + round_trip_ms + commit_margin_ms,
+        outage_threshold_ms: OUTAGE_THRESHOLD_MS + round_trip_ms + commit_margin_ms,
         max_attempt_count: MAX_ATTEMPT_COUNT as u8,
         // At a limit, acknowledgements would be dropped, and their callbacks would stay in the outbox.
         max_outbox_range_count: u32::MAX,
@@ -80,17 +103,20 @@ impl Ledger {
 
     /// While this replica leads, logs its choice whenever the state has other parameters.
     pub(super) async fn adapt_parameters(&self) -> Infallible {
-        let mut samples_ms = VecDeque::new();
+        let mut samples_ms = VecDeque::<[u64; 2]>::new();
         loop {
             self.wait_for_leadership().await;
-            let mut sorted_ms = Vec::from(samples_ms.clone());
-            sorted_ms.sort_unstable();
-            let median_ms = (sorted_ms.len() == SAMPLE_COUNT).then(|| sorted_ms[SAMPLE_COUNT / 2]);
+            let [round_trip_ms, commit_ms] = [0, 1].map(|column| {
+                let mut sorted_ms: Vec<_> =
+                    samples_ms.iter().map(|sample| sample[column]).collect();
+                sorted_ms.sort_unstable();
+                (sorted_ms.len() == SAMPLE_COUNT).then(|| sorted_ms[SAMPLE_COUNT / 2])
+            });
             let common_version = self.fetch_common_version().await;
             let current = self.shared.core.lock().state.get_parameters();
             let chosen = Parameters {
                 version: current.version.max(common_version),
-                ..choose_parameters(&current, median_ms)
+                ..choose_parameters(&current, round_trip_ms, commit_ms)
             };
             if chosen != current
                 && (self.propose_command(Command::SetParameters(chosen)).await).is_ok()
@@ -104,7 +130,10 @@ impl Ledger {
             .await;
             let start = Instant::now();
             match self.replica.wait_for_linearizable_read().await {
-                Ok(_) => samples_ms.push_front(start.elapsed().as_millis() as u64),
+                Ok(_) => {
+                    let durations = [start.elapsed(), self.replica.get_commit_duration()];
+                    samples_ms.push_front(durations.map(|duration| duration.as_millis() as u64));
+                }
                 Err(_) => samples_ms.clear(),
             }
             samples_ms.truncate(SAMPLE_COUNT);
@@ -130,6 +159,21 @@ mod tests {
     }
 
     #[test]
+    fn regular_slow_commits_are_no_outage() {
+        let mut parameters = Parameters::INITIAL;
+        for (commit_ms, expected_threshold_ms) in [
+            (Some(250), 470),
+            (Some(900), 2070),
+            (None, 2070),
+            (Some(80), 470),
+        ] {
+            parameters = choose_parameters(&parameters, commit_ms.map(|_| 70), commit_ms);
+            assert_eq!(parameters.outage_threshold_ms, expected_threshold_ms);
+            assert_eq!(parameters.lease_duration_ms, expected_threshold_ms + 540);
+        }
+    }
+
+    #[test]
     fn lease_duration_follows_the_round_trip_and_ignores_its_noise() {
         let mut parameters = Parameters::INITIAL;
         for (measured_ms, expected_duration_ms) in [
@@ -140,7 +184,7 @@ mod tests {
             (Some(5000), 1700),
             (Some(0), 800),
         ] {
-            parameters = choose_parameters(&parameters, measured_ms);
+            parameters = choose_parameters(&parameters, measured_ms, measured_ms.map(|_| 0));
             assert_eq!(parameters.lease_duration_ms, expected_duration_ms);
         }
     }

@@ -8,6 +8,7 @@ use std::{
     ops::Range,
     path::{Path, PathBuf},
     sync::Arc,
+    time::Duration,
 };
 
 use futures::future::ready;
@@ -18,6 +19,7 @@ use super::{
     EntryKey, StoreError, StoreFuture, TerminalEntry, TerminalStore,
     lookups::LookupQueue,
     memory::{EntryIndex, index_entry, search_indexes},
+    read_tracker::ReadTracker,
     trees::Trees,
 };
 
@@ -41,6 +43,7 @@ pub struct DiskStore {
     /// Serializes writers. No entry below this sequence number is indexed.
     first_stored_sequence: Mutex<u64>,
     lookups: LookupQueue,
+    reads: Arc<ReadTracker>,
     bulk_readers: Semaphore,
 }
 
@@ -75,8 +78,10 @@ impl DiskStore {
         if let Err(error @ StoreError::Failed(_)) = trees {
             return Err(error);
         }
+        let reads = Arc::<ReadTracker>::default();
         Ok(Self {
-            lookups: LookupQueue::start().map_err(StoreError::wrap_failure)?,
+            lookups: LookupQueue::start(reads.clone()).map_err(StoreError::wrap_failure)?,
+            reads,
             bulk_readers: Semaphore::new(MAX_BULK_READER_COUNT),
             data_directory: data_directory.to_owned(),
             was_intact: bulwark_consensus::is_intact(data_directory),
@@ -117,7 +122,7 @@ impl DiskStore {
     fn get_entry(&self, key: EntryKey) -> Result<Option<Arc<TerminalEntry>>, StoreError> {
         match self.get_buffered_entry(key) {
             Some(entry) => Ok(Some(entry)),
-            None => self.get_trees()?.get_entry(key),
+            None => self.reads.track_read(|| self.get_trees()?.get_entry(key)),
         }
     }
 
@@ -228,11 +233,16 @@ impl TerminalStore for DiskStore {
                 let mut found =
                     search_indexes([&buffers.active, &buffers.sealed], &keys, max_count);
                 drop(buffers);
-                found.extend(store.get_trees()?.find_references(keys, max_count)?);
+                let search_trees = || store.get_trees()?.find_references(keys, max_count);
+                found.extend(store.reads.track_read(search_trees)?);
                 Ok(found.into_iter().take(max_count).collect())
             };
             self.clone().run_blocking(search).await
         })
+    }
+
+    fn measure_oldest_read(&self) -> Duration {
+        self.reads.measure_oldest_read()
     }
 
     fn persist_entries(self: Arc<Self>, first_sequence: u64) -> StoreFuture<()> {

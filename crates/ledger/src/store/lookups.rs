@@ -12,7 +12,7 @@ use std::{
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 
-use super::{EntryKey, StoreError, TerminalEntry, trees::Trees};
+use super::{EntryKey, StoreError, TerminalEntry, read_tracker::ReadTracker, trees::Trees};
 
 type LookupResult = Result<Option<Arc<TerminalEntry>>, StoreError>;
 type Lookup = (Weak<Trees>, EntryKey, oneshot::Sender<LookupResult>);
@@ -23,11 +23,12 @@ pub(super) struct LookupQueue {
     batches: mpsc::Sender<Vec<Lookup>>,
 }
 
-fn serve_batches(batches: &mpsc::Receiver<Vec<Lookup>>) {
+fn serve_batches(batches: &mpsc::Receiver<Vec<Lookup>>, reads: &ReadTracker) {
     for batch in batches {
         let results: Vec<_> = (batch.into_iter())
             .filter_map(|(trees, key, responder)| {
-                Some((trees.upgrade()?.get_entry(key), responder))
+                let trees = trees.upgrade()?;
+                Some((reads.track_read(|| trees.get_entry(key)), responder))
             })
             .collect();
         for (result, responder) in results {
@@ -38,10 +39,10 @@ fn serve_batches(batches: &mpsc::Receiver<Vec<Lookup>>) {
 
 impl LookupQueue {
     /// Starts the thread, which ends with the queue and its last lookup.
-    pub fn start() -> io::Result<Self> {
+    pub fn start(reads: Arc<ReadTracker>) -> io::Result<Self> {
         let (batches, receiver) = mpsc::channel();
         let reader = thread::Builder::new().name("terminal-lookup".into());
-        reader.spawn(move || serve_batches(&receiver))?;
+        reader.spawn(move || serve_batches(&receiver, &reads))?;
         Ok(Self {
             pending: Arc::default(),
             batches,

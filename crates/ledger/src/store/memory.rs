@@ -4,6 +4,7 @@ use std::{
     collections::{BTreeMap, BTreeSet},
     ops::Range,
     sync::Arc,
+    time::Duration,
 };
 
 use futures::future::ready;
@@ -88,6 +89,10 @@ impl TerminalStore for MemoryStore {
         let indexes = self.indexes.read();
         let found = search_indexes([&indexes.appended, &indexes.persisted], &keys, max_count);
         Box::pin(ready(Ok(found.into_iter().take(max_count).collect())))
+    }
+
+    fn measure_oldest_read(&self) -> Duration {
+        Duration::ZERO
     }
 
     fn persist_entries(self: Arc<Self>, first_sequence: u64) -> StoreFuture<()> {

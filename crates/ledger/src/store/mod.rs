@@ -4,9 +4,10 @@ mod disk;
 mod error;
 mod lookups;
 mod memory;
+mod read_tracker;
 mod trees;
 
-use std::{ops::Range, sync::Arc};
+use std::{ops::Range, sync::Arc, time::Duration};
 
 use bulwark_protocol::ids::{BankId, Digest};
 use futures::future::BoxFuture;
@@ -72,6 +73,9 @@ pub trait TerminalStore: Send + Sync + 'static {
         keys: Range<EntryKey>,
         max_count: usize,
     ) -> StoreFuture<Vec<u64>>;
+
+    /// Returns for how long the oldest read in progress has waited for the disk.
+    fn measure_oldest_read(&self) -> Duration;
 
     /// Makes all appended entries durable. It may delete entries below `first_sequence`.
     fn persist_entries(self: Arc<Self>, first_sequence: u64) -> StoreFuture<()>;

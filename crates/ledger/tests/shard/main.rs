@@ -2,6 +2,7 @@
 
 mod absences;
 mod contributions;
+mod health;
 mod inputs;
 mod lease_polls;
 mod outbox;

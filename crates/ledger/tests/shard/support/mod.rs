@@ -3,6 +3,7 @@
 pub mod client;
 mod disk;
 pub mod signer;
+mod store;
 
 use std::{
     collections::BTreeMap,
@@ -10,7 +11,7 @@ use std::{
     path::PathBuf,
     sync::{
         Arc, Weak,
-        atomic::{AtomicU8, Ordering},
+        atomic::{AtomicBool, AtomicU8, Ordering},
     },
     time::Duration,
 };
@@ -67,6 +68,8 @@ pub struct Shard {
     pub view: Arc<RwLock<ClusterView>>,
     /// Holding it exclusively stalls the writes of every replica's log.
     pub write_lock: Arc<tokio::sync::RwLock<()>>,
+    /// Whether each replica's terminal store reports a stalled read.
+    pub store_stalls: [Arc<AtomicBool>; REPLICA_COUNT],
     replicas: Arc<Replicas>,
     maintenance_tasks: RwLock<BTreeMap<ReplicaIndex, JoinHandle<Result<(), String>>>>,
     directory: TempDir,
@@ -94,6 +97,7 @@ impl Shard {
         let shard = Self {
             view: Arc::new(view.into()),
             write_lock: Arc::default(),
+            store_stalls: Default::default(),
             replicas: Arc::default(),
             maintenance_tasks: RwLock::default(),
             directory: TempDir::new().expect("a temporary directory"),
@@ -133,7 +137,10 @@ impl Shard {
             input_network: network,
             call_shard: Box::new(|_, _| async { None }.boxed()),
             input_disk: Arc::new(input_disk.expect("a usable directory")),
-            store: Arc::new(DiskStore::open(&directory).expect("a usable store")),
+            store: Arc::new(store::StallableStore {
+                store: Arc::new(DiskStore::open(&directory).expect("a usable store")),
+                is_stalled: self.store_stalls[usize::from(index)].clone(),
+            }),
             get_view: Box::new(move || view.read().clone()),
         };
         let ledger = Ledger::start(options).await?;

@@ -1,0 +1,110 @@
+//! Moves leadership from a replica whose log commits, but which cannot serve its clients.
+
+use std::{convert::Infallible, time::Duration};
+
+use bulwark_consensus::Lag;
+use bulwark_protocol::ids::NodeId;
+use futures::future::join_all;
+use tokio::time::sleep;
+
+use super::Ledger;
+use crate::peer::{PeerRequest, PeerResponse, ServiceHealth, call_peer};
+
+const CHECK_INTERVAL: Duration = Duration::from_millis(250);
+/// A follower takes over if it could serve better in this many consecutive checks.
+const CHECK_COUNT: usize = 4;
+/// The age at which a read of the terminal store counts as stalled.
+const READ_TIMEOUT: Duration = Duration::from_millis(750);
+
+impl ServiceHealth {
+    /// A job needs an agent and a worker at the same replica.
+    fn count_served_pairs(self) -> u64 {
+        u64::from(self.agent_count) * u64::from(self.worker_count)
+    }
+
+    /// The factor of two keeps a few clients from choosing the leader by their connections.
+    fn is_better_than(self, leader: Self) -> bool {
+        let (own_count, leader_count) = (self.count_served_pairs(), leader.count_served_pairs());
+        !self.is_store_stalled
+            && (leader.is_store_stalled || own_count > leader_count.saturating_mul(2))
+    }
+}
+
+impl Ledger {
+    /// Records the processes that have a connection for requests to this replica.
+    pub fn record_clients(&self, clients: impl Iterator<Item = NodeId>) {
+        let mut counts = ServiceHealth::default();
+        for client in clients {
+            counts.agent_count += u32::from(matches!(client, NodeId::Agent(_)));
+            counts.worker_count += u32::from(matches!(client, NodeId::Worker(_)));
+        }
+        *self.client_counts.lock() = (counts.agent_count, counts.worker_count);
+    }
+
+    pub(super) fn measure_health(&self) -> ServiceHealth {
+        let (agent_count, worker_count) = *self.client_counts.lock();
+        ServiceHealth {
+            agent_count,
+            worker_count,
+            is_store_stalled: self.shared.store.measure_oldest_read() > READ_TIMEOUT,
+        }
+    }
+
+    /// Returns the line of `/readyz` that says why the shard cannot rely on this replica, if it cannot.
+    pub fn find_unready_cause(&self) -> Option<&'static str> {
+        Some(match self.replica.check_lag() {
+            Some(Lag::Recovering) => "replication: the replica has not recovered from its peers",
+            Some(Lag::NoLeader) => "replication: no leader answers the replica",
+            Some(Lag::Excluded) => {
+                "replication: the replica is excluded; its readmission needs three other replicas"
+            }
+            Some(Lag::Behind) => {
+                "replication: the replica lacks entries or a snapshot of the leader"
+            }
+            Some(Lag::DiskStalled) => "replication: a write to the log has stalled",
+            None if self.measure_health().is_store_stalled => "terminal store: a read has stalled",
+            None if !*self.has_repaired_inputs.borrow() => {
+                "inputs: the replica has not copied the inputs of all live jobs"
+            }
+            None => return None,
+        })
+    }
+
+    /// While this replica leads, hands over to a follower that could serve the clients much better.
+    pub(super) async fn monitor_health(&self) -> Infallible {
+        let mut successor_masks = [0; CHECK_COUNT];
+        loop {
+            let interval = sleep(CHECK_INTERVAL);
+            let health = self.measure_health();
+            successor_masks.rotate_right(1);
+            successor_masks[0] = match self.require_leadership() {
+                Ok(()) => self.find_better_followers(health).await,
+                Err(_) => 0,
+            };
+            let successor_mask = (successor_masks.iter()).fold(u8::MAX, |all, mask| all & mask);
+            if health.is_store_stalled || successor_mask != 0 {
+                self.replica.record_demotion();
+            }
+            if successor_mask != 0 {
+                tracing::warn!(
+                    ?health,
+                    "this leader cannot serve most clients; handing leadership over"
+                );
+                self.replica.hand_over_leadership(successor_mask).await;
+            }
+            interval.await;
+        }
+    }
+
+    /// Returns the mask of the followers that could serve much better than a leader with `health`.
+    async fn find_better_followers(&self, health: ServiceHealth) -> u8 {
+        let comparisons = self.list_peers().map(|index| async move {
+            let request = PeerRequest::GetServiceHealth;
+            match call_peer(&*self.network, index, request, CHECK_INTERVAL * 2).await {
+                PeerResponse::ServiceHealth(peer) if peer.is_better_than(health) => 1 << index,
+                _ => 0,
+            }
+        });
+        join_all(comparisons).await.into_iter().sum()
+    }
+}

@@ -1,0 +1,56 @@
+//! A leader whose log commits, but which cannot serve its clients.
+
+use std::sync::atomic::Ordering;
+
+use bulwark_consensus::{ReplicaIndex, Role};
+use bulwark_protocol::ids::{BankId, GroupId, NodeId, WorkerId};
+
+use crate::support::{REPLICA_INDEXES, Shard, wait_until};
+
+async fn wait_for_leader(shard: &Shard, is_expected: impl Fn(u8) -> bool) -> ReplicaIndex {
+    let is_leader = |index| shard.get_replica(index).watch_status().borrow().role == Role::Leader;
+    wait_until(async || {
+        REPLICA_INDEXES
+            .into_iter()
+            .find(|&index| is_leader(index) && is_expected(index))
+    })
+    .await
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn leadership_moves_to_the_replica_that_agents_and_workers_reach() {
+    let shard = Shard::create().await;
+    let (group, member) = (GroupId(0), 0);
+    let clients = [
+        NodeId::Agent(BankId(0).into()),
+        NodeId::Worker(WorkerId { group, member }),
+    ];
+    for remaining_clients in [&clients[..0], &clients[..1], &clients[1..]] {
+        let expected = (wait_for_leader(&shard, |_| true).await + 1) % REPLICA_INDEXES.end;
+        for index in REPLICA_INDEXES {
+            (shard.get_replica(index)).record_clients(remaining_clients.iter().copied());
+        }
+        (shard.get_replica(expected)).record_clients(clients.into_iter());
+        wait_for_leader(&shard, |index| index == expected).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn leader_with_a_stalled_read_hands_over_and_is_not_ready() {
+    let shard = Shard::create().await;
+    let stalled = wait_for_leader(&shard, |_| true).await;
+    let expected = (stalled + 1) % REPLICA_INDEXES.end;
+    for (index, is_stalled) in REPLICA_INDEXES.zip(&shard.store_stalls) {
+        is_stalled.store(index != expected, Ordering::Relaxed);
+    }
+    wait_for_leader(&shard, |index| index == expected).await;
+    let wait_for_cause = async |cause| {
+        wait_until(async || {
+            (shard.get_replica(stalled).find_unready_cause() == cause).then_some(())
+        })
+        .await
+    };
+    wait_for_cause(Some("terminal store: a read has stalled")).await;
+    shard.store_stalls[usize::from(stalled)].store(false, Ordering::Relaxed);
+    wait_for_cause(None).await;
+}
