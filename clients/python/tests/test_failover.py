@@ -3,9 +3,11 @@
 import json
 import os
 import signal
+import socket
 import threading
 import time
 from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
 from datetime import UTC
 from http.server import BaseHTTPRequestHandler, HTTPServer
 from pathlib import Path
@@ -190,3 +192,20 @@ def test_long_poll_asks_the_next_agent_while_the_first_is_silent(agents: list[Fi
     with connect_client(agents) as client, pytest.raises(ApiError):
         client.get_job("0" * 32, wait_ms=10_000)
     assert time.monotonic() - start_time < 10
+
+
+def test_many_calls_at_a_silent_agent_leave_connections_for_the_next(
+    agents: list[FixedAgent],
+) -> None:
+    call_count = 100
+    agents[1].status, start_time = 404, time.monotonic()
+    agents[1].socket.listen(call_count)
+    with socket.create_server(("127.0.0.1", 0), backlog=call_count) as silent_agent:
+        ports = [silent_agent.getsockname()[1], agents[1].server_port]
+        client = Client([f"http://127.0.0.1:{port}" for port in ports], "token")
+        with client, ThreadPoolExecutor(call_count) as executor:
+            calls = [
+                executor.submit(client.get_job, "0" * 32, wait_ms=30_000) for _ in range(call_count)
+            ]
+    assert all(isinstance(call.exception(), ApiError) for call in calls)
+    assert time.monotonic() - start_time < 30

@@ -141,8 +141,10 @@ impl AgentClient {
     }
 
     pub async fn fetch_json<T: DeserializeOwned>(&self, path: &str) -> anyhow::Result<T> {
-        self.send_request(|base_url| self.http.get(format!("{base_url}{path}")))
-            .await
+        self.send_request(Effect::ReadOnly, |base_url| {
+            self.http.get(format!("{base_url}{path}"))
+        })
+        .await
     }
 
     pub async fn submit_check(
@@ -152,7 +154,7 @@ impl AgentClient {
     ) -> anyhow::Result<JobDocument> {
         let idempotency_key = HeaderValue::from_str(idempotency_key)
             .context("the idempotency key has a control character")?;
-        self.send_request(|base_url| {
+        self.send_request(Effect::NothingSaved, |base_url| {
             (self.http.post(format!("{base_url}/v1/checks")))
                 .header("Idempotency-Key", &idempotency_key)
                 .json(body)
@@ -177,9 +179,10 @@ impl AgentClient {
 
     async fn send_request<T: DeserializeOwned>(
         &self,
+        mut effect: Effect,
         build_request: impl Fn(&str) -> RequestBuilder,
     ) -> anyhow::Result<T> {
-        let response = self.send_with_retries(build_request).await?;
+        let response = self.send_with_retries(&mut effect, build_request).await?;
         let status = response.status();
         if !status.is_success() {
             let problem = response
@@ -187,8 +190,12 @@ impl AgentClient {
                 .await
                 .unwrap_or_default();
             let detail = problem["detail"].as_str().unwrap_or("no detail");
+            let suffix = match effect == Effect::Unknown && !status.is_server_error() {
+                true => "; another attempt may have saved the check, so retry with the same key",
+                false => "",
+            };
             bail!(
-                "the agent answers {status}: {}",
+                "the agent answers {status}: {}{suffix}",
                 detail.replace(char::is_control, " ")
             );
         }
@@ -198,10 +205,11 @@ impl AgentClient {
     /// Repeats the request after 429 and 503, which is safe for a read and under one idempotency key.
     async fn send_with_retries(
         &self,
+        effect: &mut Effect,
         build_request: impl Fn(&str) -> RequestBuilder,
     ) -> anyhow::Result<Response> {
         for _ in 0..MAX_RETRY_COUNT {
-            let response = self.send_to_agents(&build_request).await?;
+            let response = self.send_to_agents(effect, &build_request).await?;
             if ![
                 StatusCode::TOO_MANY_REQUESTS,
                 StatusCode::SERVICE_UNAVAILABLE,
@@ -212,13 +220,15 @@ impl AgentClient {
             }
             tokio::time::sleep(RETRY_DELAY).await;
         }
-        self.send_to_agents(&build_request).await
+        self.send_to_agents(effect, &build_request).await
     }
 
     /// Asks the next agent whenever one fails or [`FAILOVER_DELAY`] passes. Returns the first response
-    /// below 500, or else a server error in preference to no response.
+    /// below 500, or else a server error in preference to no response. The refusal of a submission
+    /// waits for the open attempts, which can still save the check.
     async fn send_to_agents(
         &self,
+        effect: &mut Effect,
         build_request: impl Fn(&str) -> RequestBuilder,
     ) -> anyhow::Result<Response> {
         let mut requests = (self.base_urls.iter()).map(|base_url| {
@@ -227,18 +237,48 @@ impl AgentClient {
                 .send()
         });
         let mut attempts = FuturesUnordered::from_iter(requests.next());
-        let mut failure = Err(anyhow!("the bank has no URL"));
+        let (mut failure, mut refusal) = (Err(anyhow!("the bank has no URL")), None);
         loop {
             match tokio::time::timeout(FAILOVER_DELAY, attempts.next()).await {
-                Ok(None) => return failure,
+                Ok(None) => return refusal.map_or(failure, Ok),
                 Ok(Some(Ok(response))) if response.status().is_server_error() => {
+                    effect.record_attempt(true);
                     failure = Ok(response)
                 }
-                Ok(Some(Ok(response))) => return Ok(response),
-                Ok(Some(Err(error))) => failure = failure.or(Err(error.into())),
+                Ok(Some(Ok(response)))
+                    if *effect == Effect::ReadOnly
+                        || response.status().is_success()
+                        || response.status() == StatusCode::TOO_MANY_REQUESTS =>
+                {
+                    effect.record_attempt(!attempts.is_empty());
+                    return Ok(response);
+                }
+                Ok(Some(Ok(response))) => refusal = Some(response),
+                Ok(Some(Err(error))) => {
+                    effect.record_attempt(!error.is_connect());
+                    failure = failure.or(Err(error.into()))
+                }
                 Err(_) => {}
             }
-            attempts.extend(requests.next());
+            if refusal.is_none() {
+                attempts.extend(requests.next());
+            }
+        }
+    }
+}
+
+/// What the failed attempts of one request have done.
+#[derive(Clone, Copy, PartialEq)]
+enum Effect {
+    ReadOnly,
+    NothingSaved,
+    Unknown,
+}
+
+impl Effect {
+    fn record_attempt(&mut self, has_unknown_outcome: bool) {
+        if has_unknown_outcome && *self == Self::NothingSaved {
+            *self = Self::Unknown;
         }
     }
 }
@@ -274,5 +314,42 @@ mod tests {
             assert_eq!(read.await??, 7);
         }
         Ok(())
+    }
+
+    /// Submits to an agent that answers with `status` after the failover, and to one that refuses.
+    async fn submit_to_slow_agent(status: StatusCode) -> anyhow::Result<JobDocument> {
+        let listener = TcpListener::bind("127.0.0.1:0").await?;
+        let urls = [
+            format!("http://{}", listener.local_addr()?).parse()?,
+            start_agent(Some(StatusCode::UNPROCESSABLE_ENTITY)).await?,
+        ];
+        let respond = async move || {
+            tokio::time::sleep(2 * FAILOVER_DELAY).await;
+            let document = serde_json::json!({
+                "job_id": JobId([1; 16]),
+                "state": "queued",
+                "deadline": "2027-01-07T13:00:03.000Z",
+                "fee": "held",
+                "fee_cents": 25,
+            });
+            (status, document.to_string())
+        };
+        tokio::spawn(axum::serve(listener, axum::Router::new().fallback(respond)).into_future());
+        let client = AgentClient::new(&urls, "token".to_owned().into(), None)?;
+        client.submit_check("key", &()).await
+    }
+
+    #[tokio::test]
+    async fn the_second_agents_refusal_does_not_hide_the_outcome_at_the_first() {
+        let (saved, unknown) = tokio::join!(
+            submit_to_slow_agent(StatusCode::ACCEPTED),
+            submit_to_slow_agent(StatusCode::SERVICE_UNAVAILABLE)
+        );
+        assert_eq!(saved.unwrap().job_id, JobId([1; 16]));
+        let error = format!("{:#}", unknown.unwrap_err());
+        assert!(
+            error.contains("422") && error.contains("may have saved"),
+            "{error}"
+        );
     }
 }

@@ -59,6 +59,8 @@ class Client:
         self._http = httpx.Client(
             headers={"Authorization": f"Bearer {api_token}"},
             verify=ssl_context or True,
+            # Requests that wait at a paused agent must not use up the connections for the next.
+            limits=httpx.Limits(max_connections=None, max_keepalive_connections=20),
             # A proxy from the environment would see plain HTTP requests, with their amounts.
             trust_env=all(base_url.scheme == "https" for base_url in base_urls),
         )
