@@ -225,3 +225,12 @@ def test_both_verifiers_name_every_added_member(bank: Bank, auditor: Auditor) ->
     added_members = {"approved", "verdict.Approved", "policy.max_dti_bps"}
     unsigned_members = auditor.list_unsigned_members(altered_document, request)
     assert unsigned_members == {"decided_at", "fee_cents", *added_members}
+
+
+def test_job_shows_that_it_is_unreadable() -> None:
+    answers = json.loads(RELEASED_ANSWERS_FILE.read_text())
+    document = next(job["document"] for job in answers["jobs"] if "verdict" in job["document"])
+    assert not Job.from_document(document).unreadable
+    job = Job.from_document(document | {"unreadable": True})
+    assert job.unreadable
+    assert "unreadable" in verify_job(job, answers["jwks"]).unsigned_members

@@ -159,10 +159,12 @@ fn verify_members(
     }
     let payload = match &arguments.request {
         Some(path) => document.verify_with_request(jwks, &read_input(path)?)?,
+        None if is_export && document.unreadable => document.verify_without_verdict(jwks)?,
         None => document.verify(jwks)?,
     };
     let outcome = match &document.verdict {
         Some(verdict) => describe_verdict(verdict),
+        None if document.error.is_none() => "succeeded, and its verdict is unreadable".into(),
         None => format!("failed with {}", serde_json::to_string(&document.error)?),
     };
     writeln!(

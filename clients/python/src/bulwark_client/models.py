@@ -116,6 +116,8 @@ class Job:
     missing_contributors: tuple[str, ...] = ()
     request_key: str | None = field(default=None, repr=False)
     reference: str | None = field(default=None, repr=False)
+    unreadable: bool = False
+    """Whether the bank has lost the job's root secret, and with it the verdict and reference."""
     unknown_members = tuple[str, ...]()
     """The paths of the document's members that this class lacks. `asdict` omits it."""
 
@@ -143,6 +145,7 @@ class Job:
             missing_contributors=tuple(document.get("missing_contributors", ())),
             request_key=document.get("request_key"),
             reference=document.get("reference"),
+            unreadable=document.get("unreadable", False),
         )
         unknown_members = (
             *_list_unknown_names(cls, document),

@@ -80,6 +80,8 @@ def verify_job(
         payload.unsigned_members += ("request_key",)
     if job.reference is not None:
         payload.unsigned_members += ("reference",)
+    if job.unreadable:
+        payload.unsigned_members += ("unreadable",)
     payload.unsigned_members += job.unknown_members
     return payload
 

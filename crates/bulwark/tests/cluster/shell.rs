@@ -108,6 +108,36 @@ async fn a_check_is_submitted_read_and_verified_from_the_shell() {
         assert_refused(&workspace, verify, &["result.json, document 4"]).await;
     }
 
+    let mut unreadable_document = document.clone();
+    unreadable_document["unreadable"] = json!(true);
+    for name in ["verdict", "verdict_key", "request_key"] {
+        unreadable_document.as_object_mut().unwrap().remove(name);
+    }
+    let export = format!("{unreadable_document}\n{document}\n");
+    fs::write(workspace.join("result.json"), &export).unwrap();
+    let output = run_successfully(&workspace, verify).await;
+    assert!(output.contains("its verdict is unreadable"), "{output}");
+    for (name, value) in [
+        ("verdict", &document["verdict"]),
+        ("fee", &json!("refunded")),
+    ] {
+        let mut altered_document = unreadable_document.clone();
+        altered_document[name] = value.clone();
+        fs::write(
+            workspace.join("result.json"),
+            format!("{export}{altered_document}"),
+        )
+        .unwrap();
+        assert_refused(
+            &workspace,
+            verify,
+            &["document 3", "contradicts its receipt"],
+        )
+        .await;
+    }
+    write_json("result.json", &unreadable_document);
+    assert_refused(&workspace, verify, &["has no verdict_key"]).await;
+
     write_json("result.json", &document);
     let (_, closed_pipe) = std::io::pipe().unwrap();
     let mut command = build_command(&workspace, verify);

@@ -73,6 +73,19 @@ impl JobDocument {
     /// `consortium_wide` and `contributors` may be absent, and in a complete check
     /// `missing_contributors` and `verdict.complete`.
     pub fn verify(&self, jwks: &Jwks) -> Result<ReceiptPayload, VerifyError> {
+        self.verify_members(jwks, true)
+    }
+
+    /// Like [`Self::verify`] for a document that must have neither `verdict` nor `verdict_key`.
+    pub fn verify_without_verdict(&self, jwks: &Jwks) -> Result<ReceiptPayload, VerifyError> {
+        self.verify_members(jwks, false)
+    }
+
+    fn verify_members(
+        &self,
+        jwks: &Jwks,
+        is_readable: bool,
+    ) -> Result<ReceiptPayload, VerifyError> {
         let receipt = self
             .receipt
             .as_ref()
@@ -80,6 +93,9 @@ impl JobDocument {
         let payload = verify_receipt(receipt, jwks)?;
         let subject = payload.binding.as_ref().map(|binding| &binding.subject);
         let (state, fee, verdict, error) = match payload.state {
+            ReceiptState::Succeeded { .. } if !is_readable => {
+                (DocumentState::Succeeded, FeeState::Charged, None, None)
+            }
             ReceiptState::Succeeded {
                 masked_verdict,
                 mask_commitment,
