@@ -138,6 +138,22 @@ impl Shared {
         Ok(Vec::new())
     }
 
+    /// Indexes again each entry of `sequences` whose moved copy has been discarded with their keys.
+    async fn restore_index_rows(&self, sequences: Range<u64>) -> Result<(), StoreError> {
+        for start in sequences.clone().step_by(MAX_FETCH_COUNT) {
+            let mut entries = self.read_stored_entries(start..sequences.end).await?;
+            let keys = (entries.iter())
+                .map(|entry| EntryKey::Bank(entry.record.header.submitter, entry.bank_sequence));
+            let mut rows = (self.store.clone().read_entries(keys.collect()).await?).into_iter();
+            entries.retain(|_| rows.next().flatten().is_none());
+            if !entries.is_empty() {
+                (entries.into_iter()).for_each(|entry| self.store.append_entry(entry));
+                self.persist_entries(0).await?;
+            }
+        }
+        Ok(())
+    }
+
     async fn persist_entries(&self, first_sequence: u64) -> Result<(), StoreError> {
         let result = self.store.clone().persist_entries(first_sequence).await;
         self.record_corruption(result)
@@ -165,15 +181,17 @@ impl Machine {
     /// The store can be ahead of the state, after a restart or a failed fetch. A recovery may have
     /// lost those entries, and gives their numbers to others.
     async fn discard_unapplied_entries(&mut self) -> Result<(), StoreError> {
-        let applied_sequence = self.shared.core.lock().state.get_retained_sequences().end;
-        self.fetched_sequence = 0;
-        let result = self
-            .shared
-            .store
-            .clone()
-            .discard_entries(applied_sequence)
-            .await;
-        self.shared.record_corruption(result)
+        let retained = self.shared.core.lock().state.get_retained_sequences();
+        let (store, fetched_sequence) = (&self.shared.store, mem::take(&mut self.fetched_sequence));
+        let discard = async {
+            store.clone().discard_entries(retained.end).await?;
+            // Discarding does not lower the persisted end, so this repeats after a crash.
+            if fetched_sequence.max(store.get_persisted_end()?) > retained.end {
+                self.shared.restore_index_rows(retained).await?;
+            }
+            Ok(())
+        };
+        self.shared.record_corruption(discard.await)
     }
 
     async fn fetch_missing_entries(

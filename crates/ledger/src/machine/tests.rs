@@ -214,3 +214,32 @@ async fn a_recovery_removes_the_stored_entries_that_it_has_lost() {
         );
     }
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_recovery_that_loses_the_move_of_an_entry_keeps_the_entry() {
+    let directory = TempDir::new().unwrap();
+    let (mut machine, mut log) = (open_machine(&directory), TestLog::default());
+    let kept = expire_job(&mut machine, &mut log, 1).await;
+    let snapshot = machine.build_snapshot().await.unwrap();
+    let command = Command::MoveEntries {
+        first_sequence: 1,
+        entries: vec![kept.clone()],
+    };
+    let lost_entry = log.clone().build_next_entry(0, &[command]);
+    machine.apply(lost_entry).await.unwrap();
+    // The crash comes before this snapshot is saved.
+    machine.build_snapshot().await.unwrap();
+    for _ in 0..2 {
+        drop(machine);
+        machine = open_machine(&directory);
+        let snapshot = snapshot.clone();
+        (machine.restore(RestoreSource::Local { snapshot }).await).unwrap();
+        let mut entry = log.clone().build_next_entry(0, &[]);
+        entry.recovery = Some(RecoveryMark {
+            id: 7,
+            is_lossy: true,
+        });
+        machine.apply(entry).await.unwrap();
+        check_entries(&machine, std::slice::from_ref(&kept)).await;
+    }
+}
