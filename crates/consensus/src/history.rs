@@ -3,14 +3,21 @@
 //! The high bits of a term are the history: the ledger time of its start in seconds, or 0 for a
 //! shard that was never recovered. The next bit is [`LOSSY_BIT`], and the rest counts elections.
 
-use crate::RecoveryMark;
 use crate::types::{Ballot, LogId};
+use crate::{RecoveryMark, Status};
 
 const HISTORY_SHIFT: u32 = 20;
 /// Set in the terms of a history that may lack entries committed before it.
 const LOSSY_BIT: u64 = 1 << (HISTORY_SHIFT - 1);
 /// The Unix time from which histories count. It keeps terms exact in a floating-point gauge.
 const BASE_TIME_SECONDS: u64 = 1_700_000_000;
+
+impl Status {
+    /// Returns whether `term` follows a forced recovery or a restore by a release that has histories.
+    pub fn has_recovered_history(&self) -> bool {
+        self.term >> HISTORY_SHIFT > 0
+    }
+}
 
 pub(crate) fn get_ballot_history(ballot: Option<Ballot>) -> u64 {
     ballot.map_or(0, |ballot| ballot.term >> HISTORY_SHIFT)

@@ -27,7 +27,7 @@ use tokio::task::JoinSet;
 use crate::support::{
     BINARY, TIMEOUT, Workspace, build_client, connect_desk,
     desk::{assert_approved, build_request},
-    fetch_metric, wait_until,
+    fetch_metric, parse_node, wait_until,
 };
 
 const CLIENTS_PER_BANK: usize = 2;
@@ -262,4 +262,43 @@ async fn rolling_upgrade_and_policy_rollout_fail_no_check() {
     .await;
     run.wait_for_checks().await;
     run.finish().await;
+}
+
+/// See `journal/bug-retry-costs-budget-at-released-contributor.md`.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[ignore = "needs the second build of scripts/test-upgrade"]
+#[should_panic(expected = "retries have used up the query budget")]
+async fn retries_are_free_at_a_contributor_of_the_previous_release() {
+    let old_binary = &PathBuf::from(env::var_os("BULWARK_RELEASED_BINARY").unwrap());
+    let workspace = Workspace::acquire().await;
+    let mut run = LoadedCluster::start(&workspace, old_binary).await;
+    run.clients.shutdown().await;
+    let nodes = run.cluster.list_running_processes();
+    for prefix in ["ledger", "bank:bank-00"] {
+        for &node in (nodes.iter()).filter(|node| node.to_string().starts_with(prefix)) {
+            run.restart_process(node, Path::new(BINARY)).await;
+            (run.cluster.wait_until_process_ready(node, TIMEOUT).await).unwrap();
+        }
+        wait_until("the new version is turned on", async || {
+            let replica = parse_node("ledger:0:0");
+            fetch_metric(&run.cluster, replica, "bulwark_ledger_version").await
+                == f64::from(WIRE_VERSION)
+        })
+        .await;
+    }
+    let (desk, mut request) = (connect_desk(&run.cluster), build_request("retried"));
+    request["timeout_ms"] = 60_000.into();
+    for _ in 0..20 {
+        desk.submit_check("first", &request).await;
+    }
+    let response = desk
+        .build_submission("second", &request)
+        .send()
+        .await
+        .unwrap();
+    let body = response.text().await.unwrap();
+    assert!(
+        !body.contains("budget_exhausted"),
+        "retries have used up the query budget"
+    );
 }

@@ -26,10 +26,11 @@ impl Ledger {
                     state.get_first_awaited_sequence(bank),
                 )
             };
-            // A newer revision than this replica's may have added the bank again.
-            if !topology.removed_banks.contains_key(&bank)
-                || self.get_settings().banks.contains(&bank)
-            {
+            // A newer revision than this replica's may have added the bank. From version 5 the logged
+            // settings show that, so a removal by a release without `removed_banks` counts too.
+            let may_be_removed =
+                topology.removed_banks.contains_key(&bank) || self.get_rules_version() >= 5;
+            if !may_be_removed || self.get_settings().banks.contains(&bank) {
                 sequences.end = awaited_sequence.unwrap_or(sequences.end);
             }
             let build_key = |sequence| EntryKey::Bank(bank, sequence);

@@ -63,14 +63,7 @@ impl Ledger {
 
     /// Fails while this shard may lack a rule that it has had.
     pub(super) fn check_forwarding_rules(&self) -> Result<(), RequestError> {
-        if self
-            .shared
-            .core
-            .lock()
-            .state
-            .get_unrestored_recovery_id()
-            .is_none()
-        {
+        if self.get_unrestored_recovery_id().is_none() {
             return Ok(());
         }
         let targets = self.list_targets_without_rule();
@@ -81,6 +74,12 @@ impl Ledger {
             Vec::from_iter(targets.iter().map(|target| target.0))
         );
         Ok(())
+    }
+
+    /// A recovery by an earlier release does not count: it has served since without any copy.
+    fn get_unrestored_recovery_id(&self) -> Option<u64> {
+        let recovery_id = self.shared.core.lock().state.get_unrestored_recovery_id();
+        recovery_id.filter(|_| self.status.borrow().has_recovered_history())
     }
 
     pub(super) async fn restore_rules_forever(&self) -> Infallible {
@@ -108,7 +107,7 @@ impl Ledger {
     }
 
     async fn restore_rules(&self) -> Result<(), RequestError> {
-        let recovery_id = self.shared.core.lock().state.get_unrestored_recovery_id();
+        let recovery_id = self.get_unrestored_recovery_id();
         let Some(recovery_id) = recovery_id.filter(|_| self.get_rules_version() >= 5) else {
             return Ok(());
         };

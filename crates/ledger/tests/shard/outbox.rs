@@ -191,3 +191,25 @@ async fn retention_ends_while_no_group_reports() {
     })
     .await;
 }
+
+/// The authority of b509b2b does not list a bank in `removed_banks`.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn retention_ends_for_a_bank_that_an_earlier_release_removed() {
+    let client = Client::create().await;
+    client.submit_job(0, 1000).await;
+    client.get_job(BANK, 0, 60_000).await;
+    {
+        let mut view = client.shard.view.write();
+        let topology = Arc::make_mut(&mut view.topology);
+        topology.banks.remove(&BANK);
+        topology.settings.retention_seconds = Some(1);
+        topology.revision += 1;
+    }
+    // Only a `Prune` raises `complete_since` here.
+    wait_until(async || {
+        let response = client.call_as_bank(BankId(1), BankRequest::GetHistoryBounds);
+        matches!(response.await, BankResponse::HistoryBounds(bounds) if bounds.complete_since.0 > 0)
+            .then_some(())
+    })
+    .await;
+}

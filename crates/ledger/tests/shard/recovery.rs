@@ -1,10 +1,12 @@
 //! Restarts with an intact, empty, outdated or damaged disk.
 
-use std::{fs, path::Path};
+use std::{fs, path::Path, sync::Arc};
 
 use bulwark_protocol::{
-    ids::NodeId,
-    ledger_api::{GroupRequest, GroupResponse, LedgerRequest, LedgerResponse},
+    ids::{NodeId, ShardId},
+    ledger_api::{
+        BankRequest, BankResponse, GroupRequest, GroupResponse, LedgerRequest, LedgerResponse,
+    },
 };
 
 use crate::support::{
@@ -111,4 +113,30 @@ async fn a_recovering_replica_names_no_policy_version() {
         matches!(response, Some(LedgerResponse::NotLeader(_))),
         "{response:?}"
     );
+}
+
+/// Such a release logged no copies of forwarding rules, so none can be read back.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_recovery_under_an_earlier_release_waits_for_no_added_shard() {
+    let client = Client::create().await;
+    client.shard.wait_for_voters().await;
+    for index in REPLICA_INDEXES {
+        assert_eq!(client.shard.stop_replica(index).await, Ok(()));
+        let path = client
+            .shard
+            .get_directory(index)
+            .join("raft/recovery-id.v1");
+        fs::write(path, 7u64.to_le_bytes()).expect("a writable directory");
+    }
+    {
+        let mut view = client.shard.view.write();
+        let shards = &mut Arc::make_mut(&mut view.topology).shards;
+        shards.insert(ShardId(1), shards[&ShardId(0)].clone());
+    }
+    for index in REPLICA_INDEXES {
+        client.shard.start_replica(index).await;
+    }
+    let response = client.call_as_bank(BANK, BankRequest::GetShardSummary);
+    let summary = expect_variant!(response.await, BankResponse::ShardSummary);
+    assert_eq!(summary.recovery_id, 7);
 }
