@@ -175,6 +175,16 @@ class Cluster:
                 return processes
             await asyncio.sleep(POLL_INTERVAL_SECONDS)
 
+    async def is_ready_but_for_budget(self, agent: Process) -> bool:
+        """Returns whether /readyz succeeds, or names the query budget as the only fault."""
+        url = f"{agent.admin_url.rstrip('/')}/readyz"
+        try:
+            async with self._session.get(url, timeout=ADMIN_TIMEOUT) as response:
+                pattern = "not ready: degraded\nquery budget: .*\n"
+                return response.ok or bool(re.fullmatch(pattern, await response.text()))
+        except (aiohttp.ClientError, TimeoutError):
+            return False
+
     async def _get_page(self, process: Process, name: str) -> str | None:
         url = f"{process.admin_url.rstrip('/')}/{name}"
         try:

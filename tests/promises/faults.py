@@ -11,7 +11,13 @@ from pathlib import Path
 from random import Random
 from typing import TypeVar, get_args
 
-from .cluster import RECOVERY_TIMEOUT_SECONDS, Cluster, Process, stop_processes
+from .cluster import (
+    POLL_INTERVAL_SECONDS,
+    RECOVERY_TIMEOUT_SECONDS,
+    Cluster,
+    Process,
+    stop_processes,
+)
 from .leaks import find_leaks, measure_bytes, read_contributions
 from .record import EventKind
 from .recorder import Recorder, WebhookFault
@@ -209,10 +215,11 @@ class FaultInjector:
                 await self.inject_fault(action, targets, damaged, Random(random.random()), duration)
                 if is_corrupt_agent:
                     self._confirm_book(bank)
-                await self.wait_for_recovery(processes)
-                if is_corrupt_agent:
+                    await self.wait_for_recovery([item for item in processes if item != damaged[0]])
                     await self._reset_query_budget(damaged[0])
                     self._recorder.add_event("outage_end", bank)
+                else:
+                    await self.wait_for_recovery(processes)
 
     def _confirm_book(self, bank: str) -> None:
         """Acts as the bank's operator. With a corrupt book-baseline.json, an agent needs this."""
@@ -222,6 +229,9 @@ class FaultInjector:
 
     async def _reset_query_budget(self, agent: Process) -> None:
         """Acts as the bank's operator. With a corrupt budget, an agent refuses to contribute."""
+        async with asyncio.timeout(RECOVERY_TIMEOUT_SECONDS):
+            while not await self._cluster.is_ready_but_for_budget(agent):
+                await asyncio.sleep(POLL_INTERVAL_SECONDS)
         await asyncio.sleep(1)
         await stop_processes([agent], signal.SIGTERM)
         await self.scan_files(agent)

@@ -3,6 +3,7 @@
 import json
 import shutil
 import signal
+from contextlib import suppress
 from typing import Any
 
 import pytest
@@ -17,7 +18,7 @@ from support import (
     wait_until,
 )
 
-from bulwark_client import ApiError, verify_job
+from bulwark_client import ApiError, BulwarkError, verify_job
 
 MAX_AMOUNT_CENTS = 2**34 - 1
 
@@ -123,11 +124,18 @@ def test_second_policy_runs_once_the_contributor_has_approved_it(
         if directory != contributor_file.parent:
             replace_file(directory / "strict.json", policy)
     wait_until(lambda: bank.http.get("/v1/policies/strict").is_success, "the policy is loaded")
+
+    def is_admitted() -> bool:
+        with suppress(BulwarkError):
+            return bool(submit_check(bank.client, bank.id, policy="strict"))
+        return False
+
+    # Until the workers have the file a check gets 503, after which no refusal is definite.
+    wait_until(is_admitted, "the workers have the policy")
     assert_refused(bank, contributor, "has not approved the policy", policy="strict")
 
     replace_file(contributor_file, policy)
     wait_until(lambda: contributor.http.get("/v1/policies/strict").is_success, "it is approved")
-    # The workers load the file in their own time; until then a check gets 503.
     verdict = wait_until(
         lambda: run_check(bank.client, contributor.id, policy="strict", timeout_ms=3000).verdict,
         "the workers evaluate the policy",
