@@ -4,7 +4,8 @@ import select
 import socket
 import threading
 from collections.abc import Iterator
-from contextlib import contextmanager, suppress
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager, nullcontext, suppress
 from socketserver import BaseRequestHandler, ThreadingTCPServer
 
 import pytest
@@ -127,6 +128,61 @@ def test_standby_that_is_promoted_beside_its_primary_is_not_used(source: Source)
                 source.assert_unavailable(cause)
         with source.start_agent(primary.build_connection()):
             source.assert_working()
+
+
+@pytest.mark.parametrize("has_own_standby", [False, True])
+def test_promoted_standby_is_not_used_while_another_follows_the_unlisted_primary(
+    source: Source, has_own_standby: bool
+) -> None:
+    with (
+        start_server() as primary,
+        start_server(primary) as standby,
+        start_server(primary) as promoted,
+        start_server(promoted) if has_own_standby else nullcontext(),
+        source.start_agent(
+            primary.build_connection(standby.port, promoted.port), max_standby_lag_seconds=3600
+        ),
+    ):
+        source.assert_working()
+        promoted.run_pg_ctl("promote")
+        # Only the WAL positions, or only the absence of a WAL sender, then show the divergence.
+        busiest = primary if has_own_standby else promoted
+        busiest.run_sql("CREATE TABLE filler AS SELECT generate_series(1, 20000)")
+        primary.run_sql(NEW_LOAN)
+        source.assert_unavailable("follows another primary")
+
+
+def test_promoted_standby_is_used_beside_the_other_standbys(source: Source) -> None:
+    with (
+        start_server() as former,
+        start_server(former) as disconnected,
+        start_server(former) as promoted,
+        start_server(promoted) as follower,
+        source.start_agent(
+            former.build_connection(disconnected.port, follower.port, promoted.port)
+        ),
+        former.stop_temporarily(),
+    ):
+        promoted.run_pg_ctl("promote")
+        promoted.run_sql(NEW_LOAN)
+        source.contributor.restart_agent()
+        source.wait_until_ready()
+        assert source.get_outcome("new") == "declined"
+
+
+def test_address_can_balance_copies_that_have_a_lag_query(source: Source) -> None:
+    query = QUERY.replace("WHERE", "WHERE (SELECT pg_sleep(0.02) IS NOT NULL) AND")
+    with (
+        start_server() as first,
+        start_server() as second,
+        start_proxy(first.port) as proxy,
+        ThreadPoolExecutor(4) as executor,
+    ):
+        connection = first.build_connection(proxy.server_address[1], options=ANY_CA)
+        with source.start_agent(connection, query, lag_query="SELECT 0"):
+            source.assert_working()
+            proxy.target_port = second.port
+            assert set(executor.map(source.get_outcome, ["indebted"] * 12)) == {"declined"}
 
 
 def test_connections_follow_an_address_that_has_moved(source: Source) -> None:

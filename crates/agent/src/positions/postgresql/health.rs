@@ -18,6 +18,10 @@ use super::{
 };
 use crate::config::PostgresqlConfig;
 
+/// Returns a standby's WAL position in bytes, or NULL if it is not connected to an upstream server.
+const STREAMED_POSITION_QUERY: &str =
+    "SELECT (SELECT pg_last_wal_replay_lsn() - '0/0' FROM pg_stat_wal_receiver)";
+
 /// A host that has passed a health check.
 pub struct HealthyHost {
     /// In [`Hosts`].
@@ -41,7 +45,8 @@ impl HealthCheck<'_> {
     pub async fn check_hosts(&self) -> Result<(Vec<HealthyHost>, Vec<String>)> {
         let checks = (0..self.hosts.get_count()).map(|index| self.check_host(index));
         let (servers, results): (Vec<_>, Vec<_>) = join_all(checks).await.into_iter().unzip();
-        let timelines = (self.update_timelines(servers).await).context(timelines::FILE_NAME)?;
+        let timelines =
+            (self.update_timelines(servers.clone()).await).context(timelines::FILE_NAME)?;
         let primary_check = self.check_single_primary(&results);
         let (mut healthy_hosts, mut errors) = (Vec::new(), Vec::new());
         for (index, result) in results.into_iter().enumerate() {
@@ -56,6 +61,13 @@ impl HealthCheck<'_> {
         }
         ensure!(!healthy_hosts.is_empty(), "{}", errors.join("; "));
         primary_check?;
+        for primary in healthy_hosts.iter().filter(|host| !host.server.is_standby) {
+            for (index, server) in servers.iter().enumerate() {
+                if server.is_some_and(|server| is_earlier_standby(server, primary.server)) {
+                    self.check_upstream(index, primary.index).await?;
+                }
+            }
+        }
         healthy_hosts.sort_by_key(|host| !self.hosts.is_preferred(host.server));
         Ok((healthy_hosts, errors))
     }
@@ -103,6 +115,27 @@ impl HealthCheck<'_> {
         spawn_blocking(update_file).await?
     }
 
+    /// Fails if a standby receives WAL that cannot come from the promoted host. Then the former primary
+    /// is still running, although it is not listed or the agent cannot reach it.
+    async fn check_upstream(&self, standby_index: usize, primary_index: usize) -> Result<()> {
+        let (standby, _) = self.hosts.begin_transaction(standby_index).await?;
+        let row = standby.query_row(STREAMED_POSITION_QUERY).await?;
+        let Some(position) = row.get(0).map(str::parse::<u64>).transpose()? else {
+            return Ok(());
+        };
+        let (primary, _) = self.hosts.begin_transaction(primary_index).await?;
+        let query = format!(
+            "SELECT pg_current_wal_lsn() - '0/0' >= {position} AND EXISTS (TABLE pg_stat_replication)"
+        );
+        ensure!(
+            primary.query_row(&query).await?.get(0) == Some("t"),
+            "{} was promoted, but {} follows another primary, so either can be out of date; make both follow one primary, or remove the outdated one from connection",
+            self.hosts.get_label(primary_index),
+            self.hosts.get_label(standby_index)
+        );
+        Ok(())
+    }
+
     /// Loans can be booked on either of two primaries, unless `lag_query` shows that both are current.
     fn check_single_primary(&self, results: &[Result<HealthyHost>]) -> Result<()> {
         let mut primaries = (results.iter().flatten()).filter(|host| !host.server.is_standby);
@@ -119,4 +152,11 @@ impl HealthCheck<'_> {
         }
         Ok(())
     }
+}
+
+/// Such a standby follows either a former primary, or `primary` since after its last restartpoint.
+fn is_earlier_standby(server: ServerState, primary: ServerState) -> bool {
+    server.is_standby
+        && server.database.system_identifier == primary.database.system_identifier
+        && server.database.timeline < primary.database.timeline
 }

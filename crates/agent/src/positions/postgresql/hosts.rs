@@ -74,10 +74,16 @@ struct Host {
     connector: MakeRustlsConnect,
     /// The database to which the address now leads, and the creation time of the first connection to it.
     destination: Mutex<Option<(DatabaseId, std::time::Instant)>>,
+    has_lag_query: bool,
 }
 
 impl Host {
-    fn new(address: &HostAddress, mut config: Config, tls: &TlsOptions) -> Result<Self> {
+    fn new(
+        address: &HostAddress,
+        mut config: Config,
+        tls: &TlsOptions,
+        has_lag_query: bool,
+    ) -> Result<Self> {
         let ssl_mode = tls.get_ssl_mode(address);
         config
             .host(&address.name)
@@ -99,7 +105,14 @@ impl Host {
             pool,
             connector,
             destination: Mutex::default(),
+            has_lag_query,
         })
+    }
+
+    /// One address can balance several copies, if each transaction shows by `lag_query` that its copy is current.
+    fn is_replaced(&self, expected: DatabaseId, actual: DatabaseId) -> bool {
+        let is_other_copy = actual.system_identifier != expected.system_identifier;
+        actual != expected && !(is_other_copy && self.has_lag_query)
     }
 
     /// Returns whether the address may have moved to another server since a connection was opened.
@@ -126,7 +139,7 @@ impl Host {
                 Ok((transaction, state)) => {
                     let mut destination = self.destination.lock();
                     if destination.is_none_or(|(database, since)| {
-                        database != state.database && metrics.created >= since
+                        self.is_replaced(database, state.database) && metrics.created >= since
                     }) {
                         *destination = Some((state.database, metrics.created));
                     }
@@ -162,7 +175,8 @@ impl Hosts {
         let target = options.take_choice("target_session_attrs", &TARGETS)?;
         let tls = TlsOptions::take_from(&mut options, settings.ca_file.as_deref(), base_directory)?;
         let config = options.into_driver_config()?;
-        let build_host = |address| Host::new(address, config.clone(), &tls);
+        let build_host =
+            |address| Host::new(address, config.clone(), &tls, settings.lag_query.is_some());
         Ok(Self {
             hosts: addresses.iter().map(build_host).collect::<Result<_>>()?,
             target: target.unwrap_or(Target::Any),
@@ -247,8 +261,8 @@ impl Hosts {
     ) -> Result<Transaction> {
         let (transaction, state) = self.begin_transaction(index).await?;
         ensure!(
-            state.database == database,
-            "the server was promoted or replaced after the last health check"
+            !self.hosts[index].is_replaced(database, state.database),
+            "the server was promoted or replaced after the last health check; an address that balances several databases needs lag_query"
         );
         self.check_server(&transaction, state).await?;
         Ok(transaction)

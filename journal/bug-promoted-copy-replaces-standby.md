@@ -1,0 +1,19 @@
+# A standby that was promoted for a drill replaced a current one
+
+A regression from the fix of BOOK7, found by an independent model tester.
+
+**Symptom.** `connection` listed two standbys and no primary. After the second was promoted, the agent left the first for it, and approved new debtors
+whom b509b2b declined.
+
+**Cause.** A promotion was ambiguous only if the former primary itself answered.
+
+**Fix.** If a standby of an earlier timeline has a WAL receiver, the promoted host must have a WAL sender, and a WAL position that is not behind the
+standby's. Otherwise another primary is running, which is an outage. The receiver's own timeline would be exact, but only `pg_read_all_stats` can read
+it.
+
+**Test.** `test_promoted_standby_is_not_used_while_another_follows_the_unlisted_primary`, and
+`test_promoted_standby_is_used_beside_the_other_standbys` for an ordinary failover, in `clients/python/tests/test_postgresql_currency.py`.
+
+**Cost.** If a primary dies without closing its connections, the source is out until the other listed standbys are repointed or reach
+`wal_receiver_timeout`. A drill still looks like a failover while no listed standby streams, or if the copy has both its own standby and more WAL than
+the primary.
