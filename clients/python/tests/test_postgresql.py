@@ -422,6 +422,25 @@ def test_empty_partition_and_join_need_no_probe(server: Server, source: Source) 
         source.assert_working()
 
 
+@pytest.mark.parametrize(
+    "exclusion",
+    [
+        "AND NOT EXISTS (SELECT FROM (TABLE repaid UNION ALL TABLE waived) AS excluded "
+        "WHERE excluded.balance = loans.balance)",
+        f"EXCEPT ALL {build_query('waived')}",
+    ],
+)
+def test_table_that_only_excludes_loans_needs_no_probe(
+    server: Server, source: Source, exclusion: str
+) -> None:
+    server.run_sql("""
+        CREATE TABLE IF NOT EXISTS repaid AS SELECT * FROM loans WHERE borrower = 'at-limit';
+        CREATE TABLE IF NOT EXISTS waived (LIKE loans)
+    """)
+    with source.start_agent(server.build_connection(), f"{build_query('loans')} {exclusion}"):
+        source.assert_working()
+
+
 def test_variable_rate_balance_of_an_unconfirmed_unit_is_not_used(
     server: Server, source: Source
 ) -> None:

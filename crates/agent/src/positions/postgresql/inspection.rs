@@ -52,6 +52,9 @@ struct Relation {
 struct PlanNode {
     #[serde(rename = "Parent Relationship")]
     parent_relationship: String,
+    /// The kind of a join or of a set operation.
+    #[serde(rename = "Join Type", alias = "Command")]
+    operation: String,
     schema: String,
     #[serde(rename = "Relation Name", alias = "Function Name", alias = "CTE Name")]
     source_name: Option<String>,
@@ -66,6 +69,28 @@ impl PlanNode {
     fn list_nodes(&self) -> Vec<&Self> {
         let descendants = self.plans.iter().flat_map(Self::list_nodes);
         [self].into_iter().chain(descendants).collect()
+    }
+
+    /// Returns the branches of each `UNION` in this subtree that returns rows, unless those only
+    /// exclude other rows.
+    fn list_branches(&self) -> Vec<&Self> {
+        let excluding_side = match &*self.operation {
+            "Anti" => Some("Inner"),
+            "Right Anti" => Some("Outer"),
+            // Both operands are members of one `Append` node.
+            "Except" | "Except All" => {
+                let is_operand = |node: &&Self| node.parent_relationship == "Member";
+                let first = self.list_nodes().into_iter().skip(1).find(is_operand);
+                return first.map_or_else(Vec::new, Self::list_branches);
+            }
+            _ => None,
+        };
+        let inputs =
+            (self.plans.iter()).filter(|node| Some(&*node.parent_relationship) != excluding_side);
+        (inputs.clone())
+            .filter(|node| self.row_count > 0.0 && node.parent_relationship == "Member")
+            .chain(inputs.flat_map(Self::list_branches))
+            .collect()
     }
 
     /// Returns the tables and functions that this subtree scans, apart from those in its expressions.
@@ -139,11 +164,7 @@ pub async fn inspect_query(
 /// Fails if a `UNION` returns rows for a probe, but one of its branches does so for none.
 fn check_branches(plans: &[PlanNode], relations: &[Relation]) -> Result<()> {
     let (mut branches, mut probed_branches) = (BTreeSet::new(), BTreeSet::new());
-    let members = (plans.iter().flat_map(PlanNode::list_nodes))
-        .filter(|node| node.row_count > 0.0)
-        .flat_map(|node| &node.plans)
-        .filter(|node| node.parent_relationship == "Member");
-    for member in members {
+    for member in plans.iter().flat_map(PlanNode::list_branches) {
         let sources = Vec::from_iter(member.list_sources(relations));
         if member.row_count > 0.0 || sources.is_empty() {
             probed_branches.insert(sources.clone());

@@ -1,0 +1,14 @@
+# A table that only excludes loans needed a probe
+
+A regression from the fix of BOOK18, found by an independent model tester.
+
+**Symptom.** A query with `EXCEPT ALL`, or with `NOT EXISTS` over a `UNION ALL` that had an empty branch, was an outage. The error asked for a probe
+whose only loan is in the excluded table, which has no debt.
+
+**Cause.** Every member of an `Append` node counted as a source of loans.
+
+**Fix.** The excluding input of an anti join or of `EXCEPT` is skipped.
+
+**Test.** `test_table_that_only_excludes_loans_needs_no_probe`, in `clients/python/tests/test_postgresql.py`.
+
+**Cost.** None.
