@@ -74,6 +74,59 @@ def test_each_use_of_the_id_has_its_own_type(server: Server, source: Source) -> 
         assert source.get_outcome("012345671") == "declined"
 
 
+@pytest.mark.parametrize(
+    ("condition", "expected"),
+    [
+        ("co_borrowers @> ARRAY[$1] AND $1 IS NOT NULL", "declined"),
+        ("to_jsonb(co_borrowers) @> jsonb_build_array($1::bigint)", "declined"),
+        ("co_borrowers[1]::text = CAST($1 AS text)", "declined"),
+        ("co_borrowers[1]::text = $1", "declined"),
+        ("to_jsonb(co_borrowers) @> jsonb_build_array($1)", "refused"),
+        ("to_jsonb(co_borrowers) @> to_jsonb($1)", "refused"),
+        ("to_jsonb(co_borrowers) @> to_jsonb(ARRAY[$1])", "refused"),
+    ],
+)
+def test_use_of_a_numeric_id_without_a_type_hides_no_debt(
+    server: Server, source: Source, condition: str, expected: str
+) -> None:
+    server.run_sql("""
+        CREATE TABLE IF NOT EXISTS joint (borrower, co_borrowers, balance, payment) AS
+        VALUES (1::bigint, '{}'::bigint[], 5000000, 60000), (2, '{3}', 40000000, 1)
+    """)
+    query = QUERY.replace("loans", "joint").replace(";", f" OR {condition}")
+    with source.start_agent(server.build_connection(), query, probe_id="1"):
+        if expected == "declined":
+            source.wait_until_ready()
+        assert source.get_outcome("3") == expected
+        if expected == "refused":
+            source.assert_unavailable("use 2 of $1 can be a number or text")
+
+
+def test_table_that_pads_its_ids_hides_no_debt(server: Server, source: Source) -> None:
+    server.run_sql("""INSERT INTO loans VALUES ('15480014-K', 5000000, 60000),
+        ('01000000-K', 40000000, 1), ('2000000-K', 40000000, 1),
+        ('03000000-K', 1, 1), ('3000000-K', 2, 2)""")
+    with (
+        source.declare_format(pattern="[0-9]{7,8}-[0-9K]"),
+        source.start_agent(server.build_connection(), probe_id="15480014-K"),
+    ):
+        source.wait_until_ready()
+        outcomes = [source.get_outcome(f"{digit}000000-k") for digit in range(1, 5)]
+        assert outcomes == ["declined", "declined", "input_out_of_range", "approved"]
+
+
+def test_id_of_another_length_is_no_padded_spelling(server: Server, source: Source) -> None:
+    server.run_sql("""INSERT INTO loans VALUES ('10043069000100', 5000000, 60000),
+        ('00043069000100', 40000000, 1)""")
+    with (
+        source.declare_format(pattern="[0-9]{11}|[0-9]{14}"),
+        source.start_agent(server.build_connection(), probe_id="10043069000100"),
+    ):
+        source.wait_until_ready()
+        outcomes = [source.get_outcome(id) for id in ["00043069000100", "43069000100"]]
+        assert outcomes == ["declined", "approved"]
+
+
 def test_citext_column_behind_a_pooler_ignores_case(server: Server, source: Source) -> None:
     server.run_sql("""
         CREATE EXTENSION citext;

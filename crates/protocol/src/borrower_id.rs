@@ -8,7 +8,7 @@ mod placeholder;
 
 use std::fmt;
 
-use zeroize::ZeroizeOnDrop;
+use zeroize::{ZeroizeOnDrop, Zeroizing};
 
 pub use self::{
     canonical::{canonicalize_id, is_invisible},
@@ -103,6 +103,21 @@ impl BorrowerId {
     /// Returns [`Self::as_formatted`] without the punctuation that the format does not require.
     pub fn as_reduced(&self) -> &str {
         &self.reduced
+    }
+
+    /// Returns [`Self::as_reduced`] with its number padded to the length of that of `other`, if that is
+    /// another spelling of this ID under `format`.
+    pub fn pad_number(&self, other: &Self, format: &BorrowerIdFormat) -> Option<Zeroizing<String>> {
+        let [(prefix, number), (_, other_number)] =
+            [self, other].map(|id| canonical::split_at_number(&id.reduced));
+        let length = other_number.chars().count();
+        let padded = Zeroizing::new(format!("{prefix}{number:0>length$}"));
+        let is_spelling = *padded != self.reduced
+            && format.is_valid_id(&padded)
+            && IdKey::parse(&padded, Some(format)).is_ok_and(|key| {
+                key.build_search_key(&mut Vec::new()) == self.key.build_search_key(&mut Vec::new())
+            });
+        is_spelling.then_some(padded)
     }
 
     /// Returns what all spellings of the ID share.

@@ -25,8 +25,10 @@ use bulwark_protocol::{
     sealing::VALUE_COUNT,
     topology::Topology,
 };
+use futures::future::try_join_all;
 use parking_lot::Mutex;
 use tokio::sync::watch;
+use zeroize::Zeroizing;
 
 use self::{
     health::{HealthCheck, HealthyHost},
@@ -129,8 +131,9 @@ impl PostgresqlSource {
         let probes = Probes::new(&self.config.probes, id_format)?;
         let borrower_id = BorrowerId::parse(borrower_id.as_submitted(), Some(id_format))
             .context("borrower_id_format has changed")?;
+        let spellings = probes.list_spellings(&borrower_id, id_format);
         match self
-            .read_spellings(&healthy_hosts, &probes, &borrower_id)
+            .read_spellings(&healthy_hosts, &probes, &spellings)
             .await
         {
             Ok(position) => Ok(position),
@@ -144,24 +147,23 @@ impl PostgresqlSource {
         }
     }
 
-    /// Looks the ID up without optional punctuation, as the probes are, and also as the request has it.
+    /// Returns the one debt that any of `spellings` has.
     async fn read_spellings(
         &self,
         healthy_hosts: &[HealthyHost],
         probes: &Probes,
-        borrower_id: &BorrowerId,
+        spellings: &[Zeroizing<String>],
     ) -> Result<Position, LookupError> {
-        let read_position =
-            |id| Lookup::new(&self.hosts, healthy_hosts, probes, id).read_position();
-        let (reduced_id, formatted_id) = (borrower_id.as_reduced(), borrower_id.as_formatted());
-        if reduced_id == formatted_id {
-            return read_position(reduced_id).await;
+        let mut lookups = Vec::new();
+        for id in spellings {
+            lookups.push(Lookup::new(&self.hosts, healthy_hosts, probes, id).read_position());
         }
-        let (reduced, formatted) =
-            futures::try_join!(read_position(reduced_id), read_position(formatted_id))?;
-        match [&reduced, &formatted].map(Position::get_amounts) {
-            [first, second] if first == second || second == [0; VALUE_COUNT] => Ok(reduced),
-            [first, _] if first == [0; VALUE_COUNT] => Ok(formatted),
+        let mut debts = try_join_all(lookups).await?;
+        debts.retain(|debt| debt.get_amounts() != [0; VALUE_COUNT]);
+        debts.dedup_by_key(|debt| debt.get_amounts());
+        match &debts[..] {
+            [] => Ok(Position::default()),
+            [debt] => Ok(debt.clone()),
             _ => Err(LookupError::Unusable(anyhow!(
                 "the query returns different debts for two spellings of the ID"
             ))),

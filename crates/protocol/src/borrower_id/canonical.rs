@@ -208,6 +208,11 @@ pub(super) fn remove_zero_fraction(text: &str) -> &str {
     }
 }
 
+/// Splits `id` before its first digit, or else at its end.
+pub(super) fn split_at_number(id: &str) -> (&str, &str) {
+    id.split_at(id.find(|c: char| c.is_ascii_digit()).unwrap_or(id.len()))
+}
+
 /// Returns the offsets of the leading zeros of the number in `id`, as in `b-007` and `01234567-K`.
 /// The range is empty if more than a check character follows the number, as in a hexadecimal ID.
 pub(super) fn find_leading_zeros(id: &str) -> Range<usize> {

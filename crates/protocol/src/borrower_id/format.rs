@@ -213,7 +213,7 @@ impl BorrowerIdFormat {
             || (!is_short && number.split(DIGIT_GROUP_SEPARATORS).all(is_group))
     }
 
-    fn is_valid_id(&self, id: &str) -> bool {
+    pub(super) fn is_valid_id(&self, id: &str) -> bool {
         self.pattern.regex.is_match(id) && self.check_width_and_digit(id).is_ok()
     }
 

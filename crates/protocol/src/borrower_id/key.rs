@@ -6,7 +6,7 @@ use zeroize::Zeroize;
 
 use super::{
     BorrowerIdError, BorrowerIdFormat,
-    canonical::{canonicalize_spelling, find_leading_zeros},
+    canonical::{canonicalize_spelling, find_leading_zeros, split_at_number},
     placeholder::{check_placeholder, is_masked},
 };
 
@@ -37,7 +37,8 @@ impl<'a> IdKey<'a> {
             && let zeros = find_leading_zeros(&canonical)
             && !zeros.is_empty()
         {
-            let required_count = find_leading_zeros(key).len().min(zeros.len());
+            let digits = split_at_number(key).1.bytes().take(zeros.len());
+            let required_count = digits.take_while(|&digit| digit == b'0').count();
             (canonical.to_mut()).replace_range(zeros.start + required_count..zeros.end, "");
         }
         Ok(Self {
@@ -91,6 +92,27 @@ impl Zeroize for IdKey<'static> {
     fn zeroize(&mut self) {
         for text in self.declared.iter_mut().chain([&mut self.canonical]) {
             text.to_mut().zeroize();
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use serde_json::json;
+
+    use super::*;
+
+    /// A budget continues from the bucket of the canonical form when a format is declared.
+    #[test]
+    fn format_keeps_required_zeros_in_the_canonical_form() {
+        for (pattern, text) in [
+            (r"[0-9]{2}\.[0-9]{3}\.[0-9]{3}-[0-9K]", "05.990.049-K"),
+            ("[A-Z]{2}( [0-9]{2}){3} [A-Z]", "AD 00 87 80 A"),
+        ] {
+            let format = serde_json::from_value(json!({"pattern": pattern})).unwrap();
+            let [declared, undeclared] =
+                [Some(&format), None].map(|format| IdKey::parse(text, format).unwrap().canonical);
+            assert_eq!(declared, undeclared);
         }
     }
 }

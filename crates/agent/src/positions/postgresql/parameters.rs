@@ -5,7 +5,7 @@
 
 use std::{error::Error, sync::LazyLock};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail};
 use bytes::BytesMut;
 use regex::Regex;
 use tokio_postgres::{
@@ -29,6 +29,11 @@ static TOKEN: LazyLock<Regex> = LazyLock::new(|| {
     let pattern = r#"(?sx) --[^\n\r]* | /\* | [eE]'(?:[^'\\]|\\.|'')*' | '[^']*' | "[^"]*"
         | \$[0-9]+ | \$\w*\$ | \w[\w$]*"#;
     Regex::new(pattern).expect("the pattern is valid")
+});
+
+/// Matches the text after a use that has a cast, or whose type does not matter.
+static CAST_OR_NULL_TEST: LazyLock<Regex> = LazyLock::new(|| {
+    Regex::new(r"(?i)^\s*(::|AS\s+\w+\s*\)|IS\s+(NOT\s+)?NULL)").expect("the pattern is valid")
 });
 
 /// A parameter in text format, which the server converts to whatever type it has.
@@ -64,12 +69,48 @@ impl QueryTemplate {
             segments: split_query(query.trim_end().trim_end_matches(';')),
             parameter_types: Vec::new(),
         };
-        for use_index in 0..template.segments.len() - 1 {
-            let subquery = template
-                .join_segments(|index| if index == use_index { "$1" } else { "NULL" }.into());
-            (template.parameter_types).push(infer_parameter_type(transaction, &subquery).await?);
-        }
+        template.parameter_types = template.infer_types(transaction).await?;
         Ok(template)
+    }
+
+    /// A use without a type of its own is `text`, or else has the type of a shared parameter, as
+    /// `ARRAY[$1]` needs. Fails if it could be both, since a JSON number equals no JSON string.
+    async fn infer_types(&self, transaction: &Transaction) -> Result<Vec<Type>> {
+        let subquery = self.join_segments(|_| "$1".into());
+        let shared_type = infer_parameter_type(transaction, &subquery, &[Type::UNKNOWN]).await?;
+        let other_use = if shared_type.is_some() { "$2" } else { "NULL" };
+        let other_type = shared_type.clone().unwrap_or(Type::TEXT);
+        if self.segments.len() == 2 {
+            return Ok(vec![other_type]);
+        }
+        let (mut types, mut ambiguous_index) = (Vec::new(), None);
+        for (use_index, next_segment) in self.segments[1..].iter().enumerate() {
+            let subquery = self
+                .join_segments(|index| if index == use_index { "$1" } else { other_use }.into());
+            let declared_types = [Type::UNKNOWN, other_type.clone()];
+            let own_type = infer_parameter_type(transaction, &subquery, &declared_types).await?;
+            let accepts_number = (shared_type.as_ref()).map_or(own_type.is_none(), is_number_type);
+            let use_type = match own_type {
+                Some(own_type) => own_type,
+                None => {
+                    let declared_types = [Type::TEXT, other_type.clone()];
+                    (infer_parameter_type(transaction, &subquery, &declared_types).await?)
+                        .unwrap_or(other_type.clone())
+                }
+            };
+            if use_type == Type::TEXT && accepts_number && !CAST_OR_NULL_TEST.is_match(next_segment)
+            {
+                ambiguous_index.get_or_insert(use_index);
+            }
+            types.push(use_type);
+        }
+        if let Some(index) = ambiguous_index.filter(|_| types.iter().any(is_number_type)) {
+            bail!(
+                "use {} of $1 can be a number or text, which find different rows; write $1::bigint or $1::text there",
+                index + 1
+            );
+        }
+        Ok(types)
     }
 
     /// Returns a subquery for `borrower_id`, and appends its parameters to `parameters`.
@@ -131,6 +172,10 @@ fn find_comment_end(text: &str) -> usize {
     offset
 }
 
+fn is_number_type(parameter_type: &Type) -> bool {
+    [Type::INT2, Type::INT4, Type::INT8, Type::NUMERIC].contains(parameter_type)
+}
+
 /// A number that the column cannot hold is compared in a wider type.
 fn widen_type(column_type: &Type, borrower_id: Option<&str>) -> Type {
     let number: i128 = borrower_id.and_then(|id| id.parse().ok()).unwrap_or(0);
@@ -142,13 +187,21 @@ fn widen_type(column_type: &Type, borrower_id: Option<&str>) -> Type {
     }
 }
 
-/// Returns the type that the server infers for `$1`, or else `text`. Compared with `text`, a
+/// Returns the type that the server infers for `$1`, if any. Compared with `text`, a
 /// `char(n)` column cannot use its index, and a `citext` column is case-sensitive.
-async fn infer_parameter_type(transaction: &Transaction, subquery: &str) -> Result<Type> {
+async fn infer_parameter_type(
+    transaction: &Transaction,
+    subquery: &str,
+    declared_types: &[Type],
+) -> Result<Option<Type>> {
     // For a column of an extension's type, the driver would prepare a named statement.
     let statement =
         format!("SELECT pg_typeof($1)::oid FROM (SELECT) AS one_row LEFT JOIN {subquery} ON false");
-    let parameters = [(TextParameter(None), Type::UNKNOWN)];
+    let parameters = Vec::from_iter(
+        declared_types
+            .iter()
+            .map(|declared| (TextParameter(None), declared.clone())),
+    );
     let (savepoint, rows) = futures::join!(
         transaction.run_commands("SAVEPOINT inference"),
         transaction.run_statement(&statement, &parameters)
@@ -158,11 +211,11 @@ async fn infer_parameter_type(transaction: &Transaction, subquery: &str) -> Resu
         Ok(rows) => {
             let oid = (rows.first().context("the server returned no row")?).try_get(0)?;
             let build_type = || Type::new(String::new(), oid, Kind::Simple, String::new());
-            Ok(Type::from_oid(oid).unwrap_or_else(build_type))
+            Ok(Some(Type::from_oid(oid).unwrap_or_else(build_type)))
         }
         Err(QueryError::Server(error)) if INFERENCE_ERRORS.contains(error.code()) => {
             transaction.run_commands("ROLLBACK TO inference").await?;
-            Ok(Type::TEXT)
+            Ok(None)
         }
         Err(error) => Err(error.add_message()),
     }

@@ -9,6 +9,7 @@ use bulwark_protocol::{
 };
 use tokio::time::timeout;
 use tokio_postgres::Row;
+use zeroize::Zeroizing;
 
 use super::{
     query::{ValidatedQuery, parse_rows, sum_loans},
@@ -81,6 +82,23 @@ impl Probes {
 
     pub fn list_ids(&self) -> Vec<&str> {
         Vec::from_iter(self.0.iter().map(|probe| probe.borrower_id.as_reduced()))
+    }
+
+    /// Returns the distinct spellings under which a table that has the probes can store `borrower_id`:
+    /// without optional punctuation, as the request has it, and padded with zeros to a probe's length.
+    pub fn list_spellings(
+        &self,
+        borrower_id: &BorrowerId,
+        id_format: &BorrowerIdFormat,
+    ) -> Vec<Zeroizing<String>> {
+        let unpadded = [borrower_id.as_reduced(), borrower_id.as_formatted()];
+        let mut spellings = Vec::from(unpadded.map(|id| Zeroizing::new(id.to_owned())));
+        for probe in &self.0 {
+            spellings.extend(borrower_id.pad_number(&probe.borrower_id, id_format));
+        }
+        spellings.sort_by(|first, second| first.cmp(second));
+        spellings.dedup();
+        spellings
     }
 
     /// Returns the rows of `borrower_id`, if the same statement then finds the debt of every probe.
