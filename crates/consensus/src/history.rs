@@ -58,5 +58,6 @@ pub(crate) fn describe_recovery(shard_number: u16, ballot: Ballot) -> Option<Rec
     (history > 0).then(|| RecoveryMark {
         id: (history << u16::BITS | u64::from(shard_number)).wrapping_mul(MULTIPLIER),
         is_lossy: ballot.term & LOSSY_BIT != 0,
+        time_ms: (BASE_TIME_SECONDS + history) * 1000,
     })
 }

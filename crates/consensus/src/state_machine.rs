@@ -22,6 +22,9 @@ pub struct RecoveryMark {
     pub id: u64,
     /// Whether committed entries may be missing: it was a restore, or had no majority of intact disks.
     pub is_lossy: bool,
+    /// The ledger time at which the recovery began. It loses no later entry. The log has such entries
+    /// if the shard recovered without the forced replica, whose ballot it took afterwards.
+    pub time_ms: u64,
 }
 
 /// One committed log entry. Every replica sees the same values.

@@ -408,7 +408,12 @@ fn a_recovery_that_may_have_lost_results_ends_no_live_job_a_second_time() {
         }
         // One job has an uncertified result, one a lease, and one is queued.
         scenario.complete_lease(&scenario.list_leases(GROUPS[0])[0]);
-        scenario.0.recovery = Some(RecoveryMark { id: 1, is_lossy });
+        let time_ms = scenario.0.now.0 + 1;
+        scenario.0.recovery = Some(RecoveryMark {
+            id: 1,
+            is_lossy,
+            time_ms,
+        });
         scenario.0.append_entry(60_000, &[]);
         let state = &scenario.0.state;
         let account = state.get_account(BANK);
@@ -420,6 +425,22 @@ fn a_recovery_that_may_have_lost_results_ends_no_live_job_a_second_time() {
         assert_eq!(state.measure_live_bytes(BANK), (0, 0));
         assert!(!GROUPS.into_iter().any(|group| state.has_jobs(group)));
     }
+}
+
+#[test]
+fn a_recovery_keeps_the_jobs_that_were_admitted_after_it_began() {
+    let mut scenario = Scenario::new();
+    scenario.submit_job(0, 3000);
+    scenario.append_tick(1);
+    scenario.submit_job(1, 3000);
+    scenario.0.recovery = Some(RecoveryMark {
+        id: 1,
+        is_lossy: true,
+        time_ms: scenario.0.now.0,
+    });
+    scenario.append_tick(1);
+    assert_eq!(scenario.0.state.count_live_jobs(), 1);
+    assert_eq!(scenario.submit_job(0, 3000), CommandResult::Admitted);
 }
 
 #[test]
@@ -437,7 +458,11 @@ fn the_first_coordinator_term_after_a_restore_exceeds_the_lost_ones() {
         }
         let lost_term = log.state.get_group_term(GROUPS[0]);
         log.state = backup.clone();
-        log.recovery = Some(RecoveryMark { id, is_lossy: true });
+        log.recovery = Some(RecoveryMark {
+            id,
+            is_lossy: true,
+            time_ms: log.now.0,
+        });
         log.append_entry(1000, &[log.build_claim(GROUPS[0])]);
         assert!(log.state.get_group_term(GROUPS[0]) > lost_term);
     }

@@ -27,7 +27,7 @@ use tokio::task::JoinSet;
 use crate::support::{
     BINARY, TIMEOUT, Workspace, build_client, connect_desk,
     desk::{assert_approved, build_request},
-    fetch_metric, parse_node, wait_until,
+    fetch_metric, parse_node, run_successfully, wait_until,
 };
 
 const CLIENTS_PER_BANK: usize = 2;
@@ -301,4 +301,80 @@ async fn retries_are_free_at_a_contributor_of_the_previous_release() {
         !body.contains("budget_exhausted"),
         "retries have used up the query budget"
     );
+}
+
+/// An open bug: see `journal/bug-mixed-recovery-expires-success.md`.
+#[tokio::test]
+#[ignore = "needs the second build of scripts/test-upgrade"]
+#[should_panic(expected = "the job has a second result")]
+async fn a_restore_with_a_replica_of_the_previous_release_gives_no_second_result() {
+    let old_binary = PathBuf::from(env::var_os("BULWARK_RELEASED_BINARY").unwrap());
+    let workspace = Workspace::acquire().await;
+    create_cluster(&workspace, &old_binary);
+    let cluster = LocalCluster::open(&workspace.join("cluster")).unwrap();
+    let binary_link = workspace.join("bulwark");
+    symlink(&old_binary, &binary_link).unwrap();
+    (cluster.start(Launcher::new(&binary_link), TIMEOUT).await).unwrap();
+    let desk = connect_desk(&cluster);
+    let replicas = [0, 1, 2, 3, 4].map(|index| parse_node(&format!("ledger:0:{index}")));
+    let signal_workers = |signal| {
+        for node in cluster.list_running_processes() {
+            if matches!(node, NodeId::Worker(_)) {
+                cluster.signal_process(node, signal).unwrap();
+            }
+        }
+    };
+
+    // With two replicas down, the third has every acknowledged job.
+    for &replica in &replicas[..2] {
+        cluster.stop_process(replica).await;
+    }
+    let (mut live_id, mut attempt_count) = (None, 0);
+    wait_until("a check is admitted for paused groups", async || {
+        attempt_count += 1;
+        let key = format!("live-{attempt_count}");
+        let request = build_request(&key);
+        signal_workers(Signal::CONT);
+        desk.run_check(&format!("{key}-earlier"), &request).await;
+        signal_workers(Signal::STOP);
+        let response = desk.build_submission(&key, &request).send().await.unwrap();
+        live_id = (response.json::<JobDocument>().await.ok()).map(|job| job.job_id);
+        live_id.is_some()
+    })
+    .await;
+    let live_id = live_id.unwrap();
+    cluster.kill_process(replicas[2]).unwrap();
+    let backup = "ledger backup --config cluster/ledger-0-2/node.toml --output backup";
+    run_successfully(&workspace, backup).await;
+    signal_workers(Signal::CONT);
+    for &replica in &replicas[..3] {
+        cluster.spawn_process(replica).unwrap();
+    }
+    cluster.wait_until_ready(TIMEOUT).await.unwrap();
+    let decided = desk.wait_until_terminal(live_id).await;
+
+    for replica in replicas {
+        cluster.kill_process(replica).unwrap();
+    }
+    for (index, replica) in replicas.into_iter().enumerate() {
+        fs::remove_dir_all(cluster.get_process(replica).unwrap().data_directory).unwrap();
+        let restore = format!(
+            "ledger restore --config cluster/ledger-0-{index}/node.toml --backup backup --accept-data-loss"
+        );
+        run_successfully(&workspace, &restore).await;
+        fs::remove_file(&binary_link).unwrap();
+        let binary = if index == 4 {
+            &old_binary
+        } else {
+            Path::new(BINARY)
+        };
+        symlink(binary, &binary_link).unwrap();
+        cluster.spawn_process(replica).unwrap();
+    }
+    cluster.wait_until_ready(TIMEOUT).await.unwrap();
+    let read = desk.build_read(&format!("/v1/checks/{live_id}"));
+    if read.send().await.unwrap().status() != 404 {
+        let restored = desk.wait_until_terminal(live_id).await;
+        assert_eq!(restored, decided, "the job has a second result");
+    }
 }

@@ -40,6 +40,8 @@ pub(super) struct Forcing {
     /// The last log ID of each peer that has answered since the last round before the command.
     log_ids: BTreeMap<ReplicaIndex, Option<LogId>>,
     warned_at: Instant,
+    /// The start of the last round of probes.
+    pub round_started_at: Instant,
 }
 
 impl Forcing {
@@ -52,6 +54,7 @@ impl Forcing {
             silent_since: BTreeMap::new(),
             log_ids: BTreeMap::new(),
             warned_at: Instant::now(),
+            round_started_at: Instant::now(),
         };
         let mut data = forcing.read_optional_file(FORCED_RECOVERY_FILE).await?;
         forcing.shared.recovery.lock().forced_id = data.try_get_u64_le().ok();

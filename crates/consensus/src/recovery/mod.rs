@@ -14,7 +14,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use openraft::raft::VoteRequest;
 use openraft::storage::RaftLogStorage;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use self::floor::{
     Floor, compute_floor, has_original_majority, is_contradicted, is_majority_running,
@@ -30,6 +30,8 @@ use crate::{Disk, INTACT_MARKER, RESTORE_MARKER};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
 const CLOCK_PROBE_INTERVAL: Duration = Duration::from_millis(500);
+/// A history's time is rounded down to seconds, and must follow every entry of a restored backup.
+const MIN_HISTORY_UPTIME: Duration = Duration::from_secs(1);
 
 type Result<T> = std::result::Result<T, Box<dyn Error + Send + Sync>>;
 
@@ -63,6 +65,7 @@ impl Recovery {
 
     /// Returns this replica's report and its peers'.
     async fn poll_peers(&self, forcing: &mut Forcing) -> (Report, Vec<Report>) {
+        forcing.round_started_at = Instant::now();
         let peers = probe_peers(&self.shared).await;
         forcing.record_round(&peers);
         forcing.extend_announcement();
@@ -76,15 +79,20 @@ impl Recovery {
     }
 
     /// Returns `floor` with a ballot of a new history, and a log ID of at least `log_bound`. That
-    /// needs ledger time.
+    /// needs ledger time. The history starts at `polled_at`, since the shard may have recovered after it.
     fn start_history(
         &self,
         floor: Floor,
         log_bound: Option<LogId>,
         own: &Report,
         peers: &[Report],
+        polled_at: Instant,
     ) -> Option<Floor> {
-        let time_ms = self.shared.read_ledger_time()?;
+        if polled_at < self.shared.booted_at + MIN_HISTORY_UPTIME {
+            return None;
+        }
+        let now_ms = self.shared.read_ledger_time()?;
+        let time_ms = now_ms.saturating_sub(polled_at.elapsed().as_millis() as u64);
         let log_id = floor.log_id.max(log_bound);
         let longest = log_id.max(own.last_log_id);
         let may_lack_entries = !has_original_majority(&self.shared.config, own, peers)
@@ -117,8 +125,9 @@ impl Recovery {
             let mut floor = compute_floor(config, &own, &peers, is_forced)
                 .filter(|_| !shared.leadership.lock().is_diverged);
             if is_forced || is_restore {
+                let polled_at = forcing.round_started_at;
                 floor = floor.and_then(|floor| {
-                    self.start_history(floor, forced_bound.flatten(), &own, &peers)
+                    self.start_history(floor, forced_bound.flatten(), &own, &peers, polled_at)
                 });
             }
             if let Some(floor) = floor {
@@ -204,7 +213,9 @@ impl Recovery {
             .filter(|_| !is_majority_running(config, peers));
         let floor = compute_floor(config, own, peers, forced_bound.is_some());
         let floor = match forced_bound {
-            Some(bound) => floor.and_then(|floor| self.start_history(floor, bound, own, peers)),
+            Some(bound) => floor.and_then(|floor| {
+                self.start_history(floor, bound, own, peers, forcing.round_started_at)
+            }),
             None => floor.filter(|floor| floor.log_id < own.log_floor),
         };
         if let Some(floor) = floor

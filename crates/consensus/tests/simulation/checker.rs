@@ -113,6 +113,10 @@ impl Checker {
             "VIOLATION: {mark:?} lost the entries after index {}",
             previous.index
         );
+        assert!(
+            lost_states.is_empty() || previous.time_ms < mark.time_ms,
+            "VIOLATION: {mark:?} lost entries, and does not follow the kept {previous:?}"
+        );
         (self.lost_digests).extend(lost_states.values().map(|(state, _)| state.digest));
         self.observed_position = self.observed_position.min(previous.command_count);
     }

@@ -6,6 +6,7 @@ use std::time::Duration;
 use bulwark_consensus::{Fence, RESTORE_MARKER, ReplicaIndex};
 
 use bulwark_simulation_runtime::{Files, sleep_ms};
+use tokio::sync::Notify;
 
 use crate::network::Action::{Deliver, Drop, Hold};
 use crate::network::Kind::{Probe, Replication, Response};
@@ -141,6 +142,57 @@ fn a_forced_recovery_under_a_surviving_leader_has_an_id_at_once() {
         force_replicas(&world, &followers).await;
         world.converge_shard().await;
         assert!(get_recovery_id(&world).is_some());
+    });
+}
+
+/// D pauses in a round of probes, and takes its forced floor after the others have recovered.
+#[test]
+fn a_replica_that_pauses_in_its_forced_poll_starts_no_second_history() {
+    run_trace(|world, l, followers @ [a, .., d]| async move {
+        let probe_sent = Arc::new(Notify::new());
+        let notifier = probe_sent.clone();
+        world.set_filter(move |from, to, kind| {
+            if (from, to, kind) == (d, a, Probe) {
+                notifier.notify_waiters();
+            }
+            if from == l || to == l { Drop } else { Deliver }
+        });
+        (followers.into_iter()).for_each(|index| world.restart_replica(index));
+        sleep_ms(3000).await;
+        force_replicas(&world, &followers).await;
+        sleep_ms(3000).await;
+        probe_sent.notified().await;
+        // The round has three answers, and waits for L's.
+        sleep_ms(30).await;
+        world.scheduler.set_paused(d, true);
+        world.write_until_acknowledged().await;
+        let first_id = get_recovery_id(&world);
+        sleep_ms(3000).await;
+        world.scheduler.set_paused(d, false);
+        sleep_ms(3000).await;
+        world.write_until_acknowledged().await;
+        assert_eq!(get_recovery_id(&world), first_id);
+    });
+}
+
+/// An open bug: see `journal/bug-uncommitted-tail-changes-result.md`.
+#[test]
+#[should_panic(expected = "VIOLATION: the logs fork before index")]
+fn a_forced_recovery_commits_no_entry_that_the_former_history_replaced() {
+    simulate(0, |world| async move {
+        let (l, followers) = world.converge_shard().await;
+        world.cut_links(move |from, to| from == l || to == l);
+        assert!(!world.write_to(l).await);
+        world.crash_replica(l);
+        world.write_until_acknowledged().await;
+        for index in followers {
+            world.restart_with_files(index, Files::new());
+        }
+        world.heal_links();
+        world.start_replica(l);
+        world.checker.lock().permit_loss(0);
+        force_replicas(&world, &ALL).await;
+        world.converge_shard().await;
     });
 }
 

@@ -189,6 +189,7 @@ async fn a_recovery_removes_the_stored_entries_that_it_has_lost() {
         entry.recovery = Some(RecoveryMark {
             id: 7,
             is_lossy: true,
+            time_ms: entry.time_ms,
         });
         applier.apply(entry).await.unwrap();
         let kept = expire_job(applier, &mut log, 2).await;
@@ -238,6 +239,7 @@ async fn a_recovery_that_loses_the_move_of_an_entry_keeps_the_entry() {
         entry.recovery = Some(RecoveryMark {
             id: 7,
             is_lossy: true,
+            time_ms: entry.time_ms,
         });
         machine.apply(entry).await.unwrap();
         check_entries(&machine, std::slice::from_ref(&kept)).await;

@@ -2,15 +2,19 @@
 
 use bulwark_consensus::RecoveryMark;
 
-use super::LedgerState;
+use super::{LedgerState, job::LiveJob};
 
 impl LedgerState {
     /// Call it before the entry certifies or expires any job.
     pub(super) fn start_history(&mut self, recovery: RecoveryMark) {
-        // A lost entry may have decided any live job, and its bank may have that result.
-        while let Some(&key) = self.jobs.keys().next().filter(|_| recovery.is_lossy) {
+        // A lost entry may have decided any earlier live job, and its bank may have that result.
+        let is_uncertain =
+            |job: &LiveJob| recovery.is_lossy && job.admitted_at.0 < recovery.time_ms;
+        self.provisional
+            .retain(|(_, key)| !is_uncertain(&self.jobs[key]));
+        let uncertain_jobs = self.jobs.iter().filter(|(_, job)| is_uncertain(job));
+        for key in Vec::from_iter(uncertain_jobs.map(|(&key, _)| key)) {
             self.remove_job(key);
-            self.provisional.clear();
             // A build without this rule would expire the job, so it must not follow this history.
             self.parameters.version = self.parameters.version.max(5);
         }
