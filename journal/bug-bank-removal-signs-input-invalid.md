@@ -15,3 +15,6 @@ lacks a bank still has the other members evaluate. Agents ask the shard's member
 `a_removed_bank_is_asked_until_one_replica_has_the_revision`.
 
 **Cost.** See [the design](revision-agreement.md).
+
+`agent_that_installs_a_removal_before_the_replicas_accepts_checks` shows that an agent with the removal accepts no check before a replica has it too, and is
+expected to fail.

@@ -27,3 +27,5 @@ The error has the fingerprint instead of the count.
 ## What remains
 
 A bare row count still confirms another book with that count that was written before the confirmation and arrives after it.
+
+`bare_row_count_confirms_no_other_book_that_arrives_later` shows that, and is expected to fail.

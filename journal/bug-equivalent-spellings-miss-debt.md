@@ -19,3 +19,6 @@ release found.
 
 **Cost.** Two lookups for a request with optional punctuation. A bank whose table has such punctuation is unavailable until the pattern requires it or
 the query ignores it.
+
+`optional_hyphen_beside_a_required_one_does_not_change_the_borrower` shows that an optional hyphen beside a required one still gives two borrowers, and is
+expected to fail.

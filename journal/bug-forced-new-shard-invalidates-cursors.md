@@ -14,3 +14,5 @@ shard cannot tell that it never had jobs from having lost them all.
 **Tests.** `a_recovery_of_an_unused_shard_leaves_cursors_valid` (`cluster/growth.rs`).
 
 **Cost.** None. A cursor still gets 409 if a shard with a higher number was used before the recovered one.
+
+`recovery_of_an_unused_shard_leaves_the_recovery_id_unchanged` shows the change of `recovery_id`, and is expected to fail.

@@ -12,3 +12,5 @@ padding. Thousands separators remain an exception, since spreadsheets write them
 **Test.** `lists_masks_and_suffixes_are_not_joined_into_an_id`, in `crates/protocol/src/borrower_id/tests.rs`.
 
 **Cost.** Under a pattern of variable length such as `[0-9]+`, `123-45-6789` is refused in books and requests. A fixed length accepts it.
+
+`list_that_looks_like_a_grouped_number_is_not_joined_into_an_id` shows that the list `101,102` is still read as one ID, and is expected to fail.

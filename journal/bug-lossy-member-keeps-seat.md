@@ -9,5 +9,5 @@ jobs were on time. That run was not repeated. In the simulator, such a member st
 
 **Fix.** Not fixed yet, and no fix was tried.
 
-**Test.** `lossier_members_of_a_lossy_network_are_replaced_and_return` in `crates/simulator/tests/slow.rs` is expected to fail. It stops at the seat, and does
-not show an empty stock.
+**Test.** `lossier_members_of_a_lossy_network_are_replaced_and_return` in `crates/simulator/tests/slow.rs` is expected to fail. Four of five seeds failed. It
+stops at the seat, and does not show an empty stock.

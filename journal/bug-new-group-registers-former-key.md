@@ -16,3 +16,5 @@ that another group of the shard has.
 
 **Cost.** A replacement worker must start with an empty data directory, as the runbook already said. A directory that only an earlier release has
 used is not recognized in another shard or cluster.
+
+`key_share_of_an_earlier_release_is_refused_in_another_cluster` shows that, and is expected to fail.

@@ -15,3 +15,5 @@ change. Without that record the error stays, since the right secret can still be
 
 **Cost.** One optional member in the topology, which b509b2b refuses, and one in the job document. A failure without a reference that the former agent
 gets after the replacement still has a wrong `request_key`.
+
+`failure_that_the_former_agent_gets_after_its_replacement_has_no_wrong_request_key` shows that, and is expected to fail.

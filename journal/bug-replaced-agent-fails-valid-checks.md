@@ -13,3 +13,6 @@ retires, and release a job that has them.
 **Test.** `a_bank_with_a_new_root_secret_is_missing_until_the_workers_have_its_key` and `a_job_whose_key_is_retired_after_its_admission_is_released`.
 
 **Cost.** See [the design](revision-agreement.md).
+
+`job_whose_key_is_retired_does_not_fail_after_three_restarts` shows that such a job still fails as `input_invalid` if three members restart, and is expected to
+fail.

@@ -19,3 +19,5 @@ wrong mount during the upgrade would have claimed another cluster's directory.
 
 **Cost.** One small file, and 9 bytes in each peer message. A directory or backup that b509b2b wrote for the same shard number of another cluster names nothing
 that contradicts it. Only a running majority refuses such a directory.
+
+`ledger_data_of_an_earlier_release_is_refused_in_another_cluster` shows that `ledger backup` accepts it, and is expected to fail.

@@ -18,3 +18,5 @@ The rule also applies to a backup of b509b2b. If it removes a job there, it turn
 
 **Cost.** Such a job has no terminal state in the ledger, like the jobs after the backup. A disk that was rolled back counts as intact, so a forced
 recovery from such disks can still expire a decided job.
+
+`forced_recovery_from_rolled_back_disks_expires_no_decided_job` shows that, and is expected to fail.

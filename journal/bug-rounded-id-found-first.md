@@ -26,3 +26,5 @@ None.
 
 A request for `4000000000000020` still gets the rows with that ID, which may be another borrower's. It can be declined wrongly, never approved. The
 file is the same as one whose IDs really end in zeros, which `declared_ids_can_end_in_zeros` requires to be read.
+
+`id_that_ends_in_zero_gets_no_rounded_row_of_another_borrower` shows that, and is expected to fail.

@@ -8,5 +8,5 @@
 
 **Fix.** Not fixed yet, and no fix was tried.
 
-**Test.** `test_admitted_jobs_meet_the_default_timeout_on_a_full_link[worker_links]` in `tests/known_bugs/test_load.py` is expected to fail. Seed 0 of the shard
-simulator did not show the bug.
+**Test.** `test_admitted_jobs_meet_the_default_timeout_on_a_full_link[worker_links]` in `tests/known_bugs/test_load.py` is expected to fail. One of two runs
+showed the bug, and seed 0 of the shard simulator did not.

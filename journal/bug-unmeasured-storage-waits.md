@@ -34,3 +34,5 @@ Two more entries in the meter for each contribution. A bank that loads a large u
 ## What remains
 
 The audit log still writes, and syncs at a rollover, on a thread of the runtime. That wait is measured, but blocks the thread.
+
+`test_blocked_audit_write_does_not_block_the_api` shows that the agent's API then stops answering, and is expected to fail.

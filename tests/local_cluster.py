@@ -59,7 +59,11 @@ class Cluster:
         self.manifest = json.loads((directory / "cluster.json").read_text())
         self.received: Counter[str] = Counter()
         limits = httpx.Limits(max_connections=None, max_keepalive_connections=0)
-        client = httpx.Client(trust_env=False, timeout=TIMEOUT_SECONDS, limits=limits)
+        # Otherwise httpcore can close an idle connection that another thread has just taken.
+        headers = {"Connection": "close"}
+        client = httpx.Client(
+            trust_env=False, timeout=TIMEOUT_SECONDS, limits=limits, headers=headers
+        )
         self.http = stack.enter_context(client)
         self._stack = stack
 

@@ -1,4 +1,4 @@
-"""Open bugs of a PostgreSQL source. They depend on timing, so a run can miss them."""
+"""Open bugs of a PostgreSQL source."""
 
 import statistics
 import threading

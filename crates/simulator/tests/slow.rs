@@ -71,9 +71,17 @@ fn generation_continues_when_the_round_trip_rises_from_2_to_50_ms() {
     run_conditions(2, 0.001, Some((Target::Everyone, Impairment::Delay(24))));
 }
 
-/// HANG29.
+/// HANG29. Which seeds fail depends on the code.
 #[test]
 #[should_panic(expected = "P8: a worker with Loss(0.05) has a")]
 fn lossier_members_of_a_lossy_network_are_replaced_and_return() {
-    run_conditions(20, 0.01, Some((Target::Followers, Impairment::Loss(0.05))));
+    let conditions = SlowConditions {
+        round_trip_ms: 20,
+        loss: 0.01,
+        fault: Some((Target::Followers, Impairment::Loss(0.05))),
+    };
+    for seed in 0..20 {
+        println!("seed {seed}");
+        run_slow_seed(seed, conditions);
+    }
 }

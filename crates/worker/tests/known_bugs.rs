@@ -6,8 +6,9 @@ mod support;
 use std::{cell::RefCell, rc::Rc, sync::Arc};
 
 use bulwark_protocol::{
-    ids::{EpochId, GroupId, WorkerId},
+    ids::{BankId, EpochId, GroupId, WorkerId},
     job::{FailureReason, Outcome},
+    keys::RootSecret,
     sealing::trim_job,
 };
 use bulwark_worker::{
@@ -142,5 +143,41 @@ fn epoch_plan_of_an_uninvited_guest_does_not_stop_generation() {
     assert!(
         count_generated_blocks(&mut world) > 0,
         "LEAK23: the group generates no blocks"
+    );
+}
+
+#[test]
+#[should_panic(expected = "RESULT7: a valid job has failed as input_invalid")]
+fn job_whose_key_is_retired_does_not_fail_after_three_restarts() {
+    let mut world = World::start(1, 1);
+    world.job_timeout_ms = 60_000;
+    let job = world.build_job();
+    let job_id = job.header.job_id;
+    let key = RootSecret::generate(&mut world.rng).derive_verifying_key();
+    world
+        .cluster
+        .topology
+        .banks
+        .get_mut(&BankId(1))
+        .unwrap()
+        .verifying_key = key;
+    let topology = Arc::new(world.cluster.topology.clone());
+    for offset in 0..5 {
+        world.call_worker(world.get_follower(offset), |worker, _| {
+            worker.set_topology(topology.clone())
+        });
+    }
+    (1..=3).for_each(|offset| world.boot_worker(world.get_follower(offset)));
+    world.run_for(to_duration(2000));
+    world.submit_job(job);
+    world.run_for(to_duration(2000));
+    assert_ne!(
+        world
+            .ledger
+            .results
+            .get(&job_id)
+            .map(|entry| entry.0.outcome),
+        Some(Outcome::Failed(FailureReason::InputInvalid)),
+        "RESULT7: a valid job has failed as input_invalid"
     );
 }

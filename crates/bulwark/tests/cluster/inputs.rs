@@ -28,7 +28,7 @@ fn is_worker(node: &NodeId) -> bool {
 
 /// Returns acknowledged jobs that no worker has seen, and leaves all workers paused. The ledger
 /// admits jobs until it notices that they are silent.
-async fn submit_to_paused_workers(cluster: &LocalCluster) -> Vec<JobDocument> {
+pub async fn submit_to_paused_workers(cluster: &LocalCluster, timeout_ms: u64) -> Vec<JobDocument> {
     let desk = connect_desk(cluster);
     let (mut documents, mut key_count) = (Vec::new(), 0);
     wait_until("a job is acknowledged", async || {
@@ -39,7 +39,7 @@ async fn submit_to_paused_workers(cluster: &LocalCluster) -> Vec<JobDocument> {
             key_count += 1;
             let key = format!("key-{key_count}");
             let mut request = build_request(&key);
-            request["timeout_ms"] = json!(60_000);
+            request["timeout_ms"] = json!(timeout_ms);
             let response = desk.build_submission(&key, &request).send().await.unwrap();
             if response.status() != 202 {
                 break;
@@ -85,7 +85,7 @@ async fn inputs_survive_the_loss_of_two_replicas_that_had_them() {
 async fn check_loss_of_two_replicas(includes_leader: bool) {
     let workspace = Workspace::acquire().await;
     let cluster = workspace.start_cluster(build_small_options()).await;
-    let documents = submit_to_paused_workers(&cluster).await;
+    let documents = submit_to_paused_workers(&cluster, 60_000).await;
     let mut replicas = Vec::new();
     for replica in list_nodes(&cluster, |node| matches!(node, NodeId::Ledger(_))) {
         let is_leader = fetch_metric(&cluster, replica, "bulwark_ledger_is_leader").await == 1.0;
@@ -119,7 +119,7 @@ async fn check_loss_of_two_replicas(includes_leader: bool) {
 async fn inputs_survive_sigkill_of_every_process() {
     let workspace = Workspace::acquire().await;
     let cluster = workspace.start_cluster(build_small_options()).await;
-    let documents = submit_to_paused_workers(&cluster).await;
+    let documents = submit_to_paused_workers(&cluster, 60_000).await;
     restart_processes(&cluster, &list_nodes(&cluster, |_| true));
     assert_all_approved(&cluster, &documents).await;
 }

@@ -9,6 +9,7 @@ use bulwark_simulation_runtime::sleep_ms;
 
 use crate::leadership::{count_terms, measure_worst_of};
 use crate::links::Interface;
+use crate::random_faults::read_seed_range_or;
 use crate::scenarios::{measure_outage_ms, start_loaded_shard};
 use crate::world::{ALL, World, simulate};
 
@@ -136,37 +137,71 @@ fn a_network_that_is_slow_for_all_causes_no_election() {
         [(20, 0.001), (20, 0.01), (70, 0.01), (20, 0.05), (220, 0.0)]
     {
         let name = format!("elections at {round_trip_ms} ms and a loss of {loss_probability}");
-        let worst_count = measure_worst(&name, |world| async move {
-            start_shard(&world, 20).await;
-            let term_count = count_terms(&world);
-            set_network(&world, round_trip_ms, loss_probability);
-            sleep_ms(10_000).await;
-            count_terms(&world) - term_count
+        let worst_count = measure_worst(&name, |world| {
+            count_elections(world, round_trip_ms, loss_probability)
         });
         assert_eq!(worst_count, 0);
+    }
+}
+
+async fn count_elections(world: Arc<World>, round_trip_ms: u64, loss_probability: f64) -> u64 {
+    start_shard(&world, 20).await;
+    let term_count = count_terms(&world);
+    set_network(&world, round_trip_ms, loss_probability);
+    sleep_ms(10_000).await;
+    count_terms(&world) - term_count
+}
+
+/// The range starts at a failing seed, and continues since other code gives other runs.
+#[test]
+#[should_panic(expected = "TEST4: a uniform loss has caused an election")]
+fn a_uniform_loss_causes_no_election_with_any_seed() {
+    for seed in read_seed_range_or(10..1000) {
+        let election_count = simulate(seed, |world| count_elections(world, 20, 0.05));
+        assert!(
+            election_count == 0,
+            "TEST4: a uniform loss has caused an election with seed {seed}"
+        );
+    }
+}
+
+/// TEST4. The range starts at a failing seed too.
+#[test]
+#[should_panic(expected = "the slow replica leads again")]
+fn a_lossy_leader_does_not_return_with_any_seed() {
+    for seed in read_seed_range_or(46..1000) {
+        println!("seed {seed}");
+        simulate(seed, |world| measure_handover_ms(world, Slowness::Loss));
     }
 }
 
 #[test]
 fn a_slow_leader_is_replaced_within_2500_ms_and_does_not_return() {
     for slowness in SLOWNESSES {
-        let worst_ms = measure_worst(&format!("{slowness:?}, ms"), |world| async move {
-            let (slow, _) = start_shard(&world, 20).await;
-            let start_ms = world.get_time_ms();
-            slow_down_replica(&world, slow, slowness);
-            let find_successor = || world.find_leader().filter(|index| *index != slow);
-            (world.wait_until("another replica leads", || find_successor().is_some())).await;
-            let (handover_ms, term_count) = (world.get_time_ms() - start_ms, count_terms(&world));
-            sleep_ms(3000).await;
-            assert_eq!(count_terms(&world), term_count);
-
-            world.crash_replica(find_successor().expect("a leader"));
-            (world.wait_until("a leader exists", || world.find_leader().is_some())).await;
-            assert!(!world.has_role(slow, Role::Leader));
-            handover_ms
+        let worst_ms = measure_worst(&format!("{slowness:?}, ms"), |world| {
+            measure_handover_ms(world, slowness)
         });
         assert!(worst_ms <= 2500, "{slowness:?}");
     }
+}
+
+async fn measure_handover_ms(world: Arc<World>, slowness: Slowness) -> u64 {
+    let (slow, _) = start_shard(&world, 20).await;
+    let start_ms = world.get_time_ms();
+    slow_down_replica(&world, slow, slowness);
+    let find_successor = || world.find_leader().filter(|index| *index != slow);
+    (world.wait_until("another replica leads", || find_successor().is_some())).await;
+    let (handover_ms, term_count) = (world.get_time_ms() - start_ms, count_terms(&world));
+    sleep_ms(3000).await;
+    assert_eq!(count_terms(&world), term_count);
+
+    world.crash_replica(find_successor().expect("a leader"));
+    (world.wait_until("a leader exists", || world.find_leader().is_some())).await;
+    assert!(
+        !world.has_role(slow, Role::Leader),
+        "the slow replica leads again"
+    );
+    handover_ms
 }
 
 /// Without a distance, only a probe that is sent late shows the wait for a CPU.

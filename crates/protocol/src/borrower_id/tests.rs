@@ -423,3 +423,17 @@ fn list_that_looks_like_a_grouped_number_is_not_joined_into_an_id() {
         "BOOK12: the list 101,102 is read as one ID"
     );
 }
+
+#[test]
+#[should_panic(expected = "BOOK13: an optional hyphen gives two borrowers")]
+fn optional_hyphen_beside_a_required_one_does_not_change_the_borrower() {
+    let format = serde_json::from_value(json!({"pattern": "A-[0-9]{3}-?[0-9]{3}"})).unwrap();
+    let [first, second] = ["A-123-456", "A-123456"].map(|id| {
+        let key = IdKey::parse(id, Some(&format)).unwrap();
+        key.build_search_key(&mut vec![]).to_vec()
+    });
+    assert!(
+        first == second,
+        "BOOK13: an optional hyphen gives two borrowers"
+    );
+}

@@ -184,3 +184,19 @@ async fn failure_that_the_former_agent_gets_after_its_replacement_has_no_wrong_r
         "RESULT23: the job has another request_key"
     );
 }
+
+#[tokio::test]
+#[should_panic(expected = "RESULT3: the agent accepts no check")]
+async fn agent_that_installs_a_removal_before_the_replicas_accepts_checks() {
+    let is_accepted = run_on_cluster(build_small_options(), async |cluster| {
+        let (desk, mut request) = (connect_desk(cluster), build_request("b-1"));
+        request["contributors"].take();
+        desk.run_check("before", &request).await;
+        run_authority(cluster, "remove bank-02").await;
+        install_selectively(cluster, |&node| node == parse_node("bank:bank-00")).await;
+        let response = desk.build_submission("after", &request).send().await;
+        response.unwrap().status() == 202
+    })
+    .await;
+    assert!(is_accepted, "RESULT3: the agent accepts no check");
+}

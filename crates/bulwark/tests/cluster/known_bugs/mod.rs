@@ -2,6 +2,7 @@
 
 mod budget;
 mod commands;
+mod disks;
 mod ledger;
 
 use std::time::Duration;
