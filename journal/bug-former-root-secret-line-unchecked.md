@@ -7,10 +7,10 @@ job and fee, and exhausted query budgets were full again.
 
 **Cause.** Job IDs and borrower digests derive from the first line, and the topology's key only from the line in use.
 
-**Fix.** A rotation adds a `chained` line, whose signing key derives from all lines up to it. Every existing comparison with the topology then covers
-the whole file: the start, `install`, `authority add` and `replace`. A digest in the topology would have needed a check in each of these.
+**Fix.** The line that a rotation adds has a checksum of all lines before it, which the parser verifies. That covers the start, `install` and
+`keygen`. A digest in the topology would have needed a check in each of these. A first fix [broke the rolling upgrade](bug-rotated-secret-stops-earlier-agent.md).
 
 **Test.** `the_topology_lists_a_rotated_secret_only_with_all_of_its_former_lines`.
 
-**Cost.** An agent of an earlier release cannot read a file with such a line. A secret that such a release rotated is protected only from its next
+**Cost.** A secret that an earlier release rotated is protected only from its next
 rotation.

@@ -8,8 +8,8 @@ budgets.
 **Cause.** The topology kept no record of a removed bank, and the ledger and the budgets identify a bank by its number.
 
 **Fix.** `removed_banks` keeps the number with its verifying keys. `authority add` accepts it again only with one of those keys. A bank that an
-earlier release removed has no record.
+earlier release removed is [recognized by its certificate](bug-key-changes-before-upgrade.md).
 
 **Test.** `only_the_removed_bank_itself_gets_its_number_again`.
 
-**Cost.** A process of an earlier release refuses a topology with `removed_banks`, so a bank is removed only after the upgrade.
+**Cost.** The file [`key-history.json`](bug-revision-stops-earlier-release.md).

@@ -12,4 +12,4 @@ a backup later.
 
 **Test.** `no_rotation_uses_a_next_secret_that_a_replaced_agent_held`.
 
-**Cost.** A process of an earlier release refuses a topology with `revoked_keys`, which is written only in this case.
+**Cost.** The file [`key-history.json`](bug-revision-stops-earlier-release.md).

@@ -225,6 +225,9 @@ pub fn print_revision(action: &str, bundle: &PublicBundle) -> anyhow::Result<()>
         describe_topology(&topology)
     );
     println!("fingerprint {}", bundle.compute_fingerprint()?);
+    if let Some(fingerprint) = bundle.compute_history_fingerprint()? {
+        println!("key history {fingerprint}");
+    }
     if let Err(error) = topology.validate_guest_supply() {
         eprintln!("warning: {error}");
     }

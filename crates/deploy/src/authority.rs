@@ -11,7 +11,7 @@ use std::{
 
 use bulwark_protocol::{
     config::CA_CERTIFICATE_FILE,
-    ids::{BankId, GroupId, NodeId},
+    ids::{BankId, GroupId, NodeId, compute_sha256},
     topology::{ClusterSettings, Endpoint, GroupEntry, TOPOLOGY_FORMAT_VERSION, Topology},
 };
 use bulwark_transport::certificates::{self, CERTIFICATE_VALIDITY, compute_key_digest};
@@ -61,6 +61,7 @@ impl Authority {
             rotation: None,
             removed_banks: BTreeMap::new(),
             revoked_keys: BTreeSet::new(),
+            replacement_revisions: BTreeMap::new(),
         };
         let certificates = insert_processes(&issuer, &mut topology, requests)?;
         topology.shard_table = topology.groups.values().map(|entry| entry.shard).collect();
@@ -125,10 +126,34 @@ impl Authority {
                     request.name
                 ))),
                 None => {
-                    insert_processes(&self.load_issuer(CERTIFICATE_VALIDITY)?, topology, requests)
+                    let (previous, issuer) =
+                        (topology.clone(), self.load_issuer(CERTIFICATE_VALIDITY)?);
+                    let certificates = insert_processes(&issuer, topology, requests)?;
+                    self.check_bank_numbers(&previous, topology)?;
+                    Ok(certificates)
                 }
             }
         })
+    }
+
+    /// Fails if `next` gives another bank the number of one that an earlier release removed. Only that
+    /// bank's certificate records it.
+    fn check_bank_numbers(&self, previous: &Topology, next: &Topology) -> Result<(), DeployError> {
+        for (&bank, entry) in &next.banks {
+            let path = self.bundle.get_certificate_file(NodeId::Agent(bank.into()));
+            if previous.list_unsealing_keys(bank).next().is_none()
+                && path.try_exists().with_path(&path)?
+                && compute_sha256(&pem_file::read_certificates(&path)?[0].public_key)
+                    != entry.endpoint.tls_key_digest
+            {
+                return Err(DeployError::Invalid(format!(
+                    "{bank} is the number of a removed bank, whose account, jobs and query budgets remain; \
+                     choose an unused number, or delete {} if that bank itself returns",
+                    path.display()
+                )));
+            }
+        }
+        Ok(())
     }
 
     /// Publishes a revision in which `request` replaces the process of that name. Every process
@@ -137,6 +162,7 @@ impl Authority {
         self.revise_topology(|topology| {
             let endpoint = (topology.get_endpoint(request.name).cloned())
                 .ok_or(DeployError::UnknownProcess(request.name))?;
+            (topology.replacement_revisions).insert(request.name, topology.revision);
             if let NodeId::Worker(id) = request.name
                 && !id.is_spare()
             {

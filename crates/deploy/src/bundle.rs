@@ -8,7 +8,7 @@ use bulwark_protocol::{
     ids::{Digest, NodeId},
     keys::RootSecret,
     policy::PolicyFile,
-    topology::Topology,
+    topology::{KEY_HISTORY_FILE, Topology},
 };
 use rayon::prelude::*;
 use rcgen::{KeyPair, PublicKeyData};
@@ -41,7 +41,7 @@ pub struct PublicBundle {
 impl PublicBundle {
     /// Reads the topology.
     pub fn read_topology(&self) -> Result<Topology, DeployError> {
-        files::read_json(&self.path.join(TOPOLOGY_FILE))
+        files::read_topology(&self.path.join(TOPOLOGY_FILE))
     }
 
     /// Returns the SHA-256 digest of the topology file, which names every process's keys.
@@ -49,6 +49,13 @@ impl PublicBundle {
         Ok(compute_sha256(
             files::read_text(&self.path.join(TOPOLOGY_FILE))?.as_bytes(),
         ))
+    }
+
+    /// Returns the SHA-256 digest of the key history, which an earlier release's bundle lacks.
+    pub fn compute_history_fingerprint(&self) -> Result<Option<Digest>, DeployError> {
+        let path = self.path.join(KEY_HISTORY_FILE);
+        let text = path.exists().then(|| files::read_text(&path)).transpose()?;
+        Ok(text.map(|text| compute_sha256(text.as_bytes())))
     }
 
     /// Copies the topology and the process's certificates into `directory`, and the first time also
@@ -63,8 +70,8 @@ impl PublicBundle {
         let keys = OwnKeys::load(&topology, &config, directory)?;
         let installed_file = directory.path.join(&config.topology_file);
         if installed_file.exists() {
-            let installed: Topology = files::read_json(&installed_file)?;
-            if topology.revision <= installed.revision && topology != installed {
+            let installed = files::read_topology(&installed_file)?;
+            if topology.revision <= installed.revision && !topology.has_same_file(&installed) {
                 let reason = format!(
                     "the bundle has revision {}, which does not follow the installed revision {}",
                     topology.revision, installed.revision
@@ -131,6 +138,8 @@ impl PublicBundle {
                     Access::Public,
                 )
             })?;
+        let history = topology.build_key_history();
+        files::write_json(&self.path.join(KEY_HISTORY_FILE), &history, Access::Public)?;
         files::write_json(&self.path.join(TOPOLOGY_FILE), topology, Access::Public)
     }
 
@@ -138,9 +147,10 @@ impl PublicBundle {
         &self,
         config: &NodeConfig,
         directory: &ProcessDirectory,
-    ) -> [(PathBuf, PathBuf); 3] {
+    ) -> Vec<(PathBuf, PathBuf)> {
         let identity_directory = directory.path.join(&config.identity_directory);
-        [
+        let topology_file = directory.path.join(&config.topology_file);
+        let mut paths = vec![
             (
                 self.path.join(CA_CERTIFICATE_FILE),
                 identity_directory.join(CA_CERTIFICATE_FILE),
@@ -149,11 +159,13 @@ impl PublicBundle {
                 self.get_certificate_file(config.node),
                 identity_directory.join(CERTIFICATE_FILE),
             ),
-            (
-                self.path.join(TOPOLOGY_FILE),
-                directory.path.join(&config.topology_file),
-            ),
-        ]
+        ];
+        let history_file = self.path.join(KEY_HISTORY_FILE);
+        if history_file.exists() {
+            paths.push((history_file, topology_file.with_file_name(KEY_HISTORY_FILE)));
+        }
+        paths.push((self.path.join(TOPOLOGY_FILE), topology_file));
+        paths
     }
 
     pub(crate) fn get_certificate_file(&self, node: NodeId) -> PathBuf {

@@ -8,7 +8,10 @@ use std::{
 };
 
 use bulwark_protocol::ids::NodeId;
-use bulwark_protocol::keys::RootSecret;
+use bulwark_protocol::{
+    keys::RootSecret,
+    topology::{KeyHistory, Topology},
+};
 use serde::{Serialize, de::DeserializeOwned};
 use zeroize::Zeroizing;
 
@@ -37,6 +40,11 @@ pub fn read_text(path: &Path) -> Result<String, DeployError> {
 /// Reads a JSON file.
 pub fn read_json<T: DeserializeOwned>(path: &Path) -> Result<T, DeployError> {
     serde_json::from_str(&read_text(path)?).with_path(path)
+}
+
+/// Reads a topology file, and the key history beside it.
+pub(crate) fn read_topology(path: &Path) -> Result<Topology, DeployError> {
+    Ok(read_json::<Topology>(path)?.with_key_history(KeyHistory::load(path).with_path(path)?))
 }
 
 /// Reads a root secret file.

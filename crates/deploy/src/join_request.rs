@@ -95,6 +95,8 @@ impl JoinRequest {
 #[derive(Default)]
 pub(crate) struct Membership {
     agents: BTreeMap<AgentId, (Endpoint, PublicKey)>,
+    /// The key that was in use comes first.
+    removed_banks: BTreeMap<BankId, Vec<PublicKey>>,
     replicas: BTreeMap<ShardId, BTreeMap<u8, Endpoint>>,
     groups: BTreeMap<GroupId, (ShardId, BTreeMap<u8, WorkerEntry>)>,
     spares: BTreeMap<WorkerId, WorkerEntry>,
@@ -122,6 +124,7 @@ impl Membership {
         });
         Self {
             agents: agents.collect(),
+            removed_banks: topology.removed_banks.clone(),
             replicas: replicas.collect(),
             groups: groups.collect(),
             spares: (topology
@@ -146,7 +149,8 @@ impl Membership {
                     next_verifying_key,
                 },
             ) => {
-                let listed_key = self.agents.get(&id.bank.into()).map(|(_, key)| *key);
+                let listed_key = (self.agents.get(&id.bank.into()).map(|(_, key)| *key))
+                    .or_else(|| self.removed_banks.get(&id.bank)?.first().copied());
                 let verifying_key = (next_verifying_key.filter(|&key| Some(key) == listed_key))
                     .unwrap_or(verifying_key);
                 self.agents.insert(id, (endpoint, verifying_key));

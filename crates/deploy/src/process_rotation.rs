@@ -31,6 +31,9 @@ pub struct RotationRequest {
     format_version: u32,
     pub(crate) name: NodeId,
     pub(crate) next_key: NextKey,
+    /// The revision in which the process replaced another, whose `install` refuses that revision.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(crate) replacement_revision: Option<u64>,
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -43,11 +46,12 @@ pub(crate) enum NextKey {
 }
 
 impl RotationRequest {
-    fn new(name: NodeId, next_key: NextKey) -> Self {
+    fn new(name: NodeId, next_key: NextKey, topology: &Topology) -> Self {
         Self {
             format_version: ROTATION_REQUEST_FORMAT_VERSION,
             name,
             next_key,
+            replacement_revision: topology.replacement_revisions.get(&name).copied(),
         }
     }
 
@@ -78,6 +82,10 @@ struct SpannedConfig {
 }
 
 impl ProcessDirectory {
+    fn read_topology(&self) -> Result<Topology, DeployError> {
+        files::read_topology(&self.path.join(self.read_config()?.node.topology_file))
+    }
+
     fn locate_identity_file(&self, name: &str) -> Result<(NodeId, PathBuf), DeployError> {
         let config = self.read_config()?.node;
         Ok((
@@ -98,6 +106,7 @@ impl ProcessDirectory {
         Ok(RotationRequest::new(
             node,
             NextKey::CertificateRequest(request),
+            &self.read_topology()?,
         ))
     }
 
@@ -115,12 +124,11 @@ impl ProcessDirectory {
             ));
         };
         let mut secret = files::read_root_secret(first_path)?;
-        if let Some(key) = secret.derive_next_verifying_key() {
-            let topology_file = directories[0].read_config()?.node.topology_file;
-            let topology: Topology = files::read_json(&directories[0].path.join(topology_file))?;
-            if topology.revoked_keys.contains(&key) {
-                secret.discard_next_version();
-            }
+        let topology = directories[0].read_topology()?;
+        if (secret.derive_next_verifying_key())
+            .is_some_and(|key| topology.revoked_keys.contains(&key))
+        {
+            secret.discard_next_version();
         }
         let verifying_key = secret.prepare_next_version(&mut rand::rng());
         for (_, path) in &paths {
@@ -136,6 +144,7 @@ impl ProcessDirectory {
         Ok(RotationRequest::new(
             node,
             NextKey::VerifyingKey(verifying_key),
+            &topology,
         ))
     }
 

@@ -2,6 +2,7 @@
 #![allow(clippy::unwrap_used)]
 
 use std::{
+    collections::BTreeSet,
     fs,
     os::unix::fs::{PermissionsExt, symlink},
     path::Path,
@@ -10,12 +11,15 @@ use std::{
 
 use bulwark_deploy::{
     Authority, ClusterOptions, JoinRequest, LocalCluster, ProcessDirectory, ProcessPlan,
+    files::{self, Access},
 };
+use bulwark_node::load_topology;
 use bulwark_protocol::{
     ids::{BankId, NodeId, PublicKey},
     topology::Rotation,
 };
 use bulwark_transport::Identity;
+use serde_json::Value;
 
 const BANK: BankId = BankId(1);
 
@@ -273,5 +277,133 @@ fn a_rotation_keeps_the_mode_and_the_symbolic_link_of_a_secret_file() {
     assert_eq!(
         target.metadata().unwrap().permissions().mode() & 0o777,
         0o640
+    );
+}
+
+#[test]
+fn the_topology_file_gains_no_member_that_the_previous_release_refuses() {
+    let directory = tempfile::tempdir().unwrap();
+    let (authority, agents) = create_cluster(directory.path());
+    let list_members = |directory: &Path| {
+        let topology: Value = files::read_json(&directory.join("topology.json")).unwrap();
+        let banks = topology["banks"].as_object().unwrap().values();
+        let objects = banks.chain([&topology]).filter_map(Value::as_object);
+        BTreeSet::from_iter(objects.flat_map(|object| object.keys().cloned()))
+    };
+    let expected_members = list_members(&authority.bundle.path);
+    authority.remove_bank(BankId(0)).unwrap();
+    begin_rotation(&authority, &agents);
+    let (agent, request) = generate_agent(directory.path(), None);
+    authority.replace_process(&request).unwrap();
+    complete_rotation(&authority, &agent);
+    assert_eq!(list_members(&agent.path), expected_members);
+
+    // The previous release's `install` copies no key history, and this one's adds it to the same revision.
+    let topology_file = agent.path.join("topology.json");
+    fs::remove_file(agent.path.join("key-history.json")).unwrap();
+    let previous = load_topology(&topology_file, None).unwrap();
+    authority.bundle.install_into(&agent).unwrap();
+    let topology = load_topology(&topology_file, Some(&previous)).unwrap();
+    assert!(topology.removed_banks.contains_key(&BankId(0)));
+    assert_eq!(topology.revoked_keys.len(), 1);
+    assert!(topology.banks[&BANK].secret_lost_at.is_some());
+}
+
+#[test]
+fn a_rotated_secret_has_the_syntax_of_the_previous_release() {
+    let directory = tempfile::tempdir().unwrap();
+    let (authority, agents) = create_cluster(directory.path());
+    begin_rotation(&authority, &agents);
+    complete_rotation(&authority, &agents[0]);
+    let text = read_identity_file(&agents[0], "root-secret");
+    assert_eq!(Vec::from_iter(text.lines().map(str::len)), [64, 64]);
+}
+
+#[test]
+fn no_rotation_uses_a_pending_request_of_a_replaced_process() {
+    let directory = tempfile::tempdir().unwrap();
+    let (authority, agents) = create_cluster(directory.path());
+    let backup = read_identity_file(&agents[0], "root-secret");
+    let pending_requests = [
+        agents[0].prepare_tls_key().unwrap(),
+        ProcessDirectory::prepare_root_secret(&agents).unwrap(),
+    ];
+    let (agent, request) = generate_agent(directory.path(), Some(&backup));
+    authority.replace_process(&request).unwrap();
+    for request in pending_requests {
+        let error = authority.begin_rotation(&[request], false).unwrap_err();
+        assert!(error.to_string().contains("revision 2"), "{error}");
+    }
+    authority.bundle.install_into(&agent).unwrap();
+    begin_rotation(&authority, &[agent]);
+}
+
+#[test]
+fn a_removed_bank_returns_with_a_backup_from_before_the_switch() {
+    let directory = tempfile::tempdir().unwrap();
+    let (authority, agents) = create_cluster(directory.path());
+    begin_rotation(&authority, &agents);
+    let backup = read_identity_file(&agents[0], "root-secret");
+    complete_rotation(&authority, &agents[0]);
+    let verifying_key = read_verifying_key(&authority);
+    authority.remove_bank(BANK).unwrap();
+    let (agent, request) = generate_agent(directory.path(), Some(&backup));
+    authority.add_processes(&[request]).unwrap();
+    assert_eq!(read_verifying_key(&authority), verifying_key);
+    authority.bundle.install_into(&agent).unwrap();
+}
+
+/// Deletes the authority's files that release b509b2b does not write.
+fn delete_key_records(authority: &Authority) {
+    for name in ["key-history.json", "../retired-keys.json"] {
+        drop(fs::remove_file(authority.bundle.path.join(name)));
+    }
+}
+
+#[test]
+fn no_other_bank_gets_a_number_that_the_previous_release_removed() {
+    let directory = tempfile::tempdir().unwrap();
+    let (authority, _) = create_cluster(directory.path());
+    let (_, own_request) = generate_agent(directory.path(), None);
+    authority.replace_process(&own_request).unwrap();
+    let mut topology = authority.bundle.read_topology().unwrap();
+    topology.banks.remove(&BANK);
+    let topology_file = authority.bundle.path.join("topology.json");
+    files::write_json(&topology_file, &topology, Access::Public).unwrap();
+    delete_key_records(&authority);
+    let (_, other_request) = generate_agent(directory.path(), None);
+    let error = authority.add_processes(&[other_request]).unwrap_err();
+    assert!(error.to_string().contains("removed bank"), "{error}");
+    authority.add_processes(&[own_request]).unwrap();
+}
+
+#[test]
+#[should_panic(expected = "a retired root secret is accepted again")]
+fn no_old_request_readmits_a_key_that_the_previous_release_retired() {
+    let directory = tempfile::tempdir().unwrap();
+    let (authority, agents) = create_cluster(directory.path());
+    let requests = [ProcessDirectory::prepare_root_secret(&agents).unwrap()];
+    for _ in 0..2 {
+        begin_rotation(&authority, &agents);
+        complete_rotation(&authority, &agents[0]);
+    }
+    delete_key_records(&authority);
+    let result = authority.begin_rotation(&requests, false);
+    assert!(result.is_err(), "a retired root secret is accepted again");
+}
+
+#[test]
+#[should_panic(expected = "a secret without its first line is accepted")]
+fn a_secret_that_the_previous_release_rotated_needs_its_former_lines() {
+    let directory = tempfile::tempdir().unwrap();
+    let (authority, _) = create_cluster(directory.path());
+    let lines = ["11".repeat(32), "22".repeat(32)];
+    let (_, request) = generate_agent(directory.path(), Some(&lines.join("\n")));
+    authority.replace_process(&request).unwrap();
+    let (_, request) = generate_agent(directory.path(), Some(&lines[1]));
+    let bank = request.find_bank_with_other_secret(&authority.bundle.read_topology().unwrap());
+    assert!(
+        bank.is_some(),
+        "a secret without its first line is accepted"
     );
 }

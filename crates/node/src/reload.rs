@@ -12,7 +12,10 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
-use bulwark_protocol::{policy::PolicySet, topology::Topology};
+use bulwark_protocol::{
+    policy::PolicySet,
+    topology::{KeyHistory, Topology},
+};
 use tokio::sync::watch;
 
 pub(crate) const POLL_INTERVAL: Duration = Duration::from_secs(1);
@@ -109,8 +112,9 @@ pub fn load_topology(path: &Path, current: Option<&Topology>) -> Result<Topology
     let parse_file = || {
         let bytes = fs::read(path).context("`bulwark init` or `bulwark install` writes it")?;
         let topology: Topology = serde_json::from_slice(&bytes)?;
+        let topology = topology.with_key_history(KeyHistory::load(path)?);
         match current {
-            Some(current) if *current != topology => {
+            Some(current) if !current.has_same_file(&topology) => {
                 ensure!(
                     topology.revision > current.revision,
                     "revision {} is not above revision {}, which is in use",

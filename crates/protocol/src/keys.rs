@@ -29,17 +29,17 @@ const REFERENCE_KEY_PURPOSE: &str = "bulwark v4 reference key";
 #[derive(Clone, PartialEq, Eq, ZeroizeOnDrop)]
 pub struct RootSecret {
     versions: Vec<[u8; 32]>,
-    /// The versions from this index on are *chained*: their signing key also derives from all former
-    /// versions, so the topology lists no file that has lost one. Earlier releases chained none.
-    first_chained_index: usize,
     /// Whether the last version is not in use yet. Another agent of the bank may already use it.
     has_next_version: bool,
 }
 
 /// Starts the line of a version that is not in use yet.
 const NEXT_VERSION_PREFIX: &str = "next ";
-/// Precedes the digits of a chained version.
-const CHAINED_VERSION_PREFIX: &str = "chained ";
+/// A rotation draws a *chained* version: this many random bytes, a marker, and a checksum of all former
+/// versions. Earlier releases drew 32 random bytes, and read a chained version as such.
+const CHAINED_SEED_LENGTH: usize = 20;
+/// The marker derives from the random bytes alone. An unchained version has it with probability 2^-48.
+const CHAINED_MARKER_END: usize = CHAINED_SEED_LENGTH + 6;
 /// The end of a request digest, which tells the version that derived it.
 const VERSION_TAG_LENGTH: usize = 12;
 
@@ -57,7 +57,7 @@ impl fmt::Debug for RootSecret {
 /// The text of a root secret is malformed.
 #[derive(Debug, thiserror::Error)]
 #[error(
-    "each line must have 64 hexadecimal digits, and one with `chained` or `next` needs all lines before it"
+    "each line must have 64 hexadecimal digits, and one that a rotation added needs all lines before it, unchanged"
 )]
 pub struct ParseRootSecretError;
 
@@ -67,7 +67,6 @@ impl FromStr for RootSecret {
     fn from_str(text: &str) -> Result<Self, ParseRootSecretError> {
         let mut secret = Self {
             versions: Vec::new(),
-            first_chained_index: 0,
             has_next_version: false,
         };
         for line in text.trim().lines().map(str::trim) {
@@ -76,19 +75,17 @@ impl FromStr for RootSecret {
             }
             let next_version = line.strip_prefix(NEXT_VERSION_PREFIX);
             secret.has_next_version = next_version.is_some();
-            let line = next_version.unwrap_or(line);
-            let chained_version = line.strip_prefix(CHAINED_VERSION_PREFIX);
-            if chained_version.is_none() {
-                secret.first_chained_index = secret.versions.len() + 1;
+            let version: [u8; 32] = hex::FromHex::from_hex(next_version.unwrap_or(line))
+                .map_err(|_| ParseRootSecretError)?;
+            let chained_version = chain_version(version, &secret.versions);
+            if version.starts_with(&chained_version[..CHAINED_MARKER_END])
+                && version != chained_version
+            {
+                return Err(ParseRootSecretError);
             }
-            let version = hex::FromHex::from_hex(chained_version.unwrap_or(line));
-            secret
-                .versions
-                .push(version.map_err(|_| ParseRootSecretError)?);
+            secret.versions.push(version);
         }
-        match secret.first_chained_index > 0
-            && secret.versions.len() > secret.has_next_version.into()
-        {
+        match secret.versions.len() > secret.has_next_version.into() {
             true => Ok(secret),
             false => Err(ParseRootSecretError),
         }
@@ -98,6 +95,19 @@ impl FromStr for RootSecret {
 fn draw_version(rng: &mut impl CryptoRng) -> [u8; 32] {
     let mut version = [0; 32];
     rng.fill_bytes(&mut version);
+    version
+}
+
+/// Replaces the end of `version` with the marker, and the checksum of `former_versions`.
+fn chain_version(mut version: [u8; 32], former_versions: &[[u8; 32]]) -> [u8; 32] {
+    for (start, input) in [
+        (CHAINED_SEED_LENGTH, &[][..]),
+        (CHAINED_MARKER_END, former_versions.as_flattened()),
+    ] {
+        version[start..].fill(0);
+        let tag = evaluate_prf(&version, "bulwark v5 chained version", input);
+        version[start..].copy_from_slice(&tag[start..]);
+    }
     version
 }
 
@@ -122,7 +132,6 @@ impl RootSecret {
     pub fn generate(rng: &mut impl CryptoRng) -> Self {
         Self {
             versions: vec![draw_version(rng)],
-            first_chained_index: 1,
             has_next_version: false,
         }
     }
@@ -130,9 +139,6 @@ impl RootSecret {
     /// Returns the content of the root secret file.
     pub fn to_hex(&self) -> Zeroizing<String> {
         let mut lines = Zeroizing::new(Vec::from_iter(self.versions.iter().map(hex::encode)));
-        for line in &mut lines[self.first_chained_index..] {
-            line.insert_str(0, CHAINED_VERSION_PREFIX);
-        }
         if let Some(line) = lines.last_mut().filter(|_| self.has_next_version) {
             line.insert_str(0, NEXT_VERSION_PREFIX);
         }
@@ -142,7 +148,8 @@ impl RootSecret {
     /// Draws the next version unless there is one, and returns its verifying key.
     pub fn prepare_next_version(&mut self, rng: &mut impl CryptoRng) -> PublicKey {
         if !std::mem::replace(&mut self.has_next_version, true) {
-            self.versions.push(draw_version(rng));
+            self.versions
+                .push(chain_version(draw_version(rng), &self.versions));
         }
         self.derive_version_key(self.versions.len() - 1)
     }
@@ -156,7 +163,6 @@ impl RootSecret {
     pub fn discard_next_version(&mut self) {
         self.versions.truncate(self.get_active_index() + 1);
         self.has_next_version = false;
-        self.first_chained_index = self.first_chained_index.min(self.versions.len());
     }
 
     /// Starts to use the next version, if `verifying_key` is its.
@@ -170,17 +176,7 @@ impl RootSecret {
     }
 
     fn derive_signing_seed(&self, index: usize) -> Zeroizing<[u8; 32]> {
-        let former_count = if index < self.first_chained_index {
-            0
-        } else {
-            index
-        };
-        let former_versions = self.versions[..former_count].as_flattened();
-        evaluate_prf(
-            &self.versions[index],
-            "bulwark v1 signing key",
-            former_versions,
-        )
+        evaluate_prf(&self.versions[index], "bulwark v1 signing key", &[])
     }
 
     fn derive_key_pair(&self, index: usize) -> Ed25519KeyPair {

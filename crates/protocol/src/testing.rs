@@ -145,6 +145,7 @@ impl TestCluster {
             rotation: None,
             removed_banks: Default::default(),
             revoked_keys: Default::default(),
+            replacement_revisions: Default::default(),
         };
         Self {
             topology,

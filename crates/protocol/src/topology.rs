@@ -1,6 +1,7 @@
 //! The public description of a cluster. Every process holds its own copy, as a JSON file.
 
 mod guests;
+mod key_history;
 mod rotation;
 mod validation;
 
@@ -13,6 +14,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::{
     guests::MAX_GUEST_SEAT_COUNT,
+    key_history::{KEY_HISTORY_FILE, KeyHistory},
     rotation::Rotation,
     validation::{TopologyError, split_address},
 };
@@ -28,7 +30,7 @@ use crate::{
 /// Version of the topology file format.
 pub const TOPOLOGY_FORMAT_VERSION: u32 = 1;
 
-/// Every process of a cluster, with its address and public keys.
+/// Every process of a cluster, with its address and public keys. [`KeyHistory`] stores the skipped fields.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Topology {
@@ -54,11 +56,14 @@ pub struct Topology {
     pub rotation: Option<Rotation>,
     /// The verifying keys of each former member. They unseal its contributions to jobs that were
     /// admitted before the shard had the removal, and keep its number from another bank.
-    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    #[serde(skip)]
     pub removed_banks: BTreeMap<BankId, Vec<PublicKey>>,
     /// The verifying keys of next root secrets that a replaced agent held. No rotation may use them.
-    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    #[serde(skip)]
     pub revoked_keys: BTreeSet<PublicKey>,
+    /// The revision that last replaced each process. A rotation request must name it.
+    #[serde(skip)]
+    pub replacement_revisions: BTreeMap<NodeId, u64>,
 }
 
 /// Settings on which all processes must agree.
@@ -122,7 +127,7 @@ pub struct BankEntry {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub first_added_index: Option<u8>,
     /// When the authority last accepted an unrelated root secret, which cannot read earlier jobs.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[serde(skip)]
     pub secret_lost_at: Option<crate::time::Timestamp>,
     /// The Ed25519 key that verifies the contributions of all of the bank's agents.
     pub verifying_key: PublicKey,

@@ -137,6 +137,14 @@ impl Authority {
         let endpoint = topology
             .get_endpoint(name)
             .ok_or(DeployError::UnknownProcess(name))?;
+        if let Some(&revision) = topology.replacement_revisions.get(&name)
+            && request.replacement_revision != Some(revision)
+        {
+            return Err(refuse(&format_args!(
+                "it may be from the process that revision {revision} has retired; \
+                 repeat `bulwark install` and `bulwark rotate` on the replacement, with this release"
+            )));
+        }
         let (is_in_use, has_other_request) = match (&request.next_key, name) {
             (NextKey::CertificateRequest(pem), _) => {
                 let certificate = issuer

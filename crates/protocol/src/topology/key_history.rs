@@ -1,0 +1,70 @@
+//! What a topology records of former keys. It has its own file, since release b509b2b refuses a
+//! topology file with an unknown member.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    fs, io,
+    path::Path,
+};
+
+use serde::{Deserialize, Serialize};
+
+use super::Topology;
+use crate::{
+    ids::{BankId, NodeId, PublicKey},
+    time::Timestamp,
+};
+
+/// The name of the file, which is beside the topology file and is written before it.
+pub const KEY_HISTORY_FILE: &str = "key-history.json";
+
+/// The fields of [`Topology`] that its own file omits.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct KeyHistory {
+    removed_banks: BTreeMap<BankId, Vec<PublicKey>>,
+    revoked_keys: BTreeSet<PublicKey>,
+    replacement_revisions: BTreeMap<NodeId, u64>,
+    secret_lost_at: BTreeMap<BankId, Timestamp>,
+}
+
+impl KeyHistory {
+    /// Reads the file beside `topology_file`. The history is empty without one.
+    pub fn load(topology_file: &Path) -> io::Result<Self> {
+        match fs::read(topology_file.with_file_name(KEY_HISTORY_FILE)) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(Self::default()),
+            result => (result.and_then(|bytes| Ok(serde_json::from_slice(&bytes)?)))
+                .map_err(|error| io::Error::other(format!("{KEY_HISTORY_FILE}: {error}"))),
+        }
+    }
+}
+
+impl Topology {
+    /// Returns the fields that the topology file omits.
+    pub fn build_key_history(&self) -> KeyHistory {
+        KeyHistory {
+            removed_banks: self.removed_banks.clone(),
+            revoked_keys: self.revoked_keys.clone(),
+            replacement_revisions: self.replacement_revisions.clone(),
+            secret_lost_at: (self.banks.iter())
+                .filter_map(|(&bank, entry)| Some((bank, entry.secret_lost_at?)))
+                .collect(),
+        }
+    }
+
+    /// Replaces those fields. `history` can be of another revision, so `banks` decides who is a member.
+    pub fn with_key_history(mut self, history: KeyHistory) -> Self {
+        self.removed_banks = history.removed_banks;
+        self.revoked_keys = history.revoked_keys;
+        self.replacement_revisions = history.replacement_revisions;
+        for (bank, entry) in &mut self.banks {
+            self.removed_banks.remove(bank);
+            entry.secret_lost_at = history.secret_lost_at.get(bank).copied();
+        }
+        self
+    }
+
+    /// Returns whether `other` differs at most in its key history.
+    pub fn has_same_file(&self, other: &Self) -> bool {
+        self.clone().with_key_history(other.build_key_history()) == *other
+    }
+}
