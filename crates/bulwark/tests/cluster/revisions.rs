@@ -164,8 +164,10 @@ async fn an_agent_that_missed_worker_replacements_is_missing_and_says_why() {
     let workspace = Workspace::acquire().await;
     let cluster = workspace.start_cluster(build_small_options()).await;
     let (desk, agent) = (connect_desk(&cluster), parse_node("bank:bank-01"));
-    for member in list_members([2, 3, 4]) {
-        wait_for_missing_banks(&desk, &[]).await;
+    // The bank is missing once two live members cannot read its input.
+    let missing_banks = [&[][..], &[], &[BankId(1)]];
+    for (member, expected_banks) in list_members([2, 3, 4]).into_iter().zip(missing_banks) {
+        wait_for_missing_banks(&desk, expected_banks).await;
         publish_replacement(&cluster, member).await;
         install_selectively(&cluster, |node| *node != agent).await;
         start_process(&cluster, member).await;
