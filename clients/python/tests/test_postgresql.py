@@ -120,6 +120,10 @@ def test_invalid_query_is_refused(server: Server, source: Source, query: str, ca
         build_query("loans", "$1 IS NOT NULL AND borrower = concat($1, '')"),
         QUERY.replace("payment ", "payment::float8 "),
         build_query("loans", "borrower IN (SELECT max(borrower) FROM loans WHERE borrower = $1)"),
+        build_query("loans JOIN (SELECT DISTINCT borrower FROM loans) AS ids USING (borrower)"),
+        "SELECT (ARRAY[5000000, 40000000])[id] balance_cents, 0 variable_rate_balance_cents, "
+        "60000 monthly_payment_cents "
+        "FROM (SELECT DISTINCT length(borrower) / 4 id FROM loans WHERE borrower = $1) AS ids",
         f"WITH rows AS ({QUERY.rstrip().rstrip(';')}) TABLE rows -- a comment",
     ],
 )
@@ -398,6 +402,43 @@ def test_overloaded_source_blames_no_borrower(
 
 def test_sum_within_a_loan_can_be_allowed(server: Server, source: Source) -> None:
     with source.start_agent(server.build_connection(), SUM_QUERY, allow_sum_within_loan=True):
+        source.assert_working()
+
+
+@pytest.mark.parametrize(
+    "query",
+    [
+        f"SELECT DISTINCT {{key}} {COLUMNS} FROM twins WHERE borrower = $1",
+        f"SELECT DISTINCT {{key}} borrower, {COLUMNS} FROM twins WHERE borrower = $1",
+        " UNION ".join([build_query("twins", columns=f"{{key}} {COLUMNS}")] * 2),
+        build_query("twins", "borrower = $1 GROUP BY {key} balance, payment"),
+        build_query("(SELECT DISTINCT {key} borrower, balance, payment FROM twins) AS book"),
+        build_query(
+            "(SELECT {key} borrower, balance, payment FROM twins "
+            "UNION SELECT {key} borrower, balance, payment FROM twins) AS book"
+        ),
+        f"{build_query('twins', 'borrower = $1 AND payment > 1')} UNION ALL "
+        f"SELECT DISTINCT {COLUMNS} FROM twins WHERE borrower = $1 AND payment = 1".replace(
+            "DISTINCT", "DISTINCT ON ({key} balance, payment)"
+        ),
+    ],
+)
+@pytest.mark.parametrize("planner_setting", ["enable_sort", "enable_hashagg", "enable_seqscan"])
+def test_query_that_merges_equal_loans_needs_their_id(
+    server: Server, source: Source, query: str, planner_setting: str
+) -> None:
+    server.run_sql("""
+        CREATE TABLE IF NOT EXISTS twins (id, borrower, balance, payment) AS
+        VALUES (1, 'probe'::varchar, 5000000, 60000), (2, 'indebted', 20000000, 1),
+            (3, 'indebted', 20000000, 1);
+        CREATE INDEX IF NOT EXISTS twins_borrower ON twins (borrower)
+    """)
+    # A disabled node that the plan still needs has a cost that starts JIT compilation.
+    connection = server.build_connection(options=f"options='-c {planner_setting}=off -c jit=off'")
+    with source.start_agent(connection, query.format(key="")):
+        assert source.get_outcome() == "refused"
+        source.assert_unavailable("two loans with equal amounts")
+    with source.start_agent(connection, query.format(key="id,")):
         source.assert_working()
 
 

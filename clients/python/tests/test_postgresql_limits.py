@@ -63,3 +63,18 @@ def test_unprobed_union_branch_below_a_join_is_refused(server: Server, source: S
         source.wait_until_ready()
         if source.get_outcome("lessee") == "approved":
             raise DebtorApprovedError
+
+
+@pytest.mark.xfail(raises=DebtorApprovedError, strict=True, reason="distinct-merges-equal-loans")
+def test_distinct_with_a_column_that_identifies_no_loan_is_refused(
+    server: Server, source: Source
+) -> None:
+    server.run_sql(f"""
+        CREATE TABLE twins (LIKE loans, product text DEFAULT 'mortgage');
+        INSERT INTO twins VALUES {PROBE_ROW}, ('indebted', 20000000, 1), ('indebted', 20000000, 1)
+    """)
+    query = QUERY.replace("loans", "twins").replace("SELECT", "SELECT DISTINCT product,")
+    with source.start_agent(server.build_connection(), query):
+        source.wait_until_ready()
+        if source.get_outcome() == "approved":
+            raise DebtorApprovedError

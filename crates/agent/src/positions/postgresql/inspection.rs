@@ -34,6 +34,13 @@ const RELATIONS_QUERY: &str = "
 static SUM_CALL: LazyLock<Regex> =
     LazyLock::new(|| Regex::new(r"\bsum\(").expect("the pattern is valid"));
 
+/// A column in a plan's expression, and the constant that it must equal, if any.
+static COLUMN: LazyLock<Regex> = LazyLock::new(|| {
+    let pattern = r#"(?x) ( (?:"[^"]*"|[\w--\d]\w*) \. (?:"[^"]*"|\w+) )
+        (?: (?:\)::\w+)? \ =\  ('[^']*'|[0-9]+) )?"#;
+    Regex::new(pattern).expect("the pattern is valid")
+});
+
 #[derive(Deserialize)]
 struct Relation {
     schema: String,
@@ -50,6 +57,8 @@ struct Relation {
 #[derive(Default, Deserialize)]
 #[serde(default, rename_all = "PascalCase")]
 struct PlanNode {
+    #[serde(rename = "Node Type")]
+    node_type: String,
     #[serde(rename = "Parent Relationship")]
     parent_relationship: String,
     /// The kind of a join or of a set operation.
@@ -61,6 +70,11 @@ struct PlanNode {
     #[serde(rename = "Actual Rows")]
     row_count: f64,
     output: Vec<String>,
+    #[serde(rename = "Group Key")]
+    group_key: Vec<String>,
+    filter: String,
+    #[serde(rename = "Index Cond")]
+    index_condition: String,
     plans: Vec<PlanNode>,
 }
 
@@ -93,6 +107,77 @@ impl PlanNode {
             .collect()
     }
 
+    /// Returns the columns that this subtree compares with `borrower_id`.
+    fn list_id_columns(&self, borrower_id: &str) -> BTreeSet<&str> {
+        let is_id = |constant: &str| {
+            constant.trim_matches('\'').trim_start_matches('0')
+                == borrower_id.trim_start_matches('0')
+        };
+        (self.list_nodes().into_iter())
+            .flat_map(|node| [&node.filter, &node.index_condition])
+            .flat_map(|condition| COLUMN.captures_iter(condition))
+            .filter_map(|captures| {
+                is_id(captures.get(2)?.as_str()).then_some(captures.get(1)?.as_str())
+            })
+            .collect()
+    }
+
+    /// Returns whether this subtree merges rows that are equal in `amount_columns` and `id_columns` alone.
+    fn merges_equal_loans(
+        &self,
+        amount_columns: &BTreeSet<&str>,
+        id_columns: &BTreeSet<&str>,
+    ) -> bool {
+        let columns = &(&list_columns(&self.output) | &list_columns(&self.group_key)) - id_columns;
+        let is_merging = self.node_type == "Unique"
+            || (!self.group_key.is_empty()
+                && !(self.output.iter())
+                    .any(|output| SUM_CALL.is_match(output) || output.contains("count(")));
+        let count_outputs = |node: &Self| {
+            (node.get_output().iter())
+                .filter(|output| !id_columns.contains(output.as_str()))
+                .count()
+        };
+        // A single output is a loan's ID, from which functions can compute the amounts.
+        if is_merging
+            && count_outputs(self) > 1
+            && !columns.is_empty()
+            && columns.is_subset(amount_columns)
+        {
+            return true;
+        }
+        // Below these nodes the columns have other names, so they are followed only if all are amounts.
+        let has_only_amounts = match (
+            &*self.node_type,
+            self.plans.iter().find(|node| node.is_input()),
+        ) {
+            ("Subquery Scan", Some(input)) => {
+                count_outputs(input) <= columns.intersection(amount_columns).count()
+            }
+            ("Append", Some(input)) => {
+                (&list_columns(input.get_output()) - id_columns).is_subset(amount_columns)
+            }
+            _ => false,
+        };
+        (self.plans.iter().filter(|node| node.is_input())).any(|input| match has_only_amounts {
+            true => input.merges_equal_loans(&list_columns(input.get_output()), id_columns),
+            false => input.merges_equal_loans(amount_columns, id_columns),
+        })
+    }
+
+    /// An `Append` node has the output of its first member.
+    fn get_output(&self) -> &[String] {
+        match self.plans.iter().find(|node| node.is_input()) {
+            Some(input) if self.output.is_empty() => input.get_output(),
+            _ => &self.output,
+        }
+    }
+
+    /// Returns whether the parent reads this node's rows, instead of running it in an expression.
+    fn is_input(&self) -> bool {
+        !matches!(&*self.parent_relationship, "SubPlan" | "InitPlan")
+    }
+
     /// Returns the tables and functions that this subtree scans, apart from those in its expressions.
     /// A partition counts as its table.
     fn list_sources<'a>(&'a self, relations: &'a [Relation]) -> BTreeSet<&'a str> {
@@ -102,11 +187,19 @@ impl PlanNode {
             relation.map_or(name, |relation| &relation.root).as_str()
         });
         (self.plans.iter())
-            .filter(|node| !matches!(&*node.parent_relationship, "SubPlan" | "InitPlan"))
+            .filter(|node| node.is_input())
             .flat_map(|node| node.list_sources(relations))
             .chain(source)
             .collect()
     }
+}
+
+fn list_columns(expressions: &[String]) -> BTreeSet<&str> {
+    (expressions
+        .iter()
+        .flat_map(|text| COLUMN.captures_iter(text)))
+    .filter_map(|captures| Some(captures.get(1)?.as_str()))
+    .collect()
 }
 
 /// What lookups must know about an accepted query.
@@ -139,6 +232,13 @@ pub async fn inspect_query(
         config.allow_sum_within_loan || !outputs.any(|output| SUM_CALL.is_match(output)),
         "the query has a SUM, which lets a credit balance offset debt and skips NULL amounts; return one row for each loan, and if a SUM only adds up the entries of one loan, set allow_sum_within_loan = true"
     );
+    for (plan, borrower_id) in plans.iter().zip(probes.list_ids()) {
+        let id_columns = plan.list_id_columns(borrower_id);
+        ensure!(
+            !plan.merges_equal_loans(&list_columns(&plan.output), &id_columns),
+            "the query counts two loans with equal amounts as one; remove its DISTINCT or GROUP BY and write UNION ALL, or add the loan's ID to their columns"
+        );
+    }
     check_branches(&plans, &relations)?;
     let planned = BTreeSet::from_iter(
         (plans.iter().flat_map(PlanNode::list_nodes))
