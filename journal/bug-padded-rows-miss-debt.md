@@ -15,3 +15,5 @@ job.
 
 **Cost.** Under a format with optional zeros, one more lookup for each longer length among the probes. Padding to a length that no probe has is still
 not found.
+
+`test_id_that_is_padded_to_a_length_of_no_probe_is_found` shows that, and is expected to fail.

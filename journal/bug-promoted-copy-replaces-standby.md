@@ -17,3 +17,5 @@ it.
 **Cost.** If a primary dies without closing its connections, the source is out until the other listed standbys are repointed or reach
 `wal_receiver_timeout`. A drill still looks like a failover while no listed standby streams, or if the copy has both its own standby and more WAL than
 the primary.
+
+`test_only_listed_standby_is_not_used_after_its_promotion_in_a_drill` shows the first case, and is expected to fail.

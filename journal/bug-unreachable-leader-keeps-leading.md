@@ -16,3 +16,5 @@ every second by choosing its connections.
 **Test.** `leadership_moves_to_the_replica_that_agents_and_workers_reach`.
 
 **Cost.** Sixteen small calls a second at the leader, with a new request of wire version 5. An earlier release refuses it, and is then no successor.
+
+`leadership_moves_to_a_replica_that_every_client_reaches` shows the limit, and is expected to fail.

@@ -4,6 +4,7 @@ mod absences;
 mod contributions;
 mod health;
 mod inputs;
+mod known_bugs;
 mod lease_polls;
 mod outbox;
 mod policies;
