@@ -301,7 +301,7 @@ impl Book {
                 id_sketch: summary.id_sketch.to_bytes(),
                 ..index.contents.clone()
             }),
-            digest: summary.compute_digest(),
+            digest: summary.compute_digest(&header),
         };
         Ok(Self {
             index,

@@ -674,3 +674,17 @@ async fn book_check_does_not_skip_the_comparison_silently() {
     assert_refused(&fixture.workspace, &command, &["is not compared"]).await;
     fixture.cluster.stop().await;
 }
+
+#[tokio::test]
+#[should_panic(expected = "refused-book-leaves-sibling-in-use: a debtor is approved")]
+async fn second_agent_approves_no_debtor_while_the_first_refuses_a_newer_book() {
+    let fixture = Fixture::start_with_two_agents().await;
+    fixture.replace_rows(&format!("b-2,{DEBT}\nb-3,1"));
+    fixture.wait_for_readiness(503, "row 3").await;
+    let outcome = fixture.run_check("b-2").await;
+    drop(fixture);
+    assert_ne!(
+        outcome, Approved,
+        "refused-book-leaves-sibling-in-use: a debtor is approved"
+    );
+}

@@ -31,9 +31,11 @@ pub fn is_control_label(cell: &str) -> bool {
 }
 
 /// Parses a trailer that a query or a data frame writes as a row: its ID is the label, and its only
-/// amount is the count.
+/// amount is the count. A cell without a digit is a client's spelling of NULL.
 pub fn parse_trailer_row(id_cell: &str, amount_cells: [&[u8]; VALUE_COUNT]) -> Option<RowCount> {
-    let mut cells = amount_cells.into_iter().filter(|cell| !cell.is_empty());
+    let mut cells = amount_cells
+        .into_iter()
+        .filter(|cell| cell.iter().any(u8::is_ascii_digit));
     match (cells.next(), cells.next()) {
         (Some(cell), None) if TRAILER_IDS.contains(&id_cell) => Some(RowCount {
             count: parse_cell(cell, true).ok()?.cents.try_into().ok()?,

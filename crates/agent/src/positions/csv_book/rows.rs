@@ -202,6 +202,21 @@ impl RowParser<'_> {
                     && (self.known_ids).is_none_or(|index| index.find_position(&id).is_some())
             })
         };
+        // Dates and decimals have these separators too, so the list must include the row's own ID.
+        let is_holder_list = |cell: &str| {
+            let is_own_id = |part: &str| {
+                IdKey::parse(part, self.format).is_ok_and(|id| id.canonical == borrower.canonical)
+            };
+            let mut parts = cell
+                .split([',', '/', '&', '+', ' '])
+                .filter(|part| !part.is_empty());
+            parts.clone().nth(1).is_some()
+                && parts
+                    .clone()
+                    .all(|part| is_own_id(part) || is_further_borrower(part))
+                && parts.clone().any(is_own_id)
+                && parts.any(is_further_borrower)
+        };
         let can_recognize_ids = self.format.is_some() || self.known_ids.is_some();
         for &index in &self.header.undeclared_indexes {
             let Some(cell) = fields.get(index).map(|field| field.decode_text()) else {
@@ -212,10 +227,11 @@ impl RowParser<'_> {
                 return Err((index, cause));
             }
             if can_recognize_ids
-                && cell
+                && (cell
                     .split([';', '|'])
                     .map(str::trim)
                     .any(is_further_borrower)
+                    || is_holder_list(&cell))
             {
                 return Err((index, UNDECLARED_COLUMN_CAUSE));
             }

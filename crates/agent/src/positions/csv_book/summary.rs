@@ -5,7 +5,11 @@ use bulwark_protocol::sealing::VALUE_COUNT;
 use xxhash_rust::xxh3::xxh3_128;
 
 use super::{
-    ReadError, chunks::RowError, header::BORROWER_COLUMN, profile::IdSketch, row_count::RowCount,
+    ReadError,
+    chunks::RowError,
+    header::{BORROWER_COLUMN, Header},
+    profile::IdSketch,
+    row_count::RowCount,
 };
 use crate::{
     config::CsvConfig,
@@ -96,10 +100,18 @@ impl Summary {
         self.row_hash_sum = self.row_hash_sum.wrapping_add(xxh3_128(row));
     }
 
-    /// Returns a one-way digest of the borrowers' rows, which depends on neither their order nor any
-    /// setting. Agents store and exchange it, so a change of it needs a new wire version.
-    pub fn compute_digest(&self) -> [u8; 16] {
-        let hash = digest(&SHA256, &self.row_hash_sum.to_le_bytes());
+    /// Returns a one-way digest of the borrowers' rows and of the column indexes in `header`. It depends
+    /// on neither the order of the rows nor any setting. Agents store and exchange it, so a change of it
+    /// needs a new wire version.
+    pub fn compute_digest(&self, header: &Header) -> [u8; 16] {
+        let mut bytes = self.row_hash_sum.to_le_bytes().to_vec();
+        for &index in [&header.borrower_index]
+            .into_iter()
+            .chain(&header.amount_indexes)
+        {
+            bytes.extend((index as u64).to_le_bytes());
+        }
+        let hash = digest(&SHA256, &bytes);
         std::array::from_fn(|index| hash.as_ref()[index])
     }
 
@@ -248,18 +260,26 @@ impl Summary {
         Ok(())
     }
 
+    /// Returns whether a row count excludes the rows of controls, unlike a database client's.
+    fn has_exact_row_count(&self) -> bool {
+        (self.controls.iter()).any(
+            |(_, control)| matches!(control, Control::RowCount(count) if !count.is_from_client),
+        )
+    }
+
     fn check_control(&self, row: usize, control: &Control) -> Result<(), RowError> {
         let (is_labelled, amounts) = match *control {
             Control::Totals {
                 is_labelled,
                 amounts,
             } => (is_labelled, amounts),
-            // A database client also counts a row of totals that the query returns.
+            // A database client also counts the rows Total and TRL that the query returns.
             Control::RowCount(RowCount {
                 count,
                 is_from_client,
             }) if count == self.row_count
-                || (count == self.row_count + 1
+                || ((count == self.row_count + 1
+                    || (count == self.row_count + 2 && self.has_exact_row_count()))
                     && is_from_client
                     && Some(row) >= self.last_data_row
                     && self.has_totals()) =>

@@ -837,3 +837,52 @@ fn id_that_ends_in_zero_gets_no_rounded_row_of_another_borrower() {
     let amounts = get_amounts(&book, "4000000000000110");
     assert_ne!(amounts, DEBT, "BOOK27: a borrower gets the debt of another");
 }
+
+#[test]
+fn documented_query_is_read_as_database_clients_print_it() {
+    let parse_trailer = |trailer| parse_rows(&format!("b-1,987,0,1\nTotal,987,0,1\n{trailer}"));
+    for trailer in [
+        "TRL,1,,\n(3 rows)",
+        "TRL,1,NULL,NULL\n\n(3 rows affected)",
+        "TRL,1,\\N,\\N",
+    ] {
+        let book = parse_trailer(trailer).expect(trailer);
+        assert!(book.get_statistics().has_row_count, "{trailer}");
+    }
+    for trailer in [
+        "(3 rows)",
+        "TRL,1,,\n(4 rows)",
+        "TRL,2,,\n(3 rows)",
+        "TRL,2,NULL,NULL",
+    ] {
+        assert_refused(parse_trailer(trailer), "the row count is not 1");
+    }
+}
+
+#[test]
+fn column_that_lists_all_holders_must_be_declared() {
+    for format in ["pattern = 'b-[1-9][0-9]*'", ""] {
+        let parse_holders = |cell| {
+            let text = format!("{HEADER},holders\nb-1,{DEBT_CELLS},\"{cell}\"\nb-2,0,0,0,b-2\n");
+            parse_with_settings(text.as_bytes(), "", format)
+        };
+        for cell in ["b-1,b-2", "b-2, b-1", "b-1/b-2", "b-1 & b-2", "b-1 b-2"] {
+            assert_refused(parse_holders(cell), "row 2, column 5: the column may name");
+        }
+        assert!(parse_holders("b-1/01").is_ok());
+    }
+    let text = format!("{HEADER},loan\n2,{DEBT_CELLS},\n3,0,0,0,2/3/2027\n4,0,0,0,\"2,3\"\n");
+    parse_bytes(text.as_bytes()).unwrap();
+}
+
+#[test]
+fn digest_depends_on_which_columns_have_the_amounts() {
+    let compute_digest = |header: String| {
+        let book = parse_bytes(format!("{header}\nb-1,987,0,1,2\n").as_bytes());
+        book.unwrap().profile.digest
+    };
+    assert_ne!(
+        compute_digest(format!("{HEADER},fee")),
+        compute_digest(HEADER.replace("monthly", "fee,monthly"))
+    );
+}

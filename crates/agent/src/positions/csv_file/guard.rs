@@ -186,7 +186,7 @@ impl BookGuard {
         newest: Option<BookStamp>,
     ) -> Result<(), CsvError> {
         self.check_age(path, version)?;
-        let mut changes = self.list_changes(version, profile);
+        let mut changes = self.list_changes(version, profile, newest);
         match newest.filter(|newest| version.build_stamp(profile).is_superseded_by(newest)) {
             Some(newest) if newest.is_in_future(SystemTime::now()) => {
                 changes.push("the previous modification time is in the future".into());
@@ -206,11 +206,22 @@ impl BookGuard {
     }
 
     /// Returns each reason for which a book needs confirmation.
-    fn list_changes(&self, version: FileVersion, profile: &BookProfile) -> Vec<String> {
+    fn list_changes(
+        &self,
+        version: FileVersion,
+        profile: &BookProfile,
+        newest: Option<BookStamp>,
+    ) -> Vec<String> {
         let baseline = read_json_file::<BookProfile>(&self.baseline_path);
         let mut changes = Vec::new();
         if let Ok(baseline) = &baseline {
             changes = profile.list_changes(baseline);
+            // A repeated download gives a replaced export a new modification time.
+            if profile.digest == baseline.digest
+                && newest.is_some_and(|newest| newest.digest != profile.digest)
+            {
+                changes.push("it has the rows of a book that another agent has replaced".into());
+            }
             // A file that predates the baseline is the book that it describes.
             if baseline.lacks_contents()
                 && FileVersion::find(&self.baseline_path)

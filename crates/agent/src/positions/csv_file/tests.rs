@@ -771,3 +771,18 @@ fn bare_row_count_confirms_no_other_book_that_arrives_later() {
         "confirmation-accepts-other-book: the other book is in force"
     );
 }
+
+#[test]
+fn new_copy_of_a_book_that_a_sibling_has_replaced_needs_a_confirmation() {
+    let (fixture, sibling) = (Fixture::new(), Fixture::new());
+    let loader = &mut fixture.start_with_rows(1);
+    wait_for_timer_tick();
+    let stamp = sibling.start_with_rows(2).source.newest.get_stamp();
+    loader.source.newest.merge_stamp(stamp.unwrap());
+    wait_for_timer_tick();
+    fixture.replace_book(&build_rows(1));
+    assert_refused(loader, "another agent has replaced");
+    assert_eq!(loader.source.newest.get_stamp(), stamp);
+    fs::write(fixture.build_guard().confirmation_path, "1").unwrap();
+    assert_eq!(get_balance(loader), Ok(1));
+}
