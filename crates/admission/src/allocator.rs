@@ -206,6 +206,7 @@ impl Allocator {
     /// thirds of its time. `proposed_count` admitted jobs are not live yet.
     ///
     /// Each bank's credits include all of the spare window, so only this bounds a simultaneous burst.
+    /// One window always passes: the recent throughput of an idle shard is far below its capacity.
     /// Without any heartbeat there are no credits, and no window to exceed.
     pub fn check_backlog(
         &mut self,
@@ -224,8 +225,8 @@ impl Allocator {
         let can_finish = |live_count: usize, cutoff: Timestamp| {
             let time_ms = MAX_BACKLOG_MS.min(cutoff.get_ms_since(now) as f64) / MARGIN_FACTOR;
             let job_cost = self.mean_job.cost;
-            (live_count + proposed_count) as f64 * job_cost
-                <= (self.window).predict_finished_cost(self.group_count, job_cost, time_ms)
+            let max_cost = (self.window).predict_finished_cost(self.group_count, job_cost, time_ms);
+            (live_count + proposed_count) as f64 * job_cost <= max_cost.max(self.window_cost)
         };
         let live_cutoffs = shard.list_cutoffs();
         can_finish(live_cutoffs.len(), cutoff)

@@ -419,3 +419,18 @@ fn simultaneous_burst_of_many_banks_expires_no_admitted_job() {
 fn simultaneous_burst_on_full_ledger_links_expires_no_admitted_job() {
     check_simultaneous_burst(Bottleneck::LedgerLink);
 }
+
+#[test]
+fn burst_with_a_short_timeout_within_the_window_is_not_refused() {
+    let burst = Load {
+        period_ms: 10_000..10_010,
+        ..build_burst(0, 2000.0, 500)
+    };
+    let jobs = run_scenario(&Scenario {
+        group_count: 2,
+        bottleneck: Bottleneck::Triples,
+        loads: vec![burst],
+        ..build_peak_scenario(60)
+    });
+    assert_all_on_time("short timeouts", jobs.iter());
+}
