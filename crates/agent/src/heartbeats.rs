@@ -13,7 +13,10 @@ use tokio::{
     time::{Instant, sleep, timeout_at},
 };
 
-use crate::{agent::Agent, probes::request_probes};
+use crate::{
+    agent::Agent,
+    probes::{probe_late_agents, request_probes},
+};
 
 const RETRY_DELAY: Duration = Duration::from_millis(50);
 /// Threads that are busy for this fraction of the time have a queue of tasks.
@@ -107,6 +110,7 @@ pub async fn send_heartbeats_forever(agent: Arc<Agent>, shard_id: ShardId) {
                 (shard.late_agents).replace_list(&response.late_agents, &agent.get_topology());
                 shard.replace_credits(response.credits);
                 request_probes(&agent, &shard.late_agents);
+                probe_late_agents(&agent, &shard.late_agents);
             }
             Err(error) => {
                 tracing::debug!(%error, "cannot send a heartbeat");

@@ -13,6 +13,22 @@ use crate::{agent::Agent, late_agents::LateAgents};
 
 /// One bank's failure to send a probe proves nothing.
 const MIN_RUNNING_BANK_COUNT: usize = 2;
+/// The agents that each heartbeat samples, and so the mean number of probes that a late one gets.
+const SAMPLED_AGENT_COUNT: usize = 3;
+
+/// Sends a probe to some of `late_agents`, since one that cannot open connections cannot ask for it.
+pub fn probe_late_agents(agent: &Agent, late_agents: &LateAgents) {
+    let peers = Vec::from_iter(agent.get_topology().list_agents());
+    for &peer in peers.choose_multiple(&mut rand::rng(), SAMPLED_AGENT_COUNT) {
+        if peer.bank != agent.bank
+            && !late_agents.get_agent_delay(peer).is_zero()
+            && (agent.network).has_outbound_connection(NodeId::Agent(peer), Channel::Agent)
+            && supports_probes(agent, peer)
+        {
+            send_probe(agent, peer);
+        }
+    }
+}
 
 /// Asks for a probe unless another bank has just sent a message. `late_agents` must be a fresh list.
 pub fn request_probes(agent: &Agent, late_agents: &LateAgents) {
@@ -43,7 +59,7 @@ pub fn request_probes(agent: &Agent, late_agents: &LateAgents) {
     }
 }
 
-/// Answers the [`AgentRequest::RequestProbe`] of `peer`, at its address in the topology.
+/// Sends an [`AgentRequest::Probe`] to the address of `peer` in the topology.
 pub fn send_probe(agent: &Agent, peer: AgentId) {
     send_message(agent, peer, &AgentRequest::Probe);
 }

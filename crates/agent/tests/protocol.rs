@@ -167,6 +167,22 @@ async fn job_that_waits_for_an_unreachable_bank_leaves_its_credit_to_the_next_jo
 }
 
 #[tokio::test]
+async fn late_agent_gets_a_probe_without_a_request() {
+    let mut world = TestWorld::start().await;
+    let response = HeartbeatResponse {
+        late_agents: vec![(BankId(1).into(), 5000)],
+        ..HeartbeatResponse::default()
+    };
+    let answer_until_probed = async {
+        while !world.is_peer_probed.load(Ordering::SeqCst) {
+            world.answer_heartbeats(response.clone()).await;
+        }
+    };
+    (tokio::time::timeout(Duration::from_secs(10), answer_until_probed).await)
+        .expect("bank 1 gets a probe");
+}
+
+#[tokio::test]
 async fn job_that_meets_a_backlog_is_submitted_again() {
     let mut world = TestWorld::start().await;
     let (response, mut submission_count) = (world.post_check("key", "bank-00"), 0);

@@ -73,6 +73,8 @@ pub struct TestWorld {
     pub started_at: Instant,
     /// The network of bank 1, and its inbox without the probes.
     pub peer: (Network, mpsc::UnboundedReceiver<Incoming>),
+    /// Whether bank 1 has received an `AgentRequest::Probe`.
+    pub is_peer_probed: Arc<AtomicBool>,
     /// Banks 0 to 4 operate group 0, which is always available, and the others group 1.
     pub is_group_1_available: Arc<AtomicBool>,
     ledger_calls: mpsc::UnboundedReceiver<LedgerCall>,
@@ -125,13 +127,14 @@ impl TestWorld {
         }
         let (peer_network, mut inbox) = network.start_node(NodeId::Agent(BankId(1).into()));
         let (sender, peer_requests) = mpsc::unbounded_channel();
+        let is_peer_probed = Arc::new(AtomicBool::new(false));
+        let is_probed = is_peer_probed.clone();
         tokio::spawn(async move {
             while let Some(incoming) = inbox.recv().await {
-                if !matches!(
-                    wire::decode(&incoming.payload),
-                    Ok(AgentRequest::RequestProbe)
-                ) {
-                    drop(sender.send(incoming));
+                match wire::decode(&incoming.payload) {
+                    Ok(AgentRequest::RequestProbe) => {}
+                    Ok(AgentRequest::Probe) => is_probed.store(true, Ordering::SeqCst),
+                    _ => drop(sender.send(incoming)),
                 }
             }
         });
@@ -140,6 +143,7 @@ impl TestWorld {
             policy,
             started_at,
             peer: (peer_network, peer_requests),
+            is_peer_probed,
             is_group_1_available,
             ledger_calls,
             heartbeats,
