@@ -9,3 +9,7 @@
 **Fix.** Not fixed yet, and no fix was tried.
 
 **Test.** `retry_that_reaches_the_second_agent_costs_no_second_unit` in `crates/bulwark/tests/cluster/known_bugs/budget.rs` is expected to fail.
+
+A second form made `second_agent_never_answers_from_a_replaced_book_and_a_rollout_fails_no_check` fail once under load. Both agents charged a job, and a retry
+then raised the first agent's `last_deadline`, so `adopt_charges` no longer matched the second agent's span. Matching any span that lies within the charge was
+rejected: at the end of retention it can give two verdicts for one unit. That test's helper no longer repeats a check that was saved.

@@ -9,6 +9,7 @@ use std::{
 
 use bulwark_deploy::{Authority, ClusterOptions, LocalCluster, Signal};
 use bulwark_node::agent_config::PositionSourceConfig;
+use bulwark_protocol::document::JobDocument;
 use serde_json::{Value, json};
 
 use crate::agents::start_agent;
@@ -133,7 +134,12 @@ impl Fixture {
         if let status @ (422 | 424) = response.status().as_u16() {
             return Refused(status);
         }
-        let document = desk.run_check(&key, &request).await;
+        // A needless retry can cost a unit of the query budget if the bank has two agents.
+        let document: JobDocument = match response.status().is_success() {
+            true => response.json().await.unwrap(),
+            false => desk.submit_check(&key, &request).await,
+        };
+        let document = desk.wait_until_terminal(document.job_id).await;
         document.verify(&desk.fetch_jwks().await).unwrap();
         match document.verdict {
             Some(verdict) if verdict.approved => Approved,

@@ -1,0 +1,17 @@
+# What the correctness fixes cost
+
+b509b2b and 221bdf6 ran alternately on one idle 32-core VM, three runs each, as release builds without LTO:
+
+    bulwark bench --seed 1 --duration 15 --groups 16 --rate 500 --consortium-wide
+    bulwark bench --seed 1 --duration 15 --groups 16 --rate 2500
+
+| Figure | b509b2b | 221bdf6 |
+|---|---|---|
+| All banks at 500/s: p99, ms | 92.0, 80.6, 77.2 | 84.7, 85.5, 79.9 |
+| The same: CPU-ms per job | 34.3, 32.4, 31.7 | 33.2, 34.0, 33.7 |
+| Small jobs offered at 2,500/s: on time per second | 1,423, 1,417, 1,393 | 1,394, 1,357, 1,334 |
+| The same: CPU-ms per job | 18.7, 18.9, 19.3 | 19.1, 19.7, 20.0 |
+
+The medians differ by 4% in capacity and in CPU time, and the ranges overlap. No admitted job was late, and the checker found no violation.
+221bdf6 precedes the fixes of ledger time and of workers' progress. The cost to PostgreSQL sources, which run the query four times for a lookup
+instead of twice, was not measured.
