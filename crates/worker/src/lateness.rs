@@ -28,10 +28,16 @@ pub(crate) struct BatchWaits {
     last_finished: Waits,
     /// The seats that have contributed, and so have the epoch's keys.
     keyed_seats: MemberSet,
+    /// The guests that have sent their keys, or acknowledged this member's.
+    heard_guests: MemberSet,
     update_time: Duration,
 }
 
 impl BatchWaits {
+    pub(crate) fn record_guest_message(&mut self, guest_seat: u8) {
+        self.heard_guests.insert(guest_seat);
+    }
+
     /// Records what `generator` waits for from `now` on.
     pub(crate) fn observe_generator(&mut self, now: Duration, generator: &Generator) {
         self.add_elapsed_time(now);
@@ -69,7 +75,10 @@ impl BatchWaits {
     fn add_elapsed_time(&mut self, now: Duration) {
         let elapsed = now - std::mem::replace(&mut self.update_time, now);
         // Keys flow to higher seats, so the lowest seat that has never contributed may block the others.
-        let blocked_seats = (MemberSet::ALL - self.keyed_seats).iter().skip(1).collect();
+        // A guest may lack only another member's keys. That member alone then reports it.
+        let unkeyed_seats = MemberSet::ALL - self.keyed_seats;
+        let blocked_seats =
+            (unkeyed_seats & self.heard_guests) | unkeyed_seats.iter().skip(1).collect();
         for (waits, awaited_seats) in self.running.values_mut() {
             for seat in (*awaited_seats - blocked_seats).iter() {
                 waits[usize::from(seat)] += elapsed;

@@ -291,7 +291,8 @@ pub struct Generation {
     pub plan: Arc<EpochPlan>,
     /// The number of batches that the coordinator has started.
     pub batch_count: u64,
-    /// A message of the generator; empty if the coordinator only starts batches.
+    /// A message of the generator; empty if the coordinator only starts batches, or if a guest
+    /// acknowledges a member's first message.
     pub payload: Bytes,
 }
 

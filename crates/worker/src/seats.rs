@@ -16,6 +16,7 @@ use bulwark_protocol::{
     ids::{EpochId, GroupId, WorkerId},
     topology::Topology,
 };
+use bytes::Bytes;
 
 use crate::{
     MemberSet, Message,
@@ -72,6 +73,8 @@ struct SeatState {
     generator: Option<Generator>,
     batch_count: u64,
     waits: BatchWaits,
+    /// The members whose first message this worker has acknowledged as a guest.
+    acknowledged_seats: MemberSet,
 }
 
 #[derive(Default)]
@@ -185,6 +188,7 @@ impl Seats {
                     generator,
                     batch_count: 0,
                     waits: BatchWaits::default(),
+                    acknowledged_seats: MemberSet::default(),
                 },
             );
         }
@@ -221,6 +225,18 @@ impl SeatState {
         while self.batch_count < message.batch_count {
             generator.start_batch(self.batch_count)?;
             self.batch_count += 1;
+        }
+        let (sender, seat) = (self.plan.seats[sender_seat].worker, sender_seat as u8);
+        if sender.group != self.plan.group {
+            self.waits.record_guest_message(seat);
+        } else if context.id.group != self.plan.group && !self.acknowledged_seats.contains(seat) {
+            self.acknowledged_seats.insert(seat);
+            let acknowledgement = Generation {
+                plan: self.plan.clone(),
+                batch_count: self.batch_count,
+                payload: Bytes::new(),
+            };
+            context.send(sender, Message::Generation(acknowledgement));
         }
         if !message.payload.is_empty() {
             generator.handle_message(sender_seat, message.payload)?;

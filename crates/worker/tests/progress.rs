@@ -238,3 +238,18 @@ fn key_file_with_a_damaged_version_byte_keeps_its_share() {
         assert!(world.get_status(member).has_key);
     }
 }
+
+#[test]
+fn member_that_cannot_send_to_guests_loses_its_seat() {
+    for absent_member in [2, 4] {
+        let mut world = World::start_with_pool(9, 2, 128);
+        world.filter = Box::new(|sender, recipient, message| {
+            !message.is_bulk() || sender != get_member(1) || recipient.group == sender.group
+        });
+        world.kill_worker(get_member(absent_member));
+        world.run_load(to_duration(9000));
+        let slow_members = world.get_status(world.get_coordinator()).slow_members;
+        assert_eq!(slow_members.iter().collect::<Vec<_>>(), [1]);
+        world.assert_no_double_work(500);
+    }
+}
