@@ -431,6 +431,8 @@ fn a_recovery_that_may_have_lost_results_ends_no_live_job_a_second_time() {
 fn a_recovery_keeps_the_jobs_that_were_admitted_after_it_began() {
     let mut scenario = Scenario::new();
     scenario.submit_job(0, 3000);
+    // No entry logs a commit after the recovery began.
+    scenario.0.commit_lag = 2;
     scenario.append_tick(1);
     scenario.submit_job(1, 3000);
     scenario.0.recovery = Some(RecoveryMark {
@@ -441,6 +443,45 @@ fn a_recovery_keeps_the_jobs_that_were_admitted_after_it_began() {
     scenario.append_tick(1);
     assert_eq!(scenario.0.state.count_live_jobs(), 1);
     assert_eq!(scenario.submit_job(0, 3000), CommandResult::Admitted);
+}
+
+#[test]
+fn a_recovery_keeps_every_job_if_the_shard_committed_an_entry_after_it_began() {
+    // A cut-off leader appends entries that it cannot commit.
+    for (commit_lag, expected_count) in [(0, 1), (2, 0)] {
+        let mut scenario = Scenario::new();
+        scenario.submit_job(0, 3000);
+        let time_ms = scenario.0.now.0 + 1;
+        scenario.0.commit_lag = commit_lag;
+        scenario.append_tick(1);
+        scenario.append_tick(1);
+        scenario.0.commit_lag = 0;
+        scenario.0.recovery = Some(RecoveryMark {
+            id: 1,
+            is_lossy: true,
+            time_ms,
+        });
+        scenario.append_tick(1);
+        assert_eq!(scenario.0.state.count_live_jobs(), expected_count);
+    }
+}
+
+#[test]
+fn parameters_that_were_chosen_before_a_recovery_do_not_lower_its_version() {
+    let mut scenario = Scenario::new();
+    let mut parameters = scenario.0.state.get_parameters();
+    parameters.version = 4;
+    let commands = [Command::SetParameters(parameters)];
+    scenario.0.append_entry(1, &commands);
+    scenario.submit_job(0, 3000);
+    assert_eq!(scenario.0.state.get_parameters().version, 4);
+    scenario.0.recovery = Some(RecoveryMark {
+        id: 1,
+        is_lossy: true,
+        time_ms: scenario.0.now.0 + 1,
+    });
+    scenario.0.append_entry(1, &commands);
+    assert_eq!(scenario.0.state.get_parameters().version, 5);
 }
 
 #[test]

@@ -128,6 +128,7 @@ impl LedgerState {
         self.time = Timestamp(entry.time_ms);
         self.seed = entry.seed;
         let commit_index = entry.certification.commit_index;
+        let former_commit_time = self.entry_times.front().map(|entry| entry.1);
         let certified_time = self.record_entry_time(commit_index);
         let is_outage =
             self.time.get_ms_since(certified_time) > self.parameters.outage_threshold_ms;
@@ -139,7 +140,7 @@ impl LedgerState {
             }
         }
         if let Some(recovery) = entry.recovery {
-            self.start_history(recovery);
+            self.start_history(recovery, former_commit_time);
         }
         self.certify_results(commit_index, events);
         self.expire_jobs(events);
@@ -264,7 +265,11 @@ impl LedgerState {
                 self.settings.get_or_insert(settings);
                 CommandResult::Done
             }
-            Command::SetParameters(parameters) => {
+            Command::SetParameters(mut parameters) => {
+                // A recovery can turn on version 5 after the leader has chosen `parameters`.
+                if self.parameters.version >= 5 {
+                    parameters.version = parameters.version.max(5);
+                }
                 self.parameters = parameters;
                 CommandResult::Done
             }

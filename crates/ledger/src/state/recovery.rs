@@ -1,15 +1,22 @@
 //! The first entry after a restore or a forced recovery.
 
 use bulwark_consensus::RecoveryMark;
+use bulwark_protocol::time::Timestamp;
 
 use super::{LedgerState, job::LiveJob};
 
 impl LedgerState {
-    /// Call it before the entry certifies or expires any job.
-    pub(super) fn start_history(&mut self, recovery: RecoveryMark) {
+    /// Call it before the entry certifies or expires any job. `former_commit_time` is the time of the
+    /// newest entry that the former history has logged as committed.
+    pub(super) fn start_history(
+        &mut self,
+        recovery: RecoveryMark,
+        former_commit_time: Option<Timestamp>,
+    ) {
+        // A commit after the recovery began shows that the shard has recovered without it.
+        let is_lossy = recovery.is_lossy && former_commit_time < Some(Timestamp(recovery.time_ms));
         // A lost entry may have decided any earlier live job, and its bank may have that result.
-        let is_uncertain =
-            |job: &LiveJob| recovery.is_lossy && job.admitted_at.0 < recovery.time_ms;
+        let is_uncertain = |job: &LiveJob| is_lossy && job.admitted_at.0 < recovery.time_ms;
         self.provisional
             .retain(|(_, key)| !is_uncertain(&self.jobs[key]));
         let uncertain_jobs = self.jobs.iter().filter(|(_, job)| is_uncertain(job));
