@@ -67,10 +67,12 @@ impl PublicBundle {
         let config = directory.read_config()?.node;
         let topology = self.read_topology()?;
         topology.validate()?;
-        let keys = OwnKeys::load(&topology, &config, directory)?;
         let installed_file = directory.path.join(&config.topology_file);
-        if installed_file.exists() {
-            let installed = files::read_topology(&installed_file)?;
+        let installed = (installed_file.exists())
+            .then(|| files::read_topology(&installed_file))
+            .transpose()?;
+        let keys = OwnKeys::load(&topology, installed.as_ref(), &config, directory)?;
+        if let Some(installed) = installed {
             if topology.revision <= installed.revision && !topology.has_same_file(&installed) {
                 let reason = format!(
                     "the bundle has revision {}, which does not follow the installed revision {}",
@@ -187,6 +189,7 @@ impl OwnKeys {
     /// Fails if `topology` accepts a key for the process that `directory` does not hold, or has not held.
     fn load(
         topology: &Topology,
+        installed: Option<&Topology>,
         config: &NodeConfig,
         directory: &ProcessDirectory,
     ) -> Result<Self, DeployError> {
@@ -204,6 +207,14 @@ impl OwnKeys {
         let mut has_all_keys = pinned_digests.iter().all(|digest| digests.contains(digest));
         if let NodeId::Agent(id) = node {
             has_all_keys &= topology.activate_root_secret(id.bank, &mut secret);
+            // An agent that was replaced after `installed` may hold a next secret that the authority never saw.
+            let replacement_revision = topology.find_agent_replacement_revision(id.bank);
+            let next_key = secret.derive_next_verifying_key();
+            if installed.is_some_and(|installed| Some(installed.revision) < replacement_revision)
+                && (topology.list_verifying_keys(id.bank)).all(|key| Some(key) != next_key)
+            {
+                secret.discard_next_version();
+            }
         }
         // A former key stays for as long as the topology accepts it.
         let first_index = (digests.iter())

@@ -31,7 +31,7 @@ pub struct RotationRequest {
     format_version: u32,
     pub(crate) name: NodeId,
     pub(crate) next_key: NextKey,
-    /// The revision in which the process replaced another, whose `install` refuses that revision.
+    /// The revision that last replaced a holder of the key, whose `install` refuses that revision.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub(crate) replacement_revision: Option<u64>,
 }
@@ -45,13 +45,25 @@ pub(crate) enum NextKey {
     VerifyingKey(PublicKey),
 }
 
+impl NextKey {
+    /// Returns the revision that last replaced `node`, or for a root secret any agent of its bank.
+    pub fn find_replacement_revision(&self, node: NodeId, topology: &Topology) -> Option<u64> {
+        match (self, node) {
+            (Self::VerifyingKey(_), NodeId::Agent(id)) => {
+                topology.find_agent_replacement_revision(id.bank)
+            }
+            _ => topology.replacement_revisions.get(&node).copied(),
+        }
+    }
+}
+
 impl RotationRequest {
     fn new(name: NodeId, next_key: NextKey, topology: &Topology) -> Self {
         Self {
             format_version: ROTATION_REQUEST_FORMAT_VERSION,
             name,
+            replacement_revision: next_key.find_replacement_revision(name, topology),
             next_key,
-            replacement_revision: topology.replacement_revisions.get(&name).copied(),
         }
     }
 

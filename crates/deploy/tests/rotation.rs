@@ -339,6 +339,42 @@ fn no_rotation_uses_a_pending_request_of_a_replaced_process() {
 }
 
 #[test]
+fn no_other_agent_rotates_to_a_next_secret_that_a_replaced_agent_held() {
+    let directory = tempfile::tempdir().unwrap();
+    let (authority, [first_agent]) = create_cluster(directory.path());
+    let backup = read_identity_file(&first_agent, "root-secret");
+    let plan: ProcessPlan = toml::from_str(
+        "name = 'bank:bank-01:1'\naddress = '127.0.0.1:2'\nagent.positions = { source = 'none' }",
+    )
+    .unwrap();
+    let second_agent = ProcessDirectory::new(directory.path(), plan.name);
+    let request = second_agent.create(&plan, Some(backup.parse().unwrap()));
+    authority.add_processes(&[request.unwrap()]).unwrap();
+    authority.bundle.install_into(&second_agent).unwrap();
+    let mut agents = [second_agent, first_agent];
+    let exposed_requests = [ProcessDirectory::prepare_root_secret(&agents).unwrap()];
+    let exposed_text = read_identity_file(&agents[1], "root-secret");
+
+    let (replacement, request) = generate_agent(directory.path(), Some(&backup));
+    authority.replace_process(&request).unwrap();
+    agents[1] = replacement;
+    let install_revision =
+        || (agents.iter()).for_each(|agent| authority.bundle.install_into(agent).unwrap());
+    install_revision();
+    let error = (authority.begin_rotation(&exposed_requests, false)).unwrap_err();
+    assert!(error.to_string().contains("revision 3"), "{error}");
+    let requests = [ProcessDirectory::prepare_root_secret(&agents).unwrap()];
+    assert_ne!(read_identity_file(&agents[0], "root-secret"), exposed_text);
+
+    // The new secret survives a repeated `install`, and one that adds the key history after `begin`.
+    install_revision();
+    authority.begin_rotation(&requests, false).unwrap();
+    fs::remove_file(agents[0].path.join("key-history.json")).unwrap();
+    install_revision();
+    complete_rotation(&authority, &agents[0]);
+}
+
+#[test]
 fn a_removed_bank_returns_with_a_backup_from_before_the_switch() {
     let directory = tempfile::tempdir().unwrap();
     let (authority, agents) = create_cluster(directory.path());

@@ -137,7 +137,7 @@ impl Authority {
         let endpoint = topology
             .get_endpoint(name)
             .ok_or(DeployError::UnknownProcess(name))?;
-        if let Some(&revision) = topology.replacement_revisions.get(&name)
+        if let Some(revision) = request.next_key.find_replacement_revision(name, topology)
             && request.replacement_revision != Some(revision)
         {
             return Err(refuse(&format_args!(

@@ -63,6 +63,14 @@ impl Topology {
         self
     }
 
+    /// Returns the revision that last replaced an agent of `bank`.
+    pub fn find_agent_replacement_revision(&self, bank: BankId) -> Option<u64> {
+        (self.replacement_revisions.iter())
+            .filter(|(node, _)| matches!(node, NodeId::Agent(id) if id.bank == bank))
+            .map(|(_, &revision)| revision)
+            .max()
+    }
+
     /// Returns whether `other` differs at most in its key history.
     pub fn has_same_file(&self, other: &Self) -> bool {
         self.clone().with_key_history(other.build_key_history()) == *other
