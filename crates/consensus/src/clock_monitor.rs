@@ -26,6 +26,12 @@ impl Shared {
         let (mut clock, reading) = self.lock_ledger_clock();
         clock.detect_gap(reading)
     }
+
+    /// See [`LedgerClock::is_gap_disputed`].
+    pub fn is_clock_gap_disputed(&self) -> bool {
+        let (mut clock, reading) = self.lock_ledger_clock();
+        clock.is_gap_disputed(reading)
+    }
 }
 
 /// Runs until the task is cancelled.

@@ -29,6 +29,14 @@ struct Absences {
     start_log_id: Option<LogId>,
 }
 
+impl Absences {
+    fn get_present_mask(&self) -> u8 {
+        (self.missed_counts.iter()).fold(0, |mask, (index, &count)| {
+            mask | u8::from(count == 0) << index
+        })
+    }
+}
+
 /// Checks each term of leadership, until the task is cancelled.
 pub(crate) async fn monitor_leadership<R: Send + 'static>(
     shared: Arc<Shared>,
@@ -64,6 +72,12 @@ pub(crate) async fn monitor_leadership<R: Send + 'static>(
                     "no entry commits, and a follower reaches more replicas; handing leadership over"
                 );
                 hand_over_leadership(&shared, &queue, &raft, successor_mask).await;
+                break;
+            }
+            if shared.is_clock_gap_disputed() {
+                tracing::warn!("no majority confirms this leader's clock; handing leadership over");
+                shared.latencies.lock().record_demotion(Duration::ZERO);
+                hand_over_leadership(&shared, &queue, &raft, absences.get_present_mask()).await;
                 break;
             }
             if is_leader_slow(&shared, &mut detector) {

@@ -109,10 +109,24 @@ impl LedgerClock {
             false => MAX_READING_INTERVAL,
         };
         if elapsed > limit {
+            if self.is_gap_unconfirmed {
+                // These intervals may include a step, which the next samples would then confirm.
+                (self.peers)
+                    .retain(|_, peer| peer.sent_at < self.gap_ended_at || peer.confirms_gap);
+            }
             self.gap_ended_at = reading.instant;
             self.is_gap_unconfirmed = self.offset.is_some();
         }
         self.is_gap_unconfirmed
+    }
+
+    /// Returns whether a gap has outlasted the stall timeout, although a majority has answered since.
+    pub fn is_gap_disputed(&mut self, reading: ClockReading) -> bool {
+        let has_gap = self.detect_gap(reading);
+        let answers = (self.peers.values()).filter(|peer| peer.sent_at >= self.gap_ended_at);
+        has_gap
+            && reading.instant - self.gap_ended_at > self.config.get_stall_timeout()
+            && 1 + answers.count() >= self.config.get_majority()
     }
 
     /// Records that the clock of peer `index` showed `wall_time` between `sent_at` and `reading`.

@@ -175,3 +175,15 @@ fn three_correct_clocks_bound_the_lag_at_any_delays() {
     }
     assert!(agreement_count > 1000);
 }
+
+#[test]
+fn a_later_pause_does_not_confirm_a_step() {
+    let mut fixture = Fixture::new();
+    fixture.sample_clocks(&[0; 3]);
+    fixture.instant += convert_ms(3_600_000);
+    for _ in 0..3 {
+        assert_eq!(fixture.sample_clocks(&[3_600_000, 0, 0]), None);
+        fixture.pause_process(1000);
+    }
+    assert_eq!(fixture.sample_clocks(&[0; 3]), Some(0));
+}

@@ -40,11 +40,15 @@ impl Ledger {
         check_ownership(&view, self.shard, caller, &job.header)?;
         let manifest = job.build_manifest();
         check_inputs(&manifest)?;
-        let now = (self.replica.get_ledger_time()).ok_or(RequestError::OutcomeUnknown)?;
         // The agent's and this replica's estimates of ledger time can each be off by the skew bound.
         let max_timeout_ms = u64::from(*TIMEOUT_RANGE_MS.end())
             .saturating_add(2 * view.topology.settings.clock_skew_bound_ms);
-        let (deadline, now) = (job.header.deadline, Timestamp(now));
+        let (deadline, mut now) = (job.header.deadline, self.get_lower_time_bound());
+        // A follower that gets entries may have no ledger time, and its copy may be needed.
+        if deadline.get_ms_since(now) > max_timeout_ms {
+            self.replica.wait_for_ledger_time().await;
+            now = Timestamp((self.replica.get_ledger_time()).ok_or(RequestError::OutcomeUnknown)?);
+        }
         require!(
             deadline.get_ms_since(now) <= max_timeout_ms,
             "deadline {deadline} is more than {max_timeout_ms} ms after ledger time {now}"
@@ -65,6 +69,12 @@ impl Ledger {
             self.announce_inputs(vec![digest]);
         }
         Ok(LedgerResponse::InputsStored)
+    }
+
+    /// Returns ledger time, or without it the time of the last applied entry.
+    fn get_lower_time_bound(&self) -> Timestamp {
+        (self.replica.get_ledger_time())
+            .map_or_else(|| self.shared.core.lock().state.get_time(), Timestamp)
     }
 
     /// Returns the time before which every deadline has passed, also while no entry is applied.

@@ -246,9 +246,9 @@ impl Ledger {
         );
         if !is_for_holder {
             self.wait_for_first_commit().await;
-        }
-        if is_for_holder || self.status.borrow().role == Role::Leader {
-            self.replica.wait_for_ledger_time().await;
+            if self.require_leadership().is_ok() {
+                self.replica.wait_for_ledger_time().await;
+            }
         }
         let needs_history =
             !is_for_holder && matches!(request, LedgerRequest::Bank(_) | LedgerRequest::Group(_));

@@ -1,11 +1,11 @@
 //! A leader whose log commits, but which cannot serve its clients.
 
-use std::sync::atomic::Ordering;
+use std::{sync::atomic::Ordering, time::Duration};
 
 use bulwark_consensus::{ReplicaIndex, Role};
 use bulwark_protocol::ids::{BankId, GroupId, NodeId, WorkerId};
 
-use crate::support::{REPLICA_INDEXES, Shard, wait_until};
+use crate::support::{REPLICA_INDEXES, Shard, client::Client, wait_until};
 
 async fn wait_for_leader(shard: &Shard, is_expected: impl Fn(u8) -> bool) -> ReplicaIndex {
     let is_leader = |index| shard.get_replica(index).watch_status().borrow().role == Role::Leader;
@@ -53,4 +53,25 @@ async fn leader_with_a_stalled_read_hands_over_and_is_not_ready() {
     wait_for_cause(Some("terminal store: a read has stalled")).await;
     shard.store_stalls[usize::from(stalled)].store(false, Ordering::Relaxed);
     wait_for_cause(None).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_lease_expires_although_every_commit_is_slow() {
+    let client = Client::create().await;
+    client.submit_job(0, 60_000).await;
+    wait_until(async || {
+        client.send_report(Vec::new()).await;
+        client.list_leases().await.pop()
+    })
+    .await;
+    let delay_writes = async {
+        for _ in 0..80 {
+            let _stall = client.shard.write_lock.write().await;
+            tokio::time::sleep(Duration::from_millis(500)).await;
+        }
+    };
+    tokio::select! {
+        () = delay_writes => panic!("the lease is live 40 s after its last renewal"),
+        () = wait_until(async || client.list_leases().await.is_empty().then_some(())) => {}
+    }
 }

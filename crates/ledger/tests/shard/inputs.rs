@@ -237,3 +237,21 @@ async fn a_replica_that_fails_at_every_start_deletes_expired_inputs() {
     })
     .await;
 }
+
+/// The runtime has one thread, so blocking it pauses every replica.
+#[tokio::test]
+async fn a_replica_stores_copies_while_too_few_peers_confirm_its_pause() {
+    let client = Client::create().await;
+    client.shard.wait_for_voters().await;
+    let job = build_distinct_job(&client, 0, 30_000).await;
+    for index in 2..REPLICA_INDEXES.end {
+        client.shard.stop_replica(index).await.expect("no failure");
+    }
+    std::thread::sleep(std::time::Duration::from_secs(1));
+    let request = LedgerRequest::StoreInputs(job.clone().into());
+    (client
+        .shard
+        .send_to_replica(0, NodeId::Agent(BANK.into()), request))
+    .await;
+    assert_eq!(list_holders(&client, INPUT_DIRECTORY, &job), [0]);
+}
