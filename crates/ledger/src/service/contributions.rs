@@ -136,7 +136,7 @@ impl Ledger {
         self.wait_for_current_history().await?;
         // Only the time of a committed entry rules out a later admission. An idle log needs a new one.
         let get_log_time = || self.shared.core.lock().state.time;
-        let uncommitted_times = get_log_time()..self.get_leader_time()?;
+        let uncommitted_times = get_log_time()..self.wait_for_leader_time().await?;
         if (spans.iter()).any(|span| uncommitted_times.contains(&span.last_deadline)) {
             self.commit_current_time().await?;
         }

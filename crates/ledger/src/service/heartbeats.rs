@@ -23,7 +23,7 @@ impl Ledger {
         let response_time =
             (self.lock_probes()).record_heartbeat(agent, &heartbeat, Instant::now());
         sleep_until(response_time).await;
-        let time = self.get_leader_time()?;
+        let time = self.wait_for_leader_time().await?;
         let credits = {
             let core = &mut *self.shared.core.lock();
             (core.admission.allocator).grant_credits(agent, &core.state, time)

@@ -117,7 +117,7 @@ impl Ledger {
                 }
                 Lookup::Absent { .. } => return Ok(None),
                 Lookup::Live { record, cutoff } => {
-                    if self.get_leader_time()? < cutoff {
+                    if self.wait_for_leader_time().await? < cutoff {
                         return Ok(Some(record));
                     }
                     self.replica.request_tick();

@@ -444,6 +444,13 @@ impl Ledger {
         time.map(Timestamp).ok_or(RequestError::NotLeader)
     }
 
+    /// Like [`Self::get_leader_time`], for a request that has waited. A pause meanwhile does not fail it.
+    async fn wait_for_leader_time(&self) -> Result<Timestamp, RequestError> {
+        self.require_leadership()?;
+        self.replica.wait_for_ledger_time().await;
+        self.get_leader_time()
+    }
+
     /// No job waits for a few acknowledgements, or for the report of a group without jobs.
     fn select_urgency(&self, command: &Command) -> Urgency {
         let is_deferrable = match command {

@@ -104,7 +104,7 @@ impl Ledger {
         checked_sequence: u64,
     ) -> Result<Option<BankResponse>, RequestError> {
         let settings = self.commit_settings().await?;
-        let now = self.get_leader_time()?;
+        let now = self.wait_for_leader_time().await?;
         check_header(
             view,
             &settings,
@@ -121,7 +121,7 @@ impl Ledger {
         let digest = job.compute_digest();
         let holder_mask = self.wait_for_holders(digest, stored_mask).await;
         tracing::debug!(target: "timeline", job = %job.header.job_id, "inputs stored");
-        let now = self.get_leader_time()?;
+        let now = self.wait_for_leader_time().await?;
         let logged_job = LoggedJob::new(
             job,
             Some(InputLocation {

@@ -3,9 +3,16 @@
 use std::{sync::atomic::Ordering, time::Duration};
 
 use bulwark_consensus::{ReplicaIndex, Role};
-use bulwark_protocol::ids::{BankId, GroupId, NodeId, WorkerId};
+use bulwark_protocol::{
+    ids::{BankId, GroupId, NodeId, WorkerId},
+    ledger_api::{BankRequest, LedgerRequest, LedgerResponse},
+};
 
-use crate::support::{REPLICA_INDEXES, Shard, client::Client, wait_until};
+use crate::support::{
+    REPLICA_INDEXES, Shard,
+    client::{BANK, Client},
+    wait_until,
+};
 
 async fn wait_for_leader(shard: &Shard, is_expected: impl Fn(u8) -> bool) -> ReplicaIndex {
     let is_leader = |index| shard.get_replica(index).watch_status().borrow().role == Role::Leader;
@@ -74,4 +81,25 @@ async fn a_lease_expires_although_every_commit_is_slow() {
         () = delay_writes => panic!("the lease is live 40 s after its last renewal"),
         () = wait_until(async || client.list_leases().await.is_empty().then_some(())) => {}
     }
+}
+
+/// The runtime has one thread, so blocking it pauses every replica. The retries allow for elections.
+#[tokio::test]
+async fn a_pause_of_the_leader_does_not_fail_a_waiting_heartbeat() {
+    let client = Client::create().await;
+    let heartbeat = BankRequest::Heartbeat(Default::default());
+    for _ in 0..5 {
+        client.call_as_bank(BANK, heartbeat.clone()).await;
+        let leader = (client.shard).get_replica(wait_for_leader(&client.shard, |_| true).await);
+        let request = LedgerRequest::Bank(heartbeat.clone());
+        let pause = async { std::thread::sleep(Duration::from_millis(300)) };
+        let (response, ()) = tokio::join!(
+            leader.handle_request(NodeId::Agent(BANK.into()), request),
+            pause
+        );
+        if matches!(response, LedgerResponse::Bank(_)) {
+            return;
+        }
+    }
+    panic!("every heartbeat failed");
 }
