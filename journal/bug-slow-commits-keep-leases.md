@@ -10,6 +10,6 @@ Found by an independent model tester.
 threshold. The lease duration and the offer lifetime grow equally, because the false outages had kept both alive. These are logged parameters, so no rule of the
 state machine changes. Extending a lease only once would need a new rule, and would expire healthy groups' leases.
 
-**Test.** `regular_slow_commits_are_no_outage`.
+**Tests.** `regular_slow_commits_are_no_outage` and `a_lease_expires_although_every_commit_is_slow`.
 
 **Cost.** While commits are slow, a dead group's jobs wait two commits longer. Commits of over 8 s still count as an outage.

@@ -45,14 +45,15 @@ fn a_paused_majority_continues_although_its_clocks_disagree() {
 fn a_leader_without_ledger_time_hands_over() {
     for seed in 0..5 {
         simulate(seed, |world| async move {
-            let (leader, [first, _, stopped @ ..]) = world.converge_shard().await;
+            let (leader, [first, second, stopped @ ..]) = world.converge_shard().await;
             stopped
                 .into_iter()
                 .for_each(|index| world.crash_replica(index));
             sleep_ms(3000).await;
             world.lock_node(leader).clock_offset_ms = 9000;
             world.lock_node(first).clock_offset_ms = 18_000;
-            sleep_ms(100).await;
+            sleep_ms(3000).await;
+            assert_eq!(world.find_leader(), Some(second));
             world.write_until_acknowledged().await;
         });
     }
