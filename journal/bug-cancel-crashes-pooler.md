@@ -7,10 +7,12 @@ Found by `test_reloads_a_restart_and_a_failover_behind_pgbouncer`.
 **Cause.** The agent cancelled a transaction that was still waiting for a backend. Unlike libpq, the driver closes the request's connection at once,
 and PgBouncer's log shows that it then closed that client twice.
 
-**Fix.** No cancel request is sent before the server has answered `BEGIN`, nor before both statements of a lookup have had their timeout.
+**Fix.** The agent sends no cancel request. It calls `pg_cancel_backend` on a new connection, for the backend and start time of the stuck transaction.
+A first fix only omitted the request before the answer to `BEGIN`, which left a server that freezes within a transaction.
 
-**Test.** `test_pgbouncer_gets_no_cancel_request_for_a_silent_server`, in `clients/python/tests/test_postgresql_connections.py`. The crash itself is a
-race, so the test asserts that its trigger is absent.
+**Rejected.** Keeping the request's connection open, as libpq does: a timeout or a restart of the agent would still close it first.
 
-**Cost.** A query that ignores `statement_timeout` is cancelled 1.5 s later. That request, and one for a server that freezes within a transaction,
-still reach the pooler.
+**Test.** `test_pgbouncer_gets_no_cancel_request_for_a_silent_server` and `test_pgbouncer_gets_no_cancel_request_for_a_frozen_transaction`, in
+`clients/python/tests/test_postgresql_connections.py`. The crash itself is a race, so the tests assert that its trigger is absent.
+
+**Cost.** A query that ignores `statement_timeout` is cancelled 1.5 s later, and only if the server or the pooler has a free connection.

@@ -7,12 +7,13 @@ Found by an independent model tester.
 **Cause.** The manual asked for `UNION ALL`, but nothing enforced it, and a probe with one loan cannot show it.
 
 **Fix.** The health check follows the amounts through the query's plan, and refuses a node that merges rows by them and the borrower alone.
+The plan does not say whether a further column identifies a loan, so any other merge of amounts, also in a materialized `WITH` query, needs
+`allow_distinct_by_loan`. A function needs [`allow_opaque_sources`](bug-sum-in-query.md).
 
 **Rejected.** Refusing every `DISTINCT`. With the loan's ID it is the right way to count a joint loan once, and the planner adds one for `IN`.
+A unique index is no evidence either: it can be that of the customers, and a table of joint loans has none on the loan.
 
-**Test.** `test_query_that_merges_equal_loans_needs_their_id`, in `clients/python/tests/test_postgresql.py`.
+**Test.** `test_query_that_merges_equal_loans_needs_their_id` and `test_distinct_in_a_materialized_with_query_is_refused`, in
+`clients/python/tests/test_postgresql.py`.
 
-**Cost.** Such a query must be corrected before the upgrade; `bulwark book check-database` shows it.
-
-**Still open.** The plan does not say whether a further column identifies a loan, and functions and materialized `WITH` queries are not followed.
-`test_distinct_with_a_column_that_identifies_no_loan_is_refused`, in `clients/python/tests/test_postgresql_limits.py`, is expected to fail.
+**Cost.** Such a query must be corrected or declared before the upgrade; `bulwark book check-database` shows it.

@@ -20,5 +20,7 @@ release found.
 **Cost.** Two lookups for a request with optional punctuation. A bank whose table has such punctuation is unavailable until the pattern requires it or
 the query ignores it.
 
-`optional_hyphen_beside_a_required_one_does_not_change_the_borrower` shows that an optional hyphen beside a required one still gives two borrowers, and is
-expected to fail.
+**An optional separator beside a required one**, as under `A-[0-9]{3}-?[0-9]{3}`, still gave two borrowers, since punctuation was removed only all at
+once. Each separator is now removed if the pattern makes it optional at that offset alone. Removing every optional one would join `b-1-23` and `b-12-3`.
+`optional_hyphen_beside_a_required_one_does_not_change_the_borrower` tests both. An ID with several separators costs one more match for each, and in a
+CSV book the other spelling of an ID with letters fails its check.

@@ -7,10 +7,11 @@ BOOK12, found by an independent model tester.
 **Cause.** The canonical form removes all punctuation from eight or more digits, and the format was matched against that.
 
 **Fix.** A format joins the parts of a text only across characters that group digits, only if no part is an ID by itself, and never together with
-padding. Thousands separators remain an exception, since spreadsheets write them. The canonical form is unchanged, because audit digests store it.
+padding. Thousands separators remain an exception, since spreadsheets write them, unless commas or spaces separate parts that are all IDs, as in
+`101,102`. The canonical form is unchanged, because audit digests store it.
 
-**Test.** `lists_masks_and_suffixes_are_not_joined_into_an_id`, in `crates/protocol/src/borrower_id/tests.rs`.
+**Test.** `lists_masks_and_suffixes_are_not_joined_into_an_id` and `list_that_looks_like_a_grouped_number_is_not_joined_into_an_id`, in
+`crates/protocol/src/borrower_id/tests.rs`.
 
 **Cost.** Under a pattern of variable length such as `[0-9]+`, `123-45-6789` is refused in books and requests. A fixed length accepts it.
-
-`list_that_looks_like_a_grouped_number_is_not_joined_into_an_id` shows that the list `101,102` is still read as one ID, and is expected to fail.
+The same holds for `101,102` as a spelling of 101102.

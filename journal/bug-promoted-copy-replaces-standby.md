@@ -15,7 +15,8 @@ it.
 `test_promoted_standby_is_used_beside_the_other_standbys` for an ordinary failover, in `clients/python/tests/test_postgresql_currency.py`.
 
 **Cost.** If a primary dies without closing its connections, the source is out until the other listed standbys are repointed or reach
-`wal_receiver_timeout`. A drill still looks like a failover while no listed standby streams, or if the copy has both its own standby and more WAL than
-the primary.
+`wal_receiver_timeout`.
 
-`test_only_listed_standby_is_not_used_after_its_promotion_in_a_drill` shows the first case, and is expected to fail.
+**With no other listed standby**, a drill and a failover look the same. So the agent records which host is the primary, and a promotion is an outage
+unless that host is listed: `test_only_listed_standby_is_not_used_after_its_promotion_in_a_drill`. A bank that lists only standbys must now delete the
+file of timelines after one of them is promoted. A drill while the listed primary is unreachable still looks like a failover.

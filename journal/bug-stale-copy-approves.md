@@ -18,6 +18,6 @@ ones.
 
 **Cost.** Such a bank must add `lag_query`. Each host gets a health check every second, which reads `pg_locks`.
 
-**Still open.** A table that a batch job fills, or a copy behind a foreign table, still needs no `lag_query`.
+**Still open.** A table that a batch job fills needs no `lag_query`. A foreign table needs [`allow_opaque_sources`](bug-sum-in-query.md).
 `test_faulty_table_that_equals_a_right_one_is_refused`, in `clients/python/tests/test_postgresql_limits.py`, shows a stale table with the same content
 as a current one.

@@ -9,7 +9,7 @@ other rows. No probe had to confirm the unit of the variable-rate column.
 
 **Fix.** The health check runs `EXPLAIN ANALYZE` for each probe, and requires a row from every branch of a `UNION`. It refuses a table with row
 security that only a function reads, if any function has `SET row_security = on`. Without a probe that has variable-rate debt, such debt is used only
-if it exceeds 1% of a row's balance, which dollars cannot.
+if it exceeds 1% of a row's balance, which dollars cannot. A foreign server can hide rows, so it needs [`allow_opaque_sources`](bug-sum-in-query.md).
 
 **Rejected.** A probe for each partition: they share their columns and unit, and future ones are empty.
 
@@ -18,6 +18,6 @@ if it exceeds 1% of a row's balance, which dollars cannot.
 
 **Cost.** Banks must add the missing probes before the upgrade.
 
-**Still open.** A half-loaded table, single rows with another unit or ID, and rows that a foreign server hides.
+**Still open.** A half-loaded table, and single rows with another unit or ID.
 `test_faulty_table_that_equals_a_right_one_is_refused`, in `clients/python/tests/test_postgresql_limits.py`, builds such tables and right ones with
 the same content.

@@ -115,6 +115,16 @@ def test_table_that_pads_its_ids_hides_no_debt(server: Server, source: Source) -
         assert outcomes == ["declined", "declined", "input_out_of_range", "approved"]
 
 
+def test_id_that_is_padded_to_a_length_of_no_probe_is_found(server: Server, source: Source) -> None:
+    server.run_sql("INSERT INTO loans VALUES ('1001', 5000000, 60000), ('00001002', 40000000, 1)")
+    with (
+        source.declare_format(pattern="[0-9]+"),
+        source.start_agent(server.build_connection(), probe_id="1001"),
+    ):
+        source.wait_until_ready()
+        assert [source.get_outcome(id) for id in ["1002", "1003"]] == ["declined", "approved"]
+
+
 def test_id_of_another_length_is_no_padded_spelling(server: Server, source: Source) -> None:
     server.run_sql("""INSERT INTO loans VALUES ('10043069000100', 5000000, 60000),
         ('00043069000100', 40000000, 1)""")

@@ -7,7 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 
 import pytest
-from postgresql import COLUMNS, Server, Source, start_server
+from postgresql import COLUMNS, Server, Source
 from support import generate_id, run_check, submit_check
 
 from bulwark_client import ApiError, OutcomeUnknownError
@@ -73,31 +73,3 @@ def test_retries_of_one_bank_fail_no_check_of_another(server: Server, source: So
             raise KnownBugError(f"the check of another bank got {error}") from error
         finally:
             is_finished.set()
-
-
-@pytest.mark.xfail(raises=KnownBugError, strict=True, reason="padded-rows-miss-debt")
-def test_id_that_is_padded_to_a_length_of_no_probe_is_found(server: Server, source: Source) -> None:
-    server.run_sql("INSERT INTO loans VALUES ('1001', 5000000, 60000), ('00001002', 40000000, 1)")
-    with (
-        source.declare_format(pattern="[0-9]+"),
-        source.start_agent(server.build_connection(), probe_id="1001"),
-    ):
-        source.wait_until_ready()
-        if source.get_outcome("1002") == "approved":
-            raise KnownBugError("the debtor 1002, whose row has 00001002, is approved")
-
-
-@pytest.mark.xfail(raises=KnownBugError, strict=False, reason="promoted-copy-replaces-standby")
-def test_only_listed_standby_is_not_used_after_its_promotion_in_a_drill(source: Source) -> None:
-    with (
-        start_server() as primary,
-        start_server(primary) as standby,
-        source.start_agent(primary.build_connection(standby.port), max_standby_lag_seconds=3600),
-    ):
-        source.assert_working()
-        standby.run_pg_ctl("promote")
-        primary.run_sql("INSERT INTO loans VALUES ('new', 40000000, 300000)")
-        # The agent withholds a promoted server for up to 4 s.
-        time.sleep(6)
-        if source.get_outcome("new") == "approved":
-            raise KnownBugError("a debtor whose loan only the primary has is approved")

@@ -59,7 +59,7 @@ def test_fault_of_one_borrower_fails_only_that_job(server: Server, source: Sourc
         END $$
     """)
     query = build_query("faults", columns=COLUMNS.replace(" 0 ", " get_zero(borrower) "))
-    with source.start_agent(server.build_connection(), query):
+    with source.start_agent(server.build_connection(), query, allow_opaque_sources=True):
         source.assert_working()
         faulty_ids = "absent raises fraction invalid huge negative many divides denied slow"
         for borrower_id in faulty_ids.split():
@@ -177,7 +177,11 @@ def test_decimal_amounts_are_read_in_the_declared_unit(
 ) -> None:
     query = build_query(table, columns=COLUMNS.replace("cents", unit))
     with source.start_agent(
-        server.build_connection(), query, amount_unit=unit, lag_query="SELECT 0"
+        server.build_connection(),
+        query,
+        amount_unit=unit,
+        lag_query="SELECT 0",
+        allow_opaque_sources=True,
     ):
         source.assert_working()
         assert (source.get_outcome("at"), source.get_outcome("up")) == ("approved", "declined")
@@ -345,7 +349,9 @@ def test_table_that_is_refilled_during_a_lookup_is_not_empty(
         expected = {"declined", UNUSABLE}
     options = r"options='-c default_transaction_isolation=serializable'"
     with (
-        source.start_agent(server.build_connection(options=options), query),
+        source.start_agent(
+            server.build_connection(options=options), query, allow_opaque_sources=True
+        ),
         ThreadPoolExecutor() as executor,
     ):
         source.assert_working()
@@ -374,7 +380,10 @@ def test_overdue_lookup_is_repeated(server: Server, source: Source, slow_id: str
         END $$
     """)
     query = build_query("loans", "(SELECT delay_lookup($1)) AND borrower = $1")
-    with source.start_agent(server.build_connection(), query), ThreadPoolExecutor(4) as executor:
+    with (
+        source.start_agent(server.build_connection(), query, allow_opaque_sources=True),
+        ThreadPoolExecutor(4) as executor,
+    ):
         source.assert_working()
         outcomes = list(executor.map(source.get_outcome, ["indebted", "unknown"] * 70))
     assert outcomes == ["declined", "approved"] * 70
@@ -398,6 +407,22 @@ def test_overloaded_source_blames_no_borrower(
             outcomes.append(executor.submit(source.get_outcome, "unknown"))
             time.sleep(0.2)
         assert {outcome.result() for outcome in outcomes} <= {"approved", "refused"}
+
+
+def test_lookup_that_is_as_slow_as_the_probes_is_not_repeated(
+    server: Server, source: Source
+) -> None:
+    delay = "(SELECT count(pg_sleep(0.12)) WHERE $1 IS NOT NULL) > 0"
+    query = build_query("loans", f"{delay} AND borrower = $1")
+    borrower_ids = ["countedfirst", "countedsecond", "countedthird"]
+    server.run_sql("GRANT SET ON PARAMETER log_statement TO bulwark")
+    connection = server.build_connection(options="options='-c log_statement=all'")
+    with source.start_agent(connection, query):
+        source.wait_until_ready()
+        assert [source.get_outcome(id) for id in borrower_ids] == ["approved"] * 3
+    lines = (server.directory / "server.log").read_text().splitlines()
+    # One attempt has two statements. A loaded host can make a single lookup overdue.
+    assert min(sum(id in line for line in lines) for id in borrower_ids) == 2
 
 
 def test_sum_within_a_loan_can_be_allowed(server: Server, source: Source) -> None:
@@ -431,6 +456,7 @@ def test_query_that_merges_equal_loans_needs_their_id(
         CREATE TABLE IF NOT EXISTS twins (id, borrower, balance, payment) AS
         VALUES (1, 'probe'::varchar, 5000000, 60000), (2, 'indebted', 20000000, 1),
             (3, 'indebted', 20000000, 1);
+        ALTER TABLE twins ADD IF NOT EXISTS product text DEFAULT 'mortgage';
         CREATE INDEX IF NOT EXISTS twins_borrower ON twins (borrower)
     """)
     # A disabled node that the plan still needs has a cost that starts JIT compilation.
@@ -438,8 +464,40 @@ def test_query_that_merges_equal_loans_needs_their_id(
     with source.start_agent(connection, query.format(key="")):
         assert source.get_outcome() == "refused"
         source.assert_unavailable("two loans with equal amounts")
-    with source.start_agent(connection, query.format(key="id,")):
+    with source.start_agent(connection, query.format(key="product,")):
+        assert source.get_outcome() == "refused"
+        source.assert_unavailable("set allow_distinct_by_loan = true")
+    with source.start_agent(connection, query.format(key="id,"), allow_distinct_by_loan=True):
         source.assert_working()
+
+
+def test_distinct_in_a_materialized_with_query_is_refused(server: Server, source: Source) -> None:
+    query = f"WITH book AS MATERIALIZED (SELECT DISTINCT * FROM loans) {build_query('book')}"
+    with source.start_agent(server.build_connection(), query):
+        assert source.get_outcome() == "refused"
+        source.assert_unavailable("set allow_distinct_by_loan = true")
+
+
+def test_sum_in_a_function_or_behind_a_foreign_table_is_refused(
+    server: Server, source: Source
+) -> None:
+    server.run_sql("""
+        CREATE TABLE entries AS TABLE loans UNION ALL VALUES ('indebted', -39000000, -300000);
+        CREATE VIEW summed AS
+            SELECT borrower, sum(balance) balance, sum(payment) payment FROM entries GROUP BY 1;
+        CREATE FUNCTION list_summed() RETURNS SETOF summed LANGUAGE plpgsql
+            AS 'BEGIN RETURN QUERY TABLE summed; END';
+        CREATE FUNCTION "Find Sum"(id text) RETURNS summed LANGUAGE sql STABLE
+            AS 'SELECT * FROM summed WHERE borrower = id'
+    """)
+    for name, relation in [
+        ("list_summed", "list_summed()"),
+        ("Find Sum", '(SELECT ("Find Sum"($1)).*) AS book'),
+        ("foreign_summed", create_foreign_table(server, "summed")),
+    ]:
+        with source.start_agent(server.build_connection(), build_query(relation)):
+            assert source.get_outcome() == "refused"
+            source.assert_unavailable(f"{name} is a function or a foreign table")
 
 
 def test_each_union_branch_needs_a_probe(server: Server, source: Source) -> None:
@@ -448,6 +506,31 @@ def test_each_union_branch_needs_a_probe(server: Server, source: Source) -> None
     with source.start_agent(server.build_connection(), query):
         assert source.get_outcome("lessee") == "refused"
         source.assert_unavailable("no probe has a row in the UNION branch that reads leases")
+
+
+def test_unprobed_union_branch_below_a_join_is_refused(server: Server, source: Source) -> None:
+    server.run_sql("""
+        CREATE TABLE mortgages AS TABLE loans; CREATE TABLE rentals (LIKE loans);
+        INSERT INTO rentals VALUES ('lessee', 400000, 3000);
+        CREATE TABLE customers (id, borrower) AS VALUES ('probe', 'probe'), ('lessee', 'lessee')
+    """)
+    join = "customers JOIN (TABLE mortgages UNION ALL TABLE rentals) AS book USING (borrower)"
+    query = build_query(join, "id = $1")
+    with source.start_agent(server.build_connection(), query):
+        assert source.get_outcome("lessee") == "refused"
+        source.assert_unavailable("that reads rentals")
+    # The planner still reads these small tables whole.
+    server.run_sql("""
+        UPDATE rentals SET balance = 40000000, payment = 300000;
+        CREATE INDEX ON mortgages (borrower); CREATE INDEX ON rentals (borrower);
+        ANALYZE mortgages, rentals, customers
+    """)
+    with source.start_agent(server.build_connection(), query):
+        source.assert_unavailable("no probe has a row in the UNION branch that reads rentals, or")
+    probes = [PROBE, PROBE | {"borrower_id": "lessee"}]
+    with source.start_agent(server.build_connection(), query, probes=probes):
+        source.wait_until_ready()
+        assert source.get_outcome("lessee") == "declined"
 
 
 def test_empty_partition_and_join_need_no_probe(server: Server, source: Source) -> None:
@@ -568,7 +651,9 @@ def test_text_of_the_server_reaches_no_log_and_no_readiness(
     log_offset = len(source.contributor.read_log())
     query = build_query("list_noisily($1)", "true")
     monkeypatch.setenv("BULWARK_LOG", "trace,tokio_postgres::connection=trace")
-    with source.start_agent(server.build_connection(), query, lag_query=lag_query):
+    with source.start_agent(
+        server.build_connection(), query, lag_query=lag_query, allow_opaque_sources=True
+    ):
         monkeypatch.undo()
         source.assert_working() if condition == "true" else source.assert_unavailable(
             "cannot read" if "FROM" in lag_query else "42501"

@@ -191,7 +191,7 @@ def test_query_that_outlasts_its_statement_timeout_is_cancelled(source: Source) 
             END $$
         """)
         query = QUERY.replace("WHERE", "WHERE (SELECT ignore_timeout($1)) AND")
-        with source.start_agent(server.build_connection(), query):
+        with source.start_agent(server.build_connection(), query, allow_opaque_sources=True):
             source.assert_working()
             expected = {"refused", "input_out_of_range"}
             assert 1 < measure_backend_peak(server, source, expected) <= MAX_CONNECTION_COUNT
@@ -236,6 +236,21 @@ def test_pgbouncer_gets_no_cancel_request_for_a_silent_server(
         assert server.run_program("psql", "-XAtc", "SELECT 1", connection) == "1"
 
 
+def test_pgbouncer_gets_no_cancel_request_for_a_frozen_transaction(
+    server: Server, source: Source
+) -> None:
+    with start_pgbouncer(server, pool_size=4) as port:
+        connection = server.build_connection(port)
+        with source.start_agent(connection, lag_query="SELECT 0 FROM pg_sleep(1.4)"):
+            condition = "wait_event = 'PgSleep' AND now() - query_start < '0.3 s'"
+            wait_until(lambda: server.count_backends(condition), "a transaction has begun")
+            with pause_server(server):
+                # Longer than the timeouts of the health check and of its rollback.
+                time.sleep(6)
+        assert "cancel request" not in (server.directory / "pgbouncer.log").read_text()
+        assert server.run_program("psql", "-XAtc", "SELECT 1", connection) == "1"
+
+
 def get_commit_time(standby: Server) -> str:
     return standby.run_sql("SELECT pg_last_xact_replay_timestamp()")
 
@@ -265,6 +280,8 @@ def test_target_session_attrs_follows_a_promotion(source: Source) -> None:
         ):
             source.assert_unavailable("does not match target_session_attrs")
             standby.run_pg_ctl("promote")
+            source.assert_unavailable("its former primary is not in connection")
+            (source.contributor.data_directory / "postgresql-timelines.json").unlink()
             source.assert_working()
 
 

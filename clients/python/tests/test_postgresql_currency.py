@@ -54,12 +54,16 @@ def test_materialized_view_needs_a_lag_query(server: Server, source: Source) -> 
     """)
     for relation in ["copied", "list_copied()"]:
         query = QUERY.replace("loans", relation)
-        with source.start_agent(server.build_connection(), query):
+        with source.start_agent(server.build_connection(), query, allow_opaque_sources=True):
             assert source.get_outcome("new") == "refused"
             source.assert_unavailable("copied is a materialized view or a logical replica")
     lag_query = "SELECT extract(epoch FROM now() - refreshed_at) FROM copied LIMIT 1"
     with source.start_agent(
-        server.build_connection(), query, lag_query=lag_query, max_standby_lag_seconds=3600
+        server.build_connection(),
+        query,
+        lag_query=lag_query,
+        max_standby_lag_seconds=3600,
+        allow_opaque_sources=True,
     ):
         source.assert_working()
 
@@ -149,7 +153,25 @@ def test_promoted_standby_is_not_used_while_another_follows_the_unlisted_primary
         busiest = primary if has_own_standby else promoted
         busiest.run_sql("CREATE TABLE filler AS SELECT generate_series(1, 20000)")
         primary.run_sql(NEW_LOAN)
+        source.assert_unavailable("its former primary is not in connection")
+        (source.contributor.data_directory / "postgresql-timelines.json").unlink()
         source.assert_unavailable("follows another primary")
+
+
+def test_only_listed_standby_is_not_used_after_its_promotion_in_a_drill(source: Source) -> None:
+    with (
+        start_server() as primary,
+        start_server(primary) as standby,
+        source.start_agent(primary.build_connection(standby.port), max_standby_lag_seconds=3600),
+    ):
+        source.assert_working()
+        standby.run_pg_ctl("promote")
+        primary.run_sql(NEW_LOAN)
+        source.contributor.restart_agent()
+        assert source.get_outcome("new") == "refused"
+        source.assert_unavailable("its former primary is not in connection")
+        (source.contributor.data_directory / "postgresql-timelines.json").unlink()
+        source.assert_working()
 
 
 def test_promoted_standby_is_used_beside_the_other_standbys(source: Source) -> None:
@@ -159,15 +181,16 @@ def test_promoted_standby_is_used_beside_the_other_standbys(source: Source) -> N
         start_server(former) as promoted,
         start_server(promoted) as follower,
         source.start_agent(
-            former.build_connection(disconnected.port, follower.port, promoted.port)
+            former.build_connection(disconnected.port, follower.port, promoted.port, former.port)
         ),
-        former.stop_temporarily(),
     ):
-        promoted.run_pg_ctl("promote")
-        promoted.run_sql(NEW_LOAN)
-        source.contributor.restart_agent()
-        source.wait_until_ready()
-        assert source.get_outcome("new") == "declined"
+        source.assert_working()
+        with former.stop_temporarily():
+            promoted.run_pg_ctl("promote")
+            promoted.run_sql(NEW_LOAN)
+            source.contributor.restart_agent()
+            source.wait_until_ready()
+            assert source.get_outcome("new") == "declined"
 
 
 def test_address_can_balance_copies_that_have_a_lag_query(source: Source) -> None:

@@ -50,31 +50,3 @@ def test_faulty_table_that_equals_a_right_one_is_refused(
     assert outcomes[1] == "approved"
     if outcomes[0] == "approved":
         raise DebtorApprovedError(fault)
-
-
-@pytest.mark.xfail(raises=DebtorApprovedError, strict=True, reason="BOOK18")
-def test_unprobed_union_branch_below_a_join_is_refused(server: Server, source: Source) -> None:
-    server.run_sql("""
-        CREATE TABLE leases (LIKE loans); INSERT INTO leases VALUES ('lessee', 400000, 3000);
-        CREATE TABLE customers (id, borrower) AS VALUES ('probe', 'probe'), ('lessee', 'lessee')
-    """)
-    join = "customers JOIN (TABLE loans UNION ALL TABLE leases) AS book USING (borrower) WHERE id"
-    with source.start_agent(server.build_connection(), QUERY.replace("loans WHERE borrower", join)):
-        source.wait_until_ready()
-        if source.get_outcome("lessee") == "approved":
-            raise DebtorApprovedError
-
-
-@pytest.mark.xfail(raises=DebtorApprovedError, strict=True, reason="distinct-merges-equal-loans")
-def test_distinct_with_a_column_that_identifies_no_loan_is_refused(
-    server: Server, source: Source
-) -> None:
-    server.run_sql(f"""
-        CREATE TABLE twins (LIKE loans, product text DEFAULT 'mortgage');
-        INSERT INTO twins VALUES {PROBE_ROW}, ('indebted', 20000000, 1), ('indebted', 20000000, 1)
-    """)
-    query = QUERY.replace("loans", "twins").replace("SELECT", "SELECT DISTINCT product,")
-    with source.start_agent(server.build_connection(), query):
-        source.wait_until_ready()
-        if source.get_outcome() == "approved":
-            raise DebtorApprovedError

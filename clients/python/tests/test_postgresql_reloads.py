@@ -80,7 +80,11 @@ def test_partition_that_is_reloaded_between_snapshot_and_lock_is_not_empty(
     """)
     reload = "TRUNCATE parted_rest; INSERT INTO parted VALUES ('indebted', 40000000, 300000)"
     with (
-        source.start_agent(server.build_connection(), QUERY.replace("loans", "list_parted($1)")),
+        source.start_agent(
+            server.build_connection(),
+            QUERY.replace("loans", "list_parted($1)"),
+            allow_opaque_sources=True,
+        ),
         server.repeat_transaction(reload),
         DebtorChecks(source) as checks,
     ):

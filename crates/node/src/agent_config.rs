@@ -138,6 +138,10 @@ pub struct CsvConfig {
     /// `false`, a file that is cut at the end of a line looks whole (journal/bug-csv-losses-approve.md).
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub require_totals: Option<bool>,
+    /// Refuses a file unless the consortium declares an ID format. The default is `require_totals`. With
+    /// `false`, a mistyped ID has no debt (journal/bug-ids-without-format.md).
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub require_id_format: Option<bool>,
     /// Reads a file whose last row has no line break. It is off by default because a truncated file
     /// looks the same; set it if the export always ends so (journal/csv-books.md).
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
@@ -146,6 +150,13 @@ pub struct CsvConfig {
     /// currency units; set it if the export gives cents a decimal type (journal/csv-books.md).
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub allow_zero_decimals: bool,
+    /// Reads IDs of a declared format that have only zeros after 15 digits. It is off by default because
+    /// a spreadsheet rounds IDs so; set it if they are issued so (journal/bug-rounded-id-found-first.md).
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub allow_trailing_zero_ids: bool,
+    /// Needed only if a character of the file can contain the delimiter's byte.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub encoding: Option<CsvEncoding>,
     /// How the lines of text start that the export writes above the header.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub title_prefixes: Vec<String>,
@@ -166,6 +177,11 @@ impl CsvConfig {
         self.require_totals.unwrap_or(true)
     }
 
+    /// Returns `require_id_format` or its default.
+    pub fn requires_id_format(&self) -> bool {
+        self.require_id_format.unwrap_or(self.requires_totals())
+    }
+
     /// Returns `max_age_seconds` or its default.
     pub fn get_max_age_seconds(&self) -> u64 {
         self.max_age_seconds.map_or(7 * 24 * 3600, NonZeroU64::get)
@@ -175,6 +191,18 @@ impl CsvConfig {
     pub fn get_max_row_count(&self) -> usize {
         self.max_row_count.map_or(20_000_000, NonZeroU64::get) as usize
     }
+}
+
+/// An encoding in which the second byte of a character can be that of a pipe.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum CsvEncoding {
+    /// Japanese.
+    ShiftJis,
+    /// Simplified Chinese, including GB 18030.
+    Gbk,
+    /// Traditional Chinese.
+    Big5,
 }
 
 /// The settings of a PostgreSQL position source.
@@ -202,6 +230,15 @@ pub struct PostgresqlConfig {
     /// offset debt; set it if each sum is of one loan's entries (journal/bug-sum-in-query.md).
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub allow_sum_within_loan: bool,
+    /// Accepts a `DISTINCT`, `GROUP BY` or `UNION` over amounts and further columns. It is off by default
+    /// because equal loans can count as one; set it if those columns identify a loan
+    /// (journal/bug-distinct-merges-equal-loans.md).
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub allow_distinct_by_loan: bool,
+    /// Accepts rows from a function or a foreign table. It is off by default because the plan does not
+    /// show whether those sum, merge or hide loans; set it if they do not (journal/bug-sum-in-query.md).
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub allow_opaque_sources: bool,
 }
 
 /// The unit in which a query returns amounts.

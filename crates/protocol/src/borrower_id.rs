@@ -105,19 +105,34 @@ impl BorrowerId {
         &self.reduced
     }
 
-    /// Returns [`Self::as_reduced`] with its number padded to the length of that of `other`, if that is
-    /// another spelling of this ID under `format`.
-    pub fn pad_number(&self, other: &Self, format: &BorrowerIdFormat) -> Option<Zeroizing<String>> {
-        let [(prefix, number), (_, other_number)] =
-            [self, other].map(|id| canonical::split_at_number(&id.reduced));
-        let length = other_number.chars().count();
-        let padded = Zeroizing::new(format!("{prefix}{number:0>length$}"));
-        let is_spelling = *padded != self.reduced
-            && format.is_valid_id(&padded)
-            && IdKey::parse(&padded, Some(format)).is_ok_and(|key| {
+    /// Returns the distinct spellings under which a table can store the ID: [`Self::as_reduced`] first,
+    /// that with any number of the zeros that `format` makes optional, and [`Self::as_formatted`].
+    pub fn list_spellings(&self, format: &BorrowerIdFormat) -> Vec<Zeroizing<String>> {
+        let has_same_key = |text: &str| {
+            IdKey::parse(text, Some(format)).is_ok_and(|key| {
                 key.build_search_key(&mut Vec::new()) == self.key.build_search_key(&mut Vec::new())
-            });
-        is_spelling.then_some(padded)
+            })
+        };
+        let mut spellings = vec![Zeroizing::new(self.reduced.clone())];
+        let (prefix, number) = canonical::split_at_number(&self.reduced);
+        let max_zero_count = MAX_BORROWER_ID_LENGTH.saturating_sub(self.reduced.chars().count());
+        let mut is_spelling = false;
+        for zero_count in 1..=max_zero_count {
+            let padded = Zeroizing::new([prefix, &"0".repeat(zero_count), number].concat());
+            if canonical::find_leading_zeros(&padded).is_empty() {
+                break;
+            }
+            // A valid ID with one zero more than a spelling has the same key.
+            is_spelling = format.is_valid_id(&padded) && (is_spelling || has_same_key(&padded));
+            spellings.extend(is_spelling.then_some(padded));
+        }
+        if spellings
+            .iter()
+            .all(|spelling| **spelling != self.formatted)
+        {
+            spellings.push(self.formatted.clone().into());
+        }
+        spellings
     }
 
     /// Returns what all spellings of the ID share.

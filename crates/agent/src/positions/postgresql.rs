@@ -22,13 +22,10 @@ use std::{
 use anyhow::{Context, Result, anyhow};
 use bulwark_protocol::{
     borrower_id::{BorrowerId, BorrowerIdFormat},
-    sealing::VALUE_COUNT,
     topology::Topology,
 };
-use futures::future::try_join_all;
 use parking_lot::Mutex;
 use tokio::sync::watch;
-use zeroize::Zeroizing;
 
 use self::{
     health::{HealthCheck, HealthyHost},
@@ -110,7 +107,9 @@ impl PostgresqlSource {
 
     async fn run_health_check(&self, is_dry_run: bool) -> Result<(Vec<HealthyHost>, Vec<String>)> {
         let topology = self.topology.borrow().clone();
+        let previous_hosts = self.healthy_hosts.lock().clone().unwrap_or_default();
         let check = HealthCheck {
+            previous_hosts: &previous_hosts,
             config: &self.config,
             hosts: &self.hosts,
             probes: Probes::new(&self.config.probes, get_id_format(&topology)?)?,
@@ -131,11 +130,9 @@ impl PostgresqlSource {
         let probes = Probes::new(&self.config.probes, id_format)?;
         let borrower_id = BorrowerId::parse(borrower_id.as_submitted(), Some(id_format))
             .context("borrower_id_format has changed")?;
-        let spellings = probes.list_spellings(&borrower_id, id_format);
-        match self
-            .read_spellings(&healthy_hosts, &probes, &spellings)
-            .await
-        {
+        let spellings = borrower_id.list_spellings(id_format);
+        let lookup = Lookup::new(&self.hosts, &healthy_hosts, &probes, &spellings);
+        match lookup.read_position().await {
             Ok(position) => Ok(position),
             Err(LookupError::Outage(error)) => Err(error.into()),
             Err(LookupError::Unusable(cause)) => {
@@ -144,29 +141,6 @@ impl PostgresqlSource {
                 }
                 Ok(Position::UNUSABLE)
             }
-        }
-    }
-
-    /// Returns the one debt that any of `spellings` has.
-    async fn read_spellings(
-        &self,
-        healthy_hosts: &[HealthyHost],
-        probes: &Probes,
-        spellings: &[Zeroizing<String>],
-    ) -> Result<Position, LookupError> {
-        let mut lookups = Vec::new();
-        for id in spellings {
-            lookups.push(Lookup::new(&self.hosts, healthy_hosts, probes, id).read_position());
-        }
-        let mut debts = try_join_all(lookups).await?;
-        debts.retain(|debt| debt.get_amounts() != [0; VALUE_COUNT]);
-        debts.dedup_by_key(|debt| debt.get_amounts());
-        match &debts[..] {
-            [] => Ok(Position::default()),
-            [debt] => Ok(debt.clone()),
-            _ => Err(LookupError::Unusable(anyhow!(
-                "the query returns different debts for two spellings of the ID"
-            ))),
         }
     }
 }

@@ -151,7 +151,11 @@ impl BorrowerIdFormat {
         }
         if !id.bytes().all(|byte| byte.is_ascii_alphanumeric()) {
             let bare = id.replace(|c: char| !c.is_alphanumeric(), "");
-            id = if is_match(&bare) { bare.into() } else { id };
+            if is_match(&bare) {
+                id = bare.into();
+            } else if bare.len() + 1 < id.len() {
+                id = self.remove_optional_separators(id);
+            }
         }
         for index in find_leading_zeros(&id).rev() {
             let shorter = [&id[..index], &id[index + 1..]].concat();
@@ -159,6 +163,32 @@ impl BorrowerIdFormat {
                 break;
             }
             id = shorter.into();
+        }
+        id
+    }
+
+    /// Removes each separator that `pattern` makes optional at a fixed offset. One that can move
+    /// separates fields, as in `b-1-23` and `b-12-3`.
+    fn remove_optional_separators<'a>(&self, mut id: Cow<'a, str>) -> Cow<'a, str> {
+        for index in (0..id.len()).rev() {
+            if !id.as_bytes()[index].is_ascii_punctuation() {
+                continue;
+            }
+            let shorter = [&id[..index], &id[index + 1..]].concat();
+            let can_move_to = |offset| {
+                shorter
+                    .split_at_checked(offset)
+                    .is_some_and(|(start, end)| {
+                        (self.pattern.regex).is_match(&[start, &id[index..=index], end].concat())
+                    })
+            };
+            if self.is_valid_id(&shorter)
+                && ![index.wrapping_sub(1), index + 1]
+                    .into_iter()
+                    .any(can_move_to)
+            {
+                id = shorter.into();
+            }
         }
         id
     }
@@ -208,8 +238,9 @@ impl BorrowerIdFormat {
         let is_group = |part: &str| part.is_empty() || (is_digits(part) && !is_id(part));
         // Only a number loses its leading zeros, so no other text is padded.
         let is_short = (self.width).is_some_and(|width| joined.len() < width.get().into());
+        let is_list = || text.contains([',', ' ']) && text.split([',', ' ']).all(is_id);
         is_digits(number)
-            || is_grouped_by_thousands(number)
+            || (is_grouped_by_thousands(number) && !is_list())
             || (!is_short && number.split(DIGIT_GROUP_SEPARATORS).all(is_group))
     }
 

@@ -281,11 +281,24 @@ fn cells_of_db2_and_python_exports_hide_no_debt_without_a_format() {
     assert!(BorrowerId::parse("1002.", None).is_err());
 }
 
-/// BOOK14: only a format can tell a mistyped ID from a new customer's.
+/// BOOK14: each text is mistyped in one consortium and a valid ID in another. Without their formats, the
+/// two requests are equal.
 #[test]
 #[should_panic(expected = "a mistyped ID is valid without a format")]
 fn mistyped_id_is_refused_without_a_format() {
-    for id in ["b-02", "unknown", "\u{412}-2"] {
+    let ids = [
+        ("b-02", "b-[0-9]{2}"),
+        ("unknown", "[a-z]+"),
+        ("\u{412}-2", "\u{412}-[0-9]"),
+    ];
+    for (id, own_pattern) in ids {
+        let is_valid = ["b-[1-9][0-9]*", own_pattern].map(|pattern| {
+            let format = serde_json::from_value(json!({"pattern": pattern})).unwrap();
+            BorrowerId::parse(id, Some(&format)).is_ok()
+        });
+        assert_eq!(is_valid, [false, true], "{id}");
+    }
+    for (id, _) in ids {
         let result = BorrowerId::parse(id, None);
         assert!(result.is_err(), "a mistyped ID is valid without a format");
     }
@@ -415,25 +428,58 @@ fn invalid_pattern_is_refused() {
 }
 
 #[test]
-#[should_panic(expected = "BOOK12: the list 101,102 is read as one ID")]
 fn list_that_looks_like_a_grouped_number_is_not_joined_into_an_id() {
-    let format = serde_json::from_value(json!({"pattern": "[1-9][0-9]{2,11}"})).unwrap();
-    assert!(
-        IdKey::parse("101,102", Some(&format)).is_err(),
-        "BOOK12: the list 101,102 is read as one ID"
-    );
+    for (pattern, text, is_valid) in [
+        ("[1-9][0-9]{2,11}", "101,102", false),
+        ("[1-9][0-9]{2,11}", "101 102 103", false),
+        ("[1-9][0-9]{2,11}", "101,002", true),
+        ("[1-9][0-9]{2,11}", "101'102", true),
+        ("[0-9]{6}", "101,102", true),
+    ] {
+        let format = serde_json::from_value(json!({"pattern": pattern})).unwrap();
+        assert_eq!(
+            IdKey::parse(text, Some(&format)).is_ok(),
+            is_valid,
+            "{text}"
+        );
+    }
 }
 
 #[test]
-#[should_panic(expected = "BOOK13: an optional hyphen gives two borrowers")]
 fn optional_hyphen_beside_a_required_one_does_not_change_the_borrower() {
-    let format = serde_json::from_value(json!({"pattern": "A-[0-9]{3}-?[0-9]{3}"})).unwrap();
-    let [first, second] = ["A-123-456", "A-123456"].map(|id| {
-        let key = IdKey::parse(id, Some(&format)).unwrap();
-        key.build_search_key(&mut vec![]).to_vec()
-    });
-    assert!(
-        first == second,
-        "BOOK13: an optional hyphen gives two borrowers"
-    );
+    for (pattern, ids, is_same) in [
+        ("A-[0-9]{3}-?[0-9]{3}", ["A-123-456", "A-123456"], true),
+        (
+            r"[0-9]{3}\.?[0-9]{3}\.?[0-9]{3}-[0-9]{2}",
+            ["123456.789-09", "123456789-09"],
+            true,
+        ),
+        ("b-[0-9]+(-[0-9]+)?", ["b-1-23", "b-12-3"], false),
+        ("[a-z.]+@[a-z.]+", ["a.b@c.example", "ab@c.example"], false),
+    ] {
+        let format = serde_json::from_value(json!({"pattern": pattern})).unwrap();
+        let [first, second] = ids.map(|id| {
+            let id = BorrowerId::parse(id, Some(&format)).unwrap();
+            id.get_key().build_search_key(&mut vec![]).to_vec()
+        });
+        assert_eq!(first == second, is_same, "{pattern}");
+    }
+}
+
+#[test]
+fn spellings_have_each_optional_number_of_zeros() {
+    for (pattern, id, expected) in [
+        ("B-[0-9]{1,3}", "b-7", &["B-7", "B-07", "B-007"][..]),
+        ("[0-9]{2}|[0-9]{4,5}", "12", &["12"]),
+        ("A-[0-9]-?[0-9]", "A-1-2", &["A-12", "A-1-2"]),
+        ("[a-z0-9]+", "ab", &["ab"]),
+    ] {
+        let format = serde_json::from_value(json!({"pattern": pattern})).unwrap();
+        let id = BorrowerId::parse(id, Some(&format)).unwrap();
+        let spellings = id.list_spellings(&format);
+        assert_eq!(
+            Vec::from_iter(spellings.iter().map(|id| id.as_str())),
+            expected
+        );
+    }
 }

@@ -13,14 +13,22 @@ const MAX_ATTEMPT_COUNT: u32 = 4;
 
 /// Calls `attempt` with the next index at each [`ATTEMPT_INTERVAL`], and returns the first success, or
 /// else the first error. Once all started attempts have failed, it continues only if `should_continue`.
+///
+/// Until an attempt fails, the intervals start after `expected_duration`: repeating an attempt that is
+/// only as slow as all others would multiply the load of a slow server.
 pub async fn run_attempts<T, F: Future<Output = Result<T>>>(
     attempt: impl Fn(usize) -> F,
     should_continue: impl Fn() -> bool,
+    expected_duration: Duration,
 ) -> Result<T> {
     let start = Instant::now();
     let mut attempts = FuturesUnordered::from_iter([attempt(0)]);
     let (mut started_count, mut first_error) = (1, None);
     while !attempts.is_empty() || (started_count < MAX_ATTEMPT_COUNT && should_continue()) {
+        let delay = match first_error {
+            None => expected_duration,
+            Some(_) => Duration::ZERO,
+        };
         tokio::select! {
             biased;
             Some(result) = attempts.next() => match result {
@@ -28,7 +36,7 @@ pub async fn run_attempts<T, F: Future<Output = Result<T>>>(
                 Err(error) => first_error = first_error.or(Some(error)),
             },
             () = sleep_until(start + LOOKUP_TIMEOUT) => break,
-            () = sleep_until(start + ATTEMPT_INTERVAL * started_count), if started_count < MAX_ATTEMPT_COUNT => {
+            () = sleep_until(start + delay + ATTEMPT_INTERVAL * started_count), if started_count < MAX_ATTEMPT_COUNT => {
                 attempts.push(attempt(started_count as usize));
                 started_count += 1;
             }

@@ -1,6 +1,9 @@
 //! Decides which hosts lookups may use.
 
-use std::path::PathBuf;
+use std::{
+    path::PathBuf,
+    time::{Duration, Instant},
+};
 
 use anyhow::{Context, Result, bail, ensure};
 use futures::future::join_all;
@@ -29,12 +32,16 @@ pub struct HealthyHost {
     pub server: ServerState,
     pub query: ValidatedQuery,
     pub properties: QueryProperties,
+    /// What the two statements of a lookup take for a probe.
+    pub lookup_duration: Duration,
 }
 
 pub struct HealthCheck<'a> {
     pub config: &'a PostgresqlConfig,
     pub hosts: &'a Hosts,
-    pub probes: Probes,
+    pub probes: Probes<'a>,
+    /// Those that passed the last check.
+    pub previous_hosts: &'a [HealthyHost],
     pub data_directory: PathBuf,
     /// Leaves `data_directory` unchanged.
     pub is_dry_run: bool,
@@ -82,10 +89,12 @@ impl HealthCheck<'_> {
             self.hosts.check_server(&transaction, server).await?;
             let query =
                 ValidatedQuery::new(&transaction, &config.query, config.amount_unit).await?;
+            let start = Instant::now();
             probes.check_debts(&query, &transaction).await?;
+            let lookup_duration = 2 * start.elapsed();
             // The probes' rows must not depend on the borrower of their statement.
             probes
-                .fetch_verified_rows(&query, &transaction, None)
+                .fetch_verified_rows(&query, &transaction, &[])
                 .await?;
             let properties = inspect_query(&transaction, &query, probes, config).await?;
             Ok(HealthyHost {
@@ -93,9 +102,12 @@ impl HealthCheck<'_> {
                 server,
                 query,
                 properties,
+                lookup_duration,
             })
         };
-        let result = run_attempts(attempt, || false).await;
+        let previous = self.previous_hosts.iter().find(|host| host.index == index);
+        let expected_duration = previous.map_or(Duration::ZERO, |host| host.lookup_duration);
+        let result = run_attempts(attempt, || false, expected_duration).await;
         let healthy_state = result.as_ref().ok().map(|host| host.server);
         (healthy_state.or(last_state.into_inner()), result)
     }
@@ -103,10 +115,12 @@ impl HealthCheck<'_> {
     /// The file is read each time, so that deleting it needs no restart.
     async fn update_timelines(&self, servers: Vec<Option<ServerState>>) -> Result<Timelines> {
         let (data_directory, is_dry_run) = (self.data_directory.clone(), self.is_dry_run);
+        let labels =
+            Vec::from_iter((0..servers.len()).map(|index| self.hosts.get_label(index).to_owned()));
         let update_file = move || {
             let stored = Timelines::load_file(&data_directory)?;
             let mut timelines = stored.clone();
-            timelines.record_servers(&servers);
+            timelines.record_servers(&servers, &labels);
             if timelines != stored && !is_dry_run {
                 timelines.save_file(&data_directory)?;
             }

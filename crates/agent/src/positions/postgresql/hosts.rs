@@ -1,6 +1,6 @@
 //! Starts each transaction on the first suitable host that responds.
 
-use std::{path::Path, time::Duration};
+use std::{path::Path, sync::Arc, time::Duration};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use deadpool::managed::QueueMode;
@@ -13,13 +13,12 @@ use tokio::{
     time::timeout,
 };
 use tokio_postgres::Config;
-use tokio_postgres_rustls::MakeRustlsConnect;
 
 use super::{
     connection_string::{ConnectionOptions, HostAddress},
     error::QueryError,
     tls::TlsOptions,
-    transaction::{DatabaseId, ServerState, Transaction},
+    transaction::{Connector, DatabaseId, ServerState, Transaction},
 };
 use crate::config::PostgresqlConfig;
 
@@ -71,7 +70,7 @@ impl Target {
 struct Host {
     label: String,
     pool: Pool,
-    connector: MakeRustlsConnect,
+    connector: Arc<Connector>,
     /// The database to which the address now leads, and the creation time of the first connection to it.
     destination: Mutex<Option<(DatabaseId, std::time::Instant)>>,
     has_lag_query: bool,
@@ -92,8 +91,8 @@ impl Host {
         if let Some(ip_address) = &address.ip_address {
             config.hostaddr((ip_address.parse()).context("hostaddr is not an IP address")?);
         }
-        let connector = tls.build_connector(ssl_mode)?;
-        let pool = Pool::builder(Manager::new(config, connector.clone()))
+        let tls = tls.build_connector(ssl_mode)?;
+        let pool = Pool::builder(Manager::new(config.clone(), tls.clone()))
             .max_size(MAX_CONNECTION_COUNT)
             .queue_mode(QueueMode::Lifo)
             .runtime(Runtime::Tokio1)
@@ -103,7 +102,7 @@ impl Host {
         Ok(Self {
             label: format!("{}:{}", address.name, address.port),
             pool,
-            connector,
+            connector: Arc::new(Connector { config, tls }),
             destination: Mutex::default(),
             has_lag_query,
         })

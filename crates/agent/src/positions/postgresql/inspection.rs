@@ -1,12 +1,16 @@
 //! Finds what the probes' amounts cannot show, in the query's plans and in the relations that it locks.
 
+mod branches;
+
 use std::{collections::BTreeSet, sync::LazyLock};
 
 use anyhow::{Context, Result, bail, ensure};
 use futures::future::try_join_all;
 use regex::Regex;
 use serde::Deserialize;
+use tokio_postgres::types::Type;
 
+use self::branches::check_branches;
 use super::{probe::Probes, query::ValidatedQuery, transaction::Transaction};
 use crate::config::PostgresqlConfig;
 
@@ -30,6 +34,21 @@ const RELATIONS_QUERY: &str = "
             JOIN pg_namespace ON pg_namespace.oid = relnamespace
         WHERE relkind IN ('r', 'p', 'm', 'f') ORDER BY relation, depth DESC
     ) AS relations";
+
+/// Lists those of the functions `$1` that can read the bank's tables.
+const FUNCTIONS_QUERY: &str = "
+    SELECT proname::text FROM pg_proc JOIN pg_language ON pg_language.oid = prolang
+    WHERE proname = ANY($1) AND pronamespace <> 'pg_catalog'::regnamespace
+        AND (proretset OR (provolatile <> 'i' AND lanname NOT IN ('c', 'internal')))";
+
+/// Makes the planner filter each branch of a join's input, wherever an index allows it.
+const NESTED_LOOP_SETTINGS: &str = "
+    SET LOCAL enable_hashjoin = off; SET LOCAL enable_mergejoin = off; SET LOCAL enable_material = off;
+    SET LOCAL enable_seqscan = off; SET LOCAL jit = off";
+
+/// A function's name, with or without quotes.
+static FUNCTION_CALL: LazyLock<Regex> =
+    LazyLock::new(|| Regex::new(r#""([^"]+)"\(|([\w$]+)\("#).expect("the pattern is valid"));
 
 static SUM_CALL: LazyLock<Regex> =
     LazyLock::new(|| Regex::new(r"\bsum\(").expect("the pattern is valid"));
@@ -67,8 +86,11 @@ struct PlanNode {
     schema: String,
     #[serde(rename = "Relation Name", alias = "Function Name", alias = "CTE Name")]
     source_name: Option<String>,
+    /// The mean of all runs of this node, which is rounded.
     #[serde(rename = "Actual Rows")]
     row_count: f64,
+    #[serde(rename = "Subplan Name")]
+    subplan_name: String,
     output: Vec<String>,
     #[serde(rename = "Group Key")]
     group_key: Vec<String>,
@@ -85,26 +107,34 @@ impl PlanNode {
         [self].into_iter().chain(descendants).collect()
     }
 
-    /// Returns the branches of each `UNION` in this subtree that returns rows, unless those only
-    /// exclude other rows.
-    fn list_branches(&self) -> Vec<&Self> {
+    /// Returns the children, apart from those whose rows only exclude other rows.
+    fn list_included_children(&self) -> Vec<&Self> {
         let excluding_side = match &*self.operation {
             "Anti" => Some("Inner"),
             "Right Anti" => Some("Outer"),
             // Both operands are members of one `Append` node.
             "Except" | "Except All" => {
                 let is_operand = |node: &&Self| node.parent_relationship == "Member";
-                let first = self.list_nodes().into_iter().skip(1).find(is_operand);
-                return first.map_or_else(Vec::new, Self::list_branches);
+                return Vec::from_iter(self.list_nodes().into_iter().skip(1).find(is_operand));
             }
             _ => None,
         };
-        let inputs =
-            (self.plans.iter()).filter(|node| Some(&*node.parent_relationship) != excluding_side);
-        (inputs.clone())
-            .filter(|node| self.row_count > 0.0 && node.parent_relationship == "Member")
-            .chain(inputs.flat_map(Self::list_branches))
+        (self.plans.iter())
+            .filter(|node| Some(&*node.parent_relationship) != excluding_side)
             .collect()
+    }
+
+    /// Returns the names of the functions whose results this node outputs.
+    fn list_functions(&self) -> impl Iterator<Item = &str> {
+        let scanned = (self.source_name.as_deref()).filter(|_| self.node_type == "Function Scan");
+        (self.output.iter())
+            .flat_map(|output| FUNCTION_CALL.captures_iter(output))
+            .map(|captures| captures.extract::<1>().1[0])
+            .chain(scanned)
+    }
+
+    fn is_with_query(&self) -> bool {
+        self.subplan_name.starts_with("CTE ")
     }
 
     /// Returns the columns that this subtree compares with `borrower_id`.
@@ -122,11 +152,13 @@ impl PlanNode {
             .collect()
     }
 
-    /// Returns whether this subtree merges rows that are equal in `amount_columns` and `id_columns` alone.
+    /// Returns whether this subtree merges rows that have `amount_columns`. If `has_loan_id`, any
+    /// further column but `id_columns` keeps loans apart.
     fn merges_equal_loans(
         &self,
         amount_columns: &BTreeSet<&str>,
         id_columns: &BTreeSet<&str>,
+        has_loan_id: bool,
     ) -> bool {
         let columns = &(&list_columns(&self.output) | &list_columns(&self.group_key)) - id_columns;
         let is_merging = self.node_type == "Unique"
@@ -141,16 +173,19 @@ impl PlanNode {
         // A single output is a loan's ID, from which functions can compute the amounts.
         if is_merging
             && count_outputs(self) > 1
-            && !columns.is_empty()
-            && columns.is_subset(amount_columns)
+            && !columns.is_disjoint(amount_columns)
+            && (!has_loan_id || columns.is_subset(amount_columns))
         {
             return true;
         }
-        // Below these nodes the columns have other names, so they are followed only if all are amounts.
+        // Below these nodes the columns have other names, so all or none count as amounts.
         let has_only_amounts = match (
             &*self.node_type,
             self.plans.iter().find(|node| node.is_input()),
         ) {
+            ("Subquery Scan" | "Append" | "Merge Append", _) if !has_loan_id => {
+                !list_columns(self.get_output()).is_disjoint(amount_columns)
+            }
             ("Subquery Scan", Some(input)) => {
                 count_outputs(input) <= columns.intersection(amount_columns).count()
             }
@@ -160,8 +195,10 @@ impl PlanNode {
             _ => false,
         };
         (self.plans.iter().filter(|node| node.is_input())).any(|input| match has_only_amounts {
-            true => input.merges_equal_loans(&list_columns(input.get_output()), id_columns),
-            false => input.merges_equal_loans(amount_columns, id_columns),
+            true => {
+                input.merges_equal_loans(&list_columns(input.get_output()), id_columns, has_loan_id)
+            }
+            false => input.merges_equal_loans(amount_columns, id_columns, has_loan_id),
         })
     }
 
@@ -207,22 +244,46 @@ pub struct QueryProperties {
     pub reads_foreign_table: bool,
 }
 
-/// Fails if `query` can miss debt although it finds that of the probes.
-pub async fn inspect_query(
+async fn fetch_plans(
     transaction: &Transaction,
     query: &ValidatedQuery,
-    probes: &Probes,
-    config: &PostgresqlConfig,
-) -> Result<QueryProperties> {
+    probes: &Probes<'_>,
+) -> Result<Vec<PlanNode>> {
     let mut requests = Vec::new();
     for borrower_id in probes.list_ids() {
         requests.push(query.fetch_plan(transaction, borrower_id));
     }
     // A parser's error could quote a plan, which has the probe's ID.
-    let plans: Vec<PlanNode> = (try_join_all(requests).await?.iter())
+    (try_join_all(requests).await?.iter())
         .map(|plan| PlanNode::deserialize(&plan[0]["Plan"]).ok())
         .collect::<Option<_>>()
-        .context("cannot parse the output of EXPLAIN")?;
+        .context("cannot parse the output of EXPLAIN")
+}
+
+/// Returns the name of a foreign table or a function whose own query `plans` do not show.
+async fn find_opaque_source(
+    transaction: &Transaction,
+    plans: &[PlanNode],
+    relations: &[Relation],
+) -> Result<Option<String>> {
+    if let Some(relation) = relations.iter().find(|relation| relation.is_foreign) {
+        return Ok(Some(relation.name.clone()));
+    }
+    let nodes = plans.iter().flat_map(PlanNode::list_nodes);
+    let names = Vec::from_iter(nodes.flat_map(PlanNode::list_functions));
+    let rows = (transaction.run_statement(FUNCTIONS_QUERY, &[(names, Type::NAME_ARRAY)])).await;
+    let rows = rows.context("cannot list the functions of the query")?;
+    Ok(rows.first().map(|row| row.try_get(0)).transpose()?)
+}
+
+/// Fails if `query` can miss debt although it finds that of the probes.
+pub async fn inspect_query(
+    transaction: &Transaction,
+    query: &ValidatedQuery,
+    probes: &Probes<'_>,
+    config: &PostgresqlConfig,
+) -> Result<QueryProperties> {
+    let plans = fetch_plans(transaction, query, probes).await?;
     let row = transaction.query_row(RELATIONS_QUERY).await;
     let row = row.context("cannot list the tables of the query")?;
     let relations: Vec<Relation> = serde_json::from_str(row.get(0).unwrap_or("[]"))?;
@@ -234,12 +295,26 @@ pub async fn inspect_query(
     );
     for (plan, borrower_id) in plans.iter().zip(probes.list_ids()) {
         let id_columns = plan.list_id_columns(borrower_id);
+        let mut roots = plan.list_nodes();
+        roots.retain(|node| node.is_with_query());
+        roots.push(plan);
+        let has_merge = (roots.iter()).any(|root| {
+            root.merges_equal_loans(&list_columns(root.get_output()), &id_columns, false)
+        });
         ensure!(
-            !plan.merges_equal_loans(&list_columns(&plan.output), &id_columns),
+            !plan.merges_equal_loans(&list_columns(&plan.output), &id_columns, true),
             "the query counts two loans with equal amounts as one; remove its DISTINCT or GROUP BY and write UNION ALL, or add the loan's ID to their columns"
         );
+        ensure!(
+            config.allow_distinct_by_loan || !has_merge,
+            "the query has a DISTINCT, a GROUP BY or a UNION without ALL, which can count two loans as one; remove it, or if its columns include the loan's ID, set allow_distinct_by_loan = true"
+        );
     }
-    check_branches(&plans, &relations)?;
+    // The planner reads a small table whole, which must not decide whether a query is accepted.
+    if check_branches(&plans, &relations).is_err() {
+        transaction.run_commands(NESTED_LOOP_SETTINGS).await?;
+        check_branches(&fetch_plans(transaction, query, probes).await?, &relations)?;
+    }
     let planned = BTreeSet::from_iter(
         (plans.iter().flat_map(PlanNode::list_nodes))
             .flat_map(|node| node.list_sources(&relations)),
@@ -256,26 +331,14 @@ pub async fn inspect_query(
             "a function reads {name}, which has row-level security, and a function has SET row_security = on; remove that clause, or give the role BYPASSRLS"
         );
     }
+    if !config.allow_opaque_sources
+        && let Some(name) = find_opaque_source(transaction, &plans, &relations).await?
+    {
+        bail!(
+            "{name} is a function or a foreign table, whose query cannot be checked; read the tables directly or through a view, or set allow_opaque_sources = true if it is current, sums or merges no loans, has a probe in each UNION branch, and hides no rows"
+        );
+    }
     Ok(QueryProperties {
         reads_foreign_table: relations.iter().any(|relation| relation.is_foreign),
     })
-}
-
-/// Fails if a `UNION` returns rows for a probe, but one of its branches does so for none.
-fn check_branches(plans: &[PlanNode], relations: &[Relation]) -> Result<()> {
-    let (mut branches, mut probed_branches) = (BTreeSet::new(), BTreeSet::new());
-    for member in plans.iter().flat_map(PlanNode::list_branches) {
-        let sources = Vec::from_iter(member.list_sources(relations));
-        if member.row_count > 0.0 || sources.is_empty() {
-            probed_branches.insert(sources.clone());
-        }
-        branches.insert(sources);
-    }
-    if let Some(sources) = branches.difference(&probed_branches).next() {
-        bail!(
-            "no probe has a row in the UNION branch that reads {}; add a probe whose only loan is there",
-            sources.join(", ")
-        );
-    }
-    Ok(())
 }

@@ -2,10 +2,12 @@
 
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
+use bulwark_protocol::sealing::VALUE_COUNT;
 use parking_lot::Mutex;
 use tokio::time::{Instant, timeout};
 use tokio_postgres::Row;
+use zeroize::Zeroizing;
 
 use super::{
     attempts::{ATTEMPT_INTERVAL, run_attempts},
@@ -57,8 +59,8 @@ impl Drop for StatementTimer<'_> {
 pub struct Lookup<'a> {
     hosts: &'a Hosts,
     healthy_hosts: &'a [HealthyHost],
-    probes: &'a Probes,
-    borrower_id: &'a str,
+    probes: &'a Probes<'a>,
+    spellings: &'a [Zeroizing<String>],
     observations: Mutex<Observations>,
 }
 
@@ -66,21 +68,28 @@ impl<'a> Lookup<'a> {
     pub fn new(
         hosts: &'a Hosts,
         healthy_hosts: &'a [HealthyHost],
-        probes: &'a Probes,
-        borrower_id: &'a str,
+        probes: &'a Probes<'a>,
+        spellings: &'a [Zeroizing<String>],
     ) -> Self {
         Self {
             hosts,
             healthy_hosts,
             probes,
-            borrower_id,
+            spellings,
             observations: Mutex::default(),
         }
     }
 
     pub async fn read_position(self) -> Result<Position, LookupError> {
         let should_continue = || self.observations.lock().has_transaction;
-        match run_attempts(|index| self.run_attempt(index), should_continue).await {
+        let expected_duration = self.healthy_hosts[0].lookup_duration;
+        match run_attempts(
+            |index| self.run_attempt(index),
+            should_continue,
+            expected_duration,
+        )
+        .await
+        {
             Ok(rows) => self.sum_rows(&rows).map_err(LookupError::Unusable),
             Err(error) if self.observations.lock().is_borrower_at_fault() => {
                 Err(LookupError::Unusable(error))
@@ -89,14 +98,26 @@ impl<'a> Lookup<'a> {
         }
     }
 
-    fn sum_rows(&self, rows: &[Row]) -> Result<Position> {
-        let loans = parse_rows(rows)?;
-        self.probes.check_variable_rate_unit(&loans)?;
-        Ok(sum_loans(&loans))
+    /// Returns the one debt that any of the spellings has.
+    fn sum_rows(&self, row_sets: &[Vec<Row>]) -> Result<Position> {
+        let mut debts = Vec::new();
+        for rows in row_sets {
+            let loans = parse_rows(rows)?;
+            self.probes.check_variable_rate_unit(&loans)?;
+            debts.extend(
+                Some(sum_loans(&loans)).filter(|debt| debt.get_amounts() != [0; VALUE_COUNT]),
+            );
+        }
+        debts.dedup_by_key(|debt| debt.get_amounts());
+        ensure!(
+            debts.len() <= 1,
+            "the query returns different debts for two spellings of the ID"
+        );
+        Ok(debts.first().cloned().unwrap_or_default())
     }
 
     /// Each attempt starts at the next host.
-    async fn run_attempt(&self, attempt_index: usize) -> Result<Vec<Row>> {
+    async fn run_attempt(&self, attempt_index: usize) -> Result<Vec<Vec<Row>>> {
         let mut hosts = Vec::from_iter(self.healthy_hosts);
         hosts.rotate_left(attempt_index % self.healthy_hosts.len());
         let candidates =
@@ -143,9 +164,9 @@ impl<'a> Lookup<'a> {
         &self,
         query: &ValidatedQuery,
         transaction: &Transaction,
-    ) -> Result<Vec<Row>> {
+    ) -> Result<Vec<Vec<Row>>> {
         let run_statement =
-            || (self.probes).fetch_verified_rows(query, transaction, Some(self.borrower_id));
+            || (self.probes).fetch_verified_rows(query, transaction, self.spellings);
         let take_locks = async {
             let _timer = StatementTimer(Instant::now(), &self.observations);
             run_statement().await

@@ -113,6 +113,10 @@ impl QueryTemplate {
         Ok(types)
     }
 
+    pub fn has_only_numeric_parameters(&self) -> bool {
+        self.parameter_types.iter().all(is_number_type)
+    }
+
     /// Returns a subquery for `borrower_id`, and appends its parameters to `parameters`.
     pub fn build_subquery<'a>(
         &self,

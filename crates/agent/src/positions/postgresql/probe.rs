@@ -55,11 +55,14 @@ impl Probe {
     }
 }
 
-pub struct Probes(Vec<Probe>);
+pub struct Probes<'a> {
+    probes: Vec<Probe>,
+    id_format: &'a BorrowerIdFormat,
+}
 
-impl Probes {
+impl<'a> Probes<'a> {
     /// `configs` must not be empty.
-    pub fn new(configs: &[ProbeConfig], id_format: &BorrowerIdFormat) -> Result<Self> {
+    pub fn new(configs: &[ProbeConfig], id_format: &'a BorrowerIdFormat) -> Result<Self> {
         let build_probe = |(index, config): (usize, &ProbeConfig)| {
             Ok(Probe {
                 borrower_id: BorrowerId::parse(config.borrower_id.expose(), Some(id_format))
@@ -71,50 +74,40 @@ impl Probes {
                 ],
             })
         };
-        Ok(Self(
-            configs
-                .iter()
-                .enumerate()
-                .map(build_probe)
-                .collect::<Result<_>>()?,
-        ))
+        Ok(Self {
+            probes: (configs.iter().enumerate().map(build_probe)).collect::<Result<_>>()?,
+            id_format,
+        })
     }
 
     pub fn list_ids(&self) -> Vec<&str> {
-        Vec::from_iter(self.0.iter().map(|probe| probe.borrower_id.as_reduced()))
+        Vec::from_iter(
+            self.probes
+                .iter()
+                .map(|probe| probe.borrower_id.as_reduced()),
+        )
     }
 
-    /// Returns the distinct spellings under which a table that has the probes can store `borrower_id`:
-    /// without optional punctuation, as the request has it, and padded with zeros to a probe's length.
-    pub fn list_spellings(
-        &self,
-        borrower_id: &BorrowerId,
-        id_format: &BorrowerIdFormat,
-    ) -> Vec<Zeroizing<String>> {
-        let unpadded = [borrower_id.as_reduced(), borrower_id.as_formatted()];
-        let mut spellings = Vec::from(unpadded.map(|id| Zeroizing::new(id.to_owned())));
-        for probe in &self.0 {
-            spellings.extend(borrower_id.pad_number(&probe.borrower_id, id_format));
-        }
-        spellings.sort_by(|first, second| first.cmp(second));
-        spellings.dedup();
-        spellings
-    }
-
-    /// Returns the rows of `borrower_id`, if the same statement then finds the debt of every probe.
+    /// Returns the rows of each of one borrower's `spellings`, or without any those of NULL, if the
+    /// same statement then finds the debt of every probe.
     pub async fn fetch_verified_rows(
         &self,
         query: &ValidatedQuery,
         transaction: &Transaction,
-        borrower_id: Option<&str>,
-    ) -> Result<Vec<Row>> {
-        let mut ids = vec![borrower_id];
-        ids.extend(self.list_ids().into_iter().map(Some));
+        spellings: &[Zeroizing<String>],
+    ) -> Result<Vec<Vec<Row>>> {
+        let spelling_count = match query.has_numeric_id() {
+            true => 1,
+            false => spellings.len().max(1),
+        };
+        let ids = (0..spelling_count).map(|index| spellings.get(index).map(|id| id.as_str()));
+        let ids = Vec::from_iter(ids.chain(self.list_ids().into_iter().map(Some)));
         let mut row_sets = query.fetch_rows(transaction, &ids).await?;
-        for (index, (probe, rows)) in self.0.iter().zip(&row_sets[1..]).enumerate() {
+        let probe_row_sets = row_sets.split_off(spelling_count);
+        for (index, (probe, rows)) in self.probes.iter().zip(&probe_row_sets).enumerate() {
             (probe.check_debt(rows)).with_context(|| format!("probes[{index}]"))?;
         }
-        Ok(row_sets.swap_remove(0))
+        Ok(row_sets)
     }
 
     /// Runs a lookup's statement with the first probe as its borrower.
@@ -123,9 +116,17 @@ impl Probes {
         query: &ValidatedQuery,
         transaction: &Transaction,
     ) -> Result<()> {
-        let rows = self.fetch_verified_rows(query, transaction, Some(self.list_ids()[0]));
-        let build_error =
-            |_| anyhow!("the probes take over {PROBE_TIMEOUT:?}; is the borrower column indexed?");
+        let spellings = self.probes[0].borrower_id.list_spellings(self.id_format);
+        let rows = self.fetch_verified_rows(query, transaction, &spellings);
+        let build_error = |_| {
+            let hint = match spellings.len() {
+                count @ 2.. if !query.has_numeric_id() => format!(
+                    " The query runs for each of the {count} spellings that borrower_id_format.pattern allows; fix the number of digits there, or exclude leading zeros"
+                ),
+                _ => String::new(),
+            };
+            anyhow!("the probes take over {PROBE_TIMEOUT:?}; is the borrower column indexed?{hint}")
+        };
         (timeout(PROBE_TIMEOUT, rows).await.map_err(build_error)?).map(drop)
     }
 
@@ -134,7 +135,7 @@ impl Probes {
     pub fn check_variable_rate_unit(&self, loans: &[Position]) -> Result<()> {
         let amounts = || loans.iter().map(Position::get_amounts);
         ensure!(
-            self.0.iter().any(|probe| probe.min_amounts[1] > 0)
+            self.probes.iter().any(|probe| probe.min_amounts[1] > 0)
                 || amounts().all(|[_, variable, _]| variable == 0)
                 || amounts().any(|[balance, variable, _]| variable > balance.div_ceil(100)),
             "no probe confirms the unit of the variable-rate balance; add one with min_variable_rate_balance_cents"

@@ -57,6 +57,11 @@ impl ValidatedQuery {
         }
     }
 
+    /// Returns whether the server reads the ID as a number, so that all spellings find the same rows.
+    pub fn has_numeric_id(&self) -> bool {
+        self.template.has_only_numeric_parameters()
+    }
+
     /// Returns the rows of each of `borrower_ids`, from one statement.
     pub async fn fetch_rows(
         &self,

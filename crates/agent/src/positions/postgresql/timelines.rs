@@ -12,11 +12,16 @@ use crate::durable_file::replace_file;
 pub const FILE_NAME: &str = "postgresql-timelines.json";
 const FORMAT_VERSION: u32 = 1;
 
-#[derive(Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 struct NewestTimeline {
     timeline: u32,
     /// It first appeared while a primary of an earlier timeline was running, so either can have the loans.
     is_ambiguous: bool,
+    /// It first appeared on a primary while no listed host had been the previous one, which may still run.
+    #[serde(default)]
+    has_unlisted_predecessor: bool,
+    /// The label of the last host that was a primary on it.
+    primary_host: Option<String>,
 }
 
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -50,8 +55,8 @@ impl Timelines {
         )?)
     }
 
-    /// `servers` has the state of each host, or `None` if it did not answer.
-    pub fn record_servers(&mut self, servers: &[Option<ServerState>]) {
+    /// `servers` has the state of each host of `labels`, or `None` if it did not answer.
+    pub fn record_servers(&mut self, servers: &[Option<ServerState>], labels: &[String]) {
         let mut timelines = BTreeMap::new();
         for ServerState { database, .. } in servers.iter().flatten() {
             let timeline = timelines.entry(database.system_identifier).or_default();
@@ -63,22 +68,43 @@ impl Timelines {
                     && server.database.system_identifier == system_identifier
                     && server.database.timeline < timeline
             });
+            let database = DatabaseId {
+                system_identifier,
+                timeline,
+            };
+            let primary_index = servers.iter().position(|server| {
+                server.is_some_and(|server| !server.is_standby && server.database == database)
+            });
             let newest = self.systems.entry(system_identifier).or_default();
-            if newest.is_ambiguous && !has_earlier_primary && servers.iter().all(Option::is_some) {
+            let is_resolved = (newest.is_ambiguous && !has_earlier_primary)
+                || (newest.has_unlisted_predecessor && timeline < newest.timeline);
+            if is_resolved && servers.iter().all(Option::is_some) {
                 *newest = NewestTimeline::default();
             }
             if timeline > newest.timeline {
+                let is_listed =
+                    (newest.primary_host.take()).is_some_and(|host| labels.contains(&host));
+                newest.has_unlisted_predecessor |= newest.timeline > 0
+                    && primary_index.is_some()
+                    && !(is_listed || has_earlier_primary);
                 newest.timeline = timeline;
                 newest.is_ambiguous |= has_earlier_primary;
+            }
+            if let Some(index) = primary_index.filter(|_| timeline == newest.timeline) {
+                newest.primary_host = Some(labels[index].clone());
             }
         }
     }
 
     pub fn check_database(&self, database: DatabaseId) -> Result<()> {
-        let newest = (self.systems.get(&database.system_identifier).copied()).unwrap_or_default();
+        let newest = (self.systems.get(&database.system_identifier).cloned()).unwrap_or_default();
         ensure!(
             !newest.is_ambiguous,
             "a standby was promoted while its primary was running, so either can be out of date; make one a standby again, remove it from connection, or stop it and delete {FILE_NAME} in the agent's data directory"
+        );
+        ensure!(
+            !newest.has_unlisted_predecessor,
+            "a standby was promoted, and its former primary is not in connection, so it may still book loans; if that one has stopped, delete {FILE_NAME} in the agent's data directory, and otherwise remove the promoted host from connection"
         );
         ensure!(
             database.timeline >= newest.timeline,

@@ -3,14 +3,13 @@
 //! A pooler in transaction mode gives each transaction another backend, so every setting is local
 //! to the transaction and no statement has a name.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 use anyhow::{Context, Result, anyhow};
 use deadpool_postgres::Object;
-use futures::future::OptionFuture;
 use tokio::time::timeout;
 use tokio_postgres::{
-    Client, Row, SimpleQueryMessage, SimpleQueryRow,
+    Client, Config, Row, SimpleQueryMessage, SimpleQueryRow,
     types::{ToSql, Type},
 };
 use tokio_postgres_rustls::MakeRustlsConnect;
@@ -23,12 +22,12 @@ pub const STATEMENT_TIMEOUT: Duration = Duration::from_millis(1500);
 const LOCK_TIMEOUT: Duration = Duration::from_millis(700);
 /// A server that is silent for this long has not applied [`STATEMENT_TIMEOUT`].
 const RESPONSE_TIMEOUT: Duration = Duration::from_millis(2000);
-/// Lets both statements of an abandoned lookup end before a cancel request is sent.
+/// Lets both statements of an abandoned lookup end before its statement is cancelled.
 const ROLLBACK_TIMEOUT: Duration = STATEMENT_TIMEOUT.saturating_add(RESPONSE_TIMEOUT);
-/// How long a connection whose backend ignores a cancel request keeps its slot in the pool.
+/// How long a connection whose backend ignores a cancellation keeps its slot in the pool.
 const UNRESPONSIVE_TIMEOUT: Duration = Duration::from_secs(60);
-/// Returns the fields of [`ServerState`]. The instances of Amazon Aurora share their storage, and have
-/// no WAL files. A standby's control file shows a new timeline by its next restartpoint.
+/// Returns the fields of [`ServerState`] and of [`Canceller`]. The instances of Amazon Aurora share their
+/// storage, and have no WAL files. A standby's control file shows a new timeline by its next restartpoint.
 const SERVER_STATE_QUERY: &str = "
     SELECT pg_is_in_recovery(), current_setting('default_transaction_read_only')::bool,
         (extract(epoch FROM pg_postmaster_start_time()) * 1000000)::bigint,
@@ -36,7 +35,8 @@ const SERVER_STATE_QUERY: &str = "
         CASE WHEN to_regproc('aurora_version') IS NOT NULL THEN 1
             WHEN pg_is_in_recovery() THEN greatest((pg_control_checkpoint()).timeline_id,
                 (pg_control_recovery()).min_recovery_end_timeline)
-            ELSE ('x' || left(pg_walfile_name(pg_current_wal_lsn()), 8))::bit(32)::int END";
+            ELSE ('x' || left(pg_walfile_name(pg_current_wal_lsn()), 8))::bit(32)::int END,
+        pg_backend_pid(), (extract(epoch FROM now()) * 1000000)::bigint";
 
 /// What a primary shares with its physical standbys.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -56,19 +56,46 @@ pub struct ServerState {
     pub database: DatabaseId,
 }
 
+/// Opens connections to one host, outside its pool.
+pub struct Connector {
+    pub config: Config,
+    pub tls: MakeRustlsConnect,
+}
+
+/// Cancels the statement of one transaction, and of no later one on its backend.
+struct Canceller {
+    connector: Arc<Connector>,
+    backend_pid: i64,
+    transaction_start_us: i64,
+}
+
+impl Canceller {
+    /// The driver's cancel request can crash PgBouncer 1.18 (journal/bug-cancel-crashes-pooler.md).
+    async fn cancel_statement(&self) -> Result<(), tokio_postgres::Error> {
+        let Connector { config, tls } = &*self.connector;
+        let (client, connection) = config.connect(tls.clone()).await?;
+        let statement = format!(
+            "SELECT pg_cancel_backend(pid) FROM pg_stat_activity \
+             WHERE pid = {} AND (extract(epoch FROM xact_start) * 1000000)::bigint = {}",
+            self.backend_pid, self.transaction_start_us
+        );
+        let request = async move { client.batch_execute(&statement).await };
+        tokio::try_join!(request, connection).map(drop)
+    }
+}
+
 /// Dropping it, at any await point, rolls back in the background.
 pub struct Transaction {
     connection: Option<Object>,
-    /// Set once the server has answered `BEGIN`. Before that no statement needs a cancel request, and
-    /// the driver's can crash PgBouncer 1.18 (journal/bug-cancel-crashes-pooler.md).
-    cancel_connector: Option<MakeRustlsConnect>,
+    /// Set once the server has answered `BEGIN`.
+    canceller: Option<Canceller>,
 }
 
 impl Transaction {
-    /// Starts a transaction on `connection`. `connector` sends the cancel request, if one is needed.
+    /// Starts a transaction on `connection`. `connector` is used if its statement must be cancelled.
     pub async fn begin(
         connection: Object,
-        connector: MakeRustlsConnect,
+        connector: Arc<Connector>,
     ) -> Result<(Self, ServerState)> {
         // With a stricter isolation level, a table that is truncated and refilled while the query
         // waits for its lock appears empty. With `row_security` off, a query that a policy would
@@ -82,11 +109,10 @@ impl Transaction {
         );
         let mut transaction = Self {
             connection: Some(connection),
-            cancel_connector: None,
+            canceller: None,
         };
         let row =
             (transaction.query_row(&statements).await).context("cannot start a transaction")?;
-        transaction.cancel_connector = Some(connector);
         let [is_standby, is_read_only] = [0, 1].map(|index| row.get(index) == Some("t"));
         let parse_integer = |index| {
             (row.get(index).and_then(|text| text.parse::<i64>().ok())).context(
@@ -102,6 +128,11 @@ impl Transaction {
                 timeline: parse_integer(4)?.try_into()?,
             },
         };
+        transaction.canceller = Some(Canceller {
+            connector,
+            backend_pid: parse_integer(5)?,
+            transaction_start_us: parse_integer(6)?,
+        });
         Ok((transaction, state))
     }
 
@@ -157,26 +188,23 @@ async fn wait_for_response<T>(
 impl Drop for Transaction {
     fn drop(&mut self) {
         if let Some(connection) = self.connection.take() {
-            tokio::spawn(release_connection(connection, self.cancel_connector.take()));
+            tokio::spawn(release_connection(connection, self.canceller.take()));
         }
     }
 }
 
 /// Frees the connection's slot only when its backend is idle. A backend that waits does not notice
 /// a closed socket, so replacing its connection at once would add a backend for every timeout.
-async fn release_connection(connection: Object, connector: Option<MakeRustlsConnect>) {
+async fn release_connection(connection: Object, canceller: Option<Canceller>) {
     let is_reusable = {
         let mut rollback = std::pin::pin!(connection.batch_execute("ROLLBACK"));
         match timeout(ROLLBACK_TIMEOUT, &mut rollback).await {
             Ok(result) => result.is_ok(),
             Err(_) => {
-                let token = connection.cancel_token();
-                let cancel_request = OptionFuture::from(
-                    connector
-                        .map(|connector| timeout(RESPONSE_TIMEOUT, token.cancel_query(connector))),
-                );
-                _ = tokio::join!(cancel_request, timeout(UNRESPONSIVE_TIMEOUT, rollback));
-                // A delayed cancel request would end another borrower's query.
+                if let Some(canceller) = canceller {
+                    _ = timeout(RESPONSE_TIMEOUT, canceller.cancel_statement()).await;
+                }
+                _ = timeout(UNRESPONSIVE_TIMEOUT, rollback).await;
                 false
             }
         }
