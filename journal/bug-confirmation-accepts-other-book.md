@@ -13,19 +13,15 @@ A confirmation named only a row count.
 
 ## Fix
 
-The error now asks for a fingerprint: the row count and 24 bits of the digest of the rows. Export jobs that write a bare row count keep working, but
-the last count does not cover `PATH` while a newer book, which predates the confirmation, is staged.
+A confirmation is a fingerprint: the row count and 24 bits of the digest of the rows. The error and `book check` state it.
+
+A first fix still accepted a bare row count unless a newer book was staged. That confirmed another book that was written before the confirmation and
+arrived after it. Comparing with the time of arrival would refuse every confirmed book after `book switch`, which renames it.
 
 ## Tests
 
-`confirmation_covers_only_one_of_two_books_with_the_same_row_count`.
+`confirmation_covers_only_one_of_two_books_with_the_same_row_count` and `bare_row_count_confirms_no_other_book_that_arrives_later`.
 
 ## Cost
 
-The error has the fingerprint instead of the count.
-
-## What remains
-
-A bare row count still confirms another book with that count that was written before the confirmation and arrives after it.
-
-`bare_row_count_confirms_no_other_book_that_arrives_later` shows that, and is expected to fail.
+An export job that writes a row count must write the `fingerprint` of `book check` instead.

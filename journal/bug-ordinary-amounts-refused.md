@@ -23,8 +23,7 @@ All three are read.
 
 None.
 
-## What remains
+## Double-byte encodings
 
-An unquoted Shift_JIS name whose second byte is a pipe still refuses a pipe-delimited book, with an error that now names that cause:
-`unquoted_name_in_shift_jis_is_read_between_pipes` is expected to fail. The same bytes are a Windows-1252 letter and a delimiter, so a fix needs a
-setting for the encoding.
+An unquoted Shift_JIS name whose second byte is a pipe refused a pipe-delimited book. The same bytes are a Windows-1252 letter and a delimiter, so no
+default reads both. The error now asks for `encoding`, with which the file is decoded first: `unquoted_name_in_shift_jis_is_read_between_pipes`.

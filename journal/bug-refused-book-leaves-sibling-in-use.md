@@ -1,4 +1,4 @@
-# A second agent answers from the former book while the first refuses a newer one
+# A second agent answered from the former book while the first refused a newer one
 
 Found by an independent model tester.
 
@@ -8,16 +8,19 @@ A newer book that was malformed, or needed confirmation, was renamed over the fi
 
 ## Cause
 
-Agents exchange [the stamps](bug-two-agents-different-books.md) of accepted books only.
+Agents exchanged [the stamps](bug-two-agents-different-books.md) of accepted books only.
 
 ## Fix
 
-Open, and no fix was implemented. Announcing a refused file needs a stamp without a digest, and would let one half-written file at one agent stop all of a bank's agents.
+Before it loads a file, and when it refuses one, an agent announces the file's modification time with a digest of zeros. No agent uses an older file
+until a book with that time or a later one is accepted. The ledger keeps that stamp like any other. Each agent keeps the newest accepted stamp beside it,
+which [a new copy of a replaced book](bug-recopied-book-supersedes-newer.md) is compared with. `book switch` loads nothing, so it announces no such stamp.
 
 ## Test
 
-`second_agent_approves_no_debtor_while_the_first_refuses_a_newer_book`, which is expected to fail.
+`second_agent_approves_no_debtor_while_the_first_refuses_a_newer_book`, `sibling_refuses_its_book_while_a_newer_one_is_loaded` and
+`only_agent_returns_from_a_refused_file_to_the_previous_book`.
 
 ## Cost
 
-None.
+One faulty file at `PATH` of one agent takes the bank out, as it does with a single agent, until any agent gets a valid book with a later time.

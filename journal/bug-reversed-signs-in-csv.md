@@ -28,4 +28,5 @@ A real credit balance whose row still has a scheduled payment now fails that bor
 `b-1,-2500,0,0` is the same text for a credit and for a reversed debt without a payment. Likewise `1200.00` under `allow_zero_decimals`. Required
 totals now detect a cut under `allow_missing_line_break`.
 
-`reversed_sign_in_a_row_without_a_payment_is_not_zero_debt` shows the reversed debt, and is expected to fail.
+`reversed_sign_in_a_row_without_a_payment_is_not_zero_debt` builds both files, and is expected to fail. It also shows that totals from the
+bank's records detect a sign that only the export reverses. Failing every credit balance by default was rejected, since ordinary books have them.

@@ -12,19 +12,13 @@ Rounding was tested only for an ID without a row.
 
 ## Fix
 
-It is tested for every ID that rounding would change.
+It is tested for every ID that rounding would change. A request for `4000000000000020` then still got rounded rows of other borrowers. The file is the same
+as one whose IDs do end in zeros, so it is refused unless a check digit or `allow_trailing_zero_ids` shows that.
 
 ## Tests
 
-`exact_row_does_not_hide_a_rounded_one`.
+`exact_row_does_not_hide_a_rounded_one` and `id_that_ends_in_zero_gets_no_rounded_row_of_another_borrower`.
 
 ## Cost
 
-None.
-
-## What remains
-
-A request for `4000000000000020` still gets the rows with that ID, which may be another borrower's. It can be declined wrongly, never approved. The
-file is the same as one whose IDs really end in zeros, which `declared_ids_can_end_in_zeros` requires to be read.
-
-`id_that_ends_in_zero_gets_no_rounded_row_of_another_borrower` shows that, and is expected to fail.
+A bank whose long IDs nearly all end in zeros must set `allow_trailing_zero_ids`.

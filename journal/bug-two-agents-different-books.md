@@ -36,7 +36,6 @@ rows, no longer both contribute. `book switch` takes about a second longer, or f
 
 ## What remains
 
-Until an agent has loaded and accepted a book that came by a plain rename, no process knows of it, and the others answer from theirs. An old export
-with a new modification time looks like a deliberate return to it. Agents of b509b2b take no part.
-
-`second_agent_approves_no_debtor_after_a_plain_rename_at_the_first` shows the plain rename, and is expected to fail.
+Until an agent [has seen](bug-refused-book-leaves-sibling-in-use.md) a file that came by a plain rename, no process knows of it, and the others answer from
+theirs. Another agent gets the same messages from a paused agent with and without that rename, and must answer without it.
+`second_agent_approves_no_debtor_after_a_plain_rename_at_the_first` shows both, and is expected to fail. Agents of b509b2b take no part.

@@ -44,6 +44,7 @@ class BookWriter:
         self._path = directory / f"{self.bank}.csv"
         self._workload = workload
         self._recorder = recorder
+        self._fingerprints: list[str] = []
 
     async def change_book(self, random: Random, action: str) -> None:
         """Applies one of `VALID_CHANGES` or `INVALID_CHANGES`. The file must have control totals
@@ -57,13 +58,12 @@ class BookWriter:
         elif action == "rename_unclosed_quote":
             offset = content.index(b"\n", random.randrange(len(content) // 2)) + 1
             content = content[:offset] + b'"' + content[offset:]
-        row_count = sum(map(len, book.values()))
         started_at = self._recorder.get_time()
         if action.startswith("switch"):
-            if not await self._switch_book(content, row_count, is_valid=action == "switch"):
+            if not await self._switch_book(content, is_valid=action == "switch"):
                 return
         elif action.startswith("rename"):
-            temporary_path = self._write_book(content, row_count)
+            temporary_path = await self._write_book(content)
             if action == "rename_stale":
                 set_stale_time(temporary_path)
             temporary_path.rename(self._path)
@@ -80,20 +80,20 @@ class BookWriter:
         if is_valid:
             self._workload.books[self.bank] = book
 
-    def _write_book(self, content: bytes, row_count: int) -> Path:
+    async def _write_book(self, content: bytes) -> Path:
         """Returns a new file, which is confirmed since every book has new random rows."""
         temporary_path = self._path.with_suffix(".tmp")
         temporary_path.write_bytes(content)
         # The agent may not have read the current book yet.
-        current_row_count = sum(map(len, self._workload.books[self.bank].values()))
-        confirmation_path = self._path.with_suffix(".counts")
-        confirmation_path.write_text(f"{current_row_count}\n{row_count}\n")
+        self._fingerprints.append(await self.agent.compute_book_fingerprint(temporary_path))
+        confirmation_path = self._path.with_suffix(".fingerprints")
+        confirmation_path.write_text("\n".join(self._fingerprints))
         confirmation_path.rename(f"{self._path}.confirm")
         return temporary_path
 
-    async def _switch_book(self, content: bytes, row_count: int, *, is_valid: bool) -> bool:
+    async def _switch_book(self, content: bytes, *, is_valid: bool) -> bool:
         """Returns whether `bulwark book switch` succeeded."""
-        self._write_book(content, row_count).rename(f"{self._path}.next")
+        (await self._write_book(content)).rename(f"{self._path}.next")
         error = await self.agent.run_command("book", "switch")
         if (error is None) != is_valid:
             detail = f"book switch at {self.bank}, with is_valid={is_valid}, has the error {error}"

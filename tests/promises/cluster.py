@@ -70,6 +70,12 @@ class Process:
         result = await asyncio.to_thread(subprocess.run, command, capture_output=True, text=True)
         return result.stderr if result.returncode else None
 
+    async def compute_book_fingerprint(self, path: Path) -> str:
+        """Returns the line that confirms the book at `path`, or an empty one if it is malformed."""
+        command = [self._command[0], "book", "check", str(path)]
+        result = await asyncio.to_thread(subprocess.run, command, capture_output=True, text=True)
+        return str(json.loads(result.stdout)["fingerprint"]) if result.stdout else ""
+
     def replace_topology(self, content: str) -> None:
         """Renames a new file over the old one, which `bulwark up` links into every directory."""
         self.topology_file.with_suffix(".next").write_text(content)

@@ -214,18 +214,17 @@ class FaultInjector:
                     self._recorder.add_event("outage_start", bank)
                 await self.inject_fault(action, targets, damaged, Random(random.random()), duration)
                 if is_corrupt_agent:
-                    self._confirm_book(bank)
+                    await self._confirm_book(targets[0], bank)
                     await self.wait_for_recovery([item for item in processes if item != damaged[0]])
                     await self._reset_query_budget(damaged[0])
                     self._recorder.add_event("outage_end", bank)
                 else:
                     await self.wait_for_recovery(processes)
 
-    def _confirm_book(self, bank: str) -> None:
+    async def _confirm_book(self, agent: Process, bank: str) -> None:
         """Acts as the bank's operator. With a corrupt book-baseline.json, an agent needs this."""
         path = self._positions_directory / f"{bank}.csv"
-        row_count = len(path.read_bytes().splitlines()) - 1
-        Path(f"{path}.confirm").write_text(f"{row_count}\n")
+        Path(f"{path}.confirm").write_text(await agent.compute_book_fingerprint(path))
 
     async def _reset_query_budget(self, agent: Process) -> None:
         """Acts as the bank's operator. With a corrupt budget, an agent refuses to contribute."""

@@ -112,6 +112,7 @@ fn check_book(
     let book = Book::read(path, &config, format.as_ref())?;
     let statistics = book.get_statistics();
     let mut report = serde_json::to_value(statistics)?;
+    report["fingerprint"] = book.format_fingerprint().into();
     if statistics.conflicting_borrower_count > 0 {
         report["conflicting_ids"] =
             serde_json::to_value(book.list_conflicts(path, &config, format.as_ref())?)?;

@@ -9,13 +9,27 @@ use serde::{Deserialize, Serialize};
 pub struct BookStamp {
     /// The file's modification time, and its change time for a tie, in Unix seconds and nanoseconds.
     pub times: [(i64, i64); 2],
-    /// Equal for files with the same rows.
+    /// Equal for files with the same rows. It is zero for a file that no agent has accepted.
     pub digest: [u8; 16],
 }
 
 impl BookStamp {
     /// How far the clock of the machine that writes a file may be ahead.
     pub const MAX_CLOCK_SKEW: Duration = Duration::from_secs(60);
+
+    /// Returns the stamp of a file that is being loaded or is refused. It is below the stamp that any
+    /// copy of that file gets once it is accepted.
+    pub fn from_unaccepted_file(modified_at: (i64, i64)) -> Self {
+        Self {
+            times: [modified_at, (0, 0)],
+            digest: [0; 16],
+        }
+    }
+
+    /// Returns whether an agent has accepted the file, so that `digest` is known.
+    pub fn is_accepted(&self) -> bool {
+        self.digest != [0; 16]
+    }
 
     /// Returns whether the modification time is from a clock that is too far ahead of `now`.
     pub fn is_in_future(&self, now: SystemTime) -> bool {

@@ -58,7 +58,7 @@ pub async fn merge_book_stamp(agent: &Agent, stamp: Option<BookStamp>) -> Option
         stamp.filter(|stamp| !stamp.is_in_future(SystemTime::now())),
     )
     .await;
-    file.get_newest_book().get_stamp()
+    file.get_newest_book().get_stamps().latest
 }
 
 /// Returns whether `sibling` has answered.
@@ -102,7 +102,7 @@ async fn exchange_with_ledger_forever(
 ) {
     let mut stamps = file.get_newest_book().subscribe();
     loop {
-        let (stamp, asked_at) = (*stamps.borrow_and_update(), Instant::now());
+        let (stamp, asked_at) = (stamps.borrow_and_update().latest, Instant::now());
         let request =
             (shard.ledger).exchange_book_stamps(stamp.map(|stamp| toggle_mask(agent, stamp)));
         let mut interval = EXCHANGE_INTERVAL;
@@ -124,7 +124,7 @@ async fn exchange_with_siblings_forever(
 ) {
     let (mut stamps, mut last_announcement) = (file.get_newest_book().subscribe(), None);
     loop {
-        let (stamp, asked_at) = (*stamps.borrow_and_update(), Instant::now());
+        let (stamp, asked_at) = (stamps.borrow_and_update().latest, Instant::now());
         let find_unreached = async |sibling| {
             (!exchange_stamps(agent, sibling, stamp).await).then(|| sibling.to_string())
         };

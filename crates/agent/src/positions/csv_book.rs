@@ -34,9 +34,12 @@ use self::{
     rows::RowParser,
     summary::Summary,
 };
-pub use self::{profile::BookProfile, summary::Control};
+pub use self::{
+    profile::{BookProfile, MIN_COMPARED_ROW_COUNT},
+    summary::Control,
+};
 use super::Position;
-use crate::config::CsvConfig;
+use crate::config::{CsvConfig, CsvEncoding};
 
 const MAX_THREAD_COUNT: usize = 8;
 const MAX_LISTED_CONFLICT_COUNT: usize = 1000;
@@ -99,6 +102,7 @@ pub struct Book {
     pub(super) profile: BookProfile,
     /// The controls that follow the rows.
     pub(super) trailers: Vec<Control>,
+    has_id_format: bool,
     /// The declared format, if the IDs look as if a spreadsheet had rounded them.
     rounded_id_format: Option<BorrowerIdFormat>,
 }
@@ -187,6 +191,29 @@ impl Book {
         })
     }
 
+    /// Checks that the book, which was read from `path`, has the controls and the ID format that
+    /// `config` requires.
+    pub(super) fn check_requirements(
+        &self,
+        path: &Path,
+        config: &CsvConfig,
+    ) -> Result<(), CsvError> {
+        self.check_controls(path, config)?;
+        let cause = "the consortium declares no ID format, so a mistyped ID would find no debt; add [settings.borrower_id_format] to the plan, run `bulwark authority configure` and install the topology, or set require_id_format = false in [agent.positions]";
+        match self.has_id_format || !config.requires_id_format() {
+            true => Ok(()),
+            false => Err(CsvError {
+                is_transient: false,
+                ..CsvError::new(path, cause)
+            }),
+        }
+    }
+
+    /// Returns the line of `PATH.confirm` that confirms this book.
+    pub fn format_fingerprint(&self) -> String {
+        self.profile.format_fingerprint()
+    }
+
     /// Returns the counts of rows and borrowers.
     pub fn get_statistics(&self) -> &BookStatistics {
         &self.statistics
@@ -206,7 +233,13 @@ impl Book {
         input.by_ref().take(2).read_to_end(&mut byte_order_mark)?;
         input.rewind()?;
         let is_utf16 = encoding_rs::Encoding::for_bom(&byte_order_mark).is_some();
+        let encoding = config.encoding.map(|encoding| match encoding {
+            CsvEncoding::ShiftJis => encoding_rs::SHIFT_JIS,
+            CsvEncoding::Gbk => encoding_rs::GBK,
+            CsvEncoding::Big5 => encoding_rs::BIG5,
+        });
         let decoder = DecodeReaderBytesBuilder::new()
+            .encoding(encoding)
             .utf8_passthru(true)
             .strip_bom(true)
             .build(input);
@@ -276,7 +309,7 @@ impl Book {
             Self::parse_records(&mut input, byte_count, config, format, visit_id, known_ids)
         };
         let (header, summary, builder) = parse_records(None)?;
-        summary.check_book(config, format.is_some())?;
+        summary.check_book(config, format)?;
 
         let index = builder.finish(
             summary.get_valid_assumptions(),
@@ -308,6 +341,7 @@ impl Book {
             statistics,
             profile,
             trailers: summary.list_trailers(),
+            has_id_format: format.is_some(),
             rounded_id_format: format.filter(|_| summary.has_rounded_ids()).cloned(),
         })
     }

@@ -15,7 +15,7 @@ use std::{
     path::Path,
     sync::Arc,
     thread,
-    time::{Duration, Instant},
+    time::{Duration, Instant, SystemTime},
 };
 
 use bulwark_protocol::{book_stamp::BookStamp, borrower_id::BorrowerIdFormat, topology::Topology};
@@ -31,7 +31,9 @@ pub use self::{
     newest_book::BOOK_STAMP_LEASE,
 };
 use self::{
-    guard::{Baseline, StagingReport, read_json_file, write_json_file},
+    guard::{
+        Baseline, StagingReport, check_no_unaccepted_successor, read_json_file, write_json_file,
+    },
     local_book::LocalBook,
     newest_book::NewestBook,
     version::{FileVersion, check_not_mounted, get_directory, hash_file},
@@ -74,9 +76,9 @@ impl Loaded {
         let started_at = Instant::now();
         let result =
             Book::read(path, config, format).and_then(|book| match FileVersion::read(path)? {
-                next_version if next_version == version => {
-                    book.check_controls(path, config).map(|()| Arc::new(book))
-                }
+                next_version if next_version == version => book
+                    .check_requirements(path, config)
+                    .map(|()| Arc::new(book)),
                 _ => Err(CsvError::new(path, "the file changed while it was read")),
             });
         let (path, duration_ms) = (path.display(), started_at.elapsed().as_millis() as u64);
@@ -132,8 +134,16 @@ impl Source {
         (self.local_book.read().as_ref()?).get_if_current(
             &self.guard,
             format,
-            self.newest.get_stamp(),
+            self.newest.get_stamps().latest,
         )
+    }
+
+    /// Keeps the bank's other agents from using a book that is older than the file with `version`.
+    fn announce_unaccepted_file(&self, version: FileVersion) {
+        let stamp = version.build_unaccepted_stamp();
+        if !stamp.is_in_future(SystemTime::now()) {
+            self.newest.merge_stamp(stamp);
+        }
     }
 
     /// Returns the staged book if it is the `newest`, to which another agent has switched first.
@@ -184,7 +194,9 @@ impl Source {
         });
         let confirmation_version = FileVersion::find(&self.guard.confirmation_path);
         let result = result.and_then(|book| {
-            (self.guard).check_profile(&path, version, &book.profile, self.newest.get_stamp())?;
+            let stamps = self.newest.get_stamps();
+            (self.guard).check_profile(&path, version, &book.profile, stamps.accepted)?;
+            check_no_unaccepted_successor(&path, version, stamps.latest)?;
             Ok(book.profile.clone())
         });
         let report = StagingReport {
@@ -234,6 +246,16 @@ impl Loader {
     /// Returns the book that the file has now. There is no fallback to the previous book, which lacks
     /// the debt that was added since.
     fn get_book(&mut self) -> LoadResult {
+        let mut last_version = None;
+        let result = self.load_book(&mut last_version);
+        if let (Err(_), Some(version)) = (&result, last_version) {
+            self.source.announce_unaccepted_file(version);
+        }
+        result
+    }
+
+    /// Sets `last_version` to the version of the file that the result is about, if there is a file.
+    fn load_book(&mut self, last_version: &mut Option<FileVersion>) -> LoadResult {
         let Source {
             guard,
             topology,
@@ -242,14 +264,16 @@ impl Loader {
             local_book,
             ..
         } = &*self.source;
-        // It is read first, since another agent can follow the same file.
-        let newest_stamp = newest.get_stamp();
+        // They are read first, since another agent can follow the same file.
+        let (has_lease, stamps) = (newest.has_lease(), newest.get_stamps());
         let (path, topology) = (&guard.config.path, topology.borrow().clone());
         let format = topology.settings.borrower_id_format.as_ref();
         let is_starting = std::mem::take(&mut self.is_starting);
         check_not_mounted(path)?;
         let (loaded, is_finished) = loop {
-            let (version, is_finished) = self.watch.read_version()?;
+            let (version, is_finished) = (self.watch.read_version())
+                .inspect_err(|_| *last_version = FileVersion::find(path))?;
+            *last_version = Some(version);
             self.age_gauge.set(version.get_age().unwrap_or_default());
             guard.check_age(path, version)?;
             if let Some(loaded) = self
@@ -273,7 +297,10 @@ impl Loader {
                 {
                     Loaded { version, ..staged }
                 }
-                _ => Loaded::read(path, version, &guard.config, format),
+                _ => {
+                    self.source.announce_unaccepted_file(version);
+                    Loaded::read(path, version, &guard.config, format)
+                }
             };
             // A rename during the read is no fault of either file.
             if FileVersion::read(path)?.is_same_file(version) {
@@ -282,12 +309,16 @@ impl Loader {
         };
         let book = loaded.result.clone()?;
         let stamp = loaded.version.build_stamp(&book.profile);
-        if let Some(newest) = newest_stamp.filter(|newest| stamp.is_superseded_by(newest)) {
+        let successor_check = check_no_unaccepted_successor(path, loaded.version, stamps.latest);
+        if let Some(newest) = stamps
+            .accepted
+            .filter(|newest| stamp.is_superseded_by(newest))
+        {
             if let Some(book) = self.source.find_staged_book(newest) {
-                return Ok(book);
+                return successor_check.map(|()| book);
             }
         } else if loaded.is_accepted {
-            return Ok(book);
+            return successor_check.map(|()| book);
         }
         let has_new_trailer = (self.accepted_trailers.as_ref()).is_some_and(|former| {
             book.trailers
@@ -307,7 +338,15 @@ impl Loader {
             let cause = "the file was written in place and has no Total row or row count, so it may be unfinished; write a book under another name and rename it, or touch this one when it is complete";
             return Err(CsvError::new(path, cause));
         }
-        guard.check_profile(path, loaded.version, &book.profile, newest_stamp)?;
+        guard.check_profile(path, loaded.version, &book.profile, stamps.accepted)?;
+        successor_check?;
+        // Another agent may have replaced these rows, so a new copy of them is not announced as the
+        // newest book yet. No lookup uses it without a lease.
+        if !has_lease
+            && (stamps.accepted).is_some_and(|known| known.digest == stamp.digest && known < stamp)
+        {
+            return Ok(book);
+        }
         newest.accept_stamp(stamp)?;
         let baseline = Baseline {
             profile: book.profile.clone(),

@@ -95,6 +95,13 @@ impl Fixture {
         run_successfully(&self.workspace, &command).await;
     }
 
+    async fn confirm_book(&self, file_name: &str) {
+        let output = run_command(&self.workspace, &format!("book check {file_name}")).await;
+        let report: Value = serde_json::from_slice(&output.stdout).unwrap();
+        let path = self.workspace.join("bank-01.csv.confirm");
+        fs::write(path, report["fingerprint"].as_str().unwrap()).unwrap();
+    }
+
     fn stage_debtor(&self, file_name: &str, borrower_id: &str) {
         let path = self.workspace.join(format!("{file_name}.next"));
         fs::write(path, format!("{CSV_HEADER}{borrower_id},{DEBT}\n")).unwrap();
@@ -153,9 +160,13 @@ impl Fixture {
     }
 
     async fn wait_for_readiness(&self, status: u16, expected: &str) {
+        self.wait_for_agent_readiness(AGENT, status, expected).await;
+    }
+
+    async fn wait_for_agent_readiness(&self, agent: &str, status: u16, expected: &str) {
         let url = self
             .cluster
-            .get_process(parse_node(AGENT))
+            .get_process(parse_node(agent))
             .unwrap()
             .admin_url
             + "/readyz";
@@ -288,7 +299,7 @@ async fn damaged_or_stale_book_is_refused_with_its_cause() {
     fixture
         .assert_book_refused("the row count is 46% of the previous")
         .await;
-    fs::write(fixture.workspace.join("bank-01.csv.confirm"), "1400\n").unwrap();
+    fixture.confirm_book("bank-01.csv").await;
     assert_eq!(fixture.run_check("b-2").await, Approved);
     fixture.cluster.stop().await;
 }
@@ -363,6 +374,10 @@ async fn declared_ids_can_end_in_zeros() {
     fixture.replace_rows(&String::from_iter(
         (1..7).map(|index| format!("{},{DEBT}\n", build_id(index))),
     ));
+    fixture
+        .wait_for_readiness(503, "allow_trailing_zero_ids")
+        .await;
+    fixture.add_settings("allow_trailing_zero_ids = true").await;
     assert_eq!(fixture.run_check(&build_id(1)).await, Declined);
     assert_eq!(fixture.run_check(&build_id(7)).await, Approved);
     fixture.cluster.stop().await;
@@ -462,7 +477,7 @@ async fn check_switch_and_rename_ask_to_confirm_the_same_books() {
     }
     fs::write(&staged_path, format!("{CSV_HEADER}{}", build_rows(510))).unwrap();
     assert_refused(&fixture.workspace, &commands[1], &["write 510-"]).await;
-    fs::write(fixture.workspace.join("bank-01.csv.confirm"), "510\n").unwrap();
+    fixture.confirm_book("bank-01.csv.next").await;
     for command in &commands {
         run_successfully(&fixture.workspace, command).await;
     }
@@ -651,12 +666,17 @@ async fn agent_that_has_not_reached_its_sibling_since_a_switch_approves_no_debto
     cluster.stop().await;
 }
 
-/// The pause stands for the time in which the first agent loads a large book.
+/// The second agent must answer while the first is paused, and gets the same messages before and after a
+/// rename that only the first could see.
 #[tokio::test]
 #[should_panic(expected = "BOOK2: the second agent has approved a debtor")]
 async fn second_agent_approves_no_debtor_after_a_plain_rename_at_the_first() {
     let fixture = Fixture::start_with_two_agents().await;
+    fixture
+        .wait_for_agent_readiness(SECOND_AGENT, 200, "ready")
+        .await;
     fixture.cluster.pause_process(parse_node(AGENT)).unwrap();
+    assert_eq!(fixture.run_check("b-1").await, Approved);
     fixture.replace_rows(&format!("b-2,{DEBT}"));
     let outcome = fixture.run_check("b-2").await;
     drop(fixture);
@@ -682,15 +702,16 @@ async fn book_check_does_not_skip_the_comparison_silently() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "refused-book-leaves-sibling-in-use: a debtor is approved")]
 async fn second_agent_approves_no_debtor_while_the_first_refuses_a_newer_book() {
     let fixture = Fixture::start_with_two_agents().await;
     fixture.replace_rows(&format!("b-2,{DEBT}\nb-3,1"));
     fixture.wait_for_readiness(503, "row 3").await;
-    let outcome = fixture.run_check("b-2").await;
-    drop(fixture);
-    assert_ne!(
-        outcome, Approved,
-        "refused-book-leaves-sibling-in-use: a debtor is approved"
-    );
+    fixture
+        .wait_for_agent_readiness(SECOND_AGENT, 503, "or has refused one")
+        .await;
+    assert_eq!(fixture.run_check("b-2").await, Refused(424));
+    fixture.stage_debtor("second.csv", "b-2");
+    fixture.switch_book(SECOND_AGENT).await;
+    assert_eq!(fixture.run_check("b-2").await, Declined);
+    fixture.cluster.stop().await;
 }

@@ -236,7 +236,7 @@ impl Header {
         }
         if is_shifted {
             return Err(format!(
-                "the row has {count} fields, but the header has {expected}; an amount may contain the delimiter, or unquoted text in an encoding such as Shift_JIS may contain its byte"
+                "the row has {count} fields, but the header has {expected}; an amount may contain the delimiter, or the file has text in Shift_JIS, GBK or Big5, which needs encoding = \"shift_jis\", \"gbk\" or \"big5\" in [agent.positions]"
             ));
         }
         Ok(())

@@ -1,7 +1,7 @@
 //! The checks that need every row of a file.
 
 use aws_lc_rs::digest::{SHA256, digest};
-use bulwark_protocol::sealing::VALUE_COUNT;
+use bulwark_protocol::{borrower_id::BorrowerIdFormat, sealing::VALUE_COUNT};
 use xxhash_rust::xxh3::xxh3_128;
 
 use super::{
@@ -205,7 +205,11 @@ impl Summary {
     }
 
     /// Checks that the file is whole, and that its columns mean what their names say.
-    pub fn check_book(&self, config: &CsvConfig, has_format: bool) -> Result<(), ReadError> {
+    pub fn check_book(
+        &self,
+        config: &CsvConfig,
+        format: Option<&BorrowerIdFormat>,
+    ) -> Result<(), ReadError> {
         if let Some(row) = self
             .first_footer_row
             .filter(|&row| Some(row) < self.last_data_row)
@@ -228,7 +232,10 @@ impl Summary {
             Some(amount) => ReadError::Invalid(format!("{cause}; see also {amount}")),
             None => ReadError::Invalid(cause),
         };
-        self.check_columns(has_format).map_err(add_bad_amount)?;
+        // Rounded IDs would have failed a check digit.
+        let has_exact_ids = format
+            .is_some_and(|format| config.allow_trailing_zero_ids || format.check_digit.is_some());
+        self.check_columns(has_exact_ids).map_err(add_bad_amount)?;
         for (row, control) in &self.controls {
             (self.check_control(*row, control))
                 .map_err(|error| add_bad_amount(error.to_string()))?;
@@ -308,7 +315,7 @@ impl Summary {
     }
 
     /// Refuses a column in another format, in which the well-formed cells are wrong too.
-    fn check_columns(&self, has_format: bool) -> Result<(), String> {
+    fn check_columns(&self, has_exact_ids: bool) -> Result<(), String> {
         let decimal_row_count = self.count_decimal_rows();
         let (credit_counts, debit_counts) = (self.credit_row_counts, self.debit_row_counts);
         let reversed_index = match (credit_counts[0], debit_counts[0]) {
@@ -324,8 +331,8 @@ impl Summary {
         } else if let Some(index) = reversed_index {
             let column = AMOUNT_COLUMNS[index];
             format!("most balances are negative in {column}; write debt as a positive amount")
-        } else if self.has_rounded_ids() && !has_format {
-            "the IDs have only zeros after 15 digits, as after rounding by a spreadsheet; store them as text, or declare borrower_id_format".into()
+        } else if self.has_rounded_ids() && !has_exact_ids {
+            "the IDs have only zeros after 15 digits, as after rounding by a spreadsheet; store them as text, or if they do end in zeros, declare borrower_id_format and set allow_trailing_zero_ids = true in [agent.positions]".into()
         } else {
             return Ok(());
         })

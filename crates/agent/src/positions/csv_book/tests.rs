@@ -5,6 +5,7 @@ use super::*;
 pub const HEADER: &str =
     "borrower_id,balance_cents,variable_rate_balance_cents,monthly_payment_cents";
 const DEBT: Option<[u64; 3]> = Some([40_000_000, 0, 300_000]);
+const TRAILING_ZEROS: &str = "allow_trailing_zero_ids = true";
 const DEBT_CELLS: &str = "40000000,0,300000";
 
 /// `settings` and `format` are TOML. An empty `format` declares none.
@@ -561,7 +562,8 @@ fn declared_ids_can_end_in_zeros_but_hide_no_rounded_id() {
         String::from_iter((1..7).map(|index| format!("{index}23456789012345000,{DEBT_CELLS}\n")));
     let text = format!("{HEADER}\n{rows}");
     assert_refused(parse_bytes(text.as_bytes()), "borrower_id_format");
-    let book = parse_with_settings(text.as_bytes(), "", "pattern = '[0-9]{18}'").unwrap();
+    let book =
+        parse_with_settings(text.as_bytes(), TRAILING_ZEROS, "pattern = '[0-9]{18}'").unwrap();
     for (id, expected) in [
         ("123456789012345000", DEBT),
         ("123456789012345678", None),
@@ -731,7 +733,8 @@ fn exact_row_does_not_hide_a_rounded_one() {
     let rows =
         String::from_iter((10..30).map(|index| format!("4000000000000{index}0,{DEBT_CELLS}\n")));
     let text = format!("{HEADER}\n{rows}4000000000000117,1,0,1\n");
-    let book = parse_with_settings(text.as_bytes(), "", "pattern = '[0-9]{16}'").unwrap();
+    let book =
+        parse_with_settings(text.as_bytes(), TRAILING_ZEROS, "pattern = '[0-9]{16}'").unwrap();
     assert_eq!(get_amounts(&book, "4000000000000117"), None);
     assert_eq!(get_amounts(&book, "4000000000000110"), DEBT);
 }
@@ -794,16 +797,17 @@ fn invisible_character_is_no_other_spelling() {
     assert_eq!(get_amounts(&book, "b-2"), Some([7, 0, 0]));
 }
 
-/// The open part of journal/bug-ordinary-amounts-refused.md. The second byte of `ポ` is a pipe.
+/// The second byte of each name is that of a pipe.
 #[test]
-#[should_panic(expected = "a name in Shift_JIS refuses the book")]
 fn unquoted_name_in_shift_jis_is_read_between_pipes() {
-    let header = format!("{HEADER},name\n").replace(',', "|");
-    let bytes = [header.as_bytes(), b"b-2|1|0|1|\x83\x7c\x81\x5b\n"].concat();
-    assert!(
-        parse_bytes(&bytes).is_ok(),
-        "a name in Shift_JIS refuses the book"
-    );
+    let header = format!("name,{HEADER}\n").replace(',', "|");
+    let bytes = [header.as_bytes(), b"\x83\x7c\x81\x5b|b-2|1|0|1\n"].concat();
+    assert_refused(parse_bytes(&bytes), "needs encoding = \"shift_jis\"");
+    for (encoding, first_byte) in [("shift_jis", 0x83), ("gbk", 0x83), ("big5", 0xa5)] {
+        let bytes = [header.as_bytes(), &[first_byte], b"\x7c|b-2|1|0|1\n"].concat();
+        let book = parse_with_settings(&bytes, &format!("encoding = '{encoding}'"), "").unwrap();
+        assert_eq!(get_amounts(&book, "b-2"), Some([1, 0, 1]), "{encoding}");
+    }
 }
 
 #[test]
@@ -816,10 +820,18 @@ fn trailer_row_is_read_in_any_column_order_and_number_format() {
     }
 }
 
+/// One bank exports a credit balance correctly, and another a debt with a reversed sign.
 #[test]
 #[should_panic(expected = "BOOK17: the debt counts as zero")]
 fn reversed_sign_in_a_row_without_a_payment_is_not_zero_debt() {
-    let book = parse_rows(&format!("b-1,-40000000,0,0\nb-2,{DEBT_CELLS}")).unwrap();
+    let export_rows = |balance: i64, row_sign: i64, total_sign: i64| {
+        let (cell, total) = (balance * row_sign, 40_000_000 + balance * total_sign);
+        format!("b-1,{cell},0,0\nb-2,{DEBT_CELLS}\nTotal,{total},0,300000\nTRL,2")
+    };
+    assert_refused(parse_rows(&export_rows(2500, -1, 1)), "control total");
+    let (credit_rows, debt_rows) = (export_rows(-2500, 1, 1), export_rows(2500, -1, -1));
+    assert_eq!(credit_rows, debt_rows);
+    let book = parse_rows(&debt_rows).unwrap();
     assert_ne!(
         get_amounts(&book, "b-1"),
         Some([0; 3]),
@@ -828,14 +840,14 @@ fn reversed_sign_in_a_row_without_a_payment_is_not_zero_debt() {
 }
 
 #[test]
-#[should_panic(expected = "BOOK27: a borrower gets the debt of another")]
 fn id_that_ends_in_zero_gets_no_rounded_row_of_another_borrower() {
     let debtor_ids = (10..30).map(|index| 4_000_000_000_000_003u64 + 10 * index);
     let rows = String::from_iter(debtor_ids.map(|id| format!("{},{DEBT_CELLS}\n", id / 10 * 10)));
     let text = format!("{HEADER}\n{rows}");
-    let book = parse_with_settings(text.as_bytes(), "", "pattern = '[0-9]{16}'").unwrap();
-    let amounts = get_amounts(&book, "4000000000000110");
-    assert_ne!(amounts, DEBT, "BOOK27: a borrower gets the debt of another");
+    assert_refused(
+        parse_with_settings(text.as_bytes(), "", "pattern = '[0-9]{16}'"),
+        "set allow_trailing_zero_ids = true",
+    );
 }
 
 #[test]

@@ -12,12 +12,16 @@ use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use super::version::{FileVersion, check_not_mounted, get_directory};
 use crate::{
     config::CsvConfig,
-    positions::{Book, CsvError, csv_book::BookProfile},
+    positions::{
+        Book, CsvError,
+        csv_book::{BookProfile, MIN_COMPARED_ROW_COUNT},
+    },
 };
 
 /// Of every file that describes a book. Version 1 of the baseline lacks `contents`.
 const FORMAT_VERSION: u32 = 2;
 const SUPERSEDED_CAUSE: &str = "the file is older than another book that one of the bank's agents has had; give the newest book to every agent, or touch this file if it is the current one";
+const MAX_REPLACED_BOOK_COUNT: usize = 1000;
 
 #[derive(Serialize, Deserialize)]
 struct Versioned<T> {
@@ -44,10 +48,34 @@ pub struct Baseline {
     pub version: Option<FileVersion>,
 }
 
+/// The books that any of the bank's agents has accepted.
+#[derive(Serialize, Deserialize)]
+pub struct BookHistory {
+    #[serde(flatten)]
+    newest: BookStamp,
+    /// From the latest to the earliest.
+    #[serde(default)]
+    replaced_digests: Vec<[u8; 16]>,
+}
+
+impl BookHistory {
+    pub fn new(newest: BookStamp, previous: Option<Self>) -> Self {
+        let replaced_digests = (previous.into_iter())
+            .flat_map(|previous| [vec![previous.newest.digest], previous.replaced_digests].concat())
+            .filter(|&digest| digest != newest.digest)
+            .take(MAX_REPLACED_BOOK_COUNT)
+            .collect();
+        Self {
+            newest,
+            replaced_digests,
+        }
+    }
+}
+
 /// What the agent has last told the bank's other agents.
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub struct Announcement {
-    /// Of the newest book.
+    /// Of the latest file.
     pub stamp: Option<BookStamp>,
     /// The names of the agents that did not answer.
     pub unreached_agents: Vec<String>,
@@ -58,6 +86,19 @@ pub struct Announcement {
 /// Returns the path at which the agent looks for the successor of the book at `path`.
 pub fn get_staged_path(path: &Path) -> PathBuf {
     path.with_added_extension("next")
+}
+
+/// Fails if `latest` is of a later file than `version`, and no agent knows its rows.
+pub fn check_no_unaccepted_successor(
+    path: &Path,
+    version: FileVersion,
+    latest: Option<BookStamp>,
+) -> Result<(), CsvError> {
+    let cause = "one of the bank's agents is loading a newer book, or has refused one; give a valid current book to every agent, or touch this file if it is the current one";
+    match latest.is_some_and(|latest| !latest.is_accepted() && version.get_times() < latest.times) {
+        true => Err(CsvError::new(path, cause)),
+        false => Ok(()),
+    }
 }
 
 /// Decides whether an agent may use a book.
@@ -91,14 +132,12 @@ impl BookGuard {
 
     /// Checks that the agent would use `book` if the file at `path` were renamed over its own.
     pub fn check_book(&self, path: &Path, book: &Book) -> Result<(), CsvError> {
-        book.check_controls(path, &self.config)?;
+        book.check_requirements(path, &self.config)?;
         check_not_mounted(&self.config.path)?;
-        self.check_profile(
-            path,
-            FileVersion::read(path)?,
-            &book.profile,
-            self.read_newest_stamp(),
-        )
+        let version = FileVersion::read(path)?;
+        self.check_profile(path, version, &book.profile, self.read_newest_stamp())?;
+        let announcement = read_json_file::<Announcement>(&self.announcement_path).ok();
+        check_no_unaccepted_successor(path, version, announcement.and_then(|last| last.stamp))
     }
 
     /// Returns the path of the file that describes the previous book.
@@ -194,7 +233,7 @@ impl BookGuard {
             Some(_) => return Err(CsvError::new(path, SUPERSEDED_CAUSE)),
             None => {}
         }
-        if changes.is_empty() || self.is_confirmed(path, version, profile)? {
+        if changes.is_empty() || self.is_confirmed(version, profile)? {
             return Ok(());
         }
         let (changes, confirmation_path) = (changes.join(", "), self.confirmation_path.display());
@@ -216,12 +255,6 @@ impl BookGuard {
         let mut changes = Vec::new();
         if let Ok(baseline) = &baseline {
             changes = profile.list_changes(baseline);
-            // A repeated download gives a replaced export a new modification time.
-            if profile.digest == baseline.digest
-                && newest.is_some_and(|newest| newest.digest != profile.digest)
-            {
-                changes.push("it has the rows of a book that another agent has replaced".into());
-            }
             // A file that predates the baseline is the book that it describes.
             if baseline.lacks_contents()
                 && FileVersion::find(&self.baseline_path)
@@ -230,10 +263,22 @@ impl BookGuard {
                 changes.push("an earlier release stored no sums to compare it with".into());
             }
         }
-        let newest_error = read_json_file::<BookStamp>(&self.newest_path).err();
+        // A repeated download gives a replaced export a new modification time. A small book can also
+        // return to former rows by an ordinary edit, but not at an agent that has had no other since.
+        let history = read_json_file::<BookHistory>(&self.newest_path);
+        if (baseline.as_ref()).is_ok_and(|baseline| baseline.digest == profile.digest) {
+            if newest.is_some_and(|newest| newest.digest != profile.digest) {
+                changes.push("it has the rows of a book that another agent has replaced".into());
+            }
+        } else if profile.row_count >= MIN_COMPARED_ROW_COUNT
+            && (history.as_ref())
+                .is_ok_and(|books| books.replaced_digests.contains(&profile.digest))
+        {
+            changes.push("it has the rows of an earlier book that has been replaced".into());
+        }
         for (path, error) in [
             (&self.baseline_path, baseline.err()),
-            (&self.newest_path, newest_error),
+            (&self.newest_path, history.err()),
         ] {
             if let Some(error) = error.filter(|error| error.kind() != io::ErrorKind::NotFound) {
                 changes.push(format!("{} is unreadable: {error}", path.display()));
@@ -242,33 +287,17 @@ impl BookGuard {
         changes
     }
 
-    fn is_confirmed(
-        &self,
-        book_path: &Path,
-        version: FileVersion,
-        profile: &BookProfile,
-    ) -> Result<bool, CsvError> {
+    fn is_confirmed(&self, version: FileVersion, profile: &BookProfile) -> Result<bool, CsvError> {
         let path = &self.confirmation_path;
         // A confirmation that predates the file was written for another one.
-        let Some(own) = FileVersion::find(path).filter(|own| !own.is_older_than(version)) else {
+        if FileVersion::find(path).is_none_or(|own| own.is_older_than(version)) {
             return Ok(false);
-        };
+        }
         let text = fs::read_to_string(path).map_err(|error| {
             CsvError::new(path, format!("cannot read this confirmation: {error}"))
         })?;
-        let mut lines = Vec::from_iter(text.lines().map(str::trim).filter(|line| !line.is_empty()));
-        if lines.contains(&profile.format_fingerprint().as_str()) {
-            return Ok(true);
-        }
-        // A row count can fit both a faulty book and its staged correction, which it is then meant for.
-        let has_successor = FileVersion::find(&get_staged_path(&self.config.path))
-            .is_some_and(|staged| version.is_older_than(staged) && !own.is_older_than(staged));
-        if book_path == self.config.path && has_successor {
-            lines.pop();
-        }
-        Ok(lines
-            .iter()
-            .any(|line| line.parse() == Ok(profile.row_count)))
+        let fingerprint = profile.format_fingerprint();
+        Ok(text.lines().any(|line| line.trim() == fingerprint))
     }
 }
 

@@ -40,8 +40,28 @@ impl Fixture {
         BookGuard::new(self.config.clone(), self.directory.path())
     }
 
+    /// Returns the loader of a bank's only agent.
     fn start_loader(&self) -> Loader {
+        let loader = self.start_loader_without_lease();
+        loader.source.newest.disable_lease();
+        loader
+    }
+
+    fn start_loader_without_lease(&self) -> Loader {
         Loader::new(self.build_guard(), self.topology.subscribe())
+    }
+
+    fn declare_format(&self, pattern: &str) {
+        let format = toml::from_str(&format!("pattern = '{pattern}'")).unwrap();
+        (self.topology).send_modify(|topology| {
+            Arc::make_mut(topology).settings.borrower_id_format = Some(format);
+        });
+    }
+
+    fn confirm_book(&self) {
+        let book = Book::read(&self.config.path, &self.config, None).unwrap();
+        let text = format!("{}\n300-000000\n", book.format_fingerprint());
+        fs::write(self.build_guard().confirmation_path, text).unwrap();
     }
 
     /// Returns a loader that has accepted `build_rows(count)`.
@@ -218,15 +238,15 @@ fn shrunken_book_needs_a_confirmation_also_after_a_restart_and_with_totals() {
     fixture.replace_book(&build_rows(7199));
     let loader = &mut fixture.start_loader();
     assert_refused(loader, "the row count is 89% of the previous");
-    fs::write(&confirmation_path, "7198\n").unwrap();
+    fs::write(&confirmation_path, "7199-000000\n").unwrap();
     assert_refused(loader, "write 7199-");
-    fs::write(&confirmation_path, "7199\n").unwrap();
+    fixture.confirm_book();
     set_modification_time(
         &confirmation_path,
         SystemTime::now() - Duration::from_hours(1),
     );
     assert_refused(loader, "write 7199-");
-    fs::write(&confirmation_path, "7199\n300\n").unwrap();
+    fixture.confirm_book();
     assert_eq!(get_balance(loader), Ok(7199));
     for count in [6480, 9720] {
         fixture.replace_book(&build_rows(count));
@@ -251,7 +271,7 @@ fn baseline_of_version_1_is_compared_and_then_replaced() {
     fixture.replace_book(&(build_rows(1000) + "Total,1000,0,0"));
     assert_refused(loader, "previous one: an earlier release stored no sums");
     let confirmation_path = fixture.build_guard().confirmation_path;
-    fs::write(&confirmation_path, "1000").unwrap();
+    fixture.confirm_book();
     assert_eq!(get_balance(loader), Ok(1000));
     fs::remove_file(confirmation_path).unwrap();
     assert!(
@@ -288,6 +308,7 @@ fn book_that_lost_its_totals_row_is_refused() {
     fixture.replace_book(&build_rows(999));
     assert_refused(loader, "its control totals or row count are gone");
     fixture.config.require_totals = Some(true);
+    fixture.declare_format("b-[0-9]");
     assert_refused(&mut fixture.start_loader(), "require_totals");
 }
 
@@ -361,6 +382,7 @@ fn file_with_a_reused_inode_is_another_file() {
 fn default_settings_require_totals_and_a_row_count() {
     let mut fixture = Fixture::new();
     fixture.config.require_totals = CsvConfig::default().require_totals;
+    fixture.declare_format("b-[0-9]");
     let (path, staged_path) = (&fixture.config.path, get_staged_path(&fixture.config.path));
     for (rows, expected) in [
         ("b-1,1,0,0", "each amount column) and a row count"),
@@ -569,6 +591,7 @@ fn cut_overwritten_or_reordered_book_never_has_less_debt_under_default_settings(
         for method in ["rename", "truncate", "overwrite"] {
             let mut fixture = Fixture::new();
             fixture.config.require_totals = None;
+            fixture.declare_format("b-[0-9]");
             let path = &fixture.config.path;
             fs::write(path, &old_text).unwrap();
             let loader = &mut fixture.start_loader();
@@ -671,7 +694,7 @@ fn stamp_from_a_wrong_clock_needs_a_confirmation_and_is_then_replaced() {
     fixture.replace_book(&build_rows(2));
     let loader = &mut fixture.start_loader();
     assert_refused(loader, "in the future; if it is right, write 2-");
-    fs::write(guard.confirmation_path, "2").unwrap();
+    fixture.confirm_book();
     assert_eq!(get_balance(loader), Ok(2));
     fixture.replace_book(&build_rows(3));
     assert_eq!(get_balance(loader), Ok(3));
@@ -683,7 +706,7 @@ fn confirmation_covers_only_one_of_two_books_with_the_same_row_count() {
         let (_, rest) = error.split_once("write ").unwrap();
         rest.split_once(' ').unwrap().0.to_owned()
     };
-    for subject in ["staged", "row count", "current"] {
+    for subject in ["staged", "current"] {
         let fixture = Fixture::new();
         let loader = &mut fixture.start_with_rows(100);
         fixture.replace_book(&build_rows(400));
@@ -695,8 +718,7 @@ fn confirmation_covers_only_one_of_two_books_with_the_same_row_count() {
         loader.source.update_staged_book();
         let confirmation = match subject {
             "staged" => parse_confirmation(fixture.switch_book().unwrap_err()),
-            "current" => parse_confirmation(get_balance(loader).unwrap_err()),
-            _ => "400".into(),
+            _ => parse_confirmation(get_balance(loader).unwrap_err()),
         };
         fs::write(fixture.build_guard().confirmation_path, confirmation + "\n").unwrap();
         loader.source.update_staged_book();
@@ -753,7 +775,6 @@ fn source_without_positions_refuses_the_keys_of_a_book() {
 }
 
 #[test]
-#[should_panic(expected = "confirmation-accepts-other-book: the other book is in force")]
 fn bare_row_count_confirms_no_other_book_that_arrives_later() {
     let fixture = Fixture::new();
     let loader = &mut fixture.start_with_rows(100);
@@ -766,10 +787,7 @@ fn bare_row_count_confirms_no_other_book_that_arrives_later() {
     fs::write(fixture.build_guard().confirmation_path, "400\n").unwrap();
     wait_for_timer_tick();
     fs::rename(other_path, &fixture.config.path).unwrap();
-    assert!(
-        get_balance(loader).is_err(),
-        "confirmation-accepts-other-book: the other book is in force"
-    );
+    assert_refused(loader, "write 400-");
 }
 
 #[test]
@@ -777,12 +795,129 @@ fn new_copy_of_a_book_that_a_sibling_has_replaced_needs_a_confirmation() {
     let (fixture, sibling) = (Fixture::new(), Fixture::new());
     let loader = &mut fixture.start_with_rows(1);
     wait_for_timer_tick();
-    let stamp = sibling.start_with_rows(2).source.newest.get_stamp();
+    let stamp = sibling
+        .start_with_rows(2)
+        .source
+        .newest
+        .get_stamps()
+        .accepted;
     loader.source.newest.merge_stamp(stamp.unwrap());
     wait_for_timer_tick();
     fixture.replace_book(&build_rows(1));
     assert_refused(loader, "another agent has replaced");
-    assert_eq!(loader.source.newest.get_stamp(), stamp);
-    fs::write(fixture.build_guard().confirmation_path, "1").unwrap();
+    assert_eq!(loader.source.newest.get_stamps().accepted, stamp);
+    fixture.confirm_book();
+    assert_eq!(get_balance(loader), Ok(1));
+}
+
+#[test]
+fn new_copy_of_the_last_book_is_not_the_newest_before_the_agent_has_a_lease() {
+    let (fixture, sibling) = (Fixture::new(), Fixture::new());
+    fixture.start_with_rows(1);
+    wait_for_timer_tick();
+    let stamps = sibling.start_with_rows(2).source.newest.get_stamps();
+    wait_for_timer_tick();
+    fixture.replace_book(&build_rows(1));
+    let loader = &mut fixture.start_loader_without_lease();
+    loader.get_book().unwrap();
+    loader.source.newest.merge_stamp(stamps.accepted.unwrap());
+    loader.source.newest.renew_lease(Instant::now().into());
+    assert_refused(loader, "another agent has replaced");
+}
+
+#[test]
+fn replaced_export_with_a_new_modification_time_needs_a_confirmation() {
+    let fixture = Fixture::new();
+    for row_count in [100, 101, 102] {
+        fixture.start_with_rows(row_count);
+        wait_for_timer_tick();
+    }
+    fixture.replace_book(&build_rows(100));
+    let loader = &mut fixture.start_loader();
+    assert_refused(loader, "an earlier book that has been replaced");
+    fixture.confirm_book();
+    assert_eq!(get_balance(loader), Ok(100));
+    wait_for_timer_tick();
+    fixture.start_with_rows(100);
+}
+
+/// A late copy of an export from before a loan equals a current export after that loan's repayment.
+#[test]
+#[should_panic(expected = "BOOK2: an old export that no agent has seen is in force")]
+fn old_export_that_equals_a_current_one_is_refused() {
+    let [current, old] = [false, true].map(|is_old| {
+        let fixture = Fixture::new();
+        let export_path = fixture.directory.path().join("export.csv");
+        replace_file(&export_path, &build_rows(100));
+        let loader = &mut fixture.start_with_rows(101);
+        wait_for_timer_tick();
+        if !is_old {
+            replace_file(&export_path, &build_rows(100));
+        }
+        fs::copy(&export_path, export_path.with_extension("copy")).unwrap();
+        fs::rename(export_path.with_extension("copy"), &fixture.config.path).unwrap();
+        (fs::read(&fixture.config.path).unwrap(), get_balance(loader))
+    });
+    assert_eq!(current, (old.0, Ok(100)));
+    assert!(
+        old.1.is_err(),
+        "BOOK2: an old export that no agent has seen is in force"
+    );
+}
+
+#[test]
+fn sibling_refuses_its_book_while_a_newer_one_is_loaded() {
+    let (fixture, sibling) = (Fixture::new(), Fixture::new());
+    let [mut loader, mut sibling_loader] = [&fixture, &sibling].map(|own| own.start_with_rows(1));
+    let (source, sibling_source) = (loader.source.clone(), sibling_loader.source.clone());
+    for own in [&source, &sibling_source] {
+        (own.newest).renew_lease((Instant::now() + Duration::from_hours(1)).into());
+    }
+    let send_stamp =
+        || (sibling_source.newest).merge_stamp(source.newest.get_stamps().latest.unwrap());
+    wait_for_timer_tick();
+    fixture.replace_book(&build_rows(1));
+    // The loader cannot accept the book until this FIFO has delivered the baseline.
+    let baseline_path = fixture.build_guard().baseline_path;
+    let saved_path = baseline_path.with_extension("saved");
+    fs::rename(&baseline_path, &saved_path).unwrap();
+    rustix::fs::mkfifoat(CWD, &baseline_path, Mode::RWXU).unwrap();
+    let load = thread::spawn(move || get_balance(&mut loader));
+    let mut fifo = fs::File::options()
+        .write(true)
+        .open(&baseline_path)
+        .unwrap();
+    send_stamp();
+    assert_refused(&mut sibling_loader, "is loading a newer book");
+    fs::rename(saved_path, &baseline_path).unwrap();
+    fifo.write_all(&fs::read(baseline_path).unwrap()).unwrap();
+    drop(fifo);
+    assert_eq!(load.join().unwrap(), Ok(1));
+    send_stamp();
+    assert_eq!(get_balance(&mut sibling_loader), Ok(1));
+}
+
+#[test]
+fn only_agent_returns_from_a_refused_file_to_the_previous_book() {
+    let fixture = Fixture::new();
+    let (loader, path) = (&mut fixture.start_with_rows(1), &fixture.config.path);
+    fs::rename(path, path.with_extension("old")).unwrap();
+    wait_for_timer_tick();
+    fixture.replace_book("b-1,4,6");
+    assert_refused(loader, "the row has 3 fields");
+    fs::rename(path.with_extension("old"), path).unwrap();
+    assert_eq!(get_balance(loader), Ok(1));
+}
+
+#[test]
+fn book_needs_a_declared_id_format_under_default_settings() {
+    let mut fixture = Fixture::new();
+    fixture.config.require_totals = None;
+    fixture.replace_book("b-1,1,0,0\nTotal,1,0,0\nTRL,1");
+    let loader = &mut fixture.start_loader();
+    assert_refused(loader, "add [settings.borrower_id_format] to the plan");
+    fixture.config.require_id_format = Some(false);
+    assert_eq!(get_balance(&mut fixture.start_loader()), Ok(1));
+    fixture.declare_format("b-[0-9]");
     assert_eq!(get_balance(loader), Ok(1));
 }

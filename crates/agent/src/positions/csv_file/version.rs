@@ -107,6 +107,15 @@ impl FileVersion {
         }
     }
 
+    /// Returns the stamp of this version until its book is accepted. The change time replaces a
+    /// modification time in the future, which no corrected book would exceed.
+    pub fn build_unaccepted_stamp(self) -> BookStamp {
+        BookStamp::from_unaccepted_file(match self.get_age() {
+            Some(_) => self.modified_at,
+            None => self.changed_at,
+        })
+    }
+
     pub fn from_metadata(metadata: &fs::Metadata) -> Self {
         Self {
             device: metadata.dev(),
