@@ -102,9 +102,9 @@ pub struct Book {
     pub(super) profile: BookProfile,
     /// The controls that follow the rows.
     pub(super) trailers: Vec<Control>,
-    has_id_format: bool,
-    /// The declared format, if the IDs look as if a spreadsheet had rounded them.
-    rounded_id_format: Option<BorrowerIdFormat>,
+    id_format: Option<BorrowerIdFormat>,
+    /// Whether the IDs look as if a spreadsheet had rounded them.
+    has_rounded_ids: bool,
 }
 
 impl Book {
@@ -155,14 +155,18 @@ impl Book {
 
     /// Returns the position of `borrower_id`, which is zero if the file has no row for it.
     pub fn get_position(&self, borrower_id: &BorrowerId) -> Position {
-        let (id, format) = (borrower_id.get_key(), self.rounded_id_format.as_ref());
+        // The format may have changed since the request was parsed, and with it the ID's key.
+        let format = self.id_format.as_ref();
+        let Ok(id) = IdKey::parse(borrower_id.as_submitted(), format) else {
+            return Position::UNUSABLE;
+        };
         let is_in_book = |number: String| {
             IdKey::parse(&number, format).is_ok_and(|id| self.index.find_position(&id).is_some())
         };
-        match self.index.find_position(id) {
+        match self.index.find_position(&id) {
             // Rounding moves no row of such an ID to another one.
             Some(position) if is_rounded_number(&id.canonical) == Some(true) => position,
-            _ if format.is_some() && list_rounded_numbers(&id.canonical).any(is_in_book) => {
+            _ if self.has_rounded_ids && list_rounded_numbers(&id.canonical).any(is_in_book) => {
                 Position::UNUSABLE
             }
             position => position.unwrap_or_default(),
@@ -200,7 +204,7 @@ impl Book {
     ) -> Result<(), CsvError> {
         self.check_controls(path, config)?;
         let cause = "the consortium declares no ID format, so a mistyped ID would find no debt; add [settings.borrower_id_format] to the plan, run `bulwark authority configure` and install the topology, or set require_id_format = false in [agent.positions]";
-        match self.has_id_format || !config.requires_id_format() {
+        match self.id_format.is_some() || !config.requires_id_format() {
             true => Ok(()),
             false => Err(CsvError {
                 is_transient: false,
@@ -341,8 +345,8 @@ impl Book {
             statistics,
             profile,
             trailers: summary.list_trailers(),
-            has_id_format: format.is_some(),
-            rounded_id_format: format.filter(|_| summary.has_rounded_ids()).cloned(),
+            id_format: format.cloned(),
+            has_rounded_ids: summary.has_rounded_ids(),
         })
     }
 }

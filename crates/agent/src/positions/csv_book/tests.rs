@@ -898,3 +898,10 @@ fn digest_depends_on_which_columns_have_the_amounts() {
         compute_digest(HEADER.replace("monthly", "fee,monthly"))
     );
 }
+
+#[test]
+fn request_from_before_a_change_of_the_format_misses_no_debt() {
+    let text = format!("{HEADER}\nb-2,{DEBT_CELLS}\n");
+    let book = parse_with_settings(text.as_bytes(), "", "pattern = 'b-[0-9]'").unwrap();
+    assert_eq!(["b-2", "b2"].map(|id| get_amounts(&book, id)), [DEBT, None]);
+}
