@@ -412,7 +412,7 @@ def test_overloaded_source_blames_no_borrower(
 def test_lookup_that_is_as_slow_as_the_probes_is_not_repeated(
     server: Server, source: Source
 ) -> None:
-    delay = "(SELECT count(pg_sleep(0.12)) WHERE $1 IS NOT NULL) > 0"
+    delay = "(SELECT count(pg_sleep(0.22)) WHERE $1 IS NOT NULL) > 0"
     query = build_query("loans", f"{delay} AND borrower = $1")
     borrower_ids = ["countedfirst", "countedsecond", "countedthird"]
     server.run_sql("GRANT SET ON PARAMETER log_statement TO bulwark")
