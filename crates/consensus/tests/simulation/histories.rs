@@ -175,6 +175,45 @@ fn a_replica_that_pauses_in_its_forced_poll_starts_no_second_history() {
     });
 }
 
+/// D has a command, and pauses until the recovered shard is in an election.
+#[test]
+fn a_command_from_before_a_recovery_starts_no_second_history() {
+    run_trace(|world, l, followers @ [.., d]| async move {
+        world.crash_replica(l);
+        (followers.into_iter()).for_each(|index| world.restart_replica(index));
+        sleep_ms(3000).await;
+        force_replicas(&world, &followers).await;
+        sleep_ms(1000).await;
+        world.scheduler.set_paused(d, true);
+        world.write_until_acknowledged().await;
+        let first_id = get_recovery_id(&world);
+        sleep_ms(3000).await;
+        world.restart_replica(world.find_leader().expect("a leader"));
+        world.scheduler.set_paused(d, false);
+        sleep_ms(5000).await;
+        world.converge_shard().await;
+        assert_eq!(get_recovery_id(&world), first_id);
+    });
+}
+
+/// D takes a forced floor and stops. The other four then recover with an empty disk in its place.
+#[test]
+fn a_replica_that_returns_from_an_abandoned_force_starts_no_history() {
+    run_trace(|world, l, followers @ [.., d]| async move {
+        world.crash_replica(l);
+        (followers.into_iter()).for_each(|index| world.restart_replica(index));
+        sleep_ms(3000).await;
+        world.force_recovery(d).await;
+        (world.wait_until("D has a floor", || world.is_recovered(d))).await;
+        let forced_files = world.copy_files(d);
+        world.restart_with_files(d, Files::new());
+        world.converge_shard().await;
+        world.restart_with_files(d, forced_files);
+        world.converge_shard().await;
+        assert_eq!(get_recovery_id(&world), None);
+    });
+}
+
 /// An open bug: see `journal/bug-uncommitted-tail-changes-result.md`.
 #[test]
 #[should_panic(expected = "VIOLATION: the logs fork before index")]

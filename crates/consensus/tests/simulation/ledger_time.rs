@@ -1,5 +1,7 @@
 //! Ledger time at long round trips and across pauses. The checker compares each entry with true time.
 
+use std::time::Duration;
+
 use bulwark_simulation_runtime::sleep_ms;
 
 use crate::slow_replicas::change_interface;
@@ -57,4 +59,28 @@ fn a_leader_without_ledger_time_hands_over() {
             world.write_until_acknowledged().await;
         });
     }
+}
+
+/// An open bug: see `journal/bug-unconfirmed-gap-stops-shard.md`.
+#[test]
+#[should_panic(expected = "no write commits after all clocks have stepped")]
+fn a_shard_continues_when_all_clocks_step_at_once() {
+    simulate(0, |world| async move {
+        let (leader, _) = world.converge_shard().await;
+        for index in ALL {
+            world.lock_node(index).clock_offset_ms = 9000 * (1 + i64::from(index));
+        }
+        sleep_ms(3000).await;
+        let write = world.write_to(world.find_leader().unwrap_or(leader));
+        let result = tokio::time::timeout(Duration::from_secs(5), write).await;
+        for index in &ALL[..3] {
+            world.lock_node(*index).clock_offset_ms = 0;
+        }
+        world.converge_shard().await;
+        assert_eq!(
+            result,
+            Ok(true),
+            "no write commits after all clocks have stepped"
+        );
+    });
 }

@@ -2,7 +2,10 @@
 
 use std::{fs, path::Path, sync::Arc};
 
-use bulwark_protocol::{
+use bulwark_consensus::{Fence, Role, decode_frame, encode_frame};
+use bulwark_ledger::state::LedgerState;
+use futures::future::join_all;
+use bulwark_protocol::{time::Timestamp,
     ids::{NodeId, ShardId},
     ledger_api::{
         BankRequest, BankResponse, GroupRequest, GroupResponse, LedgerRequest, LedgerResponse,
@@ -12,6 +15,7 @@ use bulwark_protocol::{
 use crate::support::{
     REPLICA_INDEXES,
     client::{BANK, Client, expect_variant},
+    signer::Signer,
     wait_until,
 };
 
@@ -139,4 +143,84 @@ async fn a_recovery_under_an_earlier_release_waits_for_no_added_shard() {
     let response = client.call_as_bank(BANK, BankRequest::GetShardSummary);
     let summary = expect_variant!(response.await, BankResponse::ShardSummary);
     assert_eq!(summary.recovery_id, 7);
+}
+
+/// A leader without followers logs a job's expiry. Its successor expires the job at a later time, and
+/// the shard is then restored from the former leader's disk.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_restore_from_a_cut_off_leader_gives_no_second_result() {
+    let client = Client::create().await;
+    let shard = &client.shard;
+    client.wait_for_newest_rules().await;
+    shard.wait_for_voters().await;
+    let deadline = client.submit_job(0, 2000).await.header.deadline;
+    let is_near = async || client.get_directory().await.ledger_time.add_ms(200) >= deadline;
+    wait_until(async || is_near().await.then_some(())).await;
+    let is_leader = |&index: &u8| shard.get_replica(index).watch_status().borrow().role == Role::Leader;
+    let leader = wait_until(async || REPLICA_INDEXES.into_iter().find(is_leader)).await;
+    let followers = REPLICA_INDEXES.filter(|&index| index != leader);
+    join_all(followers.map(|index| shard.stop_replica(index))).await;
+    tokio::time::sleep(std::time::Duration::from_millis(600)).await;
+    assert_eq!(shard.stop_replica(leader).await, Ok(()));
+    let backup_directory = shard.get_directory(leader).with_extension("backup");
+    fs::rename(shard.get_directory(leader), &backup_directory).expect("a data directory");
+    join_all(REPLICA_INDEXES.map(|index| shard.start_replica(index))).await;
+    let delivered = expect_variant!(client.get_job(BANK, 0, 5000).await, BankResponse::Job);
+
+    for index in REPLICA_INDEXES {
+        assert_eq!(shard.stop_replica(index).await, Ok(()));
+        let directory = shard.get_directory(index);
+        fs::remove_dir_all(&directory).expect("a data directory");
+        match index == leader {
+            true => fs::rename(&backup_directory, &directory).expect("a backup"),
+            false => bulwark_ledger::initialize(&directory).expect("a new directory"),
+        }
+        bulwark_consensus::record_data_loss(&directory).expect("a log");
+    }
+    join_all(REPLICA_INDEXES.map(|index| shard.start_replica(index))).await;
+    // On a loaded host, the followers can commit the first expiry before they stop.
+    let kept = match client.get_job(BANK, 0, 5000).await {
+        BankResponse::NotFound => Vec::new(),
+        response => {
+            assert_eq!(expect_variant!(response, BankResponse::Job), delivered);
+            vec![(1, delivered)]
+        }
+    };
+    assert_eq!(client.poll_callbacks(BANK).await, kept);
+    assert_eq!(client.list_jobs(0, Timestamp(0)).await, kept);
+    assert_eq!(client.get_account().await.refunded_count, kept.len() as u64);
+}
+
+/// Stops every replica, and leaves its snapshot as b509b2b wrote it: without an origin.
+async fn stop_without_origin(client: &Client) {
+    type Ballot = (u64, u8);
+    type ReleasedSnapshot = (Option<(Ballot, u64)>, u64, Option<Ballot>, Vec<u8>, [u8; 2]);
+    for index in REPLICA_INDEXES {
+        let directory = client.shard.get_directory(index);
+        let read_state = || LedgerState::decode(&bulwark_consensus::read_snapshot(&directory)?).ok();
+        wait_until(async || read_state()?.list_group_keys().next()).await;
+    }
+    for index in REPLICA_INDEXES {
+        assert_eq!(client.shard.stop_replica(index).await, Ok(()));
+        let path = client.shard.get_directory(index).join("raft/snapshot.v1");
+        let data = fs::read(&path).expect("a snapshot");
+        let (snapshot, _) = decode_frame::<ReleasedSnapshot>(1, &data).expect("a frame");
+        fs::write(path, encode_frame(1, &snapshot)).expect("a writable file");
+    }
+}
+
+/// All five restart, so no running majority contradicts the directory.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_directory_of_another_cluster_is_fenced_without_an_origin() {
+    let (client, other) = tokio::join!(Client::create(), Client::create_with_signer(Signer::new(2)));
+    tokio::join!(stop_without_origin(&client), stop_without_origin(&other));
+    let directory = client.shard.get_directory(0);
+    fs::remove_dir_all(&directory).expect("a data directory");
+    fs::rename(other.shard.get_directory(0), directory).expect("a data directory");
+    join_all(REPLICA_INDEXES.map(|index| client.shard.start_replica(index))).await;
+    let status = client.shard.get_replica(0).watch_status();
+    let status = wait_until(async || {
+        Some(status.borrow().clone()).filter(|status| status.fence.is_some() || status.role != Role::Recovering)
+    }).await;
+    assert_eq!(status.fence, Some(Fence::Foreign));
 }

@@ -51,9 +51,13 @@ pub struct Client {
 impl Client {
     /// Starts a shard in which [`WORKER`] coordinates its group under term 1.
     pub async fn create() -> Self {
+        Self::create_with_signer(Signer::new(1)).await
+    }
+
+    pub async fn create_with_signer(signer: Signer) -> Self {
         let client = Self {
             shard: Shard::create().await,
-            signer: Signer::new(1),
+            signer,
             report_count: AtomicU64::new(0),
         };
         client
