@@ -19,7 +19,7 @@ use crate::types::{
 };
 use crate::{
     AppliedEntry, Certification, Config, ReplicaIndex, RestoreSource, SnapshotFuture, StateMachine,
-    StateMachineError,
+    StateMachineError, StateSummary,
 };
 
 /// Entries of this size in all are applied beside replication. That pays for two thread switches,
@@ -32,6 +32,7 @@ type Result<T> = std::result::Result<T, StateMachineError>;
 /// A [`StateMachine`] and its command queue without their type parameters.
 trait Application: Send {
     fn apply_entry(&mut self, entry: AppliedEntry) -> BoxFuture<'_, Result<()>>;
+    fn summarize_state(&self) -> StateSummary;
     fn build_snapshot(&mut self) -> SnapshotFuture;
     fn restore_snapshot(&mut self, source: RestoreSource) -> BoxFuture<'_, Result<()>>;
 }
@@ -50,6 +51,10 @@ impl<S: StateMachine> Application for (S, Arc<CommandQueue<S::Response>>) {
             self.1.complete_batch(&seed, responses.into_iter().map(Ok));
             Ok(())
         })
+    }
+
+    fn summarize_state(&self) -> StateSummary {
+        self.0.summarize_state()
     }
 
     fn build_snapshot(&mut self) -> SnapshotFuture {
@@ -108,6 +113,13 @@ impl Machine {
     fn set_restored(&mut self, snapshot: &Snapshot) {
         self.shared.log.lock().lineage = snapshot.lineage.clone();
         self.set_applied(snapshot.applied);
+        self.publish_summary();
+    }
+
+    fn publish_summary(&self) {
+        let history = get_ballot_history(self.applied.batch_ballot);
+        let summary = self.application.summarize_state();
+        *self.shared.state_summary.lock() = (history, summary);
     }
 
     fn set_applied(&mut self, applied: AppliedState) {
@@ -148,7 +160,9 @@ impl Machine {
                 batch_ballot: ballot,
                 exclusion,
             });
-            return self.application.apply_entry(entry).await;
+            self.application.apply_entry(entry).await?;
+            self.publish_summary();
+            return Ok(());
         }
         self.set_applied(AppliedState {
             last_log_id,

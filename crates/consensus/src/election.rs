@@ -6,16 +6,17 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use openraft::errors::Fatal;
+use openraft::errors::RaftError;
+use openraft::raft::VoteRequest;
 use openraft::{Instant as _, SnapshotPolicy};
 use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::applier::Raft;
 use crate::competitors::Competitors;
 use crate::epochs::Epoch;
-use crate::peer::{read_election_state, run_pre_vote};
+use crate::peer::{build_report, read_election_state, run_pre_vote};
 use crate::shared::Shared;
-use crate::types::{Types, Vote};
+use crate::types::{Ballot, Types, Vote};
 use crate::{Config, StartError};
 
 /// Each election without a winner doubles the timeout, at most this often, in case of slow disks.
@@ -67,7 +68,7 @@ fn compute_follower_timeout(shared: &Shared, vote: Vote, backoff_factor: u32) ->
     timeout
 }
 
-pub(crate) async fn run_elections(shared: Arc<Shared>, raft: Raft) -> Result<(), Fatal<Types>> {
+pub(crate) async fn run_elections(shared: Arc<Shared>, raft: Raft) -> Result<(), RaftError<Types>> {
     let config = &shared.config;
     let (mut backoff, mut first_modified_at) = (Backoff::default(), None);
     let (mut wake_time, mut grace_granted_for) = (Instant::now(), None);
@@ -133,13 +134,36 @@ pub(crate) async fn run_elections(shared: Arc<Shared>, raft: Raft) -> Result<(),
                 () = sleep_until(wake_time) => break,
                 Some(granted) = pre_votes.next() => {
                     // A leader or another candidate may have appeared meanwhile.
-                    if granted.is_some() && granted == Some(read_election_state(&raft).await?) {
+                    if let Some((state, voter_ballot)) = granted
+                        && state == read_election_state(&raft).await?
+                    {
+                        // A refused candidate raises the terms of its voters, and not this replica's.
+                        let next = Vote::new(state.vote.leader_id.term + 1, config.replica_index);
+                        let blocking_ballot = voter_ballot.filter(|ballot| *ballot > next.leader_id);
+                        raise_ballot(&shared, &raft, blocking_ballot).await?;
                         raft.trigger().elect(false).await?;
                     }
                 }
             }
         }
     }
+}
+
+/// Returns whether this replica's ballot reaches `ballot`, after a vote that nobody counts.
+pub(crate) async fn raise_ballot(
+    shared: &Shared,
+    raft: &Raft,
+    ballot: Option<Ballot>,
+) -> Result<bool, RaftError<Types>> {
+    let own = build_report(shared);
+    if let Some(ballot) =
+        ballot.filter(|ballot| Some(*ballot) > own.ballot && ballot.node_id != own.replica_index)
+    {
+        let mut request = VoteRequest::new(Vote::new(ballot.term, ballot.node_id), own.last_log_id);
+        request.leadership_transfer_from = shared.log.lock().vote;
+        raft.vote(request).await?;
+    }
+    Ok(shared.log.lock().stored_ballot >= ballot)
 }
 
 /// A candidate with a stalled disk could not store its vote, and would only delay the others.

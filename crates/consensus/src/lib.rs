@@ -46,7 +46,7 @@ pub use queue::Urgency;
 pub use replica::Replica;
 pub use state_machine::{
     AppliedEntry, Certification, RecoveryMark, RestoreSource, SnapshotFuture, StateMachine,
-    StateMachineError,
+    StateMachineError, StateSummary,
 };
 pub use status::{Fence, Lag, Role, Statistics, Status};
 pub use storage::{

@@ -351,6 +351,7 @@ fn start_storage(
         },
         write_queue,
         applied_index: Default::default(),
+        state_summary: Default::default(),
         bytes_since_snapshot: Default::default(),
         retained_index: Default::default(),
         ledger_clock: Mutex::new(ledger_clock),

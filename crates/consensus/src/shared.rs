@@ -28,7 +28,7 @@ use crate::membership::Members;
 use crate::runtime::TaskGroup;
 use crate::storage::{Log, SnapshotStore, WriteQueue};
 use crate::types::{Ballot, LogId, Types};
-use crate::{Clock, Config, Fence, Network, NotLeader, ReplicaIndex, Status};
+use crate::{Clock, Config, Fence, Network, NotLeader, ReplicaIndex, StateSummary, Status};
 
 /// What recovery has established.
 #[derive(Clone, Copy, Default)]
@@ -91,6 +91,8 @@ pub(crate) struct Shared {
     pub snapshots: SnapshotStore,
     /// The index of the entry being applied, or of the last one applied. It is committed.
     pub applied_index: AtomicU64,
+    /// The history of the last entry that the state machine has finished, and its state after that.
+    pub state_summary: Mutex<(u64, StateSummary)>,
     pub bytes_since_snapshot: AtomicU64,
     /// Compaction has asked Raft to purge the entries below this index.
     pub retained_index: AtomicU64,

@@ -68,6 +68,16 @@ pub enum RestoreSource {
     },
 }
 
+/// What replication must know of the application's state.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct StateSummary {
+    /// A key and its value, which never changes in one shard. Replicas with different values of one
+    /// key refuse each other.
+    pub fingerprint: Option<(u16, [u8; 8])>,
+    /// Whether a release without histories reaches this state from the same entries.
+    pub supports_earlier_release: bool,
+}
+
 /// A failure of the state machine.
 #[derive(Clone, Debug, thiserror::Error)]
 pub enum StateMachineError {
@@ -97,6 +107,11 @@ pub trait StateMachine: Send + 'static {
         &mut self,
         entry: AppliedEntry,
     ) -> impl Future<Output = Result<Vec<Self::Response>, StateMachineError>> + Send;
+
+    /// Describes the current state. It is called after each `apply` and `restore`.
+    fn summarize_state(&self) -> StateSummary {
+        StateSummary::default()
+    }
 
     /// Captures the state as of the last applied entry, and returns without blocking.
     ///

@@ -15,7 +15,7 @@ use std::{
 
 use bulwark_consensus::{
     AppliedEntry, Network, ReplicaIndex, RestoreSource, SnapshotFuture, StateMachine,
-    StateMachineError,
+    StateMachineError, StateSummary,
 };
 use bulwark_protocol::{
     ids::{BankId, GroupId},
@@ -268,6 +268,15 @@ impl StateMachine for Machine {
         drop(guard);
         self.shared.entry_applied.notify_one();
         Ok(results)
+    }
+
+    fn summarize_state(&self) -> StateSummary {
+        let state = &self.shared.core.lock().state;
+        let first_key = state.list_group_keys().next();
+        StateSummary {
+            fingerprint: first_key.and_then(|(group, key)| Some((group.0, *key.0.first_chunk()?))),
+            supports_earlier_release: state.get_parameters().version < 5,
+        }
     }
 
     fn build_snapshot(&mut self) -> SnapshotFuture {

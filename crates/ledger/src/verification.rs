@@ -21,8 +21,9 @@ pub(crate) fn verify_directory(directory: &Path) -> Result<Timestamp> {
         .snapshot
         .as_deref()
         .map(LedgerState::decode)
-        .transpose()?;
-    let mut retained = state.unwrap_or_default().get_retained_sequences();
+        .transpose()?
+        .unwrap_or_default();
+    let mut retained = state.get_retained_sequences();
     let store = DiskStore::open(directory)?;
     store.check_end(retained.clone())?;
     for bytes in &log.commands {
@@ -33,5 +34,5 @@ pub(crate) fn verify_directory(directory: &Path) -> Result<Timestamp> {
         }
     }
     store.verify_entries(retained)?;
-    Ok(Timestamp(log.committed_time_ms))
+    Ok((state.find_withdrawal_time(log.commit_index)).unwrap_or(Timestamp(log.committed_time_ms)))
 }

@@ -428,6 +428,38 @@ fn a_recovery_that_may_have_lost_results_ends_no_live_job_a_second_time() {
 }
 
 #[test]
+fn a_recovery_that_may_have_lost_results_withdraws_the_uncertified_decisions() {
+    for (is_lossy, is_certified, kept_count) in
+        [(true, false, 0), (true, true, 1), (false, false, 1)]
+    {
+        let (mut scenario, lease) = Scenario::start_lease(3000);
+        let parameters = Parameters {
+            version: 5,
+            ..scenario.0.state.get_parameters()
+        };
+        (scenario.0).append_entry(1, &[Command::SetParameters(parameters)]);
+        scenario.complete_lease(&lease);
+        assert_eq!(scenario.append_tick(1).len(), 1);
+        let decided_at = Some(scenario.0.now);
+        assert_eq!(scenario.0.state.get_tick_time(), decided_at);
+        assert_eq!(scenario.0.state.find_withdrawal_time(0), decided_at);
+        if is_certified {
+            scenario.append_tick(1);
+        }
+        scenario.0.recovery = Some(RecoveryMark {
+            id: 1,
+            is_lossy,
+            time_ms: scenario.0.now.0 + 1,
+        });
+        scenario.append_tick(60_000);
+        let state = &scenario.0.state;
+        assert_eq!(state.count_callbacks(), kept_count);
+        assert_eq!(state.get_account(BANK).charged_count, kept_count);
+        assert_eq!(state.get_tick_time(), None);
+    }
+}
+
+#[test]
 fn a_recovery_keeps_the_jobs_that_were_admitted_after_it_began() {
     let mut scenario = Scenario::new();
     scenario.submit_job(0, 3000);

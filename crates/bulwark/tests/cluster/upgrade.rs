@@ -303,10 +303,8 @@ async fn retries_are_free_at_a_contributor_of_the_previous_release() {
     );
 }
 
-/// An open bug: see `journal/bug-mixed-recovery-expires-success.md`.
 #[tokio::test]
 #[ignore = "needs the second build of scripts/test-upgrade"]
-#[should_panic(expected = "the job has a second result")]
 async fn a_restore_with_a_replica_of_the_previous_release_gives_no_second_result() {
     let old_binary = PathBuf::from(env::var_os("BULWARK_RELEASED_BINARY").unwrap());
     let workspace = Workspace::acquire().await;
@@ -325,10 +323,36 @@ async fn a_restore_with_a_replica_of_the_previous_release_gives_no_second_result
         }
     };
 
+    let select_binary = |binary: &Path| {
+        fs::remove_file(&binary_link).unwrap();
+        symlink(binary, &binary_link).unwrap();
+    };
+    // The last replica runs the previous release.
+    let restore_shard = async |backup: &str| {
+        for replica in replicas {
+            cluster.kill_process(replica).unwrap();
+        }
+        for (index, replica) in replicas.into_iter().enumerate() {
+            fs::remove_dir_all(cluster.get_process(replica).unwrap().data_directory).unwrap();
+            let restore = format!(
+                "ledger restore --config cluster/ledger-0-{index}/node.toml --backup {backup} --accept-data-loss"
+            );
+            run_successfully(&workspace, &restore).await;
+            select_binary(if index == 4 {
+                &old_binary
+            } else {
+                Path::new(BINARY)
+            });
+            cluster.spawn_process(replica).unwrap();
+        }
+    };
+
     // With two replicas down, the third has every acknowledged job.
     for &replica in &replicas[..2] {
         cluster.stop_process(replica).await;
     }
+    let backup = "ledger backup --config cluster/ledger-0-0/node.toml --output idle-backup";
+    run_successfully(&workspace, backup).await;
     let (mut live_id, mut attempt_count) = (None, 0);
     wait_until("a check is admitted for paused groups", async || {
         attempt_count += 1;
@@ -353,28 +377,26 @@ async fn a_restore_with_a_replica_of_the_previous_release_gives_no_second_result
     cluster.wait_until_ready(TIMEOUT).await.unwrap();
     let decided = desk.wait_until_terminal(live_id).await;
 
-    for replica in replicas {
-        cluster.kill_process(replica).unwrap();
+    restore_shard("backup").await;
+    for &replica in &replicas[..4] {
+        (cluster.wait_until_process_ready(replica, TIMEOUT).await).unwrap();
     }
-    for (index, replica) in replicas.into_iter().enumerate() {
-        fs::remove_dir_all(cluster.get_process(replica).unwrap().data_directory).unwrap();
-        let restore = format!(
-            "ledger restore --config cluster/ledger-0-{index}/node.toml --backup backup --accept-data-loss"
-        );
-        run_successfully(&workspace, &restore).await;
-        fs::remove_file(&binary_link).unwrap();
-        let binary = if index == 4 {
-            &old_binary
-        } else {
-            Path::new(BINARY)
-        };
-        symlink(binary, &binary_link).unwrap();
-        cluster.spawn_process(replica).unwrap();
-    }
-    cluster.wait_until_ready(TIMEOUT).await.unwrap();
-    let read = desk.build_read(&format!("/v1/checks/{live_id}"));
-    if read.send().await.unwrap().status() != 404 {
+    let mut status = 503;
+    wait_until("the shard answers", async || {
+        let read = desk.build_read(&format!("/v1/checks/{live_id}"));
+        status = read.send().await.unwrap().status().as_u16();
+        status != 503
+    })
+    .await;
+    if status != 404 {
         let restored = desk.wait_until_terminal(live_id).await;
         assert_eq!(restored, decided, "the job has a second result");
     }
+    select_binary(Path::new(BINARY));
+    cluster.restart_process(replicas[4]).unwrap();
+    cluster.wait_until_ready(TIMEOUT).await.unwrap();
+
+    // A restore that removes no live job needs no upgrade.
+    restore_shard("idle-backup").await;
+    cluster.wait_until_ready(TIMEOUT).await.unwrap();
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use parking_lot::MutexGuard;
 
 use super::message::{Refusal, Trailer};
-use crate::history::describe_recovery;
+use crate::history::{describe_recovery, get_ballot_history};
 use crate::membership::Members;
 use crate::shared::{PeerState, Shared};
 use crate::types::Ballot;
@@ -22,6 +22,7 @@ fn lock_members(shared: &Shared) -> MutexGuard<'_, Members> {
 
 pub(super) fn build_trailer(shared: &Shared) -> Trailer {
     let origin = shared.log.lock().lineage.origin;
+    let fingerprint = shared.state_summary.lock().1.fingerprint;
     let is_diverged = shared.leadership.lock().is_diverged;
     let is_restored = shared.recovery.lock().is_restored;
     Trailer {
@@ -29,20 +30,23 @@ pub(super) fn build_trailer(shared: &Shared) -> Trailer {
         is_restored,
         is_absent: false,
         origin,
+        fingerprint,
         is_diverged,
         membership: lock_members(shared).newest.clone(),
         lineage: None,
     }
 }
 
-/// Records the `trailer` of any message of peer `index`, and refuses a log with another origin.
+/// Records the `trailer` of any message of peer `index`, and refuses another shard's data.
 pub(super) fn record_trailer(
     shared: &Shared,
     index: ReplicaIndex,
     trailer: &Trailer,
 ) -> Result<(), Refusal> {
     let origins = shared.log.lock().lineage.origin.zip(trailer.origin);
-    let is_foreign = origins.is_some_and(|(own, other)| own != other);
+    let fingerprints = (shared.state_summary.lock().1.fingerprint).zip(trailer.fingerprint);
+    let is_foreign = origins.is_some_and(|(own, other)| own != other)
+        || fingerprints.is_some_and(|(own, other)| own.0 == other.0 && own.1 != other.1);
     let state = PeerState {
         fence: (is_foreign.then_some(Fence::Foreign))
             .or(trailer.is_diverged.then_some(Fence::Diverged)),
@@ -84,16 +88,22 @@ fn check_members(
     (!is_refused).then_some(()).ok_or(Refusal::Malformed)
 }
 
+/// Returns whether peer `index` may neither follow nor lead under `ballot`. An earlier release sees no
+/// recovery, so it joins a lossy history only once the first entry has had no effect that it would miss.
+pub(super) fn needs_upgrade(shared: &Shared, index: ReplicaIndex, ballot: Ballot) -> bool {
+    let (history, summary) = *shared.state_summary.lock();
+    describe_recovery(shared.config.shard_number, ballot).is_some_and(|mark| mark.is_lossy)
+        && shared.get_peer_state(index).is_earlier_release
+        && !(summary.supports_earlier_release && history == get_ballot_history(Some(ballot)))
+}
+
 /// Checks that a request under `ballot` may be sent to peer `index`. Call it after [`build_trailer`].
 pub(super) fn check_ballot(
     shared: &Shared,
     index: ReplicaIndex,
     ballot: Ballot,
 ) -> Result<(), NetworkError> {
-    // Its state machine would not see the recovery, and would apply the entries differently.
-    if describe_recovery(shared.config.shard_number, ballot).is_some_and(|mark| mark.is_lossy)
-        && shared.get_peer_state(index).is_earlier_release
-    {
+    if needs_upgrade(shared, index, ballot) {
         return Err(NetworkError(format!(
             "replica {index} must be upgraded to join a shard that has lost entries"
         )));

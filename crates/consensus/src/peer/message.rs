@@ -63,6 +63,8 @@ pub(super) struct Trailer {
     pub is_absent: bool,
     /// See [`Lineage::origin`].
     pub origin: Option<[u8; 8]>,
+    /// See [`crate::StateSummary::fingerprint`].
+    pub fingerprint: Option<(u16, [u8; 8])>,
     /// The sender counts no process that this revision has replaced.
     pub membership: Membership,
     /// The sender cannot take the shard's entries. See [`crate::Fence::Diverged`].

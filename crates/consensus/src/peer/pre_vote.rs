@@ -14,7 +14,7 @@ use super::client::call_peer;
 use super::message::{Refusal, Request, VoteReply};
 use crate::applier::Raft;
 use crate::shared::Shared;
-use crate::types::{LogId, Types, Vote};
+use crate::types::{Ballot, LogId, Types, Vote};
 
 /// What Raft knows that decides about a campaign.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -34,10 +34,13 @@ pub(crate) async fn read_election_state(raft: &Raft) -> Result<ElectionState, Fa
     .await
 }
 
-/// Returns `state` if a majority would vote for this replica.
+/// Returns `state` and the highest ballot of the voters, if a majority would vote for this replica.
 /// An excluded replica counts here: a campaign that cannot win still gives three replicas a common
 /// ballot, from which a fourth recovers.
-pub(crate) async fn run_pre_vote(shared: &Shared, state: ElectionState) -> Option<ElectionState> {
+pub(crate) async fn run_pre_vote(
+    shared: &Shared,
+    state: ElectionState,
+) -> Option<(ElectionState, Option<Ballot>)> {
     let config = &shared.config;
     let next_vote = Vote::new(state.vote.leader_id.term + 1, config.replica_index);
     let request = &Request::Vote {
@@ -48,14 +51,15 @@ pub(crate) async fn run_pre_vote(shared: &Shared, state: ElectionState) -> Optio
         let timeout = config.get_disk_timeout();
         let reply: VoteReply = call_peer(shared, index, request, timeout).await.ok()?;
         shared.epochs.lock().known.insert(index, reply.epoch);
-        reply.response.vote_granted.then_some(())
+        (reply.response.vote_granted).then_some(reply.response.vote.leader_id)
     };
     let replies: FuturesUnordered<_> = config.list_peers().map(request_pre_vote).collect();
     let needed_count = config.get_majority() - 1;
     let grants = replies.filter_map(std::future::ready).take(needed_count);
-    let is_granted = grants.count().await == needed_count
+    let ballots: Vec<_> = grants.collect().await;
+    let is_granted = ballots.len() == needed_count
         && !(shared.competitors.lock()).has_better_competitor(shared.get_base_timeout());
-    is_granted.then_some(state)
+    is_granted.then_some((state, ballots.into_iter().max()))
 }
 
 /// Grants a pre-vote to a candidate whose log is as long, unless this replica has a live leader.

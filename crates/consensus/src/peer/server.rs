@@ -13,7 +13,7 @@ use serde::Serialize;
 use tokio::sync::Mutex;
 use tokio::time::Instant;
 
-use super::fencing::{build_trailer, check_collector, record_trailer};
+use super::fencing::{build_trailer, check_collector, needs_upgrade, record_trailer};
 use super::message::{
     AppendReply, Refusal, Report, Request, Trailer, VoteReply, decode_message, encode_message,
 };
@@ -233,10 +233,12 @@ impl Server {
         is_pre_vote: bool,
     ) -> Result<VoteReply, Refusal> {
         let raft = self.get_raft()?;
-        if request.last_log_id < self.shared.recovery.lock().log_floor {
+        let candidate = request.vote.leader_id.node_id;
+        if request.last_log_id < self.shared.recovery.lock().log_floor
+            || needs_upgrade(&self.shared, candidate, request.vote.leader_id)
+        {
             return Err(Refusal::Recovering);
         }
-        let candidate = request.vote.leader_id.node_id;
         let response = if is_pre_vote {
             answer_pre_vote(&self.shared, raft, request).await?
         } else {

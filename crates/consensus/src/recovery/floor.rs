@@ -2,6 +2,7 @@
 
 use crate::Config;
 use crate::exclusion::Exclusion;
+use crate::history::{get_ballot_history, get_log_history};
 use crate::peer::Report;
 use crate::types::{Ballot, LogId};
 
@@ -24,14 +25,28 @@ pub(super) fn compute_floor(
     let reports = || peers.iter().chain([own]);
     let intact_count = reports().filter(|report| report.is_intact).count();
     let log_id = peers.iter().filter_map(|report| report.last_log_id).max();
-    let is_sufficient = has_common_ballot(peers, log_id, majority)
+    let is_joining = has_common_ballot(peers, log_id, majority);
+    let is_sufficient = is_joining
         || (peers.len() == config.list_peers().count() && intact_count >= majority)
         || (has_all_but_excluded(config, own, peers) && intact_count + 1 >= majority)
         || (is_forced && reports().count() >= majority && intact_count > 0);
+    let select_ballot = |report: &Report| match is_joining && is_abandoned(report, peers) {
+        true => report.last_log_id.map(|log_id| log_id.leader_id),
+        false => report.ballot,
+    };
     is_sufficient.then(|| Floor {
-        ballot: reports().filter_map(|report| report.ballot).max(),
+        ballot: reports().filter_map(select_ballot).max(),
         log_id,
     })
+}
+
+/// Whether the ballot of a booting replica's `report` is of a history that neither its log nor any of
+/// `peers` with a floor has reached. If those are a majority, that history has elected no leader.
+fn is_abandoned(report: &Report, peers: &[Report]) -> bool {
+    let history = get_ballot_history(report.ballot);
+    !report.has_floor
+        && history > get_log_history(report.last_log_id)
+        && (peers.iter()).all(|peer| !peer.has_floor || history > get_ballot_history(peer.ballot))
 }
 
 /// Whether `peers` include a majority with one ballot, which a replica joins without being forced.

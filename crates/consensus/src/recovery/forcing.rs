@@ -8,6 +8,7 @@ use std::time::Duration;
 use bytes::{Buf, Bytes};
 use tokio::time::Instant;
 
+use crate::history::describe_recovery;
 use crate::peer::Report;
 use crate::shared::Shared;
 use crate::storage::{FORCE_MARKER, FORCED_RECOVERY_FILE, NO_OUTAGE, OUTAGE_FILE, OutageId};
@@ -39,6 +40,8 @@ pub(super) struct Forcing {
     silent_since: BTreeMap<ReplicaIndex, Instant>,
     /// The last log ID of each peer that has answered since the last round before the command.
     log_ids: BTreeMap<ReplicaIndex, Option<LogId>>,
+    /// The start of the newest history that a peer's log has shown, in ledger time.
+    history_time_ms: u64,
     warned_at: Instant,
     /// The start of the last round of probes.
     pub round_started_at: Instant,
@@ -53,6 +56,7 @@ impl Forcing {
             outage: None,
             silent_since: BTreeMap::new(),
             log_ids: BTreeMap::new(),
+            history_time_ms: 0,
             warned_at: Instant::now(),
             round_started_at: Instant::now(),
         };
@@ -110,6 +114,27 @@ impl Forcing {
             self.silent_since.remove(&peer.replica_index);
             self.log_ids.insert(peer.replica_index, peer.last_log_id);
         }
+    }
+
+    /// Cancels the command if `peers` have recovered without this replica since its outage began.
+    /// It would otherwise start a second history at their next election.
+    pub async fn cancel_outdated_command(&mut self, peers: &[Report]) -> io::Result<()> {
+        let longest = peers.iter().filter_map(|peer| peer.last_log_id).max();
+        let shard_number = self.shared.config.shard_number;
+        if let Some(mark) = longest.and_then(|id| describe_recovery(shard_number, id.leader_id))
+            && mark.time_ms > self.history_time_ms
+            && let Some(now_ms) = self.shared.read_ledger_time()
+        {
+            self.history_time_ms = mark.time_ms;
+            let history_age = Duration::from_millis(now_ms.saturating_sub(mark.time_ms));
+            if let Some(outage) = &mut self.outage
+                && history_age <= outage.waiting_since.elapsed()
+            {
+                outage.has_command = false;
+                self.disk.remove_file(FORCE_MARKER).await?;
+            }
+        }
+        Ok(())
     }
 
     /// Consumes the operator's marker. A command gives up only the peers that were silent before it.

@@ -12,7 +12,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use openraft::raft::VoteRequest;
 use openraft::storage::RaftLogStorage;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -21,12 +20,13 @@ use self::floor::{
 };
 use self::forcing::Forcing;
 use crate::applier::{Applier, Raft};
+use crate::election::raise_ballot;
 use crate::history::{compute_first_term, has_pending_loss};
 use crate::log_store::LogStore;
 use crate::peer::{ClientFactory, Report, build_report, probe_peers};
 use crate::shared::Shared;
 use crate::types::{Ballot, LogId, Vote};
-use crate::{Disk, INTACT_MARKER, RESTORE_MARKER};
+use crate::{Disk, INTACT_MARKER, RESTORE_MARKER, ReplicaIndex};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
 const CLOCK_PROBE_INTERVAL: Duration = Duration::from_millis(500);
@@ -64,12 +64,31 @@ impl Recovery {
     }
 
     /// Returns this replica's report and its peers'.
-    async fn poll_peers(&self, forcing: &mut Forcing) -> (Report, Vec<Report>) {
+    async fn poll_peers(&self, forcing: &mut Forcing) -> Result<(Report, Vec<Report>)> {
         forcing.round_started_at = Instant::now();
         let peers = probe_peers(&self.shared).await;
         forcing.record_round(&peers);
         forcing.extend_announcement();
-        (build_report(&self.shared), peers)
+        forcing.cancel_outdated_command(&peers).await?;
+        Ok((build_report(&self.shared), peers))
+    }
+
+    /// Returns the indexes of the `peers` that run a release without histories.
+    fn list_earlier_releases(&self, peers: &[Report]) -> Vec<ReplicaIndex> {
+        (peers.iter().map(|peer| peer.replica_index))
+            .filter(|index| self.shared.get_peer_state(*index).is_earlier_release)
+            .collect()
+    }
+
+    /// Names the `peers` for whose upgrade this replica may be waiting.
+    fn report_earlier_releases(&self, peers: &[Report]) {
+        let replica_indexes = self.list_earlier_releases(peers);
+        if !replica_indexes.is_empty() {
+            tracing::warn!(
+                ?replica_indexes,
+                "after a restore or a forced recovery, upgrade these replicas"
+            );
+        }
     }
 
     /// Returns a ballot of `term` that this replica can take without being its candidate.
@@ -97,10 +116,14 @@ impl Recovery {
         let longest = log_id.max(own.last_log_id);
         let may_lack_entries = !has_original_majority(&self.shared.config, own, peers)
             || has_pending_loss(floor.ballot, longest);
-        // All state machines must see the same, and that of an earlier release sees no recovery.
-        let has_earlier_release = (peers.iter())
-            .any(|peer| (self.shared.get_peer_state(peer.replica_index)).is_earlier_release);
-        let is_lossy = may_lack_entries && !has_earlier_release;
+        // An earlier release sees no recovery, so a lossy history needs a majority without it. A
+        // majority of that release recovers by its own rules, which this replica must then apply too.
+        let majority = self.shared.config.get_majority();
+        let earlier_count = self.list_earlier_releases(peers).len();
+        let is_lossy = may_lack_entries && earlier_count < majority;
+        if is_lossy && 1 + peers.len() - earlier_count < majority {
+            return None;
+        }
         let term = compute_first_term(floor.ballot, longest, time_ms, is_lossy);
         tracing::warn!(term, is_lossy, "starting a new history");
         let ballot = Some(self.build_ballot(term));
@@ -110,7 +133,7 @@ impl Recovery {
     async fn wait_for_floor(&self, forcing: &mut Forcing) -> Result<Floor> {
         let (shared, config) = (&self.shared, &self.shared.config);
         loop {
-            let (own, peers) = self.poll_peers(forcing).await;
+            let (own, peers) = self.poll_peers(forcing).await?;
             let is_joining = is_majority_running(config, &peers);
             if is_joining {
                 let is_diverged = is_contradicted(&own, shared.snapshots.get_log_id(), &peers);
@@ -137,6 +160,7 @@ impl Recovery {
             }
             forcing.poll_marker().await?;
             if forcing.is_warning_due() {
+                self.report_earlier_releases(&peers);
                 tracing::warn!(
                     answering_peers = ?peers.iter().map(|peer| peer.replica_index).collect::<Vec<_>>(),
                     intact_peer_count = peers.iter().filter(|peer| peer.is_intact).count(),
@@ -176,26 +200,12 @@ impl Recovery {
         Ok(raft)
     }
 
-    /// Returns whether this replica's ballot reaches `ballot`, after a vote that nobody counts.
-    async fn raise_ballot(&self, raft: &Raft, ballot: Option<Ballot>) -> Result<bool> {
-        let own = build_report(&self.shared);
-        if let Some(ballot) = ballot
-            .filter(|ballot| Some(*ballot) > own.ballot && ballot.node_id != own.replica_index)
-        {
-            let mut request =
-                VoteRequest::new(Vote::new(ballot.term, ballot.node_id), own.last_log_id);
-            request.leadership_transfer_from = self.shared.log.lock().vote;
-            raft.vote(request).await?;
-        }
-        Ok(self.shared.log.lock().stored_ballot >= ballot)
-    }
-
     /// Ends a leadership that has counted a replaced replica.
     async fn leave_retired_ballot(&self, raft: &Raft) -> Result<()> {
         let retired_ballot = self.shared.members.lock().retired_ballot;
         let ballot = self.shared.log.lock().vote.map(|vote| vote.leader_id);
         if let Some(ballot) = ballot.filter(|_| ballot == retired_ballot) {
-            (self.raise_ballot(raft, Some(self.build_ballot(ballot.term + 1)))).await?;
+            raise_ballot(&self.shared, raft, Some(self.build_ballot(ballot.term + 1))).await?;
         }
         Ok(())
     }
@@ -219,7 +229,7 @@ impl Recovery {
             None => floor.filter(|floor| floor.log_id < own.log_floor),
         };
         if let Some(floor) = floor
-            && self.raise_ballot(raft, floor.ballot).await?
+            && raise_ballot(&self.shared, raft, floor.ballot).await?
         {
             self.shared.recovery.lock().log_floor = floor.log_id.min(own.log_floor);
             if forced_bound.is_some() {
@@ -231,7 +241,7 @@ impl Recovery {
 
     /// A recovered replica has an outage only while an exclusion blocks a bare majority.
     async fn check_exclusion(&self, raft: &Raft, forcing: &mut Forcing) -> Result<()> {
-        let (own, peers) = self.poll_peers(forcing).await;
+        let (own, peers) = self.poll_peers(forcing).await?;
         let is_blocked = forcing.update_override(&peers);
         forcing.set_outage(is_blocked).await?;
         if is_blocked && forcing.is_warning_due() {
@@ -253,15 +263,16 @@ impl Recovery {
             if has_time && has_log {
                 break;
             }
+            sleep(POLL_INTERVAL).await;
+            let (own, peers) = self.poll_peers(forcing).await?;
             if forcing.is_warning_due() {
+                self.report_earlier_releases(&peers);
                 tracing::warn!(
                     has_time,
                     has_log,
                     "recovery waits for the log or for agreeing clocks; if the log's holder is lost, force the recovery, also a second time"
                 );
             }
-            sleep(POLL_INTERVAL).await;
-            let (own, peers) = self.poll_peers(forcing).await;
             let has_leader = shared.status.borrow().leader.is_some();
             forcing.set_outage(!has_leader).await?;
             self.revise_floor(raft, forcing, &own, &peers).await?;

@@ -15,6 +15,8 @@ pub struct StoredLog {
     pub snapshot: Option<Bytes>,
     /// The commands of all entries after the snapshot.
     pub commands: Vec<Bytes>,
+    /// The highest index that those entries certify.
+    pub commit_index: u64,
     /// The ledger time of the last entry that is known to be committed.
     pub committed_time_ms: u64,
 }
@@ -32,6 +34,7 @@ pub async fn read_stored_log(data_directory: &Path) -> io::Result<StoredLog> {
     });
     let commit_index = batches.clone().map(|(_, batch)| batch.commit_index).max();
     let mut log = StoredLog {
+        commit_index: commit_index.unwrap_or(0),
         committed_time_ms: (loaded.snapshot.as_ref())
             .map_or(0, |snapshot| snapshot.applied.time_ms),
         snapshot: loaded.snapshot.map(|snapshot| snapshot.application_state),

@@ -214,27 +214,6 @@ fn a_replica_that_returns_from_an_abandoned_force_starts_no_history() {
     });
 }
 
-/// An open bug: see `journal/bug-uncommitted-tail-changes-result.md`.
-#[test]
-#[should_panic(expected = "VIOLATION: the logs fork before index")]
-fn a_forced_recovery_commits_no_entry_that_the_former_history_replaced() {
-    simulate(0, |world| async move {
-        let (l, followers) = world.converge_shard().await;
-        world.cut_links(move |from, to| from == l || to == l);
-        assert!(!world.write_to(l).await);
-        world.crash_replica(l);
-        world.write_until_acknowledged().await;
-        for index in followers {
-            world.restart_with_files(index, Files::new());
-        }
-        world.heal_links();
-        world.start_replica(l);
-        world.checker.lock().permit_loss(0);
-        force_replicas(&world, &ALL).await;
-        world.converge_shard().await;
-    });
-}
-
 /// A lossy recovery would cost the ledger its live jobs.
 #[test]
 fn a_restored_minority_starts_no_history() {

@@ -383,9 +383,7 @@ fn random_absences_keep_every_invariant() {
     check_seeds(read_seed_range_or(0..20), run_random_absences);
 }
 
-/// An open bug: see `journal/bug-election-duel-after-exclusion.md`.
 #[test]
-#[should_panic(expected = "timeout until all recover")]
 fn two_candidates_do_not_block_each_other_after_an_exclusion() {
     simulate(10_258, run_random_absences);
 }

@@ -395,3 +395,29 @@ fn a_replacement_machine_joins_while_another_replica_is_down() {
             .await;
     });
 }
+
+/// S has lost an election, in which only B took its ballot. A lower ballot of that term would lose
+/// too, and would give S the time to repeat its campaign.
+#[test]
+fn a_candidate_starts_above_the_ballots_of_its_voters() {
+    run_trace(|world, l, mut followers| async move {
+        followers.sort_unstable();
+        let [x, b, _, s] = followers;
+        let first_term = world.get_term(b);
+        world.set_filter(move |from, to, kind| match kind {
+            PreVote if from != s => Drop,
+            Vote if to != b => Drop,
+            _ => Deliver,
+        });
+        world.crash_replica(l);
+        (world.wait_until("B votes", || world.get_term(b) > first_term)).await;
+        world.crash_replica(s);
+        sleep_ms(1000).await;
+        world.set_filter(move |from, _, kind| match kind {
+            PreVote if from != x => Drop,
+            _ => Deliver,
+        });
+        sleep_ms(200).await;
+        assert_eq!(world.find_leader(), Some(x));
+    });
+}

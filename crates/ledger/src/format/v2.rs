@@ -155,6 +155,7 @@ define_stored_types! {
         account: Account, live_bytes: u64, pruned_count: u64, entry_count: u64, outbox: Vec<(u64, u64)>,
     } defaults {
         webhooks: Default::default(),
+        withdrawn_sequences: Default::default(),
         book_stamp: None,
         redeliveries: Default::default(),
     };
@@ -187,6 +188,7 @@ define_stored_types! {
         forwardings: Vec::new(),
         live_aliases: Default::default(),
         recent_aliases: std::collections::VecDeque::new(),
+        uncertified_decisions: std::collections::VecDeque::new(),
         rule_copies: Default::default(),
         forwarding_recovery_id: 0,
     };

@@ -182,10 +182,14 @@ define_stored_types! {
         account: Account, live_bytes: u64, pruned_count: u64, entry_count: u64, outbox: Vec<(u64, u64)>,
         webhooks: Vec<(u8, bool)>,
         redeliveries: Vec<(u64, u64)>,
+        withdrawn_sequences: Vec<u64>,
         book_stamp: Option<BookStamp>,
     };
     struct Forwarding = state::forwarding::Forwarding {
         rule: ForwardingRule, last_cutoff: u64, end_sequence: Option<u64>,
+    };
+    struct Decision = state::recovery::Decision {
+        index: u64, decided_at: u64, bank: u16, bank_sequence: u64, fee_cents: u64, is_charged: bool,
     };
     struct LedgerState = state::LedgerState {
         index: u64,
@@ -214,6 +218,7 @@ define_stored_types! {
         forwardings: Vec<Forwarding>,
         live_aliases: Vec<(JobKey, JobKey)>,
         recent_aliases: Vec<(u64, JobKey)>,
+        uncertified_decisions: Vec<Decision>,
         rule_copies: Vec<(u16, RuleCopy)>,
         forwarding_recovery_id: u64,
         settings: Option<ShardSettings>,

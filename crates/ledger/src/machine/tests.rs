@@ -245,3 +245,25 @@ async fn a_recovery_that_loses_the_move_of_an_entry_keeps_the_entry() {
         check_entries(&machine, std::slice::from_ref(&kept)).await;
     }
 }
+
+/// The snapshot of the first fetch is never installed.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_recovery_fetches_the_entries_of_an_unfinished_transfer_again() {
+    let directories = [(); 3].map(|()| TempDir::new().unwrap());
+    let [mut machine, mut former_leader, mut leader] = directories.each_ref().map(open_machine);
+    expire_job(&mut former_leader, &mut TestLog::default(), 1).await;
+    machine.network = Arc::new(Sender(Some(former_leader.shared)));
+    machine.fetch_missing_entries(0..1, 0).await.unwrap();
+
+    let mut log = TestLog::default();
+    let entry = log.build_next_entry(0, &[Command::RecordForcedRecoveries(vec![7])]);
+    leader.apply(entry).await.unwrap();
+    let kept = expire_job(&mut leader, &mut log, 2).await;
+    let source = RestoreSource::Peer {
+        snapshot: leader.build_snapshot().await.unwrap(),
+        replica_index: 0,
+    };
+    machine.network = Arc::new(Sender(Some(leader.shared)));
+    machine.restore(source).await.unwrap();
+    check_entries(&machine, &[kept]).await;
+}

@@ -56,7 +56,8 @@ impl Ledger {
             let entry = (self.shared.store.read_entry(EntryKey::Job(key)).await?)
                 .filter(|entry| JobKey::list_keys(&entry.record.header).any(|other| other == key))
                 // Another bank's undelivered callback keeps pruned entries in the store.
-                .filter(|entry| entry.bank_sequence >= bank_sequences.start);
+                .filter(|entry| entry.bank_sequence >= bank_sequences.start)
+                .filter(|entry| !self.is_withdrawn(entry));
             match entry {
                 Some(entry) if retained.contains(&entry.sequence) => {
                     let entry = Arc::unwrap_or_clone(entry);
@@ -74,6 +75,10 @@ impl Ledger {
                 }
             }
         }
+    }
+
+    fn is_withdrawn(&self, entry: &TerminalEntry) -> bool {
+        self.shared.core.lock().state.is_withdrawn(entry)
     }
 
     pub(super) fn get_retained_sequences(&self) -> Range<u64> {
@@ -212,7 +217,9 @@ impl Ledger {
         // After a forced recovery, the index can have a sequence number that another job now has.
         let is_selected = |entry: &TerminalEntry| {
             let digest = (entry.record.header.reference.as_ref()).map(|reference| reference.digest);
-            !entry.is_redelivery && (reference_digest.is_none() || digest == reference_digest)
+            !entry.is_redelivery
+                && !self.is_withdrawn(entry)
+                && (reference_digest.is_none() || digest == reference_digest)
         };
         let (mut batch, mut skipped_count) = (JobBatch::default(), 0);
         while !remaining.is_empty() {

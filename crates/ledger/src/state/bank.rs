@@ -1,10 +1,10 @@
 //! One bank's fee totals and outbox.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bulwark_protocol::{book_stamp::BookStamp, ledger_api::Account};
 
-use super::{Parameters, range_set::RangeSet};
+use super::{Parameters, range_set::RangeSet, recovery::Decision};
 
 /// A bank's terminal entries are numbered from 1. The outbox holds only their numbers.
 #[derive(Debug, Clone, Default, PartialEq)]
@@ -14,6 +14,8 @@ pub(crate) struct Bank {
     pub pruned_count: u64,
     pub entry_count: u64,
     pub outbox: RangeSet,
+    /// The retained entries whose decisions a recovery has withdrawn.
+    pub withdrawn_sequences: BTreeSet<u64>,
     /// For each redelivery in the outbox, the bank sequence number of its job's own entry.
     pub redeliveries: BTreeMap<u64, u64>,
     /// For the index of each agent that has reported, whether it has had a webhook that it has not disabled.
@@ -44,6 +46,20 @@ impl Bank {
         }
     }
 
+    /// Reverses the settlement of `decision`, and cancels its callback.
+    pub fn withdraw_decision(&mut self, decision: Decision) {
+        let account = &mut self.account;
+        if decision.is_charged {
+            account.charged_count -= 1;
+            account.charged_cents -= decision.fee_cents;
+        } else {
+            account.refunded_count -= 1;
+            account.refunded_cents -= decision.fee_cents;
+        }
+        self.outbox.remove_value(decision.bank_sequence, u32::MAX);
+        self.withdrawn_sequences.insert(decision.bank_sequence);
+    }
+
     /// Returns the bank sequence number of the new callback.
     pub fn enqueue_callback(&mut self, parameters: &Parameters) -> u64 {
         self.entry_count += 1;
@@ -72,5 +88,6 @@ impl Bank {
         self.pruned_count =
             (first_sequence.saturating_sub(1)).clamp(self.pruned_count, self.entry_count);
         self.discard_callbacks(self.pruned_count + 1);
+        (self.withdrawn_sequences).retain(|&sequence| sequence > self.pruned_count);
     }
 }

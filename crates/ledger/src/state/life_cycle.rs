@@ -8,7 +8,7 @@ use bulwark_protocol::{
     ledger_api::{JobRecord, JobState},
 };
 
-use super::{Event, JobKey, LedgerState, job::LiveJob};
+use super::{Event, JobKey, LedgerState, job::LiveJob, recovery::Decision};
 use crate::{
     command::{CommandResult, Submission},
     state::TerminalEntry,
@@ -116,6 +116,16 @@ impl LedgerState {
             is_expired: matches!(state, JobState::Expired { .. }),
         }));
         self.append_terminal_entry(job.build_record(state), Some(&job), events);
+        if self.parameters.version >= 5 {
+            self.uncertified_decisions.push_back(Decision {
+                index: self.index,
+                decided_at: self.time,
+                bank: key.bank,
+                bank_sequence: self.banks[&key.bank].entry_count,
+                fee_cents: job.fee_cents,
+                is_charged,
+            });
+        }
     }
 
     /// Updates the totals, and returns whether `state` is a success.

@@ -15,7 +15,7 @@ mod parameters;
 mod policies;
 mod queries;
 pub(crate) mod range_set;
-mod recovery;
+pub(crate) mod recovery;
 mod retention;
 mod terminal_entry;
 
@@ -34,7 +34,7 @@ use bulwark_protocol::{
     time::Timestamp,
 };
 
-use self::{bank::Bank, forwarding::Forwarding, group::Group, job::LiveJob};
+use self::{bank::Bank, forwarding::Forwarding, group::Group, job::LiveJob, recovery::Decision};
 pub use self::{
     group::GroupLoad, job::JobKey, job::LoggedJob, job::LoggedLease, lease_cursors::LeaseCursors,
     parameters::Parameters, policies::PolicyInForce, terminal_entry::TerminalEntry,
@@ -62,6 +62,8 @@ pub struct LedgerState {
     pub(crate) newest_tokens: BTreeMap<FencingToken, JobKey>,
     /// Jobs with an uncertified result, and the index of the entry that holds it.
     pub(crate) provisional: VecDeque<(u64, JobKey)>,
+    /// The decisions of the entries after the newest certified one, from version 5 on.
+    pub(crate) uncertified_decisions: VecDeque<Decision>,
     pub(crate) groups: BTreeMap<GroupId, Group>,
     pub(crate) banks: BTreeMap<BankId, Bank>,
     pub(crate) live_bytes: u64,
@@ -142,6 +144,7 @@ impl LedgerState {
         if let Some(recovery) = entry.recovery {
             self.start_history(recovery, former_commit_time);
         }
+        (self.uncertified_decisions).retain(|decision| decision.index > commit_index);
         self.certify_results(commit_index, events);
         self.expire_jobs(events);
         self.record_forwarding_ends();

@@ -34,12 +34,17 @@ impl LedgerState {
         self.resumed_at
     }
 
-    /// Returns the ledger time from which the state needs an entry, or `None` if it has no live job.
+    /// Returns the ledger time from which the state needs an entry, if it needs one.
     pub fn get_tick_time(&self) -> Option<Timestamp> {
-        let &(cutoff, _) = self.cutoffs.first()?;
+        let has_uncertified_decision = !self.uncertified_decisions.is_empty();
+        let Some(&(cutoff, _)) = self.cutoffs.first() else {
+            return has_uncertified_decision.then_some(self.time);
+        };
         Some(if self.has_provisional_results() {
             self.time
-        } else if self.groups.values().any(|group| !group.leases.is_empty()) {
+        } else if has_uncertified_decision
+            || self.groups.values().any(|group| !group.leases.is_empty())
+        {
             cutoff.min(self.time.add_ms(LEASE_TICK_INTERVAL_MS))
         } else {
             cutoff

@@ -1,9 +1,20 @@
 //! The first entry after a restore or a forced recovery.
 
 use bulwark_consensus::RecoveryMark;
-use bulwark_protocol::time::Timestamp;
+use bulwark_protocol::{ids::BankId, time::Timestamp};
 
-use super::{LedgerState, job::LiveJob};
+use super::{LedgerState, TerminalEntry, job::LiveJob};
+
+/// The terminal transition of one job, by the log entry with `index`.
+#[derive(Debug, Clone, Copy, PartialEq)]
+pub(crate) struct Decision {
+    pub index: u64,
+    pub decided_at: Timestamp,
+    pub bank: BankId,
+    pub bank_sequence: u64,
+    pub fee_cents: u64,
+    pub is_charged: bool,
+}
 
 impl LedgerState {
     /// Call it before the entry certifies or expires any job. `former_commit_time` is the time of the
@@ -25,9 +36,27 @@ impl LedgerState {
             // A build without this rule would expire the job, so it must not follow this history.
             self.parameters.version = self.parameters.version.max(5);
         }
+        // A lost leader may have replaced an uncertified entry, and decided its jobs otherwise.
+        while let Some(decision) = self.uncertified_decisions.pop_back_if(|_| is_lossy) {
+            (self.banks.entry(decision.bank).or_default()).withdraw_decision(decision);
+        }
         if self.parameters.version >= 5 {
             self.record_recovery(recovery.id);
         }
+    }
+
+    /// Returns whether a recovery has withdrawn `entry`. Its job then reads as lost.
+    pub fn is_withdrawn(&self, entry: &TerminalEntry) -> bool {
+        (self.banks.get(&entry.record.header.submitter))
+            .is_some_and(|bank| bank.withdrawn_sequences.contains(&entry.bank_sequence))
+    }
+
+    /// Returns the time of the oldest decision that a restore withdraws, if the entries after this
+    /// state certify those up to `commit_index`.
+    pub fn find_withdrawal_time(&self, commit_index: u64) -> Option<Timestamp> {
+        (self.uncertified_decisions.iter())
+            .find(|decision| decision.index > commit_index)
+            .map(|decision| decision.decided_at)
     }
 
     pub(super) fn record_recovery(&mut self, id: u64) {

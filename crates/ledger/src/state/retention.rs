@@ -46,6 +46,8 @@ impl LedgerState {
             self.emit_entry(
                 TerminalEntry {
                     sequence,
+                    // A retry can have the key of a withdrawn entry, which must not be indexed again.
+                    is_redelivery: entry.is_redelivery || self.is_withdrawn(&entry),
                     ..Arc::unwrap_or_clone(entry)
                 },
                 events,

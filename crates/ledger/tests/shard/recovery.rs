@@ -4,13 +4,14 @@ use std::{fs, path::Path, sync::Arc};
 
 use bulwark_consensus::{Fence, Role, decode_frame, encode_frame};
 use bulwark_ledger::state::LedgerState;
-use futures::future::join_all;
-use bulwark_protocol::{time::Timestamp,
+use bulwark_protocol::{
     ids::{NodeId, ShardId},
     ledger_api::{
         BankRequest, BankResponse, GroupRequest, GroupResponse, LedgerRequest, LedgerResponse,
     },
+    time::Timestamp,
 };
+use futures::future::join_all;
 
 use crate::support::{
     REPLICA_INDEXES,
@@ -156,7 +157,8 @@ async fn a_restore_from_a_cut_off_leader_gives_no_second_result() {
     let deadline = client.submit_job(0, 2000).await.header.deadline;
     let is_near = async || client.get_directory().await.ledger_time.add_ms(200) >= deadline;
     wait_until(async || is_near().await.then_some(())).await;
-    let is_leader = |&index: &u8| shard.get_replica(index).watch_status().borrow().role == Role::Leader;
+    let is_leader =
+        |&index: &u8| shard.get_replica(index).watch_status().borrow().role == Role::Leader;
     let leader = wait_until(async || REPLICA_INDEXES.into_iter().find(is_leader)).await;
     let followers = REPLICA_INDEXES.filter(|&index| index != leader);
     join_all(followers.map(|index| shard.stop_replica(index))).await;
@@ -197,7 +199,8 @@ async fn stop_without_origin(client: &Client) {
     type ReleasedSnapshot = (Option<(Ballot, u64)>, u64, Option<Ballot>, Vec<u8>, [u8; 2]);
     for index in REPLICA_INDEXES {
         let directory = client.shard.get_directory(index);
-        let read_state = || LedgerState::decode(&bulwark_consensus::read_snapshot(&directory)?).ok();
+        let read_state =
+            || LedgerState::decode(&bulwark_consensus::read_snapshot(&directory)?).ok();
         wait_until(async || read_state()?.list_group_keys().next()).await;
     }
     for index in REPLICA_INDEXES {
@@ -212,7 +215,8 @@ async fn stop_without_origin(client: &Client) {
 /// All five restart, so no running majority contradicts the directory.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_directory_of_another_cluster_is_fenced_without_an_origin() {
-    let (client, other) = tokio::join!(Client::create(), Client::create_with_signer(Signer::new(2)));
+    let (client, other) =
+        tokio::join!(Client::create(), Client::create_with_signer(Signer::new(2)));
     tokio::join!(stop_without_origin(&client), stop_without_origin(&other));
     let directory = client.shard.get_directory(0);
     fs::remove_dir_all(&directory).expect("a data directory");
@@ -220,7 +224,9 @@ async fn a_directory_of_another_cluster_is_fenced_without_an_origin() {
     join_all(REPLICA_INDEXES.map(|index| client.shard.start_replica(index))).await;
     let status = client.shard.get_replica(0).watch_status();
     let status = wait_until(async || {
-        Some(status.borrow().clone()).filter(|status| status.fence.is_some() || status.role != Role::Recovering)
-    }).await;
+        Some(status.borrow().clone())
+            .filter(|status| status.fence.is_some() || status.role != Role::Recovering)
+    })
+    .await;
     assert_eq!(status.fence, Some(Fence::Foreign));
 }
