@@ -12,4 +12,4 @@ leader can append one while its log lacks results.
 
 **Test.** `a_recovery_keeps_every_job_if_the_shard_committed_an_entry_after_it_began` in `crates/ledger/tests/state_rules.rs`.
 
-**Cost.** None. During an upgrade, the late history still shuts out the replicas of b509b2b, at most two, until they are upgraded.
+**Cost.** None. The late history had [two further effects](bug-abandoned-force-starts-late-history.md).

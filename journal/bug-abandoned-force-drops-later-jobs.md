@@ -16,4 +16,4 @@ rounded down to seconds, so a replica starts no history in the first second of i
 `a_replica_that_pauses_in_its_forced_poll_starts_no_second_history` in `crates/consensus/tests/simulation/histories.rs`. The simulator's checker
 requires that a history which loses entries begins after the last one that it keeps.
 
-**Cost.** A restored shard starts up to 1 s later. The late history still costs one election and changes `recovery_id`.
+**Cost.** A restored shard starts up to 1 s later. A [late history](bug-abandoned-force-starts-late-history.md) costs one election and changes `recovery_id`.

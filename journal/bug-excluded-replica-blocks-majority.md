@@ -21,7 +21,8 @@ its ballot counts the excluded replica E, was examined on paper and loses writes
 
 Those four cannot tell this from a run in which E never returned, where they must recover without it. So no rule gives both properties, unless the disk of B or C records the readmission.
 
-**Tests.** `two_replicas_may_stop_once_a_returning_one_reports_no_lag` and `a_follower_reports_lag_only_while_it_lacks_entries`.
+**Tests.** `acknowledgement_of_an_excluded_replica` runs those three steps, and `tests/mutations/count-excluded-replica.patch` is the proposed rule, which must fail it.
+The fixed part has `two_replicas_may_stop_once_a_returning_one_reports_no_lag` and `a_follower_reports_lag_only_while_it_lacks_entries`.
 `an_excluded_replica_completes_a_majority` shows the open part, and is expected to fail.
 
 **Cost.** A returning replica is ready a probe later.

@@ -15,4 +15,7 @@ shard cannot tell that it never had jobs from having lost them all.
 
 **Cost.** None. A cursor still gets 409 if a shard with a higher number was used before the recovered one.
 
+**The change of `recovery_id` stays.** The restored disks of a shard that never had a job equal those of a shard that was restored to its state before its first job. An
+unchanged ID would hide that loss, and `docs/operations.md` promises a new one for every recovery. A needless change costs the banks one reconciliation.
+
 `recovery_of_an_unused_shard_leaves_the_recovery_id_unchanged` shows the change of `recovery_id`, and is expected to fail.

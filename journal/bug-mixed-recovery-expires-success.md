@@ -1,13 +1,17 @@
-# A recovery during the upgrade still expires a delivered success (open)
+# A recovery during the upgrade expired a delivered success
 
 **Found by** an independent model tester, in two of two random runs with replicas of b509b2b and of this build.
 
 **Symptom.** After a forced recovery with fewer than three intact disks, or a restore, a job whose success the bank had received got an `expired` callback.
 
 **Cause.** This is [RESULT10](bug-restore-expires-success.md). A replica of b509b2b cannot drop live jobs, and all replicas must apply the same rules. So no
-history is lossy if such a replica takes part.
+history was lossy if such a replica took part.
 
-**Considered, not tried.** Upgraded replicas could refuse to recover beside an old one. That stops the recovery of a mixed shard, and three old replicas still
-recover by their own rules. Upgrading every running replica before the recovery avoids the bug.
+**Fix.** Three upgraded replicas start a lossy history whatever the others run, and give those neither entries nor votes. That ends once the history's first entry has
+removed no job, which the ledger reports by its version. If neither release has three running replicas, the upgraded ones wait, and log which peers to upgrade.
 
-**Test.** `a_restore_with_a_replica_of_the_previous_release_gives_no_second_result` in `crates/bulwark/tests/cluster/upgrade.rs` is expected to fail.
+**No fix possible.** Three replicas of b509b2b can be forced and elect without any of this build, so they still expire such a job.
+
+**Test.** `a_restore_with_a_replica_of_the_previous_release_gives_no_second_result` in `crates/bulwark/tests/cluster/upgrade.rs`.
+
+**Cost.** After such a recovery a replica of b509b2b can be out until it is upgraded, and the shard too if that replica has the longest log.

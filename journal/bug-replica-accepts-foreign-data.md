@@ -9,15 +9,18 @@ intact replicas. Acknowledged jobs read as 404, and no `recovery_id` appeared.
 
 **Fix.** `raft/identity.v1` names the shard and lists public keys of the cluster; `node`, `backup` and `restore` check it. A directory without the file is judged by
 the groups in its snapshot, and claimed only after its peers have accepted it. Peers also compare the seed of their first entry, and a running majority fences a
-booting replica whose commits it does not know.
+booting replica whose commits it does not know. A shard that b509b2b created has no such seed, so peers also compare the key of the first group in their
+states, which never changes. Without that, a restart of all five accepted another cluster's directory.
 
 **Rejected.** A cluster ID in the topology: existing clusters have none, and b509b2b refuses unknown fields. The CA as the ID: it rotates. Writing the file at boot: a
 wrong mount during the upgrade would have claimed another cluster's directory.
 
 **Tests.** `data_of_another_shard_or_cluster_is_refused` (`cluster/fencing.rs`); `a_disk_of_another_shard_is_fenced` and
-`a_running_majority_contradicts_a_foreign_disk_without_an_origin` in the replication simulator.
+`a_running_majority_contradicts_a_foreign_disk_without_an_origin` in the replication simulator;
+`a_directory_of_another_cluster_is_fenced_without_an_origin` (`ledger/tests/shard/recovery.rs`).
 
-**Cost.** One small file, and 9 bytes in each peer message. A directory or backup that b509b2b wrote for the same shard number of another cluster names nothing
-that contradicts it. Only a running majority refuses such a directory.
+**Cost.** One small file, and about 20 bytes in each peer message.
 
-`ledger_data_of_an_earlier_release_is_refused_in_another_cluster` shows that `ledger backup` accepts it, and is expected to fail.
+**No fix possible offline.** What b509b2b stored has bank numbers, group numbers and group keys. The topology has no group key, and two clusters can have the same numbers.
+So `ledger backup` and `restore` cannot tell another cluster's copy of the same shard, and five restores of it agree with each other.
+`ledger_data_of_an_earlier_release_is_refused_in_another_cluster` shows that, and is expected to fail.

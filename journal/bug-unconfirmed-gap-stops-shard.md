@@ -13,3 +13,6 @@ Found by an independent model tester, in [the fix of RESULT1](bug-clock-step-fre
 and `a_pause_of_the_leader_does_not_fail_a_waiting_heartbeat`.
 
 **Cost.** One election. If the clocks of every running replica step at once and no three agree, the shard waits until three do.
+
+That wait stays. To three running replicas, of which two have wrong clocks, such steps look like suspensions of their hosts for different times. Continuing on their monotonic clocks
+would then issue successes after the deadline. `a_shard_continues_when_all_clocks_step_at_once` is expected to fail, after it has checked that the shard resumes once three agree.

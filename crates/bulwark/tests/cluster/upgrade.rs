@@ -398,5 +398,7 @@ async fn a_restore_with_a_replica_of_the_previous_release_gives_no_second_result
 
     // A restore that removes no live job needs no upgrade.
     restore_shard("idle-backup").await;
-    cluster.wait_until_ready(TIMEOUT).await.unwrap();
+    for replica in replicas {
+        (cluster.wait_until_process_ready(replica, TIMEOUT).await).unwrap();
+    }
 }
