@@ -7,6 +7,14 @@ then gets 422, which names the former version.
 
 **Cause.** The restored state has the former version in force. A newer one needs a report from every bank, even from one that is down.
 
-**Fix.** Not fixed yet, and no fix was tried.
+Since the fix of RESULT29, the replicas and workers were also not ready, for the same cause.
 
-**Test.** `restore_from_before_a_rollout_serves_checks_while_a_bank_is_down` in `crates/bulwark/tests/cluster/known_bugs/ledger.rs` is expected to fail.
+**Fix.** In a shard that has had a recovery, the leader puts the lowest later version in force that every running bank approves, if those banks are a
+majority, and the leader or an agent no longer has the version in force. A bank that returns without that version is missing, and contributes to no check under it.
+
+**Rejected.** Never to await a bank that is down would change ordinary rollouts. Without the evidence of a deleted file, so would every rollout after a recovery.
+So if every process has kept the former file, it decides until all banks have reported, as documented.
+
+**Test.** `restore_from_before_a_rollout_serves_checks_while_a_bank_is_down` in `crates/bulwark/tests/cluster/policies.rs`.
+
+**Cost.** In a shard that has ever been recovered, an operator who overwrites the former file ends a later rollout's wait for the banks that are down.

@@ -1,6 +1,6 @@
 //! Policy versions on a running cluster.
 
-use std::{fs, path::PathBuf};
+use std::{fs, path::PathBuf, time::Duration};
 
 use bulwark_deploy::{
     ClusterOptions, LocalCluster,
@@ -12,12 +12,13 @@ use bulwark_protocol::{
     policy::PolicyFile,
 };
 use serde_json::{Value, json};
+use tokio::time::timeout;
 
 use crate::revisions::{find_leader, wait_for_missing_banks};
 use crate::support::{
-    Workspace, build_client, build_small_options, connect_desk,
+    TIMEOUT, Workspace, build_client, build_small_options, connect_desk,
     desk::{Desk, assert_approved, build_request},
-    fetch_readiness, parse_node, wait_for_fault, wait_until,
+    fetch_readiness, parse_node, run_successfully, wait_for_fault, wait_until,
 };
 
 const NEW_VERSION: u32 = 3;
@@ -267,4 +268,68 @@ async fn leader_without_any_file_of_a_policy_hands_over() {
     })
     .await;
     wait_for_missing_banks(&desk, &[]).await;
+}
+
+#[tokio::test]
+async fn restore_from_before_a_rollout_serves_checks_while_a_bank_is_down() {
+    let workspace = Workspace::acquire().await;
+    let cluster = &workspace.start_cluster(build_small_options()).await;
+    let (desk, directory) = (connect_desk(cluster), cluster.get_directory());
+    let replicas = [0, 1, 2, 3, 4].map(|index| parse_node(&format!("ledger:0:{index}")));
+    // With two replicas down, the third has every committed entry.
+    for &replica in &replicas[..2] {
+        cluster.stop_process(replica).await;
+    }
+    desk.run_check("first", &build_request("b-1")).await;
+    cluster.stop_process(replicas[2]).await;
+    let backup = "ledger backup --config ledger-0-2/node.toml --output backup";
+    run_successfully(directory, backup).await;
+    for &replica in &replicas[..3] {
+        cluster.spawn_process(replica).unwrap();
+    }
+    let nodes = cluster.list_running_processes();
+    for &node in &nodes {
+        install_new_version(cluster, node);
+    }
+    wait_until("version 3 is in force", async || {
+        desk.fetch_json::<Value>("/v1/policies/default").await["version"] == 3
+    })
+    .await;
+    cluster.wait_until_ready(TIMEOUT).await.unwrap();
+    for node in nodes {
+        let path = cluster.get_process_directory(node).path;
+        fs::remove_file(path.join("policies/default.json")).unwrap();
+    }
+
+    cluster.kill_all_processes();
+    for (index, replica) in replicas.into_iter().enumerate() {
+        fs::remove_dir_all(cluster.get_process(replica).unwrap().data_directory).unwrap();
+        let restore = format!(
+            "ledger restore --config ledger-0-{index}/node.toml --backup backup --accept-data-loss"
+        );
+        run_successfully(directory, &restore).await;
+    }
+    for (node, _) in cluster.get_topology().list_endpoints() {
+        if node != parse_node("bank:bank-02") {
+            cluster.spawn_process(node).unwrap();
+        }
+    }
+    let mut request = build_request("b-2");
+    request["contributors"] = json!(["bank-01"]);
+    let mut answer = (0, String::new());
+    let mut submit_check = async || {
+        if let Ok(response) = desk.build_submission("second", &request).send().await
+            && let status @ (202 | 422) = response.status().as_u16()
+        {
+            answer = (status, response.text().await.unwrap());
+        }
+        answer.0
+    };
+    wait_until("the shard answers", async || submit_check().await != 0).await;
+    let acceptance = wait_until("a check is saved", async || submit_check().await == 202);
+    let is_accepted = timeout(Duration::from_secs(15), acceptance).await.is_ok();
+    assert!(is_accepted, "a check gets {answer:?}");
+    for replica in replicas {
+        (cluster.wait_until_process_ready(replica, TIMEOUT).await).unwrap();
+    }
 }

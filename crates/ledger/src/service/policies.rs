@@ -103,6 +103,45 @@ impl Ledger {
         banks
     }
 
+    /// Returns the version that a restore or a forced recovery has taken out of force, if the files show
+    /// one: the leader or an agent has deleted `version` of the policy `name`, and the running banks are a
+    /// majority and all approve a later one. The lost entries had the approvals of the banks that are down.
+    fn find_lost_version(
+        &self,
+        view: &ClusterView,
+        name: &str,
+        version: u32,
+        now: Timestamp,
+    ) -> Option<u32> {
+        if self.shared.core.lock().state.forced_recovery_ids.is_empty() {
+            return None;
+        }
+        let list_versions = || view.policies.iter().filter(|policy| policy.name == name);
+        let current = list_versions().find(|policy| policy.version == version);
+        let banks = self.get_settings().banks;
+        let is_lost = |policy: &Policy| {
+            let awaited_banks = self.list_awaited_banks(view, policy, now);
+            let approvals = self.approvals.lock();
+            let are_down = (awaited_banks.iter())
+                .flat_map(|&bank| view.topology.list_bank_agents(bank))
+                .all(|agent| {
+                    approvals.get_report(agent, now).is_none()
+                        && self.lock_probes().is_down(agent, Instant::now())
+                });
+            let is_deleted = current.is_none_or(|current| {
+                approvals.0.values().any(|report| {
+                    report.approved_at.contains_key(&policy.digest)
+                        && !report.approved_at.contains_key(&current.digest)
+                })
+            });
+            is_deleted && are_down && 2 * awaited_banks.len() < banks.len()
+        };
+        list_versions()
+            .filter(|policy| policy.version > version && is_lost(policy))
+            .map(|policy| policy.version)
+            .min()
+    }
+
     pub(super) fn find_policy_name(&self, digest: Digest) -> Option<String> {
         let policies = (self.get_view)().policies;
         let policy = policies.iter().find(|policy| policy.digest == digest)?;
@@ -127,6 +166,10 @@ impl Ledger {
         let in_force = self.shared.core.lock().state.get_policies().clone();
         let is_initial_shard = view.topology.shard_table.contains(&self.shard);
         let mut new_versions = BTreeMap::<&str, u32>::new();
+        for (name, current) in &in_force {
+            let version = self.find_lost_version(&view, name, current.version, now);
+            new_versions.extend(version.map(|version| (name.as_str(), version)));
+        }
         for policy in view.policies.iter() {
             if in_force
                 .get(&policy.name)
