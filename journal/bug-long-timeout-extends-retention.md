@@ -6,6 +6,11 @@
 
 **Cause.** `get_prune_limit` uses the longest timeout of all jobs ever admitted.
 
-**Fix.** Not fixed yet, and no fix was tried.
+**Fix.** The limit is the retention alone. The leader reads the deadlines of the entries that are past it and younger than the longest timeout, and stops
+at each bank's first job whose deadline has not passed.
 
-**Test.** `long_timeout_extends_the_retention_of_no_later_job` in `crates/ledger/tests/state_rules.rs` is expected to fail.
+**Tests.** `long_timeout_extends_the_retention_of_no_later_job` in `crates/ledger/tests/state_rules.rs`, and
+`a_key_that_is_used_again_after_retention_gets_another_job_id` in `crates/bulwark/tests/cluster/retention.rs`, which also checks that the long job stays.
+
+**Cost.** With a retention below the longest timeout, one more read of each entry. A bank's entries are pruned in order, so a long job keeps its own bank's
+later ones until its deadline.

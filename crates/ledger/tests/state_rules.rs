@@ -570,7 +570,6 @@ fn a_moved_entry_is_emitted_once_and_still_precedes_its_forwarding_rule() {
 }
 
 #[test]
-#[should_panic(expected = "CLIENT17: the retention exceeds 5000 ms")]
 fn long_timeout_extends_the_retention_of_no_later_job() {
     let mut scenario = Scenario::new();
     for (number, timeout_ms) in [(0, 60_000), (1, 3000)] {
@@ -584,6 +583,6 @@ fn long_timeout_extends_the_retention_of_no_later_job() {
     assert_eq!(
         scenario.0.state.get_prune_limit(5000),
         scenario.0.now.subtract_ms(5000),
-        "CLIENT17: the retention exceeds 5000 ms"
+        "the retention exceeds 5000 ms"
     );
 }

@@ -90,6 +90,10 @@ async fn a_key_that_is_used_again_after_retention_gets_another_job_id() {
     let desk = connect_desk(&cluster);
     let mut request = build_request("b-1");
     request["timeout_ms"] = json!(5000);
+    let other_desk = Desk::new(&cluster.get_manifest().banks[1]);
+    let mut long_request = build_request("b-2");
+    long_request["timeout_ms"] = json!(60_000);
+    let long_job = other_desk.run_check("key", &long_request).await;
     let first_id = desk.run_check("key", &request).await.job_id;
     let is_deleted = async || {
         let read = desk.build_read(&format!("/v1/checks/{first_id}"));
@@ -98,6 +102,8 @@ async fn a_key_that_is_used_again_after_retention_gets_another_job_id() {
     wait_until("the job is deleted", is_deleted).await;
     assert_ne!(desk.run_check("key", &request).await.job_id, first_id);
     assert!(is_deleted().await);
+    // The earlier job is kept until its deadline, and has extended no other job's retention.
+    assert_eq!(other_desk.run_check("key", &long_request).await, long_job);
 }
 
 #[tokio::test]

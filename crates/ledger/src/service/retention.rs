@@ -3,7 +3,9 @@
 //! Each bank's entries are *pruned* in its own order. The store deletes only a prefix of the shard's
 //! sequence, so entries that an undelivered callback retains are moved to its end.
 
-use bulwark_protocol::time::Timestamp;
+use std::ops::Range;
+
+use bulwark_protocol::{ids::BankId, time::Timestamp};
 use tokio::time::Instant;
 
 use super::{Ledger, RequestError};
@@ -33,9 +35,8 @@ impl Ledger {
             if !may_be_removed || self.get_settings().banks.contains(&bank) {
                 sequences.end = awaited_sequence.unwrap_or(sequences.end);
             }
-            let build_key = |sequence| EntryKey::Bank(bank, sequence);
             let end_sequence = self
-                .find_first_since(sequences.clone(), build_key, limit)
+                .find_first_retained(bank, sequences.clone(), limit)
                 .await?;
             if awaited_sequence.is_some_and(|sequence| sequence < end_sequence)
                 && self.get_rules_version() >= 5
@@ -55,6 +56,39 @@ impl Ledger {
             self.propose_command(command).await?;
         }
         Ok(())
+    }
+
+    /// Returns the first of the `sequences` of `bank` whose entry is from `limit` on, or whose deadline has
+    /// not passed. Until its deadline, a pruned job's contributions could be submitted and evaluated again.
+    async fn find_first_retained(
+        &self,
+        bank: BankId,
+        sequences: Range<u64>,
+        limit: Timestamp,
+    ) -> Result<u64, RequestError> {
+        let build_key = |sequence| EntryKey::Bank(bank, sequence);
+        let (now, earliest_admission) = {
+            let state = &self.shared.core.lock().state;
+            (state.time, state.time.subtract_ms(state.max_timeout_ms))
+        };
+        let end = self
+            .find_first_since(sequences.clone(), build_key, limit)
+            .await?;
+        if limit <= earliest_admission {
+            return Ok(end);
+        }
+        let start = self
+            .find_first_since(sequences.start..end, build_key, earliest_admission)
+            .await?;
+        for batch_start in (start..end).step_by(BATCH_ENTRY_COUNT) {
+            let keys = (batch_start..end).take(BATCH_ENTRY_COUNT).map(build_key);
+            let entries = self.read_entries(keys.collect()).await?;
+            if let Some(entry) = (entries.iter()).find(|entry| entry.record.header.deadline >= now)
+            {
+                return Ok(entry.bank_sequence);
+            }
+        }
+        Ok(end)
     }
 
     /// Removes pruned entries from the start of the sequence, until `deadline`. It moves retained

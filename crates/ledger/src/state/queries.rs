@@ -117,10 +117,9 @@ impl LedgerState {
         self.first_sequence..self.next_sequence
     }
 
-    /// Returns the time before which entries are older than `retention_ms`, and past their deadlines.
-    /// Until its deadline, a pruned job's contributions could be submitted and evaluated again.
+    /// Returns the time before which entries are older than `retention_ms`.
     pub fn get_prune_limit(&self, retention_ms: u64) -> Timestamp {
-        self.time.subtract_ms(retention_ms.max(self.max_timeout_ms))
+        self.time.subtract_ms(retention_ms)
     }
 
     /// Returns the bank sequence numbers of the retained terminal entries of `bank`.
