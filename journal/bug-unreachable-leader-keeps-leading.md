@@ -10,11 +10,10 @@ Found by an independent model tester.
 of agents and workers for a second. The product covers the loss of either role, and cannot cycle. The followers' own probes were no signal: they pass
 when only the clients are cut off.
 
-**Limit.** A leader that at least half of the clients reach stays, and the others get no service. A stricter rule would let one bank move leadership
-every second by choosing its connections.
+**Second fix.** A leader that at least half of the clients reached stayed, and the others got no service. It now hands over to a follower with the same
+files whose product has been higher at all for 5 s. One bank could so move leadership by choosing its connections, so each replica does this at most once in 10 minutes.
 
-**Test.** `leadership_moves_to_the_replica_that_agents_and_workers_reach`.
+**Tests.** `leadership_moves_to_the_replica_that_agents_and_workers_reach` and `leadership_moves_to_a_replica_that_every_client_reaches`. The latter replaces a
+test that demanded ten handovers in a row for one client, each within 3 s, which is the abuse that the interval prevents.
 
 **Cost.** Sixteen small calls a second at the leader, with a new request of wire version 5. An earlier release refuses it, and is then no successor.
-
-`leadership_moves_to_a_replica_that_every_client_reaches` shows the limit, and is expected to fail.

@@ -13,6 +13,10 @@ use crate::peer::{PeerRequest, PeerResponse, ServiceHealth, call_peer};
 const CHECK_INTERVAL: Duration = Duration::from_millis(250);
 /// A follower takes over if it could serve better in this many consecutive checks.
 const CHECK_COUNT: usize = 4;
+/// A follower with any further client takes over after this many consecutive checks, which outlast a reconnection.
+const PARTIAL_CUT_CHECK_COUNT: usize = 20;
+/// A replica hands over for that reason at most this often, since a client can choose its connections.
+const PARTIAL_CUT_HANDOVER_INTERVAL: Duration = Duration::from_secs(600);
 /// The age at which a read of the terminal store counts as stalled.
 const READ_TIMEOUT: Duration = Duration::from_millis(750);
 
@@ -20,6 +24,10 @@ impl ServiceHealth {
     /// A job needs an agent and a worker at the same replica.
     fn count_served_pairs(self) -> u64 {
         u64::from(self.agent_count) * u64::from(self.worker_count)
+    }
+
+    fn has_more_clients(self, leader: Self) -> bool {
+        !self.is_store_stalled && self.count_served_pairs() > leader.count_served_pairs()
     }
 
     /// The factor of two keeps a few clients from choosing the leader by their connections.
@@ -78,7 +86,10 @@ impl Ledger {
             let health = self.measure_health();
             successor_masks.rotate_right(1);
             successor_masks[0] = match self.require_leadership() {
-                Ok(()) => self.find_better_followers(health).await,
+                Ok(()) => {
+                    self.select_followers(|peer| peer.is_better_than(health))
+                        .await
+                }
                 Err(_) => 0,
             };
             let successor_mask = (successor_masks.iter()).fold(u8::MAX, |all, mask| all & mask);
@@ -96,12 +107,47 @@ impl Ledger {
         }
     }
 
-    /// Returns the mask of the followers that could serve much better than a leader with `health`.
-    async fn find_better_followers(&self, health: ServiceHealth) -> u8 {
+    /// While this replica leads, hands over to a follower that has the same files and more clients.
+    pub(super) async fn monitor_partial_cuts(&self) -> Infallible {
+        let mut successor_masks = [0; PARTIAL_CUT_CHECK_COUNT];
+        loop {
+            sleep(CHECK_INTERVAL).await;
+            let health = self.measure_health();
+            successor_masks.rotate_right(1);
+            successor_masks[0] = match self.require_leadership() {
+                Ok(()) => {
+                    self.select_followers(|peer| peer.has_more_clients(health))
+                        .await
+                }
+                Err(_) => 0,
+            };
+            let mut successor_mask = (successor_masks.iter()).fold(u8::MAX, |all, mask| all & mask);
+            if successor_mask != 0 {
+                // An outdated follower also counts the processes that have been removed.
+                successor_mask &= self.select_equally_installed_peers().await;
+            }
+            if successor_mask != 0 {
+                tracing::warn!(
+                    ?health,
+                    "some clients cannot reach this leader; handing leadership over"
+                );
+                self.replica.record_demotion();
+                self.replica.hand_over_leadership(successor_mask).await;
+                successor_masks.fill(0);
+                if self.require_leadership().is_err() {
+                    sleep(PARTIAL_CUT_HANDOVER_INTERVAL).await;
+                }
+            }
+        }
+    }
+
+    /// Returns the mask of the followers whose health `is_selected`.
+    async fn select_followers(&self, is_selected: impl Fn(ServiceHealth) -> bool) -> u8 {
+        let is_selected = &is_selected;
         let comparisons = self.list_peers().map(|index| async move {
             let request = PeerRequest::GetServiceHealth;
             match call_peer(&*self.network, index, request, CHECK_INTERVAL * 2).await {
-                PeerResponse::ServiceHealth(peer) if peer.is_better_than(health) => 1 << index,
+                PeerResponse::ServiceHealth(peer) if is_selected(peer) => 1 << index,
                 _ => 0,
             }
         });

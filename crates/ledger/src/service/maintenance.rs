@@ -41,6 +41,7 @@ impl Ledger {
             never = self.adopt_first_versions() => match never {},
             never = self.follow_revisions() => match never {},
             never = self.monitor_health() => match never {},
+            never = self.monitor_partial_cuts() => match never {},
             never = self.publish_status() => match never {},
         }
         let store_failure = self

@@ -125,6 +125,18 @@ impl Ledger {
         responses.into_iter().flatten().collect()
     }
 
+    /// Returns the mask of the peers that have this replica's revision and policies.
+    pub(super) async fn select_equally_installed_peers(&self) -> u8 {
+        let own = self.build_installation();
+        (self.fetch_installations().await.iter())
+            .filter(|(_, peer)| {
+                peer.has_policies
+                    && peer.settings.revision == own.settings.revision
+                    && peer.policy_count >= own.policy_count
+            })
+            .fold(0, |mask, (index, _)| mask | 1 << index)
+    }
+
     /// While this replica leads, logs each newer revision, and hands over if its own files are outdated.
     pub(super) async fn follow_revisions(&self) -> Infallible {
         let mut outdated_count = 0;

@@ -43,6 +43,19 @@ async fn leadership_moves_to_the_replica_that_agents_and_workers_reach() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn leadership_moves_to_a_replica_that_every_client_reaches() {
+    let shard = Shard::create().await;
+    let clients = ["worker:0:0", "bank:bank-00", "bank:bank-01"]
+        .map(|name| name.parse::<NodeId>().expect("a process name"));
+    let expected = (wait_for_leader(&shard, |_| true).await + 1) % REPLICA_INDEXES.end;
+    for index in REPLICA_INDEXES {
+        let client_count = clients.len() - usize::from(index != expected);
+        (shard.get_replica(index)).record_clients(clients.into_iter().take(client_count));
+    }
+    wait_for_leader(&shard, |index| index == expected).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn leader_with_a_stalled_read_hands_over_and_is_not_ready() {
     let shard = Shard::create().await;
     let stalled = wait_for_leader(&shard, |_| true).await;

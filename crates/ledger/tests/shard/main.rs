@@ -4,7 +4,6 @@ mod absences;
 mod contributions;
 mod health;
 mod inputs;
-mod known_bugs;
 mod lease_polls;
 mod outbox;
 mod policies;
