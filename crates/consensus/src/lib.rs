@@ -50,10 +50,10 @@ pub use state_machine::{
 };
 pub use status::{Fence, Lag, Role, Statistics, Status};
 pub use storage::{
-    FORCE_MARKER, FileDisk, INTACT_MARKER, OUTAGE_FILE, RESTORE_MARKER, STORAGE_DIRECTORY,
-    StoredLog, decode_frame, encode_frame, force_recovery, has_storage, initialize, is_intact,
-    is_unreadable_data, lock_intact_storage, lock_storage, read_snapshot, read_stored_log,
-    record_data_loss, reinstate_storage,
+    FORCE_MARKER, FileDisk, INTACT_MARKER, OUTAGE_FILE, RESTORE_MARKER, SET_ASIDE_PREFIX,
+    STORAGE_DIRECTORY, StoredLog, decode_frame, encode_frame, force_recovery, has_storage,
+    initialize, is_intact, is_unreadable_data, lock_intact_storage, lock_storage, read_snapshot,
+    read_stored_log, record_data_loss, reinstate_storage,
 };
 
 /// The position of a replica in its shard, from 0 to `replica_count - 1`.

@@ -10,7 +10,9 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
-use bulwark_consensus::{STORAGE_DIRECTORY, lock_intact_storage, record_data_loss};
+use bulwark_consensus::{
+    SET_ASIDE_PREFIX, STORAGE_DIRECTORY, lock_intact_storage, record_data_loss,
+};
 use bulwark_protocol::{
     ids::{Digest, ShardId},
     time::Timestamp,
@@ -43,23 +45,52 @@ struct BackupManifest {
     files: BTreeMap<PathBuf, Digest>,
 }
 
-fn create_empty_directory(path: &Path) -> Result<()> {
+fn create_directory(path: &Path) -> Result<File> {
     let created = DirBuilder::new().recursive(true).mode(0o700).create(path);
-    let mut entries = (created.and_then(|()| fs::read_dir(path)))
-        .with_context(|| format!("cannot create {}", path.display()))?;
-    ensure!(entries.next().is_none(), "{} is not empty", path.display());
-    Ok(())
+    (created.and_then(|()| File::open(path)))
+        .with_context(|| format!("cannot create {}", path.display()))
+}
+
+/// The root of a new volume counts as empty.
+fn create_empty_directory(path: &Path) -> Result<File> {
+    let directory = create_directory(path)?;
+    for entry in fs::read_dir(path)? {
+        let name = entry?.file_name();
+        ensure!(
+            name == "lost+found",
+            "{} is not empty: it has {name:?}",
+            path.display()
+        );
+    }
+    Ok(directory)
+}
+
+/// Keeps [`restore_backup`] out of a replica's `data_directory` until the result is dropped. The lock of
+/// the log does not, once an operator has emptied the directory.
+pub(crate) fn lock_data_directory(data_directory: &Path) -> Result<File> {
+    let directory = create_directory(data_directory)?;
+    (directory.try_lock_shared())
+        .with_context(|| format!("a restore of {} is in progress", data_directory.display()))?;
+    Ok(directory)
 }
 
 pub(crate) fn sync_path(path: &Path) -> io::Result<()> {
     File::open(path)?.sync_all()
 }
 
-/// Copies the subdirectories `names` durably.
-pub(crate) fn copy_directories(names: [&str; 2], source: &Path, target: &Path) -> Result<()> {
+/// Copies the subdirectories `names` durably, with the entries whose file name `is_selected`.
+pub(crate) fn copy_directories(
+    names: [&str; 2],
+    source: &Path,
+    target: &Path,
+    is_selected: fn(&str) -> bool,
+) -> Result<()> {
     for name in names {
         for entry in WalkDir::new(source.join(name)).contents_first(true) {
             let entry = entry?;
+            if !is_selected(&entry.file_name().to_string_lossy()) {
+                continue;
+            }
             let relative_path = entry.path().strip_prefix(source)?;
             let path = target.join(relative_path);
             let copy_entry = || {
@@ -108,7 +139,7 @@ pub fn create_backup(
     backup_directory: &Path,
     now: Timestamp,
 ) -> Result<Timestamp> {
-    let _lock = lock_intact_storage(data_directory)
+    let lock = lock_intact_storage(data_directory)
         .with_context(|| format!("cannot back up {}", data_directory.display()))?;
     ensure!(
         !data_directory.join(CORRUPT_MARKER).exists(),
@@ -121,7 +152,11 @@ pub fn create_backup(
             fs::remove_dir_all(backup_directory.join(name)).ok();
         }
     });
-    copy_directories(DIRECTORIES, data_directory, backup_directory)?;
+    copy_directories(DIRECTORIES, data_directory, backup_directory, |name| {
+        !name.starts_with(SET_ASIDE_PREFIX)
+    })?;
+    // The replica may start while the copy is verified.
+    drop(lock);
     // Opening the copy changes its files, so it comes before their hashes.
     let time = verify_directory(backup_directory).with_context(|| {
         format!(
@@ -168,11 +203,12 @@ pub fn restore_backup(
         "{name} is a backup of shard {}, and the replica belongs to shard {shard}",
         manifest.shard
     );
-    create_empty_directory(data_directory)?;
+    let lock = create_empty_directory(data_directory)?;
+    (lock.try_lock()).context("the replica or another restore is running; stop it first")?;
     let staging_directory = scopeguard::guard(data_directory.join(STAGING_DIRECTORY), |path| {
         fs::remove_dir_all(path).ok();
     });
-    copy_directories(DIRECTORIES, backup_directory, &staging_directory)?;
+    copy_directories(DIRECTORIES, backup_directory, &staging_directory, |_| true)?;
     let files = hash_files(&staging_directory)?;
     for path in manifest.files.keys().chain(files.keys()) {
         ensure!(

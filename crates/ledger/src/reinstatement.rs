@@ -34,6 +34,7 @@ pub fn reinstate_data(data_directory: &Path) -> Result<Timestamp> {
         [DAMAGED_DIRECTORY, STORAGE_DIRECTORY],
         data_directory,
         &staging_directory,
+        |_| true,
     )?;
     let staged_store = staging_directory.join(STORE_DIRECTORY);
     fs::rename(staging_directory.join(DAMAGED_DIRECTORY), &staged_store)?;

@@ -134,6 +134,7 @@ pub fn initialize(data_directory: &Path) -> Result<()> {
 /// Replication runs on the current runtime. Clients get another, so that their requests never queue
 /// ahead of a heartbeat, and replication wakes no thread that would only look for work to steal.
 pub async fn run(context: NodeContext) -> Result<()> {
+    let _lock = crate::backup::lock_data_directory(&context.config.data_directory)?;
     let client_runtime = Builder::new_multi_thread()
         .worker_threads(CLIENT_THREAD_COUNT)
         .thread_name("ledger-clients")

@@ -49,7 +49,11 @@ async fn a_restored_shard_has_the_jobs_of_its_backup_and_reports_the_loss_of_the
     request["timeout_ms"] = 5000.into();
     let live_id = desk.submit_check("live", &request).await.job_id;
     cluster.kill_process(replicas[2]).unwrap();
+    let data_directory = cluster.get_process(replicas[2]).unwrap().data_directory;
+    fs::write(data_directory.join("raft/corrupt-log.v1"), "damage").unwrap();
+    fs::create_dir_all(workspace.join("backup/lost+found")).unwrap();
     run_successfully(&workspace, backup).await;
+    assert!(!workspace.join("backup/raft/corrupt-log.v1").exists());
     assert_refused(&workspace, backup, &["backup is not empty"]).await;
     for &replica in &replicas[..3] {
         cluster.spawn_process(replica).unwrap();
@@ -83,9 +87,10 @@ async fn a_restored_shard_has_the_jobs_of_its_backup_and_reports_the_loss_of_the
     let account: Value = desk.fetch_json("/v1/account").await;
     assert_eq!(account["recovery_id"], Value::Null);
 
-    for replica in replicas {
+    for &replica in &replicas[1..] {
         cluster.kill_process(replica).unwrap();
     }
+    cluster.pause_process(replicas[0]).unwrap();
     let build_restore = |index, backup| {
         format!("ledger restore --config cluster/ledger-0-{index}/node.toml --backup {backup}")
     };
@@ -102,7 +107,20 @@ async fn a_restored_shard_has_the_jobs_of_its_backup_and_reports_the_loss_of_the
         &["is not empty"],
     )
     .await;
-    for replica in replicas {
+    let volume = cluster.get_process(replicas[0]).unwrap().data_directory;
+    for entry in fs::read_dir(&volume).unwrap() {
+        let path = entry.unwrap().path();
+        (fs::remove_dir_all(&path).or_else(|_| fs::remove_file(&path))).unwrap();
+    }
+    fs::create_dir(volume.join("lost+found")).unwrap();
+    assert_refused(
+        &workspace,
+        &confirm(build_restore(0, "backup")),
+        &["is running"],
+    )
+    .await;
+    cluster.kill_process(replicas[0]).unwrap();
+    for &replica in &replicas[1..] {
         fs::remove_dir_all(cluster.get_process(replica).unwrap().data_directory).unwrap();
     }
     let marker = workspace.join("backup/raft/intact.v1");

@@ -12,7 +12,8 @@ use super::{FORMAT_SUFFIX, INTACT_MARKER, RESTORE_MARKER, SNAPSHOT_FILE};
 use crate::types::{Ballot, Entry, Snapshot};
 use crate::{Disk, StartError};
 
-pub(super) const SET_ASIDE_PREFIX: &str = "corrupt-";
+/// Starts the name of each file of the last damaged log and snapshot.
+pub const SET_ASIDE_PREFIX: &str = "corrupt-";
 
 /// The contents of the disk at boot.
 #[derive(Default)]

@@ -16,6 +16,7 @@ pub use file_disk::{
 };
 pub use frame::{decode_frame, encode_frame};
 pub use inspection::{StoredLog, read_stored_log};
+pub use load::SET_ASIDE_PREFIX;
 pub(crate) use load::{LoadError, Loaded, load_storage, set_aside_storage};
 pub(crate) use log::Log;
 pub(crate) use segment::Record;
