@@ -6,7 +6,7 @@
 
 **Cause.** Nothing compared the members' keys with the contributors' before the job was saved, and three `Unreadable` answers counted as proof.
 
-**Fix.** The new bank finds at the ledger that the candidate lacks its key, and is missing. Submitters prefer groups that have every member bank.
+**Fix.** The new bank finds at the ledger that the candidate lacks its key, and is missing [unless another group has it](bug-submitter-omits-joining-bank.md). Submitters prefer groups that have every member bank.
 
 **Test.** `a_new_bank_is_missing_until_the_submitter_and_four_members_have_it` and `a_job_is_refused_if_no_three_members_can_read_all_of_its_inputs`.
 

@@ -18,3 +18,7 @@ lacks a bank still has the other members evaluate. Agents ask the shard's member
 
 `agent_that_installs_a_removal_before_the_replicas_accepts_checks` shows that an agent with the removal accepts no check before a replica has it too, and is
 expected to fail.
+
+**Why that stays.** The agent must refuse the removed bank, so it cannot get a contribution or a statement. The ledger hears that bank, and no revision is signed.
+So this agent's request is identical to that of a submitter that has deleted a running bank from its own file, which the ledger must refuse. A fix needs removals
+that the authority signs and that replicas accept from agents, so that a file would no longer be its operator's approval. b509b2b answered 503 here too.

@@ -6,6 +6,8 @@
 
 **Cause.** The pause is a sleep inside each attempt. The schedule does not know of it, so the waiting callbacks never become backlog.
 
-**Fix.** Not fixed yet, and no fix was tried.
+**Fix.** The dispatcher starts no attempt during a pause, and moves the callbacks that arrive meanwhile to the backlog.
 
-**Test.** `test_new_callback_does_not_wait_for_the_backlog_of_a_pause` in `tests/known_bugs/test_load.py` is expected to fail.
+**Test.** `test_new_callback_does_not_wait_for_the_backlog_of_a_pause` in `tests/test_callbacks.py`.
+
+**Cost.** The callbacks of a pause start with the backlog's window of four attempts, which grows to 48.

@@ -1,6 +1,6 @@
 //! The state that an agent's tasks share.
 
-use std::sync::Arc;
+use std::sync::{Arc, atomic::AtomicBool};
 
 use bulwark_node::NodeContext;
 use bulwark_protocol::{
@@ -22,6 +22,7 @@ use tokio_util::sync::CancellationToken;
 use crate::{
     agent_metrics::AgentMetrics,
     batch_schedule::BatchSchedule,
+    callback_holds::CallbackHolds,
     contributor::Contributor,
     ledger::LedgerError,
     pending_submissions::PendingSubmissions,
@@ -43,6 +44,9 @@ pub struct Agent {
     pub reachability: Reachability,
     pub pending_submissions: PendingSubmissions,
     pub batch_schedule: BatchSchedule,
+    /// Whether the first shard has answered that no agent of the bank has, or has had, a webhook.
+    pub is_polling_bank: AtomicBool,
+    pub callback_holds: CallbackHolds,
     pub scan_permits: Arc<Semaphore>,
     pub metrics: AgentMetrics,
     pub shutdown: CancellationToken,
@@ -68,6 +72,8 @@ impl Agent {
             reachability: Reachability::default(),
             pending_submissions: PendingSubmissions::default(),
             batch_schedule: BatchSchedule::default(),
+            is_polling_bank: AtomicBool::new(false),
+            callback_holds: CallbackHolds::default(),
             scan_permits: Semaphore::new(MAX_SCAN_COUNT).into(),
             metrics: AgentMetrics::register(),
             shutdown: context.shutdown.clone(),
@@ -147,10 +153,16 @@ impl Agent {
 
     pub fn build_document(&self, record: &JobRecord) -> Result<JobDocument, UnmaskError> {
         let secret = self.get_secret();
-        match (self.get_topology().banks.get(&self.bank)).and_then(|entry| entry.secret_lost_at) {
-            Some(time) => Ok(JobDocument::build_after_secret_loss(record, &secret, time)),
-            None => JobDocument::build(record, &secret),
+        match self.has_lost_secret() {
+            true => Ok(JobDocument::build_after_secret_loss(record, &secret)),
+            false => JobDocument::build(record, &secret),
         }
+    }
+
+    /// Returns whether the bank's root secret has replaced a lost one.
+    pub fn has_lost_secret(&self) -> bool {
+        (self.get_topology().banks.get(&self.bank))
+            .is_some_and(|entry| entry.secret_lost_at.is_some())
     }
 
     pub fn seal_application(

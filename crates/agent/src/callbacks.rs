@@ -2,14 +2,19 @@
 
 mod backlog_window;
 mod cursor;
+mod holds;
 mod lease;
+mod resolver;
 mod schedule;
 mod setting;
 mod webhook;
 
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
-use bulwark_protocol::ledger_api::{CallbackId, CallbackPage, CallbackPoll, JobRecord};
+use bulwark_protocol::{
+    agent_api::CallbackHold,
+    ledger_api::{CallbackId, CallbackPage, CallbackPoll, JobRecord},
+};
 use futures::{
     FutureExt, StreamExt,
     future::{BoxFuture, OptionFuture},
@@ -18,6 +23,8 @@ use futures::{
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use self::{
+    cursor::Lane,
+    holds::send_hold,
     lease::Lease,
     schedule::{Callback, Schedule},
 };
@@ -30,6 +37,8 @@ const ACKNOWLEDGEMENT_DELAY: Duration = Duration::from_secs(5);
 const MAX_ACKNOWLEDGEMENT_COUNT: usize = 1024;
 /// Bounds each step of a stop: the attempts in progress, each acknowledgement, and the release of the lease.
 const STOP_TIMEOUT: Duration = Duration::from_secs(1);
+/// How long the remaining attempts continue once a sibling has the lease. A process has 10 s to stop.
+const DRAIN_TIMEOUT: Duration = Duration::from_secs(5);
 
 enum Event {
     Read(CallbackPoll, Result<CallbackPage, LedgerError>),
@@ -47,13 +56,26 @@ pub async fn deliver_callbacks(agent: &Agent, shard: &Shard, webhook: &Webhook) 
             () = lease.wait_for_revocation() => {}
             () = shutdown.cancelled() => {}
         }
+        if !shutdown.is_cancelled() {
+            dispatcher.finish_attempts(STOP_TIMEOUT).await;
+            continue;
+        }
         // If the lease lapsed before the last acknowledgement, another agent would repeat the callbacks.
         let renew_lease = lease
             .wait_for_revocation()
             .then(|()| std::future::pending());
-        tokio::select! {
-            () = dispatcher.stop() => {}
-            () = renew_lease, if shutdown.is_cancelled() => {}
+        let prepare_release = async {
+            dispatcher.finish_attempts(STOP_TIMEOUT).await;
+            dispatcher.reserve_attempts().await
+        };
+        let has_reservation = tokio::select! {
+            has_reservation = prepare_release => has_reservation,
+            () = renew_lease => false,
+        };
+        if has_reservation {
+            let release = timeout(STOP_TIMEOUT, lease.release());
+            let (_, ()) = tokio::join!(release, dispatcher.finish_attempts(DRAIN_TIMEOUT));
+            return;
         }
     }
     drop(timeout(STOP_TIMEOUT, lease.release()).await);
@@ -67,7 +89,9 @@ struct Dispatcher<'a> {
     lease: &'a Lease<'a>,
     schedule: Schedule<JobRecord>,
     operations: FuturesUnordered<BoxFuture<'a, Event>>,
-    attempt_count: usize,
+    running_attempts: BTreeSet<CallbackId>,
+    /// When the last reservation ends for which a callback was left in the outbox.
+    rescan_at: Option<Instant>,
     is_acknowledging: bool,
     /// Delivered, and not yet acknowledged.
     delivered: Vec<CallbackId>,
@@ -86,7 +110,8 @@ impl<'a> Dispatcher<'a> {
             lease,
             schedule: Schedule::new(now),
             operations: FuturesUnordered::new(),
-            attempt_count: 0,
+            running_attempts: BTreeSet::new(),
+            rescan_at: None,
             is_acknowledging: false,
             delivered: Vec::new(),
             acknowledge_at: now,
@@ -95,16 +120,17 @@ impl<'a> Dispatcher<'a> {
         }
     }
 
-    /// Finishes the attempts in progress and acknowledges what is delivered, so that none of it repeats.
-    async fn stop(mut self) {
+    /// Finishes the attempts in progress within `duration`, and acknowledges what is delivered, so that
+    /// none of it repeats.
+    async fn finish_attempts(&mut self, duration: Duration) {
         let finish_attempts = async {
-            while self.attempt_count > 0
+            while !self.running_attempts.is_empty()
                 && let Some(event) = self.operations.next().await
             {
                 self.handle_event(event);
             }
         };
-        drop(timeout(STOP_TIMEOUT, finish_attempts).await);
+        drop(timeout(duration, finish_attempts).await);
         self.waiting_gauge.set(0);
         for batch in self.delivered.chunks(MAX_ACKNOWLEDGEMENT_COUNT) {
             let acknowledgement = self.shard.ledger.acknowledge_callbacks(batch);
@@ -114,11 +140,31 @@ impl<'a> Dispatcher<'a> {
         }
     }
 
+    /// Returns whether attempts are in progress, and a sibling has agreed not to repeat them yet.
+    async fn reserve_attempts(&mut self) -> bool {
+        let callbacks = Vec::from_iter(self.running_attempts.iter().copied());
+        let hold = CallbackHold::new(
+            DRAIN_TIMEOUT + 2 * STOP_TIMEOUT,
+            Some((self.shard.id, callbacks)),
+        );
+        !self.running_attempts.is_empty() && send_hold(self.agent, hold).await
+    }
+
     async fn dispatch_forever(&mut self) {
         loop {
-            self.start_operations(Instant::now());
+            let now = Instant::now();
+            if self.rescan_at.take_if(|time| *time <= now).is_some() {
+                self.schedule.rescan_outbox();
+            }
+            let pause_end = self.agent.callback_holds.get_pause_end(now);
+            match pause_end {
+                Some(_) => self.schedule.defer_new_callbacks(),
+                None => self.start_attempts(now),
+            }
+            self.start_ledger_requests(now);
             let wake_times = [
-                self.schedule.get_next_retry_time(),
+                pause_end.or(self.schedule.get_next_retry_time()),
+                self.rescan_at,
                 self.get_acknowledgement_time(),
             ];
             let timer = OptionFuture::from(wake_times.into_iter().flatten().min().map(sleep_until));
@@ -134,23 +180,36 @@ impl<'a> Dispatcher<'a> {
         (!self.is_acknowledging && !self.delivered.is_empty()).then_some(self.acknowledge_at)
     }
 
-    fn start_operations(&mut self, now: Instant) {
-        let (agent, webhook, ledger) = (self.agent, self.webhook, &self.shard.ledger);
+    fn start_attempts(&mut self, now: Instant) {
+        let (agent, webhook) = (self.agent, self.webhook);
         while let Some(callback) = self.schedule.poll_attempt(now) {
+            self.running_attempts.insert(callback.id);
             let attempt = async move {
                 tracing::debug!(target: "timeline", job = %callback.payload.header.job_id, "callback started");
                 let result = deliver_callback(agent, webhook, &callback.payload).await;
                 Event::Attempted(callback.into(), result)
             };
-            self.attempt_count += 1;
             self.operations.push(attempt.boxed());
         }
+    }
+
+    fn start_ledger_requests(&mut self, now: Instant) {
+        let (lease, ledger) = (self.lease, &self.shard.ledger);
         while let Some(poll) = self.schedule.poll_read(now) {
-            let read = delay_failure(ledger.poll_callbacks(poll.clone()));
-            (self.operations).push(read.map(|result| Event::Read(poll, result)).boxed());
+            let read = async move {
+                let result = delay_failure(ledger.poll_callbacks(poll.clone())).await;
+                if Lane::from_poll(&poll) == Lane::New
+                    && result.as_ref().is_ok_and(|page| !page.callbacks.is_empty())
+                {
+                    lease.yield_to_last_holder().await;
+                }
+                Event::Read(poll, result)
+            };
+            self.operations.push(read.boxed());
         }
-        let is_full = self.delivered.len() >= MAX_ACKNOWLEDGEMENT_COUNT;
-        if (self.get_acknowledgement_time()).is_some_and(|time| is_full || time <= now) {
+        let is_urgent = self.delivered.len() >= MAX_ACKNOWLEDGEMENT_COUNT
+            || (lease.is_failing() && self.agent.has_sibling());
+        if (self.get_acknowledgement_time()).is_some_and(|time| is_urgent || time <= now) {
             self.is_acknowledging = true;
             let batch =
                 self.delivered[..self.delivered.len().min(MAX_ACKNOWLEDGEMENT_COUNT)].to_vec();
@@ -165,13 +224,26 @@ impl<'a> Dispatcher<'a> {
     fn handle_event(&mut self, event: Event) {
         let now = Instant::now();
         match event {
-            Event::Read(poll, result) => self.schedule.handle_page(&poll, result.ok()),
+            Event::Read(poll, mut result) => {
+                if let Ok(page) = &mut result {
+                    let holds = &self.agent.callback_holds;
+                    page.callbacks.retain(|&(id, _)| {
+                        let end = holds.get_reservation_end(self.shard.id, id, now);
+                        self.rescan_at = self.rescan_at.max(end);
+                        end.is_none()
+                    });
+                }
+                self.schedule.handle_page(&poll, result.ok());
+            }
             Event::Attempted(callback, result) => self.handle_attempt(*callback, result, now),
             Event::Acknowledged(batch, result) => {
                 self.is_acknowledging = false;
                 if result.is_ok() {
                     self.schedule.handle_acknowledged(&batch);
                     self.delivered.drain(..batch.len());
+                    if self.delivered.is_empty() {
+                        self.lease.record_acknowledgement();
+                    }
                     self.acknowledge_at = now + ACKNOWLEDGEMENT_DELAY;
                 }
             }
@@ -184,7 +256,7 @@ impl<'a> Dispatcher<'a> {
         result: anyhow::Result<()>,
         now: Instant,
     ) {
-        self.attempt_count -= 1;
+        self.running_attempts.remove(&callback.id);
         self.lease.record_attempt(result.is_ok());
         match result {
             Ok(()) => {
@@ -219,7 +291,7 @@ async fn deliver_callback(
         tracing::error!(job_id = %document.job_id, "dropping the callback of a job whose root secret is lost");
         return Ok(());
     }
-    webhook.post_document(&document).await
+    webhook.post_document(agent, &document).await
 }
 
 /// Delays a failure, so that a ledger that rejects every request is not asked in a busy loop.

@@ -23,6 +23,8 @@ pub struct CandidateQuery<'a> {
     pub policy_digest: Digest,
     pub submitter: BankId,
     pub block_count: u64,
+    /// The groups that a contributor has refused, since they cannot read its input.
+    pub refused_groups: &'a [GroupId],
 }
 
 struct Choice {
@@ -31,7 +33,7 @@ struct Choice {
     is_draining: bool,
     /// In the submitter's revision, which no contributor knows.
     is_draining_locally: bool,
-    /// Whether three members have the policy and can read the submitter's inputs.
+    /// Whether three members have the policy and can read the submitter's inputs, and no contributor has refused it.
     can_evaluate: bool,
     has_all_banks: bool,
     /// Whether the ledger has the group's key.
@@ -117,6 +119,24 @@ pub fn list_independent_groups(
         .map(|(group, _)| group)
 }
 
+/// Returns whether the submitter of `header` could have chosen an available group that can evaluate
+/// the input of the contributor with `readers`.
+pub fn has_usable_group(readers: &Readers, header: &JobHeader) -> bool {
+    let independent_groups = Vec::from_iter(list_independent_groups(&readers.topology, header));
+    let (preferred_groups, other_groups): (Vec<_>, Vec<_>) = (readers.statuses.iter())
+        .filter(|status| status.is_available && !readers.is_draining(status.group))
+        .map(|status| status.group)
+        .partition(|group| independent_groups.contains(group));
+    let groups = match preferred_groups.is_empty() {
+        true => other_groups,
+        false => preferred_groups,
+    };
+    groups.into_iter().any(|group| {
+        let mask = readers.compute_evaluator_mask(group, header.policy_digest);
+        readers.find_contribution_mask(group).is_some() && readers.has_quorum(group, mask)
+    })
+}
+
 fn list_choices(query: &CandidateQuery) -> Vec<Choice> {
     let readers = query.readers;
     (readers.topology.list_shard_groups(query.shard))
@@ -126,10 +146,11 @@ fn list_choices(query: &CandidateQuery) -> Vec<Choice> {
                 group,
                 is_draining: readers.is_draining(group),
                 is_draining_locally: entry.is_draining,
-                can_evaluate: readers.has_quorum(
-                    group,
-                    readers.compute_evaluator_mask(group, query.policy_digest),
-                ),
+                can_evaluate: !query.refused_groups.contains(&group)
+                    && readers.has_quorum(
+                        group,
+                        readers.compute_evaluator_mask(group, query.policy_digest),
+                    ),
                 has_all_banks: readers.has_all_banks(group),
                 is_started: status.is_some(),
                 is_available: status.is_some_and(|status| status.is_available),
@@ -177,6 +198,7 @@ mod tests {
             policy_digest: Digest::default(),
             submitter: BankId(submitter),
             block_count: 300,
+            refused_groups: &[],
         };
         let mut counts = [0; 4];
         for group in (0..4000).flat_map(|_| choose_candidates(&query, &mut rng)) {

@@ -27,7 +27,7 @@ pub use self::{
 };
 use crate::{
     agent::Agent,
-    candidates::{find_operated_candidate, list_independent_groups},
+    candidates::{find_operated_candidate, has_usable_group, list_independent_groups},
     contributor::{
         Refusal,
         budget::{UnsyncedCharge, Uptime},
@@ -164,9 +164,20 @@ async fn check_candidates(agent: &Agent, header: &JobHeader) -> Result<(), Refus
 async fn check_readers(agent: &Agent, header: &JobHeader) -> Result<Vec<u8>, Refusal> {
     let compute_masks = |view: Option<Arc<ShardView>>| {
         let view = view.ok_or(Refusal::LedgerUnavailable)?;
+        // Its heartbeats let any submitter omit a joining bank, so none may get its contribution.
+        if view.is_joining(agent.bank)
+            && header.is_consortium_wide()
+            && header.submitter != agent.bank
+        {
+            return Err(Refusal::Joining);
+        }
         let readers = agent.find_readers(&view);
-        let compute_mask =
-            |&group| (readers.find_contribution_mask(group)).ok_or(Refusal::KeyMismatch(group));
+        // A submitter gets no outage statement through its own choice of a candidate.
+        let compute_mask = |&group| match readers.find_contribution_mask(group) {
+            Some(mask) => Ok(mask),
+            None if has_usable_group(&readers, header) => Err(Refusal::AvoidableKeyMismatch(group)),
+            None => Err(Refusal::KeyMismatch(group)),
+        };
         header.candidates.iter().map(compute_mask).collect()
     };
     let shard = agent.get_job_shard(header.job_id);

@@ -6,6 +6,7 @@
 mod agent;
 mod agent_metrics;
 mod batch_schedule;
+mod callback_holds;
 mod callbacks;
 mod candidates;
 mod contribution;

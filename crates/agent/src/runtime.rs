@@ -165,5 +165,7 @@ async fn run_shard_tasks(
             dispatchers.join_all().await;
             return background_tasks;
         }
+        // A joining bank waits for the shards to learn of this agent's revision.
+        agent.shards.values().for_each(Shard::request_refresh);
     }
 }

@@ -13,7 +13,7 @@ use bulwark_admission::CreditPool;
 use bulwark_protocol::{
     forwarding::ForwardingStatus,
     heartbeat::{Credits, SubmissionCounts},
-    ids::{GroupId, PublicKey, SeedTableId, ShardId},
+    ids::{BankId, GroupId, PublicKey, SeedTableId, ShardId},
     ledger_api::{Directory, GroupStatus, PolicyStatus},
     time::Timestamp,
     topology::Topology,
@@ -53,6 +53,14 @@ pub struct ShardView {
     policies: BTreeMap<String, PolicyStatus>,
     /// When the request for the directory was sent.
     requested_at: Instant,
+}
+
+impl ShardView {
+    /// Returns whether most other banks' topologies still lack `bank`.
+    pub fn is_joining(&self, bank: BankId) -> bool {
+        (self.configuration.as_ref())
+            .is_some_and(|configuration| configuration.settings.joining_banks.contains_key(&bank))
+    }
 }
 
 #[derive(Default)]

@@ -21,7 +21,7 @@ use bulwark_protocol::{
     MAX_CANDIDATE_COUNT,
     agent_api::ContributionFailureReason,
     document::DOCUMENT_REVISION,
-    ids::{BankId, Digest, JobId},
+    ids::{BankId, Digest, GroupId, JobId},
     job::{Job, JobHeader},
     outage::{compute_collection_time_ms, get_max_missing_count},
     policy::Policy,
@@ -197,16 +197,26 @@ impl Submission {
 
     async fn attempt_submission(&self, shard: &Shard) -> SubmitResult {
         let find_job = || find_saved_job(shard, self.job_id, self.request_digest);
-        let find_job_after_delay = pin!(async {
+        let mut find_job_after_delay = pin!(async {
             sleep(LOOKUP_DELAY).await;
             match find_job().await {
                 None | Some(Err(SubmitError::Unknown(_))) => pending().await,
                 Some(result) => result,
             }
         });
-        match self.collect_and_submit(shard, find_job_after_delay).await {
-            ControlFlow::Break(result) => result,
-            ControlFlow::Continue(error) => find_job().await.unwrap_or(Err(error)),
+        let mut refused_groups = Vec::new();
+        loop {
+            match self
+                .collect_and_submit(shard, &refused_groups, find_job_after_delay.as_mut())
+                .await
+            {
+                ControlFlow::Break(result) => return result,
+                ControlFlow::Continue(SubmitError::Contributor {
+                    refused_candidate: Some(group),
+                    ..
+                }) if !refused_groups.contains(&group) => refused_groups.push(group),
+                ControlFlow::Continue(error) => return find_job().await.unwrap_or(Err(error)),
+            }
         }
     }
 
@@ -249,6 +259,7 @@ impl Submission {
     async fn collect_and_submit(
         &self,
         shard: &Shard,
+        refused_groups: &[GroupId],
         mut saved_job: Pin<&mut impl Future<Output = SubmitResult>>,
     ) -> ControlFlow<SubmitResult, SubmitError> {
         let (mut credit, view, policy) = tokio::select! {
@@ -260,7 +271,7 @@ impl Submission {
             },
             result = &mut saved_job => return ControlFlow::Break(result),
         };
-        let header = self.build_header(shard, &view, &policy, policy.count_blocks());
+        let header = self.build_header(shard, &view, &policy, refused_groups);
         if self.check.is_consortium_wide
             && let Some(cause) = describe_unreachable_bank(&self.agent, shard, &view)
         {
@@ -371,14 +382,15 @@ impl Submission {
         shard: &Shard,
         view: &ShardView,
         policy: &Policy,
-        block_count: u64,
+        refused_groups: &[GroupId],
     ) -> JobHeader {
         let query = CandidateQuery {
             readers: &self.agent.find_readers(view),
             shard: shard.id,
             policy_digest: policy.digest,
             submitter: self.agent.bank,
-            block_count,
+            block_count: policy.count_blocks(),
+            refused_groups,
         };
         let mut header = JobHeader {
             job_id: self.job_id,

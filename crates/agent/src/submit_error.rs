@@ -3,7 +3,7 @@
 use bulwark_admission::{NoCredit, RETRY_AFTER_MS};
 use bulwark_protocol::{
     agent_api::ContributionFailureReason,
-    ids::{BankId, ShardId},
+    ids::{BankId, GroupId, ShardId},
 };
 
 use crate::ledger::LedgerError;
@@ -31,6 +31,8 @@ pub enum SubmitError {
         bank: BankId,
         reason: ContributionFailureReason,
         cause: String,
+        /// The candidate without which the bank would contribute.
+        refused_candidate: Option<GroupId>,
     },
     #[error(transparent)]
     Policy(PolicyUnavailable),

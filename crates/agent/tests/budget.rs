@@ -46,9 +46,9 @@ async fn request_position(
         .unwrap()
     {
         ContributionResponse::Sealed(_) | ContributionResponse::PartlyReadable(..) => Ok(()),
-        ContributionResponse::Refused(failure) | ContributionResponse::Unavailable(failure, _) => {
-            Err(failure.reason)
-        }
+        ContributionResponse::Refused(failure)
+        | ContributionResponse::Unavailable(failure, _)
+        | ContributionResponse::RefusedCandidate(failure, _) => Err(failure.reason),
     }
 }
 

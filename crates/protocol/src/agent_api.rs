@@ -1,17 +1,22 @@
 //! Messages between agents.
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 
 use crate::{
     book_stamp::BookStamp,
+    ids::{GroupId, ShardId},
     job::{JobHeader, SealedInput},
-    ledger_api::ContributionSpan,
+    ledger_api::{CallbackId, ContributionSpan},
     outage::OutageStatement,
     subject::BorrowerSalt,
 };
 
 /// The first wire version with [`AgentRequest::RequestProbe`].
 pub const PROBE_WIRE_VERSION: u8 = 5;
+/// The first wire version with [`AgentRequest::HoldCallbacks`].
+pub const CALLBACK_HOLD_WIRE_VERSION: u8 = 5;
 
 /// What one agent asks another.
 #[derive(Clone, Serialize, Deserialize)]
@@ -27,6 +32,31 @@ pub enum AgentRequest {
     RequestProbe,
     /// A message that shows that the sender can connect to the receiver, which has asked for it.
     Probe,
+    /// Between the agents of one bank. Answered with `()`.
+    HoldCallbacks(CallbackHold),
+}
+
+/// Asks an agent to start no attempt of some callbacks for a while.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct CallbackHold {
+    /// The time from the request's arrival to the end of the hold.
+    pub duration_ms: u32,
+    /// The callbacks that the stopping sender still delivers, or `None` if the endpoint has paused all.
+    pub callbacks: Option<(ShardId, Vec<CallbackId>)>,
+}
+
+impl CallbackHold {
+    /// Rounds `duration` up to milliseconds.
+    pub fn new(duration: Duration, callbacks: Option<(ShardId, Vec<CallbackId>)>) -> Self {
+        Self {
+            duration_ms: duration
+                .as_micros()
+                .div_ceil(1000)
+                .try_into()
+                .unwrap_or(u32::MAX),
+            callbacks,
+        }
+    }
 }
 
 /// Asks an agent to answer for the jobs that it has charged too, so that the sender can refund them.
@@ -79,6 +109,8 @@ pub enum ContributionResponse {
     /// The bank's position, which some members cannot unseal. For each candidate, bit `i` is set if
     /// member `i` can. From wire version 5.
     PartlyReadable(SealedInput, Vec<u8>),
+    /// This candidate cannot read the bank's input, and another group can. From wire version 5.
+    RefusedCandidate(ContributionFailure, GroupId),
 }
 
 impl ContributionResponse {
@@ -86,7 +118,9 @@ impl ContributionResponse {
     pub fn get_failure_reason(&self) -> Option<ContributionFailureReason> {
         match self {
             Self::Sealed(_) | Self::PartlyReadable(..) => None,
-            Self::Refused(failure) | Self::Unavailable(failure, _) => Some(failure.reason),
+            Self::Refused(failure)
+            | Self::Unavailable(failure, _)
+            | Self::RefusedCandidate(failure, _) => Some(failure.reason),
         }
     }
 }

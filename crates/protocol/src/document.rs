@@ -204,16 +204,12 @@ impl JobDocument {
         Ok(document)
     }
 
-    /// Like [`Self::build`] for a bank that lost another secret at `lost_at`, whose jobs are `unreadable`.
-    pub fn build_after_secret_loss(
-        record: &JobRecord,
-        secret: &RootSecret,
-        lost_at: Timestamp,
-    ) -> Self {
-        // Only its time tells the secret of a failure without a reference.
-        let is_readable = |document: &Self| {
-            document.reference.is_some() == record.header.reference.is_some()
-                && (document.error.is_none() || document.decided_at >= Some(lost_at))
+    /// Like [`Self::build`] for a bank that has lost another secret, whose jobs are `unreadable`.
+    pub fn build_after_secret_loss(record: &JobRecord, secret: &RootSecret) -> Self {
+        // Only the tag of its request digest identifies the secret of a failure without a reference.
+        let is_readable = |document: &Self| match record.header.reference {
+            Some(_) => document.reference.is_some(),
+            None => document.error.is_none() || secret.has_tagged(record.header.request_digest),
         };
         (Self::build(record, secret).ok().filter(is_readable)).unwrap_or_else(|| Self {
             unreadable: true,

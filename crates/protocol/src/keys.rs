@@ -215,10 +215,24 @@ impl RootSecret {
         self.derive_version_digest(self.get_active_index(), job_id, canonical_request)
     }
 
-    /// Returns the digests that a saved job of `canonical_request` can have, one for each version.
+    /// Like [`Self::derive_request_digest`], with a tag even under the first version. A bank that has
+    /// lost another secret uses it, so that [`Self::has_tagged`] tells the jobs of the two apart.
+    pub fn derive_tagged_digest(&self, job_id: JobId, canonical_request: &[u8]) -> Digest {
+        let digest = self.derive_request_digest(job_id, canonical_request);
+        tag_digest(&self.versions[self.get_active_index()], digest)
+    }
+
+    /// Returns whether `request_digest` has the tag of a version of this secret.
+    pub fn has_tagged(&self, request_digest: Digest) -> bool {
+        (self.versions.iter()).any(|version| tag_digest(version, request_digest) == request_digest)
+    }
+
+    /// Returns the digests that a saved job of `canonical_request` can have.
     pub fn list_request_digests(&self, job_id: JobId, canonical_request: &[u8]) -> Vec<Digest> {
+        let derive_digest = |index| self.derive_version_digest(index, job_id, canonical_request);
         (0..self.versions.len())
-            .map(|index| self.derive_version_digest(index, job_id, canonical_request))
+            .map(derive_digest)
+            .chain([tag_digest(&self.versions[0], derive_digest(0))])
             .collect()
     }
 

@@ -28,7 +28,7 @@ pub struct ShardSettings {
     /// The banks that a consortium-wide check must ask.
     pub banks: BTreeSet<BankId>,
     /// Those of `banks` that most others cannot reach yet, each with a revision that lists it.
-    /// Their absence from a check needs no confirmation.
+    /// Their agents report an outage, so they are missing from all other banks' consortium-wide checks.
     pub joining_banks: BTreeMap<BankId, u64>,
     /// The groups that no submitter has to use.
     pub draining_groups: BTreeSet<GroupId>,

@@ -40,7 +40,7 @@ struct Resolution {
 }
 
 /// Caches resolved names, so that a slow resolver delays at most a name's first connection.
-pub(crate) struct Dialer {
+pub struct Dialer {
     resolver: Resolver,
     resolutions: Mutex<HashMap<String, watch::Sender<Resolution>>>,
 }
@@ -64,20 +64,31 @@ impl Dialer {
         if let Ok(address) = address.parse() {
             return connect_any(&[address]).await;
         }
+        connect_any(&self.resolve_name(address, Duration::ZERO).await?).await
+    }
+
+    /// Resolves `address`, which is `HOST:PORT`, with one thread for all concurrent callers. Returns the
+    /// last successful result, if there is one, once the resolver fails or exceeds `refresh_timeout`.
+    pub async fn resolve_name(
+        &self,
+        address: &str,
+        refresh_timeout: Duration,
+    ) -> io::Result<Vec<SocketAddr>> {
         let mut resolution = self.refresh_name(address).subscribe();
-        let addresses = {
-            let resolution =
-                resolution.wait_for(|state| !state.addresses.is_empty() || !state.is_running);
-            let resolution = resolution.await.map_err(io::Error::other)?;
-            if resolution.addresses.is_empty() {
-                let error = resolution.error.as_deref().unwrap_or("it has no address");
-                return Err(io::Error::other(format!(
-                    "cannot resolve {address}: {error}"
-                )));
-            }
-            resolution.addresses.clone()
-        };
-        connect_any(&addresses).await
+        if !refresh_timeout.is_zero() {
+            let refresh = resolution.wait_for(|state| !state.is_running);
+            drop(tokio::time::timeout(refresh_timeout, refresh).await);
+        }
+        let resolution =
+            resolution.wait_for(|state| !state.addresses.is_empty() || !state.is_running);
+        let resolution = resolution.await.map_err(io::Error::other)?;
+        if resolution.addresses.is_empty() {
+            let error = resolution.error.as_deref().unwrap_or("it has no address");
+            return Err(io::Error::other(format!(
+                "cannot resolve {address}: {error}"
+            )));
+        }
+        Ok(resolution.addresses.clone())
     }
 
     /// Starts to resolve `address`, unless it is numeric or was resolved before.

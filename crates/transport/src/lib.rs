@@ -31,6 +31,7 @@ mod wan_tests;
 mod writer;
 
 pub use channel::Channel;
+pub use dialer::Dialer;
 pub use error::{CallError, IdentityError, PemError, SendError};
 pub use inbound::{Inbox, Incoming, Responder};
 pub use input_holders::{HolderSelector, ReplicaCall};

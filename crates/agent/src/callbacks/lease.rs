@@ -1,15 +1,16 @@
 //! Decides whether this agent delivers a shard's callbacks, or leaves them to another agent of its bank.
 //!
 //! An agent delivers unless the leader says that another one holds the lease, and claims the lease
-//! only while its attempts succeed. So an endpoint that fails is tried by every agent.
+//! only while its attempts succeed. So an endpoint that fails is tried by every agent. The last holder
+//! then still gets the first chance at each new callback, since the endpoint may reject only one.
 
-use std::{
-    sync::atomic::{AtomicU32, Ordering},
-    time::Duration,
-};
+use std::time::Duration;
 
 use bulwark_protocol::ledger_api::{CALLBACK_LEASE_MS, CallbackClaim};
-use tokio::time::sleep;
+use tokio::{
+    sync::watch,
+    time::{sleep, timeout},
+};
 
 use super::delay_failure;
 use crate::{agent::Agent, ledger::LedgerError, shard::Shard};
@@ -18,11 +19,21 @@ const RENEWAL_INTERVAL: Duration = Duration::from_millis(CALLBACK_LEASE_MS as u6
 const STANDBY_WAIT_MS: u32 = 10_000;
 /// After this many failed attempts in a row, another agent may have a better path to the endpoint.
 const MAX_FAILURE_COUNT: u32 = 3;
+/// The time in which the last holder delivers a new callback, and takes the lease back.
+const FALLBACK_DELAY: Duration = Duration::from_millis(CALLBACK_LEASE_MS as u64 * 3);
+
+#[derive(Default)]
+struct Attempts {
+    consecutive_failure_count: u32,
+    /// How many of those failures preceded the current grant.
+    earlier_failure_count: u32,
+    has_unacknowledged: bool,
+}
 
 pub struct Lease<'a> {
     agent: &'a Agent,
     shard: &'a Shard,
-    consecutive_failure_count: AtomicU32,
+    attempts: watch::Sender<Attempts>,
 }
 
 impl<'a> Lease<'a> {
@@ -30,18 +41,57 @@ impl<'a> Lease<'a> {
         Self {
             agent,
             shard,
-            consecutive_failure_count: AtomicU32::new(0),
+            attempts: watch::Sender::default(),
         }
     }
 
     pub fn record_attempt(&self, is_success: bool) {
-        let count = &self.consecutive_failure_count;
-        let next_count = MAX_FAILURE_COUNT.min(count.load(Ordering::Relaxed) + 1);
-        count.store(if is_success { 0 } else { next_count }, Ordering::Relaxed);
+        self.attempts.send_modify(|attempts| match is_success {
+            true => {
+                *attempts = Attempts {
+                    has_unacknowledged: true,
+                    ..Attempts::default()
+                }
+            }
+            false => {
+                attempts.consecutive_failure_count =
+                    attempts.consecutive_failure_count.saturating_add(1)
+            }
+        });
+    }
+
+    /// Records that every delivered callback is acknowledged, so that another agent would repeat none.
+    pub fn record_acknowledgement(&self) {
+        (self.attempts).send_modify(|attempts| attempts.has_unacknowledged = false);
+    }
+
+    /// Returns whether another agent should try too.
+    pub fn is_failing(&self) -> bool {
+        self.attempts.borrow().consecutive_failure_count >= MAX_FAILURE_COUNT
+    }
+
+    /// Delays new callbacks if this agent was already failing at its grant, and has failed again since.
+    pub async fn yield_to_last_holder(&self) {
+        let is_fallback = |attempts: &Attempts| {
+            (MAX_FAILURE_COUNT..attempts.consecutive_failure_count)
+                .contains(&attempts.earlier_failure_count)
+        };
+        let mut attempts = self.attempts.subscribe();
+        drop(
+            timeout(
+                FALLBACK_DELAY,
+                attempts.wait_for(|attempts| !is_fallback(attempts)),
+            )
+            .await,
+        );
     }
 
     /// Waits until this agent is to deliver.
     pub async fn wait_for_grant(&self) {
+        self.attempts.send_modify(|attempts| {
+            attempts.earlier_failure_count = attempts.consecutive_failure_count;
+            attempts.has_unacknowledged = false;
+        });
         while self.agent.has_sibling() && !matches!(self.send_claim(false).await, Ok(true)) {}
     }
 
@@ -73,7 +123,7 @@ impl<'a> Lease<'a> {
     async fn send_claim(&self, is_delivering: bool) -> Result<bool, LedgerError> {
         let claim = CallbackClaim {
             is_delivering,
-            is_able: self.consecutive_failure_count.load(Ordering::Relaxed) < MAX_FAILURE_COUNT,
+            is_able: !self.is_failing() || self.attempts.borrow().has_unacknowledged,
             wait_ms: if is_delivering { 0 } else { STANDBY_WAIT_MS },
         };
         delay_failure(self.shard.ledger.claim_callbacks(claim)).await

@@ -158,6 +158,26 @@ impl<T> Schedule<T> {
         }
     }
 
+    /// Moves the queued new callbacks to the backlog, so that later ones do not wait for them.
+    pub fn defer_new_callbacks(&mut self) {
+        for mut callback in self.new.queued.drain(..) {
+            callback.lane = Lane::Backlog;
+            self.backlog.queued.push_front(callback);
+        }
+        // Beyond one page they are read again, or they would leave no room for new ones.
+        if self.backlog.queued.len() > PAGE_SIZE {
+            for callback in self.backlog.queued.drain(PAGE_SIZE..) {
+                self.held.remove(&callback.id);
+            }
+            self.rescan_outbox();
+        }
+    }
+
+    /// Has the whole outbox read again.
+    pub fn rescan_outbox(&mut self) {
+        self.cursor.restart_backlog();
+    }
+
     fn get_queue(&mut self, lane: Lane) -> &mut FirstAttempts<T> {
         match lane {
             Lane::New => &mut self.new,

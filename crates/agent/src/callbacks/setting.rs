@@ -1,7 +1,10 @@
 //! Tells a shard whether this agent has a webhook. Only the ledger discards callbacks, since it knows
 //! the settings of all the bank's agents, and their former ones.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::{Arc, atomic::Ordering},
+    time::Duration,
+};
 
 use bulwark_protocol::{ids::ShardId, ledger_api::WebhookSetting};
 use tokio::time::sleep;
@@ -15,11 +18,23 @@ const RETRY_INTERVAL: Duration = Duration::from_millis(250);
 /// Repeats the report, since each one empties a polling bank's outbox, and a restore can lose one.
 pub async fn report_webhook_forever(agent: Arc<Agent>, shard: ShardId, setting: WebhookSetting) {
     let mut has_warned = false;
+    let first_shard = agent.get_topology().shard_table[0];
     loop {
+        // A later shard may not know that the agent has had a webhook, and discards nothing without a report.
+        if setting == WebhookSetting::Absent
+            && shard != first_shard
+            && !agent.is_polling_bank.load(Ordering::Relaxed)
+        {
+            sleep(RETRY_INTERVAL).await;
+            continue;
+        }
         let Ok(has_webhook) = agent.shards[&shard].ledger.report_webhook(setting).await else {
             sleep(RETRY_INTERVAL).await;
             continue;
         };
+        if shard == first_shard {
+            agent.is_polling_bank.store(!has_webhook, Ordering::Relaxed);
+        }
         if has_webhook && setting == WebhookSetting::Absent && !has_warned {
             has_warned = true;
             tracing::warn!(

@@ -16,10 +16,11 @@ use hyper_util::{
     client::legacy::{Client, connect::HttpConnector},
     rt::{TokioExecutor, TokioTimer},
 };
-use parking_lot::Mutex;
-use tokio::time::{Instant, sleep_until, timeout};
+use tokio::time::timeout;
 
+use super::{holds::pause_callbacks, resolver::Resolver};
 use crate::{
+    agent::Agent,
     config::{AgentConfig, parse_callback_url},
     credentials::Credentials,
     tls::{build_client_config, build_client_config_with_roots},
@@ -36,11 +37,9 @@ const USER_AGENT: &str = concat!("Bulwark/", env!("CARGO_PKG_VERSION"));
 
 /// The bank's endpoint. The client follows no redirect and uses no proxy.
 pub struct Webhook {
-    client: Client<HttpsConnector<HttpConnector>, Full<Bytes>>,
+    client: Client<HttpsConnector<HttpConnector<Resolver>>, Full<Bytes>>,
     url: Uri,
     credentials: Arc<Credentials>,
-    /// No request starts before this time.
-    paused_until: Mutex<Instant>,
 }
 
 impl Webhook {
@@ -63,7 +62,7 @@ impl Webhook {
             Some("https") => build_client_config(ca_file.as_deref())?,
             _ => build_client_config_with_roots(rustls::RootCertStore::empty())?,
         };
-        let mut connector = HttpConnector::new();
+        let mut connector = HttpConnector::new_with_resolver(Resolver::default());
         connector.enforce_http(false);
         connector.set_nodelay(true);
         connector.set_connect_timeout(Some(CONNECT_TIMEOUT));
@@ -79,19 +78,11 @@ impl Webhook {
             client,
             url,
             credentials,
-            paused_until: Instant::now().into(),
         }))
     }
 
-    fn get_pause_end(&self) -> Option<Instant> {
-        Some(*self.paused_until.lock()).filter(|&end| end > Instant::now())
-    }
-
-    /// Posts `document` once, after any pause that the endpoint has asked for. Succeeds only on a 2xx status.
-    pub async fn post_document(&self, document: &JobDocument) -> anyhow::Result<()> {
-        while let Some(end) = self.get_pause_end() {
-            sleep_until(end).await;
-        }
+    /// Posts `document` once, and starts any pause that the endpoint asks for. Succeeds only on a 2xx status.
+    pub async fn post_document(&self, agent: &Agent, document: &JobDocument) -> anyhow::Result<()> {
         let body = serde_json::to_vec(document)?;
         let message_id = document.job_id.to_string();
         let seconds = Timestamp::from(SystemTime::now()).0 / 1000;
@@ -107,8 +98,7 @@ impl Webhook {
             .with_context(|| format!("no response within {RESPONSE_TIMEOUT:?}"))??;
         let status = response.status();
         if let Some(pause) = compute_pause(&response, SystemTime::now()) {
-            let mut paused_until = self.paused_until.lock();
-            *paused_until = (*paused_until).max(Instant::now() + pause);
+            pause_callbacks(agent, pause).await;
         }
         let body = Limited::new(response.into_body(), MAX_BODY_BYTES);
         drop(timeout(BODY_TIMEOUT, body.collect()).await);

@@ -132,6 +132,9 @@ impl Answer {
                     OutageStatement::sign(agent.id, &agent.get_secret(), &self.request.header);
                 ContributionResponse::Unavailable(refusal.into(), statement)
             }
+            Err(refusal @ Refusal::AvoidableKeyMismatch(group)) => {
+                ContributionResponse::RefusedCandidate(refusal.into(), group)
+            }
             Err(refusal) => ContributionResponse::Refused(refusal.into()),
         };
         ContributionReply {

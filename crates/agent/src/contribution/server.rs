@@ -91,10 +91,16 @@ async fn sync_and_reply(agent: &Agent, batch: Vec<(Answer, Responder)>) {
 fn send_replies(agent: &Agent, batch: impl IntoIterator<Item = (Answer, Responder)>) {
     for (answer, responder) in batch {
         let mut reply = answer.finish(agent);
-        if responder.get_wire_version() < SETTINGS_WIRE_VERSION
-            && let ContributionResponse::PartlyReadable(input, _) = reply.response
-        {
-            reply.response = ContributionResponse::Sealed(input);
+        if responder.get_wire_version() < SETTINGS_WIRE_VERSION {
+            reply.response = match reply.response {
+                ContributionResponse::PartlyReadable(input, _) => {
+                    ContributionResponse::Sealed(input)
+                }
+                ContributionResponse::RefusedCandidate(failure, _) => {
+                    ContributionResponse::Refused(failure)
+                }
+                response => response,
+            };
         }
         responder.respond(wire::encode(&reply));
     }
@@ -129,12 +135,16 @@ async fn prepare_answer(agent: &Agent, incoming: Incoming) -> Option<(Answer, Re
         Some(AgentRequest::ExchangeBookStamps(stamp)) if sender.bank == agent.bank => {
             wire::encode(&merge_book_stamp(agent, stamp).await)
         }
+        Some(AgentRequest::HoldCallbacks(hold)) if sender.bank == agent.bank => {
+            agent.callback_holds.record_hold(&hold);
+            wire::encode(&())
+        }
         Some(AgentRequest::RequestProbe) => {
             send_probe(agent, sender);
             return None;
         }
         Some(AgentRequest::Probe) => return None,
-        Some(AgentRequest::ExchangeBookStamps(_)) | None => {
+        Some(AgentRequest::ExchangeBookStamps(_) | AgentRequest::HoldCallbacks(_)) | None => {
             let failure = Refusal::InvalidRequest("it is malformed").into();
             wire::encode(&ContributionReply::from(ContributionResponse::Refused(
                 failure,

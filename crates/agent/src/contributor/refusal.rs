@@ -40,6 +40,12 @@ pub enum Refusal {
     LedgerUnavailable,
     #[error("its topology and those of the members of candidate group {0} have different keys")]
     KeyMismatch(GroupId),
+    #[error(
+        "it has other keys than the members of candidate group {0}, and another group can read its input"
+    )]
+    AvoidableKeyMismatch(GroupId),
+    #[error("it is joining, and most other banks have yet to install its revision")]
+    Joining,
     #[error("its topology lacks shard {0}, which is in use")]
     MissingShard(ShardId),
     #[error("it lacks policy {0}, which is in force")]
@@ -52,7 +58,10 @@ impl Refusal {
     pub fn is_mismatch(&self) -> bool {
         matches!(
             self,
-            Self::KeyMismatch(_) | Self::MissingShard(_) | Self::MissingPolicyVersion(_)
+            Self::KeyMismatch(_)
+                | Self::Joining
+                | Self::MissingShard(_)
+                | Self::MissingPolicyVersion(_)
         )
     }
 
@@ -69,9 +78,11 @@ impl Refusal {
             Self::PolicyNotApproved(_) | Self::MissingPolicyVersion(_) => {
                 ContributionFailureReason::PolicyNotApproved
             }
-            Self::InvalidCandidates(_) | Self::KeyMismatch(_) | Self::MissingShard(_) => {
-                ContributionFailureReason::InvalidCandidates
-            }
+            Self::InvalidCandidates(_)
+            | Self::KeyMismatch(_)
+            | Self::AvoidableKeyMismatch(_)
+            | Self::Joining
+            | Self::MissingShard(_) => ContributionFailureReason::InvalidCandidates,
             Self::OperatedCandidate(_) => ContributionFailureReason::OperatedCandidate,
             Self::DeadlinePassed => ContributionFailureReason::DeadlinePassed,
             Self::BudgetExhausted | Self::NoBudgetShare => {

@@ -15,7 +15,7 @@ use bulwark_protocol::{
         ContributionFailure, ContributionFailureReason, ContributionRequest, ContributionResponse,
     },
     heartbeat::HEARTBEAT_INTERVAL_MS,
-    ids::{BankId, NodeId},
+    ids::{BankId, GroupId, NodeId},
     job::{JobHeader, SealedInput},
     outage::{OutageStatement, get_max_missing_count},
 };
@@ -62,6 +62,7 @@ pub struct Collection<'a> {
     statements: BTreeMap<BankId, OutageStatement>,
     /// The first bank whose refusal is no outage.
     refusing_bank: Option<BankId>,
+    refused_candidates: BTreeMap<BankId, GroupId>,
 }
 
 impl<'a> Collection<'a> {
@@ -103,6 +104,7 @@ impl<'a> Collection<'a> {
             failures: BTreeMap::new(),
             statements: BTreeMap::new(),
             refusing_bank: None,
+            refused_candidates: BTreeMap::new(),
         }
     }
 
@@ -284,6 +286,12 @@ impl<'a> Collection<'a> {
                 self.failures.insert(bank, failure);
                 self.statements.insert(bank, statement);
             }
+            ContributionResponse::RefusedCandidate(failure, group) => {
+                if self.header.candidates.contains(&group) {
+                    self.refused_candidates.insert(bank, group);
+                }
+                self.record_answer(bank, ContributionResponse::Refused(failure));
+            }
             ContributionResponse::Refused(failure) => {
                 if !failure.reason.may_be_lateness() {
                     self.refusing_bank.get_or_insert(bank);
@@ -340,6 +348,7 @@ impl<'a> Collection<'a> {
             bank,
             reason,
             cause: cause + note,
+            refused_candidate: self.refused_candidates.get(&bank).copied(),
         }
     }
 }

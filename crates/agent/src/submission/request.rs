@@ -219,7 +219,7 @@ fn decode_reply(payload: &[u8]) -> ContributionReply {
         ContributionResponse::Sealed(input) | ContributionResponse::PartlyReadable(input, _) => {
             input.0.len() <= MAX_SEALED_INPUT_BYTES
         }
-        ContributionResponse::Refused(_) => true,
+        ContributionResponse::Refused(_) | ContributionResponse::RefusedCandidate(..) => true,
         ContributionResponse::Unavailable(_, statement) => statement.is_well_formed(),
     };
     (wire::decode(payload).ok().filter(is_valid)).unwrap_or_else(|| {

@@ -67,9 +67,14 @@ async fn sigterm_during_a_slow_callback_repeats_no_delivered_one() {
     let bodies = Arc::new(Mutex::new(Vec::new()));
     let recorded_bodies = bodies.clone();
     let delay_slow_job = async move |body: String| {
+        let is_first = !recorded_bodies.lock().unwrap().contains(&body);
         recorded_bodies.lock().unwrap().push(body.clone());
-        if body.contains("slow job") {
+        if body.contains("slow job") && is_first {
             tokio::time::sleep(Duration::from_secs(3)).await;
+        }
+        match body.contains("failing") && is_first {
+            true => StatusCode::INTERNAL_SERVER_ERROR,
+            false => StatusCode::OK,
         }
     };
     let router = Router::new().route("/", post(delay_slow_job));
@@ -100,11 +105,80 @@ async fn sigterm_during_a_slow_callback_repeats_no_delivered_one() {
         cluster.stop_process(sibling).await;
         start_agent(&cluster, sibling).await;
         let reference = deliver_job("delivered job").await;
-        deliver_job("slow job").await;
+        let (slow_reference, failing_reference) =
+            tokio::join!(deliver_job("slow job"), deliver_job("failing slow job"));
         cluster.stop_process(holder).await;
         deliver_job("later job").await;
         start_agent(&cluster, holder).await;
-        count_callbacks(&reference) == 1
+        wait_until("the failed attempt is repeated", async || {
+            count_callbacks(&failing_reference) > 1
+        })
+        .await;
+        count_callbacks(&reference) == 1 && count_callbacks(&slow_reference) == 1
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn two_agents_share_a_pause_and_a_rejected_callback_repeats_no_other() {
+    const PAUSE: Duration = Duration::from_secs(5);
+    let workspace = Workspace::acquire().await;
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let mut options = build_small_options();
+    options.agents_per_bank = 2;
+    options.set_callback_url(&format!("http://{}/", listener.local_addr().unwrap()));
+    let requests = Arc::new(Mutex::new(Vec::new()));
+    let recorded_requests = requests.clone();
+    let answer_request = async move |body: String| {
+        let mut requests = recorded_requests.lock().unwrap();
+        let status = match requests.len() {
+            0 => StatusCode::TOO_MANY_REQUESTS,
+            _ if body.contains("rejected job") => StatusCode::BAD_REQUEST,
+            _ => StatusCode::OK,
+        };
+        requests.push((Instant::now(), body));
+        (status, [(header::RETRY_AFTER, PAUSE.as_secs().to_string())])
+    };
+    let router = Router::new().route("/", post(answer_request));
+    tokio::spawn(axum::serve(listener, router).into_future());
+    let cluster = workspace.start_cluster(options).await;
+    let [holder, sibling] = ["bank:bank-00", "bank:bank-00:1"].map(parse_node);
+    let desk = &connect_desks(&cluster, 0)[1];
+    let list_times = |reference: &str| {
+        let requests = requests.lock().unwrap();
+        let matches = requests.iter().filter(|(_, body)| body.contains(reference));
+        Vec::from_iter(matches.map(|&(time, _)| time))
+    };
+    let run_job = async |name: &str, attempt_count| {
+        let id = rand::random::<u32>();
+        let (reference, mut request) = (format!("{name} {id}"), build_request(&format!("b-{id}")));
+        request["reference"] = reference.as_str().into();
+        desk.run_check(&reference, &request).await;
+        wait_until("the attempts arrive", async || {
+            list_times(&reference).len() >= attempt_count
+        })
+        .await;
+        reference
+    };
+    cluster.stop_process(sibling).await;
+    start_agent(&cluster, sibling).await;
+    let reference = run_job("paused job", 1).await;
+    cluster.stop_process(holder).await;
+    wait_until("the sibling repeats the callback", async || {
+        list_times(&reference).len() > 1
+    })
+    .await;
+    let times = list_times(&reference);
+    assert!(times[1] >= times[0] + PAUSE, "{times:?}");
+
+    start_agent(&cluster, holder).await;
+    // A machine that stalls the holder for the length of its lease also causes a repeat.
+    wait_until("an accepted callback arrives once", async || {
+        // By then each agent has failed three times.
+        run_job("rejected job", 10).await;
+        let reference = run_job("accepted job", 1).await;
+        run_job("rejected job", 10).await;
+        list_times(&reference).len() == 1
     })
     .await;
 }

@@ -17,10 +17,11 @@ use crate::{
     revisions::{install_selectively, wait_for_missing_banks},
     support::{
         TIMEOUT, Workspace, assert_refused, build_small_options, connect_desk,
-        desk::{Desk, build_request},
+        desk::{Desk, assert_approved, build_request},
         fetch_readiness,
         load::Load,
         parse_node, run_successfully, wait_for_fault, wait_until,
+        webhook::Webhook,
     },
 };
 
@@ -325,4 +326,50 @@ async fn a_recovery_of_an_unused_shard_leaves_cursors_valid() {
     .await;
     let page = desk.build_read(&format!("/v1/checks?cursor={cursor}"));
     assert_eq!(page.send().await.unwrap().status(), 200);
+}
+
+#[tokio::test]
+async fn an_added_shard_keeps_the_callbacks_of_an_agent_that_omits_its_former_url() {
+    let workspace = Workspace::acquire().await;
+    let webhook = Webhook::start().await;
+    let mut options = ClusterOptions {
+        group_count: 1,
+        ..build_small_options()
+    };
+    // The host name also exercises the agent's resolver.
+    options.set_callback_url(&webhook.url.replace("127.0.0.1", "localhost"));
+    let cluster = workspace.start_cluster(options).await;
+    let (desk, agent) = (connect_desk(&cluster), parse_node("bank:bank-00"));
+    let run_check = async || {
+        let key = format!("b-{}", rand::random::<u64>());
+        desk.run_check(&key, &build_request(&key)).await
+    };
+    let wait_for_callback = async |job: JobDocument| {
+        let has_callback = async || !webhook.list_callbacks(job.job_id).is_empty();
+        wait_until("the callback arrives", has_callback).await;
+    };
+    wait_for_callback(run_check().await).await;
+    let plans = plan_shard(&cluster, 1);
+    let new_nodes = Vec::from_iter(plans.iter().map(|plan| plan.name));
+    let requests = generate_keys(&cluster, plans, "").await;
+    revise_topology(&cluster, &format!("add {requests}")).await;
+
+    let config_path = cluster.get_process_directory(agent).path.join("node.toml");
+    let config = std::fs::read_to_string(&config_path).unwrap();
+    let restart_agent = async |config: &str| {
+        cluster.stop_process(agent).await;
+        std::fs::write(&config_path, config).unwrap();
+        start_agent(&cluster, agent).await;
+    };
+    restart_agent(&config.replace("callback_url", "# callback_url")).await;
+    start_new_processes(&cluster, &new_nodes).await;
+    let mut job = None;
+    wait_until("the added shard has a job", async || {
+        assert_approved(job.insert(run_check().await), &desk.fetch_jwks().await) == GroupId(1)
+    })
+    .await;
+    // The agent reports its setting every 5 s.
+    tokio::time::sleep(std::time::Duration::from_secs(6)).await;
+    restart_agent(&config).await;
+    wait_for_callback(job.unwrap()).await;
 }

@@ -1,13 +1,20 @@
 //! Listings, exports and statements.
 
-use bulwark_protocol::document::JobDocument;
+use std::fs;
+
+use bulwark_deploy::ClusterOptions;
+use bulwark_protocol::document::{DocumentState, JobDocument};
 use futures::{StreamExt, stream};
 use serde_json::{Value, json};
 
 use crate::{
     agents::start_agent,
-    membership::{generate_keys, plan_agent, revise_topology},
-    support::{Workspace, build_small_options, connect_desk, desk::build_request, parse_node},
+    membership::{generate_keys, install_revision, plan_agent, revise_topology, run_authority},
+    revisions::install_selectively,
+    support::{
+        CSV_HEADER, Workspace, build_small_options, connect_desk, desk::build_request, parse_node,
+        run_successfully,
+    },
 };
 
 #[tokio::test]
@@ -88,4 +95,52 @@ async fn jobs_of_a_lost_root_secret_are_listed_as_unreadable() {
     assert!(!later_job.unreadable);
     let statement: Value = desk.fetch_json("/v1/statement").await;
     assert_eq!(statement["total"]["charged_count"], 2);
+}
+
+#[tokio::test]
+async fn failure_that_the_former_agent_gets_after_its_replacement_has_no_wrong_request_key() {
+    let directory = tempfile::tempdir().unwrap();
+    let book = format!("{CSV_HEADER}b-1,100,0,\nb-2,1,0,1\nb-3,1,0,1\n");
+    fs::write(directory.path().join("bank-01.csv"), book).unwrap();
+    let options = ClusterOptions {
+        positions_directory: Some(directory.path().to_owned()),
+        ..build_small_options()
+    };
+    let workspace = Workspace::acquire().await;
+    let cluster = &workspace.start_cluster(options).await;
+    let (former_desk, agent) = (connect_desk(cluster), parse_node("bank:bank-00"));
+    let plan = bulwark_deploy::Plan {
+        processes: vec![plan_agent(cluster, agent)],
+        ..Default::default()
+    };
+    let directory = cluster.get_directory();
+    fs::write(directory.join("plan.toml"), toml::to_string(&plan).unwrap()).unwrap();
+    let keygen = format!("keygen --plan plan.toml --directory new --process {agent}");
+    run_successfully(directory, &keygen).await;
+    run_authority(
+        cluster,
+        "replace new/requests/bank-00.json --accept-data-loss",
+    )
+    .await;
+    let original = former_desk.run_check("key", &build_request("b-1")).await;
+    assert_eq!(original.state, DocumentState::Failed);
+
+    cluster.stop_process(agent).await;
+    fs::remove_dir_all(directory.join("bank-00")).unwrap();
+    fs::rename(directory.join("new/bank-00"), directory.join("bank-00")).unwrap();
+    cluster.reload_topology().unwrap();
+    install_selectively(cluster, |&node| node != agent).await;
+    install_revision(cluster, &[agent]).await;
+    start_agent(cluster, agent).await;
+    let reread = (connect_desk(cluster).wait_until_terminal(original.job_id)).await;
+    assert!(
+        reread.request_key.is_none() || reread.request_key == original.request_key,
+        "the job has another request_key"
+    );
+
+    let desk = connect_desk(cluster);
+    let later = desk.run_check("later", &build_request("b-1")).await;
+    assert_eq!(later.state, DocumentState::Failed);
+    assert!(!later.unreadable && later.request_key.is_some());
+    assert_eq!(desk.run_check("later", &build_request("b-1")).await, later);
 }

@@ -13,7 +13,7 @@ use serde_json::Value;
 use crate::{
     membership::{generate_keys, install_revision, plan_agent, run_authority, wait_for_revision},
     support::{
-        TIMEOUT, Workspace, build_small_options, connect_desk,
+        QUERY_COUNT, TIMEOUT, Workspace, build_small_options, connect_desk,
         desk::{Desk, assert_approved, build_request},
         fetch_readiness, parse_node, run_successfully, wait_for_fault, wait_until,
     },
@@ -124,6 +124,43 @@ async fn a_new_bank_is_missing_until_the_submitter_and_four_members_have_it() {
     wait_for_missing_banks(&desk, &[BankId(3)]).await;
     install_selectively(&cluster, |node| late_members[..2].contains(node)).await;
     wait_for_missing_banks(&desk, &[]).await;
+}
+
+#[tokio::test]
+async fn neither_the_submitter_nor_its_candidates_decide_whether_a_new_bank_is_missing() {
+    let workspace = Workspace::acquire().await;
+    let options = ClusterOptions {
+        group_count: 4,
+        ..build_small_options()
+    };
+    let cluster = workspace.start_cluster(options).await;
+    let desk = connect_desk(&cluster);
+    let agent = parse_node("bank:bank-03");
+    let late_agents = ["bank:bank-01", "bank:bank-02"].map(parse_node);
+    let late_members = list_members([3, 4]);
+    publish_new_bank(&cluster, agent).await;
+    install_selectively(&cluster, |node| {
+        !late_agents.contains(node) && !late_members.contains(node)
+    })
+    .await;
+    start_process(&cluster, agent).await;
+    wait_for_missing_banks(&desk, &[BankId(3)]).await;
+    let late_desk = Desk::new(&cluster.get_manifest().banks[1]);
+    wait_for_missing_banks(&late_desk, &[BankId(3)]).await;
+
+    // Groups 1 and 3 are the candidates of each first attempt, and only the latter can read the bank's input.
+    install_selectively(&cluster, |node| late_agents.contains(node)).await;
+    let document = wait_for_missing_banks(&desk, &[]).await;
+    assert_eq!(
+        assert_approved(&document, &desk.fetch_jwks().await),
+        GroupId(3)
+    );
+    // The second attempt costs no further unit of the budget.
+    let (key, request) = generate_check();
+    for index in 0..QUERY_COUNT {
+        let document = desk.run_check(&format!("{key}-{index}"), &request).await;
+        assert_eq!(document.missing_contributors, Some(Vec::new()));
+    }
 }
 
 #[tokio::test]

@@ -140,7 +140,7 @@ impl Ledger {
         self.lock_probes().record_connections(is_connected);
     }
 
-    /// Submits `job` if each missing bank is its submitter or is joining, or each of its agents has signed one of
+    /// Submits `job` if each missing bank is its submitter, or each of its agents has signed one of
     /// `statements` or is too slow for the time that the job has left.
     pub(super) async fn submit_confirmed_job(
         &self,
@@ -165,9 +165,7 @@ impl Ledger {
         let mut unconfirmed_banks = header.get_missing_contributors().to_vec();
         let settings = self.get_settings();
         // `submit_job` rejects a bank that is not a member.
-        unconfirmed_banks.retain(|bank| {
-            settings.banks.contains(bank) && !settings.joining_banks.contains_key(bank)
-        });
+        unconfirmed_banks.retain(|bank| settings.banks.contains(bank));
         unconfirmed_banks.retain(|&bank| {
             // A bank that this replica's topology lacks cannot reach it, and so is silent.
             view.topology.banks.get(&bank).is_some_and(|_| {

@@ -146,3 +146,26 @@ async fn consortium_wide_job_asks_every_member_and_lacks_at_most_a_tenth() {
     let job = client.build_job(0, 60_000).await;
     assert_rejected(&client, job, "require_consortium_wide").await;
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn submitter_cannot_declare_a_joining_bank_missing() {
+    let client = Client::create().await;
+    let banks = client.shard.view.read().topology.banks.clone();
+    for (number, has_bank) in [(0, false), (1, true)] {
+        {
+            let mut view = client.shard.view.write();
+            let topology = Arc::make_mut(&mut view.topology);
+            topology.revision += 1;
+            topology.banks = banks.clone();
+            topology
+                .banks
+                .retain(|&bank, _| has_bank || bank != MISSING_BANK);
+        }
+        // A submission logs the revision.
+        client.submit_job(number, 60_000).await;
+    }
+    let heartbeat = BankRequest::Heartbeat(Heartbeat::default());
+    client.call_as_bank(MISSING_BANK, heartbeat).await;
+    let job = build_job(&client, 2, 10, &[MISSING_BANK]).await;
+    assert!(!is_admitted(&client, &job, None).await);
+}

@@ -208,3 +208,28 @@ fn reused_sequence_numbers_are_delivered_after_a_forced_recovery() {
         assert_eq!(simulation.outbox.callbacks.len(), 0);
     }
 }
+
+#[test]
+fn callbacks_of_a_pause_are_all_delivered_and_delay_no_later_one() {
+    let mut simulation = Simulation::new();
+    simulation.endpoint_capacity = 4;
+    for _ in 0..100 {
+        simulation.enqueue_callbacks(10);
+        simulation.exchange_polls();
+        simulation.schedule.defer_new_callbacks();
+    }
+    simulation.run_steps(1000, 1, |_| true);
+    assert_eq!(simulation.latencies_ms.range(..=1000).count(), 1000);
+    assert!(simulation.get_max_latency_ms(1001) <= 200);
+}
+
+#[test]
+fn backlog_drains_while_the_epoch_keeps_changing() {
+    let mut simulation = Simulation::new();
+    simulation.enqueue_callbacks(5000);
+    for _ in 0..50 {
+        simulation.outbox.epoch = simulation.get_time();
+        simulation.run_steps(10, 1, |_| true);
+    }
+    assert_eq!(simulation.latencies_ms.range(..=5000).count(), 5000);
+}

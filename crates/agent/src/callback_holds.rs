@@ -1,0 +1,43 @@
+//! Records until when callbacks must not be attempted.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use bulwark_protocol::{agent_api::CallbackHold, ids::ShardId, ledger_api::CallbackId};
+use parking_lot::Mutex;
+use tokio::time::Instant;
+
+#[derive(Default)]
+pub struct CallbackHolds {
+    pause_end: Mutex<Option<Instant>>,
+    reservation_ends: Mutex<BTreeMap<(ShardId, CallbackId), Instant>>,
+}
+
+impl CallbackHolds {
+    pub fn record_hold(&self, hold: &CallbackHold) {
+        let now = Instant::now();
+        let end = now + Duration::from_millis(hold.duration_ms.into());
+        if let Some((shard, callbacks)) = &hold.callbacks {
+            let mut ends = self.reservation_ends.lock();
+            ends.retain(|_, end| *end > now);
+            ends.extend(callbacks.iter().map(|&id| ((*shard, id), end)));
+        } else {
+            let mut pause_end = self.pause_end.lock();
+            *pause_end = (*pause_end).max(Some(end));
+        }
+    }
+
+    /// Returns the end of the pause that the endpoint has asked for, if it is after `now`.
+    pub fn get_pause_end(&self, now: Instant) -> Option<Instant> {
+        self.pause_end.lock().filter(|&end| end > now)
+    }
+
+    /// Returns until when a stopping sibling delivers the callback `id`, if that is after `now`.
+    pub fn get_reservation_end(
+        &self,
+        shard: ShardId,
+        id: CallbackId,
+        now: Instant,
+    ) -> Option<Instant> {
+        (self.reservation_ends.lock().get(&(shard, id)).copied()).filter(|&end| end > now)
+    }
+}
