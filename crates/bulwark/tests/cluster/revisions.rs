@@ -133,7 +133,7 @@ async fn neither_the_submitter_nor_its_candidates_decide_whether_a_new_bank_is_m
         group_count: 4,
         ..build_small_options()
     };
-    let cluster = workspace.start_cluster(options).await;
+    let cluster = workspace.start_cluster(options.clone()).await;
     let desk = connect_desk(&cluster);
     let agent = parse_node("bank:bank-03");
     let late_agents = ["bank:bank-01", "bank:bank-02"].map(parse_node);
@@ -143,6 +143,7 @@ async fn neither_the_submitter_nor_its_candidates_decide_whether_a_new_bank_is_m
         !late_agents.contains(node) && !late_members.contains(node)
     })
     .await;
+    cluster.configure_agents(&options).unwrap();
     start_process(&cluster, agent).await;
     wait_for_missing_banks(&desk, &[BankId(3)]).await;
     let late_desk = Desk::new(&cluster.get_manifest().banks[1]);
