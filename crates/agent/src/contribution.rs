@@ -3,17 +3,18 @@
 mod answer;
 mod book_stamps;
 mod charging;
+mod digests;
 mod server;
 mod siblings;
 
-use std::{num::NonZeroUsize, pin::pin, sync::Arc, time::Duration};
+use std::{pin::pin, sync::Arc, time::Duration};
 
 use bulwark_node::Readiness;
 use bulwark_protocol::{
     MAX_CONTRIBUTOR_COUNT, TIMEOUT_RANGE_MS,
     agent_api::{ContributionRequest, ContributionResponse},
-    borrower_id::{BorrowerId, canonicalize_id},
-    ids::{BankId, Digest},
+    borrower_id::BorrowerId,
+    ids::BankId,
     job::JobHeader,
     ledger_api::GroupStatus,
     time::Timestamp,
@@ -22,8 +23,8 @@ use tokio::time::Instant;
 
 use self::charging::BudgetRequest;
 pub use self::{
-    answer::answer_request, book_stamps::exchange_book_stamps_forever, server::serve_agents,
-    siblings::update_budget_share_forever,
+    answer::answer_request, book_stamps::exchange_book_stamps_forever, digests::BorrowerDigests,
+    server::serve_agents, siblings::update_budget_share_forever,
 };
 use crate::{
     agent::Agent,
@@ -37,33 +38,12 @@ use crate::{
     submit_error::PolicyUnavailable,
 };
 
-/// The time from an audit record to the start of its sync.
-const AUDIT_SYNC_DELAY: Duration = Duration::from_secs(1);
 /// A power loss takes this much uptime at most from the restoration of budgets.
 const BUDGET_TIME_SAVE_INTERVAL: Duration = Duration::from_secs(600);
 const HEALTH_CHECK_INTERVAL: Duration = Duration::from_millis(500);
 const DIRECTORY_TIMEOUT: Duration = Duration::from_millis(1500);
 /// How far two banks' estimates of ledger time can differ.
 const MAX_CLOCK_DIFFERENCE_MS: u64 = 2000;
-
-/// The keyed hashes under which the audit log records one borrower ID.
-pub struct BorrowerDigests {
-    pub canonical: Digest,
-    /// Of the ID as submitted, unless that is canonical.
-    pub spelling: Option<Digest>,
-}
-
-impl BorrowerDigests {
-    /// An ID without a canonical form is hashed as it is.
-    pub fn derive(agent: &Agent, borrower_id: &str) -> Self {
-        let canonical_id = canonicalize_id(borrower_id).unwrap_or(borrower_id.into());
-        Self {
-            canonical: agent.derive_borrower_digest(&canonical_id),
-            spelling: (canonical_id != borrower_id)
-                .then(|| agent.derive_borrower_digest(borrower_id)),
-        }
-    }
-}
 
 /// Returns no charge for the bank's own job, since it can read its own book without probing.
 /// Adds the waits for this agent's own storage to `storage_time`.
@@ -280,20 +260,9 @@ pub async fn report_contribution_health_forever(agent: Arc<Agent>, readiness: Re
     }
 }
 
-/// Syncs the audit log shortly after each record. An idle agent does not wake for it.
-pub async fn sync_audit_log_forever(agent: Arc<Agent>) {
-    loop {
-        agent.contributor.audit_log.wait_for_record().await;
-        tokio::time::sleep(AUDIT_SYNC_DELAY).await;
-        agent.contributor.sync_audit_log().await;
-    }
-}
-
-/// Compresses the audit log's full files, and removes those before `retention_days`.
-pub async fn maintain_audit_log_forever(agent: Arc<Agent>, retention_days: Option<NonZeroUsize>) {
-    (agent.contributor.audit_log)
-        .maintain_files_forever(retention_days)
-        .await;
+/// Compresses the audit log's full files, and applies its retention.
+pub async fn maintain_audit_log_forever(agent: Arc<Agent>) {
+    agent.contributor.audit_log.maintain_files_forever().await;
 }
 
 /// Periodically saves the time by which budgets are restored.

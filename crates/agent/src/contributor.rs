@@ -20,7 +20,11 @@ use self::{
     delay::DelayMeter,
 };
 pub use self::{audit::format_date, refusal::Refusal};
-use crate::{config::QueryBudgetConfig, log_limit::LogLimit, positions::PositionSource};
+use crate::{
+    config::{AgentConfig, QueryBudgetConfig},
+    log_limit::LogLimit,
+    positions::PositionSource,
+};
 
 const BUDGET_DIRECTORY: &str = "query-budget";
 const AUDIT_DIRECTORY: &str = "audit";
@@ -40,6 +44,7 @@ pub struct Contributor {
 impl Contributor {
     /// An agent that `is_added` to a running bank cannot know who has used up their budgets.
     pub async fn open(
+        config: &AgentConfig,
         budget_share: QueryBudgetConfig,
         is_added: bool,
         positions: Arc<PositionSource>,
@@ -54,7 +59,7 @@ impl Contributor {
         Ok(Self {
             positions,
             budget: QueryBudget::open(&budget_directory, budget_share, Uptime::now()).await,
-            audit_log: AuditLog::new(audit_directory),
+            audit_log: AuditLog::start(audit_directory, config.audit_retention_days)?,
             delay_meter: DelayMeter::default(),
             error_log: LogLimit::default(),
             last_audit_error: Mutex::default(),
@@ -83,31 +88,21 @@ impl Contributor {
 
     /// Sets or clears the faults of the audit log and the query budget.
     pub async fn report_health(&self, readiness: &Readiness) {
+        let describe_stall = || format!("its disk has not answered within {MIN_DOWN_DELAY:?}");
         let audit_error = (self.last_audit_error.lock().clone())
-            .filter(|(time, _)| time.elapsed() < AUDIT_FAULT_LIFETIME);
-        readiness.set_fault("audit log", audit_error.map(|(_, cause)| cause));
-        let cause = match timeout(MIN_DOWN_DELAY, self.budget.describe_fault(Uptime::now())).await {
-            Ok(cause) => cause,
-            Err(_) => Some(format!(
-                "its disk has not answered within {MIN_DOWN_DELAY:?}"
-            )),
-        };
+            .filter(|(time, _)| time.elapsed() < AUDIT_FAULT_LIFETIME)
+            .map(|(_, cause)| cause);
+        let audit_stall = (self.audit_log.get_write_delay() > MIN_DOWN_DELAY).then(describe_stall);
+        readiness.set_fault("audit log", audit_stall.or(audit_error));
+        let cause = (timeout(MIN_DOWN_DELAY, self.budget.describe_fault(Uptime::now())).await)
+            .unwrap_or_else(|_| Some(describe_stall()));
         readiness.set_fault("query budget", cause);
     }
 
-    pub async fn sync_audit_log(&self) {
-        if self.audit_log.is_open()
-            && let Err(error) = self.audit_log.sync_to_disk().await
-        {
-            tracing::error!(%error, "audit records may be lost");
-        }
-    }
-
-    /// Syncs the records, and refuses all later requests of other banks.
+    /// Syncs the query budget, and refuses all later requests of other banks.
     pub async fn close(&self) {
         if let Err(error) = self.budget.close(Uptime::now()).await {
             tracing::warn!(%error, "cannot close the query budget");
         }
-        self.sync_audit_log().await;
     }
 }

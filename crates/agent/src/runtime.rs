@@ -22,7 +22,7 @@ use crate::{
     contribution::{
         exchange_book_stamps_forever, maintain_audit_log_forever,
         report_contribution_health_forever, save_budget_time_forever, serve_agents,
-        sync_audit_log_forever, update_budget_share_forever,
+        update_budget_share_forever,
     },
     contributor::Contributor,
     credentials::{Credentials, parse_agent_table},
@@ -54,6 +54,7 @@ pub async fn run(mut context: NodeContext) -> anyhow::Result<()> {
     let is_added = context.topology.borrow().is_added_agent(id);
     let budget_share = config.query_budget.compute_share(id.index, agent_count);
     let contributor = Contributor::open(
+        &config,
         budget_share,
         is_added,
         positions.clone(),
@@ -80,11 +81,7 @@ pub async fn run(mut context: NodeContext) -> anyhow::Result<()> {
         agent_count,
     ));
     background_tasks.spawn(exchange_book_stamps_forever(agent.clone()));
-    background_tasks.spawn(sync_audit_log_forever(agent.clone()));
-    background_tasks.spawn(maintain_audit_log_forever(
-        agent.clone(),
-        config.audit_retention_days,
-    ));
+    background_tasks.spawn(maintain_audit_log_forever(agent.clone()));
     background_tasks.spawn(positions.report_health_forever(context.readiness.clone()));
     background_tasks.spawn(report_contribution_health_forever(
         agent.clone(),

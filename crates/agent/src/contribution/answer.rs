@@ -1,5 +1,5 @@
 //! The steps of an answer. Each is prepared at its own pace. Those that are ready together share one
-//! write of the audit log and, if they need it, one sync.
+//! sync of the audit log and, if they need it, one of the query budget.
 
 use std::{
     slice,
@@ -24,8 +24,8 @@ use crate::{
     },
 };
 
-/// A sealed position or a refusal, which must not leave before its audit record is written, and
-/// its charge is synced if it has one above the reservation.
+/// A sealed position or a refusal, which must not leave before its audit record is synced, and
+/// its charge too if it has one above the reservation.
 pub struct Answer {
     request: ContributionRequest,
     sender: BankId,
@@ -50,8 +50,8 @@ impl Answer {
         }
     }
 
-    /// Appends the audit records of `answers` in one write. If that fails, none of them contributes.
-    pub fn record_all(agent: &Agent, answers: &mut [Self]) {
+    /// Appends and syncs the audit records of `answers`. If that fails, none of them contributes.
+    pub async fn record_all(agent: &Agent, answers: &mut [Self]) {
         let (contributor, time) = (&agent.contributor, SystemTime::now().into());
         let records = answers.iter().map(|answer| {
             let outcome = match &answer.result {
@@ -67,6 +67,7 @@ impl Answer {
                 job_id: answer.request.header.job_id,
                 borrower_digest: digests.canonical,
                 spelling_digest: digests.spelling,
+                search_digest: digests.search,
                 policy_digest: answer.request.header.policy_digest,
                 outcome,
             }
@@ -74,7 +75,11 @@ impl Answer {
         let _open_wait = contributor
             .delay_meter
             .start_wait(Self::get_max_storage_time(answers));
-        if let Err(error) = contributor.audit_log.append_records(time, records) {
+        if let Err(error) = contributor
+            .audit_log
+            .append_records(records.collect())
+            .await
+        {
             Self::refuse_all(answers, &contributor.log_audit_error(error));
         }
     }
@@ -94,8 +99,7 @@ impl Answer {
         self.result.as_ref().ok()?.1
     }
 
-    /// Syncs the charges of the recorded `answers`, and their audit records: repeated queries are the
-    /// ones that can probe a position. If that fails, none of them contributes.
+    /// Syncs the charges of the recorded `answers`. If that fails, none of them contributes.
     pub async fn sync_all(agent: &Agent, answers: &mut [Self]) {
         let Some(oldest_charge) = answers.iter().filter_map(Self::get_unsynced_charge).min() else {
             return;
@@ -105,15 +109,13 @@ impl Answer {
         let _open_wait = contributor
             .delay_meter
             .start_wait(Self::get_max_storage_time(answers));
-        let refusal = match tokio::join!(
-            (contributor.budget).sync_charges(oldest_charge, Uptime::now()),
-            contributor.audit_log.sync_to_disk(),
-        ) {
-            (Ok(()), Ok(())) => return,
-            (Err(error), _) => contributor.log_budget_error(error),
-            (_, Err(error)) => contributor.log_audit_error(error),
-        };
-        Self::refuse_all(answers, &refusal);
+        if let Err(error) = (contributor
+            .budget
+            .sync_charges(oldest_charge, Uptime::now()))
+        .await
+        {
+            Self::refuse_all(answers, &contributor.log_budget_error(error));
+        }
     }
 
     /// Returns the reply of an answer that is recorded, and synced if it must be.
@@ -147,6 +149,6 @@ impl Answer {
 /// Answers the `request` of one of this agent's own checks, which costs no budget.
 pub async fn answer_request(agent: &Agent, request: ContributionRequest) -> ContributionResponse {
     let mut answer = Answer::prepare(agent, agent.bank, request).await;
-    Answer::record_all(agent, slice::from_mut(&mut answer));
+    Answer::record_all(agent, slice::from_mut(&mut answer)).await;
     answer.finish(agent).response
 }

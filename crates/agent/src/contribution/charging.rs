@@ -11,7 +11,7 @@ use bulwark_protocol::{
 use futures::future::join_all;
 use zeroize::Zeroizing;
 
-use super::siblings::find_adopted_spans;
+use super::{digests::derive_key_digest, siblings::find_adopted_spans};
 use crate::{
     agent::Agent,
     contributor::{
@@ -37,10 +37,8 @@ impl<'a> BudgetRequest<'a> {
         borrower_id: &BorrowerId,
         ledger_time: Timestamp,
     ) -> Self {
-        let build_key = |id: &[u8]| {
-            let id = str::from_utf8(id).expect("only ASCII bytes are removed or replaced");
-            build_bucket_key(header.submitter, agent.derive_borrower_digest(id))
-        };
+        let build_key =
+            |id: &[u8]| build_bucket_key(header.submitter, derive_key_digest(agent, id));
         let submitted_id = borrower_id.as_submitted();
         let audited_id = canonicalize_id(submitted_id).expect("the ID has been parsed");
         let [mut buffer, mut guess_buffer, mut released_buffer] =

@@ -54,14 +54,9 @@ async fn serve_batches(agent: &Agent, inbox: Inbox, stop: &CancellationToken) {
             biased;
             Some(()) = syncs.next() => {}
             Some(batch) = batches.next() => {
-                let (mut answers, responders): (Vec<_>, Vec<Responder>) =
-                    Vec::into_iter(batch).flatten().unzip();
-                Answer::record_all(agent, &mut answers);
-                let (unsynced, finished): (Vec<_>, Vec<_>) = iter::zip(answers, responders)
-                    .partition(|(answer, _)| answer.get_unsynced_charge().is_some());
-                send_replies(agent, finished);
-                if !unsynced.is_empty() {
-                    syncs.push(sync_and_reply(agent, unsynced));
+                let batch = Vec::from_iter(Vec::into_iter(batch).flatten());
+                if !batch.is_empty() {
+                    syncs.push(sync_and_reply(agent, batch));
                 }
             }
             // A caller whose request is dropped asks the bank's next agent, or this one after its restart.
@@ -84,6 +79,11 @@ async fn serve_batches(agent: &Agent, inbox: Inbox, stop: &CancellationToken) {
 
 async fn sync_and_reply(agent: &Agent, batch: Vec<(Answer, Responder)>) {
     let (mut answers, responders): (Vec<_>, Vec<_>) = batch.into_iter().unzip();
+    Answer::record_all(agent, &mut answers).await;
+    let (unsynced, finished): (Vec<_>, Vec<_>) = iter::zip(answers, responders)
+        .partition(|(answer, _)| answer.get_unsynced_charge().is_some());
+    send_replies(agent, finished);
+    let (mut answers, responders): (Vec<_>, Vec<_>) = unsynced.into_iter().unzip();
     Answer::sync_all(agent, &mut answers).await;
     send_replies(agent, iter::zip(answers, responders));
 }

@@ -229,7 +229,7 @@ pub struct BorrowerQuery {
 pub struct BorrowerDigest {
     /// A hash of the canonical ID under a key of this bank.
     borrower_digest: Digest,
-    /// The hash of the canonical ID, and then that of the ID as given, if it differs.
+    /// The hash of the canonical ID, and then those of the ID as given and of its search keys, if they differ.
     digests: Vec<Digest>,
 }
 
@@ -252,12 +252,9 @@ pub async fn get_borrower_digest(
     body: Body,
 ) -> Result<Json<BorrowerDigest>, Problem> {
     let query = read_json::<BorrowerQuery>(body).await?;
-    let BorrowerDigests {
-        canonical,
-        spelling,
-    } = BorrowerDigests::derive(&agent, &query.borrower_id);
+    let digests = BorrowerDigests::list_distinct(&agent, &query.borrower_id);
     Ok(Json(BorrowerDigest {
-        borrower_digest: canonical,
-        digests: std::iter::once(canonical).chain(spelling).collect(),
+        borrower_digest: digests[0],
+        digests,
     }))
 }

@@ -25,21 +25,22 @@ const COMPRESSION_LEVEL: i32 = 1;
 
 /// Renames the full file at `path`, unless the operator has moved it.
 pub fn close_file(path: &Path, time: Timestamp) -> io::Result<()> {
-    let name = format!("{}-{:013}.jsonl", format_date(time), time.0);
+    let date = path.file_stem().unwrap_or_default().display();
+    let name = format!("{date}-{:013}.jsonl", time.0);
     match fs::rename(path, path.with_file_name(name)) {
         Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
         result => result,
     }
 }
 
-struct LogFile<'a> {
-    name: &'a str,
-    date: &'a str,
+struct LogFile {
+    name: String,
+    date: String,
     needs_compression: bool,
 }
 
 /// Returns `None` for a file that the agent has not written.
-fn parse_name(name: &str) -> Option<LogFile<'_>> {
+fn parse_name(name: &str) -> Option<LogFile> {
     let shape = name.replace(|character: char| character.is_ascii_digit(), "0");
     let needs_compression = match shape.strip_prefix("0000-00-00")? {
         "-0000000000000.jsonl" => true,
@@ -47,25 +48,53 @@ fn parse_name(name: &str) -> Option<LogFile<'_>> {
         _ => return None,
     };
     Some(LogFile {
-        name,
-        date: &name[.."0000-00-00".len()],
+        name: name.to_owned(),
+        date: name[.."0000-00-00".len()].to_owned(),
         needs_compression,
     })
 }
 
-/// Keeps the newest date and `retention_days` earlier ones, and compresses their closed files.
-pub fn maintain_files(directory: &Path, retention_days: Option<NonZeroUsize>) -> io::Result<()> {
+/// Lists the files in the order of their records.
+fn list_files(directory: &Path) -> io::Result<Vec<LogFile>> {
     let names = fs::read_dir(directory)?.map(|entry| Ok(entry?.file_name()));
     let names: BTreeSet<_> = names.collect::<io::Result<_>>()?;
-    let files = Vec::from_iter(names.iter().filter_map(|name| parse_name(name.to_str()?)));
-    // Dates with records are counted, so a step of the clock costs one date and not the whole log.
-    let dates = BTreeSet::from_iter(files.iter().map(|file| file.date));
-    let oldest_date = retention_days.and_then(|count| dates.iter().nth_back(count.get()));
+    Ok((names.iter().filter_map(|name| parse_name(name.to_str()?))).collect())
+}
+
+/// Dates with records are counted, so a step of the clock costs one date and not the whole log.
+fn find_oldest_retained_date(
+    files: &[LogFile],
+    retention_days: Option<NonZeroUsize>,
+) -> Option<&String> {
+    let dates = BTreeSet::from_iter(files.iter().map(|file| &file.date));
+    dates.into_iter().nth_back(retention_days?.get())
+}
+
+/// Returns the date of the file for a record of `time`. If the clock has stepped back to a date that
+/// retention would remove at once, that is the newest date.
+pub fn select_date(
+    directory: &Path,
+    time: Timestamp,
+    retention_days: Option<NonZeroUsize>,
+) -> io::Result<String> {
+    let (files, date) = (list_files(directory)?, format_date(time));
+    Ok(
+        match find_oldest_retained_date(&files, retention_days).zip(files.last()) {
+            Some((oldest_date, newest_file)) if date < *oldest_date => newest_file.date.clone(),
+            _ => date,
+        },
+    )
+}
+
+/// Keeps the newest date and `retention_days` earlier ones, and compresses their closed files.
+pub fn maintain_files(directory: &Path, retention_days: Option<NonZeroUsize>) -> io::Result<()> {
+    let files = list_files(directory)?;
+    let oldest_date = find_oldest_retained_date(&files, retention_days);
     for file in &files {
-        if oldest_date.is_some_and(|&date| file.date < date) {
-            fs::remove_file(directory.join(file.name))?;
+        if oldest_date.is_some_and(|date| file.date < *date) {
+            fs::remove_file(directory.join(&file.name))?;
         } else if file.needs_compression {
-            compress_file(directory, file.name)?;
+            compress_file(directory, &file.name)?;
         }
     }
     Ok(())

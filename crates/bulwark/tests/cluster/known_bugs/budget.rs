@@ -12,7 +12,7 @@ use crate::{
     budget::exhaust_budget_of_one_bank,
     revisions::install_selectively,
     support::{
-        CSV_HEADER, QUERY_COUNT, TIMEOUT, build_client, build_small_options, connect_desk,
+        CSV_HEADER, QUERY_COUNT, TIMEOUT, build_small_options, connect_desk,
         desk::{Desk, build_request},
         parse_node, wait_until,
     },
@@ -99,27 +99,6 @@ async fn replacement_of_the_budget_store_restores_no_query() {
     assert_eq!(
         verdict_count, 0,
         "LEAK20: a new budget store has restored the budget"
-    );
-}
-
-#[tokio::test]
-#[should_panic(expected = "LEAK26: the digest of b-9 does not find the check of b_9")]
-async fn audit_search_finds_a_check_under_another_punctuation() {
-    let is_found = run_on_cluster(build_small_options(), async |cluster| {
-        let job = (connect_desk(cluster).run_check("key", &build_request("b_9"))).await;
-        let bank = &cluster.get_manifest().banks[1];
-        let query = (build_client().post(format!("{}/v1/borrower-digest", bank.url)))
-            .bearer_auth(bank.api_token.expose())
-            .json(&json!({"borrower_id": "b-9"}));
-        let response: Value = query.send().await.unwrap().json().await.unwrap();
-        let audit_log = read_audit_log(cluster, parse_node(CONTRIBUTOR));
-        assert!(audit_log.contains(&job.job_id.to_string()));
-        audit_log.contains(response["borrower_digest"].as_str().unwrap())
-    })
-    .await;
-    assert!(
-        is_found,
-        "LEAK26: the digest of b-9 does not find the check of b_9"
     );
 }
 
