@@ -4,11 +4,11 @@ pub mod audit;
 pub mod budget;
 mod delay;
 mod group_commit;
+pub mod lookups;
 mod refusal;
 
 use std::{path::Path, sync::Arc, time::Duration};
 
-use anyhow::Context;
 use bulwark_node::Readiness;
 use bulwark_protocol::outage::MIN_DOWN_DELAY;
 use parking_lot::Mutex;
@@ -16,12 +16,13 @@ use tokio::time::{Instant, timeout};
 
 use self::{
     audit::AuditLog,
-    budget::{BudgetError, QueryBudget, Uptime, create_exhausted_store},
+    budget::{BudgetError, QueryBudget, QueryHistory, Uptime},
     delay::DelayMeter,
+    lookups::LookupLimiter,
 };
 pub use self::{audit::format_date, refusal::Refusal};
 use crate::{
-    config::{AgentConfig, QueryBudgetConfig},
+    config::{AgentConfig, PositionSourceConfig, QueryBudgetConfig},
     log_limit::LogLimit,
     positions::PositionSource,
 };
@@ -34,6 +35,8 @@ const AUDIT_FAULT_LIFETIME: Duration = Duration::from_secs(10);
 /// The bank's positions, and the records of who asked for them.
 pub struct Contributor {
     pub positions: Arc<PositionSource>,
+    /// `None` for a source in memory, whose lookups use no connection and take no measurable time.
+    pub lookup_limiter: Option<LookupLimiter>,
     pub budget: QueryBudget,
     pub audit_log: AuditLog,
     pub delay_meter: DelayMeter,
@@ -52,13 +55,21 @@ impl Contributor {
     ) -> anyhow::Result<Self> {
         let budget_directory = data_directory.join(BUDGET_DIRECTORY);
         let audit_directory = data_directory.join(AUDIT_DIRECTORY);
-        if is_added {
-            create_exhausted_store(&budget_directory, budget_share)
-                .with_context(|| format!("cannot create {}", budget_directory.display()))?;
-        }
+        let history = QueryHistory {
+            audit_directory: audit_directory.clone(),
+            is_added_agent: is_added,
+        };
+        let has_database = matches!(config.positions, PositionSourceConfig::Postgresql(_));
         Ok(Self {
             positions,
-            budget: QueryBudget::open(&budget_directory, budget_share, Uptime::now()).await,
+            lookup_limiter: has_database.then(LookupLimiter::default),
+            budget: QueryBudget::open_or_rebuild(
+                &budget_directory,
+                history,
+                budget_share,
+                Uptime::now(),
+            )
+            .await,
             audit_log: AuditLog::start(audit_directory, config.audit_retention_days)?,
             delay_meter: DelayMeter::default(),
             error_log: LogLimit::default(),

@@ -143,7 +143,11 @@ async fn only_the_proof_that_a_job_was_never_leased_returns_its_unit() {
     ] {
         let answer = |request: &BankRequest| {
             let BankRequest::CheckContributions { submitter, spans } = request else {
-                return reject_ledger_request(request);
+                assert!(matches!(request, BankRequest::GetHistoryBounds) && uses.contains(&Unused));
+                return BankResponse::HistoryBounds(HistoryBounds {
+                    complete_since: Timestamp(0),
+                    retention_ms: None,
+                });
             };
             assert_eq!((*submitter, spans.len()), (BankId(1), uses.len()));
             assert!(spans.iter().all(|span| span.last_deadline == deadline));

@@ -3,12 +3,14 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use bulwark_protocol::{
-    borrower_id::{BorrowerId, IdKey, canonicalize_id},
+    borrower_id::{BorrowerId, BorrowerIdFormat, IdKey, canonicalize_id},
+    ids::ShardId,
     job::JobHeader,
     ledger_api::{ContributionSpan, ContributionUse},
     time::Timestamp,
 };
 use futures::future::join_all;
+use xxhash_rust::xxh3::xxh3_64;
 use zeroize::Zeroizing;
 
 use super::{digests::derive_key_digest, siblings::find_adopted_spans};
@@ -17,11 +19,23 @@ use crate::{
     contributor::{
         Refusal,
         budget::{
-            BudgetError, Denial, JobRequest, Query, UnsyncedCharge, Uptime, build_bucket_key,
+            BudgetError, Denial, JobRequest, Query, RefundableCharge, UnsyncedCharge, Uptime,
+            build_bucket_key,
         },
     },
     ledger::LedgerError,
 };
+
+/// Removes what one format can require and another ignore: punctuation, and the leading zeros of the
+/// first number. The query budget stores a hash of the result.
+fn reduce_search_key(search_key: &[u8]) -> Zeroizing<Vec<u8>> {
+    let (mut reduced, mut has_digit) = (Zeroizing::new(search_key.to_vec()), false);
+    reduced.retain(|&byte| {
+        has_digit |= matches!(byte, b'1'..=b'9');
+        !byte.is_ascii_punctuation() && (has_digit || byte != b'0')
+    });
+    reduced
+}
 
 pub struct BudgetRequest<'a> {
     agent: &'a Agent,
@@ -35,6 +49,7 @@ impl<'a> BudgetRequest<'a> {
         agent: &'a Agent,
         header: &'a JobHeader,
         borrower_id: &BorrowerId,
+        format: Option<&BorrowerIdFormat>,
         ledger_time: Timestamp,
     ) -> Self {
         let build_key =
@@ -72,6 +87,8 @@ impl<'a> BudgetRequest<'a> {
                 .filter(|id| !inherited_keys.contains(id))
                 .map(build_key)
                 .collect(),
+            reduced_key: build_key(&reduce_search_key(search_key)),
+            format_hash: xxh3_64(&serde_json::to_vec(&format).expect("a format is serializable")),
             request: JobRequest {
                 job_id,
                 deadline: header.deadline,
@@ -89,6 +106,17 @@ impl<'a> BudgetRequest<'a> {
     /// Fails unless the budget covers the job, and counts nothing.
     pub async fn check_budget(&mut self, storage_time: &mut Duration) -> Result<(), Refusal> {
         self.resolve_query(false, storage_time).await.map(drop)
+    }
+
+    /// Returns whether the submitter may measure the duration of this request's lookup, and counts that.
+    pub async fn count_lookup(&self, storage_time: &mut Duration) -> Result<bool, Refusal> {
+        let contributor = &self.agent.contributor;
+        let access = contributor.budget.count_lookup(&self.query, Uptime::now());
+        (contributor
+            .delay_meter
+            .measure_wait(storage_time, access)
+            .await)
+            .map_err(|error| self.log_budget_error(error))
     }
 
     /// Counts the job. Returns `None` if the reservation covers the charge.
@@ -126,47 +154,74 @@ impl<'a> BudgetRequest<'a> {
                         Some(history.map_err(|error| self.log_ledger_error(error))?);
                 }
                 Err(Denial::NoShare) => return Err(Refusal::NoBudgetShare),
-                Err(Denial::Exhausted(spans)) => match final_refusal {
+                Err(Denial::Exhausted(charges)) => match final_refusal {
                     Some(refusal) => return Err(refusal),
-                    None => final_refusal = Some(self.refund_unused_charges(spans).await?),
+                    None => final_refusal = Some(self.refund_unused_charges(charges).await?),
                 },
             }
         }
     }
 
-    /// Asks the bank's other agents about `spans`, and the shards about the rest that have ended
+    /// Asks about the deadlines of each charge's own contributions, since a job with the same ID and an
+    /// earlier deadline is another request's. The history must be complete from the charge's `since`.
+    async fn check_charges(
+        &self,
+        shard_id: ShardId,
+        charges: &[RefundableCharge],
+    ) -> Result<Vec<ContributionUse>, LedgerError> {
+        let ledger = &self.agent.shards[&shard_id].ledger;
+        let spans = Vec::from_iter(charges.iter().map(|charge| ContributionSpan {
+            since: charge.first_deadline,
+            ..charge.span
+        }));
+        let mut uses = (ledger.check_contributions(self.header.submitter, &spans)).await?;
+        if uses.contains(&ContributionUse::Unused) {
+            let complete_since = ledger.get_history_bounds().await?.complete_since;
+            for (usage, charge) in uses.iter_mut().zip(charges) {
+                if *usage == ContributionUse::Unused && complete_since > charge.span.since {
+                    *usage = ContributionUse::PossiblyUsed;
+                }
+            }
+        }
+        Ok(uses)
+    }
+
+    /// Asks the bank's other agents about `charges`, and the shards about the rest that have ended
     /// or can have been forwarded. Returns the refusal if that frees no unit.
     async fn refund_unused_charges(
         &self,
-        spans: Vec<ContributionSpan>,
+        charges: Vec<RefundableCharge>,
     ) -> Result<Refusal, Refusal> {
         let (agent, topology) = (self.agent, self.agent.get_topology());
-        let adopted_spans = find_adopted_spans(agent, &self.query.key, &spans).await;
-        let mut shard_spans = BTreeMap::<_, Vec<_>>::new();
-        for span in spans
-            .into_iter()
-            .filter(|span| !adopted_spans.contains(span))
-        {
-            let Ok(shard) = agent.find_job_shard(span.job_id) else {
-                continue;
-            };
-            if (shard.get_ledger_time()).is_none_or(|time| time > span.last_deadline)
-                || topology.list_later_shards(shard.id).next().is_some()
+        let spans = Vec::from_iter(charges.iter().map(|charge| charge.span));
+        let adoption = find_adopted_spans(agent, &self.query.key, &spans).await;
+        let (mut answers, mut shard_charges) = (Vec::new(), BTreeMap::<_, Vec<_>>::new());
+        for charge in charges {
+            if adoption.spans.contains(&charge.span) {
+                answers.push((charge, true));
+            } else if let Ok(shard) = agent.find_job_shard(charge.span.job_id)
+                && ((shard.get_ledger_time()).is_none_or(|time| time > charge.span.last_deadline)
+                    || topology.list_later_shards(shard.id).next().is_some())
             {
-                shard_spans.entry(shard.id).or_default().push(span);
+                shard_charges.entry(shard.id).or_default().push(charge);
             }
         }
-        let responses = join_all(shard_spans.iter().map(|(shard_id, spans)| {
-            (agent.shards[shard_id].ledger).check_contributions(self.header.submitter, spans)
-        }));
-        let mut answers = Vec::from_iter(adopted_spans.into_iter().map(|span| (span, true)));
+        let responses = join_all(
+            (shard_charges.iter())
+                .map(|(&shard_id, charges)| self.check_charges(shard_id, charges)),
+        );
+        // A charge stays refundable while an agent that has not answered may still adopt it.
+        let is_final = |usage| {
+            usage == ContributionUse::Unused
+                || (usage == ContributionUse::PossiblyUsed && adoption.is_complete)
+        };
         let mut refusal = Refusal::BudgetExhausted;
-        for (spans, response) in shard_spans.values().zip(responses.await) {
+        for (charges, response) in shard_charges.values().zip(responses.await) {
             match response {
                 Ok(uses) => answers.extend(
-                    (spans.iter().zip(uses))
-                        .filter(|&(_, usage)| usage != ContributionUse::Pending)
-                        .map(|(&span, usage)| (span, usage == ContributionUse::Unused)),
+                    (charges.iter().zip(uses))
+                        .filter(|&(_, usage)| is_final(usage))
+                        .map(|(&charge, usage)| (charge, usage == ContributionUse::Unused)),
                 ),
                 Err(error) => refusal = self.log_ledger_error(error),
             }

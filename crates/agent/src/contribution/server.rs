@@ -130,7 +130,7 @@ async fn prepare_answer(agent: &Agent, incoming: Incoming) -> Option<(Answer, Re
             ));
         }
         Some(AgentRequest::AdoptCharges(request)) => {
-            wire::encode(&adopt_charges(agent, sender, &request).await)
+            wire::encode(&adopt_charges(agent, sender, &request).await?)
         }
         Some(AgentRequest::ExchangeBookStamps(stamp)) if sender.bank == agent.bank => {
             wire::encode(&merge_book_stamp(agent, stamp).await)

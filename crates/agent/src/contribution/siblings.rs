@@ -1,6 +1,10 @@
 //! What a bank's agents do to share one query budget. No contribution depends on another agent's answer.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
 
 use bulwark_protocol::{
     agent_api::{AgentRequest, ChargeAdoption},
@@ -20,15 +24,22 @@ use crate::{
 /// Delays only the answer to a submitter that has no unit left at this agent.
 const ADOPTION_TIMEOUT: Duration = Duration::from_millis(500);
 
+#[derive(Default)]
+pub struct Adoption {
+    pub spans: Vec<ContributionSpan>,
+    /// Whether every agent with a lower index has answered.
+    pub is_complete: bool,
+}
+
 /// Returns those of `spans` that an agent with a lower index has charged too, and now answers for.
 /// A unit only ever moves to a lower index, so one agent always keeps it.
 pub async fn find_adopted_spans(
     agent: &Agent,
     key: &BucketKey,
     spans: &[ContributionSpan],
-) -> Vec<ContributionSpan> {
+) -> Adoption {
     let Some(Ok(shard)) = spans.first().map(|span| agent.find_job_shard(span.job_id)) else {
-        return Vec::new();
+        return Adoption::default();
     };
     let ask_sibling = async |sibling| {
         let request = wire::encode(&AgentRequest::AdoptCharges(ChargeAdoption {
@@ -46,28 +57,45 @@ pub async fn find_adopted_spans(
     let siblings = (0..agent.id.index)
         .map(|index| AgentId { index, ..agent.id })
         .filter(|&sibling| shard.late_agents.get_agent_delay(sibling) < ADOPTION_TIMEOUT);
-    join_all(siblings.map(ask_sibling))
-        .await
-        .into_iter()
-        .flatten()
-        .flatten()
-        .collect()
+    let answers = Vec::from_iter(
+        join_all(siblings.map(ask_sibling))
+            .await
+            .into_iter()
+            .flatten(),
+    );
+    Adoption {
+        spans: answers.concat(),
+        is_complete: answers.len() == usize::from(agent.id.index),
+    }
 }
 
 /// Answers the `request` of the authenticated `sender` with the spans that this agent adopts.
+/// Returns `None` if the ledger or the store fails, since the sender takes any answer as final.
 pub async fn adopt_charges(
     agent: &Agent,
     sender: AgentId,
     request: &ChargeAdoption,
-) -> Vec<ContributionSpan> {
+) -> Option<Vec<ContributionSpan>> {
     if sender.bank != agent.bank || sender.index <= agent.id.index {
-        return Vec::new();
+        return Some(Vec::new());
     }
+    let topology = agent.get_topology();
+    let get_shard_id = |span: &ContributionSpan| topology.get_job_shard(span.job_id);
+    let fetch_history = async |shard_id| {
+        let history = agent.shards.get(shard_id).ok()?.ledger.get_history_bounds();
+        Some((shard_id, history.await.ok()?))
+    };
+    let shard_ids = BTreeSet::from_iter(request.spans.iter().map(get_shard_id));
+    let histories: BTreeMap<_, _> = (join_all(shard_ids.into_iter().map(fetch_history)).await)
+        .into_iter()
+        .collect::<Option<_>>()?;
+    let spans =
+        Vec::from_iter((request.spans.iter()).map(|span| (*span, histories[&get_shard_id(span)])));
     let budget = &agent.contributor.budget;
     (budget
-        .adopt_charges(&request.bucket_key, &request.spans, Uptime::now())
+        .adopt_charges(&request.bucket_key, &spans, Uptime::now())
         .await)
-        .unwrap_or_default()
+        .ok()
 }
 
 /// Reduces this agent's share of `budget` whenever its bank has more agents than `agent_count`.

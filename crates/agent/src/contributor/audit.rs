@@ -1,8 +1,9 @@
 //! Records who asked this bank to contribute: JSON Lines, in one open file per UTC date.
 
 mod archive;
+mod reader;
 #[cfg(test)]
-mod tests;
+pub mod tests;
 mod writer;
 
 use std::{
@@ -25,6 +26,7 @@ use tokio::{
     task::spawn_blocking,
 };
 
+pub use self::reader::{create_missing_index, list_indexed_files, open_records};
 use self::{archive::maintain_files, writer::Writer};
 
 pub const AUDIT_FORMAT_VERSION: u32 = 2;

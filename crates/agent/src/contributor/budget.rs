@@ -5,10 +5,12 @@
 //! covered by a reservation on disk: unless the store was closed, it reopens with every bucket at that
 //! level or higher. See journal/agent-power-loss.md and journal/agent-budget-store.md.
 
+mod annotations;
 mod bucket;
 mod chain;
 mod checkpoint;
 mod clock;
+mod creation;
 mod migration;
 mod store;
 mod stored;
@@ -24,7 +26,7 @@ use std::{
 
 use bulwark_protocol::{
     ids::{BankId, Digest},
-    ledger_api::ContributionSpan,
+    ledger_api::{ContributionSpan, HistoryBounds},
     wire::DecodeError,
 };
 use tokio::{
@@ -32,12 +34,12 @@ use tokio::{
     task::{JoinError, spawn_blocking},
 };
 
-use self::store::Store;
 pub use self::{
-    bucket::{Denial, JobRequest},
+    bucket::{Denial, JobRequest, RefundableCharge},
     clock::Uptime,
-    store::create_exhausted_store,
+    creation::QueryHistory,
 };
+use self::{creation::create_missing_store, store::Store};
 use super::group_commit::{GroupCommit, PendingSync, SyncError};
 use crate::config::QueryBudgetConfig;
 
@@ -70,7 +72,9 @@ pub enum BudgetError {
     Cancelled(#[from] JoinError),
     #[error("the store is closed after an error or for the shutdown")]
     Closed,
-    #[error("cannot open {0}: {1}; deleting a damaged store resets every budget")]
+    #[error(
+        "cannot open {0}: {1}; delete a damaged store to rebuild it from the audit log, after returning any shipped files to audit/"
+    )]
     Open(PathBuf, Box<BudgetError>),
 }
 
@@ -97,6 +101,10 @@ pub struct Query {
     pub inherited_keys: Vec<BucketKey>,
     /// The keys of other spellings, under which a store of version 1 may have counted queries.
     pub spelled_keys: Vec<BucketKey>,
+    /// Derived from the search key without what an ID format can add to it or remove from it.
+    pub reduced_key: BucketKey,
+    /// Identifies the ID format under which `key` was derived.
+    pub format_hash: u64,
     pub request: JobRequest,
 }
 
@@ -130,6 +138,7 @@ impl State {
 
 pub struct QueryBudget {
     directory: PathBuf,
+    history: QueryHistory,
     /// A sync blocks the store's writers, so they wait for this lock without blocking the runtime.
     state: Arc<Mutex<State>>,
     group_commit: GroupCommit,
@@ -137,7 +146,12 @@ pub struct QueryBudget {
 
 impl QueryBudget {
     /// A store that cannot be opened refuses every charge, and is tried again later.
-    pub async fn open(directory: &Path, config: QueryBudgetConfig, now: Uptime) -> Self {
+    pub async fn open_or_rebuild(
+        directory: &Path,
+        history: QueryHistory,
+        config: QueryBudgetConfig,
+        now: Uptime,
+    ) -> Self {
         let state = State {
             config,
             store: None,
@@ -147,6 +161,7 @@ impl QueryBudget {
         };
         let budget = Self {
             directory: directory.to_owned(),
+            history,
             state: Arc::new(state.into()),
             group_commit: GroupCommit::default(),
         };
@@ -163,8 +178,10 @@ impl QueryBudget {
             return Ok(state);
         }
         let (directory, config) = (self.directory.clone(), state.config);
+        let history = self.history.clone();
         let reopen_store = move || {
-            let result = Store::open(&directory, config, now);
+            let result = create_missing_store(&directory, config, &history)
+                .and_then(|()| Store::open_existing(&directory, config, now));
             state.reopen_at = result.is_err().then(|| Instant::now() + REOPEN_DELAY);
             let result = result.map_err(|error| BudgetError::Open(directory, error.into()));
             state.store = Some(result.inspect_err(|error| state.last_error = error.to_string())?);
@@ -189,6 +206,11 @@ impl QueryBudget {
         now: Uptime,
     ) -> Result<Result<Charge, Denial>, BudgetError> {
         (self.lock_state(now).await?).access_store(|store| store.charge_query(query, false, now))
+    }
+
+    /// Returns whether the submitter may measure the duration of the lookup for `query`, and counts that.
+    pub async fn count_lookup(&self, query: &Query, now: Uptime) -> Result<bool, BudgetError> {
+        (self.lock_state(now).await?).access_store(|store| store.count_lookup(query, now))
     }
 
     /// Counts the job of `query`. Returns `None` if the reservation covers the charge.
@@ -230,12 +252,12 @@ impl QueryBudget {
         })
     }
 
-    /// Applies the ledger's `answers`, which say whether each span is unused, to the bucket of `key`.
+    /// Applies the ledger's `answers`, which say whether each charge is unused, to the bucket of `key`.
     /// Returns the number of refunded units.
     pub async fn settle_charges(
         &self,
         key: &BucketKey,
-        answers: &[(ContributionSpan, bool)],
+        answers: &[(RefundableCharge, bool)],
         now: Uptime,
     ) -> Result<usize, BudgetError> {
         (self.lock_state(now).await?).access_store(|store| store.settle_charges(key, answers))
@@ -245,7 +267,7 @@ impl QueryBudget {
     pub async fn adopt_charges(
         &self,
         key: &BucketKey,
-        spans: &[ContributionSpan],
+        spans: &[(ContributionSpan, HistoryBounds)],
         now: Uptime,
     ) -> Result<Vec<ContributionSpan>, BudgetError> {
         let mut state = self.lock_state(now).await?;

@@ -7,7 +7,7 @@ use bulwark_protocol::ids::{BankId, NodeId};
 use serde_json::{Value, json};
 
 use crate::{
-    budget::exhaust_budget_of_one_bank,
+    budget::{count_verdicts, exhaust_budget_of_one_bank},
     support::{
         CSV_HEADER, QUERY_COUNT, TIMEOUT, Workspace, build_small_options,
         desk::{Desk, assert_approved, build_request},
@@ -113,6 +113,39 @@ async fn failover_gives_no_more_queries_than_the_budget_and_at_least_one() {
     let metric = "bulwark_agent_bypassed_requests_total";
     assert!(fetch_metric(&cluster, parse_node(SUBMITTER_AGENTS[0]), metric).await > 0.0);
     assert!(read_audit_log(&cluster, agents[1]).contains(&bypassed_job_id.to_string()));
+}
+
+#[tokio::test]
+async fn retry_that_reaches_the_second_agent_costs_no_second_unit() {
+    let workspace = Workspace::acquire().await;
+    let cluster = workspace.start_cluster(build_options()).await;
+    let ([desk, _], agents) = (connect_desks(&cluster, 0), LENDER_AGENTS.map(parse_node));
+    // A slow first agent is bypassed.
+    let (mut key, mut request) = (String::new(), Value::Null);
+    wait_until("only the first agent contributes", async || {
+        key = format!("b-{}", rand::random::<u32>());
+        request = build_request(&key);
+        request["timeout_ms"] = json!(60_000);
+        let job_id = desk.run_check(&key, &request).await.job_id.to_string();
+        agents.map(|agent| read_audit_log(&cluster, agent).contains(&job_id)) == [true, false]
+    })
+    .await;
+    cluster.stop_process(agents[0]).await;
+    let earlier_log = read_audit_log(&cluster, agents[1]);
+    wait_until("the retry reaches the second agent", async || {
+        desk.submit_check(&key, &request).await;
+        read_audit_log(&cluster, agents[1]) != earlier_log
+    })
+    .await;
+    start_agent(&cluster, agents[0]).await;
+    let (mut verdict_count, started_at) = (0, std::time::Instant::now());
+    // After its deadline, the ledger would refund the retry's unit.
+    wait_until("the first agent adopts the charge", async || {
+        verdict_count += count_verdicts(&desk, &key).await;
+        verdict_count >= QUERY_COUNT - 1 || started_at.elapsed() > Duration::from_secs(8)
+    })
+    .await;
+    assert_eq!(verdict_count, QUERY_COUNT - 1);
 }
 
 #[tokio::test]

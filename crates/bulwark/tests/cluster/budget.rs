@@ -2,7 +2,7 @@
 
 use std::{fs, time::Duration};
 
-use bulwark_deploy::{ClusterOptions, Launcher, LocalCluster};
+use bulwark_deploy::{Authority, ClusterOptions, Launcher, LocalCluster};
 use bulwark_harness::shim::{ShimControl, ShimState, install_library};
 use bulwark_protocol::{
     ids::{GroupId, NodeId},
@@ -12,11 +12,14 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use serde_json::{Value, json};
 use tokio::task::JoinSet;
 
-use crate::support::{
-    BINARY, CSV_HEADER, QUERY_COUNT, TIMEOUT, Workspace, build_client, build_small_options,
-    connect_desk,
-    desk::{Desk, assert_approved, build_request},
-    fetch_metric, parse_node, run_successfully, wait_for_fault, wait_until,
+use crate::{
+    revisions::install_selectively,
+    support::{
+        BINARY, CSV_HEADER, QUERY_COUNT, TIMEOUT, Workspace, build_client, build_small_options,
+        connect_desk,
+        desk::{Desk, assert_approved, build_request},
+        fetch_metric, parse_node, run_successfully, wait_for_fault, wait_until,
+    },
 };
 
 /// Submits until the answer is neither 429 nor 503, and returns the problem unless that is 202.
@@ -61,6 +64,12 @@ async fn repeat_until_refused(desk: &Desk, key_prefix: &str, request: &Value) ->
         }
     }
     panic!("{request} has more than {QUERY_COUNT} queries");
+}
+
+/// Uses up the budget for `borrower_id` at `bank-01`, and returns the number of verdicts.
+pub async fn count_verdicts(desk: &Desk, borrower_id: &str) -> usize {
+    let key_prefix = rand::random::<u64>().to_string();
+    (exhaust_budget_of_one_bank(desk, &key_prefix, borrower_id).await).0
 }
 
 async fn start_agent(cluster: &LocalCluster, agent: NodeId) {
@@ -126,7 +135,7 @@ async fn default_budget_locates_a_payment_within_185_dollars() {
 }
 
 #[tokio::test]
-async fn unusable_amount_and_an_unreadable_book_cost_no_budget() {
+async fn unusable_amount_costs_one_unit_in_total_and_an_unreadable_book_none() {
     let workspace = Workspace::acquire().await;
     let directory = workspace.join("positions");
     let replace_book = |rows: &str| {
@@ -155,7 +164,7 @@ async fn unusable_amount_and_an_unreadable_book_cost_no_budget() {
     }
     replace_book(valid_rows);
     tokio::time::sleep(Duration::from_secs(5)).await;
-    let expected = (QUERY_COUNT, "budget_exhausted".into());
+    let expected = (QUERY_COUNT - 1, "budget_exhausted".into());
     assert_eq!(exhaust_budget(&desk, "fixed", "b-1").await, expected);
 
     request["contributors"] = json!(["bank-01"]);
@@ -168,6 +177,7 @@ async fn unusable_amount_and_an_unreadable_book_cost_no_budget() {
         assert_eq!(result.unwrap_err()["reason"], "source_unavailable");
     }
     replace_book(valid_rows);
+    let expected = (QUERY_COUNT, "budget_exhausted".into());
     assert_eq!(exhaust_budget(&desk, "new", "b-2").await, expected);
 }
 
@@ -215,6 +225,55 @@ async fn ids_that_differ_only_in_punctuation_share_one_budget() {
             expected
         );
     }
+}
+
+#[tokio::test]
+async fn change_of_the_id_format_restores_no_query() {
+    let build_format = |pattern| serde_json::from_value(json!({"pattern": pattern})).unwrap();
+    let (workspace, mut options) = (Workspace::acquire().await, build_small_options());
+    options.settings.borrower_id_format = build_format("[0-9]{3}-[0-9]{2}-[0-9]{4}");
+    let cluster = workspace.start_cluster(options).await;
+    let desk = connect_desk(&cluster);
+    assert_eq!(count_verdicts(&desk, "123-45-6789").await, QUERY_COUNT);
+    let mut settings = cluster.get_topology().settings.clone();
+    settings.borrower_id_format = build_format("[0-9]{3}-?[0-9]{2}-?[0-9]{4}");
+    let authority = Authority::open(&cluster.get_directory().join("authority")).unwrap();
+    authority.change_settings(settings).unwrap();
+    cluster.reload_topology().unwrap();
+    install_selectively(&cluster, |_| true).await;
+    for spelling in ["123456789", "123-45-6789"] {
+        let result = exhaust_budget_of_one_bank(&desk, spelling, spelling).await;
+        assert_eq!(result, (0, "budget_exhausted".into()));
+    }
+}
+
+#[tokio::test]
+async fn idempotency_conflict_costs_no_budget() {
+    const TIMEOUT_MS: u64 = 10_000;
+    let workspace = Workspace::acquire().await;
+    let cluster = workspace.start_cluster(build_small_options()).await;
+    let (desk, mut request) = (connect_desk(&cluster), build_request("b-1"));
+    request["timeout_ms"] = json!(TIMEOUT_MS);
+    desk.submit_check("key", &request).await;
+    request["borrower_id"] = json!("b-2");
+    (desk.assert_unprocessable("key", &request, "idempotency_conflict")).await;
+    tokio::time::sleep(Duration::from_millis(TIMEOUT_MS + 2000)).await;
+    assert_eq!(count_verdicts(&desk, "b-2").await, QUERY_COUNT);
+    assert_eq!(count_verdicts(&desk, "b-1").await, QUERY_COUNT - 1);
+}
+
+#[tokio::test]
+async fn replacement_of_the_budget_store_restores_no_query() {
+    let workspace = Workspace::acquire().await;
+    let cluster = workspace.start_cluster(build_small_options()).await;
+    let (desk, agent) = (connect_desk(&cluster), parse_node("bank:bank-01"));
+    assert_eq!(count_verdicts(&desk, "b-1").await, QUERY_COUNT);
+    cluster.stop_process(agent).await;
+    let directory = cluster.get_process(agent).unwrap().data_directory;
+    fs::remove_dir_all(directory.join("query-budget")).unwrap();
+    start_agent(&cluster, agent).await;
+    assert_eq!(count_verdicts(&desk, "b-2").await, QUERY_COUNT);
+    assert_eq!(count_verdicts(&desk, "b-1").await, 0);
 }
 
 #[tokio::test]

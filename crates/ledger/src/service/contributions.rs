@@ -9,8 +9,10 @@ use std::{convert::Infallible, time::Duration};
 use bulwark_consensus::Role;
 use bulwark_protocol::{
     ids::BankId,
+    job::JobHeader,
     ledger_api::{
-        ContributionSpan, ContributionUse, HistoryBounds, MAX_CONTRIBUTION_SPAN_COUNT, ShardSummary,
+        ContributionSpan, ContributionUse, HistoryBounds, JobState, MAX_CONTRIBUTION_SPAN_COUNT,
+        ShardSummary,
     },
 };
 use futures::future::try_join_all;
@@ -141,8 +143,8 @@ impl Ledger {
             self.commit_current_time().await?;
         }
         let log_time = get_log_time();
-        let mut uses = Vec::with_capacity(spans.len());
-        for span in spans {
+        let (mut uses, mut has_later_failure) = (Vec::with_capacity(spans.len()), false);
+        for span in spans.iter().rev() {
             // A submission that met a forwarding rule is repeated at once, and needs its unit back.
             let key = JobKey {
                 bank: submitter,
@@ -151,33 +153,52 @@ impl Ledger {
             let is_final =
                 span.last_deadline < log_time || self.find_forwarding_target(key).await?.is_some();
             uses.push(match is_final {
-                true => self.check_span(contributor, submitter, span).await?,
+                true => {
+                    (self.check_span(contributor, submitter, span, &mut has_later_failure)).await?
+                }
                 false => ContributionUse::Pending,
             });
         }
+        uses.reverse();
         Ok(uses)
     }
 
     /// A job that cannot hold the caller's contribution gets the same answer as an absent one.
+    ///
+    /// `input_out_of_range` shows that a contributor knows the borrower, and a repeat shows nothing more.
+    /// So the last such job of a budget keeps its unit, and is pending until a later one replaces it.
     async fn check_span(
         &self,
         contributor: BankId,
         bank: BankId,
         span: &ContributionSpan,
+        has_later_failure: &mut bool,
     ) -> Result<ContributionUse, RequestError> {
         let job_id = span.job_id;
-        let used_header = match self.look_up_job(JobKey { bank, job_id }).await? {
-            Lookup::Live { record, .. } | Lookup::Terminal(record) => Some(record.header),
-            Lookup::Unopened(_) | Lookup::Absent { .. } => None,
-        };
-        let is_used = used_header.is_some_and(|header| {
+        let has_contribution = |header: &JobHeader| {
             header.contributors.contains(&contributor)
                 && (span.since..=span.last_deadline).contains(&header.deadline)
-        });
+        };
+        let usage = match self.look_up_job(JobKey { bank, job_id }).await? {
+            Lookup::Live { record, .. } | Lookup::Terminal(record)
+                if has_contribution(&record.header) =>
+            {
+                ContributionUse::PossiblyUsed
+            }
+            Lookup::Unopened(record)
+                if has_contribution(&record.header)
+                    && matches!(record.state, JobState::Completed { .. })
+                    && !*has_later_failure =>
+            {
+                *has_later_failure = true;
+                ContributionUse::Pending
+            }
+            _ => ContributionUse::Unused,
+        };
         // Read after the lookup, since the job may have been pruned during it.
         let is_complete = self.shared.core.lock().state.complete_since <= span.since;
-        Ok(match is_complete && !is_used {
-            true => ContributionUse::Unused,
+        Ok(match is_complete {
+            true => usage,
             false => ContributionUse::PossiblyUsed,
         })
     }

@@ -33,7 +33,7 @@ pub fn close_file(path: &Path, time: Timestamp) -> io::Result<()> {
     }
 }
 
-struct LogFile {
+pub struct LogFile {
     name: String,
     date: String,
     needs_compression: bool,
@@ -55,7 +55,7 @@ fn parse_name(name: &str) -> Option<LogFile> {
 }
 
 /// Lists the files in the order of their records.
-fn list_files(directory: &Path) -> io::Result<Vec<LogFile>> {
+pub fn list_files(directory: &Path) -> io::Result<Vec<LogFile>> {
     let names = fs::read_dir(directory)?.map(|entry| Ok(entry?.file_name()));
     let names: BTreeSet<_> = names.collect::<io::Result<_>>()?;
     Ok((names.iter().filter_map(|name| parse_name(name.to_str()?))).collect())

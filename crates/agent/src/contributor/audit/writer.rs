@@ -15,6 +15,7 @@ use tokio::sync::Notify;
 use super::{
     AuditRecord,
     archive::{close_file, select_date},
+    reader::index_file,
 };
 
 /// A file of this length is closed and compressed. It has about 690,000 records.
@@ -29,6 +30,7 @@ struct DayFile {
     day: u64,
     path: PathBuf,
     file: File,
+    is_indexed: bool,
 }
 
 impl DayFile {
@@ -80,12 +82,18 @@ impl Writer {
                 Some(file) if file.day == get_day(time) && file.is_at_path()? => file,
                 _ => self.open_file(time)?,
             };
-            if day_file.file.metadata()?.len() >= self.max_file_length {
+            let length = day_file.file.metadata()?.len();
+            if length >= self.max_file_length {
                 close_file(&day_file.path, time)?;
                 continue;
             }
             day_file.file.write_all(lines)?;
             day_file.file.sync_data()?;
+            // A log rotator can truncate the open file.
+            if !day_file.is_indexed || length == 0 {
+                index_file(&self.directory, &day_file.file)?;
+                day_file.is_indexed = true;
+            }
             // A file that was moved during the write may have been shipped without `lines`.
             if day_file.is_at_path()? {
                 self.file = Some(day_file);
@@ -112,6 +120,11 @@ impl Writer {
         File::open(self.directory.join(".."))?.sync_all()?;
         self.file_opened.notify_one();
         let day = get_day(time);
-        Ok(DayFile { day, path, file })
+        Ok(DayFile {
+            day,
+            path,
+            file,
+            is_indexed: false,
+        })
     }
 }

@@ -5,14 +5,17 @@ use bulwark_protocol::{
     ledger_api::{ContributionSpan, HistoryBounds, MAX_CONTRIBUTION_SPAN_COUNT},
     time::Timestamp,
 };
+use serde::{Deserialize, Serialize};
 
+use super::stored::LevelV2;
 use crate::config::QueryBudgetConfig;
 
 /// Jobs per bucket that can be retried for free, or refunded. It bounds a bucket's size.
 pub const MAX_CHARGE_COUNT: usize = MAX_CONTRIBUTION_SPAN_COUNT;
 
 /// The queries that count at one budget time.
-#[derive(Debug, Clone, Copy, Default, PartialEq)]
+#[derive(Debug, Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
+#[serde(from = "LevelV2", into = "LevelV2")]
 pub struct Level {
     pub query_count: f64,
     pub time: Timestamp,
@@ -47,6 +50,8 @@ pub struct JobCharge {
     pub job_id: JobId,
     /// The ledger time before which no contribution to the job existed.
     pub since: Timestamp,
+    /// No contribution to the job has an earlier deadline.
+    pub first_deadline: Timestamp,
     /// The latest deadline of a contribution to the job, in ledger time.
     pub last_deadline: Timestamp,
     /// The store's floor at the budget time of the charge.
@@ -54,7 +59,44 @@ pub struct JobCharge {
     pub state: ChargeState,
 }
 
+/// A charge as it was when the ledger or another agent was asked about it.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct RefundableCharge {
+    pub span: ContributionSpan,
+    pub first_deadline: Timestamp,
+}
+
 impl JobCharge {
+    fn to_refundable(self) -> Option<RefundableCharge> {
+        (self.state == ChargeState::Refundable).then_some(RefundableCharge {
+            span: ContributionSpan {
+                job_id: self.job_id,
+                since: self.since,
+                last_deadline: self.last_deadline,
+            },
+            first_deadline: self.first_deadline,
+        })
+    }
+
+    /// Extends this charge to `span`, if the ledger evaluates at most one job with the contributions
+    /// of both. Returns whether it did.
+    fn adopt_span(&mut self, span: ContributionSpan, history: HistoryBounds) -> bool {
+        let merged = Self {
+            since: self.since.min(span.since),
+            first_deadline: self.first_deadline.min(span.since),
+            last_deadline: self.last_deadline.max(span.last_deadline),
+            ..*self
+        };
+        // With one last deadline, each agent has made sure that the ledger retains the job until then.
+        let is_adopted = self.job_id == span.job_id
+            && (self.last_deadline == span.last_deadline
+                || merged.covers_retry(span.last_deadline, history));
+        if is_adopted {
+            *self = merged;
+        }
+        is_adopted
+    }
+
     fn add_to_level(&self, level: Level, config: QueryBudgetConfig) -> Level {
         if self.state == ChargeState::InBase {
             return level;
@@ -91,7 +133,7 @@ pub enum Denial {
     /// The job was charged with another deadline, so the request must have `history`.
     NeedsHistory,
     /// No unit is left, unless the ledger proves that one of these jobs was never leased.
-    Exhausted(Vec<ContributionSpan>),
+    Exhausted(Vec<RefundableCharge>),
     /// No unit is left, through no query of this submitter: the share is 0, or the floor fills it.
     NoShare,
 }
@@ -137,6 +179,7 @@ impl Bucket {
             }
             let history = request.history.ok_or(Denial::NeedsHistory)?;
             if request.deadline >= charge.since && charge.covers_retry(request.deadline, history) {
+                charge.first_deadline = charge.first_deadline.min(request.deadline);
                 charge.last_deadline = charge.last_deadline.max(request.deadline);
                 return Ok(query_count);
             }
@@ -144,12 +187,13 @@ impl Bucket {
         if query_count + 1.0 > f64::from(config.max_query_count) {
             return Err(match own_count == 0.0 {
                 true => Denial::NoShare,
-                false => Denial::Exhausted(self.list_refundable_spans()),
+                false => Denial::Exhausted(self.list_refundable_charges()),
             });
         }
         self.charges.push(JobCharge {
             job_id: request.job_id,
             since: request.since.min(request.deadline),
+            first_deadline: request.deadline,
             last_deadline: request.deadline,
             floor,
             state: ChargeState::Refundable,
@@ -165,25 +209,20 @@ impl Bucket {
         }
     }
 
-    fn list_refundable_spans(&self) -> Vec<ContributionSpan> {
-        (self.charges.iter())
-            .filter(|charge| charge.state == ChargeState::Refundable)
-            .map(|charge| ContributionSpan {
-                job_id: charge.job_id,
-                since: charge.since,
-                last_deadline: charge.last_deadline,
-            })
-            .collect()
+    fn list_refundable_charges(&self) -> Vec<RefundableCharge> {
+        (self
+            .charges
+            .iter()
+            .filter_map(|charge| charge.to_refundable()))
+        .collect()
     }
 
-    /// Applies the ledger's answer about `span`, and returns whether a unit was refunded. The answer
-    /// does not apply to a charge whose deadline a retry has extended meanwhile.
-    pub fn settle_charge(&mut self, span: ContributionSpan, is_unused: bool) -> bool {
-        let Some(index) = self.charges.iter().position(|charge| {
-            charge.state == ChargeState::Refundable
-                && (charge.job_id, charge.since, charge.last_deadline)
-                    == (span.job_id, span.since, span.last_deadline)
-        }) else {
+    /// Applies the ledger's answer about `asked`, and returns whether a unit was refunded. The answer
+    /// does not apply to a charge whose deadlines a retry has extended meanwhile.
+    pub fn settle_charge(&mut self, asked: RefundableCharge, is_unused: bool) -> bool {
+        let Some(index) =
+            (self.charges.iter()).position(|charge| charge.to_refundable() == Some(asked))
+        else {
             return false;
         };
         match is_unused {
@@ -193,12 +232,11 @@ impl Bucket {
         is_unused
     }
 
-    /// Makes this bucket's charges also cover those of another agent's `spans` that have the same job
-    /// and last deadline, and returns these. The ledger evaluates at most one job with the contributions
-    /// of both, since it retains such a job until that deadline.
+    /// Makes this bucket's charges also cover those of another agent's `spans` that have the same job,
+    /// and returns these. Each comes with the bounds of its shard.
     pub fn adopt_charges(
         &mut self,
-        spans: &[ContributionSpan],
+        spans: &[(ContributionSpan, HistoryBounds)],
         time: Timestamp,
         config: QueryBudgetConfig,
     ) -> Vec<ContributionSpan> {
@@ -206,14 +244,12 @@ impl Bucket {
         if self.count_queries(time, config) > f64::from(config.max_query_count) {
             return Vec::new();
         }
-        let mut adopt_span = |span: &ContributionSpan| {
-            let charge = (self.charges.iter_mut()).find(|charge| {
-                (charge.job_id, charge.last_deadline) == (span.job_id, span.last_deadline)
-            })?;
-            charge.since = charge.since.min(span.since);
-            Some(*span)
-        };
-        spans.iter().filter_map(&mut adopt_span).collect()
+        (spans.iter())
+            .filter(|&&(span, history)| {
+                (self.charges.iter_mut()).any(|charge| charge.adopt_span(span, history))
+            })
+            .map(|&(span, _)| span)
+            .collect()
     }
 
     /// Adds the queries and jobs of `other`, a bucket of the same borrower. All become final.

@@ -14,7 +14,7 @@ use std::{
 };
 
 use bulwark_node::check_database_files;
-use bulwark_protocol::time::Timestamp;
+use bulwark_protocol::{time::Timestamp, wire};
 use bytes::Bytes;
 use fjall::{
     Database, Keyspace, KeyspaceCreateOptions, PersistMode,
@@ -26,8 +26,9 @@ use fjall::{
 
 use super::{
     BucketKey, BudgetError,
+    annotations::{Annotation, Content, FirstDeadlines},
     bucket::Bucket,
-    stored::{decode_bucket, encode_bucket},
+    stored::{decode_annotation, decode_bucket, encode_annotation, encode_bucket},
 };
 use crate::config::QueryBudgetConfig;
 
@@ -41,8 +42,8 @@ const WORKER_THREAD_COUNT: usize = 2;
 pub const LINK_COUNT: u64 = 1 << 18;
 /// The library reserves the top bit, and panics at a write that would set it.
 const MAX_SEQUENCE_NUMBER: u64 = u64::MAX >> 1;
-/// Charges that share a commit, and so its two links.
-const MAX_STAGED_COUNT: usize = 64;
+/// Records that share a commit, and so its two links. A charge has three.
+const MAX_STAGED_COUNT: usize = 3 * 64;
 /// No bucket's key starts like this: a bank's number, and 48 bits of a keyed hash.
 const LINK_PREFIX: [u8; 8] = [0xff; 8];
 
@@ -51,7 +52,11 @@ fn build_link_key(commit_number: u64) -> Vec<u8> {
     [&LINK_PREFIX[..], &index.to_be_bytes()].concat()
 }
 
-/// Drops the buckets in which no query counts any more, so that no scan has to find them.
+fn build_annotation_key<T: Content>(key: &BucketKey) -> Vec<u8> {
+    [&key[..], &[T::KEY_SUFFIX]].concat()
+}
+
+/// Drops the records in which no query counts any more, so that no scan has to find them.
 #[derive(Clone)]
 pub struct EmptyBucketFilter {
     config: QueryBudgetConfig,
@@ -82,9 +87,13 @@ impl Factory for EmptyBucketFilter {
 impl CompactionFilter for EmptyBucketFilter {
     fn filter_item(&mut self, item: ItemAccessor<'_>, _: &Context) -> CompactionFilterResult {
         let time = Timestamp(self.time_ms.load(Ordering::Relaxed));
+        let count_queries = |value: &[u8]| match item.key().len() > size_of::<BucketKey>() {
+            true => decode_annotation(value)
+                .map(|annotation| annotation.level.drain_until(time, self.config).query_count),
+            false => decode_bucket(value).map(|bucket| bucket.count_queries(time, self.config)),
+        };
         let is_empty = !item.key().starts_with(&LINK_PREFIX)
-            && decode_bucket(&item.value()?)
-                .is_ok_and(|bucket| bucket.count_queries(time, self.config) == 0.0);
+            && count_queries(&item.value()?).is_ok_and(|count| count == 0.0);
         Ok(match is_empty {
             true => Verdict::Remove,
             false => Verdict::Keep,
@@ -92,7 +101,10 @@ impl CompactionFilter for EmptyBucketFilter {
     }
 }
 
-pub fn open_database(directory: &Path, filter: EmptyBucketFilter) -> Result<Database, BudgetError> {
+pub fn open_database(
+    directory: &Path,
+    filter: impl Factory + 'static,
+) -> Result<Database, BudgetError> {
     check_database_files(directory)?;
     let filter: Arc<dyn Factory> = Arc::new(filter);
     let get_filter = move |name: &str| (name == KEYSPACE_NAME).then(|| filter.clone());
@@ -114,8 +126,8 @@ pub struct ChainedBuckets {
     database: Database,
     keyspace: Keyspace,
     commit_count: u64,
-    /// Encoded buckets that the next commit writes. Like a commit without a sync, a crash loses them.
-    staged_buckets: BTreeMap<BucketKey, Bytes>,
+    /// Encoded records that the next commit writes. Like a commit without a sync, a crash loses them.
+    staged_buckets: BTreeMap<Vec<u8>, Bytes>,
 }
 
 impl ChainedBuckets {
@@ -155,17 +167,68 @@ impl ChainedBuckets {
         self.commit_count
     }
 
-    pub fn read_bucket(&self, key: &BucketKey) -> Result<Option<Bucket>, BudgetError> {
-        if let Some(bytes) = self.staged_buckets.get(key) {
-            return Ok(Some(decode_bucket(bytes)?));
+    fn read_value(&self, key: &[u8]) -> Result<Option<Bytes>, BudgetError> {
+        match self.staged_buckets.get(key) {
+            Some(bytes) => Ok(Some(bytes.clone())),
+            None => Ok(self.keyspace.get(key)?.map(Bytes::from_owner)),
         }
-        let bytes = self.keyspace.get(key)?;
-        Ok(bytes.map(|bytes| decode_bucket(&bytes)).transpose()?)
+    }
+
+    pub fn read_bucket(&self, key: &BucketKey) -> Result<Option<Bucket>, BudgetError> {
+        let Some(bytes) = self.read_value(key)? else {
+            return Ok(None);
+        };
+        let mut bucket = decode_bucket(&bytes)?;
+        if let Some(deadlines) = self.read_annotation::<FirstDeadlines>(key)? {
+            deadlines.content.apply_to_bucket(&mut bucket, &bytes);
+        }
+        Ok(Some(bucket))
+    }
+
+    pub fn read_annotation<T: Content>(
+        &self,
+        key: &BucketKey,
+    ) -> Result<Option<Annotation<T>>, BudgetError> {
+        let Some(bytes) = self.read_value(&build_annotation_key::<T>(key))? else {
+            return Ok(None);
+        };
+        let Annotation { level, content } = decode_annotation(&bytes)?;
+        let content = wire::decode(&content)?;
+        Ok(Some(Annotation { level, content }))
+    }
+
+    fn insert_annotation<T: Content>(&mut self, key: &BucketKey, annotation: &Annotation<T>) {
+        (self.staged_buckets).insert(
+            build_annotation_key::<T>(key),
+            encode_annotation(annotation),
+        );
+    }
+
+    fn insert_bucket(&mut self, key: &BucketKey, bucket: &Bucket) {
+        let bytes = encode_bucket(bucket);
+        if let Some(deadlines) = FirstDeadlines::build_annotation(bucket, &bytes) {
+            self.insert_annotation(key, &deadlines);
+        }
+        self.staged_buckets.insert(key.into(), bytes);
     }
 
     /// Makes `bucket` visible to reads at once, and part of the next commit.
     pub fn stage_bucket(&mut self, key: &BucketKey, bucket: &Bucket) -> Result<(), BudgetError> {
-        self.staged_buckets.insert(*key, encode_bucket(bucket));
+        self.insert_bucket(key, bucket);
+        self.commit_if_full()
+    }
+
+    /// Like [`Self::stage_bucket`].
+    pub fn stage_annotation(
+        &mut self,
+        key: &BucketKey,
+        annotation: &Annotation<impl Content>,
+    ) -> Result<(), BudgetError> {
+        self.insert_annotation(key, annotation);
+        self.commit_if_full()
+    }
+
+    fn commit_if_full(&mut self) -> Result<(), BudgetError> {
         match self.staged_buckets.len() < MAX_STAGED_COUNT {
             true => Ok(()),
             false => self.commit_staged_buckets(),
@@ -186,12 +249,14 @@ impl ChainedBuckets {
         removed_keys: &[BucketKey],
     ) -> Result<(), BudgetError> {
         let mut batch = self.database.batch();
+        for (key, bucket) in buckets {
+            self.insert_bucket(key, bucket);
+        }
         // A batch must have each key once, since its entries share one sequence number.
         let mut entries = std::mem::take(&mut self.staged_buckets);
-        entries.extend((buckets.into_iter()).map(|(key, bucket)| (*key, encode_bucket(bucket))));
-        entries.retain(|key, _| !removed_keys.contains(key));
+        entries.retain(|key, _| !removed_keys.iter().any(|removed| key == removed));
         for (key, bytes) in &entries {
-            batch.insert(&self.keyspace, key, &**bytes);
+            batch.insert(&self.keyspace, &**key, &**bytes);
         }
         for key in removed_keys {
             batch.remove(&self.keyspace, key);

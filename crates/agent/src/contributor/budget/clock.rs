@@ -1,12 +1,19 @@
 //! The time by which budgets are restored. No wall clock has a part in it, so no step of one does.
 
-use std::{fs, sync::LazyLock, time::Instant};
+use std::{
+    fs,
+    sync::LazyLock,
+    time::{Duration, Instant},
+};
 
 use bulwark_protocol::time::Timestamp;
+use rustix::time::{ClockId, clock_gettime};
+use xxhash_rust::xxh3::xxh3_128;
 
 /// A reading of the host's monotonic clock. Readings of one boot are comparable across processes.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
 pub struct Uptime {
+    /// Identifies the boot, and the offsets of the time namespace.
     pub boot_id: u128,
     pub elapsed_ms: u64,
 }
@@ -25,13 +32,15 @@ impl Uptime {
         uptime.add_ms(read_at.elapsed().as_millis() as u64)
     }
 
+    /// `/proc/uptime` is not used, since a container's can have an offset that nothing shows.
     fn read_from_kernel() -> Option<Self> {
-        let boot_id = fs::read_to_string("/proc/sys/kernel/random/boot_id").ok()?;
-        let uptime = fs::read_to_string("/proc/uptime").ok()?;
-        let seconds: f64 = uptime.split(' ').next()?.parse().ok()?;
+        let boot_id = fs::read("/proc/sys/kernel/random/boot_id").ok()?;
+        // A kernel without time namespaces has no such file.
+        let offsets = fs::read("/proc/self/timens_offsets").unwrap_or_default();
+        let uptime = Duration::try_from(clock_gettime(ClockId::Boottime)).ok()?;
         Some(Self {
-            boot_id: u128::from_str_radix(&boot_id.trim().replace('-', ""), 16).ok()?,
-            elapsed_ms: (seconds * 1000.0) as u64,
+            boot_id: xxh3_128(&[boot_id, offsets].concat()),
+            elapsed_ms: uptime.as_millis() as u64,
         })
     }
 
@@ -52,8 +61,7 @@ pub struct BudgetClock {
 }
 
 impl BudgetClock {
-    /// Continues a saved clock at `now`. A restarted container keeps the host's `boot_id` and can have
-    /// a lower uptime, from which the clock then runs.
+    /// Continues a saved clock at `now`. If that uptime is lower, the clock runs from there.
     pub fn resume_at(&mut self, now: Uptime) {
         self.advance_to(now);
         self.uptime = now;

@@ -1,16 +1,16 @@
 //! The buckets on disk, and the reservation that covers the charges that are not synced.
 
-use std::{
-    fs::{self, File},
-    io::ErrorKind,
-    path::Path,
-};
+use std::path::Path;
 
-use bulwark_protocol::{ledger_api::ContributionSpan, time::Timestamp};
+use bulwark_protocol::{
+    ledger_api::{ContributionSpan, HistoryBounds},
+    time::Timestamp,
+};
 
 use super::{
     BucketKey, BudgetError, Charge, Query,
-    bucket::{Denial, Level},
+    annotations::{LookupCount, PeakLevel},
+    bucket::{Denial, Level, RefundableCharge},
     chain::{ChainedBuckets, EmptyBucketFilter, open_database},
     checkpoint::{Checkpoint, CheckpointFile, mark_damaged},
     clock::Uptime,
@@ -24,51 +24,6 @@ pub struct Store {
     checkpoint_file: CheckpointFile,
     filter: EmptyBucketFilter,
     config: QueryBudgetConfig,
-}
-
-/// Builds an empty store beside `directory` and renames it, so that no crash leaves half of one.
-fn create_store(
-    directory: &Path,
-    filter: EmptyBucketFilter,
-    floor: Level,
-) -> Result<(), BudgetError> {
-    let temporary_directory = directory.with_extension("new");
-    if temporary_directory.try_exists()? {
-        fs::remove_dir_all(&temporary_directory)?;
-    }
-    ChainedBuckets::open(open_database(&temporary_directory, filter)?)?.sync_to_disk()?;
-    let checkpoint = Checkpoint {
-        floor,
-        ..Checkpoint::default()
-    };
-    checkpoint.create_file(&temporary_directory)?;
-    fs::rename(temporary_directory, directory)?;
-    Ok(File::open(directory.join(".."))?.sync_all()?)
-}
-
-/// Unless `directory` has a store, creates one in which every budget is exhausted.
-pub fn create_exhausted_store(
-    directory: &Path,
-    config: QueryBudgetConfig,
-) -> Result<(), BudgetError> {
-    if has_files(directory)? {
-        return Ok(());
-    }
-    tracing::warn!(
-        "this agent was added to a running bank and has no query-budget/, so its share starts exhausted"
-    );
-    let floor = Level {
-        query_count: config.max_query_count.into(),
-        ..Level::default()
-    };
-    create_store(directory, EmptyBucketFilter::new(config), floor)
-}
-
-fn has_files(directory: &Path) -> Result<bool, BudgetError> {
-    match fs::read_dir(directory) {
-        Err(error) if error.kind() == ErrorKind::NotFound => Ok(false),
-        entries => Ok(entries?.next().is_some()),
-    }
 }
 
 /// Opens or converts the database, and fails unless it has every commit that was synced.
@@ -108,15 +63,12 @@ fn open_buckets(
 
 impl Store {
     /// Opens the store, charges the previous reservation unless it was released, and syncs a new one.
-    pub fn open(
+    pub fn open_existing(
         directory: &Path,
         config: QueryBudgetConfig,
         now: Uptime,
     ) -> Result<Self, BudgetError> {
         let filter = EmptyBucketFilter::new(config);
-        if !has_files(directory)? {
-            create_store(directory, filter.clone(), Level::default())?;
-        }
         let (buckets, mut checkpoint) = open_buckets(directory, filter.clone(), now)?;
         checkpoint.clock.resume_at(now);
         let mut store = Self {
@@ -184,9 +136,33 @@ impl Store {
             query,
             floor.time,
         )?;
-        let result = bucket.charge_job(&query.request, floor, self.config);
-        if is_committed && result.is_ok() {
+        let mut peak = PeakLevel::load(&self.buckets, query)?;
+        let inherited = (peak.get_inherited_level(query)).drain_until(floor.time, self.config);
+        let query_count = floor.query_count.max(inherited.query_count);
+        let has_share = floor.query_count + 1.0 <= f64::from(self.config.max_query_count);
+        let result = match bucket.charge_job(
+            &query.request,
+            Level {
+                query_count,
+                ..floor
+            },
+            self.config,
+        ) {
+            // The submitter's own queries must not read as an outage.
+            Err(Denial::NoShare) if has_share => Err(Denial::Exhausted(Vec::new())),
+            result => result,
+        };
+        if is_committed && let Ok(query_count) = result {
             self.buckets.stage_bucket(&query.key, &bucket)?;
+            peak.record_charge(
+                query,
+                Level {
+                    query_count,
+                    ..floor
+                },
+                self.config,
+            );
+            self.buckets.stage_annotation(&query.reduced_key, &peak)?;
         }
         // This also holds for a retry, which can extend a deadline or overtake the first request's sync.
         let reserved_count = f64::from(self.checkpoint.reserved_query_count);
@@ -198,11 +174,26 @@ impl Store {
         ))
     }
 
+    /// Counts a lookup for `query`, unless its duration must be hidden. Returns whether it was counted.
+    pub fn count_lookup(&mut self, query: &Query, now: Uptime) -> Result<bool, BudgetError> {
+        let previous = self.buckets.read_annotation(&query.key)?;
+        let count = LookupCount::add_lookup(
+            previous,
+            query.request.job_id,
+            self.get_time(now),
+            self.config,
+        );
+        if let Some(count) = &count {
+            self.buckets.stage_annotation(&query.key, count)?;
+        }
+        Ok(count.is_some())
+    }
+
     /// Returns those of another agent's `spans` that the bucket of `key` covers once it is synced.
     pub fn adopt_charges(
         &mut self,
         key: &BucketKey,
-        spans: &[ContributionSpan],
+        spans: &[(ContributionSpan, HistoryBounds)],
         now: Uptime,
     ) -> Result<Vec<ContributionSpan>, BudgetError> {
         let mut bucket = self.buckets.read_bucket(key)?.unwrap_or_default();
@@ -213,16 +204,16 @@ impl Store {
         Ok(adopted_spans)
     }
 
-    /// Applies whether each span is unused, and returns the number of refunded units. It needs no sync,
+    /// Applies whether each charge is unused, and returns the number of refunded units. It needs no sync,
     /// since the ledger can be asked again.
     pub fn settle_charges(
         &mut self,
         key: &BucketKey,
-        answers: &[(ContributionSpan, bool)],
+        answers: &[(RefundableCharge, bool)],
     ) -> Result<usize, BudgetError> {
         let mut bucket = self.buckets.read_bucket(key)?.unwrap_or_default();
         let refunded_count = (answers.iter())
-            .filter(|&&(span, is_unused)| bucket.settle_charge(span, is_unused))
+            .filter(|&&(charge, is_unused)| bucket.settle_charge(charge, is_unused))
             .count();
         self.buckets.commit_buckets([(key, &bucket)], &[])?;
         Ok(refunded_count)

@@ -11,6 +11,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use super::{
+    annotations::{Annotation, Content},
     bucket::{Bucket, ChargeState, JobCharge, Level},
     clock::{BudgetClock, Uptime},
 };
@@ -33,7 +34,7 @@ enum StoredBucket {
 }
 
 #[derive(Serialize, Deserialize)]
-struct LevelV2 {
+pub struct LevelV2 {
     /// `None` is zero, in one byte.
     query_count: Option<f64>,
     time_ms: u64,
@@ -90,9 +91,12 @@ impl From<LevelV2> for Level {
 /// Version 1 did not record a job's last deadline, so none of its charges is refundable.
 pub fn decode_bucket_v1(bytes: &[u8]) -> Result<Bucket, DecodeError> {
     let bucket: BucketV1 = wire::decode(bytes)?;
+    let get_since =
+        |deadline_ms| Timestamp(deadline_ms).subtract_ms((*TIMEOUT_RANGE_MS.end()).into());
     let build_charge = |(job_id, deadline_ms)| JobCharge {
         job_id: JobId(job_id),
-        since: Timestamp(deadline_ms).subtract_ms((*TIMEOUT_RANGE_MS.end()).into()),
+        since: get_since(deadline_ms),
+        first_deadline: get_since(deadline_ms),
         last_deadline: Timestamp(deadline_ms),
         floor: Level::default(),
         state: ChargeState::InBase,
@@ -129,6 +133,7 @@ pub fn decode_bucket(bytes: &[u8]) -> Result<Bucket, DecodeError> {
     let decode_charge = |charge: ChargeV2| JobCharge {
         job_id: JobId(charge.job_id),
         since: Timestamp(charge.since_ms),
+        first_deadline: Timestamp(charge.since_ms),
         last_deadline: Timestamp(charge.since_ms).add_ms(charge.span_ms),
         floor: charge.floor.into(),
         state: match charge.state {
@@ -141,6 +146,23 @@ pub fn decode_bucket(bytes: &[u8]) -> Result<Bucket, DecodeError> {
         base: base.into(),
         charges: charges.into_iter().map(decode_charge).collect(),
     })
+}
+
+/// No variant of [`StoredBucket`], so that the compactions of release b509b2b keep the record.
+const ANNOTATION_TAG: u8 = 127;
+
+pub fn encode_annotation(annotation: &Annotation<impl Content>) -> Bytes {
+    wire::encode(&(
+        ANNOTATION_TAG,
+        annotation.level,
+        wire::encode(&annotation.content),
+    ))
+}
+
+/// Leaves the content encoded.
+pub fn decode_annotation(bytes: &[u8]) -> Result<Annotation<Vec<u8>>, DecodeError> {
+    let (_, level, content): (u8, _, _) = wire::decode(bytes)?;
+    Ok(Annotation { level, content })
 }
 
 pub fn encode_checkpoint(checkpoint: &Checkpoint) -> Bytes {

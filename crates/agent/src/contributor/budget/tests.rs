@@ -8,7 +8,10 @@ use tempfile::{TempDir, tempdir};
 
 use super::{Charge::*, *};
 
+mod annotations;
 mod damage;
+mod flushes;
+mod rebuild;
 mod rules;
 mod shares;
 mod throughput;
@@ -50,11 +53,40 @@ fn build_query(borrower: u32, job: u32) -> Query {
         key: build_key(borrower),
         inherited_keys: Vec::new(),
         spelled_keys: Vec::new(),
+        reduced_key: build_key(borrower),
+        format_hash: 1,
         request: build_request(job),
     }
 }
 
+fn build_history(data_directory: &TempDir, is_added_agent: bool) -> QueryHistory {
+    QueryHistory {
+        audit_directory: data_directory.path().join("audit"),
+        is_added_agent,
+    }
+}
+
+impl Store {
+    /// Opens the store of an agent without an audit log.
+    fn open(directory: &Path, config: QueryBudgetConfig, now: Uptime) -> Result<Self, BudgetError> {
+        create_missing_store(directory, config, &build_history(&tempdir()?, false))?;
+        Self::open_existing(directory, config, now)
+    }
+}
+
 impl QueryBudget {
+    /// Opens the budget of an agent without an audit log.
+    async fn open(directory: &Path, config: QueryBudgetConfig, now: Uptime) -> Self {
+        let data_directory = tempdir().unwrap();
+        Self::open_or_rebuild(
+            directory,
+            build_history(&data_directory, false),
+            config,
+            now,
+        )
+        .await
+    }
+
     /// Charges `query` as a batch of one request does.
     async fn charge_query(
         &self,
@@ -324,7 +356,7 @@ async fn refund_and_extended_deadline_outlast_a_power_loss() {
     let copy = copy_store(&directory);
     let budget = QueryBudget::open(copy.path(), CONFIG, START).await;
     assert_eq!(exhaust_budget(&budget, 1, START).await, 1);
-    let first_span = list_spans(&budget).await[0];
+    let first_span = list_spans(&budget).await[0].span;
     assert_eq!(
         (first_span.job_id, first_span.last_deadline),
         (retry.request.job_id, retry.request.deadline)
@@ -345,6 +377,12 @@ fn compaction_removes_only_empty_buckets() {
     let store = Store::open(directory.path(), CONFIG, end).unwrap();
     let is_stored = |borrower| (store.buckets.read_bucket(&build_key(borrower)).unwrap()).is_some();
     assert_eq!([1, 2, 3].map(is_stored), [false, true, true]);
+    let has_annotation = |borrower| {
+        let peak =
+            (store.buckets).read_annotation::<super::annotations::PeakOrigin>(&build_key(borrower));
+        peak.unwrap().is_some()
+    };
+    assert_eq!([1, 2, 3].map(has_annotation), [false, true, true]);
 }
 
 #[test]

@@ -1,5 +1,7 @@
 //! Damage to any one file of a store.
 
+use std::collections::BTreeSet;
+
 use super::*;
 
 const BORROWER_COUNT: u32 = 3;
@@ -91,6 +93,41 @@ fn no_damage_to_a_file_restores_a_query() {
     }
 }
 
+/// In a large store, an old table is in no journal, and has no current link of the chain.
+#[test]
+fn no_damage_to_a_table_without_links_restores_a_query() {
+    let original = tempdir().unwrap();
+    drop(Store::open(original.path(), CONFIG, START).unwrap());
+    let mut bucket = bucket::Bucket::default();
+    bucket.base.query_count = CONFIG.max_query_count.into();
+    let database = fjall::Database::builder(original.path()).open().unwrap();
+    let keyspace = database.keyspace("buckets-v2", Default::default).unwrap();
+    let mut ingestion = keyspace.start_ingestion().unwrap();
+    for key in BTreeSet::from_iter((0..BORROWER_COUNT).map(build_key)) {
+        ingestion
+            .write(key, &*stored::encode_bucket(&bucket))
+            .unwrap();
+    }
+    ingestion.finish().unwrap();
+    let path = list_files(&keyspace.path().join("tables")).remove(0);
+    drop((keyspace, database));
+
+    let bytes = fs::read(&path).unwrap();
+    let intact = copy_store(&original);
+    let mut store = Store::open(intact.path(), CONFIG, START).unwrap();
+    let result = store.charge_query(&build_query(BORROWER_COUNT, 9), false, START);
+    assert!(result.unwrap().is_ok());
+    check_damage(&original, &path, None, "removed");
+    check_damage(&original, &path, Some(&[]), "emptied");
+    check_damage(&original, &path, Some(&vec![0; bytes.len()]), "zeroed");
+    check_damage(&original, &path, Some(&bytes[..bytes.len() / 2]), "cut");
+    for bit_index in
+        (0..bytes.len() * 8).step_by(std::env::var("STEP").map_or(131, |s| s.parse().unwrap()))
+    {
+        check_bit_flip(&original, &path, bit_index);
+    }
+}
+
 #[test]
 fn no_flipped_bit_in_a_manifest_panics() {
     let original = create_exhausted_store();
@@ -150,7 +187,9 @@ async fn damaged_store_refuses_charges_until_it_is_deleted() {
     let directory = parent.path().join("budget");
     drop(QueryBudget::open(&directory, CONFIG, START).await);
     fs::write(directory.join("version"), "damaged").unwrap();
-    let budget = QueryBudget::open(&directory, CONFIG, START).await;
+    let budget =
+        QueryBudget::open_or_rebuild(&directory, build_history(&parent, false), CONFIG, START)
+            .await;
     assert!((budget.charge_query(&build_query(1, 1), START).await).is_err());
     fs::remove_dir_all(&directory).unwrap();
     tokio::time::sleep(REOPEN_DELAY).await;

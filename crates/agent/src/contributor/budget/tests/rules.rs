@@ -12,12 +12,33 @@ fn build_floor(time_ms: u64) -> Level {
     }
 }
 
-fn build_span(request: &JobRequest) -> ContributionSpan {
-    ContributionSpan {
-        job_id: request.job_id,
-        since: request.since,
-        last_deadline: request.deadline,
+/// Returns the charge of a job whose first request was that of [`build_request`].
+fn build_span(request: &JobRequest) -> RefundableCharge {
+    RefundableCharge {
+        span: ContributionSpan {
+            job_id: request.job_id,
+            since: request.since,
+            last_deadline: request.deadline,
+        },
+        first_deadline: build_request(0).deadline,
     }
+}
+
+#[test]
+fn answer_about_a_later_first_deadline_refunds_nothing() {
+    let (mut bucket, first) = (Bucket::default(), build_request(1));
+    let retry = JobRequest {
+        deadline: first.deadline.subtract_ms(1),
+        history: Some(COMPLETE_HISTORY),
+        ..first
+    };
+    for request in [first, retry] {
+        assert_eq!(bucket.charge_job(&request, build_floor(0), CONFIG), Ok(1.0));
+    }
+    let mut charge = build_span(&first);
+    assert!(!bucket.settle_charge(charge, true));
+    charge.first_deadline = retry.deadline;
+    assert!(bucket.settle_charge(charge, true));
 }
 
 #[test]

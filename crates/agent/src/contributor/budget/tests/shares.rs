@@ -60,7 +60,8 @@ async fn added_agent_gives_no_query_that_the_first_one_may_have_given() {
 
     let copied_directory = copy_store(&first_directory);
     for (directory, unused_count) in [(empty_directory, 0), (copied_directory, 2)] {
-        create_exhausted_store(directory.path(), added_share).unwrap();
+        let history = build_history(&tempdir().unwrap(), true);
+        create_missing_store(directory.path(), added_share, &history).unwrap();
         let added = QueryBudget::open(directory.path(), added_share, START).await;
         assert_eq!(exhaust_budget(&added, 1, START).await, 0);
         assert_eq!(exhaust_budget(&added, 3, START).await, unused_count);
@@ -72,7 +73,7 @@ async fn added_agent_gives_no_query_that_the_first_one_may_have_given() {
 }
 
 #[test]
-fn charge_is_adopted_only_for_the_same_job_and_deadline_and_within_the_share() {
+fn charge_is_adopted_only_for_the_same_job_and_within_the_share() {
     let (mut bucket, request, floor) = (Bucket::default(), build_request(1), Level::default());
     for job in 1..=3 {
         bucket
@@ -96,12 +97,41 @@ fn charge_is_adopted_only_for_the_same_job_and_deadline_and_within_the_share() {
         last_deadline: request.deadline.add_ms(1),
         ..span
     };
-    let spans = [span, other_job, other_deadline];
+    // The ledger may have forgotten a job with the other agent's contribution, or may do so too soon.
+    let recovered = HistoryBounds {
+        complete_since: request.since,
+        retention_ms: None,
+    };
+    let short_retention = HistoryBounds {
+        retention_ms: Some(3900),
+        ..COMPLETE_HISTORY
+    };
+    let spans = [
+        (other_deadline, recovered),
+        (other_deadline, short_retention),
+        (other_job, COMPLETE_HISTORY),
+        (span, recovered),
+    ];
     // Counts from before the split can be in both stores, and exceed one share.
     let small_share = CONFIG.compute_share(1, 2);
     assert_eq!(bucket.adopt_charges(&spans, floor.time, small_share), []);
     assert_eq!(bucket.adopt_charges(&spans, floor.time, CONFIG), [span]);
+    // Either agent can have the later deadline.
+    for span in [other_deadline, span] {
+        let spans = [(span, COMPLETE_HISTORY)];
+        assert_eq!(bucket.adopt_charges(&spans, floor.time, CONFIG), [span]);
+    }
     // Only an answer that also covers the other agent's contributions refunds the unit.
-    assert!(!bucket.settle_charge(own_span, true));
-    assert!(bucket.settle_charge(span, true));
+    for (span, first_deadline, is_refunded) in [
+        (own_span, request.deadline, false),
+        (span, span.since, false),
+        (other_deadline, request.deadline, false),
+        (other_deadline, span.since, true),
+    ] {
+        let charge = RefundableCharge {
+            span,
+            first_deadline,
+        };
+        assert_eq!(bucket.settle_charge(charge, true), is_refunded);
+    }
 }

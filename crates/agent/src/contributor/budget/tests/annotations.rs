@@ -1,0 +1,56 @@
+//! The records beside the buckets.
+
+use super::*;
+
+#[tokio::test]
+async fn budget_continues_across_formats_and_stays_separate_within_one() {
+    let directory = tempdir().unwrap();
+    // The first two are two borrowers. Then the format changes, changes back, and changes again.
+    for (format_hash, borrower, query_count, expected_count) in [
+        (1, 1, 2, 2),
+        (1, 2, 3, 3),
+        (2, 3, 1, 1),
+        (1, 2, 5, 1),
+        (3, 4, 5, 0),
+    ] {
+        let budget = QueryBudget::open(directory.path(), CONFIG, START).await;
+        for index in 0..query_count {
+            let query = Query {
+                reduced_key: build_key(0),
+                format_hash,
+                ..build_query(borrower, rand::random())
+            };
+            let result = budget.charge_query(&query, START).await.unwrap();
+            assert_ne!(result, Err(Denial::NoShare));
+            assert_eq!(
+                result.is_ok(),
+                index < expected_count,
+                "borrower {borrower}"
+            );
+        }
+        budget.close(START).await.unwrap();
+    }
+}
+
+#[tokio::test]
+async fn neither_retries_nor_new_jobs_get_more_unpadded_lookups_than_the_budget() {
+    let directory = tempdir().unwrap();
+    let budget = QueryBudget::open(directory.path(), CONFIG, START).await;
+    let count_lookup = async |borrower, job, now| {
+        budget
+            .count_lookup(&build_query(borrower, job), now)
+            .await
+            .unwrap()
+    };
+    for job in 0..10 {
+        assert_eq!(
+            count_lookup(1, job, START).await,
+            job < CONFIG.max_query_count
+        );
+        assert!(!count_lookup(1, job, START).await);
+    }
+    assert!(count_lookup(2, 0, START).await);
+    let later = START.add_ms(QUERY_LIFETIME_MS);
+    assert!(count_lookup(1, 10, later).await);
+    assert!(!count_lookup(1, 11, later).await);
+}
