@@ -22,7 +22,7 @@ zeroes, cuts and flips every file of a store, and changes each record's sequence
 tests build fjall without those, as a release does.
 
 A damaged store refuses until the operator deletes it. Counting every budget as exhausted would need no operator, but would fail every check for six days.
-Rebuilding from the audit log would be better than both. It is not built: operators remove those files, and a month can be billions of lines.
+Rebuilding from the audit log would be better than both. It was [built later](bug-budget-store-deletion-restores-budgets.md).
 
 ## Time
 
@@ -48,7 +48,7 @@ profile, one run per row, on a machine with a load average of 20 to 30, so the f
 
 I first blamed the growing start time on the load. The cause is in fjall: every write above the memtable's limit queues a request to rotate it, in a
 queue of 1,000, and the worker that rotates then blocks to put the flush into that same queue. With one worker, 1,000 writes during a compaction stop all flushes for
-good, and the journal and the memtable grow without bound. a3fc69a has the same setting. A second worker drains the queue. No test guards this, since it needs that race.
+good, and the journal and the memtable grow without bound. a3fc69a has the same setting. A second worker drains the queue. `memtable_is_flushed_during_a_compaction` guards it.
 
 The scan that removed empty buckets every six hours would read a billion keys at the consortium's rate. A compaction filter drops them instead.
 The audit log, the sealing and the requests between agents are not in these figures. Nothing here divides a budget among several agents of a bank.

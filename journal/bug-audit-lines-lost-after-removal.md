@@ -6,6 +6,10 @@
 
 **Cause.** The agent appends to its open file without checking that it still has a name.
 
-**Fix.** Not fixed yet, and no fix was tried.
+**Fix.** The writer compares the open file's inode with that of its path, before each write and after its sync. If they differ, it opens the path again and
+repeats the write. So an operator who moves the file before shipping it loses nothing, and can get a line twice. Lines that arrive between an operator's
+*copy* and its removal are still lost: the agent cannot know what was copied.
 
-**Test.** `record_after_the_removal_of_the_open_file_is_kept` in `crates/agent/src/contributor/audit.rs` is expected to fail.
+**Test.** `record_after_the_removal_or_the_replacement_of_the_open_file_is_kept` in `crates/agent/src/contributor/audit/tests.rs`.
+
+**Cost.** Five `stat` calls for each batch.

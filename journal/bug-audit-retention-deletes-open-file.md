@@ -7,6 +7,9 @@
 **Cause.** `maintain_files` keeps the newest dates, and so removes the file that was just opened. Reopening it, which would fix
 [LEAK12](bug-audit-lines-lost-after-removal.md), starts the removal again.
 
-**Fix.** Not fixed yet, and no fix was tried.
+**Fix.** A record whose date retention would remove at once goes to the file of the newest date. Sparing only the open file was rejected: it is removed
+as soon as the clock is corrected.
 
-**Test.** `retention_keeps_the_open_file_after_a_backward_clock_step` in `crates/agent/src/contributor/audit.rs` is expected to fail.
+**Test.** `retention_keeps_new_records_during_and_after_a_backward_clock_step` in `crates/agent/src/contributor/audit/tests.rs`.
+
+**Cost.** Such a line's `time` is not on the date of its file.

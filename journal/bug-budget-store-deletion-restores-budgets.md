@@ -7,7 +7,17 @@ about 1 s of audit lines.
 
 **Cause.** The store is not rebuilt from the audit log. A contribution within the reservation does not wait for a sync.
 
-**Fix.** Not fixed yet, and no fix was tried.
+**Fix.** Every audit line is synced before its answer, and has the hash of its budget's key. A missing store is rebuilt from those lines. Operators
+remove audit files, so `audit.index` lists every file that was written, and a missing one counts as if it had exhausted every budget. That also replaces
+the special case for an added agent, whose history is missing from the start.
 
-**Test.** `replacement_of_the_budget_store_restores_no_query` in `crates/bulwark/tests/cluster/known_bugs/budget.rs` is expected to fail. The power loss has no
-test.
+Starting every replaced store exhausted was rejected: the bank would be missing for 10 days, and no consortium-wide check could be approved meanwhile.
+
+**Tests.** `replacement_of_the_budget_store_restores_no_query`, `new_store_counts_audited_contributions_and_is_exhausted_after_a_missing_file`, and
+`no_contribution_leaves_before_its_audit_line_is_synced`, which stalls `fsync`. No real power loss was tried.
+
+**Cost.** Every contribution waits for one `fsync`, which a batch shares. A bank with a stalled disk is now missing from first checks too. A rebuild reads all
+audit files, and counts retries and refunded attempts as queries.
+
+**What remains.** An agent that has lost all of `data/` looks like a new one, and an old copy of the store like a current one. Damage to an audit line
+hides that query from a rebuild.

@@ -7,6 +7,12 @@ check gets `budget_exhausted`.
 
 **Cause.** Contributions are collected before the conflict is known. The ledger counts one as used if any job with its ID has a deadline in its span.
 
-**Fix.** Not fixed yet, and no fix was tried.
+**Fix.** A charge records the earliest deadline of its contributions, and the contributor asks the ledger only about jobs from that deadline on. It then
+checks itself that the history is complete from the first contribution. The deadline is in a record beside the bucket, so b509b2b can still read the store.
 
-**Test.** `idempotency_conflict_costs_no_budget` in `crates/bulwark/tests/cluster/known_bugs/budget.rs` is expected to fail.
+Looking for the saved job before every collection was rejected: it adds a linearizable read to each check.
+
+**Tests.** `idempotency_conflict_costs_no_budget`, `answer_about_a_later_first_deadline_refunds_nothing`.
+
+**Cost.** One more record for each check, and one more read of the ledger for each refund. Conflicts under one key still cost one unit if their deadlines
+enclose the saved job's.

@@ -7,6 +7,9 @@ again.
 
 **Cause.** Under one boot ID, `BudgetClock` counts any increase of the uptime as elapsed time.
 
-**Fix.** Not fixed yet, and no fix was tried.
+**Fix.** The offsets of the time namespace are part of the boot's identity, so a change of them counts as a reboot. The uptime comes from
+`CLOCK_BOOTTIME`, since LXCFS shifts `/proc/uptime` without a namespace.
 
-**Test.** `test_restart_into_a_higher_uptime_restores_no_query` in `tests/known_bugs/test_operations.py` is expected to fail. It needs root.
+**Test.** `test_restart_into_a_higher_uptime_restores_no_query` in `tests/test_agent_storage.py`. It needs root.
+
+**Cost.** The time for which an agent is stopped during its upgrade restores no budget.

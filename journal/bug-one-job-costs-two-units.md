@@ -6,10 +6,13 @@
 
 **Cause.** Each agent charges its own store. The first adopts the second's charge for a bypassed request, but not for a retry that it never saw.
 
-**Fix.** Not fixed yet, and no fix was tried.
+In a second form, both agents charged a job, and a retry then raised the first agent's `last_deadline`, so `adopt_charges` no longer matched. In a third, the
+first agent was unreachable when the second asked, and the ledger's answer made the charge final.
 
-**Test.** `retry_that_reaches_the_second_agent_costs_no_second_unit` in `crates/bulwark/tests/cluster/known_bugs/budget.rs` is expected to fail.
+**Fix.** The first agent adopts any span of the same job if the two spans together pass the test of a free retry, with the ledger's current bounds. Matching
+any span that lies within the charge had been rejected, since at the end of retention it gives two verdicts for one unit; those bounds exclude that. A charge
+stays refundable until every agent with a lower index has answered.
 
-A second form made `second_agent_never_answers_from_a_replaced_book_and_a_rollout_fails_no_check` fail once under load. Both agents charged a job, and a retry
-then raised the first agent's `last_deadline`, so `adopt_charges` no longer matched the second agent's span. Matching any span that lies within the charge was
-rejected: at the end of retention it can give two verdicts for one unit. That test's helper no longer repeats a check that was saved.
+**Tests.** `retry_that_reaches_the_second_agent_costs_no_second_unit`, `charge_is_adopted_only_for_the_same_job_and_within_the_share`.
+
+**Cost.** One read of the ledger for each adoption. After retention or a recovery, nothing proves that the two charges paid for one job, and both stay.

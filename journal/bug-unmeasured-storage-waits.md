@@ -31,8 +31,7 @@ Remembering the time of finished requests was rejected: a bank would stay late a
 
 Two more entries in the meter for each contribution. A bank that loads a large unstaged book is missing from the checks that it used to fail.
 
-## What remains
+## The audit log
 
-The audit log still writes, and syncs at a rollover, on a thread of the runtime. That wait is measured, but blocks the thread.
-
-`test_blocked_audit_write_does_not_block_the_api` shows that the agent's API then stops answering, and is expected to fail.
+It also wrote on the runtime's only thread, so a stalled disk stopped the agent's API and callbacks. It now has a thread of its own, and a write that takes 2 s fails `/readyz`.
+`test_blocked_audit_write_does_not_block_the_api` shows it.

@@ -6,6 +6,11 @@
 
 **Cause.** An unusable row or an ambiguous ID fails the job so that it cannot approve a debtor, and a failed job is refunded.
 
-**Fix.** Not fixed yet, and no fix was tried.
+**Fix.** Of a budget's jobs that ended in `input_out_of_range`, the ledger reports the newest as pending, so it keeps its unit. A verdict costs the same and
+shows more. Repeats show nothing new and are still refunded, so that an unusable row does not lock its borrower out. The fee still returns, as for every signed failure.
 
-**Test.** `unusable_row_shows_no_customer_for_free` in `crates/bulwark/tests/cluster/known_bugs/budget.rs` is expected to fail.
+Keeping the unit only at the bank with the row was rejected: its `budget_exhausted` would name it.
+
+**Test.** `unusable_amount_costs_one_unit_in_total_and_an_unreadable_book_none` in `crates/bulwark/tests/cluster/budget.rs`.
+
+**Cost.** After such failures, a submitter has one query less for that borrower, at each agent that contributed.
