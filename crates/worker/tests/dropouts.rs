@@ -2,11 +2,14 @@
 
 mod support;
 
+use std::{cell::Cell, rc::Rc};
+
 use bulwark_protocol::{
-    ids::{GroupId, WorkerId},
+    ids::{GroupId, NodeId, WorkerId},
+    job::Outcome,
     ledger_api::ReleaseReason,
 };
-use bulwark_worker::Worker;
+use bulwark_worker::{Message, Worker, message::Answer};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use support::{World, get_member, to_duration};
@@ -329,4 +332,37 @@ fn job_keeps_its_attempts_while_restarted_members_wait_for_their_key() {
     }
     world.run_for(to_duration(1500));
     world.check_verdicts();
+}
+
+/// See `journal/bug-refunded-job-yields-verdict.md`.
+#[test]
+#[should_panic(expected = "LEAK18: a member's operator can read the verdict of a refunded job")]
+fn expired_job_shows_no_verdict_to_a_submitter_that_operates_a_member() {
+    let (mut world, outcome) = (World::start(1, 1), Rc::new(Cell::new(None)));
+    let signed_outcome = outcome.clone();
+    world.filter = Box::new(move |_, _, message| match message {
+        Message::Answer(_, Answer::Signature(signature)) => {
+            signed_outcome.set(signed_outcome.get().or(Some(signature.outcome)));
+            false
+        }
+        _ => true,
+    });
+    let job = world.build_job();
+    let secret = &world.cluster.secrets[&NodeId::Agent(job.header.submitter.into())];
+    let key = secret.derive_verdict_key(&job.header);
+    world.submit_job(job);
+    world.run_for(to_duration(world.job_timeout_ms + 1000));
+    assert_eq!(world.ledger.log.state.get_totals().expired_count, 1);
+    let Some(Outcome::Succeeded {
+        masked_verdict,
+        mask_commitment,
+    }) = outcome.get()
+    else {
+        panic!("no member has signed a success");
+    };
+    let verdict = key.unmask_verdict(GroupId(0), 0, masked_verdict, mask_commitment, Some(true));
+    assert!(
+        verdict.is_err(),
+        "LEAK18: a member's operator can read the verdict of a refunded job"
+    );
 }

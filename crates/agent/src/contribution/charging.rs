@@ -69,6 +69,12 @@ impl<'a> BudgetRequest<'a> {
                 &mut released_buffer,
             ),
         ];
+        // Beside a required separator, the key of release b509b2b also kept the optional ones.
+        let (formatted_id, reduced_id) = (borrower_id.as_formatted(), borrower_id.as_reduced());
+        let separated_key = Zeroizing::new(formatted_id.to_lowercase());
+        if reduced_id != formatted_id && reduced_id.contains(|c: char| c.is_ascii_punctuation()) {
+            inherited_keys.insert(0, separated_key.as_bytes());
+        }
         inherited_keys.dedup();
         let mut spellings = vec![submitted_id, &audited_id, borrower_id.as_formatted()];
         spellings.dedup();

@@ -399,7 +399,16 @@ fn stored_formats_keep_their_bytes() {
         "0000000100000000000000000000000000000007\
 8094ebdc03b81701000000000000f03fac0200"
     );
-    assert_eq!(stored::decode_bucket(&bytes).unwrap(), bucket);
+    let deadlines = super::annotations::FirstDeadlines::build_annotation(&bucket, &bytes).unwrap();
+    // Release b509b2b would otherwise remove the annotation as an empty bucket.
+    assert!(stored::decode_bucket(&stored::encode_annotation(&deadlines)).is_err());
+    let mut decoded = stored::decode_bucket(&bytes).unwrap();
+    deadlines
+        .content
+        .apply_to_bucket(&mut decoded, b"another bucket");
+    assert_eq!(decoded.charges[0].first_deadline, LEDGER_TIME);
+    deadlines.content.apply_to_bucket(&mut decoded, &bytes);
+    assert_eq!(decoded, bucket);
 
     let checkpoint = checkpoint::Checkpoint {
         commit_count: 2,

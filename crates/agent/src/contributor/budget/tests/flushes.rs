@@ -8,29 +8,34 @@ use std::{
     thread::sleep,
 };
 
-use fjall::compaction::filter::{CompactionFilter, Context, Factory};
-
-use super::{
-    super::chain::{EmptyBucketFilter, open_database},
-    *,
+use fjall::compaction::filter::{
+    CompactionFilter, CompactionFilterResult, Context, Factory, ItemAccessor, Verdict,
 };
+
+use super::{super::chain::open_database, *};
 
 /// Holds each compaction while `lock` is taken.
 #[derive(Clone, Default)]
-struct BlockingFactory {
+struct BlockingFilter {
     has_started: Arc<AtomicBool>,
     lock: Arc<RwLock<()>>,
 }
 
-impl Factory for BlockingFactory {
+impl Factory for BlockingFilter {
     fn name(&self) -> &str {
         "blocking"
     }
 
-    fn make_filter(&self, context: &Context) -> Box<dyn CompactionFilter> {
+    fn make_filter(&self, _: &Context) -> Box<dyn CompactionFilter> {
+        Box::new(self.clone())
+    }
+}
+
+impl CompactionFilter for BlockingFilter {
+    fn filter_item(&mut self, _: ItemAccessor<'_>, _: &Context) -> CompactionFilterResult {
         self.has_started.store(true, Ordering::SeqCst);
         drop(self.lock.read());
-        EmptyBucketFilter::new(CONFIG).make_filter(context)
+        Ok(Verdict::Keep)
     }
 }
 
@@ -45,15 +50,15 @@ fn wait_until(description: &str, condition: impl Fn() -> bool) {
 /// Otherwise the writes during a compaction fill the workers' queue, and the next flush deadlocks.
 #[test]
 fn memtable_is_flushed_during_a_compaction() {
-    let (directory, factory) = (tempdir().unwrap(), BlockingFactory::default());
-    let database = open_database(directory.path(), factory.clone()).unwrap();
+    let (directory, filter) = (tempdir().unwrap(), BlockingFilter::default());
+    let database = open_database(directory.path(), filter.clone()).unwrap();
     let keyspace = database.keyspace("buckets-v2", Default::default).unwrap();
-    let _guard = factory.lock.write().unwrap();
+    let _guard = filter.lock.write().unwrap();
     let rotate_memtable = || {
         keyspace.insert(build_key(1), []).unwrap();
         assert!(keyspace.rotate_memtable().unwrap());
     };
-    let is_compacting = || factory.has_started.load(Ordering::SeqCst);
+    let is_compacting = || filter.has_started.load(Ordering::SeqCst);
     let is_flushed = || keyspace.sealed_memtable_count() == 0;
     wait_until("a compaction starts", || {
         // The library stalls writes at 20 tables.

@@ -1,4 +1,4 @@
-"""Open bugs of a PostgreSQL source."""
+"""What a submitter's free retries can do to another bank's PostgreSQL source."""
 
 import statistics
 import threading
@@ -6,15 +6,10 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 
-import pytest
 from postgresql import COLUMNS, Server, Source
 from support import generate_id, run_check, submit_check
 
 from bulwark_client import ApiError, OutcomeUnknownError
-
-
-class KnownBugError(Exception):
-    """The only failure that the test of an open bug expects."""
 
 
 def build_slow_query(row_seconds: float) -> str:
@@ -23,7 +18,6 @@ def build_slow_query(row_seconds: float) -> str:
     return f"SELECT {COLUMNS} FROM loans WHERE CASE WHEN borrower = $1 THEN {delay} > 0 END"
 
 
-@pytest.mark.xfail(raises=KnownBugError, strict=False, reason="LEAK13")
 def test_response_time_of_a_retry_shows_no_customer(server: Server, source: Source) -> None:
     def measure_retry_ms(borrower_id: str) -> float:
         arguments = {"borrower_id": borrower_id, "idempotency_key": generate_id()}
@@ -38,11 +32,9 @@ def test_response_time_of_a_retry_shows_no_customer(server: Server, source: Sour
     with source.start_agent(server.build_connection(), build_slow_query(0.03)):
         source.assert_working()
         customer_ms, other_ms = map(measure_retry_ms, ["indebted", "unknown"])
-    if customer_ms > other_ms + 15:
-        raise KnownBugError(f"{customer_ms:.0f} ms for a customer, and {other_ms:.0f} ms otherwise")
+    assert customer_ms <= other_ms + 15
 
 
-@pytest.mark.xfail(raises=KnownBugError, strict=False, reason="LEAK17")
 def test_retries_of_one_bank_fail_no_check_of_another(server: Server, source: Source) -> None:
     thread_count, is_finished = 100, threading.Event()
 
@@ -69,7 +61,5 @@ def test_retries_of_one_bank_fail_no_check_of_another(server: Server, source: So
         try:
             while time.monotonic() < deadline:
                 submit_check(source.other_submitter.client, source.contributor.id, timeout_ms=3000)
-        except (ApiError, OutcomeUnknownError) as error:
-            raise KnownBugError(f"the check of another bank got {error}") from error
         finally:
             is_finished.set()
