@@ -280,9 +280,8 @@ pub struct QueryBudgetConfig {
     /// loss therefore raises every budget. The default is a fifth of `max_query_count`, and at
     /// least 1 if that leaves a query.
     ///
-    /// With 0, every contribution to another bank waits until its charge and its audit record are on
-    /// disk. That costs CPU and latency (journal/agent-power-loss.md), so choose it only if the audit
-    /// log must not lose its last second.
+    /// With 0, every contribution to another bank waits until its charge is on disk. That costs CPU
+    /// and latency (journal/agent-power-loss.md), so choose it only if a crash must cost no budget.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub reserved_query_count: Option<u32>,
 }

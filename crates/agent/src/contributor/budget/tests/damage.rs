@@ -121,9 +121,7 @@ fn no_damage_to_a_table_without_links_restores_a_query() {
     check_damage(&original, &path, Some(&[]), "emptied");
     check_damage(&original, &path, Some(&vec![0; bytes.len()]), "zeroed");
     check_damage(&original, &path, Some(&bytes[..bytes.len() / 2]), "cut");
-    for bit_index in
-        (0..bytes.len() * 8).step_by(std::env::var("STEP").map_or(131, |s| s.parse().unwrap()))
-    {
+    for bit_index in (0..bytes.len() * 8).step_by(131) {
         check_bit_flip(&original, &path, bit_index);
     }
 }
