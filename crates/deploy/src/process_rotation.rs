@@ -34,6 +34,8 @@ pub struct RotationRequest {
     /// The revision that last replaced a holder of the key, whose `install` refuses that revision.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub(crate) replacement_revision: Option<u64>,
+    /// The key that `next_key` replaces, so that the request serves one rotation. Release b509b2b omits it.
+    pub(crate) current_key: Option<String>,
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -46,6 +48,16 @@ pub(crate) enum NextKey {
 }
 
 impl NextKey {
+    /// Returns the key of this kind that `node` has in `topology`, as the topology spells it.
+    pub fn find_current_key(&self, node: NodeId, topology: &Topology) -> Option<String> {
+        match (self, node) {
+            (Self::VerifyingKey(_), NodeId::Agent(id)) => {
+                Some(topology.banks.get(&id.bank)?.verifying_key.to_string())
+            }
+            _ => Some(topology.get_endpoint(node)?.tls_key_digest.to_string()),
+        }
+    }
+
     /// Returns the revision that last replaced `node`, or for a root secret any agent of its bank.
     pub fn find_replacement_revision(&self, node: NodeId, topology: &Topology) -> Option<u64> {
         match (self, node) {
@@ -63,6 +75,7 @@ impl RotationRequest {
             format_version: ROTATION_REQUEST_FORMAT_VERSION,
             name,
             replacement_revision: next_key.find_replacement_revision(name, topology),
+            current_key: next_key.find_current_key(name, topology),
             next_key,
         }
     }

@@ -414,7 +414,6 @@ fn no_other_bank_gets_a_number_that_the_previous_release_removed() {
 }
 
 #[test]
-#[should_panic(expected = "a retired root secret is accepted again")]
 fn no_old_request_readmits_a_key_that_the_previous_release_retired() {
     let directory = tempfile::tempdir().unwrap();
     let (authority, agents) = create_cluster(directory.path());

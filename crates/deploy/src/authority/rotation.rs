@@ -181,6 +181,13 @@ impl Authority {
         match (is_in_use, has_other_request) {
             (true, _) => Err(refuse(&"its key is already in use")),
             (_, true) => Err(refuse(&"another request has a different key for it")),
+            // Release b509b2b kept no list of the keys that it retired.
+            _ if request.current_key != request.next_key.find_current_key(name, topology) => {
+                Err(refuse(
+                    &"it does not name the key in use, so an earlier revision may have retired its key; \
+                  repeat `bulwark install` and `bulwark rotate`, with this release",
+                ))
+            }
             _ => Ok(()),
         }
     }
