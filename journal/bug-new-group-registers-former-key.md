@@ -11,10 +11,13 @@ the new one, which never became ready.
 clusters. A worker refuses to start on another's directory. For a directory of an earlier release, which lacks the file, the leader refuses a key
 that another group of the shard has.
 
-**Tests.** `only_its_writer_loads_the_registered_key` in `crates/worker/src/runtime/registration_file.rs`, and
-`a_group_cannot_register_the_key_of_another` in `crates/ledger/tests/shard/requests.rs`.
+Such a directory from another shard or cluster is recognized by its seed tables, which only their writer's root secret decrypts. Without that proof,
+member 0 registers no stored key, and the group generates one. It fetches no seeds until then, since its next start would take them for the proof.
 
-**Cost.** A replacement worker must start with an empty data directory, as the runbook already said. A directory that only an earlier release has
-used is not recognized in another shard or cluster.
+**Rejected.** Asking the peers whether they hold the key: all five directories can be foreign.
 
-`key_share_of_an_earlier_release_is_refused_in_another_cluster` shows that, and is expected to fail.
+**Tests.** `only_its_writer_loads_the_registered_key` in `crates/worker/src/runtime/registration_file.rs`,
+`a_group_cannot_register_the_key_of_another` in `crates/ledger/tests/shard/requests.rs`, and `crates/worker/tests/foreign_files.rs`.
+
+**Cost.** A replacement worker must start with an empty data directory, as the runbook already said. A group gets a new key if the ledger has lost its
+registration, no member has run this release with it, and member 0 has also lost its seed tables.

@@ -7,7 +7,10 @@ verdict. By reading, a contribution can also serve again after a recovery, and a
 
 **Cause.** Each candidate checks only its own shares of the application.
 
-**Fix.** Not fixed yet, and no fix was tried.
+**Different applications: not fixed, since it needs a new input protocol.** The two sharings are independent and the digests salted, so a candidate's view of such a
+job is its view of an honest one. An equality proof would do: if both degree proofs had the same blinding secrets, their constant terms would be equal exactly for equal
+applications, which each member could check alone. Agents of b509b2b draw them independently, so workers could require that only in the
+[release after](../docs/formats.md#change-a-message) the one that writes it, and it needs its own privacy argument and rank test. It was not built.
 
 **Test.** `both_candidates_evaluate_the_same_application` in `crates/protocol/src/sealing/tests/known_bugs.rs` is expected to fail. It shows that both
 candidates accept such a job. The other two cases have no test.

@@ -10,9 +10,14 @@ retired ended the same way.
 **Fix.** The agent is not ready, and neither submits nor contributes, until the members report its key. Members remember the keys that a revision
 retires, and release a job that has them.
 
-**Test.** `a_bank_with_a_new_root_secret_is_missing_until_the_workers_have_its_key` and `a_job_whose_key_is_retired_after_its_admission_is_released`.
+They forgot those keys at a restart, so the authority now lists them in `key-history.json`. A revision of a b509b2b authority still relies on their memory.
 
-**Cost.** See [the design](revision-agreement.md).
+**Test.** `a_bank_with_a_new_root_secret_is_missing_until_the_workers_have_its_key`, `a_job_whose_key_is_retired_after_its_admission_is_released` and
+`job_whose_key_is_retired_does_not_fail_after_three_restarts`.
 
-`job_whose_key_is_retired_does_not_fail_after_three_restarts` shows that such a job still fails as `input_invalid` if three members restart, and is expected to
-fail.
+**Cost.** See [the design](revision-agreement.md). Each retired key of a bank adds one MAC to the check of each of its inputs.
+
+**Open.** Such a job expires and is refunded, which the wait after `switch` avoids. A lease does not say when its job was admitted, so a member cannot
+tell it from one that a thief of the key has sealed since. Accepting the key for one more job timeout would break the promise that `finish` refuses it. The
+admission time would have to be added to the ledger's and the coordinator's lease messages, which was not tried.
+`a_job_that_is_live_while_its_key_is_retired_succeeds` is expected to fail.

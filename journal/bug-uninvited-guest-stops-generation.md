@@ -6,6 +6,10 @@
 
 **Cause.** A member takes a newer plan from any of its seats, and nothing shows that the coordinator issued it.
 
-**Fix.** Not fixed yet, and no fix was tried.
+**Fix.** Only a message from a member of the plan's group starts an epoch, at a member or at a guest. A guest's messages can overtake it, so they wait
+in a bounded queue until a member names their plan.
 
-**Test.** `epoch_plan_of_an_uninvited_guest_does_not_stop_generation` in `crates/worker/tests/known_bugs.rs` is expected to fail.
+**Tests.** `epoch_plan_of_an_uninvited_guest_does_not_stop_generation` and `messages_of_a_guest_that_overtake_those_of_the_members_stall_no_epoch` in
+`crates/worker/tests/dishonest_peers.rs`.
+
+**Cost.** At most 32 MiB for each worker. A member can still stop its own group.

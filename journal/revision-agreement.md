@@ -31,5 +31,5 @@ a new bank. A bank now contributes only if at most one live member cannot read i
 requests per second between a shard's replicas. None of this was measured. One replica's file now changes the shard's settings without leading.
 
 **What remains.** An agent that installs a removal before any replica refuses its own checks while the removed bank runs, since nothing proves the
-removal to the ledger. A job that is live while its key is retired can expire. Members remember a retired key in memory only, so three that install
-it and restart within that job's timeout would still sign `input_invalid`. Agents and workers of the previous release take no part in the comparison.
+removal to the ledger. A job that is live while its key is retired can expire.
+Agents and workers of the previous release take no part in the comparison.

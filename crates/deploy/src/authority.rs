@@ -60,6 +60,7 @@ impl Authority {
             shard_table: Vec::new(),
             rotation: None,
             removed_banks: BTreeMap::new(),
+            retired_keys: BTreeMap::new(),
             revoked_keys: BTreeSet::new(),
             replacement_revisions: BTreeMap::new(),
         };
@@ -283,6 +284,7 @@ impl Authority {
             (rotation.verifying_keys).retain(|bank, _| topology.banks.contains_key(bank));
             topology.rotation = Some(rotation);
         }
+        topology.record_dropped_keys(&previous);
         previous.validate_successor(&topology)?;
         check_new_keys(&self.directory, &previous, &topology)?;
         record_retired_keys(&self.directory, &previous, &topology)?;

@@ -306,6 +306,7 @@ fn the_topology_file_gains_no_member_that_the_previous_release_refuses() {
     let topology = load_topology(&topology_file, Some(&previous)).unwrap();
     assert!(topology.removed_banks.contains_key(&BankId(0)));
     assert_eq!(topology.revoked_keys.len(), 1);
+    assert_eq!(topology.retired_keys[&BANK].len(), 2);
     assert!(topology.banks[&BANK].secret_lost_at.is_some());
 }
 

@@ -46,7 +46,7 @@ pub enum LedgerRequest {
     /// A request of an earlier shard's leader to the leader: logs the copy, if there is one, of the
     /// caller's rule for this shard. Answered with [`LedgerResponse::RuleCopy`], linearizably.
     SyncRuleCopy(Option<RuleCopy>),
-    /// A worker's keys and policies. Answered like `GetPolicyVersions`. From wire version 5.
+    /// A worker's keys and policies. Answered with [`LedgerResponse::KeysRecorded`]. From wire version 5.
     ReportKeys(Arc<WorkerKeys>),
 }
 
@@ -73,6 +73,13 @@ pub enum LedgerResponse {
     NoCopy,
     /// The newest copy of the rule by which the caller's shard forwards to this one.
     RuleCopy(Option<RuleCopy>),
+    /// The response to [`LedgerRequest::ReportKeys`].
+    KeysRecorded {
+        /// The version in force of each policy, by name.
+        policy_versions: BTreeMap<String, u32>,
+        /// The newest wire version that all replicas of the shard have supported.
+        rules_version: u8,
+    },
 }
 
 /// The leader of one Raft term.
@@ -549,7 +556,8 @@ pub enum GroupResponse {
     /// Jobs that the leader is committing and expects to lease to the group, so that their inputs can be
     /// fetched meanwhile. A poll gets this response only while another one waits.
     UpcomingJobs(Vec<InputLocation>),
-    /// The job whose inputs have this digest, with only the caller's group's part of each position.
+    /// The job whose inputs have this digest. Up to wire version 4 it has only the caller's group's part
+    /// of each position, and so another digest.
     Inputs(Digest, Arc<Job>),
 }
 

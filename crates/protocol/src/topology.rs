@@ -58,6 +58,10 @@ pub struct Topology {
     /// admitted before the shard had the removal, and keep its number from another bank.
     #[serde(skip)]
     pub removed_banks: BTreeMap<BankId, Vec<PublicKey>>,
+    /// The verifying keys that each bank has had and no longer has. They only identify an input that was
+    /// sealed before the change, so that it does not count as invalid.
+    #[serde(skip)]
+    pub retired_keys: BTreeMap<BankId, BTreeSet<PublicKey>>,
     /// The verifying keys of next root secrets that a replaced agent held. No rotation may use them.
     #[serde(skip)]
     pub revoked_keys: BTreeSet<PublicKey>,

@@ -1,7 +1,7 @@
 //! Gets a worker its share of the group's registered key: from disk, by generation or by repair.
 //!
 //! Member 0 starts generation sessions while the ledger has no key. It stores its own share last,
-//! after the four others have confirmed theirs, so any key that it has on disk is safe to register.
+//! after the four others have confirmed theirs, so any key that it has stored is safe to register.
 //! The ledger keeps the first registration; until a member knows it, the member keeps the shares
 //! of its recent sessions.
 //!
@@ -93,6 +93,8 @@ pub struct KeyManager {
     is_registration_lost: bool,
     /// One for each key.
     stored_shares: Vec<KeyShare>,
+    /// The newest key in a key file that another worker may have written. It is never registered.
+    distrusted_key: Option<GroupKey>,
     peers: PeerHoldings,
     /// Whether the peers cannot sign with this member's share, which must then be repaired.
     is_share_unusable: bool,
@@ -120,6 +122,7 @@ impl KeyManager {
             registered_key: None,
             is_registration_lost: false,
             stored_shares: Vec::new(),
+            distrusted_key: None,
             peers: PeerHoldings::default(),
             is_share_unusable: false,
             required_generation: 0,
@@ -139,6 +142,18 @@ impl KeyManager {
     pub fn load_key_file(&mut self, file: &[u8]) -> Result<(), SigningError> {
         self.stored_shares = decode_key_file(self.member, file)?;
         Ok(())
+    }
+
+    /// Declares that the loaded key file may be that of another group. Its shares are used only if
+    /// the ledger or [`Self::load_registered_key`] names their key.
+    pub fn distrust_key_file(&mut self) {
+        self.distrusted_key =
+            (self.stored_shares.last()).map(|share| share.get_group_key().clone());
+    }
+
+    /// Returns whether the key file is distrusted, and the registered key is still unknown.
+    pub fn is_key_file_distrusted(&self) -> bool {
+        self.distrusted_key.is_some() && self.registered_key.is_none()
     }
 
     /// Loads the key of the last [`KeyAction::StoreRegisteredKey`].
@@ -216,9 +231,10 @@ impl KeyManager {
             return self.maintain_share(now_ms, rng);
         }
         if self.member == INITIATOR && matches!(self.registration, Registration::Absent) {
-            if let Some(share) = self.stored_shares.last() {
-                self.actions
-                    .push_back(KeyAction::Register(share.get_group_key().clone()));
+            if let Some(key) = self.stored_shares.last().map(KeyShare::get_group_key)
+                && Some(key) != self.distrusted_key.as_ref()
+            {
+                self.actions.push_back(KeyAction::Register(key.clone()));
                 return Ok(());
             }
             self.renew_session(None, now_ms, rng)?;

@@ -174,7 +174,7 @@ pub struct Plan {
     pub recovery_id: u64,
     /// The three active members, which exchange their shares of every round and then sign.
     pub members: MemberSet,
-    /// Whether they sign the failure `input_invalid` instead, which needs no inputs or blocks.
+    /// Whether they sign the failure `input_invalid` instead, which needs no blocks.
     pub is_rejection: bool,
 }
 
@@ -241,7 +241,8 @@ pub enum Abstention {
     Unreadable,
     /// An input's MAC, commitment or sharing is wrong.
     InvalidInput,
-    /// The deadline has passed by its clock, or its key share does not match the other signers'.
+    /// The deadline has passed by its clock, its key share does not match the other signers', or it
+    /// finds no error in the inputs that it is asked to reject.
     CannotSign,
 }
 

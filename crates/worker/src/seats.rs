@@ -1,7 +1,7 @@
 //! A worker's seats in committees: in its own group's, and as a guest in other groups'.
 
 use std::{
-    collections::{BTreeMap, BTreeSet},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     ops::Range,
     sync::Arc,
     time::Duration,
@@ -28,6 +28,8 @@ use crate::{
 
 /// A guest seat ends this long after the last request.
 const GUEST_SEAT_TIMEOUT: Duration = Duration::from_secs(1);
+/// The oldest of the [`EarlyMessages`] are dropped beyond this size, which stalls their epoch.
+const MAX_EARLY_MESSAGE_BYTES: usize = 32 << 20;
 
 /// Returns the slot of `epoch`. A seat runs one epoch of a group in each of the two slots.
 pub(crate) fn get_epoch_slot(epoch: EpochId) -> bool {
@@ -77,8 +79,29 @@ struct SeatState {
     acknowledged_seats: MemberSet,
 }
 
+/// The messages of guests in epochs that no member of the group has named yet, with their senders.
+#[derive(Default)]
+struct EarlyMessages {
+    messages: VecDeque<(WorkerId, Generation)>,
+    byte_count: usize,
+}
+
+impl EarlyMessages {
+    fn push_message(&mut self, sender: WorkerId, message: Generation) {
+        let count_bytes = |message: &Generation| size_of::<EpochPlan>() + message.payload.len();
+        self.byte_count += count_bytes(&message);
+        self.messages.push_back((sender, message));
+        while self.byte_count > MAX_EARLY_MESSAGE_BYTES
+            && let Some((_, message)) = self.messages.pop_front()
+        {
+            self.byte_count -= count_bytes(&message);
+        }
+    }
+}
+
 #[derive(Default)]
 pub(crate) struct Seats {
+    early_messages: EarlyMessages,
     /// An entry is only ever replaced by a newer epoch, so no epoch gets two sets of keys.
     states: BTreeMap<(GroupId, bool), SeatState>,
     /// From the first request of each guest seat until its end.
@@ -146,7 +169,7 @@ impl Seats {
         context.send(sender, Message::GuestStatus(GuestStatus { load, ..status }));
     }
 
-    /// Returns whether the group's own stock has changed.
+    /// Returns whether the group's own stock has changed. Only a member of a group starts an epoch of it.
     pub(crate) fn handle_generation(
         &mut self,
         context: &mut Context,
@@ -166,10 +189,16 @@ impl Seats {
             .states
             .get(&key)
             .is_none_or(|state| state.plan.epoch < plan.epoch);
+        let mut early_messages = EarlyMessages::default();
         if is_newer
             && plan.seats[own_seat].incarnation == context.incarnation
             && plan.is_valid(&context.topology)
         {
+            if sender.group != plan.group {
+                self.early_messages.push_message(sender, message);
+                return false;
+            }
+            early_messages = std::mem::take(&mut self.early_messages);
             let config = GeneratorConfig {
                 seat: own_seat,
                 points: plan.seats.map(|seat| Fp::new(seat.point)),
@@ -199,14 +228,18 @@ impl Seats {
         else {
             return false;
         };
-        match state.run_generator(context, store, sender_seat, message) {
+        let mut has_changed = match state.run_generator(context, store, sender_seat, message) {
             Ok(has_finished_batch) => is_member && has_finished_batch,
             Err(error) => {
                 tracing::warn!(group = %state.plan.group, %error, "left the epoch");
                 state.generator = None;
                 false
             }
+        };
+        for (sender, message) in early_messages.messages {
+            has_changed |= self.handle_generation(context, store, sender, message);
         }
+        has_changed
     }
 }
 

@@ -8,7 +8,7 @@ use bulwark_protocol::{
     job::Lease,
     ledger_api::{GroupRecord, GroupRequest, GroupResponse},
     policy::PolicySet,
-    sealing::{SeedExchange, Unsealer},
+    sealing::{SeedExchange, Unsealer, trim_job},
     topology::Topology,
 };
 use bulwark_signing::{KeyAction, KeyManager, KeyShare};
@@ -59,6 +59,7 @@ pub struct Worker {
     next_measurement_time: Duration,
     shutdown_time: Option<Duration>,
     utilization: Utilization,
+    accepts_trimmed_jobs: bool,
     was_stocked: bool,
     has_new_input: bool,
 }
@@ -88,6 +89,12 @@ impl Worker {
             &topology,
             seed_file.as_deref(),
         ));
+        // Only this worker's root secret decrypts its seed tables, so they show whose files these are.
+        if !seeds.exchange.has_any_table() {
+            keys.distrust_key_file();
+        }
+        let mut unsealer = Unsealer::new(id, &secret);
+        unsealer.record_retired_keys(&topology, &topology);
         let mut rng = ChaCha20Rng::from_seed(seed);
         let context = Context {
             id,
@@ -110,7 +117,7 @@ impl Worker {
             election: Election::default(),
             store: BlockStore::default(),
             seats: Seats::default(),
-            participant: Participant::new(Unsealer::new(id, &secret), seeds, policies),
+            participant: Participant::new(unsealer, seeds, policies),
             coordinator: None,
             coordinated_term: 0,
             probe_read: None,
@@ -118,6 +125,7 @@ impl Worker {
             next_measurement_time: Duration::ZERO,
             shutdown_time: None,
             utilization: Utilization::default(),
+            accepts_trimmed_jobs: false,
             was_stocked: false,
             has_new_input: true,
         }
@@ -156,7 +164,11 @@ impl Worker {
                 coordinator.handle_upcoming_jobs(&mut self.context, call, jobs)
             }
             (GroupResponse::Inputs(digest, job), Some(coordinator)) => {
-                coordinator.handle_inputs(digest, job)
+                if self.accepts_trimmed_jobs || job.build_manifest().compute_digest() == digest {
+                    coordinator.handle_inputs(digest, trim_job(&job, self.context.id.group).into())
+                } else {
+                    tracing::warn!(%digest, "ignored a fetched job that has another digest");
+                }
             }
             (GroupResponse::Reported { lost_tokens }, Some(coordinator)) => {
                 coordinator.handle_reported(&self.context, call, &lost_tokens)
@@ -212,6 +224,12 @@ impl Worker {
     /// Replaces the approved policies.
     pub fn set_policies(&mut self, policies: Arc<PolicySet>) {
         self.participant.set_policies(policies);
+    }
+
+    /// Sets whether the shard can have a replica of wire version 4, which returns only a part of a job.
+    /// The digest of such a part cannot be verified.
+    pub fn set_accepts_trimmed_jobs(&mut self, accepts_trimmed_jobs: bool) {
+        self.accepts_trimmed_jobs = accepts_trimmed_jobs;
     }
 
     /// Announces that the worker leaves, so that the others take over its roles.
@@ -439,7 +457,11 @@ impl Worker {
         }
         self.update_keys();
         self.liveness.update_suspicions(&mut self.context);
-        (self.participant.seeds).send_requests(&mut self.context, self.liveness.get_live_members());
+        // At the next start, a stored table would pass a foreign key file as this worker's.
+        if !self.keys.is_key_file_distrusted() {
+            (self.participant.seeds)
+                .send_requests(&mut self.context, self.liveness.get_live_members());
+        }
         self.update_own_state();
         if now >= self.next_measurement_time {
             self.next_measurement_time = now + MEASUREMENT_INTERVAL;

@@ -6,7 +6,7 @@ use bulwark_mpc::field::Fp;
 use bulwark_protocol::{
     GROUP_SIZE,
     ids::{BankId, Digest, GroupId},
-    job::{FailureReason, Job, Outcome},
+    job::{FailureReason, Job, JobHeader, Outcome},
     keys::RootSecret,
     ledger_api::ReleaseReason,
 };
@@ -19,8 +19,7 @@ const SHORTEST_FIELD_LENGTH: usize = 8;
 /// A sealed input ends with one MAC for each member.
 const MAC_LENGTH: usize = 12;
 
-#[track_caller]
-fn assert_failure(world: &mut World, job: Job, expected: FailureReason) {
+fn run_job_without_verdict(world: &mut World, job: Job) -> JobHeader {
     let mut previous_filter = std::mem::replace(&mut world.filter, Box::new(|_, _, _| true));
     world.filter = Box::new(move |sender, recipient, message| {
         assert!(!has_round(message, VERDICT_ROUND));
@@ -29,7 +28,21 @@ fn assert_failure(world: &mut World, job: Job, expected: FailureReason) {
     let header = job.header.clone();
     world.submit_job(job);
     world.run_for(to_duration(200));
+    header
+}
+
+#[track_caller]
+fn assert_failure(world: &mut World, job: Job, expected: FailureReason) {
+    let header = run_job_without_verdict(world, job);
     assert_eq!(world.get_outcome(&header), Outcome::Failed(expected));
+}
+
+#[track_caller]
+fn assert_release(world: &mut World, job: Job) {
+    world.ledger.releases.clear();
+    let header = run_job_without_verdict(world, job);
+    assert_eq!(world.ledger.releases, [ReleaseReason::Unsupported]);
+    assert!(!world.ledger.results.contains_key(&header.job_id));
 }
 
 /// Makes the agents seal to keys that the first `member_count` members do not have.
@@ -132,6 +145,9 @@ fn three_members_evaluate_only_an_unaltered_contribution() {
             world.filter = Box::new(|_, _, _| true);
             world.submit_job(job);
             world.check_verdicts();
+        } else if mac_member.is_some() {
+            // The other two members cannot tell this member's finding from a lie.
+            assert_release(&mut world, job);
         } else {
             assert_failure(&mut world, job, FailureReason::InputInvalid);
         }
@@ -218,4 +234,23 @@ fn job_whose_inputs_are_lost_expires_and_is_fetched_no_longer() {
     let fetch_count = world.ledger.fetch_count;
     world.run_for(to_duration(5000));
     assert!(fetch_count > 1 && world.ledger.fetch_count == fetch_count);
+}
+
+#[test]
+fn jobs_whose_inputs_are_lost_leave_the_lease_slots_to_other_jobs() {
+    let mut world = World::start(3, 1);
+    world.job_timeout_ms = 60_000;
+    for _ in 0..world.config.max_lease_count + 8 {
+        let job = world.build_job();
+        world.submit_job(job);
+    }
+    world.ledger.inputs.clear();
+    world.jobs.clear();
+    world.run_for(to_duration(6000));
+    world.job_timeout_ms = 3000;
+    world.run_load(to_duration(400));
+    world.check_verdicts();
+    world.job_timeout_ms = 10_000;
+    world.run_load(to_duration(400));
+    world.check_verdicts();
 }

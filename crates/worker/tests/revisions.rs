@@ -85,3 +85,72 @@ fn a_job_whose_third_reader_has_restarted_gets_blocks_that_this_reader_holds() {
     });
     world.check_verdicts();
 }
+
+#[test]
+fn job_whose_key_is_retired_does_not_fail_after_three_restarts() {
+    let mut world = World::start(1, 1);
+    world.job_timeout_ms = 60_000;
+    let job = world.build_job();
+    let previous = world.cluster.topology.clone();
+    let key = RootSecret::generate(&mut world.rng).derive_verifying_key();
+    world
+        .cluster
+        .topology
+        .banks
+        .get_mut(&CONTRIBUTOR)
+        .expect("a member")
+        .verifying_key = key;
+    world.cluster.topology.record_dropped_keys(&previous);
+    let topology = Arc::new(world.cluster.topology.clone());
+    for offset in 0..5 {
+        world.call_worker(world.get_follower(offset), |worker, _| {
+            worker.set_topology(topology.clone())
+        });
+    }
+    (1..=3).for_each(|offset| world.boot_worker(world.get_follower(offset)));
+    world.run_for(to_duration(2000));
+    world.submit_job(job);
+    world.run_for(to_duration(2000));
+    assert_released(&world);
+}
+
+/// See `journal/bug-job-uses-up-its-leases.md`.
+#[test]
+#[should_panic(
+    expected = "RESULT26: the job has no result, although three members can read it again"
+)]
+fn a_job_succeeds_once_its_third_reader_has_returned() {
+    let mut world = World::start(6, 1);
+    world.job_timeout_ms = 60_000;
+    world.pause_worker(world.get_follower(3), to_duration(1000));
+    submit_after_revision(&mut world, &[1, 2], |topology| {
+        drop(topology.banks.remove(&CONTRIBUTOR))
+    });
+    world.run_for(to_duration(3000));
+    assert!(
+        !world.ledger.results.is_empty(),
+        "RESULT26: the job has no result, although three members can read it again"
+    );
+}
+
+/// See `journal/bug-replaced-agent-fails-valid-checks.md`.
+#[test]
+#[should_panic(expected = "RESULT7: a job that was admitted under a valid key has no result")]
+fn a_job_that_is_live_while_its_key_is_retired_succeeds() {
+    let mut world = World::start(7, 1);
+    let job = world.build_job();
+    world.submit_job(job);
+    let mut topology = world.cluster.topology.clone();
+    let key = RootSecret::generate(&mut world.rng).derive_verifying_key();
+    (topology.banks.entry(CONTRIBUTOR)).and_modify(|entry| entry.verifying_key = key);
+    for offset in 0..5 {
+        world.call_worker(world.get_follower(offset), |worker, _| {
+            worker.set_topology(topology.clone().into())
+        });
+    }
+    world.run_for(to_duration(1000));
+    assert!(
+        !world.ledger.results.is_empty(),
+        "RESULT7: a job that was admitted under a valid key has no result"
+    );
+}

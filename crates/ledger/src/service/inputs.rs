@@ -7,7 +7,6 @@ use bulwark_protocol::{
     ids::{BankId, Digest, GroupId},
     job::Job,
     ledger_api::{GroupResponse, LedgerResponse},
-    sealing::trim_job,
     time::Timestamp,
 };
 use futures::{FutureExt, future::join_all};
@@ -84,7 +83,7 @@ impl Ledger {
         (self.shared.core.lock().state.get_time()).max(estimate.subtract_ms(2 * skew_bound_ms))
     }
 
-    /// Returns the part of the inputs with `digest` that is sealed to `group`.
+    /// Returns the whole job with `digest` to its candidate `group`, which verifies that digest.
     pub(super) async fn serve_inputs(
         &self,
         group: GroupId,
@@ -98,8 +97,10 @@ impl Ledger {
             "group {group} is not a candidate of the job"
         );
         metrics::counter!("bulwark_ledger_input_fetches_total").increment(1);
-        let job = Arc::new(trim_job(&job, group));
-        Ok(LedgerResponse::Group(GroupResponse::Inputs(digest, job)))
+        Ok(LedgerResponse::Group(GroupResponse::Inputs(
+            digest,
+            Arc::new(job),
+        )))
     }
 
     /// Tells the leader that the inputs with `digests` are durable here. It asks if this message is lost.

@@ -280,7 +280,10 @@ impl Ledger {
             }
             (NodeId::Worker(worker), LedgerRequest::ReportKeys(keys)) => {
                 self.record_worker_keys(worker, keys);
-                Ok(LedgerResponse::PolicyVersions(self.list_policy_versions()))
+                Ok(LedgerResponse::KeysRecorded {
+                    policy_versions: self.list_policy_versions(),
+                    rules_version: self.get_rules_version(),
+                })
             }
             (NodeId::Agent(agent), LedgerRequest::Bank(request)) => {
                 (self.handle_bank_request(agent, request).await).map(LedgerResponse::Bank)

@@ -2,11 +2,12 @@
 //!
 //! A member derives the master seeds of its own two sets, and asks its peers for the other four. Any
 //! holder answers, so a new table needs all five members once, and a lost one any three others.
+//! It compares each set with both other holders, in every boot, and announces no table that one disputes.
 
-use std::{array, fmt};
+use std::{array, collections::BTreeMap, fmt};
 
 use aws_lc_rs::aead::{AES_256_GCM, Aad, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
-use bulwark_mpc::seeded_sharing::{MEMBER_SEED_COUNT, OWN_SEED_COUNT, list_seed_indexes};
+use bulwark_mpc::seeded_sharing::{OWN_SEED_COUNT, list_seed_indexes};
 use rand::{CryptoRng, Rng};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use zeroize::Zeroizing;
@@ -60,6 +61,8 @@ pub struct SeedExchange {
     table_digest: Digest,
     /// By member. Empty if the topology does not list this worker's sealing key.
     member_keys: Vec<PublicKey>,
+    /// The sets, each with a holder that has not sent the seeds in `table`, and whether it has sent others.
+    unconfirmed_sets: BTreeMap<(u8, u8), bool>,
 }
 
 /// Returns the column of the set `seed_index` in the table of `member`, if it is in that set.
@@ -113,6 +116,7 @@ impl SeedExchange {
             table: SeedTable::default(),
             table_digest: Digest::default(),
             member_keys: Vec::new(),
+            unconfirmed_sets: BTreeMap::new(),
         };
         exchange.set_topology(topology);
         exchange
@@ -133,10 +137,19 @@ impl SeedExchange {
         self.member_keys =
             Vec::from_iter(members.into_iter().flatten().map(|entry| entry.sealing_key));
         self.table = self.tables.find_table(id).cloned().unwrap_or_default();
+        self.unconfirmed_sets.clear();
         if self.member_keys.get(usize::from(worker.member)) != Some(&sealing_key) {
             self.member_keys.clear();
+            return;
         }
-        if self.member_keys.is_empty() || self.table.id == id.0 {
+        for &seed_index in &list_seed_indexes(worker.member.into())[OWN_SEED_COUNT..] {
+            let seed_index = seed_index as u8;
+            let holders = (0..GROUP_SIZE as u8).filter(|&member| {
+                member != worker.member && find_column(member, seed_index).is_some()
+            });
+            (self.unconfirmed_sets).extend(holders.map(|member| ((seed_index, member), false)));
+        }
+        if self.table.id == id.0 {
             return;
         }
         self.table.id = id.0;
@@ -163,32 +176,38 @@ impl SeedExchange {
         &self.tables
     }
 
-    /// Returns the ID of the current topology's table, once it is complete.
-    pub fn get_table_id(&self) -> Option<SeedTableId> {
-        let id = SeedTableId(self.table.id);
-        self.tables.find_table(id).map(|_| id)
+    /// Returns whether there is a complete table of any topology.
+    pub fn has_any_table(&self) -> bool {
+        !self.tables.0.is_empty()
     }
 
-    /// Returns a request to each other holder of each missing set. Repeat them until there are none.
+    /// Returns whether the current topology's table is complete.
+    pub fn has_current_table(&self) -> bool {
+        self.tables.find_table(SeedTableId(self.table.id)).is_some()
+    }
+
+    /// Returns whether a holder's seeds differ from this member's. Either can be wrong.
+    pub fn is_table_disputed(&self) -> bool {
+        self.unconfirmed_sets
+            .values()
+            .any(|&is_disputed| is_disputed)
+    }
+
+    /// Returns the ID of the current topology's table, if it is complete and not disputed.
+    pub fn get_table_id(&self) -> Option<SeedTableId> {
+        (self.has_current_table() && !self.is_table_disputed())
+            .then_some(SeedTableId(self.table.id))
+    }
+
+    /// Returns a request to each holder that has not confirmed a set. Repeat them until there are none.
     pub fn list_requests(&self) -> Vec<(u8, SeedMessage)> {
-        let mut requests = Vec::new();
-        for column in OWN_SEED_COUNT..MEMBER_SEED_COUNT {
-            if self.table.columns[column].len() == self.table.banks.len() {
-                continue;
-            }
-            let seed_index = list_seed_indexes(self.worker.member.into())[column] as u8;
-            let holders = (0..GROUP_SIZE as u8).filter(|&member| {
-                member != self.worker.member && find_column(member, seed_index).is_some()
-            });
-            requests.extend(
-                holders.map(|member| (member, self.wrap_payload(Payload::Request(seed_index)))),
-            );
-        }
-        requests
+        (self.unconfirmed_sets.keys())
+            .map(|&(seed_index, member)| (member, self.wrap_payload(Payload::Request(seed_index))))
+            .collect()
     }
 
     /// Handles a message that the transport has authenticated as that of member `peer`, and returns
-    /// the response. If it changes [`Self::get_table_id`], store the file before announcing that.
+    /// the response. If it changes [`Self::has_current_table`], store the file before announcing the table.
     pub fn handle_message(
         &mut self,
         peer: u8,
@@ -216,9 +235,15 @@ impl SeedExchange {
                 let column = &mut self.table.columns[find_common_column(seed_index)?];
                 if column.is_empty() && seeds.len() == self.table.banks.len() {
                     column.extend_from_slice(&seeds);
-                    if self.table.is_complete() {
-                        self.tables.insert_table(self.table.clone());
-                    }
+                }
+                if *column == *seeds {
+                    self.unconfirmed_sets.remove(&(seed_index, peer));
+                } else if let Some(is_disputed) = self.unconfirmed_sets.get_mut(&(seed_index, peer))
+                {
+                    *is_disputed = true;
+                }
+                if self.table.is_complete() && !self.has_current_table() {
+                    self.tables.insert_table(self.table.clone());
                 }
                 None
             }
@@ -261,7 +286,6 @@ mod tests {
     };
 
     #[test]
-    #[should_panic(expected = "LEAK24: the repaired table has a wrong master seed")]
     fn repair_accepts_no_wrong_master_seed_from_one_member() {
         let rng = &mut ChaCha8Rng::seed_from_u64(1);
         let mut cluster = TestCluster::new(6, 1, rng);
@@ -279,7 +303,7 @@ mod tests {
         }
         assert!(
             repair_table(&mut exchanges) != Some(false),
-            "LEAK24: the repaired table has a wrong master seed"
+            "the repaired table has a wrong master seed"
         );
     }
 }

@@ -61,8 +61,8 @@ pub struct Unsealer {
     sealing_key: AgreementKey,
     /// By bank and index of its verifying key, which a topology change can replace. `None` if that is invalid.
     share_keys: HashMap<(BankId, usize), (PublicKey, Option<ShareKeys>)>,
-    /// The keys that each bank's last change of keys has retired. Live jobs can still have them.
-    retired_keys: HashMap<BankId, Vec<ShareKeys>>,
+    /// By bank and verifying key, the keys that revisions have retired. Live jobs can still have them.
+    retired_keys: HashMap<BankId, HashMap<PublicKey, Option<ShareKeys>>>,
 }
 
 impl Unsealer {
@@ -76,19 +76,19 @@ impl Unsealer {
         }
     }
 
-    /// Remembers the banks' keys that `previous` has and `next` lacks, only to recognize their inputs.
+    /// Remembers the keys that `next` lists as retired, only to recognize their inputs. A revision of
+    /// release b509b2b lists none, so those that `previous` has and `next` lacks count too.
     pub fn record_retired_keys(&mut self, previous: &Topology, next: &Topology) {
-        for &bank in previous.banks.keys() {
-            let keys = Vec::from_iter(
-                (previous.list_unsealing_keys(bank))
-                    .filter(|&key| next.list_unsealing_keys(bank).all(|other| other != key))
-                    .filter_map(|key| {
-                        (self.build_key_context(bank, key)).agree_as_worker(&self.sealing_key)
-                    }),
-            );
-            if (previous.list_unsealing_keys(bank)).ne(next.list_unsealing_keys(bank)) {
-                self.retired_keys.insert(bank, keys);
-            }
+        let listed_keys = (next.retired_keys.iter())
+            .flat_map(|(&bank, keys)| keys.iter().map(move |&key| (bank, key)));
+        for (bank, key) in listed_keys.chain(next.list_dropped_keys(previous)) {
+            let context = self.build_key_context(bank, key);
+            (self.retired_keys.entry(bank).or_default().entry(key))
+                .or_insert_with(|| context.agree_as_worker(&self.sealing_key));
+        }
+        // A removed bank can return with its keys.
+        for (&bank, keys) in &mut self.retired_keys {
+            keys.retain(|&key, _| next.list_unsealing_keys(bank).all(|other| other != key));
         }
     }
 
@@ -201,8 +201,9 @@ impl Unsealer {
         body_digest: &Digest,
         mac: &[u8],
     ) -> Result<&ShareKeys, UnsealError> {
-        let mut retired_keys = self.retired_keys.get(&bank).into_iter().flatten();
-        let is_retired_key = retired_keys.any(|keys| keys.is_valid_mac(body_digest, mac));
+        let is_retired_key = (self.retired_keys.get(&bank)).is_some_and(|keys| {
+            (keys.values().flatten()).any(|keys| keys.is_valid_mac(body_digest, mac))
+        });
         if is_retired_key {
             return Err(UnsealError::MissingKey(bank));
         }

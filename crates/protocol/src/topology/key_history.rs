@@ -22,6 +22,8 @@ pub const KEY_HISTORY_FILE: &str = "key-history.json";
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct KeyHistory {
     removed_banks: BTreeMap<BankId, Vec<PublicKey>>,
+    #[serde(default)]
+    retired_keys: BTreeMap<BankId, BTreeSet<PublicKey>>,
     revoked_keys: BTreeSet<PublicKey>,
     replacement_revisions: BTreeMap<NodeId, u64>,
     secret_lost_at: BTreeMap<BankId, Timestamp>,
@@ -43,6 +45,7 @@ impl Topology {
     pub fn build_key_history(&self) -> KeyHistory {
         KeyHistory {
             removed_banks: self.removed_banks.clone(),
+            retired_keys: self.retired_keys.clone(),
             revoked_keys: self.revoked_keys.clone(),
             replacement_revisions: self.replacement_revisions.clone(),
             secret_lost_at: (self.banks.iter())
@@ -54,6 +57,7 @@ impl Topology {
     /// Replaces those fields. `history` can be of another revision, so `banks` decides who is a member.
     pub fn with_key_history(mut self, history: KeyHistory) -> Self {
         self.removed_banks = history.removed_banks;
+        self.retired_keys = history.retired_keys;
         self.revoked_keys = history.revoked_keys;
         self.replacement_revisions = history.replacement_revisions;
         for (bank, entry) in &mut self.banks {
@@ -61,6 +65,24 @@ impl Topology {
             entry.secret_lost_at = history.secret_lost_at.get(bank).copied();
         }
         self
+    }
+
+    /// Iterates over the banks' keys that unseal inputs under `previous`, and not under this topology.
+    pub fn list_dropped_keys(&self, previous: &Self) -> impl Iterator<Item = (BankId, PublicKey)> {
+        (previous.banks.keys())
+            .flat_map(|&bank| {
+                previous
+                    .list_unsealing_keys(bank)
+                    .map(move |key| (bank, key))
+            })
+            .filter(|&(bank, key)| self.list_unsealing_keys(bank).all(|other| other != key))
+    }
+
+    /// Adds the keys that this topology drops from `previous` to `retired_keys`.
+    pub fn record_dropped_keys(&mut self, previous: &Self) {
+        for (bank, key) in Vec::from_iter(self.list_dropped_keys(previous)) {
+            self.retired_keys.entry(bank).or_default().insert(key);
+        }
     }
 
     /// Returns the revision that last replaced an agent of `bank`.

@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use bulwark_protocol::{
     ids::{Digest, FencingToken},
     job::{BlockRange, InputLocation, Job, Lease},
-    ledger_api::GroupRequest,
+    ledger_api::{GroupRequest, MAX_BATCH_COUNT},
 };
 
 use crate::context::Context;
@@ -14,6 +14,8 @@ use crate::context::Context;
 const FETCH_TIMEOUT: Duration = Duration::from_millis(500);
 /// Longer than a lease lasts without a renewal.
 const RETRY_INTERVAL: Duration = Duration::from_millis(1750);
+/// Keeps an offer's `max_lease_count` within the ledger's limit.
+const MAX_IDLE_LEASE_COUNT: usize = MAX_BATCH_COUNT / 4;
 
 struct Fetch {
     start_time: Duration,
@@ -96,6 +98,19 @@ impl Fetches {
 
     pub(super) fn list_ranges(&self) -> impl Iterator<Item = (FencingToken, BlockRange)> + Clone {
         (self.0.values().flat_map(|fetch| &fetch.lease)).map(|lease| (lease.token, lease.blocks))
+    }
+
+    /// Counts the leases that are renewed although their fetch has timed out. They cause no work, and can
+    /// last until their deadlines, so each adds a slot to the offer.
+    pub(super) fn count_idle_leases(&self) -> u32 {
+        let is_idle = |fetch: &&Fetch| {
+            fetch.timeout_count > 0 && fetch.lease.as_ref().is_some_and(|lease| lease.attempt > 0)
+        };
+        self.0
+            .values()
+            .filter(is_idle)
+            .take(MAX_IDLE_LEASE_COUNT)
+            .count() as u32
     }
 
     /// A job's first lease lapses after one timeout, so that the other candidate gets a job whose holders

@@ -278,7 +278,8 @@ impl Coordinator {
         let offer = match signers.is_quorum() {
             true => Offer {
                 ranges: assessment.ranges,
-                max_lease_count: count_lease_slots(&context.config, min_round_trip),
+                max_lease_count: count_lease_slots(&context.config, min_round_trip)
+                    + self.fetches.count_idle_leases(),
             },
             false => Offer::default(),
         };

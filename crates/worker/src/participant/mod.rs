@@ -16,7 +16,7 @@ use bulwark_protocol::{
     ids::{Digest, FencingToken},
     job::Lease,
     policy::PolicySet,
-    sealing::{UnsealError, Unsealer},
+    sealing::{InputShares, UnsealError, Unsealer},
     topology::Topology,
 };
 use bulwark_signing::KeyShare;
@@ -95,8 +95,20 @@ impl Participant {
     ) -> Result<(), Abstention> {
         let (token, key) = (lease.token, key.ok_or(Abstention::NoBlocks)?);
         let session = self.get_session(context, token);
+        if session.has_started_plan(plan.id, context.id.member) {
+            return Ok(());
+        }
         let lease = session.lease.get_or_insert(lease).clone();
-        if !plan.is_rejection && session.evaluation.is_none() {
+        if plan.is_rejection {
+            let has_finding = session.is_contradicted()
+                || matches!(
+                    self.unseal_inputs(context, &lease),
+                    Err(Abstention::InvalidInput | Abstention::Unreadable)
+                );
+            if !has_finding {
+                return Err(Abstention::CannotSign);
+            }
+        } else if session.evaluation.is_none() {
             let evaluation = self.start_evaluation(context, store, &lease, plan.recovery_id)?;
             self.get_session(context, token).evaluation = Some(evaluation);
         }
@@ -127,8 +139,27 @@ impl Participant {
         recovery_id: u64,
     ) -> Result<Evaluation, Abstention> {
         let circuit = self.get_circuit(lease).ok_or(Abstention::Unsupported)?;
-        let mut inputs = self
-            .unsealer
+        let mut inputs = self.unseal_inputs(context, lease)?;
+        let blocks = store
+            .bind_range(lease.blocks, recovery_id)
+            .ok_or(Abstention::NoBlocks)?;
+        let shares = std::mem::take(&mut *inputs.shares);
+        let (challenge, input_digest) = (lease.challenge.0, inputs.input_digest.0);
+        let evaluator = Evaluator::new(circuit, shares, blocks, challenge, input_digest)
+            .map_err(|_| Abstention::Unsupported)?;
+        Ok(Evaluation::new(
+            evaluator,
+            inputs.mask_commitment,
+            inputs.is_consistent,
+        ))
+    }
+
+    fn unseal_inputs(
+        &mut self,
+        context: &Context,
+        lease: &Lease,
+    ) -> Result<InputShares, Abstention> {
+        self.unsealer
             .unseal_job(
                 &context.topology,
                 self.seeds.exchange.get_tables(),
@@ -143,19 +174,7 @@ impl Participant {
                     UnsealError::MissingKey(_) => Abstention::Unsupported,
                     UnsealError::MissingTable(_) => Abstention::MissingTable,
                 }
-            })?;
-        let blocks = store
-            .bind_range(lease.blocks, recovery_id)
-            .ok_or(Abstention::NoBlocks)?;
-        let shares = std::mem::take(&mut *inputs.shares);
-        let (challenge, input_digest) = (lease.challenge.0, inputs.input_digest.0);
-        let evaluator = Evaluator::new(circuit, shares, blocks, challenge, input_digest)
-            .map_err(|_| Abstention::Unsupported)?;
-        Ok(Evaluation::new(
-            evaluator,
-            inputs.mask_commitment,
-            inputs.is_consistent,
-        ))
+            })
     }
 
     fn get_circuit(&mut self, lease: &Lease) -> Option<Arc<Circuit>> {

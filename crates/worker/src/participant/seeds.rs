@@ -24,7 +24,7 @@ impl Seeds {
     /// Returns whether this member lacks a table that a live member announces, and can get it: from three
     /// holders, or from all members. Otherwise the group reports no table, and new jobs need none.
     pub(crate) fn is_table_missing(&self, context: &Context, liveness: &Liveness) -> bool {
-        if self.exchange.get_table_id().is_some() {
+        if self.exchange.has_current_table() {
             return false;
         }
         let live_members = liveness.get_live_members();
@@ -35,7 +35,7 @@ impl Seeds {
         holders.is_quorum() || (!holders.is_empty() && live_members == MemberSet::ALL)
     }
 
-    /// Asks the `live_members` for the seeds that the table lacks, and a member that has just appeared at once.
+    /// Asks the `live_members` for the seeds that they have not confirmed, and a member that has just appeared at once.
     pub(crate) fn send_requests(&mut self, context: &mut Context, live_members: MemberSet) {
         if std::mem::replace(&mut self.live_members, live_members) != live_members {
             self.next_request_time = Duration::ZERO;
@@ -59,11 +59,18 @@ impl Seeds {
         member: u8,
         message: SeedMessage,
     ) {
-        let table_id = self.exchange.get_table_id();
+        let had_table = self.exchange.has_current_table();
+        let was_disputed = self.exchange.is_table_disputed();
         if let Some(response) = (self.exchange).handle_message(member, message, &mut context.rng) {
             context.send_to_member(member, Message::Seeds(response));
         }
-        if self.exchange.get_table_id() != table_id {
+        if self.exchange.is_table_disputed() && !was_disputed {
+            tracing::warn!(
+                member,
+                "the member has other master seeds, so the seed table is withdrawn"
+            );
+        }
+        if self.exchange.has_current_table() && !had_table {
             let file = self.exchange.encode_file(&mut context.rng);
             context.outputs.push_back(Output::StoreSeedTables(file));
         }

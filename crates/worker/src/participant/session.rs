@@ -57,7 +57,16 @@ impl Session {
         self.plans.entry(id).or_default()
     }
 
-    /// Draws nonces for `plan`. All that the earlier plans have sent is repeated, since any of it may have been lost.
+    /// Returns whether a peer has accepted another consistency polynomial than this member.
+    pub(super) fn is_contradicted(&self) -> bool {
+        (self.evaluation.as_ref()).is_some_and(|evaluation| evaluation.is_contradicted(&self.inbox))
+    }
+
+    pub(super) fn has_started_plan(&self, id: PlanId, own_member: u8) -> bool {
+        (self.plans.get(&id)).is_some_and(|state| state.commitments.contains_key(&own_member))
+    }
+
+    /// Draws nonces for a new `plan`. All that the earlier plans have sent is repeated, since any of it may have been lost.
     pub(super) fn start_plan(
         &mut self,
         context: &mut Context,
@@ -67,9 +76,6 @@ impl Session {
         plan: Plan,
     ) {
         let (own_member, state) = (context.id.member, self.get_plan(plan.id));
-        if state.commitments.contains_key(&own_member) {
-            return;
-        }
         let nonces = key.generate_nonces(&mut context.rng);
         state
             .commitments

@@ -20,11 +20,18 @@ const RETRY_INTERVAL: Duration = Duration::from_millis(100);
 
 type PolicyVersions = BTreeMap<String, u32>;
 
+/// What one replica has last answered.
+#[derive(Default)]
+struct Response {
+    policy_versions: PolicyVersions,
+    /// Zero while the replica does not answer, since it may return with an older release and backup.
+    rules_version: u8,
+}
+
 /// Reports until it is dropped.
 pub(super) struct KeyReporter {
     keys: watch::Sender<Arc<WorkerKeys>>,
-    /// The versions in force, from each replica's newest response.
-    responses: Vec<watch::Receiver<PolicyVersions>>,
+    responses: Vec<watch::Receiver<Response>>,
     _tasks: JoinSet<()>,
 }
 
@@ -32,7 +39,7 @@ impl KeyReporter {
     pub(super) fn start(network: &Network, shard: ShardId, keys: WorkerKeys) -> Self {
         let (keys, mut tasks) = (watch::Sender::new(Arc::new(keys)), JoinSet::new());
         let responses = Vec::from_iter((0..REPLICA_COUNT as u8).map(|replica| {
-            let (sender, receiver) = watch::channel(PolicyVersions::new());
+            let (sender, receiver) = watch::channel(Response::default());
             let peer = NodeId::Ledger(ReplicaId { shard, replica });
             tasks.spawn(report_keys_forever(
                 network.clone(),
@@ -58,9 +65,16 @@ impl KeyReporter {
     pub(super) fn get_policy_versions(&self) -> PolicyVersions {
         let mut in_force = PolicyVersions::new();
         for response in &self.responses {
-            raise_versions(&mut in_force, response.borrow().clone());
+            raise_versions(&mut in_force, response.borrow().policy_versions.clone());
         }
         in_force
+    }
+
+    /// Returns the newest wire version that all replicas are known to support, or zero.
+    pub(super) fn get_rules_version(&self) -> u8 {
+        (self.responses.iter()).fold(0, |version, response| {
+            version.max(response.borrow().rules_version)
+        })
     }
 }
 
@@ -68,7 +82,7 @@ async fn report_keys_forever(
     network: Network,
     peer: NodeId,
     mut keys: watch::Receiver<Arc<WorkerKeys>>,
-    response: watch::Sender<PolicyVersions>,
+    response: watch::Sender<Response>,
 ) {
     let call_replica =
         |request, timeout| network.call(peer, Channel::Ledger, wire::encode(&request), timeout);
@@ -77,9 +91,15 @@ async fn report_keys_forever(
         let report = LedgerRequest::ReportKeys(keys.borrow_and_update().clone());
         if network.get_wire_version(peer, Channel::Ledger) >= SETTINGS_WIRE_VERSION
             && let Ok(bytes) = call_replica(report, CALL_TIMEOUT).await
-            && let Ok(LedgerResponse::PolicyVersions(versions)) = wire::decode(&bytes)
+            && let Ok(LedgerResponse::KeysRecorded {
+                policy_versions,
+                rules_version,
+            }) = wire::decode(&bytes)
         {
-            response.send_replace(versions);
+            response.send_replace(Response {
+                policy_versions,
+                rules_version,
+            });
             // The poll fails as soon as the replica stops, and so loses the report.
             let poll = LedgerRequest::WatchLeader {
                 known_term: u64::MAX,
@@ -89,6 +109,8 @@ async fn report_keys_forever(
                 _ = call_replica(poll, CALL_TIMEOUT + Duration::from_millis(REPORT_INTERVAL_MS.into())) => {}
                 _ = keys.changed() => {}
             }
+        } else {
+            response.send_modify(|response| response.rules_version = 0);
         }
         retry_timer.await;
     }

@@ -39,6 +39,8 @@ const STATUS_INTERVAL: Duration = Duration::from_millis(100);
 const MAX_BULK_BACKLOG_BYTES: usize = 64 << 20;
 /// The first wire version with [`Message::ProbeRequest`].
 const PROBE_WIRE_VERSION: u8 = 5;
+/// The first wire version in which [`GroupResponse::Inputs`] has the whole job.
+const WHOLE_JOB_WIRE_VERSION: u8 = 5;
 
 /// Runs the worker of `context` until it is told to shut down.
 pub async fn run(context: NodeContext) -> Result<()> {
@@ -270,6 +272,9 @@ impl Runtime {
             let sealing_key = self.node.root_secret.borrow().derive_sealing_key();
             (self.key_reporter).replace_keys(WorkerKeys::new(sealing_key, &topology, &policies));
         }
+        (self.worker).set_accepts_trimmed_jobs(
+            self.key_reporter.get_rules_version() < WHOLE_JOB_WIRE_VERSION,
+        );
         let metrics = tokio::runtime::Handle::current().metrics();
         let busy_time = (0..metrics.num_workers())
             .map(|index| metrics.worker_total_busy_duration(index))

@@ -4,14 +4,14 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use bulwark_ledger::{
     command::{Command, CommandResult},
-    state::{Event, LeaseCursors, Parameters},
+    state::{Event, LeaseCursors, LoggedJob, Parameters},
     testing::TestLog,
 };
 use bulwark_protocol::{
     ids::{Digest, GroupId, JobId, SeedTableId, WorkerId},
-    job::{Job, SignedResult},
+    job::{InputLocation, Job, SignedResult},
     ledger_api::{GroupRecord, GroupRequest, GroupResponse, JobState, PolledLeases, ReleaseReason},
-    sealing::trim_job,
+    wire::WIRE_VERSION,
 };
 use bulwark_worker::LedgerCall;
 
@@ -22,6 +22,8 @@ pub struct Ledger {
     /// Each with the time of its decision.
     pub results: BTreeMap<JobId, (SignedResult, Duration)>,
     pub releases: Vec<ReleaseReason>,
+    /// While it is `Some`, it takes the reported results instead of the state machine.
+    pub withheld_results: Option<Vec<SignedResult>>,
     pub report_count: u64,
     pub fetch_count: u64,
     pub responses: Vec<(WorkerId, LedgerCall, GroupResponse)>,
@@ -42,6 +44,7 @@ impl Ledger {
         };
         // As on a leader, tokens follow the time, so a restored state repeats none.
         let parameters = Parameters {
+            version: WIRE_VERSION,
             tokens_per_ms: 1024,
             ..Parameters::INITIAL
         };
@@ -50,6 +53,7 @@ impl Ledger {
             log,
             results: BTreeMap::new(),
             releases: Vec::new(),
+            withheld_results: None,
             report_count: 0,
             fetch_count: 0,
             responses: Vec::new(),
@@ -89,11 +93,15 @@ impl Ledger {
 
     /// Logs `job` with `group` as its only candidate.
     pub fn submit_job(&mut self, now: Duration, group: GroupId, job: Job) {
-        let mut logged_job = job.clone();
-        logged_job.header.candidates = vec![group];
-        let submission = self.log.build_submission(logged_job);
-        let digest = submission.job.inputs.unwrap().digest;
-        self.inputs.insert(digest, trim_job(&job, group).into());
+        let mut manifest = job.build_manifest();
+        let inputs = InputLocation {
+            digest: manifest.compute_digest(),
+            holder_mask: 0b111,
+        };
+        manifest.header.candidates = vec![group];
+        let mut submission = self.log.build_submission(job.clone());
+        submission.job = LoggedJob::new(&manifest, Some(inputs)).into();
+        self.inputs.insert(inputs.digest, job.into());
         let result = self.append_entry(now, &[Command::Submit(submission)]);
         assert_eq!(result, Some(CommandResult::Admitted));
     }
@@ -134,7 +142,10 @@ impl Ledger {
                 previous_term,
                 incarnation,
             },
-            GroupRequest::Report(report) => {
+            GroupRequest::Report(mut report) => {
+                if let Some(results) = &mut self.withheld_results {
+                    results.extend(report.completions.drain(..).map(|entry| entry.1));
+                }
                 self.report_count += 1;
                 self.releases
                     .extend(report.releases.iter().map(|entry| entry.1));

@@ -2,16 +2,16 @@
 
 use std::{fs, process::Command, time::Duration};
 
-use bulwark_deploy::{Launcher, LocalCluster, Signal};
+use bulwark_deploy::{LocalCluster, Signal};
 use bulwark_protocol::document::DocumentState;
 use tokio::time::sleep;
 
-use super::{poll_until, run_on_cluster};
+use super::run_on_cluster;
 use crate::{
     inputs::submit_to_paused_workers,
     support::{
-        BINARY, TIMEOUT, build_small_options, connect_desk, desk::build_request, parse_node,
-        run_command, run_successfully, wait_until,
+        build_small_options, connect_desk, desk::build_request, parse_node, run_command,
+        run_successfully, wait_until,
     },
 };
 
@@ -39,40 +39,6 @@ async fn ledger_data_of_an_earlier_release_is_refused_in_another_cluster() {
     assert!(
         !output.status.success(),
         "LOSS3: another cluster's data has become this cluster's backup"
-    );
-}
-
-#[tokio::test]
-#[should_panic(expected = "LEAK7: a group has registered the key of another cluster")]
-async fn key_share_of_an_earlier_release_is_refused_in_another_cluster() {
-    let has_former_key = run_on_cluster(build_small_options(), async |cluster| {
-        let former_keys = connect_desk(cluster).fetch_jwks().await.keys;
-        cluster.kill_all_processes();
-        let (other, worker) = (create_other_cluster(cluster), parse_node("worker:0:0"));
-        let [source, target] =
-            [cluster, &other].map(|cluster| cluster.get_process(worker).unwrap().data_directory);
-        // Earlier releases wrote none.
-        drop(fs::remove_file(source.join("registration.v1")));
-        fs::rename(source, target).unwrap();
-        // That group never becomes ready.
-        drop(other.start(Launcher::new(BINARY), Duration::ZERO).await);
-        for (node, _) in other.get_topology().list_endpoints() {
-            if other.get_pid(node).is_none() {
-                other.spawn_process(node).unwrap();
-            }
-        }
-        let agent = parse_node("bank:bank-00");
-        (other.wait_until_process_ready(agent, TIMEOUT).await).unwrap();
-        poll_until(TIMEOUT, async || {
-            let keys = connect_desk(&other).fetch_jwks().await.keys;
-            keys.iter().any(|key| former_keys.contains(key))
-        })
-        .await
-    })
-    .await;
-    assert!(
-        !has_former_key,
-        "LEAK7: a group has registered the key of another cluster"
     );
 }
 

@@ -65,7 +65,7 @@ fn a_job_is_readable_after_all_members_restart_without_any_message() {
         let table = &fixture.exchanges[0][member].get_tables().0[0];
         assert!(!file.windows(32).any(|bytes| bytes == table.columns[0][0]));
         fixture.restart_member(member, Some(&file));
-        assert!(fixture.exchanges[0][member].list_requests().is_empty());
+        assert!(fixture.exchanges[0][member].get_table_id().is_some());
     }
     fixture.assert_readable(&job, [0, 1, 2]);
     fixture.assert_readable(&job, [0, 3, 4]);

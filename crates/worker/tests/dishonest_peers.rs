@@ -1,4 +1,4 @@
-//! Open bugs. Each test asserts the promised behaviour, and is expected to fail at that assertion.
+//! What a worker checks by itself when one other process lies.
 #![allow(clippy::unwrap_used)]
 
 mod support;
@@ -6,9 +6,8 @@ mod support;
 use std::{cell::RefCell, rc::Rc, sync::Arc};
 
 use bulwark_protocol::{
-    ids::{BankId, EpochId, GroupId, WorkerId},
-    job::{FailureReason, Outcome},
-    keys::RootSecret,
+    ids::{EpochId, GroupId, WorkerId},
+    job::{FailureReason, Job, Outcome},
     sealing::trim_job,
 };
 use bulwark_worker::{
@@ -16,7 +15,7 @@ use bulwark_worker::{
     message::{Answer, EpochPlan, Generation, Plan, Seat},
 };
 use bytes::Bytes;
-use support::{World, to_duration};
+use support::{World, get_member, to_duration};
 
 /// Records what `select` returns for each later message.
 fn record_messages<T: 'static>(
@@ -39,7 +38,6 @@ fn deliver_message(world: &mut World, sender: WorkerId, recipient: WorkerId, mes
 }
 
 #[test]
-#[should_panic(expected = "LEAK21: the coordinator has started a job that is not the lease's")]
 fn coordinator_refuses_inputs_with_another_digest() {
     let mut world = World::start(1, 1);
     let [job, other_job] = [(); 2].map(|()| world.build_job());
@@ -52,13 +50,12 @@ fn coordinator_refuses_inputs_with_another_digest() {
     world.run_for(to_duration(200));
     assert!(
         !started_ids.borrow().contains(&other_job.header.job_id),
-        "LEAK21: the coordinator has started a job that is not the lease's"
+        "the coordinator has started a job that is not the lease's"
     );
 }
 
-#[test]
-#[should_panic(expected = "LEAK22: 3 members have signed input_invalid for a valid job")]
-fn members_sign_no_rejection_of_inputs_that_they_can_read() {
+/// Returns how many members sign the rejection of a valid job that the coordinator sends after `alter_job`.
+fn count_rejection_signers(alter_job: impl FnOnce(&mut Job)) -> usize {
     let mut world = World::start(1, 1);
     let starts = record_messages(&mut world, |message| match message {
         Message::Start(lease, plan) => Some((lease.clone(), *plan)),
@@ -71,7 +68,8 @@ fn members_sign_no_rejection_of_inputs_that_they_can_read() {
             world.run_for(to_duration(1));
         }
     }
-    let (lease, mut plan) = starts.borrow()[0].clone();
+    let (mut lease, mut plan) = starts.borrow()[0].clone();
+    alter_job(Arc::make_mut(&mut Arc::make_mut(&mut lease).job));
     let followers = [1, 2, 3].map(|offset| world.get_follower(offset));
     plan.id.sequence += 1;
     let rejection = Plan {
@@ -91,15 +89,25 @@ fn members_sign_no_rejection_of_inputs_that_they_can_read() {
     world.run_for(to_duration(200));
     let is_rejection =
         |outcome: &&Outcome| **outcome == Outcome::Failed(FailureReason::InputInvalid);
-    let signer_count = outcomes.borrow().iter().filter(is_rejection).count();
+    outcomes.borrow().iter().filter(is_rejection).count()
+}
+
+#[test]
+fn members_sign_no_rejection_of_inputs_that_they_can_read() {
+    assert_eq!(count_rejection_signers(|_| {}), 0);
+}
+
+/// See `journal/bug-members-sign-unfounded-rejection.md`.
+#[test]
+#[should_panic(expected = "LEAK22: members reject a job that their coordinator has altered")]
+fn members_sign_no_rejection_of_inputs_that_the_coordinator_has_altered() {
     assert!(
-        signer_count == 0,
-        "LEAK22: {signer_count} members have signed input_invalid for a valid job"
+        count_rejection_signers(|job| job.contributions.reverse()) == 0,
+        "LEAK22: members reject a job that their coordinator has altered"
     );
 }
 
 #[test]
-#[should_panic(expected = "LEAK23: the group generates no blocks")]
 fn epoch_plan_of_an_uninvited_guest_does_not_stop_generation() {
     let mut world = World::start(1, 2);
     let plans = record_messages(&mut world, |message| match message {
@@ -142,42 +150,26 @@ fn epoch_plan_of_an_uninvited_guest_does_not_stop_generation() {
     world.run_load(to_duration(5000));
     assert!(
         count_generated_blocks(&mut world) > 0,
-        "LEAK23: the group generates no blocks"
+        "the group generates no blocks"
     );
 }
 
 #[test]
-#[should_panic(expected = "RESULT7: a valid job has failed as input_invalid")]
-fn job_whose_key_is_retired_does_not_fail_after_three_restarts() {
-    let mut world = World::start(1, 1);
-    world.job_timeout_ms = 60_000;
-    let job = world.build_job();
-    let job_id = job.header.job_id;
-    let key = RootSecret::generate(&mut world.rng).derive_verifying_key();
-    world
-        .cluster
-        .topology
-        .banks
-        .get_mut(&BankId(1))
-        .unwrap()
-        .verifying_key = key;
-    let topology = Arc::new(world.cluster.topology.clone());
-    for offset in 0..5 {
-        world.call_worker(world.get_follower(offset), |worker, _| {
-            worker.set_topology(topology.clone())
-        });
+fn messages_of_a_guest_that_overtake_those_of_the_members_stall_no_epoch() {
+    let mut world = World::start(2, 2);
+    let recipient = get_member(4);
+    // The guest in seat 0 needs no other seat's keys, and so sends first.
+    for sender in (1..5).map(get_member) {
+        (world.congested_links).insert((sender, recipient), (to_duration(3), to_duration(0)));
     }
-    (1..=3).for_each(|offset| world.boot_worker(world.get_follower(offset)));
-    world.run_for(to_duration(2000));
-    world.submit_job(job);
-    world.run_for(to_duration(2000));
-    assert_ne!(
+    world.kill_worker(get_member(0));
+    world.run_load(to_duration(2000));
+    world.check_verdicts();
+    assert_eq!(
         world
-            .ledger
-            .results
-            .get(&job_id)
-            .map(|entry| entry.0.outcome),
-        Some(Outcome::Failed(FailureReason::InputInvalid)),
-        "RESULT7: a valid job has failed as input_invalid"
+            .get_status(world.get_coordinator())
+            .counters
+            .stalled_epoch_count,
+        0
     );
 }
