@@ -6,6 +6,8 @@
 
 **Cause.** `revise_topology` reads, changes and writes the topology without a lock.
 
-**Fix.** Not fixed yet, and no fix was tried.
+**Fix.** Each command holds a lock on the bundle's directory from its first read of the topology until it has printed the fingerprint.
 
-**Test.** `test_concurrent_authority_commands_lose_no_revision` in `tests/known_bugs/test_operations.py` is expected to fail.
+**Test.** `concurrent_authority_commands_lose_no_revision` in `crates/bulwark/tests/cluster/commands.rs`.
+
+**Cost.** None.

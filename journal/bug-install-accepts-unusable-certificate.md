@@ -6,6 +6,10 @@
 
 **Cause.** `install` copies the certificate without reading it, and the fingerprint covers only the topology.
 
-**Fix.** Not fixed yet, and no fix was tried.
+**Fix.** Before it writes anything, `install` verifies the bundle's certificate as the process does at its start, and requires the key that the topology
+puts in use. A missing or cut `initial-policy.json` is refused too: the authority now always publishes one. A stale `ca.pem` that still verifies the certificate
+is not detected, since the topology names no CA; the next step's `install` replaces or refuses it.
 
-**Test.** `install_refuses_an_unusable_certificate` in `crates/bulwark/tests/cluster/known_bugs/commands.rs` is expected to fail.
+**Test.** `install_refuses_a_damaged_bundle` and `install_refuses_a_bundle_without_its_initial_policy` in `crates/bulwark/tests/cluster/commands.rs`.
+
+**Cost.** A bundle whose certificates have expired cannot be installed.

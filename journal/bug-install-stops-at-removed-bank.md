@@ -6,6 +6,8 @@
 
 **Cause.** It returns at the first error, and reports an absent process as one with other keys.
 
-**Fix.** Not fixed yet, and no fix was tried.
+**Fix.** `install` tries every directory, prints each failure, and exits with 1 at the end. A process that the topology lacks has an error of its own.
 
-**Test.** `install_continues_after_the_directory_of_a_removed_bank` in `crates/bulwark/tests/cluster/known_bugs/commands.rs` is expected to fail.
+**Test.** `install_continues_after_the_directory_of_a_removed_bank` in `crates/bulwark/tests/cluster/commands.rs`.
+
+**Cost.** None.

@@ -6,6 +6,10 @@
 
 **Cause.** `initialize` creates the directory with the default mode, and `node` restricts only a directory that it creates itself.
 
-**Fix.** Not fixed yet, and no fix was tried.
+**Fix.** `ledger init` and every process create the data directory through one function, with mode 0700. It also takes other users' access from an
+existing directory, such as one that b509b2b initialized. Group access stays, since an operator may have granted it. If another user owns the directory, the mode
+cannot be changed, and the process logs a warning.
 
-**Test.** `ledger_init_creates_a_private_data_directory` in `crates/bulwark/tests/cluster/known_bugs/commands.rs` is expected to fail.
+**Test.** `data_directory_is_private` in `crates/bulwark/tests/cluster/commands.rs`.
+
+**Cost.** None.

@@ -6,6 +6,8 @@
 
 **Cause.** `rotate_agent_secret` never compares the directories' banks. `rotate webhook-secret` uses it too.
 
-**Fix.** Not fixed yet, and no fix was tried.
+**Fix.** `rotate api-token` and `rotate webhook-secret` refuse directories of more than one bank before they write any.
 
-**Test.** `rotation_gives_no_two_banks_the_same_api_token` in `crates/bulwark/tests/cluster/known_bugs/commands.rs` is expected to fail.
+**Test.** `rotation_refuses_to_give_two_banks_one_secret` in `crates/bulwark/tests/cluster/commands.rs`.
+
+**Cost.** None.

@@ -6,6 +6,9 @@
 
 **Cause.** The command takes one request, and every revision must give a bank's agents one verifying key.
 
-**Fix.** Not fixed yet, and no fix was tried.
+**Fix.** `authority replace` takes the requests of several agents of one bank, and applies them in one revision. It refuses other combinations, which could
+replace a quorum.
 
-**Test.** `bank_with_two_agents_can_replace_a_lost_root_secret` in `crates/bulwark/tests/cluster/known_bugs/commands.rs` is expected to fail.
+**Test.** `bank_with_two_agents_can_replace_a_lost_root_secret` in `crates/bulwark/tests/cluster/commands.rs`.
+
+**Cost.** None.

@@ -6,6 +6,9 @@
 
 **Cause.** Validation has only an upper limit, and recovery waits for clocks that agree within the bound.
 
-**Fix.** Not fixed yet, and no fix was tried.
+**Fix.** `init`, `authority create` and `authority configure` check the ranges of `clock_skew_bound_ms`, `fee_cents` and `retention_seconds`. Processes do not,
+so that a topology of an earlier release still loads and can be corrected.
 
-**Test.** `accepted_clock_skew_bound_lets_a_replica_restart` in `crates/bulwark/tests/cluster/known_bugs/ledger.rs` is expected to fail.
+**Test.** `configure_refuses_settings_out_of_range` in `crates/bulwark/tests/cluster/commands.rs`.
+
+**Cost.** A plan with a value outside the ranges must be edited before the next `configure`.

@@ -1,7 +1,8 @@
 //! `bulwark authority`: certificates and revisions of the topology.
 
-use std::{path::PathBuf, time::Duration};
+use std::{fs::File, path::PathBuf, time::Duration};
 
+use anyhow::Context;
 use bulwark_deploy::{Authority, DeployError, JoinRequest, Plan, PublicBundle, RotationRequest};
 use bulwark_protocol::ids::{BankId, GroupId, NodeId};
 
@@ -43,9 +44,9 @@ pub enum AuthorityCommand {
     Replace {
         #[command(flatten)]
         location: Location,
-        /// The join request of the replacement.
-        #[arg(value_name = "REQUEST.json")]
-        request: PathBuf,
+        /// The join request of the replacement, or those of several agents of one bank.
+        #[arg(required = true, value_name = "REQUEST.json")]
+        requests: Vec<PathBuf>,
         /// Accept an agent with another root secret, after the bank has lost its own. The bank's earlier jobs become unreadable.
         #[arg(long)]
         accept_data_loss: bool,
@@ -146,20 +147,24 @@ pub fn run_authority_command(command: AuthorityCommand) -> anyhow::Result<()> {
         )
         | Resume { location, .. } => Authority::open(&location.directory)?,
     };
+    // Concurrent commands run in turn, and each prints the fingerprint of its own revision.
+    let _lock = (File::open(&authority.bundle.path))
+        .and_then(|directory| directory.lock().map(|()| directory))
+        .with_context(|| format!("cannot lock {}", authority.bundle.path.display()))?;
     match command {
         Create { .. } => {}
         Add { requests, .. } => authority.add_processes(&load_requests(&requests)?)?,
         Remove { bank, .. } => remove_bank(&authority, bank)?,
         Replace {
-            request,
+            requests,
             accept_data_loss,
             ..
         } => {
-            let request = JoinRequest::load(&request)?;
+            let requests = load_requests(&requests)?;
             if !accept_data_loss {
-                check_root_secret(&authority, &request)?;
+                (requests.iter()).try_for_each(|request| check_root_secret(&authority, request))?;
             }
-            authority.replace_process(&request)?
+            authority.replace_processes(&requests)?
         }
         Configure { plan, .. } => configure_settings(&authority, Plan::load(&plan)?)?,
         RefreshShares { groups, .. } => {
@@ -191,7 +196,15 @@ fn check_root_secret(authority: &Authority, request: &JoinRequest) -> anyhow::Re
 
 fn remove_bank(authority: &Authority, bank: BankId) -> anyhow::Result<()> {
     authority.remove_bank(bank)?;
-    for (group, entry) in authority.bundle.read_topology()?.groups {
+    let topology = authority.bundle.read_topology()?;
+    for (shard, spares) in &topology.spares {
+        if spares.iter().any(|spare| spare.operator == bank) {
+            eprintln!(
+                "warning: {bank} still operates a spare worker of shard {shard}; add another bank's spare before that worker stops"
+            );
+        }
+    }
+    for (group, entry) in topology.groups {
         if !entry.is_draining && entry.members.iter().any(|member| member.operator == bank) {
             eprintln!(
                 "warning: {bank} still operates a member of group {group}; drain the group before that worker stops"
@@ -202,6 +215,7 @@ fn remove_bank(authority: &Authority, bank: BankId) -> anyhow::Result<()> {
 }
 
 fn configure_settings(authority: &Authority, plan: Plan) -> anyhow::Result<()> {
+    plan.check_settings()?;
     authority.change_settings(plan.settings)?;
     for bank in authority.bundle.read_topology()?.banks.into_keys() {
         // A plan may have nothing but settings.

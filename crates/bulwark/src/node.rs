@@ -98,6 +98,7 @@ pub fn run_ledger_command(command: LedgerCommand) -> anyhow::Result<()> {
     match command {
         LedgerCommand::Init(node) => {
             let (_, directory) = node.load_replica()?;
+            bulwark_node::create_data_directory(&directory)?;
             bulwark_ledger::initialize(&directory)?;
             println!("initialized {}", directory.display());
         }

@@ -113,8 +113,23 @@ pub fn install_bundle(arguments: &InstallArguments) -> anyhow::Result<()> {
     let bundle = PublicBundle {
         path: arguments.bundle.clone(),
     };
+    bundle.read_topology()?.validate()?;
+    let directory_count = arguments.process_directories.len();
+    let mut failed_paths = Vec::new();
     for path in &arguments.process_directories {
-        bundle.install_into(&ProcessDirectory { path: path.clone() })?;
+        if let Err(error) = bundle.install_into(&ProcessDirectory { path: path.clone() }) {
+            eprintln!("error: {error}");
+            failed_paths.push(path.display().to_string());
+        }
     }
-    print_revision("installed", &bundle)
+    if failed_paths.len() < directory_count {
+        print_revision("installed", &bundle)?;
+    }
+    ensure!(
+        failed_paths.is_empty(),
+        "the bundle is not installed in {} of {directory_count} directories: {}",
+        failed_paths.len(),
+        failed_paths.join(", ")
+    );
+    Ok(())
 }

@@ -157,50 +157,38 @@ impl Authority {
         Ok(())
     }
 
-    /// Publishes a revision in which `request` replaces the process of that name. Every process
-    /// that has the revision refuses the former TLS key, and a worker's group refreshes its key shares.
+    /// Like [`Self::replace_processes`], for one process.
     pub fn replace_process(&self, request: &JoinRequest) -> Result<(), DeployError> {
+        self.replace_processes(std::slice::from_ref(request))
+    }
+
+    /// Publishes a revision in which `requests` replace the processes of their names. Every process
+    /// that has the revision refuses the former TLS keys, and a worker's group refreshes its key shares.
+    pub fn replace_processes(&self, requests: &[JoinRequest]) -> Result<(), DeployError> {
+        let get_bank = |request: &JoinRequest| match request.name {
+            NodeId::Agent(id) => Some(id.bank),
+            _ => None,
+        };
+        // Replacing several replicas or workers at once could take away a quorum.
+        if (requests.windows(2))
+            .any(|pair| get_bank(&pair[0]).is_none() || get_bank(&pair[0]) != get_bank(&pair[1]))
+        {
+            return Err(DeployError::Invalid(
+                "only the agents of one bank are replaced together; replace other processes one at a time".into(),
+            ));
+        }
         self.revise_topology(|topology| {
-            let endpoint = (topology.get_endpoint(request.name).cloned())
-                .ok_or(DeployError::UnknownProcess(request.name))?;
-            (topology.replacement_revisions).insert(request.name, topology.revision);
-            if let NodeId::Worker(id) = request.name
-                && !id.is_spare()
-            {
-                get_group_entry(topology, id.group)?.key_generation += 1;
-            }
-            if let Some(rotation) = &mut topology.rotation {
-                rotation.tls_key_digests.remove(&request.name);
-                if let NodeId::Agent(id) = request.name {
-                    let other_key = rotation.verifying_keys.remove(&id.bank);
-                    (topology.revoked_keys).extend(other_key.filter(|_| !rotation.is_switched));
-                }
-            }
-            if let (
-                NodeId::Agent(id),
-                JoinRole::Bank {
-                    next_verifying_key: Some(key),
-                    ..
-                },
-            ) = (request.name, request.role)
-                && key != topology.banks[&id.bank].verifying_key
-            {
-                topology.revoked_keys.insert(key);
-            }
-            if let Some(bank) = request.find_bank_with_other_secret(topology) {
-                (topology.banks.entry(bank))
-                    .and_modify(|entry| entry.secret_lost_at = Some(SystemTime::now().into()));
-            }
-            let certificates = insert_processes(
-                &self.load_issuer(CERTIFICATE_VALIDITY)?,
-                topology,
-                std::slice::from_ref(request),
-            )?;
+            let former_endpoints = (requests.iter())
+                .map(|request| retire_process(topology, request))
+                .collect::<Result<Vec<_>, _>>()?;
+            let certificates = insert_processes(&self.load_issuer(CERTIFICATE_VALIDITY)?, topology, requests)?;
+            for (request, endpoint) in requests.iter().zip(former_endpoints) {
             if topology.get_endpoint(request.name) == Some(&endpoint) {
                 return Err(DeployError::Invalid(format!(
                     "the request of {} has the address and the TLS key of the process that is to be replaced; use the new machine's request",
                     request.name
                 )));
+            }
             }
             Ok(certificates)
         })
@@ -290,6 +278,41 @@ impl Authority {
         record_retired_keys(&self.directory, &previous, &topology)?;
         self.bundle.publish(&topology, certificates)
     }
+}
+
+/// Retires the keys of the process that `request` replaces, and returns its endpoint.
+fn retire_process(topology: &mut Topology, request: &JoinRequest) -> Result<Endpoint, DeployError> {
+    let endpoint = (topology.get_endpoint(request.name).cloned())
+        .ok_or(DeployError::UnknownProcess(request.name))?;
+    (topology.replacement_revisions).insert(request.name, topology.revision);
+    if let NodeId::Worker(id) = request.name
+        && !id.is_spare()
+    {
+        get_group_entry(topology, id.group)?.key_generation += 1;
+    }
+    if let Some(rotation) = &mut topology.rotation {
+        rotation.tls_key_digests.remove(&request.name);
+        if let NodeId::Agent(id) = request.name {
+            let other_key = rotation.verifying_keys.remove(&id.bank);
+            (topology.revoked_keys).extend(other_key.filter(|_| !rotation.is_switched));
+        }
+    }
+    if let (
+        NodeId::Agent(id),
+        JoinRole::Bank {
+            next_verifying_key: Some(key),
+            ..
+        },
+    ) = (request.name, request.role)
+        && key != topology.banks[&id.bank].verifying_key
+    {
+        topology.revoked_keys.insert(key);
+    }
+    if let Some(bank) = request.find_bank_with_other_secret(topology) {
+        (topology.banks.entry(bank))
+            .and_modify(|entry| entry.secret_lost_at = Some(SystemTime::now().into()));
+    }
+    Ok(endpoint)
 }
 
 fn insert_processes(

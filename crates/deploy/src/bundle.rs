@@ -10,6 +10,7 @@ use bulwark_protocol::{
     policy::PolicyFile,
     topology::{KEY_HISTORY_FILE, Topology},
 };
+use bulwark_transport::Identity;
 use rayon::prelude::*;
 use rcgen::{KeyPair, PublicKeyData};
 use zeroize::{Zeroize, Zeroizing};
@@ -61,12 +62,18 @@ impl PublicBundle {
     /// Copies the topology and the process's certificates into `directory`, and the first time also
     /// the initial policy. Puts the next keys of a rotation into use once the topology has switched to them.
     ///
-    /// Refuses a topology that lists other keys for the process, and one that cannot follow the
-    /// installed one.
+    /// Refuses, before it writes anything, a topology that lists other keys for the process or cannot
+    /// follow the installed one, and certificates with which the process could not start.
     pub fn install_into(&self, directory: &ProcessDirectory) -> Result<(), DeployError> {
         let config = directory.read_config()?.node;
         let topology = self.read_topology()?;
         topology.validate()?;
+        let endpoint = (topology.get_endpoint(config.node))
+            .ok_or(format!(
+                "revision {} has no process {}; it was removed, or the authority has not added it yet",
+                topology.revision, config.node
+            ))
+            .with_path(&directory.path)?;
         let installed_file = directory.path.join(&config.topology_file);
         let installed = (installed_file.exists())
             .then(|| files::read_topology(&installed_file))
@@ -82,6 +89,7 @@ impl PublicBundle {
             }
             installed.validate_successor(&topology)?;
         }
+        self.check_certificates(config.node, endpoint.tls_key_digest, &keys)?;
         self.install_initial_policy(&config, directory)?;
         // The topology follows the secret and the certificates, so its revision stands for them too.
         keys.store_root_secret()?;
@@ -89,6 +97,29 @@ impl PublicBundle {
             files::write_file(&destination, &files::read_text(&source)?, Access::Public)?;
         }
         keys.delete_former_tls_key()
+    }
+
+    /// Fails unless the bundle's CAs verify its certificate of `node`, which must be for `key_digest`.
+    fn check_certificates(
+        &self,
+        node: NodeId,
+        key_digest: Digest,
+        keys: &OwnKeys,
+    ) -> Result<(), DeployError> {
+        let path = self.get_certificate_file(node);
+        let ca_certificates = files::read_text(&self.path.join(CA_CERTIFICATE_FILE))?;
+        let key = Zeroizing::new(files::read_text(
+            &keys.identity_directory.join(TLS_KEY_FILE),
+        )?);
+        let cause =
+            match Identity::verify_pem(node, &ca_certificates, &files::read_text(&path)?, &key) {
+                Ok(identity) if identity.get_key_digest() == key_digest => return Ok(()),
+                Ok(_) => format!("it is for another key than {TOPOLOGY_FILE} lists"),
+                Err(error) => {
+                    format!("it is unusable with the bundle's {CA_CERTIFICATE_FILE}: {error}")
+                }
+            };
+        Err(format!("{cause}; copy the authority's newest bundle again")).with_path(&path)
     }
 
     /// Like [`Self::install_into`], without checks and with hard links, which save a cluster in
@@ -114,7 +145,9 @@ impl PublicBundle {
             return Ok(());
         }
         let source = self.path.join(INITIAL_POLICY_FILE);
-        let text = if source.try_exists().with_path(&source)? {
+        // A bundle with a key history was published with an initial policy.
+        let text = if source.exists() || self.path.join(KEY_HISTORY_FILE).exists() {
+            files::read_json::<PolicyFile>(&source)?;
             files::read_text(&source)?
         } else {
             VERSION_1_POLICY.to_owned()
@@ -140,6 +173,10 @@ impl PublicBundle {
                     Access::Public,
                 )
             })?;
+        let policy_file = self.path.join(INITIAL_POLICY_FILE);
+        if !policy_file.exists() {
+            files::write_file(&policy_file, VERSION_1_POLICY, Access::Public)?;
+        }
         let history = topology.build_key_history();
         files::write_json(&self.path.join(KEY_HISTORY_FILE), &history, Access::Public)?;
         files::write_json(&self.path.join(TOPOLOGY_FILE), topology, Access::Public)

@@ -80,6 +80,7 @@ impl Plan {
     /// consortium-wide checks unless it says otherwise.
     pub fn load_for_new_cluster(path: &Path) -> Result<Self, DeployError> {
         let mut plan = Self::load(path)?;
+        plan.check_settings().with_path(path)?;
         plan.settings.require_consortium_wide.get_or_insert(true);
         match plan.settings.borrower_id_format {
             Some(_) => Ok(plan),
@@ -89,6 +90,35 @@ impl Plan {
             )
             .with_path(path),
         }
+    }
+
+    /// Checks the ranges of settings that are to be published. A topology of an earlier release may exceed them.
+    pub fn check_settings(&self) -> Result<(), DeployError> {
+        let settings = &self.settings;
+        for (key, value, range) in [
+            // Clocks cannot agree within less, and more would take over a third of the default timeout.
+            (
+                "clock_skew_bound_ms",
+                Some(settings.clock_skew_bound_ms),
+                10..=1000,
+            ),
+            // The sum of a billion fees is exact in every JSON parser.
+            ("fee_cents", Some(settings.fee_cents), 0..=1_000_000),
+            (
+                "retention_seconds",
+                settings.retention_seconds,
+                1..=u32::MAX.into(),
+            ),
+        ] {
+            if let Some(value) = value.filter(|value| !range.contains(value)) {
+                return Err(DeployError::Invalid(format!(
+                    "settings.{key} is {value}, expected {} to {}",
+                    range.start(),
+                    range.end()
+                )));
+            }
+        }
+        Ok(())
     }
 
     /// Checks that each further agent has a first one to take its secrets from.

@@ -180,8 +180,18 @@ impl ProcessDirectory {
         key: &str,
         new_value: Option<&str>,
     ) -> Result<(), DeployError> {
+        let mut first_bank = None;
         let edit_file = |directory: &Self| {
             let path = directory.get_config_file();
+            if let NodeId::Agent(id) = directory.read_config()?.node.node
+                && let bank = *first_bank.get_or_insert(id.bank)
+                && bank != id.bank
+            {
+                return Err(DeployError::Invalid(format!(
+                    "{bank} and {} must not share one {key}; name the directories of one bank",
+                    id.bank
+                )));
+            }
             let text = edit_secret(&Zeroizing::new(files::read_text(&path)?), key, new_value);
             Ok((text.with_path(&path)?, path))
         };

@@ -1,6 +1,6 @@
 //! What a process's role starts from.
 
-use std::{fs, net::SocketAddr, os::unix::fs::DirBuilderExt, path::PathBuf, sync::Arc};
+use std::{net::SocketAddr, path::PathBuf, sync::Arc};
 
 use anyhow::{Context, Result};
 use bulwark_protocol::{
@@ -14,7 +14,7 @@ use tokio::{
 use tokio_util::sync::CancellationToken;
 
 use crate::{
-    AgentTable, ConfigFile, Readiness,
+    AgentTable, ConfigFile, Readiness, create_data_directory,
     identity::{check_keys_forever, watch_identity, watch_root_secret},
     reload::{load_policies, load_topology, watch_path},
 };
@@ -63,16 +63,7 @@ impl NodeContext {
             readiness.clone(),
         ));
         let policies = watch_path(config.policy_directory.clone(), None, load_policies)?;
-        (fs::DirBuilder::new()
-            .recursive(true)
-            .mode(0o700)
-            .create(&config.data_directory))
-        .with_context(|| {
-            format!(
-                "cannot create data_directory {}",
-                config.data_directory.display()
-            )
-        })?;
+        create_data_directory(&config.data_directory)?;
         let listener = bind_listener(config.listen_address).context("invalid listen_address")?;
         let (network, inbox) = Network::start(identity, topology.clone(), listener);
         Ok(Self {

@@ -5,6 +5,7 @@ mod admin;
 pub mod agent_config;
 mod config_file;
 mod context;
+mod data_directory;
 mod database_files;
 mod http;
 mod identity;
@@ -18,6 +19,7 @@ mod toml_file;
 
 pub use config_file::{AgentTable, ConfigFile};
 pub use context::{NodeContext, bind_listener};
+pub use data_directory::create_data_directory;
 pub use database_files::check_database_files;
 pub use http::{serve_routes, serve_status_routes};
 pub use identity::export_certificate_expiry;

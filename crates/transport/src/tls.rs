@@ -154,8 +154,18 @@ impl Identity {
         };
         let certificate = read_file(CERTIFICATE_FILE)?;
         let (ca, key) = (read_file(CA_CERTIFICATE_FILE)?, read_file(TLS_KEY_FILE)?);
-        let identity = Self::from_pem(node, &ca, &certificate, &key)?;
-        let certificate = parse_certificate("certificate", &certificate)?;
+        Self::verify_pem(node, &ca, &certificate, &key)
+    }
+
+    /// Like [`Self::from_pem`], and checks that peers can verify the certificate now.
+    pub fn verify_pem(
+        node: NodeId,
+        ca_certificate_pem: &str,
+        certificate_pem: &str,
+        key_pem: &str,
+    ) -> Result<Self, IdentityError> {
+        let identity = Self::from_pem(node, ca_certificate_pem, certificate_pem, key_pem)?;
+        let certificate = parse_certificate("certificate", certificate_pem)?;
         (identity.credentials.borrow()).verify_certificate(&certificate, UnixTime::now())?;
         Ok(identity)
     }

@@ -9,6 +9,7 @@ mod books;
 mod borrower_ids;
 mod budget;
 mod callbacks;
+mod commands;
 mod consortium;
 mod fencing;
 mod growth;

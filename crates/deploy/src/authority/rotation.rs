@@ -89,7 +89,8 @@ impl Authority {
             check_phase(topology, Some(false))?;
             let next_key_file = self.directory.join(ROTATION_DIRECTORY).join(CA_KEY_FILE);
             if next_key_file.exists() {
-                files::link_file(&next_key_file, &self.directory.join(CA_KEY_FILE))?;
+                let key = zeroize::Zeroizing::new(files::read_text(&next_key_file)?);
+                files::write_file(&self.directory.join(CA_KEY_FILE), &key, Access::Private)?;
             }
             let rotation = topology.rotation.take().unwrap_or_default();
             let certificates = self.reissue_certificates(topology, CERTIFICATE_VALIDITY, |node| {

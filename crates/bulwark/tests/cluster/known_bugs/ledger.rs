@@ -1,8 +1,6 @@
 //! Restores, settings, retention and listings.
 
-use std::time::Duration;
-
-use bulwark_deploy::{Authority, ClusterOptions};
+use bulwark_deploy::ClusterOptions;
 use bulwark_protocol::ids::NodeId;
 use serde_json::Value;
 
@@ -11,34 +9,8 @@ use crate::{
     growth::plan_shard,
     membership::{generate_keys, revise_topology, run_authority},
     revisions::install_selectively,
-    support::{
-        TIMEOUT, build_small_options, connect_desk, desk::build_request, fetch_readiness,
-        parse_node,
-    },
+    support::{TIMEOUT, build_small_options, connect_desk, desk::build_request, parse_node},
 };
-
-#[tokio::test]
-#[should_panic(expected = "CLIENT13: the restarted replica is not ready")]
-async fn accepted_clock_skew_bound_lets_a_replica_restart() {
-    let is_ready = run_on_cluster(build_small_options(), async |cluster| {
-        let mut settings = cluster.get_topology().settings.clone();
-        settings.clock_skew_bound_ms = 0;
-        let authority = Authority::open(&cluster.get_directory().join("authority")).unwrap();
-        if authority.change_settings(settings).is_err() {
-            return true;
-        }
-        cluster.reload_topology().unwrap();
-        install_selectively(cluster, |_| true).await;
-        (connect_desk(cluster).run_check("key", &build_request("b-1"))).await;
-        let replica = parse_node("ledger:0:0");
-        cluster.restart_process(replica).unwrap();
-        let admin_url = cluster.get_process(replica).unwrap().admin_url;
-        let is_ready = async || fetch_readiness(&admin_url).await == Some(true);
-        poll_until(Duration::from_secs(10), is_ready).await
-    })
-    .await;
-    assert!(is_ready, "CLIENT13: the restarted replica is not ready");
-}
 
 #[tokio::test]
 #[should_panic(expected = "LOSS29: recovery_id has changed, although no job was lost")]

@@ -1,6 +1,5 @@
 //! Open bugs. Each test asserts the promised behaviour, and is expected to fail at that assertion.
 
-mod commands;
 mod disks;
 mod ledger;
 

@@ -1,0 +1,192 @@
+//! The operator's commands, on the directories of a cluster that is not started.
+
+use std::{
+    fs::{self, Permissions},
+    os::unix::fs::PermissionsExt,
+};
+
+use bulwark_deploy::{ClusterOptions, LocalCluster};
+use bulwark_protocol::ids::BankId;
+use serde_json::Value;
+use tokio::process::Command;
+
+use crate::{
+    membership::{generate_keys, plan_agent, run_authority},
+    support::{
+        BINARY, Workspace, assert_refused, build_small_options, parse_node, run_successfully,
+    },
+};
+
+async fn create_directories(options: &ClusterOptions) -> (Workspace, LocalCluster) {
+    let workspace = Workspace::acquire().await;
+    let cluster = LocalCluster::create(&workspace.join("cluster"), options).unwrap();
+    (workspace, cluster)
+}
+
+#[tokio::test]
+async fn rotation_refuses_to_give_two_banks_one_secret() {
+    let (_workspace, cluster) = create_directories(&build_small_options()).await;
+    let directory = cluster.get_directory();
+    let read_configs = || {
+        ["bank-00", "bank-01"].map(|bank| fs::read(directory.join(bank).join("node.toml")).unwrap())
+    };
+    let configs = read_configs();
+    for secret in ["api-token", "webhook-secret"] {
+        let command = format!("rotate {secret} bank-00 bank-01");
+        assert_refused(directory, &command, &["bank-00 and bank-01 must not share"]).await;
+    }
+    assert!(read_configs() == configs);
+}
+
+#[tokio::test]
+async fn data_directory_is_private() {
+    let (_workspace, cluster) = create_directories(&build_small_options()).await;
+    let directory = cluster.get_directory();
+    fs::create_dir(directory.join("volume")).unwrap();
+    fs::set_permissions(directory.join("volume"), Permissions::from_mode(0o755)).unwrap();
+    for (name, expected_mode) in [("new", 0o700), ("volume", 0o750)] {
+        let script =
+            "umask 022; \"$0\" ledger init --config ledger-0-0/node.toml --data-directory $1";
+        let mut command = Command::new("sh");
+        (command.args(["-c", script, BINARY, name])).current_dir(directory);
+        assert!(command.output().await.unwrap().status.success());
+        let metadata = fs::metadata(directory.join(name)).unwrap();
+        assert_eq!(metadata.permissions().mode() & 0o777, expected_mode);
+    }
+}
+
+#[tokio::test]
+async fn bank_with_two_agents_can_replace_a_lost_root_secret() {
+    let options = ClusterOptions {
+        agents_per_bank: 2,
+        ..build_small_options()
+    };
+    let (_workspace, cluster) = create_directories(&options).await;
+    let former_key = cluster.get_topology().banks[&BankId(1)].verifying_key;
+    let plans = ["bank:bank-01", "bank:bank-01:1"]
+        .map(parse_node)
+        .map(|agent| {
+            fs::remove_dir_all(cluster.get_process_directory(agent).path).unwrap();
+            plan_agent(&cluster, agent)
+        });
+    let requests = generate_keys(&cluster, plans.into(), "").await;
+    let command = format!("authority replace {requests} --directory authority");
+    assert_refused(cluster.get_directory(), &command, &["--accept-data-loss"]).await;
+    run_authority(&cluster, &format!("replace {requests} --accept-data-loss")).await;
+    let entry = cluster.get_topology().banks[&BankId(1)].clone();
+    assert!(entry.verifying_key != former_key && entry.secret_lost_at.is_some());
+    run_successfully(
+        cluster.get_directory(),
+        "install --bundle authority/public bank-01 bank-01-1",
+    )
+    .await;
+}
+
+#[tokio::test]
+async fn concurrent_authority_commands_lose_no_revision() {
+    let (_workspace, cluster) = create_directories(&build_small_options()).await;
+    let first_revision = cluster.get_topology().revision;
+    let refresh_shares = || {
+        run_successfully(
+            cluster.get_directory(),
+            "authority refresh-shares --directory authority",
+        )
+    };
+    for _ in 0..10 {
+        let (first_output, second_output) = tokio::join!(refresh_shares(), refresh_shares());
+        assert_ne!(first_output, second_output);
+    }
+    cluster.reload_topology().unwrap();
+    assert_eq!(cluster.get_topology().revision, first_revision + 20);
+}
+
+#[tokio::test]
+async fn configure_refuses_settings_out_of_range() {
+    let (_workspace, cluster) = create_directories(&build_small_options()).await;
+    let directory = cluster.get_directory();
+    for (key, value) in [
+        ("clock_skew_bound_ms", 0),
+        ("clock_skew_bound_ms", 5000),
+        ("fee_cents", i64::MAX),
+        ("retention_seconds", 0),
+    ] {
+        fs::write(
+            directory.join("settings.toml"),
+            format!("process = []\nsettings.{key} = {value}"),
+        )
+        .unwrap();
+        let command = "authority configure --directory authority --plan settings.toml";
+        assert_refused(
+            directory,
+            command,
+            &[&format!("settings.{key} is {value}, expected")],
+        )
+        .await;
+    }
+    cluster.reload_topology().unwrap();
+    assert_eq!(cluster.get_topology().revision, 1);
+}
+
+#[tokio::test]
+async fn install_refuses_a_damaged_bundle() {
+    let (_workspace, cluster) = create_directories(&build_small_options()).await;
+    let directory = cluster.get_directory();
+    let command = "install --bundle authority/public bank-01";
+    // This replaces the hard links to the bundle's files.
+    run_successfully(directory, command).await;
+    let read_files = || {
+        [
+            "identity/ca.pem",
+            "identity/certificate.pem",
+            "topology.json",
+        ]
+        .map(|name| fs::read(directory.join("bank-01").join(name)).unwrap())
+    };
+    let installed_files = read_files();
+    run_authority(&cluster, "renew").await;
+    for name in ["certificates/bank-01.pem", "ca.pem"] {
+        let path = directory.join("authority/public").join(name);
+        let content = fs::read(&path).unwrap();
+        for length in [0, 200] {
+            fs::write(&path, &content[..length]).unwrap();
+            assert_refused(directory, command, &[name, "unusable"]).await;
+            assert!(read_files() == installed_files);
+        }
+        fs::write(&path, content).unwrap();
+    }
+    run_successfully(directory, command).await;
+}
+
+#[tokio::test]
+async fn install_refuses_a_bundle_without_its_initial_policy() {
+    let (_workspace, cluster) = create_directories(&build_small_options()).await;
+    let directory = cluster.get_directory();
+    let plan = plan_agent(&cluster, parse_node("bank:bank-40"));
+    let request = generate_keys(&cluster, vec![plan], "").await;
+    run_authority(&cluster, &format!("add {request}")).await;
+    let path = directory.join("authority/public/initial-policy.json");
+    let command = "install --bundle authority/public bank-40";
+    fs::write(&path, "{").unwrap();
+    assert_refused(directory, command, &["initial-policy.json"]).await;
+    fs::remove_file(path).unwrap();
+    assert_refused(directory, command, &["initial-policy.json"]).await;
+}
+
+#[tokio::test]
+async fn install_continues_after_the_directory_of_a_removed_bank() {
+    let (_workspace, cluster) = create_directories(&build_small_options()).await;
+    run_authority(&cluster, "remove bank-01").await;
+    let directory = cluster.get_directory();
+    let command = "install --bundle authority/public bank-00 bank-01 ledger-0-0";
+    assert_refused(
+        directory,
+        command,
+        &["has no process bank:bank-01", "1 of 3 directories: bank-01"],
+    )
+    .await;
+    for name in ["bank-00", "ledger-0-0"] {
+        let bytes = fs::read(directory.join(name).join("topology.json")).unwrap();
+        let topology: Value = serde_json::from_slice(&bytes).unwrap();
+        assert_eq!(topology["revision"], cluster.get_topology().revision);
+    }
+}

@@ -1,0 +1,27 @@
+//! Keeps a process's data private.
+
+use std::{
+    fs::{self, DirBuilder, Permissions},
+    os::unix::fs::{DirBuilderExt, MetadataExt, PermissionsExt},
+    path::Path,
+};
+
+use anyhow::{Context, Result};
+
+const OTHERS_PERMISSION_MASK: u32 = 0o007;
+
+/// Creates `path` for its owner only. An existing directory keeps the permissions of its owner and group.
+pub fn create_data_directory(path: &Path) -> Result<()> {
+    let mode = (DirBuilder::new().recursive(true).mode(0o700).create(path))
+        .and_then(|()| path.metadata())
+        .with_context(|| format!("cannot create data_directory {}", path.display()))?
+        .mode();
+    // Only the owner can change the mode, and a mounted volume may have another owner.
+    if mode & OTHERS_PERMISSION_MASK != 0
+        && let Err(error) =
+            fs::set_permissions(path, Permissions::from_mode(mode & !OTHERS_PERMISSION_MASK))
+    {
+        tracing::warn!(?path, %error, "cannot remove other users' access to data_directory");
+    }
+    Ok(())
+}
