@@ -15,7 +15,7 @@ use bulwark_protocol::{
     verdict::Verdict,
 };
 use serde::de::DeserializeOwned;
-use serde_json::{Map, Value, json};
+use serde_json::{Map, Value, json, value::RawValue};
 
 use crate::agent_client::AgentArguments;
 
@@ -65,7 +65,8 @@ pub struct VerifyArguments {
 
 pub async fn submit_check(arguments: SubmitArguments) -> anyhow::Result<ExitCode> {
     let client = arguments.agent.build_client()?;
-    let request: serde_json::Value = read_input(&arguments.request_file)?;
+    // The agent gets the text as it is, since a map would drop a repeated member.
+    let request: Box<RawValue> = read_input(&arguments.request_file)?;
     let key =
         (arguments.idempotency_key).unwrap_or_else(|| hex::encode(rand::random::<[u8; 16]>()));
     let mut document = (client.submit_check(&key, &request).await)

@@ -58,6 +58,9 @@ async fn a_check_is_submitted_read_and_verified_from_the_shell() {
         &json!({"borrower_id": "b-1", "contributors": ["bank-01"]}),
     );
     assert_refused(&workspace, submit, &["application"]).await;
+    let two_borrowers = r#"{"borrower_id": "b-1", "borrower_id": "b-2"}"#;
+    fs::write(workspace.join("request.json"), two_borrowers).unwrap();
+    assert_refused(&workspace, submit, &["duplicate field `borrower_id`"]).await;
     drop(cluster);
 
     let verify = "verify --jwks jwks.json result.json";
