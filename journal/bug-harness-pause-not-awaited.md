@@ -6,7 +6,8 @@
 
 **Cause.** SIGSTOP stops a process's threads asynchronously.
 
-**Fix.** The harness uses `pause_process`, which waits until they have stopped. The Python suites still only send the signal.
+**Fix.** The harness uses `pause_process`, which waits until they have stopped. So do the promise checks and the browser tests, wherever a
+later step relies on the pause. Random pauses, and two tests of the Python client that copy no file, only send the signal.
 
 **Test.** None shows the race. `jobs_survive_leader_faults` runs the pause.
 

@@ -11,10 +11,12 @@ from collections import Counter
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, contextmanager, suppress
+from functools import partial
 from pathlib import Path
 from typing import Any, TypeVar
 
 import httpx
+from promises.cluster import is_stopped
 
 BINARY = os.environ["BULWARK_BINARY"]
 TIMEOUT_SECONDS = 60
@@ -82,6 +84,7 @@ class Cluster:
                 if process["name"].startswith("worker:"):
                     os.kill(process["pid"], signal.SIGSTOP)
                     stack.callback(os.kill, process["pid"], signal.SIGCONT)
+                    wait_until(partial(is_stopped, process["pid"]))
             yield
 
     def start_processes(self, *names: str) -> None:

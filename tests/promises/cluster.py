@@ -23,6 +23,14 @@ GAUGE_LAG_SECONDS = 0.6
 ADMIN_TIMEOUT = aiohttp.ClientTimeout(total=1)
 
 
+def is_stopped(pid: int) -> bool:
+    """Returns whether SIGSTOP, which is asynchronous, has reached every thread of `pid`."""
+    with suppress(FileNotFoundError, ProcessLookupError):
+        threads = Path(f"/proc/{pid}/task").glob("*/stat")
+        return all(path.read_text().rpartition(") ")[2][0] in "TZ" for path in threads)
+    return False
+
+
 class Process:
     """One node. Signals go through a pidfd, so they cannot reach a process that reuses the ID."""
 
@@ -39,7 +47,8 @@ class Process:
         self._command: list[str] = entry["command"]
         self._child: subprocess.Popen[bytes] | None = None
         # An entry without a `pid` is a process that has not run yet.
-        self._pidfd = os.pidfd_open(entry["pid"] if "pid" in entry else self._spawn_child())
+        self._pid: int = entry["pid"] if "pid" in entry else self._spawn_child()
+        self._pidfd = os.pidfd_open(self._pid)
 
     def _spawn_child(self) -> int:
         with self.log_file.open("ab") as log:
@@ -51,6 +60,12 @@ class Process:
     def send_signal(self, number: signal.Signals) -> None:
         with suppress(ProcessLookupError):
             signal.pidfd_send_signal(self._pidfd, number)
+
+    async def pause(self) -> None:
+        self.send_signal(signal.SIGSTOP)
+        async with asyncio.timeout(RECOVERY_TIMEOUT_SECONDS):
+            while not is_stopped(self._pid):
+                await asyncio.sleep(0.001)
 
     def has_exited(self) -> bool:
         poller = select.poll()
@@ -86,7 +101,8 @@ class Process:
         if self._child:
             self._child.wait()
         os.close(self._pidfd)
-        self._pidfd = os.pidfd_open(self._spawn_child())
+        self._pid = self._spawn_child()
+        self._pidfd = os.pidfd_open(self._pid)
         self.should_run = True
         self.restart_count += 1
 

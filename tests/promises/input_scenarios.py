@@ -4,7 +4,6 @@ import asyncio
 import itertools
 import json
 import shutil
-import signal
 from random import Random
 
 from .agent_scenarios import restart_agents_with_links
@@ -36,10 +35,10 @@ SEED_TABLE_FAULTS = (
 )
 
 
-def pause_workers(run: Run) -> None:
+async def pause_workers(run: Run) -> None:
     """The ledger admits jobs until it notices that the workers are silent."""
     for worker in run.cluster.list_processes("worker:"):
-        worker.send_signal(signal.SIGSTOP)
+        await worker.pause()
 
 
 async def wait_for_full_shard(run: Run) -> None:
@@ -66,7 +65,7 @@ async def interrupt_submissions(
         await asyncio.gather(*(run.clients.submit(bank, *item, index) for item in submissions))
 
     if loss != ONLY_COPY_LOSS:
-        pause_workers(run)
+        await pause_workers(run)
     if reached:
         agent = run.cluster.list_processes(f"bank:{bank}")[agent_index]
         blocked_links = [
@@ -84,7 +83,7 @@ async def interrupt_submissions(
         await run.faults.inject_fault("wipe", [leader], [leader], run.random, 0)
         await run.faults.wait_for_recovery([leader])
         await wait_for_full_shard(run)
-        pause_workers(run)
+        await pause_workers(run)
     await submit_all(1 - agent_index)
 
 
@@ -157,7 +156,7 @@ async def run_with_lost_pairs(run: Run) -> None:
             run.clients.draw_submission(run.random, MAX_TIMEOUT_MS) for _ in range(BURST_JOB_COUNT)
         ]
         remaining_count = run.random.randint(1, BURST_JOB_COUNT)
-        pause_workers(run)
+        await pause_workers(run)
         async with asyncio.TaskGroup() as tasks:
             attempts = [tasks.create_task(run.clients.submit(*item)) for item in submissions]
             for attempt in asyncio.as_completed(attempts):
@@ -175,7 +174,7 @@ async def run_with_stalled_jobs(run: Run) -> None:
     submissions = [
         run.clients.draw_submission(run.random, MAX_TIMEOUT_MS) for _ in range(JOBS_PER_ROUND)
     ]
-    pause_workers(run)
+    await pause_workers(run)
     await asyncio.gather(*(run.clients.submit(*item) for item in submissions))
     workers = run.cluster.list_processes("worker:")
     await run.faults.inject_fault("kill", workers, [], run.random, run.options.duration)

@@ -250,7 +250,7 @@ class Run:
             await self.cluster.wait_for_replication(shard)
             paused = audited[-1:] + self.random.sample(audited[:-1], min(1, len(audited[:-1])))
             for replica in paused:
-                replica.send_signal(signal.SIGSTOP)
+                await replica.pause()
             restart_count = count_restarts(replicas)
             reading = asyncio.create_task(self._read_history())
             # A replica that finds a corrupt file restarts, and then needs the paused replicas.

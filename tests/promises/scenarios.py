@@ -234,7 +234,7 @@ async def stop_bank(run: Run, bank: str, action: str) -> AsyncIterator[None]:
     if action == "kill":
         await stop_processes([agent])
     else:
-        agent.send_signal(signal.SIGSTOP)
+        await agent.pause()
     yield
     if action == "kill":
         agent.restart()
