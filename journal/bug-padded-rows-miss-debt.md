@@ -17,4 +17,5 @@ fix padded only to the length of each probe, and missed `00001002` beside the pr
 `clients/python/tests/test_borrower_id_format.py`.
 
 **Cost.** One more run of the query for each optional zero, unless `$1` is a number. That is one under `[0-9]{7,8}-[0-9K]`, and up to 127 under `[0-9]+`,
-where a slow query then fails the health check, with an error that names the pattern.
+where a slow query then fails the health check, with an error that names the pattern. An unindexed foreign table under constant reloads then gave no
+verdict. `book check-database` prints the number of spellings.

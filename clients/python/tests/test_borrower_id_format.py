@@ -1,7 +1,7 @@
 """The form in which a PostgreSQL query gets a borrower ID."""
 
 import pytest
-from postgresql import PROBE, QUERY, Server, Source, build_positions, start_pgbouncer
+from postgresql import PROBE, QUERY, Server, Source, build_positions, run_bulwark, start_pgbouncer
 from support import Cluster, wait_until
 
 UUID = "6f1c2a9e-3b4d-4e5f-8a7b-0c1d2e3f4a5b"
@@ -123,6 +123,8 @@ def test_id_that_is_padded_to_a_length_of_no_probe_is_found(server: Server, sour
     ):
         source.wait_until_ready()
         assert [source.get_outcome(id) for id in ["1002", "1003"]] == ["declined", "approved"]
+        result = run_bulwark("book", "check-database", "--config", source.contributor.config_file)
+        assert "runs the query for 125 spellings" in result.stdout
 
 
 def test_id_of_another_length_is_no_padded_spelling(server: Server, source: Source) -> None:

@@ -82,8 +82,18 @@ impl PostgresqlSource {
     /// Runs a health check that writes no file, and returns a line for each host. Fails if none is usable.
     pub async fn describe_hosts(&self) -> Result<String, PostgresqlError> {
         let (healthy_hosts, errors) = self.run_health_check(true).await?;
-        let lines = (healthy_hosts.iter())
-            .map(|host| format!("{}: usable", self.hosts.get_label(host.index)));
+        let topology = self.topology.borrow().clone();
+        let spellings =
+            Probes::new(&self.config.probes, get_id_format(&topology)?)?.list_control_spellings();
+        let lines = healthy_hosts.iter().map(|host| {
+            let label = self.hosts.get_label(host.index);
+            match host.query.count_distinct_ids(&spellings) {
+                1 => format!("{label}: usable"),
+                count => format!(
+                    "{label}: usable, but a lookup runs the query for {count} spellings; for less load, fix the number of digits in borrower_id_format.pattern, or exclude leading zeros"
+                ),
+            }
+        });
         Ok(Vec::from_iter(lines.chain(errors)).join("\n"))
     }
 

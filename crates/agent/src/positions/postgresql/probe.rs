@@ -96,10 +96,7 @@ impl<'a> Probes<'a> {
         transaction: &Transaction,
         spellings: &[Zeroizing<String>],
     ) -> Result<Vec<Vec<Row>>> {
-        let spelling_count = match query.has_numeric_id() {
-            true => 1,
-            false => spellings.len().max(1),
-        };
+        let spelling_count = query.count_distinct_ids(spellings).max(1);
         let ids = (0..spelling_count).map(|index| spellings.get(index).map(|id| id.as_str()));
         let ids = Vec::from_iter(ids.chain(self.list_ids().into_iter().map(Some)));
         let mut row_sets = query.fetch_rows(transaction, &ids).await?;
@@ -110,17 +107,22 @@ impl<'a> Probes<'a> {
         Ok(row_sets)
     }
 
+    /// Returns the spellings of the borrower of [`Self::check_debts`].
+    pub fn list_control_spellings(&self) -> Vec<Zeroizing<String>> {
+        self.probes[0].borrower_id.list_spellings(self.id_format)
+    }
+
     /// Runs a lookup's statement with the first probe as its borrower.
     pub async fn check_debts(
         &self,
         query: &ValidatedQuery,
         transaction: &Transaction,
     ) -> Result<()> {
-        let spellings = self.probes[0].borrower_id.list_spellings(self.id_format);
+        let spellings = self.list_control_spellings();
         let rows = self.fetch_verified_rows(query, transaction, &spellings);
         let build_error = |_| {
-            let hint = match spellings.len() {
-                count @ 2.. if !query.has_numeric_id() => format!(
+            let hint = match query.count_distinct_ids(&spellings) {
+                count @ 2.. => format!(
                     " The query runs for each of the {count} spellings that borrower_id_format.pattern allows; fix the number of digits there, or exclude leading zeros"
                 ),
                 _ => String::new(),

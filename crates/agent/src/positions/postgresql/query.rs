@@ -3,6 +3,7 @@
 use anyhow::{Context, Result, bail};
 use bulwark_protocol::sealing::VALUE_COUNT;
 use tokio_postgres::Row;
+use zeroize::Zeroizing;
 
 use super::{error::QueryError, parameters::QueryTemplate, transaction::Transaction};
 use crate::config::AmountUnit;
@@ -57,9 +58,12 @@ impl ValidatedQuery {
         }
     }
 
-    /// Returns whether the server reads the ID as a number, so that all spellings find the same rows.
-    pub fn has_numeric_id(&self) -> bool {
-        self.template.has_only_numeric_parameters()
+    /// Returns how many of one ID's `spellings` can find different rows. As numbers, all are equal.
+    pub fn count_distinct_ids(&self, spellings: &[Zeroizing<String>]) -> usize {
+        match self.template.has_only_numeric_parameters() {
+            true => 1,
+            false => spellings.len(),
+        }
     }
 
     /// Returns the rows of each of `borrower_ids`, from one statement.
