@@ -267,7 +267,6 @@ async fn rolling_upgrade_and_policy_rollout_fail_no_check() {
 /// See `journal/bug-retry-costs-budget-at-released-contributor.md`.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 #[ignore = "needs the second build of scripts/test-upgrade"]
-#[should_panic(expected = "retries have used up the query budget")]
 async fn retries_are_free_at_a_contributor_of_the_previous_release() {
     let old_binary = &PathBuf::from(env::var_os("BULWARK_RELEASED_BINARY").unwrap());
     let workspace = Workspace::acquire().await;
