@@ -12,5 +12,9 @@ job is its view of an honest one. An equality proof would do: if both degree pro
 applications, which each member could check alone. Agents of b509b2b draw them independently, so workers could require that only in the
 [release after](../docs/formats.md#change-a-message) the one that writes it, and it needs its own privacy argument and rank test. It was not built.
 
+**After a recovery: not fixed.** A sealed position does not say when it was made, so the recovered shard cannot tell a lost job from a new one. That needs a
+member in the signed header, which takes two releases. Refusing every deadline within 62 s of a recovery would work, and was rejected since it prolongs each outage by that time.
+
 **Test.** `both_candidates_evaluate_the_same_application` in `crates/protocol/src/sealing/tests/known_bugs.rs` is expected to fail. It shows that both
-candidates accept such a job. The other two cases have no test.
+candidates accept such a job. So is `contribution_of_a_lost_job_is_not_admitted_again` in `crates/ledger/tests/shard/contributions.rs`.
+The refunded job has [its own entry](bug-refunded-job-yields-verdict.md).

@@ -221,6 +221,7 @@ pub struct ContributionSpan {
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ContributionUse {
     /// `last_deadline` has not passed. The answer depends on no job, unless the ID's key is forwarded.
+    /// Also the answer for the request's last span whose job ended in `input_out_of_range`.
     Pending,
     /// No job with one of the contributions was leased, and none ever will be.
     Unused,

@@ -5,6 +5,7 @@ use std::{fs, sync::Arc};
 use bulwark_ledger::testing::{build_job_id, build_report};
 use bulwark_protocol::{
     ids::BankId,
+    job::Job,
     ledger_api::{
         BankRequest, BankResponse, ContributionSpan,
         ContributionUse::{self, *},
@@ -48,6 +49,26 @@ async fn wait_for_answer(client: &Client, bank: BankId, span: ContributionSpan) 
 async fn get_history_bounds(client: &Client) -> HistoryBounds {
     let response = (client.call_as_bank(CONTRIBUTOR, BankRequest::GetHistoryBounds)).await;
     expect_variant!(response, BankResponse::HistoryBounds)
+}
+
+/// Runs `operation` on three replicas, and recovers the shard from the other two.
+async fn lose_in_forced_recovery<T>(client: &Client, operation: impl Future<Output = T>) -> T {
+    let shard = &client.shard;
+    shard.wait_for_voters().await;
+    for index in 0..2 {
+        assert_eq!(shard.stop_replica(index).await, Ok(()));
+    }
+    let output = operation.await;
+    for index in 2..5 {
+        assert_eq!(shard.stop_replica(index).await, Ok(()));
+        fs::remove_dir_all(shard.get_directory(index)).expect("a data directory");
+    }
+    for index in REPLICA_INDEXES {
+        shard.start_replica(index).await;
+        let directory = shard.get_directory(index);
+        (bulwark_consensus::force_recovery(&directory).await).expect("a running replica");
+    }
+    output
 }
 
 /// Submits job `number`, which is leased at once and then expires.
@@ -155,20 +176,7 @@ async fn absence_is_proof_across_a_restart_and_none_across_a_forced_recovery() {
     let absent = build_span(1, start_time, start_time.add_ms(1));
     assert_eq!(wait_for_answer(&client, CONTRIBUTOR, absent).await, Unused);
 
-    shard.wait_for_voters().await;
-    for index in 0..2 {
-        assert_eq!(shard.stop_replica(index).await, Ok(()));
-    }
-    let lost = submit_leased_job(&client, 0).await;
-    for index in 2..5 {
-        assert_eq!(shard.stop_replica(index).await, Ok(()));
-        fs::remove_dir_all(shard.get_directory(index)).expect("a data directory");
-    }
-    for index in REPLICA_INDEXES {
-        shard.start_replica(index).await;
-        let directory = shard.get_directory(index);
-        (bulwark_consensus::force_recovery(&directory).await).expect("a running replica");
-    }
+    let lost = lose_in_forced_recovery(&client, submit_leased_job(&client, 0)).await;
     let answer = wait_for_answer(&client, CONTRIBUTOR, lost).await;
     assert_eq!(answer, PossiblyUsed);
     let job = client.get_job(BANK, 0, 0).await;
@@ -178,5 +186,36 @@ async fn absence_is_proof_across_a_restart_and_none_across_a_forced_recovery() {
     assert_eq!(
         wait_for_answer(&client, CONTRIBUTOR, new_span).await,
         Unused
+    );
+}
+
+/// See `journal/bug-one-unit-buys-two-verdicts.md`.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "LEAK18: one contribution was admitted twice")]
+async fn contribution_of_a_lost_job_is_not_admitted_again() {
+    let client = Client::create().await;
+    let is_admitted = async |job: &Job| {
+        wait_until(async || {
+            client.send_report(Vec::new()).await;
+            match client.submit_as_bank(BANK, job.clone()).await {
+                BankResponse::Overloaded { .. } => None,
+                response => Some(matches!(response, BankResponse::Job(_))),
+            }
+        })
+        .await
+    };
+    let job = lose_in_forced_recovery(&client, async {
+        let job = client.build_job(0, 60_000).await;
+        assert!(is_admitted(&job).await);
+        job
+    })
+    .await;
+    assert!(matches!(
+        client.get_job(BANK, 0, 0).await,
+        BankResponse::NotFound
+    ));
+    assert!(
+        !is_admitted(&job).await,
+        "LEAK18: one contribution was admitted twice"
     );
 }
