@@ -7,7 +7,8 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use bulwark_consensus::{
-    Config, MAX_COMMAND_BYTES, ProposeError, Role, StartError, force_recovery, initialize,
+    Config, MAX_COMMAND_BYTES, OUTAGE_FILE, ProposeError, Role, StartError, force_recovery,
+    initialize,
 };
 use bytes::Bytes;
 use support::{REPLICA_COUNT, Shard, wait_until};
@@ -207,4 +208,25 @@ async fn bad_input_is_refused_by_name() {
         shard.start_replica(0).await,
         Err(StartError::UnsupportedFormat(_))
     ));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn replicas_that_started_too_early_can_be_initialized() {
+    let shard = Shard::create(build_config()).await;
+    let get_storage = |index| shard.get_data_directory(index).join("raft");
+    for index in 0..REPLICA_COUNT {
+        shard.stop_replica(index).await;
+        fs::remove_dir_all(get_storage(index)).unwrap();
+        fs::create_dir(get_storage(index)).unwrap();
+    }
+    for index in 0..REPLICA_COUNT {
+        shard.start_replica(index).await.unwrap();
+        wait_until(|| fs::metadata(get_storage(index).join(OUTAGE_FILE)).ok()).await;
+        shard.stop_replica(index).await;
+    }
+    for index in 0..REPLICA_COUNT {
+        initialize(&shard.get_data_directory(index)).unwrap();
+        shard.start_replica(index).await.unwrap();
+    }
+    write_command(&shard, b"command").await;
 }

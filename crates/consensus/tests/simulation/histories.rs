@@ -5,14 +5,14 @@ use std::time::Duration;
 
 use bulwark_consensus::{Fence, RESTORE_MARKER, ReplicaIndex};
 
-use bulwark_simulation_runtime::{Files, sleep_ms};
+use bulwark_simulation_runtime::{Files, SimulatedDisk, sleep_ms};
 use tokio::sync::Notify;
 
 use crate::network::Action::{Deliver, Drop, Hold};
 use crate::network::Kind::{Probe, Replication, Response};
 use crate::random_faults::{Summary, check_seeds, read_seed_range_or, summarize_run};
 use crate::recovery_traces::run_trace;
-use crate::world::{ALL, World, simulate};
+use crate::world::{ALL, REPLICA_COUNT, World, simulate};
 
 fn get_fence(world: &World, index: ReplicaIndex) -> Option<Fence> {
     world.get_status(index)?.fence
@@ -326,6 +326,34 @@ fn a_leader_discards_the_acknowledgement_of_a_replaced_replica() {
             world.write_until_acknowledged().await;
         });
     }
+}
+
+/// An open bug: see `journal/bug-replaced-replica-still-counts.md`. A copy of A calls B and C, while
+/// L and D call A.
+#[test]
+#[should_panic(expected = "both sides of a partition acknowledge writes")]
+fn two_processes_with_one_key_complete_no_two_majorities() {
+    simulate(0, |world| async move {
+        let (l, [a, b, c, _]) = world.converge_shard().await;
+        sleep_ms(100).await;
+        // The checker has one state for each index.
+        world.conditions.lock().is_data_loss_accepted = true;
+        let disk = SimulatedDisk::new(world.random.clone());
+        disk.state.lock().files = world.copy_files(a);
+        let copy = world.boot_process(REPLICA_COUNT, a, disk).await;
+        sleep_ms(100).await;
+        world.set_filter(move |from, to, kind| match kind {
+            Response => Deliver,
+            _ if [b, c].contains(&from) || (from == a) != [b, c].contains(&to) => Drop,
+            _ => Deliver,
+        });
+        sleep_ms(1000).await;
+        let is_acknowledged = copy.propose(vec![0; 8].into()).await.is_ok();
+        assert!(
+            !(is_acknowledged && world.write_to(l).await),
+            "both sides of a partition acknowledge writes"
+        );
+    });
 }
 
 /// Loses the shard's newest entries in a restore or a forced recovery, and then starts the absent

@@ -138,6 +138,20 @@ fn a_leader_with_a_stuck_disk_commits_through_its_followers() {
     });
 }
 
+/// No sync of the leader is long enough for a handover.
+#[test]
+fn the_snapshots_of_a_leader_with_a_slow_disk_delay_no_write() {
+    simulate(0, |world| async move {
+        world.config.lock().snapshot_interval = Duration::from_secs(2);
+        let (leader, _) = start_loaded_shard(&world).await;
+        let start_ms = world.get_time_ms();
+        world.get_disk(leader).state.lock().max_latency_ms = 680;
+        sleep_ms(10_000).await;
+        let outage_ms = measure_outage_ms(&world, start_ms);
+        assert!(outage_ms <= 100, "{outage_ms} ms");
+    });
+}
+
 #[test]
 fn an_election_completes_on_disks_slower_than_the_timeout() {
     simulate(0, |world| async move {

@@ -139,24 +139,35 @@ impl World {
         if std::mem::replace(&mut self.lock_node(index).is_running, true) {
             return;
         }
+        let boot = self.boot_process(index, index, self.get_disk(index).clone());
+        let world = self.clone();
+        self.scheduler.spawn_task(Some(index), async move {
+            let replica = boot.await;
+            world.lock_node(index).replica = Some(replica);
+        });
+    }
+
+    /// Boots replica `index` on `disk`, as the scheduler's process `process_index`.
+    pub fn boot_process(
+        self: &Arc<Self>,
+        process_index: u8,
+        index: ReplicaIndex,
+        disk: SimulatedDisk,
+    ) -> impl Future<Output = Replica<u64>> + use<> {
         let config = Config {
             replica_index: index,
             ..self.config.lock().clone()
         };
         let environment = Environment {
             booted_at: Instant::now(),
-            disk: Arc::new(self.get_disk(index).clone()),
+            disk: Arc::new(disk),
             clock: Arc::new(NodeClock(self.clone(), index)),
-            executor: Arc::new(ProcessExecutor(self.scheduler.clone(), index)),
+            executor: Arc::new(ProcessExecutor(self.scheduler.clone(), process_index)),
             random_seed: self.random.lock_rng().random(),
         };
-        let world = self.clone();
-        self.scheduler.spawn_task(Some(index), async move {
-            let network = Arc::new(SimulatedNetwork(world.clone(), index));
-            let replica =
-                Replica::start(config, environment, network, Machine(world.clone(), index)).await;
-            world.lock_node(index).replica = Some(replica.expect("the replica starts"));
-        });
+        let network = Arc::new(SimulatedNetwork(self.clone(), index));
+        let start = Replica::start(config, environment, network, Machine(self.clone(), index));
+        async { start.await.expect("the replica starts") }
     }
 
     /// Cuts the power of replica `index`.
