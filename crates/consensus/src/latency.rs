@@ -135,22 +135,27 @@ impl Latencies {
     /// Returns whether this replica's latency during the last `window`, or its loss during the last
     /// `HEALTH_WINDOW`, exceeds the limits of a majority.
     pub fn exceeds_peer_limits(&self, window: Duration) -> bool {
-        let list_peers = || self.list_health().map(|(_, peer)| peer);
-        let latency_limit =
-            self.select_majority_value(list_peers().filter_map(|peer| peer.latency_limit));
-        let loss_limit =
-            self.select_majority_value(list_peers().map(|peer| peer.loss_limit_permille));
-        let (latency, segments) = (self.measure_latency(window), self.count_segments());
-        tracing::trace!(
-            ?latency,
-            ?latency_limit,
-            ?segments,
-            loss_limit,
-            "compared with the peers"
+        let limits = self
+            .list_health()
+            .filter_map(|(_, peer)| peer.latency_limit);
+        let (latency, limit) = (
+            self.measure_latency(window),
+            self.select_majority_value(limits),
         );
-        let is_lossy = segments.lost_count >= MIN_LOST_COUNT
-            && loss_limit.is_some_and(|limit| compute_loss_permille(segments) > limit);
-        is_lossy || latency_limit.is_some_and(|limit| latency > Some(limit))
+        tracing::trace!(?latency, ?limit, "compared the latency with the peers");
+        self.exceeds_loss_limit() || limit.is_some_and(|limit| latency > Some(limit))
+    }
+
+    /// Like [`Self::exceeds_peer_limits`], for the loss alone.
+    pub fn exceeds_loss_limit(&self) -> bool {
+        let limits = self.list_health().map(|(_, peer)| peer.loss_limit_permille);
+        let (segments, limit) = (
+            self.count_segments(HEALTH_WINDOW),
+            self.select_majority_value(limits),
+        );
+        tracing::trace!(?segments, limit, "compared the loss with the peers");
+        segments.lost_count >= MIN_LOST_COUNT
+            && limit.is_some_and(|limit| compute_loss_permille(segments) > limit)
     }
 
     /// Returns the highest latency with which a peer has recently handed leadership over.
@@ -179,7 +184,9 @@ impl Latencies {
         let demotion_latency = (self.demotion)
             .filter(|(time, _)| time.elapsed() < DEMOTION_DURATION)
             .map(|(_, latency)| latency);
-        let loss_permille = compute_loss_permille(self.count_segments());
+        // A follower sends so few segments that `HEALTH_WINDOW` alone often misses a steady loss.
+        let measure_loss = |window| compute_loss_permille(self.count_segments(window));
+        let loss_permille = measure_loss(HEALTH_WINDOW).max(measure_loss(SAMPLE_LIFETIME));
         Health {
             latency_limit: latency.map(|mean| {
                 let queueing_delay =
@@ -198,15 +205,15 @@ impl Latencies {
             .map(|(index, (_, health))| (*index, *health))
     }
 
-    /// Returns the segments of the last `HEALTH_WINDOW`, without those to the peer with the highest
+    /// Returns the segments of the last `window`, without those to the peer with the highest
     /// loss, which may be that peer's fault.
-    fn count_segments(&self) -> SegmentCounts {
+    fn count_segments(&self, window: Duration) -> SegmentCounts {
         let now = Instant::now();
         let mut links: Vec<_> = (self.samples.values())
             .filter_map(|samples| {
                 let first = samples
                     .iter()
-                    .find(|sample| now - sample.received_at <= HEALTH_WINDOW);
+                    .find(|sample| now - sample.received_at <= window);
                 let (first, last) = (first?.segments, samples.back()?.segments);
                 Some(SegmentCounts {
                     sent_count: last.sent_count.checked_sub(first.sent_count)?,

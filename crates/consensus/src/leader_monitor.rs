@@ -54,6 +54,11 @@ pub(crate) async fn monitor_leadership<R: Send + 'static>(
             let Some(ballot) =
                 first_ballot.filter(|first| shared.get_serving_ballot() == Ok(*first))
             else {
+                // Lost segments can cause an election before the handover is due.
+                let mut latencies = shared.latencies.lock();
+                if latencies.exceeds_loss_limit() {
+                    latencies.record_demotion(Duration::ZERO);
+                }
                 break;
             };
             request_samples(&shared, due_at, !detector.slow_duration.is_zero());

@@ -29,7 +29,12 @@ const BOOT_TIMEOUT: Duration = Duration::from_secs(10);
 /// shard, and never for a replacement machine, which starts with an empty directory.
 pub fn initialize(data_directory: &Path) -> Result<(), StartError> {
     let directory = Directory::create(data_directory, STORAGE_DIRECTORY)?;
-    if !directory.list_files()?.is_empty() {
+    // A replica that started too early has written only that file.
+    if directory
+        .list_files()?
+        .iter()
+        .any(|name| name != OUTAGE_FILE)
+    {
         return Err(StartError::AlreadyInitialized);
     }
     Ok(directory.write_file(&directory.path.join(INTACT_MARKER), 0, &[])?)

@@ -156,7 +156,7 @@ async fn count_elections(world: Arc<World>, round_trip_ms: u64, loss_probability
 #[test]
 #[should_panic(expected = "TEST4: a uniform loss has caused an election")]
 fn a_uniform_loss_causes_no_election_with_any_seed() {
-    for seed in read_seed_range_or(10..1000) {
+    for seed in read_seed_range_or(85..1000) {
         let election_count = simulate(seed, |world| count_elections(world, 20, 0.05));
         assert!(
             election_count == 0,
@@ -169,7 +169,7 @@ fn a_uniform_loss_causes_no_election_with_any_seed() {
 #[test]
 #[should_panic(expected = "the slow replica leads again")]
 fn a_lossy_leader_does_not_return_with_any_seed() {
-    for seed in read_seed_range_or(46..1000) {
+    for seed in read_seed_range_or(174..1000) {
         println!("seed {seed}");
         simulate(seed, |world| measure_handover_ms(world, Slowness::Loss));
     }
