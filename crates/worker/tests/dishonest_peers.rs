@@ -157,13 +157,14 @@ fn epoch_plan_of_an_uninvited_guest_does_not_stop_generation() {
 #[test]
 fn messages_of_a_guest_that_overtake_those_of_the_members_stall_no_epoch() {
     let mut world = World::start(2, 2);
-    let recipient = get_member(4);
+    let recipient = get_member(3);
     // The guest in seat 0 needs no other seat's keys, and so sends first.
     for sender in (1..5).map(get_member) {
         (world.congested_links).insert((sender, recipient), (to_duration(3), to_duration(0)));
     }
     world.kill_worker(get_member(0));
     world.run_load(to_duration(2000));
+    assert_ne!(world.get_coordinator(), recipient);
     world.check_verdicts();
     assert_eq!(
         world
