@@ -13,18 +13,20 @@ of them. The simulator's failover test showed the last one, as seven `TriplesLos
 **Fix.** No job is saved unless three members of each candidate [have its keys and policy](revision-agreement.md). Stock on which a lease has failed
 is offered after stock that every member holds. The coordinator keeps responses that arrive early, and raises no floor while it lacks a lease.
 
-Three faults in a row at each candidate still expired a job. From version 5, the expiry of a lease lets the candidates repeat their last attempt if no
-reporting candidate has one left. The ledger then also ignores a `TriplesLost` release, so that the lease's own expiry is the backoff.
+**Still open.** Three faults in a row at each candidate still expire a job, and so does a release because the members' clocks are past the deadline.
+The ledger cannot know that a lapsed lease opened no verdict, so it cannot use its mask again; more masks change the sealed input's format. A backoff
+between leases was considered and not built: it needs a timer for each job in the replicated state.
 
-**Wrong guess.** A mask was thought to serve one lease only, since the ledger cannot know whether a lapsed lease opened it. But all leases of a candidate
-evaluate the same inputs, and so [open the same value](../docs/threat-model.md#verdict-masks). The simulator now checks that for every mask, and checks fencing by
-the signature instead of the attempt.
-
-**Still open.** A release as `Unsupported` is final, also if two members lack a key and the third reader is only paused. Repeating such leases would let a
+A release as `Unsupported` is final, also if two members lack a key and the third reader is only paused. Repeating such leases would let a
 submitter with a retired key hold slots and use up stock until its deadlines.
 
-**Test.** `crates/worker/tests/lease_attempts.rs`, `from_version_5_the_last_attempt_repeats_once_for_each_lease_duration` and
-`a_job_whose_third_reader_has_restarted_gets_blocks_that_this_reader_holds`. `a_job_succeeds_once_its_third_reader_has_returned` is expected to fail.
+**Failed attempt.** Commit a91e22c repeated a job's last attempt once for each lease duration, until the deadline. The job then succeeded after three
+lapsed leases, but all the repeated leases had one verdict mask. The argument was that they evaluate the same inputs, and so open the same value. It was
+reverted: a lease's retries must be bounded and back off, and no mask may serve twice. It had to exempt the last attempt from the simulator's check of
+that rule, and a job that kept failing took new blocks every 800 ms for up to 60 s.
 
-**Cost.** Members keep used blocks until the missing response has arrived. A job that keeps failing holds a slot, and takes new blocks at each candidate
-about every 800 ms, until its deadline.
+**Test.** `a_lease_that_arrives_after_a_later_one_still_has_its_blocks` and
+`a_job_whose_third_reader_has_restarted_gets_blocks_that_this_reader_holds`. `a_job_succeeds_after_three_leases_have_lapsed` and
+`a_job_succeeds_once_its_third_reader_has_returned` are expected to fail.
+
+**Cost.** Members keep used blocks until the missing response has arrived.

@@ -232,32 +232,6 @@ fn attempts_are_limited() {
 }
 
 #[test]
-fn from_version_5_the_last_attempt_repeats_once_for_each_lease_duration() {
-    for (reason, expected) in [
-        (ReleaseReason::TriplesLost, &[0, 1, 2, 2, 2][..]),
-        (ReleaseReason::Unsupported, &[0]),
-    ] {
-        let (mut scenario, _) = Scenario::start_lease(60_000);
-        let parameters = Parameters {
-            version: 5,
-            ..Parameters::INITIAL
-        };
-        (scenario.0).append_entry(0, &[Command::SetParameters(parameters)]);
-        let mut attempts = std::collections::BTreeMap::new();
-        for _ in 0..3 * parameters.lease_duration_ms / 100 {
-            for lease in scenario.list_leases(GROUPS[0]) {
-                attempts.insert(lease.token, lease.attempt);
-                scenario.report(GROUPS[0], |report| {
-                    report.releases = vec![(lease.token, reason)]
-                });
-            }
-            scenario.advance_time(100, &GROUPS[..1]);
-        }
-        assert_eq!(Vec::from_iter(attempts.into_values()), expected);
-    }
-}
-
-#[test]
 fn delayed_submission_of_a_terminal_job_has_no_effect() {
     let mut scenario = Scenario::new();
     let delayed = [scenario.build_submit(0, 60_000)];

@@ -47,7 +47,7 @@ pub const MAX_AGENT_COUNT: u8 = 8;
 pub const MAX_CONTRIBUTOR_COUNT: usize = loan::MAX_CONTRIBUTOR_COUNT;
 /// Most candidate groups that one job names.
 pub const MAX_CANDIDATE_COUNT: usize = 2;
-/// The attempts of one job at one candidate group. Each has its own verdict mask, and the last can repeat.
+/// Most leases of one job to one candidate group. Each lease has its own verdict mask.
 pub const MAX_ATTEMPT_COUNT: usize = 3;
 /// Largest amount of money, in cents.
 pub const MAX_AMOUNT_CENTS: u64 = loan::MAX_AMOUNT;

@@ -124,16 +124,6 @@ impl LiveJob {
         std::mem::replace(count, *count + increment)
     }
 
-    /// Lets each candidate that has used all attempts repeat the last one. A release as `Unsupported`
-    /// leaves a higher count, and is final.
-    ///
-    /// The attempt's mask serves again. All leases of a candidate compute one verdict, so they open one value.
-    pub fn reopen_last_attempts(&mut self, max_attempt_count: u8) {
-        for count in &mut self.attempt_counts {
-            *count -= u8::from(*count == max_attempt_count);
-        }
-    }
-
     /// A job that has been leased stays `Leased` for readers, so the visible state never regresses.
     pub fn get_visible_state(&self) -> JobState {
         match self.grant {

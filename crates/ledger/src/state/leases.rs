@@ -21,17 +21,6 @@ impl LedgerState {
         self.time.add_ms(self.parameters.lease_duration_ms)
     }
 
-    /// Counts the candidates of job `key` that have an attempt left and a fresh offer.
-    fn count_reporting_candidates(&self, key: JobKey) -> usize {
-        let (job, parameters) = (&self.jobs[&key], &self.parameters);
-        (job.list_open_candidates(parameters.max_attempt_count))
-            .filter(|id| {
-                (self.groups.get(id))
-                    .is_some_and(|group| group.is_offer_fresh(self.time, parameters))
-            })
-            .count()
-    }
-
     /// Queues job `key` at its candidates and grants what they can take, `avoided_group` last.
     pub(super) fn schedule_job(
         &mut self,
@@ -40,7 +29,12 @@ impl LedgerState {
         events: &mut Vec<Event>,
     ) {
         let (job, parameters) = (&self.jobs[&key], &self.parameters);
-        let reporting_count = self.count_reporting_candidates(key);
+        let reporting_count = (job.list_open_candidates(parameters.max_attempt_count))
+            .filter(|id| {
+                (self.groups.get(id))
+                    .is_some_and(|group| group.is_offer_fresh(self.time, parameters))
+            })
+            .count();
         let mut ranked = Vec::new();
         for (position, group_id) in job
             .list_open_candidates(parameters.max_attempt_count)
@@ -167,25 +161,8 @@ impl LedgerState {
         expired.sort_unstable();
         for (_, key, group_id) in expired {
             events.push(Event::LeaseExpired(group_id));
-            if self.parameters.version >= 5
-                && self.count_reporting_candidates(key) == 0
-                && let Some(job) = self.jobs.get_mut(&key)
-                // No coordinator gets the lease of a job that format version 2 stored.
-                && job.job.inputs.is_some()
-            {
-                job.reopen_last_attempts(self.parameters.max_attempt_count);
-            }
             self.schedule_job(key, Some(group_id), events);
         }
-    }
-
-    /// Returns whether the release of `token` for `reason` is ignored, because no candidate could take its
-    /// job. The expiry then repeats the last attempt, so a job that keeps failing gets one lease per duration.
-    fn must_lease_expire(&self, token: FencingToken, reason: ReleaseReason) -> bool {
-        self.parameters.version >= 5
-            && reason == ReleaseReason::TriplesLost
-            && (self.newest_tokens.get(&token))
-                .is_some_and(|&key| self.count_reporting_candidates(key) == 0)
     }
 
     pub(super) fn apply_report(
@@ -204,10 +181,7 @@ impl LedgerState {
             self.dispatch_queue(group_id, events);
             return CommandResult::Group(self.build_group_record(group_id).into());
         }
-        let mut releases = report.releases;
-        releases.retain(|&(token, reason)| !self.must_lease_expire(token, reason));
-        let group = self.groups.entry(group_id).or_default();
-        let released: Vec<_> = (releases.into_iter())
+        let released: Vec<_> = (report.releases.into_iter())
             .filter_map(|(token, reason)| Some((group.leases.remove(&token)?.key, reason)))
             .collect();
         let mut lost_tokens = Vec::new();

@@ -18,7 +18,7 @@ pub struct Parameters {
     pub outage_threshold_ms: u64,
     /// The preferred candidate gets a job unless it has more than this many leases above the other.
     pub preference_margin: u32,
-    /// The attempts of one job at one candidate group. From version 5, an expiry can repeat the last one.
+    /// The most leases of one job to one candidate group.
     pub max_attempt_count: u8,
     /// The most jobs at the head of a queue that are passed over for being larger than any offer.
     pub max_skipped_count: u32,

@@ -11,8 +11,7 @@ use bulwark_mpc::{
     shamir::{self, Polynomial},
 };
 use bulwark_protocol::{
-    MAX_ATTEMPT_COUNT,
-    ids::{Digest, FencingToken, GroupId, JobId, WorkerId},
+    ids::{Digest, FencingToken, JobId, WorkerId},
     job::{Job, Lease, SignedResult},
     ledger_api::{GroupRequest, GroupResponse},
     sealing::trim_job,
@@ -23,8 +22,6 @@ use bytes::Bytes;
 
 /// Every valid input is below this.
 const INPUT_BOUND: u64 = 1 << 34;
-/// The round that opens the masked verdict.
-const VERDICT_ROUND: u8 = 6;
 
 #[derive(Default)]
 pub struct LeaseChecker {
@@ -46,8 +43,6 @@ pub struct LeaseChecker {
     polynomials: BTreeMap<FencingToken, Option<Polynomial>>,
     /// What any three members' shares open, by token and round.
     openings: BTreeMap<(FencingToken, u8), blake3::Hash>,
-    /// By job, group and attempt, and so by mask. Several leases can have the last attempt.
-    masked_verdicts: BTreeMap<(JobId, GroupId, u8), Fp>,
     /// The first two masked inputs that each lease opened.
     masked_inputs: BTreeMap<FencingToken, [Fp; 2]>,
     /// The signature share that each commitment's nonces produced.
@@ -91,10 +86,6 @@ impl LeaseChecker {
         let newest = self
             .list_job_leases(job_id)
             .last()
-            .filter(|lease| {
-                (self.signatures.get(&lease.token))
-                    .is_some_and(|signatures| signatures.contains(&result.signature))
-            })
             .map(|lease| (lease.group, lease.attempt));
         assert_eq!(
             newest,
@@ -160,9 +151,8 @@ impl LeaseChecker {
                 other.token
             );
             assert!(
-                usize::from(lease.attempt) == MAX_ATTEMPT_COUNT - 1
-                    || (other.job.header.job_id, other.attempt)
-                        != (lease.job.header.job_id, lease.attempt),
+                (other.job.header.job_id, other.attempt)
+                    != (lease.job.header.job_id, lease.attempt),
                 "P10: leases {} and {} have one verdict mask",
                 lease.token,
                 other.token
@@ -272,15 +262,6 @@ impl LeaseChecker {
         );
         if round == 0 {
             self.record_masked_inputs(token, &values);
-        }
-        if round == VERDICT_ROUND {
-            let lease = &self.leases[&token];
-            record_unique(
-                &mut self.masked_verdicts,
-                (lease.job.header.job_id, lease.group, lease.attempt),
-                values[0],
-                "P10: two different values under the verdict mask of (job, group, attempt)",
-            );
         }
     }
 

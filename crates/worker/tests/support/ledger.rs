@@ -22,8 +22,6 @@ pub struct Ledger {
     /// Each with the time of its decision.
     pub results: BTreeMap<JobId, (SignedResult, Duration)>,
     pub releases: Vec<ReleaseReason>,
-    /// While it is `Some`, it takes the reported results instead of the state machine.
-    pub withheld_results: Option<Vec<SignedResult>>,
     pub report_count: u64,
     pub fetch_count: u64,
     pub responses: Vec<(WorkerId, LedgerCall, GroupResponse)>,
@@ -53,7 +51,6 @@ impl Ledger {
             log,
             results: BTreeMap::new(),
             releases: Vec::new(),
-            withheld_results: None,
             report_count: 0,
             fetch_count: 0,
             responses: Vec::new(),
@@ -142,10 +139,7 @@ impl Ledger {
                 previous_term,
                 incarnation,
             },
-            GroupRequest::Report(mut report) => {
-                if let Some(results) = &mut self.withheld_results {
-                    results.extend(report.completions.drain(..).map(|entry| entry.1));
-                }
+            GroupRequest::Report(report) => {
                 self.report_count += 1;
                 self.releases
                     .extend(report.releases.iter().map(|entry| entry.1));
