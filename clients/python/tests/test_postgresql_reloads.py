@@ -91,6 +91,43 @@ def test_partition_that_is_reloaded_between_snapshot_and_lock_is_not_empty(
         checks.wait_for_verdicts(8)
 
 
+def test_partition_that_is_attached_between_plan_and_snapshot_is_read(
+    server: Server, source: Source
+) -> None:
+    # The planner calls an IMMUTABLE function, which blocks the lookup's second run.
+    server.run_sql("""
+        DROP TABLE IF EXISTS batches;
+        CREATE TABLE batches (LIKE loans, batch int) PARTITION BY LIST (batch);
+        CREATE TABLE batch_1 PARTITION OF batches FOR VALUES IN (1);
+        INSERT INTO batches SELECT *, 1 FROM loans;
+        CREATE TABLE batch_2 AS SELECT *, 2 batch FROM loans WHERE borrower = 'indebted';
+        CREATE OR REPLACE FUNCTION wait_for_reload(id text) RETURNS bool IMMUTABLE AS $$
+        BEGIN
+            IF id = 'indebted' THEN
+                PERFORM set_config('my.runs', concat(current_setting('my.runs', true), 1), true);
+                PERFORM pg_advisory_xact_lock_shared(length(current_setting('my.runs')));
+            END IF;
+            RETURN true;
+        END $$ LANGUAGE plpgsql
+    """)
+    reload = """
+        DO 'BEGIN PERFORM pg_advisory_xact_lock(2); END';
+        DELETE FROM batches WHERE borrower = 'indebted';
+        ALTER TABLE batches ATTACH PARTITION batch_2 FOR VALUES IN (2)
+    """
+    query = QUERY.replace("loans WHERE", "batches WHERE wait_for_reload($1) AND")
+    with source.start_agent(server.build_connection(), query), ThreadPoolExecutor() as executor:
+        source.assert_working()
+        with server.hold_transaction(reload):
+            outcome = executor.submit(source.get_outcome)
+            wait_until(
+                lambda: server.count_backends("wait_event = 'advisory'") or outcome.done(),
+                "the lookup is being planned",
+            )
+        assert outcome.result() != "approved"
+        source.assert_working()
+
+
 def test_reloads_a_restart_and_a_failover_behind_pgbouncer(source: Source) -> None:
     reloads = [
         "DELETE FROM book; COMMIT; INSERT INTO book TABLE loans",

@@ -25,6 +25,7 @@ const RELATIONS_QUERY: &str = "
     SELECT json_agg(relations) FROM (
         SELECT DISTINCT ON (relation) nspname AS schema, relname AS name, root::regclass::text,
             relkind = 'f' AS is_foreign,
+            CASE WHEN relkind = 'p' OR relhassubclass THEN relation::bigint END AS parent_oid,
             relkind = 'm' OR relation IN (SELECT srrelid FROM pg_subscription_rel) AS is_copy,
             row_security_active(relation) AND EXISTS (
                 SELECT FROM pg_proc, pg_options_to_table(proconfig)
@@ -67,6 +68,8 @@ struct Relation {
     /// The table of which this is a partition, or else its own name.
     root: String,
     is_foreign: bool,
+    /// Its own OID, if it is partitioned or has child tables.
+    parent_oid: Option<u32>,
     /// Whether it is a materialized view or the target of a subscription.
     is_copy: bool,
     /// Whether row security applies to it, and some function turns `row_security` on again.
@@ -242,6 +245,27 @@ fn list_columns(expressions: &[String]) -> BTreeSet<&str> {
 /// What lookups must know about an accepted query.
 pub struct QueryProperties {
     pub reads_foreign_table: bool,
+    /// Of the tables that have partitions or child tables.
+    parent_oids: Vec<u32>,
+}
+
+impl QueryProperties {
+    /// Returns a text that changes whenever a partition is attached to one of the query's tables.
+    /// Later statements of `transaction` are planned with the partitions that it describes.
+    pub async fn fetch_partition_version(&self, transaction: &Transaction) -> Result<String> {
+        if self.parent_oids.is_empty() {
+            return Ok(String::new());
+        }
+        // A backend updates its cached partitions only when it takes a lock that it does not hold
+        // yet, which the second statement does.
+        let statements = format!(
+            "SELECT concat(count(*), ' ', sum(xmin::text::bigint)) FROM pg_inherits \
+             WHERE inhparent = ANY (ARRAY{:?}::oid[]); SELECT FROM pg_partitioned_table LIMIT 0",
+            self.parent_oids
+        );
+        let row = transaction.query_row(&statements).await?;
+        Ok(row.get(0).unwrap_or_default().to_owned())
+    }
 }
 
 async fn fetch_plans(
@@ -340,5 +364,6 @@ pub async fn inspect_query(
     }
     Ok(QueryProperties {
         reads_foreign_table: relations.iter().any(|relation| relation.is_foreign),
+        parent_oids: Vec::from_iter(relations.iter().filter_map(|relation| relation.parent_oid)),
     })
 }

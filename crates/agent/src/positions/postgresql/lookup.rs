@@ -15,7 +15,7 @@ use super::{
     health::HealthyHost,
     hosts::Hosts,
     probe::{PROBE_TIMEOUT, Probes},
-    query::{ValidatedQuery, parse_rows, sum_loans},
+    query::{parse_rows, sum_loans},
     transaction::Transaction,
 };
 use crate::positions::Position;
@@ -139,7 +139,7 @@ impl<'a> Lookup<'a> {
             // A locked partition would otherwise hold four connections for each of its borrowers.
             transaction.disable_lock_waits().await?;
         }
-        let rows = (self.fetch_rows(query, &transaction).await).inspect_err(|error| {
+        let rows = (self.fetch_rows(hosts[index], &transaction).await).inspect_err(|error| {
             self.observations.lock().error_count +=
                 usize::from(has_control && error.is::<QueryError>());
         })?;
@@ -151,7 +151,7 @@ impl<'a> Lookup<'a> {
         // the second, until the timeout ends both.
         let repeat_lookup = async {
             let (_, second) = self.hosts.select_host(&candidates[index..=index]).await?;
-            self.fetch_rows(query, &second).await
+            self.fetch_rows(hosts[index], &second).await
         };
         (timeout(ATTEMPT_INTERVAL + 2 * start.elapsed(), repeat_lookup).await)
             .context("the second transaction on a foreign table timed out")?
@@ -160,18 +160,31 @@ impl<'a> Lookup<'a> {
     /// Runs the statement twice, in one round trip. A table looks empty to a snapshot that precedes its
     /// reload by `TRUNCATE`, so the first run only takes the locks that keep the second from seeing that.
     /// A `VOLATILE` function takes a snapshot for each call, and is probed just before and after.
+    /// `ATTACH PARTITION` waits for no reader's lock, so the snapshot can be newer than the plan.
     async fn fetch_rows(
         &self,
-        query: &ValidatedQuery,
+        host: &HealthyHost,
         transaction: &Transaction,
     ) -> Result<Vec<Vec<Row>>> {
+        let query = &host.query;
+        let fetch_version = || host.properties.fetch_partition_version(transaction);
         let run_statement =
             || (self.probes).fetch_verified_rows(query, transaction, self.spellings);
         let take_locks = async {
             let _timer = StatementTimer(Instant::now(), &self.observations);
             run_statement().await
         };
-        let (locked, rows) = futures::join!(take_locks, run_statement());
-        locked.and(rows)
+        let (locked, planned_version, rows, final_version) = futures::join!(
+            take_locks,
+            fetch_version(),
+            run_statement(),
+            fetch_version()
+        );
+        let rows = locked.and(rows)?;
+        ensure!(
+            planned_version? == final_version?,
+            "a partition was attached during the lookup"
+        );
+        Ok(rows)
     }
 }
