@@ -12,7 +12,9 @@ A column `holders` had `b-2` for a single account, and `"b-1,b-5"` for a joint o
 
 ## Fix
 
-A cell also refuses the book if it lists the row's ID and further IDs, with commas, slashes, `&`, `+` or spaces. Splitting every cell at those would take dates and decimals for numeric IDs.
+A cell also refuses the book if it lists the row's ID and further IDs, with any separators or words between them. Splitting every cell at those would take dates and decimals for numeric IDs.
+
+The first fix knew five separators. A second model tester got the joint debtor approved with a JSON array, with `and`, and with one ID on each line.
 
 ## Test
 

@@ -207,13 +207,19 @@ impl RowParser<'_> {
             let is_own_id = |part: &str| {
                 IdKey::parse(part, self.format).is_ok_and(|id| id.canonical == borrower.canonical)
             };
+            let is_id = |part: &str| is_own_id(part) || is_further_borrower(part);
             let mut parts = cell
-                .split([',', '/', '&', '+', ' '])
+                .split(|c: char| {
+                    !(c.is_alphanumeric()
+                        || matches!(c, '-' | '.' | '_')
+                        || borrower.canonical.contains(c))
+                })
                 .filter(|part| !part.is_empty());
             parts.clone().nth(1).is_some()
-                && parts
-                    .clone()
-                    .all(|part| is_own_id(part) || is_further_borrower(part))
+                && parts.clone().next().is_some_and(is_id)
+                && parts.clone().next_back().is_some_and(is_id)
+                // A word such as `and` can join two IDs.
+                && (parts.clone()).all(|part| !part.contains(char::is_numeric) || is_id(part))
                 && parts.clone().any(is_own_id)
                 && parts.any(is_further_borrower)
         };

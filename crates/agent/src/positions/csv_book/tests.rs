@@ -878,7 +878,18 @@ fn column_that_lists_all_holders_must_be_declared() {
             let text = format!("{HEADER},holders\nb-1,{DEBT_CELLS},\"{cell}\"\nb-2,0,0,0,b-2\n");
             parse_with_settings(text.as_bytes(), "", format)
         };
-        for cell in ["b-1,b-2", "b-2, b-1", "b-1/b-2", "b-1 & b-2", "b-1 b-2"] {
+        for cell in [
+            "b-1,b-2",
+            "b-2, b-1",
+            "b-1/b-2",
+            "b-1 & b-2",
+            "b-1 b-2",
+            r#"[""b-1"", ""b-2""]"#,
+            "['b-1', 'b-2']",
+            "{b-1,b-2}",
+            "b-1 and b-2",
+            "b-1\nb-2",
+        ] {
             assert_refused(parse_holders(cell), "row 2, column 5: the column may name");
         }
         assert!(parse_holders("b-1/01").is_ok());
