@@ -16,4 +16,7 @@ A unique index is no evidence either: it can be that of the customers, and a tab
 **Test.** `test_query_that_merges_equal_loans_needs_their_id` and `test_distinct_in_a_materialized_with_query_is_refused`, in
 `clients/python/tests/test_postgresql.py`.
 
+**Second find.** Another model tester got debtors approved with `EXCEPT`, which now counts as a merge, and with a materialized view, which now needs
+`allow_opaque_sources`: `test_except_without_all_is_refused` and `test_distinct_in_a_materialized_view_is_refused`.
+
 **Cost.** Such a query must be corrected or declared before the upgrade; `bulwark book check-database` shows it.

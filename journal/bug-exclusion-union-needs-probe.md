@@ -7,7 +7,8 @@ whose only loan is in the excluded table, which has no debt.
 
 **Cause.** Every member of an `Append` node counted as a source of loans.
 
-**Fix.** The excluding input of an anti join or of `EXCEPT` is skipped.
+**Fix.** The excluding input of an anti join or of `EXCEPT` is skipped. So is the negated subplan of `NOT IN`, with which a second model tester got the
+same outage as soon as one of the excluded tables had a row.
 
 **Test.** `test_table_that_only_excludes_loans_needs_no_probe`, in `clients/python/tests/test_postgresql.py`.
 

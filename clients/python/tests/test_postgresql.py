@@ -471,6 +471,21 @@ def test_query_that_merges_equal_loans_needs_their_id(
         source.assert_working()
 
 
+def test_except_without_all_is_refused(server: Server, source: Source) -> None:
+    query = f"{build_query('loans')} EXCEPT {build_query('loans', 'balance = 5')}"
+    with source.start_agent(server.build_connection(), query):
+        assert source.get_outcome() == "refused"
+        source.assert_unavailable("set allow_distinct_by_loan = true")
+
+
+def test_distinct_in_a_materialized_view_is_refused(server: Server, source: Source) -> None:
+    server.run_sql("CREATE MATERIALIZED VIEW merged AS SELECT DISTINCT * FROM loans")
+    with source.start_agent(server.build_connection(), build_query("merged"), lag_query="SELECT 0"):
+        assert source.get_outcome() == "refused"
+        source.assert_unavailable("set allow_opaque_sources = true")
+    server.run_sql("DROP MATERIALIZED VIEW merged")
+
+
 def test_distinct_in_a_materialized_with_query_is_refused(server: Server, source: Source) -> None:
     query = f"WITH book AS MATERIALIZED (SELECT DISTINCT * FROM loans) {build_query('book')}"
     with source.start_agent(server.build_connection(), query):
@@ -552,6 +567,7 @@ def test_empty_partition_and_join_need_no_probe(server: Server, source: Source) 
         "AND NOT EXISTS (SELECT FROM (TABLE repaid UNION ALL TABLE waived) AS excluded "
         "WHERE excluded.balance = loans.balance)",
         f"EXCEPT ALL {build_query('waived')}",
+        "AND balance NOT IN (SELECT balance FROM repaid UNION ALL SELECT balance FROM waived)",
     ],
 )
 def test_table_that_only_excludes_loans_needs_no_probe(

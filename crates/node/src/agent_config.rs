@@ -235,7 +235,7 @@ pub struct PostgresqlConfig {
     /// (journal/bug-distinct-merges-equal-loans.md).
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub allow_distinct_by_loan: bool,
-    /// Accepts rows from a function or a foreign table. It is off by default because the plan does not
+    /// Accepts rows from a function, a foreign table or a materialized view. It is off by default because the plan does not
     /// show whether those sum, merge or hide loans; set it if they do not (journal/bug-sum-in-query.md).
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub allow_opaque_sources: bool,

@@ -24,7 +24,7 @@ const RELATIONS_QUERY: &str = "
     )
     SELECT json_agg(relations) FROM (
         SELECT DISTINCT ON (relation) nspname AS schema, relname AS name, root::regclass::text,
-            relkind = 'f' AS is_foreign,
+            relkind = 'f' AS is_foreign, relkind IN ('f', 'm') AS is_opaque,
             CASE WHEN relkind = 'p' OR relhassubclass THEN relation::bigint END AS parent_oid,
             relkind = 'm' OR relation IN (SELECT srrelid FROM pg_subscription_rel) AS is_copy,
             row_security_active(relation) AND EXISTS (
@@ -68,6 +68,8 @@ struct Relation {
     /// The table of which this is a partition, or else its own name.
     root: String,
     is_foreign: bool,
+    /// Whether a query that no plan shows gives its rows.
+    is_opaque: bool,
     /// Its own OID, if it is partitioned or has child tables.
     parent_oid: Option<u32>,
     /// Whether it is a materialized view or the target of a subscription.
@@ -98,6 +100,8 @@ struct PlanNode {
     #[serde(rename = "Group Key")]
     group_key: Vec<String>,
     filter: String,
+    #[serde(rename = "Join Filter")]
+    join_filter: String,
     #[serde(rename = "Index Cond")]
     index_condition: String,
     plans: Vec<PlanNode>,
@@ -124,7 +128,16 @@ impl PlanNode {
         };
         (self.plans.iter())
             .filter(|node| Some(&*node.parent_relationship) != excluding_side)
+            .filter(|node| !self.is_negated_subplan(node))
             .collect()
+    }
+
+    /// Returns whether `child` is the subquery of a `NOT IN` in this node's conditions.
+    fn is_negated_subplan(&self, child: &Self) -> bool {
+        let negation = format!("NOT ({})", child.subplan_name);
+        [&self.filter, &self.join_filter]
+            .iter()
+            .any(|condition| condition.replace("hashed ", "").contains(&negation))
     }
 
     /// Returns the names of the functions whose results this node outputs.
@@ -165,6 +178,7 @@ impl PlanNode {
     ) -> bool {
         let columns = &(&list_columns(&self.output) | &list_columns(&self.group_key)) - id_columns;
         let is_merging = self.node_type == "Unique"
+            || matches!(&*self.operation, "Except" | "Intersect")
             || (!self.group_key.is_empty()
                 && !(self.output.iter())
                     .any(|output| SUM_CALL.is_match(output) || output.contains("count(")));
@@ -284,13 +298,13 @@ async fn fetch_plans(
         .context("cannot parse the output of EXPLAIN")
 }
 
-/// Returns the name of a foreign table or a function whose own query `plans` do not show.
+/// Returns the name of a relation or a function whose own query `plans` do not show.
 async fn find_opaque_source(
     transaction: &Transaction,
     plans: &[PlanNode],
     relations: &[Relation],
 ) -> Result<Option<String>> {
-    if let Some(relation) = relations.iter().find(|relation| relation.is_foreign) {
+    if let Some(relation) = relations.iter().find(|relation| relation.is_opaque) {
         return Ok(Some(relation.name.clone()));
     }
     let nodes = plans.iter().flat_map(PlanNode::list_nodes);
@@ -331,7 +345,7 @@ pub async fn inspect_query(
         );
         ensure!(
             config.allow_distinct_by_loan || !has_merge,
-            "the query has a DISTINCT, a GROUP BY or a UNION without ALL, which can count two loans as one; remove it, or if its columns include the loan's ID, set allow_distinct_by_loan = true"
+            "the query has a DISTINCT, a GROUP BY or a UNION, EXCEPT or INTERSECT without ALL, which can count two loans as one; remove it, or if its columns include the loan's ID, set allow_distinct_by_loan = true"
         );
     }
     // The planner reads a small table whole, which must not decide whether a query is accepted.
@@ -359,7 +373,7 @@ pub async fn inspect_query(
         && let Some(name) = find_opaque_source(transaction, &plans, &relations).await?
     {
         bail!(
-            "{name} is a function or a foreign table, whose query cannot be checked; read the tables directly or through a view, or set allow_opaque_sources = true if it is current, sums or merges no loans, has a probe in each UNION branch, and hides no rows"
+            "{name} is a function or a foreign table, or a materialized view, whose query cannot be checked; read the tables directly or through a view, or set allow_opaque_sources = true if it is current, sums or merges no loans, has a probe in each UNION branch, and hides no rows"
         );
     }
     Ok(QueryProperties {
