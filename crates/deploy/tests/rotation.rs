@@ -340,17 +340,36 @@ fn no_rotation_uses_a_pending_request_of_a_replaced_process() {
 }
 
 #[test]
-fn no_other_agent_rotates_to_a_next_secret_that_a_replaced_agent_held() {
+fn an_agent_that_is_first_installed_after_a_replacement_discards_its_next_secret() {
     let directory = tempfile::tempdir().unwrap();
-    let (authority, [first_agent]) = create_cluster(directory.path());
-    let backup = read_identity_file(&first_agent, "root-secret");
+    let (authority, agents @ [_]) = create_cluster(directory.path());
+    let backup = read_identity_file(&agents[0], "root-secret");
+    ProcessDirectory::prepare_root_secret(&agents).unwrap();
+    let exposed_text = read_identity_file(&agents[0], "root-secret");
+    let second_agent = add_second_agent(directory.path(), &authority, &exposed_text);
+    let (_, request) = generate_agent(directory.path(), Some(&backup));
+    authority.replace_process(&request).unwrap();
+    authority.bundle.install_into(&second_agent).unwrap();
+    assert_eq!(read_identity_file(&second_agent, "root-secret"), backup);
+}
+
+fn add_second_agent(directory: &Path, authority: &Authority, secret: &str) -> ProcessDirectory {
     let plan: ProcessPlan = toml::from_str(
         "name = 'bank:bank-01:1'\naddress = '127.0.0.1:2'\nagent.positions = { source = 'none' }",
     )
     .unwrap();
-    let second_agent = ProcessDirectory::new(directory.path(), plan.name);
-    let request = second_agent.create(&plan, Some(backup.parse().unwrap()));
+    let agent = ProcessDirectory::new(directory, plan.name);
+    let request = agent.create(&plan, Some(secret.parse().unwrap()));
     authority.add_processes(&[request.unwrap()]).unwrap();
+    agent
+}
+
+#[test]
+fn no_other_agent_rotates_to_a_next_secret_that_a_replaced_agent_held() {
+    let directory = tempfile::tempdir().unwrap();
+    let (authority, [first_agent]) = create_cluster(directory.path());
+    let backup = read_identity_file(&first_agent, "root-secret");
+    let second_agent = add_second_agent(directory.path(), &authority, &backup);
     authority.bundle.install_into(&second_agent).unwrap();
     let mut agents = [second_agent, first_agent];
     let exposed_requests = [ProcessDirectory::prepare_root_secret(&agents).unwrap()];

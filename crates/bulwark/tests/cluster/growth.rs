@@ -37,7 +37,7 @@ pub fn plan_shard(cluster: &LocalCluster, shard: u16) -> Vec<ProcessPlan> {
     replicas.chain(workers).collect()
 }
 
-async fn start_new_processes(cluster: &LocalCluster, nodes: &[NodeId]) {
+pub async fn start_new_processes(cluster: &LocalCluster, nodes: &[NodeId]) {
     for &node in nodes {
         if let NodeId::Ledger(_) = node {
             let name = get_directory_name(cluster, node);

@@ -27,6 +27,7 @@ mod recovery;
 mod released;
 mod retention;
 mod revisions;
+mod rollouts;
 mod rotation;
 mod secrets;
 mod seed_tables;

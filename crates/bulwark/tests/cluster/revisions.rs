@@ -1,26 +1,26 @@
 //! Operators install each revision at their own pace. Every job that is saved meanwhile gets a verdict.
 
-use std::fs;
+use std::{collections::BTreeSet, fs};
 
 use bulwark_deploy::{ClusterOptions, LocalCluster, ProcessPlan};
 use bulwark_protocol::{
     document::{ClusterStatus, DocumentState, JobDocument},
     ids::{BankId, GroupId, NodeId},
 };
-use rand::{SeedableRng, rngs::StdRng, seq::SliceRandom};
 use serde_json::Value;
 
 use crate::{
+    growth::{plan_shard, start_new_processes},
     membership::{generate_keys, install_revision, plan_agent, run_authority, wait_for_revision},
     support::{
         QUERY_COUNT, TIMEOUT, Workspace, build_small_options, connect_desk,
         desk::{Desk, assert_approved, build_request},
-        fetch_readiness, parse_node, run_successfully, wait_for_fault, wait_until,
+        fetch_readiness, parse_node, wait_for_fault, wait_until,
     },
 };
 
 /// Returns a new idempotency key, and a consortium-wide check of a new borrower.
-fn generate_check() -> (String, Value) {
+pub fn generate_check() -> (String, Value) {
     let key = format!("b-{}", rand::random::<u64>());
     let mut request = build_request(&key);
     request.as_object_mut().unwrap().remove("contributors");
@@ -69,7 +69,7 @@ pub async fn install_selectively(cluster: &LocalCluster, is_selected: impl Fn(&N
     wait_for_revision(cluster, &nodes).await;
 }
 
-async fn start_process(cluster: &LocalCluster, node: NodeId) {
+pub async fn start_process(cluster: &LocalCluster, node: NodeId) {
     cluster.spawn_process(node).unwrap();
     (cluster.wait_until_process_ready(node, TIMEOUT).await).unwrap();
 }
@@ -88,7 +88,8 @@ async fn publish_replacement(cluster: &LocalCluster, node: NodeId) {
             operator: Some(cluster.get_topology().get_worker(id).unwrap().operator),
             ..cluster.plan_process(node).unwrap()
         },
-        _ => plan_agent(cluster, node),
+        NodeId::Agent(_) => plan_agent(cluster, node),
+        NodeId::Ledger(_) => cluster.plan_process(node).unwrap(),
     };
     let request = generate_keys(cluster, vec![plan], "").await;
     run_authority(cluster, &format!("replace --accept-data-loss {request}")).await;
@@ -294,147 +295,113 @@ async fn draining_and_resuming_refuse_no_check_while_an_agent_lacks_the_revision
     }
 }
 
-const OPERATOR_COUNT: u16 = 10;
-
-/// Installs revisions in a random order of the operators, each of which has an agent and a worker.
-struct Rollout<'a> {
-    cluster: &'a LocalCluster,
-    operators: Vec<BankId>,
-    rng: StdRng,
-}
-
-impl Rollout<'_> {
-    fn get_operator(&self, node: NodeId) -> BankId {
-        let number = match node {
-            NodeId::Agent(id) => id.bank.0,
-            NodeId::Ledger(id) => 2 * u16::from(id.replica),
-            NodeId::Worker(id) => {
-                self.cluster
-                    .get_topology()
-                    .get_worker(id)
-                    .unwrap()
-                    .operator
-                    .0
-            }
-        };
-        BankId(number % OPERATOR_COUNT)
+#[tokio::test]
+async fn checks_go_ahead_while_more_banks_are_added_than_may_be_missing() {
+    let workspace = Workspace::acquire().await;
+    let cluster = workspace.start_cluster(build_small_options()).await;
+    let (desk, agents) = (
+        connect_desk(&cluster),
+        ["bank:bank-03", "bank:bank-04"].map(parse_node),
+    );
+    for agent in agents {
+        publish_new_bank(&cluster, agent).await;
     }
-
-    /// Has the operators install the newest revision, in three steps.
-    async fn install_revision(&mut self) {
-        self.operators.shuffle(&mut self.rng);
-        for operators in self.operators.rchunks(4).rev() {
-            install_selectively(self.cluster, |&node| {
-                operators.contains(&self.get_operator(node))
-            })
-            .await;
-        }
+    install_selectively(&cluster, |_| true).await;
+    for agent in agents.into_iter().rev() {
+        wait_for_missing_banks(&desk, &[BankId(3)]).await;
+        start_process(&cluster, agent).await;
     }
-
-    async fn revise_topology(&mut self, arguments: &str) {
-        run_authority(self.cluster, arguments).await;
-        self.install_revision().await;
-    }
-
-    async fn restart_leader(&self) {
-        let desk = Desk::new(
-            self.cluster
-                .get_manifest()
-                .get_bank(self.operators[0])
-                .unwrap(),
-        );
-        let leader = find_leader(&desk).await;
-        self.cluster.stop_process(leader).await;
-        start_process(self.cluster, leader).await;
-    }
-
-    async fn run_all_changes(&mut self) {
-        let cluster = self.cluster;
-        // This operator also has a replica. It installs nothing before the rotation, which needs everyone.
-        let late_operator = self.operators.remove(4);
-        fs::write(
-            cluster.get_directory().join("fee.toml"),
-            "process = []\nsettings.fee_cents = 40",
-        )
-        .unwrap();
-        for arguments in [
-            "configure --plan fee.toml",
-            "remove bank-10",
-            "drain 1",
-            "resume 1",
-        ] {
-            self.revise_topology(arguments).await;
-        }
-        cluster.kill_process(parse_node("bank:bank-10")).unwrap();
-        self.restart_leader().await;
-        let [worker, agent] = ["worker:1:2", "bank:bank-11"].map(parse_node);
-        publish_replacement(cluster, worker).await;
-        self.install_revision().await;
-        start_process(cluster, worker).await;
-        publish_new_bank(cluster, agent).await;
-        install_selectively(cluster, |&node| node == agent).await;
-        cluster.spawn_process(agent).unwrap();
-        self.install_revision().await;
-        self.restart_leader().await;
-
-        self.operators.push(late_operator);
-        let arguments = "rotate root-secret --requests requests bank-01";
-        let request = run_successfully(cluster.get_directory(), arguments).await;
-        for step in [&format!("begin {request}"), "switch"] {
-            self.revise_topology(&format!("rotate {step}")).await;
-        }
-    }
+    assert_eq!(
+        wait_for_missing_banks(&desk, &[])
+            .await
+            .contributors
+            .unwrap()
+            .len(),
+        5
+    );
 }
 
 #[tokio::test]
-async fn every_saved_job_succeeds_while_operators_install_revisions_in_random_order() {
+async fn agents_that_refuse_each_other_for_a_revision_are_not_ready() {
     let workspace = Workspace::acquire().await;
     let options = ClusterOptions {
-        bank_count: OPERATOR_COUNT + 1,
+        bank_count: 4,
         ..build_small_options()
     };
     let cluster = workspace.start_cluster(options).await;
-    let banks = &cluster.get_manifest().banks[..OPERATOR_COUNT.into()];
-    let desks = Vec::from_iter(banks.iter().map(Desk::new));
-    let mut rollout = Rollout {
-        cluster: &cluster,
-        operators: (0..OPERATOR_COUNT).map(BankId).collect(),
-        rng: StdRng::seed_from_u64(1),
-    };
-    let (mut success_count, mut refusals) = (0, Vec::new());
-    let run_checks = async {
-        for (number, desk) in (0..).zip(&desks).cycle() {
-            let admin_url = cluster
-                .get_process(NodeId::Agent(BankId(number).into()))
-                .unwrap()
-                .admin_url;
-            let is_ready = async || fetch_readiness(&admin_url).await == Some(true);
-            if !is_ready().await {
-                continue;
-            }
-            let (key, request) = generate_check();
-            let response = desk.build_submission(&key, &request).send().await.unwrap();
-            if response.status() == 202 {
-                let job_id = response.json::<JobDocument>().await.unwrap().job_id;
-                let document = desk.wait_until_terminal(job_id).await;
-                assert_eq!(document.state, DocumentState::Succeeded, "{document:?}");
-                success_count += 1;
-            } else if is_ready().await {
-                refusals.push(response.text().await.unwrap());
-            }
-        }
-    };
-    tokio::select! {
-        () = run_checks => {}
-        () = rollout.run_all_changes() => {}
+    let agents = ["bank:bank-00", "bank:bank-01", "bank:bank-02"].map(parse_node);
+    let urls = agents.map(|agent| cluster.get_process(agent).unwrap().admin_url);
+    publish_replacement(&cluster, agents[1]).await;
+    install_selectively(&cluster, |&node| node != agents[2]).await;
+    start_process(&cluster, agents[1]).await;
+    let replacement_url = cluster.get_process(agents[1]).unwrap().admin_url;
+    wait_for_fault(&replacement_url, "cannot connect to bank-02").await;
+    wait_for_fault(&urls[2], "cannot connect to bank-01").await;
+    assert_eq!(fetch_readiness(&urls[0]).await, Some(true));
+    install_selectively(&cluster, |_| true).await;
+    for url in [&replacement_url, &urls[2]] {
+        wait_until("the agent is ready", async || {
+            fetch_readiness(url).await == Some(true)
+        })
+        .await;
     }
-    eprintln!("{success_count} verdicts, and these refusals by ready agents: {refusals:#?}");
-    assert!(success_count > 99 * refusals.len());
-    for desk in &desks {
-        let document = wait_for_missing_banks(desk, &[]).await;
-        assert_eq!(
-            (document.fee_cents, document.contributors.unwrap().len()),
-            (40, 11)
-        );
+}
+
+/// Adds and starts the processes of `plans`. All processes but `late_agent` get the revision.
+async fn add_processes_without(
+    cluster: &LocalCluster,
+    late_agent: NodeId,
+    plans: Vec<ProcessPlan>,
+) {
+    let nodes = Vec::from_iter(plans.iter().map(|plan| plan.name));
+    let requests = generate_keys(cluster, plans, "").await;
+    run_authority(cluster, &format!("add {requests}")).await;
+    install_selectively(cluster, |&node| node != late_agent).await;
+    start_new_processes(cluster, &nodes).await;
+}
+
+/// Plans group 3 of shard 0, with the odd operators.
+pub fn plan_group(cluster: &LocalCluster) -> Vec<ProcessPlan> {
+    let plan_member = |member: u16| ProcessPlan {
+        operator: Some(BankId(2 * member + 1)),
+        ..(cluster.plan_process(parse_node(&format!("worker:3:{member}")))).unwrap()
+    };
+    (0..5).map(plan_member).collect()
+}
+
+#[tokio::test]
+async fn an_agent_that_lacks_a_running_group_is_not_ready() {
+    let workspace = Workspace::acquire().await;
+    let cluster = workspace.start_cluster(build_small_options()).await;
+    let agent = parse_node("bank:bank-01");
+    add_processes_without(&cluster, agent, plan_group(&cluster)).await;
+    wait_for_fault(&cluster.get_process(agent).unwrap().admin_url, "group 3").await;
+}
+
+#[tokio::test]
+async fn an_agent_that_lacks_the_leader_is_missing_from_a_new_group_and_shard() {
+    let workspace = Workspace::acquire().await;
+    let cluster = workspace.start_cluster(build_small_options()).await;
+    let desk = connect_desk(&cluster);
+    let [agent, replica] = ["bank:bank-01", "ledger:0:0"].map(parse_node);
+    publish_replacement(&cluster, replica).await;
+    install_selectively(&cluster, |&node| node != agent).await;
+    start_process(&cluster, replica).await;
+    while let leader = find_leader(&desk).await
+        && leader != replica
+    {
+        cluster.stop_process(leader).await;
+        start_process(&cluster, leader).await;
     }
+    let plans = [plan_group(&cluster), plan_shard(&cluster, 2)].concat();
+    add_processes_without(&cluster, agent, plans).await;
+    let mut groups = BTreeSet::from([GroupId(2), GroupId(3)]);
+    wait_until("both new groups sign", async || {
+        let (key, mut request) = generate_check();
+        request["timeout_ms"] = 6000.into();
+        let document = desk.run_check(&key, &request).await;
+        groups.remove(&document.verify(&desk.fetch_jwks().await).unwrap().group);
+        groups.is_empty()
+    })
+    .await;
 }
