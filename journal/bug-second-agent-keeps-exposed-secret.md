@@ -12,4 +12,8 @@ secret that the topology does not list.
 
 **Test.** `no_other_agent_rotates_to_a_next_secret_that_a_replaced_agent_held`.
 
+**Variant.** An independent model tester showed that an added agent kept the secret if its first `install` followed the replacement. A first `install` now counts as
+passing that revision: `an_agent_that_is_first_installed_after_a_replacement_discards_its_next_secret`. It cannot tell the secret's age, so an agent that is
+added between `rotate root-secret` and `begin`, at a bank that has ever replaced one, needs the file copied again.
+
 **Cost.** Every agent of the bank needs this release's `install` for that revision. A file with the deleted line must not be copied back afterwards.

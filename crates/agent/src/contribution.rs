@@ -35,7 +35,7 @@ use crate::{
         lookups::pad_duration,
     },
     readers::ALL_MEMBERS_MASK,
-    shard::ShardView,
+    shard::{Shard, ShardView},
     submit_error::PolicyUnavailable,
 };
 
@@ -172,9 +172,13 @@ async fn check_readers(agent: &Agent, header: &JobHeader) -> Result<Vec<u8>, Ref
         header.candidates.iter().map(compute_mask).collect()
     };
     let shard = agent.get_job_shard(header.job_id);
+    // Only a new directory shows whether a group that the topology lacks exists.
+    let topology = agent.get_topology();
+    let has_candidates =
+        (header.candidates.iter()).all(|group| topology.groups.contains_key(group));
     match compute_masks(shard.get_newest_view()) {
-        Err(_) => compute_masks(shard.refresh_view(Instant::now() + DIRECTORY_TIMEOUT).await),
-        masks => masks,
+        Ok(masks) if has_candidates => Ok(masks),
+        _ => compute_masks(shard.refresh_view(Instant::now() + DIRECTORY_TIMEOUT).await),
     }
 }
 
@@ -213,6 +217,10 @@ fn check_request(
         let shard = agent.get_topology().get_job_shard(header.job_id);
         if agent.shards.list_used_ids().contains(&shard) {
             return Err(Refusal::MissingShard(shard));
+        }
+        // An outdated directory lacks the newer forwarding rules.
+        if !agent.shards.list_used().all(Shard::is_ready) {
+            return Err(Refusal::LedgerUnavailable);
         }
         "the job's shard is not in the bank's topology"
     } else if !contributors.contains(&agent.bank) {

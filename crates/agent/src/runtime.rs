@@ -31,7 +31,7 @@ use crate::{
     http::{Server, build_router},
     policies::{report_policies_forever, update_policy_fault},
     positions::PositionSource,
-    revisions::update_topology_fault,
+    revisions::{report_disconnected_banks_forever, update_topology_fault},
     shard::Shard,
 };
 
@@ -88,6 +88,10 @@ pub async fn run(mut context: NodeContext) -> anyhow::Result<()> {
         context.readiness.clone(),
     ));
     background_tasks.spawn(report_policies_forever(agent.clone()));
+    background_tasks.spawn(report_disconnected_banks_forever(
+        agent.clone(),
+        context.readiness.clone(),
+    ));
     let is_connected = Arc::new(AtomicBool::new(false));
     let update_readiness = {
         let (agent, is_connected) = (agent.clone(), is_connected.clone());

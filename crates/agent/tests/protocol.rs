@@ -325,7 +325,7 @@ async fn contributor_refuses_every_invalid_header() {
         assert_refused(response, "borrower_commitment");
     }
     type Edit = fn(&mut JobHeader);
-    let cases: [(Edit, &str); 11] = [
+    let cases: [(Edit, &str); 10] = [
         (|header| header.subject = None, "no commitments"),
         (
             |header| header.subject.as_mut().unwrap().policy.version += 1,
@@ -359,10 +359,6 @@ async fn contributor_refuses_every_invalid_header() {
             |header| header.policy_digest = Digest::default(),
             "not approved",
         ),
-        (
-            |header| header.candidates = vec![GroupId(9)],
-            "group 9 is not in the job's shard",
-        ),
         (|header| header.candidates = vec![GroupId(1); 2], "distinct"),
     ];
     for (edit, expected) in cases {
@@ -370,6 +366,15 @@ async fn contributor_refuses_every_invalid_header() {
         edit(&mut header);
         assert_refused(request_position(header, BORROWER_ID).await, expected);
     }
+    let header = JobHeader {
+        candidates: vec![GroupId(9)],
+        ..valid_header
+    };
+    let response = request_position(header, BORROWER_ID).await;
+    let ContributionResponse::RefusedCandidate(failure, GroupId(9)) = response else {
+        panic!("{response:?}")
+    };
+    assert!(failure.detail.contains("group 9 is not in the job's shard"));
     let response = world.call_agent(vec![0xff; 100_000].into()).await.unwrap();
     assert!(matches!(response, ContributionResponse::Refused(_)));
 }

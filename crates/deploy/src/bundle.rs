@@ -247,7 +247,7 @@ impl OwnKeys {
             // An agent that was replaced after `installed` may hold a next secret that the authority never saw.
             let replacement_revision = topology.find_agent_replacement_revision(id.bank);
             let next_key = secret.derive_next_verifying_key();
-            if installed.is_some_and(|installed| Some(installed.revision) < replacement_revision)
+            if installed.map(|installed| installed.revision) < replacement_revision
                 && (topology.list_verifying_keys(id.bank)).all(|key| Some(key) != next_key)
             {
                 secret.discard_next_version();

@@ -74,6 +74,17 @@ impl ShardSettings {
                 || current_banks.len() <= outdated_banks.len()
         });
     }
+
+    /// Removes each joining bank that `logged` lacks while another one joins, since a check may lack only
+    /// a tenth of the banks.
+    pub fn defer_joins(&mut self, logged: &Self) {
+        let (logged_banks, new_banks): (Vec<BankId>, Vec<_>) =
+            (self.joining_banks.keys()).partition(|&bank| logged.banks.contains(bank));
+        for bank in new_banks.iter().skip(usize::from(logged_banks.is_empty())) {
+            self.joining_banks.remove(bank);
+            self.banks.remove(bank);
+        }
+    }
 }
 
 #[cfg(test)]

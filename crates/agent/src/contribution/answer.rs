@@ -10,6 +10,7 @@ use bulwark_protocol::{
     agent_api::{ContributionReply, ContributionRequest, ContributionResponse},
     ids::BankId,
     outage::OutageStatement,
+    sealing::SealError,
 };
 use tokio::time::Instant;
 
@@ -134,9 +135,10 @@ impl Answer {
                     OutageStatement::sign(agent.id, &agent.get_secret(), &self.request.header);
                 ContributionResponse::Unavailable(refusal.into(), statement)
             }
-            Err(refusal @ Refusal::AvoidableKeyMismatch(group)) => {
-                ContributionResponse::RefusedCandidate(refusal.into(), group)
-            }
+            Err(
+                refusal @ (Refusal::AvoidableKeyMismatch(group)
+                | Refusal::InvalidCandidates(SealError::UnknownGroup(group))),
+            ) => ContributionResponse::RefusedCandidate(refusal.into(), group),
             Err(refusal) => ContributionResponse::Refused(refusal.into()),
         };
         ContributionReply {

@@ -74,7 +74,7 @@ pub async fn start_process(cluster: &LocalCluster, node: NodeId) {
     (cluster.wait_until_process_ready(node, TIMEOUT).await).unwrap();
 }
 
-async fn publish_new_bank(cluster: &LocalCluster, agent: NodeId) {
+pub async fn publish_new_bank(cluster: &LocalCluster, agent: NodeId) {
     let request = generate_keys(cluster, vec![plan_agent(cluster, agent)], "").await;
     run_authority(cluster, &format!("add {request}")).await;
 }
@@ -383,15 +383,12 @@ async fn an_agent_that_lacks_the_leader_is_missing_from_a_new_group_and_shard() 
     let workspace = Workspace::acquire().await;
     let cluster = workspace.start_cluster(build_small_options()).await;
     let desk = connect_desk(&cluster);
-    let [agent, replica] = ["bank:bank-01", "ledger:0:0"].map(parse_node);
-    publish_replacement(&cluster, replica).await;
-    install_selectively(&cluster, |&node| node != agent).await;
-    start_process(&cluster, replica).await;
-    while let leader = find_leader(&desk).await
-        && leader != replica
-    {
-        cluster.stop_process(leader).await;
-        start_process(&cluster, leader).await;
+    let agent = parse_node("bank:bank-01");
+    // A leader would hand over to a replica that the agent reaches.
+    for replica in (0..5).map(|index| parse_node(&format!("ledger:0:{index}"))) {
+        publish_replacement(&cluster, replica).await;
+        install_selectively(&cluster, |&node| node != agent).await;
+        start_process(&cluster, replica).await;
     }
     let plans = [plan_group(&cluster), plan_shard(&cluster, 2)].concat();
     add_processes_without(&cluster, agent, plans).await;

@@ -24,6 +24,7 @@ use reqwest::{Client, RequestBuilder};
 use rustix::process::{Pid, Signal, kill_process};
 use tokio::task::JoinSet;
 
+use crate::revisions::{generate_check, install_selectively, publish_new_bank, start_process};
 use crate::support::{
     BINARY, TIMEOUT, Workspace, build_client, connect_desk,
     desk::{assert_approved, build_request},
@@ -400,4 +401,35 @@ async fn a_restore_with_a_replica_of_the_previous_release_gives_no_second_result
     for replica in replicas {
         (cluster.wait_until_process_ready(replica, TIMEOUT).await).unwrap();
     }
+}
+
+/// See `journal/bug-bank-addition-during-upgrade.md`.
+#[tokio::test]
+#[ignore = "needs the second build of scripts/test-upgrade"]
+#[should_panic(expected = "a job that asks a new bank gets no verdict")]
+async fn a_bank_is_added_while_the_replicas_run_the_previous_release() {
+    let document = {
+        let old_binary = &PathBuf::from(env::var_os("BULWARK_RELEASED_BINARY").unwrap());
+        let workspace = Workspace::acquire().await;
+        let mut run = LoadedCluster::start(&workspace, old_binary).await;
+        run.clients.shutdown().await;
+        let (cluster, agent) = (&run.cluster, parse_node("bank:bank-03"));
+        for node in cluster.list_running_processes() {
+            if !matches!(node, NodeId::Ledger(_)) {
+                run.restart_process(node, Path::new(BINARY)).await;
+            }
+        }
+        cluster.wait_until_ready(TIMEOUT).await.unwrap();
+        publish_new_bank(cluster, agent).await;
+        let is_late = |node: &NodeId| matches!(node, NodeId::Worker(id) if id.member >= 2);
+        install_selectively(cluster, |node| !is_late(node)).await;
+        start_process(cluster, agent).await;
+        let (key, mut request) = generate_check();
+        request["timeout_ms"] = 6000.into();
+        connect_desk(cluster).run_check(&key, &request).await
+    };
+    assert!(
+        document.verdict.is_some(),
+        "a job that asks a new bank gets no verdict"
+    );
 }

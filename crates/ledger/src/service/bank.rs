@@ -26,7 +26,7 @@ impl Ledger {
         request: BankRequest,
     ) -> Result<BankResponse, RequestError> {
         let bank = agent.bank;
-        let is_member = self.get_settings().banks.contains(&bank);
+        let is_member = self.get_newest_settings().banks.contains(&bank);
         require!(is_member, "{bank} is not a member bank");
         self.get_leader_time()?;
         if matches!(

@@ -32,7 +32,7 @@ impl Ledger {
             // settings show that, so a removal by a release without `removed_banks` counts too.
             let may_be_removed =
                 topology.removed_banks.contains_key(&bank) || self.get_rules_version() >= 5;
-            if !may_be_removed || self.get_settings().banks.contains(&bank) {
+            if !may_be_removed || self.get_newest_settings().banks.contains(&bank) {
                 sequences.end = awaited_sequence.unwrap_or(sequences.end);
             }
             let end_sequence = self

@@ -63,8 +63,19 @@ fn select_successors(
 }
 
 impl Ledger {
-    /// Returns the newest settings of the log, of this replica's topology and of its peers'.
+    /// Like [`Self::get_newest_settings`], without the banks that wait for another one to join.
     pub(super) fn get_settings(&self) -> ShardSettings {
+        let mut settings = self.get_newest_settings();
+        if !settings.joining_banks.is_empty()
+            && let Some(logged) = &self.shared.core.lock().state.settings
+        {
+            settings.defer_joins(logged);
+        }
+        settings
+    }
+
+    /// Returns the newest settings of the log, of this replica's topology and of its peers'.
+    pub(super) fn get_newest_settings(&self) -> ShardSettings {
         let mut settings = ShardSettings::new(&(self.get_view)().topology);
         let reports = self.revision_reports.lock();
         if let Some(peer_settings) = &reports.peer_settings

@@ -1,0 +1,15 @@
+# One outdated agent failed every bank's checks
+
+**Bug.** A contributor that could not reach the leader refused a new group or shard as the submitter's mistake. Found by an independent model tester.
+
+**How it showed.** An agent lacked the replacement of a replica, which became the leader. After a group was added, another bank got 424 for 30 of 30 checks.
+After a shard was added, for about a third.
+
+**Cause.** The agent judged by its last directory, which had neither. Such a refusal ends a check, even if the ledger lists the bank as down.
+
+**Fix.** Without a current directory it answers `ledger_unavailable`, so the bank is missing once the ledger confirms its silence.
+The seeded rollouts then showed the same refusal under a leader that lacks the group too. The contributor now refuses only that candidate.
+
+**Test.** `an_agent_that_lacks_the_leader_is_missing_from_a_new_group_and_shard`.
+
+**Cost.** A request with an unknown group waits for a read of the directory.
