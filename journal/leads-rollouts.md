@@ -1,0 +1,8 @@
+# Leads from the seeded rollouts
+
+An independent model tester saw these, and did not find their causes or fix them.
+
+- A job expired in four runs of `rollouts` while two or three clusters shared four cores. Three of those jobs lacked a bank. Seed 3 expired one in two of three such runs.
+- At 120 checks per second on four cores, 53 jobs expired in one run that replaced an agent during a rotation and killed workers.
+- A check that waits for a stopped bank gets 503 if the shard removes that bank meanwhile. That lasts 2 s, and only if the removal follows the stop at once.
+- A replaced worker can hold no triples, and stay unready, until the last member of its group has the revision.
