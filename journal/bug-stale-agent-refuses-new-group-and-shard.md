@@ -9,7 +9,9 @@ After a shard was added, for about a third.
 
 **Fix.** Without a current directory it answers `ledger_unavailable`, so the bank is missing once the ledger confirms its silence.
 The seeded rollouts then showed the same refusal under a leader that lacks the group too. The contributor now refuses only that candidate.
+It is missing if the submitter's only other groups are its own, which `an_agent_that_lacks_a_running_group_is_not_ready` checks.
 
 **Test.** `an_agent_that_lacks_the_leader_is_missing_from_a_new_group_and_shard`.
 
-**Cost.** A request with an unknown group waits for a read of the directory.
+**Cost.** A request with an unknown group waits for a read of the directory. A submitter that has a member in every group can omit a bank by choosing
+one that the bank lacks.

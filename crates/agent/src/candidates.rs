@@ -126,7 +126,10 @@ pub fn has_usable_group(readers: &Readers, header: &JobHeader) -> bool {
     let (preferred_groups, other_groups): (Vec<_>, Vec<_>) = (readers.statuses.iter())
         .filter(|status| status.is_available && !readers.is_draining(status.group))
         .map(|status| status.group)
-        .partition(|group| independent_groups.contains(group));
+        // The submitter may have to prefer a group whose operators this agent does not know.
+        .partition(|group| {
+            independent_groups.contains(group) || !readers.topology.groups.contains_key(group)
+        });
     let groups = match preferred_groups.is_empty() {
         true => other_groups,
         false => preferred_groups,

@@ -376,6 +376,10 @@ async fn an_agent_that_lacks_a_running_group_is_not_ready() {
     let agent = parse_node("bank:bank-01");
     add_processes_without(&cluster, agent, plan_group(&cluster)).await;
     wait_for_fault(&cluster.get_process(agent).unwrap().admin_url, "group 3").await;
+    // Bank 0 operates a member of group 0, so it must now use the new group.
+    run_authority(&cluster, "drain 1").await;
+    install_selectively(&cluster, |&node| node != agent).await;
+    wait_for_missing_banks(&connect_desk(&cluster), &[BankId(1)]).await;
 }
 
 #[tokio::test]
