@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use tokio::time::Instant;
 
+use crate::recent_peak::RecentPeak;
 use crate::{Clock, Config, ReplicaIndex};
 
 /// The age at which the samples of a silent replica stop counting.
@@ -34,6 +35,11 @@ impl ClockReading {
             instant: Instant::now(),
             wall_time: clock.get_wall_time(),
         }
+    }
+
+    /// Returns the larger advance, since the monotonic clock stops while the host is suspended.
+    fn measure_since(&self, previous: Self) -> Duration {
+        (self.instant - previous.instant).max(self.wall_time.saturating_sub(previous.wall_time))
     }
 }
 
@@ -76,6 +82,9 @@ pub(crate) struct LedgerClock {
     last_reading: ClockReading,
     peers: BTreeMap<ReplicaIndex, OffsetInterval>,
     offset: Option<Duration>,
+    /// A lower bound on `offset` from the peers' messages. Only they show at once that both of this
+    /// replica's clocks have stopped, as in a paused virtual machine.
+    min_offset: RecentPeak<1>,
     /// Only exchanges that began at or after this time count.
     gap_ended_at: Instant,
     is_gap_unconfirmed: bool,
@@ -91,6 +100,7 @@ impl LedgerClock {
             last_reading: reading,
             peers: BTreeMap::new(),
             offset: None,
+            min_offset: RecentPeak::default(),
             gap_ended_at: reading.instant,
             is_gap_unconfirmed: false,
             applied_ms: 0,
@@ -100,21 +110,19 @@ impl LedgerClock {
     /// Returns whether `reading` follows a gap that the peers have yet to confirm or correct.
     pub fn detect_gap(&mut self, reading: ClockReading) -> bool {
         let previous = std::mem::replace(&mut self.last_reading, reading);
-        // The monotonic clock stops while the host is suspended.
-        let elapsed = (reading.instant - previous.instant)
-            .max(reading.wall_time.saturating_sub(previous.wall_time));
         // Otherwise a process that is throttled during every probe would never have a time.
         let limit = match self.is_gap_unconfirmed || self.offset.is_none() {
             true => self.config.get_stall_timeout(),
             false => MAX_READING_INTERVAL,
         };
-        if elapsed > limit {
+        if reading.measure_since(previous) > limit {
             if self.is_gap_unconfirmed {
                 // These intervals may include a step, which the next samples would then confirm.
                 (self.peers)
                     .retain(|_, peer| peer.sent_at < self.gap_ended_at || peer.confirms_gap);
             }
             self.gap_ended_at = reading.instant;
+            self.min_offset = RecentPeak::default();
             self.is_gap_unconfirmed = self.offset.is_some();
         }
         self.is_gap_unconfirmed
@@ -170,8 +178,8 @@ impl LedgerClock {
         }
     }
 
-    /// Adopts the offset on which a majority agrees. Without one the previous offset stays, and the
-    /// result is `false`.
+    /// Adopts the offset on which a majority agrees. Without one the previous offset stays, unless it
+    /// is ahead of every clock, and the result is `false`.
     pub fn update_offset(&mut self, reading: ClockReading) -> bool {
         self.detect_gap(reading);
         let now = reading.instant;
@@ -186,7 +194,8 @@ impl LedgerClock {
         });
         intervals.push(self.build_interval(reading.wall_time, now, now));
         let agreed = self.compute_offset(&intervals);
-        self.offset = agreed.or(self.offset);
+        let max_offset = self.compute_max_offset(&intervals);
+        self.offset = agreed.or(self.offset.map(|offset| offset.min(max_offset)));
         if agreed.is_some() || confirming_count >= self.config.get_majority() {
             self.is_gap_unconfirmed = false;
         }
@@ -208,6 +217,30 @@ impl LedgerClock {
         Some(closest[majority / 2].max(upper_bounds[majority - 1].saturating_sub(skew_bound / 2)))
     }
 
+    /// Every majority has a correct clock. NTP slews the monotonic clock too, so an offset can pass it.
+    fn compute_max_offset(&self, intervals: &[OffsetInterval]) -> Duration {
+        (intervals.iter().map(|interval| interval.upper).max())
+            .filter(|_| intervals.len() >= self.config.get_majority())
+            .unwrap_or(Duration::MAX)
+            .saturating_add(self.config.clock_skew_bound / 2)
+    }
+
+    /// Returns the time that this replica's messages carry. It omits `min_offset`, which the peers
+    /// would otherwise renew for ever, and one wrong clock cannot advance it.
+    pub fn read_message_time_ms(&self, reading: ClockReading) -> Option<u64> {
+        let has_gap = self.is_gap_unconfirmed
+            || reading.measure_since(self.last_reading) > MAX_READING_INTERVAL;
+        let estimate =
+            (self.offset.filter(|_| !has_gap)?).saturating_add(reading.instant - self.origin);
+        Some(estimate.min(reading.wall_time).as_millis() as u64)
+    }
+
+    /// Records the [`Self::read_message_time_ms`] of a peer's message that arrived before `reading`.
+    pub fn record_message_time(&mut self, time_ms: u64, reading: ClockReading) {
+        let offset = Duration::from_millis(time_ms).saturating_sub(reading.instant - self.origin);
+        self.min_offset.record_value(offset);
+    }
+
     /// Keeps later readings at or above the time of an applied entry.
     pub fn observe_time(&mut self, time_ms: u64) {
         self.applied_ms = self.applied_ms.max(time_ms);
@@ -218,7 +251,8 @@ impl LedgerClock {
         if self.detect_gap(reading) {
             return None;
         }
-        let estimate = self.offset?.saturating_add(reading.instant - self.origin);
+        let offset = self.offset?.max(self.min_offset.get_peak());
+        let estimate = offset.saturating_add(reading.instant - self.origin);
         Some(self.applied_ms.max(estimate.as_millis() as u64))
     }
 }

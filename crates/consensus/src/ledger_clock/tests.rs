@@ -187,3 +187,38 @@ fn a_later_pause_does_not_confirm_a_step() {
     }
     assert_eq!(fixture.sample_clocks(&[0; 3]), Some(0));
 }
+
+#[tokio::test(start_paused = true)]
+async fn one_message_corrects_a_pause_that_stopped_both_clocks() {
+    let mut fixture = Fixture::new();
+    fixture.sample_clocks(&[0; 3]);
+    fixture.true_ms += 3000;
+    fixture.own_error_ms = -3000;
+    let (time_ms, reading) = (fixture.true_ms as u64, fixture.read_clocks());
+    fixture.clock.record_message_time(time_ms, reading);
+    // This message has waited out the pause.
+    fixture.clock.record_message_time(time_ms - 3000, reading);
+    assert_eq!(fixture.measure_error_ms(), Some(0));
+    assert_eq!(fixture.sample_clocks(&[-3000, 0, 0]), Some(0));
+    assert_eq!(
+        fixture.clock.read_message_time_ms(reading),
+        Some(time_ms - 3000)
+    );
+    fixture.instant += convert_ms(400);
+    assert_eq!(fixture.sample_clocks(&[0; 3]), Some(0));
+}
+
+#[test]
+fn slewing_one_of_three_clocks_does_not_advance_ledger_time() {
+    let mut fixture = Fixture::new();
+    fixture.sample_clocks(&[-3000, 0, 0, 0, 0]);
+    fixture.advance_time(6000);
+    for own_error_ms in (-3000..0).step_by(40) {
+        fixture.advance_time(500);
+        fixture.instant += convert_ms(40);
+        let error_ms = fixture.sample_clocks(&[own_error_ms, 0, 0]).unwrap();
+        assert!((0..=51).contains(&error_ms), "error_ms is {error_ms}");
+        let time_ms = fixture.clock.read_message_time_ms(fixture.read_clocks());
+        assert!(time_ms <= Some(fixture.true_ms as u64));
+    }
+}

@@ -25,7 +25,11 @@ pub(super) fn build_trailer(shared: &Shared) -> Trailer {
     let fingerprint = shared.state_summary.lock().1.fingerprint;
     let is_diverged = shared.leadership.lock().is_diverged;
     let is_restored = shared.recovery.lock().is_restored;
+    let (clock, reading) = shared.lock_ledger_clock();
+    let time_ms = clock.read_message_time_ms(reading);
+    drop(clock);
     Trailer {
+        time_ms,
         reachable_mask: shared.compute_answer_mask(REACHABILITY_WINDOW),
         is_restored,
         is_absent: false,
@@ -64,6 +68,10 @@ pub(super) fn record_trailer(
         return Err(Refusal::Diverged);
     }
     lock_members(shared).record_membership(&trailer.membership);
+    if let Some(time_ms) = trailer.time_ms {
+        let (mut clock, reading) = shared.lock_ledger_clock();
+        clock.record_message_time(time_ms, reading);
+    }
     Ok(())
 }
 

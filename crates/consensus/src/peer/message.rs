@@ -73,6 +73,8 @@ pub(super) struct Trailer {
     pub is_restored: bool,
     /// The replicas that answer the sender's probes.
     pub reachable_mask: u8,
+    /// A lower bound on the sender's ledger time, if it has one.
+    pub time_ms: Option<u64>,
     /// That of the snapshot, if the message is its last chunk.
     pub lineage: Option<Lineage>,
 }

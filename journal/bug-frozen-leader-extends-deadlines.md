@@ -1,0 +1,18 @@
+# A leader whose clocks had stopped issued successes after their deadlines
+
+Found by an independent model tester.
+
+**Symptom.** With two replicas down, the leader was paused for 3 s, and neither of its clocks counted that, as under a hypervisor. 39 of 50 jobs then
+succeeded 2 s after their deadlines, with an earlier `decided_at`, and 20 reads after the deadline returned a live job.
+
+**Cause.** A replica looked for a gap only in its own clocks. Its wall clock was then wrong, so no three agreed, and the stale anchor stayed.
+
+**Fix.** Each peer message carries the earlier of its sender's anchored time and wall clock, which is a lower bound at the receiver for a second. The
+answers that commit an entry so correct the time before the next entry certifies it. A replica does not pass that bound on, so it cannot circulate.
+
+**Rejected without an implementation.** Treating a jump of two peers' wall clocks as a gap: a real step of those two would leave no replica with a time.
+
+**Tests.** `test_leader_whose_clocks_stopped_extends_no_deadline` and `one_message_corrects_a_pause_that_stopped_both_clocks`.
+
+**Cost.** Seven bytes in each peer message. A follower whose two clocks both run fast now advances ledger time as such a leader does: until the next
+probe, or for as long as no three clocks agree. Replicas of b509b2b send no time.
