@@ -6,7 +6,7 @@ use std::{
         Arc,
         atomic::{AtomicBool, Ordering},
     },
-    time::Duration,
+    time::{Duration, SystemTime},
 };
 
 use bulwark_admission::CreditPool;
@@ -41,6 +41,8 @@ const MIN_REFRESH_INTERVAL: Duration = Duration::from_millis(50);
 const FIRST_READ_RETRY_COUNT: u32 = 2;
 /// Bounds the ledger reads that unauthenticated requests for the key set can cause.
 const KEY_REFRESH_INTERVAL: Duration = Duration::from_millis(200);
+/// If the wall clock gains more on the monotonic clock, the host may have been suspended.
+const MAX_WALL_CLOCK_GAIN: Duration = Duration::from_millis(50);
 
 /// The newest directory.
 pub struct ShardView {
@@ -53,6 +55,16 @@ pub struct ShardView {
     policies: BTreeMap<String, PolicyStatus>,
     /// When the request for the directory was sent.
     requested_at: Instant,
+    /// The wall clock at `requested_at`.
+    request_wall_time: SystemTime,
+}
+
+impl ShardView {
+    /// Returns whether `clock` may lag, since the monotonic clock stops while the host is suspended.
+    pub fn may_precede_suspension(&self) -> bool {
+        (self.request_wall_time.elapsed())
+            .is_ok_and(|elapsed| elapsed > self.requested_at.elapsed() + MAX_WALL_CLOCK_GAIN)
+    }
 }
 
 impl ShardView {
@@ -141,7 +153,7 @@ impl Shard {
 
     /// Returns whether the shard has an available group with stock.
     async fn refresh_directory(&self, revision: u64) -> Result<bool, LedgerError> {
-        let sent_at = Instant::now();
+        let (sent_at, request_wall_time) = (Instant::now(), SystemTime::now());
         let ((directory, clock), has_unique_ids) = tokio::try_join!(
             self.fetch_directory(),
             self.ledger.fetch_unique_id_support()
@@ -161,6 +173,7 @@ impl Shard {
             configuration,
             policies: directory.policies,
             requested_at: sent_at,
+            request_wall_time,
         };
         self.view.send_replace(Some(view.into()));
         Ok(is_ready)

@@ -253,7 +253,11 @@ impl Submission {
         };
         let select_policy =
             || (self.agent.select_policy(&self.check.policy_name)).map_err(SubmitError::Policy);
-        get_view().await?;
+        if get_view().await?.may_precede_suspension() {
+            shard
+                .refresh_view(self.arrived_at + self.get_collection_time())
+                .await;
+        }
         let cost = compute_job_cost(
             select_policy()?.count_blocks(),
             self.check.contributors.len(),
