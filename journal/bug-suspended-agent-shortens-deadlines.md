@@ -11,4 +11,6 @@ After a suspension of 1 s, 46 of 80 deadlines were 1 s early.
 
 **Test.** `test_suspended_agent_shortens_no_deadline`.
 
-**Cost.** One read of the directory after a forward step of the wall clock. A pause that stops both clocks leaves no local sign, and still has this effect for up to 2 s.
+**Cost.** One read of the directory after a forward step of the wall clock.
+
+**Open.** A pause that stops both clocks leaves no local sign, and has this effect for up to 2 s. That case of the test is expected to fail.

@@ -12,7 +12,7 @@ from collections.abc import Awaitable, Callable
 from pathlib import Path
 from typing import NamedTuple
 
-from . import agent_scenarios, change_scenarios, input_scenarios, scenarios
+from . import agent_scenarios, change_scenarios, input_scenarios, scenarios, soak
 from .checks import CHECKS, find_violations, measure_outage, measure_timeliness
 from .history import History
 from .record import DEFAULT_TIMEOUT_MS, UNLIMITED_QUERY_BUDGET, Record
@@ -48,6 +48,7 @@ SCENARIOS = {
     "agent-budgets": Scenario(agent_scenarios.run_budget_probes, DEFAULT_QUERY_BUDGET, 2),
     "growth": Scenario(change_scenarios.run_with_added_shards, agents_per_bank=2),
     "rotation": Scenario(change_scenarios.run_with_rotations, agents_per_bank=2),
+    "soak": Scenario(soak.run_random_rounds),
 }
 
 

@@ -44,6 +44,8 @@ class Process:
         self.topology_file = self.config_file.with_name("topology.json")
         self.should_run = True
         self.restart_count = 0
+        # Applies from the next restart.
+        self.environment = dict(os.environ)
         self._command: list[str] = entry["command"]
         self._child: subprocess.Popen[bytes] | None = None
         # An entry without a `pid` is a process that has not run yet.
@@ -53,7 +55,11 @@ class Process:
     def _spawn_child(self) -> int:
         with self.log_file.open("ab") as log:
             self._child = subprocess.Popen(
-                self._command, stdin=subprocess.DEVNULL, stdout=log, stderr=log
+                self._command,
+                stdin=subprocess.DEVNULL,
+                stdout=log,
+                stderr=log,
+                env=self.environment,
             )
         return self._child.pid
 

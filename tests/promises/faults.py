@@ -176,6 +176,12 @@ class FaultInjector:
             process.restart()
         await self.wait_for_recovery(processes)
 
+    async def replace_corrupt_disks(self, random: Random) -> None:
+        """Afterwards, no disk counts as damaged."""
+        for process in sorted(self._corrupted, key=lambda item: item.name):
+            await self.inject_fault("wipe", [process], [process], random, 0)
+            await self.wait_for_recovery([process])
+
     async def wait_for_recovery(self, processes: list[Process]) -> None:
         if unready := await self._cluster.wait_until_ready(processes, RECOVERY_TIMEOUT_SECONDS):
             names = ", ".join(process.name for process in unready)

@@ -1,6 +1,7 @@
 """Scenarios that each replace the default phases of a run."""
 
 import asyncio
+import shutil
 import signal
 from collections.abc import AsyncIterator
 from contextlib import asynccontextmanager
@@ -193,6 +194,7 @@ async def run_restore(run: Run) -> None:
         await run.faults.damage_disk(run.random, "wipe", replica)
         arguments = f"--config={replica.config_file}", f"--backup={backup}", "--accept-data-loss"
         await run.run_command("ledger", "restore", *arguments)
+    shutil.rmtree(backup)
     await stop_processes(workers, signal.SIGTERM)
     for process in workers + replicas:
         process.restart()

@@ -7,9 +7,11 @@ from pathlib import Path
 from typing import Any
 
 import pytest
+from local_cluster import KnownBugError
 
-from . import agent_scenarios, input_scenarios, scenarios
+from . import agent_scenarios, input_scenarios, scenarios, soak
 from .checks import find_violations, measure_timeliness
+from .cluster import stop_processes
 from .history import History
 from .run import DEFAULT_QUERY_BUDGET, Options, Run, record_run
 
@@ -53,6 +55,61 @@ def test_shard_recovery_keeps_promises(
     tmp_path: Path, scenario: Callable[[Run], Awaitable[None]]
 ) -> None:
     record_short_run(tmp_path, scenario, duration=8)
+
+
+def test_leader_whose_clocks_stopped_extends_no_deadline(tmp_path: Path) -> None:
+    async def pause_leader(run: Run) -> None:
+        controls = await soak.load_shim(run)
+        # The two others can then elect no leader, and no three clocks agree.
+        await run.cluster.wait_for_replication()
+        absent = run.cluster.list_processes("ledger:")[:2]
+        await stop_processes(absent)
+        await run.generate_plain_load(0.5)
+        leader = await scenarios.find_role_holder(run, "ledger:", "bulwark_ledger_is_leader")
+        await soak.pause_clocks(leader, controls[leader], stops_wall_clock=True)
+        await run.generate_plain_load(0.5)
+        for replica in absent:
+            replica.restart()
+        await run.faults.wait_for_recovery(absent)
+        await run.drain()
+
+    record_short_run(tmp_path, pause_leader, duration=4, max_audit_round_count=1)
+
+
+@pytest.mark.parametrize(
+    "stops_wall_clock",
+    [
+        False,
+        pytest.param(
+            True,
+            marks=pytest.mark.xfail(
+                raises=KnownBugError,
+                strict=False,
+                reason="journal/bug-suspended-agent-shortens-deadlines.md",
+            ),
+        ),
+    ],
+)
+def test_suspended_agent_shortens_no_deadline(tmp_path: Path, *, stops_wall_clock: bool) -> None:
+    async def suspend_agents(run: Run) -> None:
+        controls, agents = await soak.load_shim(run), run.cluster.list_processes("bank:")
+        run.workload.consortium_wide_fraction = 0
+        await asyncio.gather(
+            *(
+                soak.pause_clocks(item, controls[item], stops_wall_clock=stops_wall_clock)
+                for item in agents
+            )
+        )
+        await run.generate_plain_load(1)
+        await run.drain()
+
+    history = record_short_run(
+        tmp_path, suspend_agents, duration=1, rate=30, max_audit_round_count=1
+    )
+    for job in history.jobs.values():
+        timeout_ms = 1000 * (job.deadline - job.submitted_at)
+        if timeout_ms < TIMEOUT_MS - soak.CLOCK_PAUSE_MS / 2:
+            raise KnownBugError(f"job {job.job_id} has {timeout_ms:.0f} ms, expected {TIMEOUT_MS}")
 
 
 def test_verdicts_come_from_current_books(tmp_path: Path) -> None:

@@ -63,8 +63,9 @@ WRAP(int, fdatasync, (wait_for_disk(), false), (int fd), fd)
 
 int clock_gettime(clockid_t clock, struct timespec *time) {
     int result = GET_ORIGINAL(clock_gettime)(clock, time);
-    int64_t offset_ms = control->clock_offset_ms;
-    if (result == 0 && offset_ms != 0 && (clock == CLOCK_REALTIME || clock == CLOCK_REALTIME_COARSE)) {
+    int64_t offset_ms = clock == CLOCK_REALTIME || clock == CLOCK_REALTIME_COARSE ? control->clock_offset_ms
+                        : clock == CLOCK_MONOTONIC ? control->monotonic_offset_ms : 0;
+    if (result == 0 && offset_ms != 0) {
         int64_t time_ns = (int64_t)time->tv_sec * NS_PER_SECOND + time->tv_nsec + offset_ms * NS_PER_MS;
         time->tv_sec = time_ns / NS_PER_SECOND;
         time->tv_nsec = time_ns % NS_PER_SECOND;

@@ -33,6 +33,8 @@ struct control {
     _Atomic int64_t admin_port;
     /* Connections on these ports lead to the load generator, and isolation leaves them open. */
     _Atomic int64_t client_ports[CLIENT_PORT_COUNT];
+    /* Only tests/promises/soak.py writes this. */
+    _Atomic int64_t monotonic_offset_ms;
 };
 
 extern INTERNAL struct control *control;
