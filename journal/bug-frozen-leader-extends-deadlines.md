@@ -2,13 +2,17 @@
 
 Found by an independent model tester.
 
-**Symptom.** With two replicas down, the leader was paused for 3 s, and neither of its clocks counted that, as under a hypervisor. 39 of 50 jobs then
-succeeded 2 s after their deadlines, with an earlier `decided_at`, and 20 reads after the deadline returned a live job.
+**Symptom.** With two replicas down, the leader was paused for 3 s, and neither of its clocks counted that, as under a hypervisor. 39 of 50 jobs were then
+certified 2 s after their deadlines, with an earlier `decided_at`, and 20 reads after the deadline returned a live job.
 
 **Cause.** A replica looked for a gap only in its own clocks. Its wall clock was then wrong, so no three agreed, and the stale anchor stayed.
 
 **Fix.** Each peer message carries the earlier of its sender's anchored time and wall clock, which is a lower bound at the receiver for a second. The
 answers that commit an entry so correct the time before the next entry certifies it. A replica does not pass that bound on, so it cannot circulate.
+A sender subtracts its unconfirmed gaps. In a first attempt it sent no time during one, so a short stall of both followers disabled the bound.
+
+**Limit.** If both followers also stall during the pause, ledger time lags by their stalls until three clocks agree. The three replicas see the same
+as when both followers' clocks step forward, so they cannot correct that.
 
 **Rejected without an implementation.** Treating a jump of two peers' wall clocks as a gap: a real step of those two would leave no replica with a time.
 

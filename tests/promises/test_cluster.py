@@ -12,7 +12,7 @@ from local_cluster import KnownBugError
 from . import agent_scenarios, input_scenarios, scenarios, soak
 from .checks import find_violations, measure_timeliness
 from .cluster import stop_processes
-from .history import History
+from .history import History, parse_time
 from .run import DEFAULT_QUERY_BUDGET, Options, Run, record_run
 
 # With this timeout, P8 depends on progress during a fault, and not on the machine's speed.
@@ -73,7 +73,16 @@ def test_leader_whose_clocks_stopped_extends_no_deadline(tmp_path: Path) -> None
         await run.faults.wait_for_recovery(absent)
         await run.drain()
 
-    record_short_run(tmp_path, pause_leader, duration=4, max_audit_round_count=1)
+    binary = Path(os.environ["BULWARK_BINARY"])
+    options = Options(binary, tmp_path, 1, 4, 5, timeout_ms=TIMEOUT_MS, max_audit_round_count=1)
+    history = History(asyncio.run(record_run(options, pause_leader)))
+    # On a busy host, the followers' own stalls during the pause remain as an error of ledger time.
+    assert find_violations(history).keys() <= {"P3"}
+    lag_seconds = max(
+        job.submitted_at - parse_time(result.document["decided_at"])
+        for job, result in history.list_results()
+    )
+    assert lag_seconds < soak.CLOCK_PAUSE_MS / 2000
 
 
 @pytest.mark.parametrize(

@@ -88,6 +88,8 @@ pub(crate) struct LedgerClock {
     /// Only exchanges that began at or after this time count.
     gap_ended_at: Instant,
     is_gap_unconfirmed: bool,
+    /// The total advance of the clocks in unconfirmed gaps, all of which may have been steps.
+    gap_duration: Duration,
     /// The time of the last applied entry.
     applied_ms: u64,
 }
@@ -103,12 +105,21 @@ impl LedgerClock {
             min_offset: RecentPeak::default(),
             gap_ended_at: reading.instant,
             is_gap_unconfirmed: false,
+            gap_duration: Duration::ZERO,
             applied_ms: 0,
         }
     }
 
+    /// Returns `gap_duration` as of `reading`.
+    fn measure_gaps(&self, reading: ClockReading) -> Duration {
+        let elapsed = reading.measure_since(self.last_reading);
+        self.gap_duration * u32::from(self.is_gap_unconfirmed)
+            + elapsed * u32::from(elapsed > MAX_READING_INTERVAL)
+    }
+
     /// Returns whether `reading` follows a gap that the peers have yet to confirm or correct.
     pub fn detect_gap(&mut self, reading: ClockReading) -> bool {
+        self.gap_duration = self.measure_gaps(reading);
         let previous = std::mem::replace(&mut self.last_reading, reading);
         // Otherwise a process that is throttled during every probe would never have a time.
         let limit = match self.is_gap_unconfirmed || self.offset.is_none() {
@@ -228,11 +239,9 @@ impl LedgerClock {
     /// Returns the time that this replica's messages carry. It omits `min_offset`, which the peers
     /// would otherwise renew for ever, and one wrong clock cannot advance it.
     pub fn read_message_time_ms(&self, reading: ClockReading) -> Option<u64> {
-        let has_gap = self.is_gap_unconfirmed
-            || reading.measure_since(self.last_reading) > MAX_READING_INTERVAL;
-        let estimate =
-            (self.offset.filter(|_| !has_gap)?).saturating_add(reading.instant - self.origin);
-        Some(estimate.min(reading.wall_time).as_millis() as u64)
+        let estimate = self.offset?.saturating_add(reading.instant - self.origin);
+        let time = (estimate.min(reading.wall_time)).saturating_sub(self.measure_gaps(reading));
+        Some(time.as_millis() as u64)
     }
 
     /// Records the [`Self::read_message_time_ms`] of a peer's message that arrived before `reading`.

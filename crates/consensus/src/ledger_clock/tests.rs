@@ -222,3 +222,18 @@ fn slewing_one_of_three_clocks_does_not_advance_ledger_time() {
         assert!(time_ms <= Some(fixture.true_ms as u64));
     }
 }
+
+#[test]
+fn a_message_time_omits_unconfirmed_gaps() {
+    let mut fixture = Fixture::new();
+    fixture.sample_clocks(&[0; 3]);
+    for step_ms in [3_600_000, 400] {
+        fixture.instant += convert_ms(step_ms);
+        fixture.own_error_ms += step_ms;
+        for duration_ms in [0, 3000] {
+            fixture.advance_time(duration_ms);
+            let time_ms = fixture.clock.read_message_time_ms(fixture.read_clocks());
+            assert!((-2..=0).contains(&(time_ms.unwrap() as i64 - fixture.true_ms)));
+        }
+    }
+}
