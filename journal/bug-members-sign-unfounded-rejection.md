@@ -6,12 +6,12 @@
 
 **Cause.** Such a plan needs no inputs, so the members do not read them.
 
-**Fix.** A member unseals the inputs of such a plan, and abstains unless it finds an error, cannot decrypt, or has seen two polynomials. So one member's
-claim of a wrong MAC fails no job either.
+**Fix.** A member unseals the inputs of such a plan, and abstains unless it finds an error, cannot decrypt, or has seen two polynomials. Its peers' findings
+count only if they [leave fewer than three live members](bug-few-findings-expire-invalid-job.md).
 
 **Test.** `members_sign_no_rejection_of_inputs_that_they_can_read` in `crates/worker/tests/dishonest_peers.rs`.
 
-**Cost.** A job in which only one or two members find an error, while fewer than three others are left, goes to the other candidate or expires. It used to fail.
+**Cost.** Each signer of a rejection unseals the inputs once more.
 
 **Open.** Members get the job from their coordinator, which can alter it so that they do find an error. Each member would have to read the lease
 from the ledger. That would not help: as an active member, the same process gets a signed `input_out_of_range` by sending wrong shares, and only

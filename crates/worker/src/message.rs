@@ -242,8 +242,15 @@ pub enum Abstention {
     /// An input's MAC, commitment or sharing is wrong.
     InvalidInput,
     /// The deadline has passed by its clock, its key share does not match the other signers', or it
-    /// finds no error in the inputs that it is asked to reject.
+    /// sees no cause for the rejection that it is asked to sign.
     CannotSign,
+}
+
+impl Abstention {
+    /// Returns whether the reason lies in the job's inputs.
+    pub(crate) fn is_finding(self) -> bool {
+        matches!(self, Self::Unreadable | Self::InvalidInput)
+    }
 }
 
 /// A worker's availability as a guest.

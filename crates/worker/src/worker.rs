@@ -26,7 +26,7 @@ use crate::{
     message::{
         Answer, GuestStatus, Heartbeat, Leadership, Measurements, MemberState, Plan, Retention,
     },
-    participant::{Participant, Seeds},
+    participant::{Participant, Seeds, send_answer},
     seats::Seats,
     utilization::Utilization,
 };
@@ -354,6 +354,9 @@ impl Worker {
                 }
             }
             Message::Answer(token, answer) => {
+                if matches!(answer, Answer::Abstention(reason) if reason.is_finding()) {
+                    self.participant.record_finding(context, member, token);
+                }
                 if let (Some(coordinator), Some(key)) =
                     (&mut self.coordinator, self.keys.get_key_share())
                 {
@@ -380,15 +383,13 @@ impl Worker {
                 context,
                 &mut self.store,
                 key,
+                self.liveness.get_live_members(),
                 coordinator,
                 lease,
                 plan,
             )
         {
-            context.send_to_member(
-                coordinator,
-                Message::Answer(token, Answer::Abstention(reason)),
-            );
+            send_answer(context, coordinator, token, Answer::Abstention(reason));
         }
     }
 

@@ -12,7 +12,7 @@ use bulwark_protocol::{
 };
 use bulwark_worker::{
     Message,
-    message::{Answer, EpochPlan, Generation, Plan, Seat},
+    message::{Abstention, Answer, EpochPlan, Generation, Plan, Seat},
 };
 use bytes::Bytes;
 use support::{World, get_member, to_duration};
@@ -54,7 +54,8 @@ fn coordinator_refuses_inputs_with_another_digest() {
     );
 }
 
-/// Returns how many members sign the rejection of a valid job that the coordinator sends after `alter_job`.
+/// Returns how many members sign the rejection of a valid job that the coordinator sends after `alter_job`,
+/// and in which it claims to have found an error.
 fn count_rejection_signers(alter_job: impl FnOnce(&mut Job)) -> usize {
     let mut world = World::start(1, 1);
     let starts = record_messages(&mut world, |message| match message {
@@ -83,6 +84,8 @@ fn count_rejection_signers(alter_job: impl FnOnce(&mut Job)) -> usize {
     });
     let coordinator = world.get_coordinator();
     for follower in followers {
+        let finding = Message::Answer(lease.token, Answer::Abstention(Abstention::InvalidInput));
+        deliver_message(&mut world, coordinator, follower, finding);
         let message = Message::Start(lease.clone(), rejection);
         deliver_message(&mut world, coordinator, follower, message);
     }

@@ -6,7 +6,7 @@ use bulwark_mpc::field::Fp;
 use bulwark_protocol::{
     GROUP_SIZE,
     ids::{BankId, Digest, GroupId},
-    job::{FailureReason, Job, JobHeader, Outcome},
+    job::{FailureReason, Job, Outcome},
     keys::RootSecret,
     ledger_api::ReleaseReason,
 };
@@ -19,7 +19,8 @@ const SHORTEST_FIELD_LENGTH: usize = 8;
 /// A sealed input ends with one MAC for each member.
 const MAC_LENGTH: usize = 12;
 
-fn run_job_without_verdict(world: &mut World, job: Job) -> JobHeader {
+#[track_caller]
+fn assert_failure(world: &mut World, job: Job, expected: FailureReason) {
     let mut previous_filter = std::mem::replace(&mut world.filter, Box::new(|_, _, _| true));
     world.filter = Box::new(move |sender, recipient, message| {
         assert!(!has_round(message, VERDICT_ROUND));
@@ -28,21 +29,7 @@ fn run_job_without_verdict(world: &mut World, job: Job) -> JobHeader {
     let header = job.header.clone();
     world.submit_job(job);
     world.run_for(to_duration(200));
-    header
-}
-
-#[track_caller]
-fn assert_failure(world: &mut World, job: Job, expected: FailureReason) {
-    let header = run_job_without_verdict(world, job);
     assert_eq!(world.get_outcome(&header), Outcome::Failed(expected));
-}
-
-#[track_caller]
-fn assert_release(world: &mut World, job: Job) {
-    world.ledger.releases.clear();
-    let header = run_job_without_verdict(world, job);
-    assert_eq!(world.ledger.releases, [ReleaseReason::Unsupported]);
-    assert!(!world.ledger.results.contains_key(&header.job_id));
 }
 
 /// Makes the agents seal to keys that the first `member_count` members do not have.
@@ -145,12 +132,26 @@ fn three_members_evaluate_only_an_unaltered_contribution() {
             world.filter = Box::new(|_, _, _| true);
             world.submit_job(job);
             world.check_verdicts();
-        } else if mac_member.is_some() {
-            // The other two members cannot tell this member's finding from a lie.
-            assert_release(&mut world, job);
         } else {
             assert_failure(&mut world, job, FailureReason::InputInvalid);
         }
+    }
+}
+
+#[test]
+fn two_wrong_macs_among_four_members_are_invalid() {
+    for offsets in [[0, 1], [1, 2]] {
+        let mut world = World::start(13, 1);
+        world.kill_worker(world.get_follower(4));
+        world.run_for(to_duration(1000));
+        let mut job = world.build_job();
+        let mut bytes = job.contributions[0].0.to_vec();
+        let body_length = bytes.len() - GROUP_SIZE * MAC_LENGTH;
+        for offset in offsets {
+            bytes[body_length + usize::from(world.get_follower(offset).member) * MAC_LENGTH] ^= 1;
+        }
+        job.contributions[0].0 = bytes.into();
+        assert_failure(&mut world, job, FailureReason::InputInvalid);
     }
 }
 

@@ -6,7 +6,7 @@ use std::{
     time::Duration,
 };
 
-use bulwark_deploy::{ClusterOptions, LocalCluster};
+use bulwark_deploy::{ClusterOptions, Launcher, LocalCluster};
 use bulwark_protocol::ids::NodeId;
 
 use crate::support::{
@@ -61,6 +61,31 @@ async fn data_of_another_shard_or_cluster_is_refused() {
         let command = format!("{command} --config other/ledger-1-1/node.toml");
         assert_refused(&workspace, &command, &["another cluster"]).await;
     }
+}
+
+#[tokio::test]
+async fn key_share_of_an_earlier_release_is_refused_in_another_cluster() {
+    let workspace = Workspace::acquire().await;
+    let cluster = workspace.start_cluster(build_small_options()).await;
+    let former_keys = connect_desk(&cluster).fetch_jwks().await.keys;
+    cluster.stop().await;
+    let other = LocalCluster::create(&workspace.join("other"), &build_small_options()).unwrap();
+    let worker = parse_node("worker:0:0");
+    let source = cluster.get_process(worker).unwrap().data_directory;
+    // Earlier releases wrote none.
+    fs::remove_file(source.join("registration.v1")).unwrap();
+    fs::rename(source, other.get_process(worker).unwrap().data_directory).unwrap();
+    other.start(Launcher::new(BINARY), TIMEOUT).await.unwrap();
+    let desk = connect_desk(&other);
+    wait_until("every group has a key", async || {
+        desk.fetch_jwks().await.keys.len() == other.get_topology().groups.len()
+    })
+    .await;
+    let keys = desk.fetch_jwks().await.keys;
+    assert!(
+        !keys.iter().any(|key| former_keys.contains(key)),
+        "a group has registered the key of another cluster"
+    );
 }
 
 #[tokio::test]

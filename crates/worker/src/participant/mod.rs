@@ -22,10 +22,12 @@ use bulwark_protocol::{
 use bulwark_signing::KeyShare;
 
 pub(crate) use self::seeds::Seeds;
+pub(crate) use self::session::send_answer;
 use self::{evaluation::Evaluation, session::Session};
 use crate::{
     block_store::BlockStore,
     context::Context,
+    member_set::MemberSet,
     message::{Abstention, PeerShares, Plan, Retention},
 };
 
@@ -84,11 +86,13 @@ impl Participant {
     }
 
     /// Takes part in `plan`, or returns why this member cannot.
+    #[expect(clippy::too_many_arguments)]
     pub(crate) fn start_plan(
         &mut self,
         context: &mut Context,
         store: &mut BlockStore,
         key: Option<&KeyShare>,
+        live_members: MemberSet,
         coordinator: u8,
         lease: Arc<Lease>,
         plan: Plan,
@@ -100,13 +104,23 @@ impl Participant {
         }
         let lease = session.lease.get_or_insert(lease).clone();
         if plan.is_rejection {
-            let has_finding = session.is_contradicted()
-                || matches!(
-                    self.unseal_inputs(context, &lease),
-                    Err(Abstention::InvalidInput | Abstention::Unreadable)
-                );
-            if !has_finding {
-                return Err(Abstention::CannotSign);
+            let rejecting_members = session.rejecting_members;
+            let has_too_few_readers =
+                !rejecting_members.is_empty() && !(live_members - rejecting_members).is_quorum();
+            let own_reason = match session.is_contradicted() {
+                true => Some(Abstention::InvalidInput),
+                false => self.unseal_inputs(context, &lease).err(),
+            };
+            // A peer that does not know a retired key takes its MACs for wrong ones.
+            let has_cause = own_reason.is_some_and(Abstention::is_finding)
+                || (has_too_few_readers && own_reason != Some(Abstention::Unsupported));
+            if !has_cause {
+                // An abstention is final, and the first plan can overtake a finding or a suspicion.
+                let session = self.get_session(context, token);
+                return match std::mem::replace(&mut session.has_skipped_rejection, true) {
+                    true => Err(Abstention::CannotSign),
+                    false => Ok(()),
+                };
             }
         } else if session.evaluation.is_none() {
             let evaluation = self.start_evaluation(context, store, &lease, plan.recovery_id)?;
@@ -116,6 +130,10 @@ impl Participant {
         session.start_plan(context, key, coordinator, token, plan);
         session.take_steps(context, key);
         Ok(())
+    }
+
+    pub(crate) fn record_finding(&mut self, context: &Context, member: u8, token: FencingToken) {
+        (self.get_session(context, token).rejecting_members).insert(member);
     }
 
     pub(crate) fn handle_shares(

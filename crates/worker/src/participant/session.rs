@@ -47,6 +47,26 @@ pub(super) struct Session {
     peers: MemberSet,
     /// `None` until they have been sent the commitments of the newest plan.
     sent_round_count: Option<usize>,
+    /// The members that have announced a finding against the inputs.
+    pub(super) rejecting_members: MemberSet,
+    /// Whether this member has left a rejection plan unanswered.
+    pub(super) has_skipped_rejection: bool,
+}
+
+/// Sends `answer` to `coordinator`, and a finding against the inputs to all members.
+pub(crate) fn send_answer(
+    context: &mut Context,
+    coordinator: u8,
+    token: FencingToken,
+    answer: Answer,
+) {
+    let recipients = match answer {
+        Answer::Abstention(reason) if reason.is_finding() => MemberSet::ALL,
+        _ => MemberSet::from_member(coordinator),
+    };
+    for member in recipients.iter() {
+        context.send_to_member(member, Message::Answer(token, answer));
+    }
 }
 
 impl Session {
@@ -88,7 +108,7 @@ impl Session {
         self.peers = (self.peers | plan.members) - MemberSet::from_member(own_member);
         self.sent_round_count = None;
         for (coordinator, answer) in self.plans.values().filter_map(|state| state.answer) {
-            context.send_to_member(coordinator, Message::Answer(token, answer));
+            send_answer(context, coordinator, token, answer);
         }
     }
 
@@ -161,7 +181,7 @@ impl Session {
             });
             let answer = answer.map_or_else(Answer::Abstention, Answer::Signature);
             state.answer = Some((coordinator, answer));
-            context.send_to_member(coordinator, Message::Answer(lease.token, answer));
+            send_answer(context, coordinator, lease.token, answer);
         }
     }
 }

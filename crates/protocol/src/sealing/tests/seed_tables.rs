@@ -69,6 +69,11 @@ fn a_job_is_readable_after_all_members_restart_without_any_message() {
     }
     fixture.assert_readable(&job, [0, 1, 2]);
     fixture.assert_readable(&job, [0, 3, 4]);
+    // One comparison with the other holders ends the requests.
+    fixture.exchange_seeds(&[0, 1, 2, 3, 4]);
+    for exchange in &fixture.exchanges[0] {
+        assert!(exchange.list_requests().is_empty() && exchange.get_table_id().is_some());
+    }
 }
 
 #[test]
