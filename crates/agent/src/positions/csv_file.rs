@@ -139,8 +139,16 @@ impl Source {
     }
 
     /// Keeps the bank's other agents from using a book that is older than the file with `version`.
-    fn announce_unaccepted_file(&self, version: FileVersion) {
-        let stamp = version.build_unaccepted_stamp();
+    fn announce_unaccepted_file(&self, version: FileVersion, is_finished: bool) {
+        let mut stamp = version.build_unaccepted_stamp();
+        if !is_finished {
+            // A writer such as `cp -p` ends by setting an earlier modification time. So the stamp
+            // exceeds that of the newest book only by its change time.
+            let Some(newest) = self.newest.get_stamps().accepted else {
+                return;
+            };
+            stamp.times = stamp.times.min([newest.times[0], version.get_times()[1]]);
+        }
         if !stamp.is_in_future(SystemTime::now()) {
             self.newest.merge_stamp(stamp);
         }
@@ -248,14 +256,15 @@ impl Loader {
     fn get_book(&mut self) -> LoadResult {
         let mut last_version = None;
         let result = self.load_book(&mut last_version);
-        if let (Err(_), Some(version)) = (&result, last_version) {
-            self.source.announce_unaccepted_file(version);
+        if let (Err(_), Some((version, is_finished))) = (&result, last_version) {
+            self.source.announce_unaccepted_file(version, is_finished);
         }
         result
     }
 
-    /// Sets `last_version` to the version of the file that the result is about, if there is a file.
-    fn load_book(&mut self, last_version: &mut Option<FileVersion>) -> LoadResult {
+    /// Sets `last_version` to the version of the file that the result is about, if there is a file,
+    /// and to whether its writer has finished.
+    fn load_book(&mut self, last_version: &mut Option<(FileVersion, bool)>) -> LoadResult {
         let Source {
             guard,
             topology,
@@ -271,9 +280,11 @@ impl Loader {
         let is_starting = std::mem::take(&mut self.is_starting);
         check_not_mounted(path)?;
         let (loaded, is_finished) = loop {
-            let (version, is_finished) = (self.watch.read_version())
-                .inspect_err(|_| *last_version = FileVersion::find(path))?;
-            *last_version = Some(version);
+            let (version, is_finished) = (self.watch.read_version()).inspect_err(|_| {
+                *last_version = FileVersion::find(path)
+                    .map(|version| (version, version.is_changed_after_write()))
+            })?;
+            *last_version = Some((version, is_finished));
             self.age_gauge.set(version.get_age().unwrap_or_default());
             guard.check_age(path, version)?;
             if let Some(loaded) = self
@@ -298,7 +309,7 @@ impl Loader {
                     Loaded { version, ..staged }
                 }
                 _ => {
-                    self.source.announce_unaccepted_file(version);
+                    self.source.announce_unaccepted_file(version, is_finished);
                     Loaded::read(path, version, &guard.config, format)
                 }
             };

@@ -921,3 +921,32 @@ fn book_needs_a_declared_id_format_under_default_settings() {
     fixture.declare_format("b-[0-9]");
     assert_eq!(get_balance(loader), Ok(1));
 }
+
+#[test]
+fn copy_that_preserves_its_times_suspends_the_former_book_only_until_it_ends() {
+    let (fixture, sibling) = (Fixture::new(), Fixture::new());
+    let [mut loader, mut sibling_loader] = [&fixture, &sibling].map(|own| {
+        wait_for_timer_tick();
+        let loader = own.start_with_rows(1);
+        (loader.source.newest).renew_lease((Instant::now() + Duration::from_hours(1)).into());
+        loader
+    });
+    let (source, sibling_source) = (loader.source.clone(), sibling_loader.source.clone());
+    let send_stamp =
+        || (sibling_source.newest).merge_stamp(source.newest.get_stamps().latest.unwrap());
+    (source.newest).merge_stamp(sibling_source.newest.get_stamps().latest.unwrap());
+    let (path, exported_at) = (&fixture.config.path, SystemTime::now());
+    // The second copy has the modification time of the accepted book.
+    for _ in 0..2 {
+        wait_for_timer_tick();
+        fs::write(path, HEADER).unwrap();
+        assert!(loader.get_book().is_err());
+        send_stamp();
+        assert_refused(&mut sibling_loader, "is loading a newer book");
+        fs::write(path, format!("{HEADER}\n{}", build_rows(1))).unwrap();
+        set_modification_time(path, exported_at);
+        assert_eq!(get_balance(&mut loader), Ok(1));
+        send_stamp();
+        assert_eq!(get_balance(&mut sibling_loader), Ok(1));
+    }
+}
