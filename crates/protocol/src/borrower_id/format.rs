@@ -3,6 +3,7 @@
 use std::borrow::Cow;
 
 use regex::Regex;
+use regex_syntax::hir::{Hir, HirKind};
 use serde::{Deserialize, Serialize};
 
 use super::{
@@ -48,6 +49,19 @@ pub enum LetterCase {
 pub struct IdPattern {
     source: String,
     regex: Regex,
+    /// Matches each character that is optional by itself, as in `-?` and unlike in `(-[0-9])?`.
+    optional_character: Regex,
+}
+
+fn list_optional_characters(pattern: &Hir) -> Vec<Hir> {
+    match pattern.kind() {
+        HirKind::Repetition(repetition)
+            if repetition.min == 0 && repetition.sub.properties().minimum_len() == Some(1) =>
+        {
+            vec![(*repetition.sub).clone()]
+        }
+        kind => Vec::from_iter(kind.subs().iter().flat_map(list_optional_characters)),
+    }
 }
 
 impl TryFrom<String> for IdPattern {
@@ -57,7 +71,15 @@ impl TryFrom<String> for IdPattern {
         // Unbalanced parentheses would otherwise pair with those of the anchoring group.
         Regex::new(&source)?;
         let regex = Regex::new(&format!("^(?:{source})$"))?;
-        Ok(Self { source, regex })
+        let syntax_tree = regex_syntax::parse(&source)
+            .map_err(|error| regex::Error::Syntax(error.to_string()))?;
+        let optional_character =
+            Regex::new(&Hir::alternation(list_optional_characters(&syntax_tree)).to_string())?;
+        Ok(Self {
+            source,
+            regex,
+            optional_character,
+        })
     }
 }
 
@@ -168,7 +190,7 @@ impl BorrowerIdFormat {
     }
 
     /// Removes each separator that `pattern` makes optional at a fixed offset. One that can move
-    /// separates fields, as in `b-1-23` and `b-12-3`.
+    /// separates fields, as in `b-1-23` and `b-12-3`, and so does that of an optional field.
     fn remove_optional_separators<'a>(&self, mut id: Cow<'a, str>) -> Cow<'a, str> {
         for index in (0..id.len()).rev() {
             if !id.as_bytes()[index].is_ascii_punctuation() {
@@ -186,11 +208,23 @@ impl BorrowerIdFormat {
                 && ![index.wrapping_sub(1), index + 1]
                     .into_iter()
                     .any(can_move_to)
+                && !self.delimits_optional_field(&id, index)
             {
                 id = shorter.into();
             }
         }
         id
+    }
+
+    /// Returns whether the separator at `index` is optional only together with the field beside it.
+    fn delimits_optional_field(&self, id: &str, index: usize) -> bool {
+        let (start, end) = (&id[..index], &id[index + 1..]);
+        let shortened_ids = [
+            [start.trim_end_matches(char::is_alphanumeric), end],
+            [start, end.trim_start_matches(char::is_alphanumeric)],
+        ];
+        !self.pattern.optional_character.is_match(&id[index..=index])
+            && (shortened_ids.iter()).any(|parts| self.pattern.regex.is_match(&parts.concat()))
     }
 
     /// Returns the one spelling of `text` that has this format.
