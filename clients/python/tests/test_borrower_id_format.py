@@ -127,6 +127,27 @@ def test_id_that_is_padded_to_a_length_of_no_probe_is_found(server: Server, sour
         assert "runs the query for 125 spellings" in result.stdout
 
 
+def test_padded_spellings_share_one_copy_of_the_query(server: Server, source: Source) -> None:
+    server.run_sql("""
+        GRANT SET ON PARAMETER log_statement TO bulwark;
+        CREATE TABLE padded (borrower char(12), co_borrower text, balance bigint, payment bigint);
+        INSERT INTO padded VALUES ('b-1', NULL, 5000000, 60000), ('b-002', 'b-00003', 40000000, 1),
+            ('b-04', NULL, 1, 1), ('b-004', NULL, 2, 2)
+    """)
+    query = QUERY.replace("loans", "padded").replace(";", " OR co_borrower = $1")
+    connection = server.build_connection(options="options='-c log_statement=all'")
+    with (
+        source.declare_format(pattern="b-[0-9]+"),
+        source.start_agent(connection, query, probe_id="b-1"),
+    ):
+        source.wait_until_ready()
+        outcomes = [source.get_outcome(f"b-{number}") for number in range(2, 6)]
+        assert outcomes == ["declined", "declined", "input_out_of_range", "approved"]
+    entries = (server.directory / "server.log").read_text().split("LOG:")
+    # The other two are for the unpadded ID and for the probe.
+    assert max(entry.count("FROM padded") for entry in entries) == 3
+
+
 def test_id_of_another_length_is_no_padded_spelling(server: Server, source: Source) -> None:
     server.run_sql("""INSERT INTO loans VALUES ('10043069000100', 5000000, 60000),
         ('00043069000100', 40000000, 1)""")

@@ -123,11 +123,28 @@ impl QueryTemplate {
         borrower_id: Option<&'a str>,
         parameters: &mut Vec<(TextParameter<'a>, Type)>,
     ) -> String {
-        self.join_segments(|index| {
-            let parameter_type = widen_type(&self.parameter_types[index], borrower_id);
-            parameters.push((TextParameter(borrower_id), parameter_type));
+        let placeholders = self.bind_id(borrower_id, parameters);
+        self.join_segments(|index| placeholders[index].clone())
+    }
+
+    /// Appends a parameter for each use of `$1` to `parameters`, and returns their placeholders.
+    pub fn bind_id<'a>(
+        &self,
+        borrower_id: Option<&'a str>,
+        parameters: &mut Vec<(TextParameter<'a>, Type)>,
+    ) -> Vec<String> {
+        Vec::from_iter(self.parameter_types.iter().map(|use_type| {
+            parameters.push((
+                TextParameter(borrower_id),
+                widen_type(use_type, borrower_id),
+            ));
             format!("${}", parameters.len())
-        })
+        }))
+    }
+
+    /// Returns a subquery that reads the uses of `$1` from the `VALUES` list `alias`, after its first column.
+    pub fn build_lateral_subquery(&self, alias: &str) -> String {
+        self.join_segments(|index| format!("({alias}.column{})", index + 2))
     }
 
     fn join_segments(&self, mut build_parameter: impl FnMut(usize) -> String) -> String {

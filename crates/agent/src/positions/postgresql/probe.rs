@@ -99,7 +99,10 @@ impl<'a> Probes<'a> {
         let spelling_count = query.count_distinct_ids(spellings).max(1);
         let ids = (0..spelling_count).map(|index| spellings.get(index).map(|id| id.as_str()));
         let ids = Vec::from_iter(ids.chain(self.list_ids().into_iter().map(Some)));
-        let mut row_sets = query.fetch_rows(transaction, &ids).await?;
+        // Planning takes longer than an indexed lookup, so the further spellings share one plan.
+        let mut id_groups = vec![&ids[..1], &ids[1..spelling_count]];
+        id_groups.extend(ids[spelling_count..].chunks(1));
+        let mut row_sets = query.fetch_rows(transaction, &id_groups).await?;
         let probe_row_sets = row_sets.split_off(spelling_count);
         for (index, (probe, rows)) in self.probes.iter().zip(&probe_row_sets).enumerate() {
             (probe.check_debt(rows)).with_context(|| format!("probes[{index}]"))?;

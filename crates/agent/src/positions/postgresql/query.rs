@@ -47,7 +47,7 @@ impl ValidatedQuery {
             template: QueryTemplate::new(transaction, query).await?,
             columns: columns.join(", "),
         };
-        let rows = query.run_statement(transaction, "", &[None]).await;
+        let rows = query.run_statement(transaction, "", &[&[None]]).await;
         let rows = rows.map_err(QueryError::add_message)?;
         match parse_rows(&rows) {
             Ok(loans) if sum_loans(&loans).get_amounts() == [0; VALUE_COUNT] => Ok(query),
@@ -66,14 +66,15 @@ impl ValidatedQuery {
         }
     }
 
-    /// Returns the rows of each of `borrower_ids`, from one statement.
+    /// Returns the rows of each ID of `id_groups`, from one statement. The server plans the query
+    /// once for each group.
     pub async fn fetch_rows(
         &self,
         transaction: &Transaction,
-        borrower_ids: &[Option<&str>],
+        id_groups: &[&[Option<&str>]],
     ) -> Result<Vec<Vec<Row>>, QueryError> {
-        let mut row_sets = vec![Vec::new(); borrower_ids.len()];
-        for row in self.run_statement(transaction, "", borrower_ids).await? {
+        let mut row_sets = vec![Vec::new(); id_groups.iter().map(|ids| ids.len()).sum()];
+        for row in self.run_statement(transaction, "", id_groups).await? {
             row_sets[row.try_get::<_, i32>(VALUE_COUNT)? as usize].push(row);
         }
         Ok(row_sets)
@@ -86,24 +87,43 @@ impl ValidatedQuery {
         borrower_id: &str,
     ) -> Result<serde_json::Value> {
         let prefix = "EXPLAIN (ANALYZE, VERBOSE, TIMING false, FORMAT JSON) ";
-        let rows = (self.run_statement(transaction, prefix, &[Some(borrower_id)])).await?;
+        let rows = (self.run_statement(transaction, prefix, &[&[Some(borrower_id)]])).await?;
         Ok((rows.first().context("the server returned no plan")?).try_get(0)?)
     }
 
-    /// Each row has the amounts, and the index of its borrower in `borrower_ids`.
+    /// Each row has the amounts, and the index of its ID among all those of `id_groups`.
     async fn run_statement(
         &self,
         transaction: &Transaction,
         prefix: &str,
-        borrower_ids: &[Option<&str>],
+        id_groups: &[&[Option<&str>]],
     ) -> Result<Vec<Row>, QueryError> {
         let (columns, limit) = (&self.columns, MAX_ROW_COUNT + 1);
         let (mut branches, mut parameters) = (Vec::new(), Vec::new());
-        for (index, &borrower_id) in borrower_ids.iter().enumerate() {
-            let subquery = self.template.build_subquery(borrower_id, &mut parameters);
-            branches.push(format!(
-                "(SELECT {columns}, {index} FROM {subquery} LIMIT {limit})"
-            ));
+        let mut first_index = 0;
+        for &ids in id_groups {
+            match *ids {
+                [] => {}
+                [borrower_id] => {
+                    let subquery = self.template.build_subquery(borrower_id, &mut parameters);
+                    branches.push(format!(
+                        "(SELECT {columns}, {first_index} FROM {subquery} LIMIT {limit})"
+                    ));
+                }
+                _ => {
+                    let rows = Vec::from_iter((first_index..).zip(ids).map(|(index, &id)| {
+                        let placeholders = self.template.bind_id(id, &mut parameters);
+                        format!("({index}, {})", placeholders.join(", "))
+                    }));
+                    let subquery = self.template.build_lateral_subquery("bulwark_ids");
+                    branches.push(format!(
+                        "(SELECT loans.*, bulwark_ids.column1 FROM (VALUES {}) AS bulwark_ids, \
+                         LATERAL (SELECT {columns} FROM {subquery} LIMIT {limit}) AS loans)",
+                        rows.join(", ")
+                    ));
+                }
+            }
+            first_index += ids.len();
         }
         let statement = format!("{prefix}{}", branches.join(" UNION ALL "));
         transaction.run_statement(&statement, &parameters).await
