@@ -1,4 +1,4 @@
-//! The operator's commands, on the directories of a cluster that is not started.
+//! The operator's commands.
 
 use std::{
     fs::{self, Permissions},
@@ -11,9 +11,10 @@ use serde_json::Value;
 use tokio::process::Command;
 
 use crate::{
-    membership::{generate_keys, plan_agent, run_authority},
+    membership::{generate_keys, plan_agent, revise_topology, run_authority},
     support::{
-        BINARY, Workspace, assert_refused, build_small_options, parse_node, run_successfully,
+        BINARY, Workspace, assert_refused, build_small_options, connect_desk, desk::build_request,
+        fetch_readiness, parse_node, run_successfully, wait_until,
     },
 };
 
@@ -125,6 +126,22 @@ async fn configure_refuses_settings_out_of_range() {
     }
     cluster.reload_topology().unwrap();
     assert_eq!(cluster.get_topology().revision, 1);
+}
+
+#[tokio::test]
+async fn lowest_accepted_clock_skew_bound_lets_a_replica_restart() {
+    let workspace = Workspace::acquire().await;
+    let cluster = workspace.start_cluster(build_small_options()).await;
+    let plan = "process = []\nsettings.clock_skew_bound_ms = 10";
+    fs::write(cluster.get_directory().join("settings.toml"), plan).unwrap();
+    revise_topology(&cluster, "configure --plan settings.toml").await;
+    (connect_desk(&cluster).run_check("key", &build_request("b-1"))).await;
+    let replica = parse_node("ledger:0:0");
+    cluster.restart_process(replica).unwrap();
+    let admin_url = cluster.get_process(replica).unwrap().admin_url;
+    let is_ready = async || fetch_readiness(&admin_url).await == Some(true);
+    wait_until("the restarted replica is ready", is_ready).await;
+    cluster.stop().await;
 }
 
 #[tokio::test]
