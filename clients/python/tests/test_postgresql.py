@@ -507,12 +507,25 @@ def test_sum_in_a_function_or_behind_a_foreign_table_is_refused(
     """)
     for name, relation in [
         ("list_summed", "list_summed()"),
+        ("Find Sum", 'unnest(ARRAY["Find Sum"($1)])'),
         ("Find Sum", '(SELECT ("Find Sum"($1)).*) AS book'),
         ("foreign_summed", create_foreign_table(server, "summed")),
     ]:
         with source.start_agent(server.build_connection(), build_query(relation)):
             assert source.get_outcome() == "refused"
             source.assert_unavailable(f"{name} is a function or a foreign table")
+
+
+def test_one_loan_probes_each_union_branch_of_its_sum(server: Server, source: Source) -> None:
+    server.run_sql("CREATE TABLE repayments (LIKE loans)")
+    sums = """(SELECT borrower, sum(balance) balance, sum(payment) payment
+        FROM (TABLE loans UNION ALL TABLE repayments) AS entries GROUP BY borrower) AS book"""
+    with source.start_agent(
+        server.build_connection(), build_query(sums), allow_sum_within_loan=True
+    ):
+        source.assert_unavailable("UNION branch that reads repayments")
+        server.run_sql("INSERT INTO repayments VALUES ('probe', -1000, 0)")
+        source.assert_working()
 
 
 def test_each_union_branch_needs_a_probe(server: Server, source: Source) -> None:

@@ -96,6 +96,8 @@ struct PlanNode {
     row_count: f64,
     #[serde(rename = "Subplan Name")]
     subplan_name: String,
+    #[serde(rename = "Function Call", alias = "Table Function Call")]
+    function_call: String,
     output: Vec<String>,
     #[serde(rename = "Group Key")]
     group_key: Vec<String>,
@@ -140,10 +142,10 @@ impl PlanNode {
             .any(|condition| condition.replace("hashed ", "").contains(&negation))
     }
 
-    /// Returns the names of the functions whose results this node outputs.
+    /// Returns the names of the functions whose results this node scans or outputs.
     fn list_functions(&self) -> impl Iterator<Item = &str> {
         let scanned = (self.source_name.as_deref()).filter(|_| self.node_type == "Function Scan");
-        (self.output.iter())
+        (self.output.iter().chain([&self.function_call]))
             .flat_map(|output| FUNCTION_CALL.captures_iter(output))
             .map(|captures| captures.extract::<1>().1[0])
             .chain(scanned)

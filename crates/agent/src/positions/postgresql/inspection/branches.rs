@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Result, ensure};
 
-use super::{PlanNode, Relation};
+use super::{PlanNode, Relation, SUM_CALL};
 
 /// The `UNION` branches of a query, each by the tables and functions that it reads.
 struct Branches<'a> {
@@ -17,6 +17,7 @@ struct Branches<'a> {
 #[derive(Clone, Copy)]
 struct RowFlow {
     /// It is infinite in an expression's subquery, whose rows do not become rows of the result.
+    /// Below a `SUM`, it counts the rows that the result adds up.
     result_row_count: f64,
     /// Whether the result would be empty without the node's rows.
     is_required: bool,
@@ -31,8 +32,14 @@ impl<'a> Branches<'a> {
             (node.list_included_children().into_iter())
                 .map(|child| (child, child.list_sources(self.relations))),
         );
+        let is_sum_in_result = node.node_type == "Aggregate"
+            && node.row_count <= flow.result_row_count
+            && node.output.iter().any(|output| SUM_CALL.is_match(output));
         for (child, sources) in &children {
             let mut child_flow = flow;
+            if is_sum_in_result {
+                child_flow.result_row_count = flow.result_row_count.max(child.row_count);
+            }
             child_flow.is_required &= child.is_input()
                 && child.parent_relationship != "Member"
                 && matches!(
