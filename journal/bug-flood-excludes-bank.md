@@ -6,10 +6,10 @@
 
 **Cause.** All submitters share a bank's 16 PostgreSQL connections, and retries cost no budget.
 
-**Fix.** A submitter has at most 4 lookups at a time. Its other requests wait, up to their deadlines, and then get `deadline_passed`, which has no
+**Fix.** A submitter has at most [12 lookups](bug-lookup-limit-refuses-busy-desk.md) at a time. Its other requests wait, up to their deadlines, and then get `deadline_passed`, which has no
 outage statement.
 
 **Test.** `test_retries_of_one_bank_fail_no_check_of_another` in `clients/python/tests/test_postgresql_submitters.py`.
 
-**Cost.** One submitter gets a quarter of the pool's rate. Four submitters together can still fill the pool, and so can one whose lookups take 0.9 s,
-since each then has four attempts.
+**Cost.** One submitter gets three quarters of the pool's rate. Two submitters together can still fill the pool, and so can one whose lookups are slow enough to be
+repeated, but the queue behind them stays short.

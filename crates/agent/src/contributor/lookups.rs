@@ -9,25 +9,39 @@ use tokio::{
     time::{Instant, sleep_until},
 };
 
-/// A host has 16 connections, and a slow lookup takes up to four.
-const MAX_LOOKUP_COUNT: usize = 4;
+/// The concurrent lookups that each submitter can always start.
+const RESERVED_LOOKUP_COUNT: usize = 4;
+/// Further ones, for any submitter. One submitter thus leaves 4 of a host's 16 connections to the others.
+const SHARED_LOOKUP_COUNT: usize = 8;
 /// A healthy database answers sooner: after this time, a lookup is repeated on another connection.
 const PADDING_INTERVAL: Duration = Duration::from_millis(300);
 
 /// Limits each submitter's concurrent lookups.
-#[derive(Default)]
-pub struct LookupLimiter(Mutex<BTreeMap<BankId, Arc<Semaphore>>>);
+pub struct LookupLimiter {
+    reserved: Mutex<BTreeMap<BankId, Arc<Semaphore>>>,
+    shared: Arc<Semaphore>,
+}
+
+impl Default for LookupLimiter {
+    fn default() -> Self {
+        Self {
+            reserved: Mutex::default(),
+            shared: Semaphore::new(SHARED_LOOKUP_COUNT).into(),
+        }
+    }
+}
 
 impl LookupLimiter {
     pub async fn acquire_permit(&self, submitter: BankId) -> OwnedSemaphorePermit {
-        let create_semaphore = || Semaphore::new(MAX_LOOKUP_COUNT).into();
-        let semaphore = (self
-            .0
-            .lock()
-            .entry(submitter)
-            .or_insert_with(create_semaphore))
-        .clone();
-        (semaphore.acquire_owned().await).expect("the semaphore is never closed")
+        let create_semaphore = || Semaphore::new(RESERVED_LOOKUP_COUNT).into();
+        let reserved =
+            Arc::clone((self.reserved.lock().entry(submitter)).or_insert_with(create_semaphore));
+        tokio::select! {
+            biased;
+            permit = reserved.acquire_owned() => permit,
+            permit = self.shared.clone().acquire_owned() => permit,
+        }
+        .expect("the semaphores are never closed")
     }
 }
 
@@ -39,7 +53,24 @@ pub async fn pad_duration(started_at: Instant) {
 
 #[cfg(test)]
 mod tests {
+    use futures::FutureExt;
+
     use super::*;
+
+    #[tokio::test]
+    async fn busy_submitter_uses_idle_connections_and_blocks_no_other() {
+        let limiter = LookupLimiter::default();
+        let acquire_permits = |bank| {
+            Vec::from_iter(
+                (0..20).filter_map(|_| limiter.acquire_permit(BankId(bank)).now_or_never()),
+            )
+        };
+        assert_eq!(
+            [0, 1, 2].map(acquire_permits).map(|permits| permits.len()),
+            [12, 4, 4]
+        );
+        assert_eq!(acquire_permits(1).len(), 12);
+    }
 
     #[tokio::test(start_paused = true)]
     async fn padded_duration_is_a_multiple_of_the_interval() {
