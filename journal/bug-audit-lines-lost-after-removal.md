@@ -13,3 +13,6 @@ repeats the write. So an operator who moves the file before shipping it loses no
 **Test.** `record_after_the_removal_or_the_replacement_of_the_open_file_is_kept` in `crates/agent/src/contributor/audit/tests.rs`.
 
 **Cost.** Five `stat` calls for each batch.
+
+**What remains.** `record_between_the_copy_and_the_removal_of_the_open_file_is_kept` is expected to fail. A `mv` to another file system is such a copy. The agent could
+write the whole removed file again from its descriptor. That was rejected: each shipment would repeat all lines of the day, and removing the file would free no space.

@@ -19,5 +19,10 @@ Starting every replaced store exhausted was rejected: the bank would be missing 
 **Cost.** Every contribution waits for one `fsync`, which a batch shares. A bank with a stalled disk is now missing from first checks too. A rebuild reads all
 audit files, and counts retries and refunded attempts as queries.
 
-**What remains.** An agent that has lost all of `data/` looks like a new one, and an old copy of the store like a current one. Damage to an audit line
-hides that query from a rebuild.
+**A restored copy.** An old copy of the store looked like a current one, and deleting it under a running agent had no effect: an independent model tester got three
+more verdicts. Each checkpoint now also goes to `query-budget.watermark`, outside the store and without a sync. A store below it is refused as damaged, so its
+deletion starts a rebuild. Test: `outdated_copy_of_the_store_is_refused_until_it_is_deleted`.
+
+**What remains.** An agent that has lost all of `data/` looks like a new one, and an old copy of all of it like the current one. Only the ledger could tell them apart,
+with a replicated watermark for each agent, which is not built. `loss_of_the_data_directory_restores_no_query` is expected to fail. Damage inside an audit file
+hides those queries from a rebuild.

@@ -6,11 +6,12 @@
 
 **Cause.** An unusable row or an ambiguous ID fails the job so that it cannot approve a debtor, and a failed job is refunded.
 
-**Fix.** Of a budget's jobs that ended in `input_out_of_range`, the ledger reports the newest as pending, so it keeps its unit. A verdict costs the same and
+**Fix.** Of a budget's jobs that ended in `input_out_of_range`, the contributor [keeps the unit of one](bug-unusable-row-exhausts-budget.md). A verdict costs the same and
 shows more. Repeats show nothing new and are still refunded, so that an unusable row does not lock its borrower out. The fee still returns, as for every signed failure.
 
 Keeping the unit only at the bank with the row was rejected: its `budget_exhausted` would name it.
 
 **Test.** `unusable_amount_costs_one_unit_in_total_and_an_unreadable_book_none` in `crates/bulwark/tests/cluster/budget.rs`.
 
-**Cost.** After such failures, a submitter has one query less for that borrower, at each agent that contributed.
+**Cost.** After such failures, a submitter has one query less for that borrower, at each bank that contributed. Release b509b2b promised to refund them all,
+which contradicted its promise that a bank learns only what its budget's verdicts imply.

@@ -68,13 +68,13 @@ def check_query_budgets(history: History) -> Iterator[str]:
                     if item.started_at < refusal.ended_at
                     and not _is_refunded(history, item, refusal.started_at)
                 }
-                # Each agent keeps the unit of its newest signed failure.
+                # The signed failures cost one unit in total.
                 failed_keys = [
                     item.subject
                     for item in exchanges
                     if item.status == 202 and _is_refunded(history, item, refusal.started_at)
                 ]
-                keys.update(failed_keys[-record.agents_per_bank :])
+                keys.update(failed_keys[-1:])
                 min_budget = _compute_min_budget(record, refusal.ended_at)
                 if len(keys) <= min_budget or contributor == bank:
                     yield f"{prefix} a refusal for its budget after {len(keys) - 1} other checks"

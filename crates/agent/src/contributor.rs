@@ -57,6 +57,7 @@ impl Contributor {
         let audit_directory = data_directory.join(AUDIT_DIRECTORY);
         let history = QueryHistory {
             audit_directory: audit_directory.clone(),
+            watermark_path: budget_directory.with_extension("watermark"),
             is_added_agent: is_added,
         };
         let has_database = matches!(config.positions, PositionSourceConfig::Postgresql(_));

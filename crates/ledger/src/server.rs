@@ -12,7 +12,10 @@ use bulwark_protocol::{
     REPLICA_COUNT,
     heartbeat::HEARTBEAT_INTERVAL_MS,
     ids::{NodeId, ReplicaId, ShardId},
-    ledger_api::{BACKLOG_WIRE_VERSION, BankResponse, GroupRequest, LedgerRequest, LedgerResponse},
+    ledger_api::{
+        BACKLOG_WIRE_VERSION, BankResponse, ContributionUse, GroupRequest, LedgerRequest,
+        LedgerResponse, OUT_OF_RANGE_WIRE_VERSION,
+    },
     topology::Topology,
     wire,
 };
@@ -344,6 +347,16 @@ async fn serve_request(ledger: Arc<Ledger>, incoming: Incoming) {
         Ok(request) => dispatch_request(ledger, incoming.from, request).await,
         Err(error) => LedgerResponse::Rejected(error.to_string()),
     };
+    if incoming.responder.get_wire_version() < OUT_OF_RANGE_WIRE_VERSION
+        && let LedgerResponse::Bank(BankResponse::ContributionUses(uses)) = &mut response
+    {
+        for usage in uses
+            .iter_mut()
+            .filter(|usage| **usage == ContributionUse::OutOfRange)
+        {
+            *usage = ContributionUse::Unused;
+        }
+    }
     if incoming.responder.get_wire_version() < BACKLOG_WIRE_VERSION
         && let LedgerResponse::Bank(refusal @ BankResponse::Backlogged) = &mut response
     {

@@ -221,13 +221,17 @@ pub struct ContributionSpan {
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ContributionUse {
     /// `last_deadline` has not passed. The answer depends on no job, unless the ID's key is forwarded.
-    /// Also the answer for the request's last span whose job ended in `input_out_of_range`.
     Pending,
     /// No job with one of the contributions was leased, and none ever will be.
     Unused,
     /// Such a job was leased, or the shard's history since the span's start is incomplete.
     PossiblyUsed,
+    /// The job's only lease ended in `input_out_of_range`, so it opened no verdict.
+    OutOfRange,
 }
+
+/// A caller with an earlier wire version gets `Unused` for [`ContributionUse::OutOfRange`].
+pub const OUT_OF_RANGE_WIRE_VERSION: u8 = 5;
 
 /// The period for which a shard knows every job.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]

@@ -69,6 +69,8 @@ impl Answer {
                 borrower_digest: digests.canonical,
                 spelling_digest: digests.spelling,
                 search_digest: digests.search,
+                reduced_digest: digests.reduced,
+                format_hash: digests.format_hash,
                 policy_digest: answer.request.header.policy_digest,
                 outcome,
             }

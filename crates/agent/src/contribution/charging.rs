@@ -1,19 +1,22 @@
 //! Charges one request to the query budget, with the ledger's word on retries and refunds.
 
-use std::{collections::BTreeMap, time::Duration};
+mod uses;
+
+use std::time::Duration;
 
 use bulwark_protocol::{
     borrower_id::{BorrowerId, BorrowerIdFormat, IdKey, canonicalize_id},
-    ids::ShardId,
     job::JobHeader,
-    ledger_api::{ContributionSpan, ContributionUse},
+    ledger_api::ContributionUse,
     time::Timestamp,
 };
-use futures::future::join_all;
-use xxhash_rust::xxh3::xxh3_64;
 use zeroize::Zeroizing;
 
-use super::{digests::derive_key_digest, siblings::find_adopted_spans};
+pub use self::uses::fetch_uses;
+use super::{
+    digests::{derive_key_digest, hash_format, reduce_search_key},
+    siblings::find_adopted_spans,
+};
 use crate::{
     agent::Agent,
     contributor::{
@@ -25,17 +28,6 @@ use crate::{
     },
     ledger::LedgerError,
 };
-
-/// Removes what one format can require and another ignore: punctuation, and the leading zeros of the
-/// first number. The query budget stores a hash of the result.
-fn reduce_search_key(search_key: &[u8]) -> Zeroizing<Vec<u8>> {
-    let (mut reduced, mut has_digit) = (Zeroizing::new(search_key.to_vec()), false);
-    reduced.retain(|&byte| {
-        has_digit |= matches!(byte, b'1'..=b'9');
-        !byte.is_ascii_punctuation() && (has_digit || byte != b'0')
-    });
-    reduced
-}
 
 pub struct BudgetRequest<'a> {
     agent: &'a Agent,
@@ -94,7 +86,7 @@ impl<'a> BudgetRequest<'a> {
                 .map(build_key)
                 .collect(),
             reduced_key: build_key(&reduce_search_key(search_key)),
-            format_hash: xxh3_64(&serde_json::to_vec(&format).expect("a format is serializable")),
+            format_hash: format.map(hash_format),
             request: JobRequest {
                 job_id,
                 deadline: header.deadline,
@@ -168,68 +160,38 @@ impl<'a> BudgetRequest<'a> {
         }
     }
 
-    /// Asks about the deadlines of each charge's own contributions, since a job with the same ID and an
-    /// earlier deadline is another request's. The history must be complete from the charge's `since`.
-    async fn check_charges(
-        &self,
-        shard_id: ShardId,
-        charges: &[RefundableCharge],
-    ) -> Result<Vec<ContributionUse>, LedgerError> {
-        let ledger = &self.agent.shards[&shard_id].ledger;
-        let spans = Vec::from_iter(charges.iter().map(|charge| ContributionSpan {
-            since: charge.first_deadline,
-            ..charge.span
-        }));
-        let mut uses = (ledger.check_contributions(self.header.submitter, &spans)).await?;
-        if uses.contains(&ContributionUse::Unused) {
-            let complete_since = ledger.get_history_bounds().await?.complete_since;
-            for (usage, charge) in uses.iter_mut().zip(charges) {
-                if *usage == ContributionUse::Unused && complete_since > charge.span.since {
-                    *usage = ContributionUse::PossiblyUsed;
-                }
-            }
-        }
-        Ok(uses)
-    }
-
-    /// Asks the bank's other agents about `charges`, and the shards about the rest that have ended
-    /// or can have been forwarded. Returns the refusal if that frees no unit.
+    /// Asks the bank's other agents about `charges`, and the shards about the rest. Returns the refusal
+    /// if that frees no unit.
     async fn refund_unused_charges(
         &self,
         charges: Vec<RefundableCharge>,
     ) -> Result<Refusal, Refusal> {
-        let (agent, topology) = (self.agent, self.agent.get_topology());
+        let agent = self.agent;
         let spans = Vec::from_iter(charges.iter().map(|charge| charge.span));
         let adoption = find_adopted_spans(agent, &self.query.key, &spans).await;
-        let (mut answers, mut shard_charges) = (Vec::new(), BTreeMap::<_, Vec<_>>::new());
-        for charge in charges {
-            if adoption.spans.contains(&charge.span) {
-                answers.push((charge, true));
-            } else if let Ok(shard) = agent.find_job_shard(charge.span.job_id)
-                && ((shard.get_ledger_time()).is_none_or(|time| time > charge.span.last_deadline)
-                    || topology.list_later_shards(shard.id).next().is_some())
-            {
-                shard_charges.entry(shard.id).or_default().push(charge);
-            }
-        }
-        let responses = join_all(
-            (shard_charges.iter())
-                .map(|(&shard_id, charges)| self.check_charges(shard_id, charges)),
-        );
-        // A charge stays refundable while an agent that has not answered may still adopt it.
-        let is_final = |usage| {
-            usage == ContributionUse::Unused
-                || (usage == ContributionUse::PossiblyUsed && adoption.is_complete)
-        };
-        let mut refusal = Refusal::BudgetExhausted;
-        for (charges, response) in shard_charges.values().zip(responses.await) {
-            match response {
-                Ok(uses) => answers.extend(
-                    (charges.iter().zip(uses))
-                        .filter(|&(_, usage)| is_final(usage))
-                        .map(|(&charge, usage)| (charge, usage == ContributionUse::Unused)),
-                ),
-                Err(error) => refusal = self.log_ledger_error(error),
+        let (adopted_charges, charges): (Vec<_>, Vec<_>) =
+            (charges.into_iter()).partition(|charge| adoption.spans.contains(&charge.span));
+        let mut answers = Vec::from_iter(adopted_charges.into_iter().map(|charge| (charge, true)));
+        let (uses, error) = fetch_uses(agent, self.header.submitter, &charges).await;
+        let refusal = error.map_or(Refusal::BudgetExhausted, |error| {
+            self.log_ledger_error(error)
+        });
+        // `input_out_of_range` shows that a contributor knows the borrower, and a repeat shows nothing
+        // more. So the last such job keeps its unit, until a later one replaces it.
+        let kept_index = uses
+            .iter()
+            .rposition(|&usage| usage == ContributionUse::OutOfRange);
+        for (index, (charge, usage)) in charges.into_iter().zip(uses).enumerate() {
+            match usage {
+                _ if Some(index) == kept_index => {}
+                ContributionUse::Unused | ContributionUse::OutOfRange => {
+                    answers.push((charge, true))
+                }
+                // A charge stays refundable while an agent that has not answered may still adopt it.
+                ContributionUse::PossiblyUsed if adoption.is_complete => {
+                    answers.push((charge, false))
+                }
+                ContributionUse::PossiblyUsed | ContributionUse::Pending => {}
             }
         }
         if !answers.is_empty() {

@@ -4,6 +4,7 @@ use bulwark_protocol::{
     borrower_id::{BorrowerIdFormat, IdKey, canonicalize_id},
     ids::Digest,
 };
+use xxhash_rust::xxh3::xxh3_64;
 use zeroize::Zeroizing;
 
 use crate::agent::Agent;
@@ -14,6 +15,9 @@ pub struct BorrowerDigests {
     pub spelling: Option<Digest>,
     /// Of the search key, which selects the query budget.
     pub search: Digest,
+    /// Of the reduced search key, unless that is the search key.
+    pub reduced: Option<Digest>,
+    pub format_hash: Option<u32>,
 }
 
 impl BorrowerDigests {
@@ -23,11 +27,15 @@ impl BorrowerDigests {
         let canonical = agent.derive_borrower_digest(&canonical_id);
         let topology = agent.get_topology();
         let format = topology.settings.borrower_id_format.as_ref();
+        let (search, reduced) =
+            derive_key_digests(agent, borrower_id, format).unwrap_or((canonical, None));
         Self {
             canonical,
             spelling: (canonical_id != borrower_id)
                 .then(|| agent.derive_borrower_digest(borrower_id)),
-            search: derive_search_digest(agent, borrower_id, format).unwrap_or(canonical),
+            search,
+            reduced,
+            format_hash: format.map(hash_format),
         }
     }
 
@@ -38,8 +46,9 @@ impl BorrowerDigests {
             canonical,
             spelling,
             search,
+            ..
         } = Self::derive(agent, borrower_id);
-        let undeclared = derive_search_digest(agent, borrower_id, None);
+        let undeclared = derive_key_digests(agent, borrower_id, None).map(|(search, _)| search);
         let mut digests = vec![canonical];
         for digest in [spelling, Some(search), undeclared].into_iter().flatten() {
             if !digests.contains(&digest) {
@@ -50,17 +59,35 @@ impl BorrowerDigests {
     }
 }
 
-/// Returns `None` if `borrower_id` is invalid under `format`.
-fn derive_search_digest(
+/// Returns the digests `search` and `reduced`, or `None` if `borrower_id` is invalid under `format`.
+fn derive_key_digests(
     agent: &Agent,
     borrower_id: &str,
     format: Option<&BorrowerIdFormat>,
-) -> Option<Digest> {
-    let key = IdKey::parse(borrower_id, format).ok()?;
-    Some(derive_key_digest(
-        agent,
-        key.build_search_key(&mut Zeroizing::new(Vec::new())),
-    ))
+) -> Option<(Digest, Option<Digest>)> {
+    let (key, mut buffer) = (
+        IdKey::parse(borrower_id, format).ok()?,
+        Zeroizing::new(Vec::new()),
+    );
+    let search_key = key.build_search_key(&mut buffer);
+    let reduced_key = reduce_search_key(search_key);
+    let reduced = (*reduced_key != search_key).then(|| derive_key_digest(agent, &reduced_key));
+    Some((derive_key_digest(agent, search_key), reduced))
+}
+
+/// Removes what one format can require and another ignore: punctuation, and the leading zeros of the
+/// first number. The query budget stores a hash of the result.
+pub fn reduce_search_key(search_key: &[u8]) -> Zeroizing<Vec<u8>> {
+    let (mut reduced, mut has_digit) = (Zeroizing::new(search_key.to_vec()), false);
+    reduced.retain(|&byte| {
+        has_digit |= matches!(byte, b'1'..=b'9');
+        !byte.is_ascii_punctuation() && (has_digit || byte != b'0')
+    });
+    reduced
+}
+
+pub fn hash_format(format: &BorrowerIdFormat) -> u32 {
+    xxh3_64(&serde_json::to_vec(format).expect("a format is serializable")) as u32
 }
 
 pub fn derive_key_digest(agent: &Agent, search_key: &[u8]) -> Digest {

@@ -9,16 +9,17 @@ use std::{
 use bulwark_protocol::{
     agent_api::{AgentRequest, ChargeAdoption},
     ids::{AgentId, NodeId},
-    ledger_api::ContributionSpan,
+    ledger_api::{ContributionSpan, ContributionUse},
     wire,
 };
 use bulwark_transport::Channel;
 use futures::future::join_all;
 
+use super::charging::fetch_uses;
 use crate::{
     agent::Agent,
     config::QueryBudgetConfig,
-    contributor::budget::{BucketKey, Uptime},
+    contributor::budget::{BucketKey, RefundableCharge, Uptime, get_submitter},
 };
 
 /// Delays only the answer to a submitter that has no unit left at this agent.
@@ -92,10 +93,41 @@ pub async fn adopt_charges(
     let spans =
         Vec::from_iter((request.spans.iter()).map(|span| (*span, histories[&get_shard_id(span)])));
     let budget = &agent.contributor.budget;
-    (budget
+    let mut adopted_spans = (budget
         .adopt_charges(&request.bucket_key, &spans, Uptime::now())
         .await)
-        .ok()
+        .ok()?;
+    adopted_spans.extend(
+        find_repeated_failures(agent, request)
+            .await
+            .into_iter()
+            .flatten(),
+    );
+    Some(adopted_spans)
+}
+
+/// Returns the spans of `request` that ended in `input_out_of_range`, if this agent keeps the unit of such a job.
+async fn find_repeated_failures(
+    agent: &Agent,
+    request: &ChargeAdoption,
+) -> Option<Vec<ContributionSpan>> {
+    let find_failures = async |charges: Vec<RefundableCharge>| {
+        let (uses, _) = fetch_uses(agent, get_submitter(&request.bucket_key), &charges).await;
+        let failures =
+            (charges.iter().zip(uses)).filter(|&(_, usage)| usage == ContributionUse::OutOfRange);
+        Some(Vec::from_iter(failures.map(|(charge, _)| charge.span)))
+            .filter(|spans| !spans.is_empty())
+    };
+    let charges = (request.spans.iter()).map(|&span| RefundableCharge {
+        span,
+        first_deadline: span.since,
+    });
+    let spans = find_failures(charges.collect()).await?;
+    let own_charges =
+        (agent.contributor.budget).list_refundable_charges(&request.bucket_key, Uptime::now());
+    find_failures(own_charges.await.ok()?)
+        .await
+        .and(Some(spans))
 }
 
 /// Reduces this agent's share of `budget` whenever its bank has more agents than `agent_count`.

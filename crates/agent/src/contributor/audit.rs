@@ -1,6 +1,7 @@
 //! Records who asked this bank to contribute: JSON Lines, in one open file per UTC date.
 
 mod archive;
+mod index;
 mod reader;
 #[cfg(test)]
 pub mod tests;
@@ -26,8 +27,11 @@ use tokio::{
     task::spawn_blocking,
 };
 
-pub use self::reader::{create_missing_index, list_indexed_files, open_records};
 use self::{archive::maintain_files, writer::Writer};
+pub use self::{
+    index::{IndexEntry, create_missing_index, read_entries},
+    reader::{QueryRecord, RecordFiles, list_record_paths},
+};
 
 pub const AUDIT_FORMAT_VERSION: u32 = 2;
 /// Batches that wait for the writer, and so share its next sync.
@@ -47,6 +51,12 @@ pub struct AuditRecord {
     pub spelling_digest: Option<Digest>,
     /// The same hash of the ID's search key, which all IDs with one query budget share.
     pub search_digest: Digest,
+    /// The same hash of the search key without punctuation and leading zeros, if that differs.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub reduced_digest: Option<Digest>,
+    /// Identifies the declared ID format, if there is one.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub format_hash: Option<u32>,
     pub policy_digest: Digest,
     pub outcome: &'static str,
 }

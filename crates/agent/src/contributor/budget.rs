@@ -39,7 +39,7 @@ pub use self::{
     clock::Uptime,
     creation::QueryHistory,
 };
-use self::{creation::create_missing_store, store::Store};
+use self::{creation::StoreBuilder, store::Store};
 use super::group_commit::{GroupCommit, PendingSync, SyncError};
 use crate::config::QueryBudgetConfig;
 
@@ -53,6 +53,10 @@ pub fn build_bucket_key(submitter: BankId, borrower_digest: Digest) -> BucketKey
     key[..2].copy_from_slice(&submitter.0.to_be_bytes());
     key[2..].copy_from_slice(&borrower_digest.0[..16]);
     key
+}
+
+pub fn get_submitter(key: &BucketKey) -> BankId {
+    BankId(u16::from_be_bytes([key[0], key[1]]))
 }
 
 /// The budget's store cannot be read or written.
@@ -72,6 +76,8 @@ pub enum BudgetError {
     Cancelled(#[from] JoinError),
     #[error("the store is closed after an error or for the shutdown")]
     Closed,
+    #[error("the store is being rebuilt from the audit log")]
+    Rebuilding,
     #[error(
         "cannot open {0}: {1}; delete a damaged store to rebuild it from the audit log, after returning any shipped files to audit/"
     )]
@@ -104,7 +110,7 @@ pub struct Query {
     /// Derived from the search key without what an ID format can add to it or remove from it.
     pub reduced_key: BucketKey,
     /// Identifies the ID format under which `key` was derived.
-    pub format_hash: u64,
+    pub format_hash: Option<u32>,
     pub request: JobRequest,
 }
 
@@ -112,6 +118,7 @@ struct State {
     config: QueryBudgetConfig,
     /// After a failed write, as on a full disk, a store refuses all others until it is reopened.
     store: Option<Store>,
+    builder: StoreBuilder,
     /// When to open the store again, after an error.
     reopen_at: Option<Instant>,
     /// Why `store` was last closed, or could not be opened.
@@ -155,6 +162,7 @@ impl QueryBudget {
         let state = State {
             config,
             store: None,
+            builder: StoreBuilder::default(),
             reopen_at: Some(Instant::now()),
             last_error: BudgetError::Closed.to_string(),
             open_count: 0,
@@ -180,10 +188,17 @@ impl QueryBudget {
         let (directory, config) = (self.directory.clone(), state.config);
         let history = self.history.clone();
         let reopen_store = move || {
-            let result = create_missing_store(&directory, config, &history)
-                .and_then(|()| Store::open_existing(&directory, config, now));
+            let result = state
+                .builder
+                .ensure_store(&directory, config, &history)
+                .and_then(|()| {
+                    Store::open_existing(&directory, &history.watermark_path, config, now)
+                });
             state.reopen_at = result.is_err().then(|| Instant::now() + REOPEN_DELAY);
-            let result = result.map_err(|error| BudgetError::Open(directory, error.into()));
+            let result = result.map_err(|error| match error {
+                BudgetError::Rebuilding => error,
+                _ => BudgetError::Open(directory, error.into()),
+            });
             state.store = Some(result.inspect_err(|error| state.last_error = error.to_string())?);
             state.open_count += 1;
             Ok(state)
@@ -261,6 +276,14 @@ impl QueryBudget {
         now: Uptime,
     ) -> Result<usize, BudgetError> {
         (self.lock_state(now).await?).access_store(|store| store.settle_charges(key, answers))
+    }
+
+    pub async fn list_refundable_charges(
+        &self,
+        key: &BucketKey,
+        now: Uptime,
+    ) -> Result<Vec<RefundableCharge>, BudgetError> {
+        (self.lock_state(now).await?).access_store(|store| store.list_refundable_charges(key, now))
     }
 
     /// Returns those of another agent's `spans` that the bucket of `key` covers, even after a power loss.

@@ -13,6 +13,7 @@ use serde_json::{Value, json};
 use tokio::task::JoinSet;
 
 use crate::{
+    known_bugs::run_on_cluster,
     revisions::install_selectively,
     support::{
         BINARY, CSV_HEADER, QUERY_COUNT, TIMEOUT, Workspace, build_client, build_small_options,
@@ -70,6 +71,21 @@ async fn repeat_until_refused(desk: &Desk, key_prefix: &str, request: &Value) ->
 pub async fn count_verdicts(desk: &Desk, borrower_id: &str) -> usize {
     let key_prefix = rand::random::<u64>().to_string();
     (exhaust_budget_of_one_bank(desk, &key_prefix, borrower_id).await).0
+}
+
+/// Restarts the agent of `bank-01` without `path` in its data directory.
+async fn restart_without_directory(cluster: &LocalCluster, path: &str) {
+    let agent = parse_node("bank:bank-01");
+    cluster.stop_process(agent).await;
+    fs::remove_dir_all(
+        cluster
+            .get_process(agent)
+            .unwrap()
+            .data_directory
+            .join(path),
+    )
+    .unwrap();
+    start_agent(cluster, agent).await;
 }
 
 async fn start_agent(cluster: &LocalCluster, agent: NodeId) {
@@ -245,6 +261,9 @@ async fn change_of_the_id_format_restores_no_query() {
         let result = exhaust_budget_of_one_bank(&desk, spelling, spelling).await;
         assert_eq!(result, (0, "budget_exhausted".into()));
     }
+    restart_without_directory(&cluster, "query-budget").await;
+    let result = exhaust_budget_of_one_bank(&desk, "rebuilt", "123456789").await;
+    assert_eq!(result, (0, "budget_exhausted".into()));
 }
 
 #[tokio::test]
@@ -274,6 +293,65 @@ async fn replacement_of_the_budget_store_restores_no_query() {
     start_agent(&cluster, agent).await;
     assert_eq!(count_verdicts(&desk, "b-2").await, QUERY_COUNT);
     assert_eq!(count_verdicts(&desk, "b-1").await, 0);
+}
+
+/// See `journal/bug-budget-store-deletion-restores-budgets.md`.
+#[tokio::test]
+#[should_panic(expected = "LEAK20: an empty data directory has restored the budget")]
+async fn loss_of_the_data_directory_restores_no_query() {
+    let verdict_count = run_on_cluster(build_small_options(), async |cluster| {
+        let desk = connect_desk(cluster);
+        assert_eq!(count_verdicts(&desk, "b-1").await, QUERY_COUNT);
+        restart_without_directory(cluster, "").await;
+        count_verdicts(&desk, "b-1").await
+    })
+    .await;
+    assert_eq!(
+        verdict_count, 0,
+        "LEAK20: an empty data directory has restored the budget"
+    );
+}
+
+#[tokio::test]
+async fn ambiguous_id_costs_one_unit_in_total_across_shards_and_agents() {
+    const TIMEOUT_MS: u64 = 10_000;
+    // Each agent's share of 3 has charges in both shards, with a probability of 3/4.
+    const MAX_QUERY_COUNT: usize = 6;
+    let workspace = Workspace::acquire().await;
+    let directory = workspace.join("positions");
+    fs::create_dir(&directory).unwrap();
+    fs::write(
+        directory.join("bank-01.csv"),
+        format!("{CSV_HEADER}b-9,100,0,1\n"),
+    )
+    .unwrap();
+    let options = ClusterOptions {
+        positions_directory: Some(directory),
+        agents_per_bank: 2,
+        group_count: 2,
+        shard_count: Some(2),
+        max_query_count: Some(MAX_QUERY_COUNT as u32),
+        ..build_small_options()
+    };
+    let cluster = workspace.start_cluster(options).await;
+    let (desk, mut request) = (connect_desk(&cluster), build_request("b_9"));
+    request["timeout_ms"] = json!(TIMEOUT_MS);
+    request["contributors"] = json!(["bank-01"]);
+    for index in 0..MAX_QUERY_COUNT {
+        let document = desk
+            .run_check(&format!("ambiguous {index}"), &request)
+            .await;
+        assert_eq!(document.error, Some(FailureReason::InputOutOfRange));
+    }
+    tokio::time::sleep(Duration::from_millis(TIMEOUT_MS + 500)).await;
+    let mut verdict_count = 0;
+    // A slow first agent is asked again at the next refusal.
+    wait_until("all units but one have returned", async || {
+        verdict_count += count_verdicts(&desk, "b-9").await;
+        verdict_count >= MAX_QUERY_COUNT - 1
+    })
+    .await;
+    assert_eq!(verdict_count, MAX_QUERY_COUNT - 1);
 }
 
 #[tokio::test]

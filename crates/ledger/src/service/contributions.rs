@@ -143,8 +143,8 @@ impl Ledger {
             self.commit_current_time().await?;
         }
         let log_time = get_log_time();
-        let (mut uses, mut has_later_failure) = (Vec::with_capacity(spans.len()), false);
-        for span in spans.iter().rev() {
+        let mut uses = Vec::with_capacity(spans.len());
+        for span in spans {
             // A submission that met a forwarding rule is repeated at once, and needs its unit back.
             let key = JobKey {
                 bank: submitter,
@@ -153,26 +153,19 @@ impl Ledger {
             let is_final =
                 span.last_deadline < log_time || self.find_forwarding_target(key).await?.is_some();
             uses.push(match is_final {
-                true => {
-                    (self.check_span(contributor, submitter, span, &mut has_later_failure)).await?
-                }
+                true => self.check_span(contributor, submitter, span).await?,
                 false => ContributionUse::Pending,
             });
         }
-        uses.reverse();
         Ok(uses)
     }
 
     /// A job that cannot hold the caller's contribution gets the same answer as an absent one.
-    ///
-    /// `input_out_of_range` shows that a contributor knows the borrower, and a repeat shows nothing more.
-    /// So the last such job of a budget keeps its unit, and is pending until a later one replaces it.
     async fn check_span(
         &self,
         contributor: BankId,
         bank: BankId,
         span: &ContributionSpan,
-        has_later_failure: &mut bool,
     ) -> Result<ContributionUse, RequestError> {
         let job_id = span.job_id;
         let has_contribution = |header: &JobHeader| {
@@ -187,11 +180,9 @@ impl Ledger {
             }
             Lookup::Unopened(record)
                 if has_contribution(&record.header)
-                    && matches!(record.state, JobState::Completed { .. })
-                    && !*has_later_failure =>
+                    && matches!(record.state, JobState::Completed { .. }) =>
             {
-                *has_later_failure = true;
-                ContributionUse::Pending
+                ContributionUse::OutOfRange
             }
             _ => ContributionUse::Unused,
         };

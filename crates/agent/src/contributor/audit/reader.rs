@@ -1,12 +1,9 @@
-//! Reads the records back, and finds out which files an operator has removed.
-//!
-//! The index is a file beside the directory, so that it stays when the files are shipped. It has a line
-//! for each file that was ever written, with the time of the file's first record.
+//! Reads the records back from files of any name. The time of its first record identifies a file.
 
 use std::{
     collections::BTreeMap,
     fs::{self, File},
-    io::{self, BufRead, BufReader, ErrorKind, Read, Seek},
+    io::{self, BufRead, BufReader, Read},
     path::{Path, PathBuf},
 };
 
@@ -16,93 +13,102 @@ use bulwark_protocol::{
 };
 use serde::Deserialize;
 
-use super::archive::list_files;
-use crate::durable_file::replace_file;
-
-/// The index entry for the requests from before the index. No file matches it.
-const UNKNOWN_ENTRY: &str = "unknown";
-
 /// The members of an [`super::AuditRecord`] that a query budget depends on.
 #[derive(Deserialize)]
 pub struct QueryRecord {
     pub time: Timestamp,
     pub submitter: BankId,
-    pub search_digest: Digest,
+    /// `None` in the records of release b509b2b and earlier ones.
+    pub search_digest: Option<Digest>,
+    pub reduced_digest: Option<Digest>,
+    pub format_hash: Option<u32>,
     pub outcome: String,
 }
 
-/// Skips a line that was cut short, whose request got no contribution, and those of earlier releases.
-fn read_records(input: impl Read) -> impl Iterator<Item = io::Result<QueryRecord>> {
+/// Skips a line that was cut short, whose request got no contribution.
+pub fn read_records(input: impl Read) -> impl Iterator<Item = io::Result<QueryRecord>> {
     (BufReader::new(input).split(b'\n')).filter_map(|line| {
         line.map(|line| serde_json::from_slice(&line).ok())
             .transpose()
     })
 }
 
-pub fn open_records(path: &Path) -> io::Result<impl Iterator<Item = io::Result<QueryRecord>>> {
-    let add_path = move |error| io::Error::other(format!("{}: {error}", path.display()));
-    let file = File::open(path).map_err(add_path)?;
+fn open_records(path: &Path) -> io::Result<impl Iterator<Item = io::Result<QueryRecord>> + use<>> {
+    let name = path.display().to_string();
+    let add_path = move |error| io::Error::other(format!("{name}: {error}"));
+    let file = File::open(path).map_err(&add_path)?;
     let input: Box<dyn Read> = match path.extension() == Some("zst".as_ref()) {
         true => Box::new(zstd::Decoder::new(file)?),
         false => Box::new(file),
     };
-    Ok(read_records(input).map(move |record| record.map_err(add_path)))
+    Ok(read_records(input).map(move |record| record.map_err(&add_path)))
 }
 
-fn get_index_path(directory: &Path) -> PathBuf {
-    directory.with_added_extension("index")
-}
-
-fn read_index(directory: &Path) -> io::Result<String> {
-    match fs::read(get_index_path(directory)) {
-        Err(error) if error.kind() == ErrorKind::NotFound => Ok(format!("{UNKNOWN_ENTRY}\n")),
-        bytes => Ok(String::from_utf8_lossy(&bytes?).into_owned()),
-    }
-}
-
-/// If the log has neither an index nor a file, records that the agent has answered no request.
-pub fn create_missing_index(directory: &Path) -> io::Result<()> {
-    let path = get_index_path(directory);
-    match path.try_exists()? || (directory.is_dir() && !list_files(directory)?.is_empty()) {
-        true => Ok(()),
-        false => replace_file(&path, &[]),
-    }
-}
-
-/// Adds `file` to the index of `directory`, unless it is there.
-pub fn index_file(directory: &Path, mut file: &File) -> io::Result<()> {
-    file.rewind()?;
-    let Some(record) = read_records(file).next().transpose()? else {
-        return Ok(());
-    };
-    let (index, entry) = (read_index(directory)?, record.time.to_string());
-    match index.lines().any(|line| line == entry) {
-        true => Ok(()),
-        false => replace_file(
-            &get_index_path(directory),
-            format!("{index}{entry}\n").as_bytes(),
-        ),
-    }
-}
-
-/// Returns each entry of the index, from the oldest, with the files of any name that match it.
-pub fn list_indexed_files(directory: &Path) -> io::Result<Vec<(String, Vec<PathBuf>)>> {
-    let mut paths = BTreeMap::<_, Vec<_>>::new();
+pub fn list_record_paths(directory: &Path) -> io::Result<Vec<PathBuf>> {
     let entries = directory.is_dir().then(|| fs::read_dir(directory));
-    for entry in entries.transpose()?.into_iter().flatten() {
-        let path = entry?.path();
-        if path.is_file()
-            && path
-                .extension()
+    let paths = (entries.transpose()?.into_iter().flatten()).map(|entry| Ok(entry?.path()));
+    let mut paths: Vec<_> = paths.collect::<io::Result<_>>()?;
+    paths.retain(|path| {
+        path.is_file()
+            && (path.extension())
                 .is_some_and(|extension| extension == "jsonl" || extension == "zst")
-            && let Some(record) = open_records(&path)?.next().transpose()?
-        {
-            paths
-                .entry(record.time.to_string())
-                .or_default()
-                .push(path.clone());
+    });
+    Ok(paths)
+}
+
+pub struct RecordFiles {
+    directory: PathBuf,
+    /// The copies of each file, by the time of its first record.
+    paths: BTreeMap<Timestamp, Vec<PathBuf>>,
+    /// Identifies the newest file that a release without the index has started.
+    pub newest_legacy_time: Option<Timestamp>,
+}
+
+impl RecordFiles {
+    pub fn scan_directory(directory: &Path) -> io::Result<Self> {
+        let (mut paths, mut newest_legacy_time) = (BTreeMap::<_, Vec<_>>::new(), None);
+        for path in list_record_paths(directory)? {
+            if let Some(record) = open_records(&path)?.next().transpose()? {
+                paths.entry(record.time).or_default().push(path);
+                if record.search_digest.is_none() {
+                    newest_legacy_time = newest_legacy_time.max(Some(record.time));
+                }
+            }
+        }
+        Ok(Self {
+            directory: directory.to_owned(),
+            paths,
+            newest_legacy_time,
+        })
+    }
+
+    /// Returns the records of the longest copy of the file that starts at `first_time`.
+    pub fn open_file(
+        &mut self,
+        first_time: Timestamp,
+    ) -> io::Result<Option<impl Iterator<Item = io::Result<QueryRecord>> + use<>>> {
+        let count_records = |path: &&PathBuf| {
+            open_records(path).map_or(0, |records| records.map_while(Result::ok).count())
+        };
+        loop {
+            let path = self
+                .paths
+                .get(&first_time)
+                .and_then(|paths| match &paths[..] {
+                    [path] => Some(path),
+                    _ => paths.iter().max_by_key(count_records),
+                });
+            let Some(path) = path else {
+                return Ok(None);
+            };
+            if let Ok(mut records) = open_records(path).map(Iterator::peekable)
+                && matches!(records.peek(), Some(Ok(record)) if record.time == first_time)
+            {
+                tracing::info!(path = %path.display(), "reading an audit file");
+                return Ok(Some(records));
+            }
+            // The file has been closed, compressed or shipped since the scan. Any other error recurs here.
+            *self = Self::scan_directory(&self.directory)?;
         }
     }
-    let find_files = |entry: &str| (entry.to_owned(), paths.remove(entry).unwrap_or_default());
-    Ok(read_index(directory)?.lines().map(find_files).collect())
 }

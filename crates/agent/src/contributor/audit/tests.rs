@@ -14,6 +14,8 @@ pub fn build_record(time_ms: u64) -> AuditRecord {
         borrower_digest: Digest::default(),
         spelling_digest: None,
         search_digest: Digest::default(),
+        reduced_digest: None,
+        format_hash: None,
         policy_digest: Digest::default(),
         outcome: "contributed",
     }
@@ -108,5 +110,27 @@ fn retention_keeps_new_records_during_and_after_a_backward_clock_step() {
     assert_eq!(
         times_ms.map(|time_ms| has_record(directory.path(), time_ms)),
         [false, true, true, true, true, true]
+    );
+}
+
+/// See `journal/bug-audit-lines-lost-after-removal.md`.
+#[test]
+#[should_panic(expected = "LEAK12: the record is in neither the copy nor the directory")]
+fn record_between_the_copy_and_the_removal_of_the_open_file_is_kept() {
+    let directory = tempfile::tempdir().unwrap();
+    let directory = directory.path().join("audit");
+    let (path, writer) = (
+        directory.join("1970-01-01.jsonl"),
+        &mut Writer::new(directory.clone(), None),
+    );
+    append_record(writer, 0);
+    fs::copy(&path, directory.join("copy")).unwrap();
+    append_record(writer, 1);
+    fs::remove_file(path).unwrap();
+    append_record(writer, 2);
+    assert!(has_record(&directory, 0) && has_record(&directory, 2));
+    assert!(
+        has_record(&directory, 1),
+        "LEAK12: the record is in neither the copy nor the directory"
     );
 }

@@ -15,7 +15,7 @@ use tokio::sync::Notify;
 use super::{
     AuditRecord,
     archive::{close_file, select_date},
-    reader::index_file,
+    index::IndexLine,
 };
 
 /// A file of this length is closed and compressed. It has about 690,000 records.
@@ -30,7 +30,7 @@ struct DayFile {
     day: u64,
     path: PathBuf,
     file: File,
-    is_indexed: bool,
+    index_line: Option<IndexLine>,
 }
 
 impl DayFile {
@@ -71,11 +71,12 @@ impl Writer {
                 serde_json::to_writer(&mut lines, record)?;
                 lines.push(b'\n');
             }
-            self.write_lines(&lines, records[0].time)?;
+            self.write_lines(&lines, records[records.len() - 1].time)?;
         }
         Ok(())
     }
 
+    /// `time` is that of the last of `lines`.
     fn write_lines(&mut self, lines: &[u8], time: Timestamp) -> io::Result<()> {
         loop {
             let mut day_file = match self.file.take() {
@@ -90,12 +91,14 @@ impl Writer {
             day_file.file.write_all(lines)?;
             day_file.file.sync_data()?;
             // A log rotator can truncate the open file.
-            if !day_file.is_indexed || length == 0 {
-                index_file(&self.directory, &day_file.file)?;
-                day_file.is_indexed = true;
-            }
+            let index_line = match day_file.index_line.take() {
+                Some(line) if length > 0 => line,
+                _ => IndexLine::open(&self.directory, &day_file.file)?,
+            };
             // A file that was moved during the write may have been shipped without `lines`.
             if day_file.is_at_path()? {
+                index_line.write_last_time(time)?;
+                day_file.index_line = Some(index_line);
                 self.file = Some(day_file);
                 return Ok(());
             }
@@ -124,7 +127,7 @@ impl Writer {
             day,
             path,
             file,
-            is_indexed: false,
+            index_line: None,
         })
     }
 }

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::{
-    BudgetError, Query,
+    BucketKey, BudgetError,
     bucket::{Bucket, ChargeState, JobCharge, Level},
     chain::ChainedBuckets,
 };
@@ -65,7 +65,7 @@ impl FirstDeadlines {
     }
 }
 
-/// The highest level that a charge has given to any bucket with one [`Query::reduced_key`]. When the ID
+/// The highest level that a charge has given to any bucket with one [`super::Query::reduced_key`]. When the ID
 /// format changes, that becomes the floor of the others, since they can be the same borrower's.
 pub type PeakLevel = Annotation<PeakOrigin>;
 
@@ -74,7 +74,7 @@ pub struct PeakOrigin {
     /// Of the key of the bucket that reached the level.
     key_hash: u64,
     /// Of the newest charge.
-    format_hash: u64,
+    format_hash: Option<u32>,
     /// `key_hash` and the level at the last change of the format.
     former_peak: Option<(u64, Level)>,
 }
@@ -84,13 +84,15 @@ impl Content for PeakOrigin {
 }
 
 impl PeakLevel {
-    /// Reads the record of `query`, and converts it to that query's format.
-    pub fn load(buckets: &ChainedBuckets, query: &Query) -> Result<Self, BudgetError> {
-        let mut peak: Self = buckets
-            .read_annotation(&query.reduced_key)?
-            .unwrap_or_default();
-        if peak.content.format_hash != query.format_hash {
-            peak.content.format_hash = query.format_hash;
+    /// Reads the record of `reduced_key`, and converts it to the format with `format_hash`.
+    pub fn load(
+        buckets: &ChainedBuckets,
+        reduced_key: &BucketKey,
+        format_hash: Option<u32>,
+    ) -> Result<Self, BudgetError> {
+        let mut peak: Self = buckets.read_annotation(reduced_key)?.unwrap_or_default();
+        if peak.content.format_hash != format_hash {
+            peak.content.format_hash = format_hash;
             peak.content.former_peak =
                 (peak.level.query_count > 0.0).then_some((peak.content.key_hash, peak.level));
         }
@@ -98,16 +100,16 @@ impl PeakLevel {
     }
 
     /// The bucket that reached the level inherits nothing, so that its charges stay refundable.
-    pub fn get_inherited_level(&self, query: &Query) -> Level {
+    pub fn get_inherited_level(&self, key: &BucketKey) -> Level {
         match self.content.former_peak {
-            Some((key_hash, level)) if key_hash != xxh3_64(&query.key) => level,
+            Some((key_hash, level)) if key_hash != xxh3_64(key) => level,
             _ => Level::default(),
         }
     }
 
-    pub fn record_charge(&mut self, query: &Query, level: Level, config: QueryBudgetConfig) {
+    pub fn record_charge(&mut self, key: &BucketKey, level: Level, config: QueryBudgetConfig) {
         if level.query_count >= self.level.drain_until(level.time, config).query_count {
-            (self.level, self.content.key_hash) = (level, xxh3_64(&query.key));
+            (self.level, self.content.key_hash) = (level, xxh3_64(key));
         }
     }
 }

@@ -209,7 +209,7 @@ impl Bucket {
         }
     }
 
-    fn list_refundable_charges(&self) -> Vec<RefundableCharge> {
+    pub fn list_refundable_charges(&self) -> Vec<RefundableCharge> {
         (self
             .charges
             .iter()

@@ -2,7 +2,7 @@
 
 use std::{
     fs::{self, File},
-    io::ErrorKind,
+    io::{ErrorKind, Read},
     os::unix::fs::FileExt,
     path::Path,
 };
@@ -68,5 +68,31 @@ impl CheckpointFile {
     pub fn write_and_sync(&self, checkpoint: &Checkpoint) -> Result<(), BudgetError> {
         self.0.write_all_at(&checkpoint.encode_file(), 0)?;
         Ok(self.0.sync_data()?)
+    }
+}
+
+/// A lower bound on the newest checkpoint. It is outside the store, so it shows a restored copy.
+pub struct WatermarkFile(File);
+
+/// Returns bytes that sort in the order in which one store's checkpoints are written.
+fn encode_watermark(checkpoint: &Checkpoint) -> Vec<u8> {
+    ([checkpoint.commit_count, checkpoint.clock.time.0].map(u64::to_be_bytes)).concat()
+}
+
+impl WatermarkFile {
+    /// Fails if the store has had a later checkpoint than `checkpoint`.
+    pub fn open(path: &Path, checkpoint: &Checkpoint) -> Result<Self, BudgetError> {
+        let (mut options, mut watermark) = (File::options(), Vec::new());
+        let mut file = (options.create(true).truncate(false).read(true).write(true)).open(path)?;
+        file.read_to_end(&mut watermark)?;
+        match watermark > encode_watermark(checkpoint) {
+            true => Err(BudgetError::Damaged("it is an outdated copy")),
+            false => Ok(Self(file)),
+        }
+    }
+
+    /// Records the synced `checkpoint`. It needs no sync, since the former value stays a lower bound.
+    pub fn record_checkpoint(&self, checkpoint: &Checkpoint) -> Result<(), BudgetError> {
+        Ok(self.0.write_all_at(&encode_watermark(checkpoint), 0)?)
     }
 }

@@ -12,7 +12,7 @@ use super::{
     annotations::{LookupCount, PeakLevel},
     bucket::{Denial, Level, RefundableCharge},
     chain::{ChainedBuckets, EmptyBucketFilter, open_database},
-    checkpoint::{Checkpoint, CheckpointFile, mark_damaged},
+    checkpoint::{Checkpoint, CheckpointFile, WatermarkFile, mark_damaged},
     clock::Uptime,
     migration::{JournalLengths, KEYSPACE_NAME_V1, copy_buckets, delete_keyspace_v1, load_bucket},
 };
@@ -22,6 +22,7 @@ pub struct Store {
     pub(super) buckets: ChainedBuckets,
     checkpoint: Checkpoint,
     checkpoint_file: CheckpointFile,
+    watermark_file: WatermarkFile,
     filter: EmptyBucketFilter,
     config: QueryBudgetConfig,
 }
@@ -65,16 +66,19 @@ impl Store {
     /// Opens the store, charges the previous reservation unless it was released, and syncs a new one.
     pub fn open_existing(
         directory: &Path,
+        watermark_path: &Path,
         config: QueryBudgetConfig,
         now: Uptime,
     ) -> Result<Self, BudgetError> {
         let filter = EmptyBucketFilter::new(config);
         let (buckets, mut checkpoint) = open_buckets(directory, filter.clone(), now)?;
+        let watermark_file = WatermarkFile::open(watermark_path, &checkpoint)?;
         checkpoint.clock.resume_at(now);
         let mut store = Self {
             buckets,
             checkpoint,
             checkpoint_file: CheckpointFile::open(directory)?,
+            watermark_file,
             filter,
             config,
         };
@@ -106,7 +110,8 @@ impl Store {
         self.get_time(now);
         self.buckets.sync_to_disk()?;
         self.checkpoint.commit_count = self.buckets.get_commit_count();
-        self.checkpoint_file.write_and_sync(&self.checkpoint)
+        self.checkpoint_file.write_and_sync(&self.checkpoint)?;
+        self.watermark_file.record_checkpoint(&self.checkpoint)
     }
 
     fn get_time(&mut self, now: Uptime) -> Timestamp {
@@ -136,8 +141,8 @@ impl Store {
             query,
             floor.time,
         )?;
-        let mut peak = PeakLevel::load(&self.buckets, query)?;
-        let inherited = (peak.get_inherited_level(query)).drain_until(floor.time, self.config);
+        let mut peak = PeakLevel::load(&self.buckets, &query.reduced_key, query.format_hash)?;
+        let inherited = (peak.get_inherited_level(&query.key)).drain_until(floor.time, self.config);
         let query_count = floor.query_count.max(inherited.query_count);
         let has_share = floor.query_count + 1.0 <= f64::from(self.config.max_query_count);
         let result = match bucket.charge_job(
@@ -155,7 +160,7 @@ impl Store {
         if is_committed && let Ok(query_count) = result {
             self.buckets.stage_bucket(&query.key, &bucket)?;
             peak.record_charge(
-                query,
+                &query.key,
                 Level {
                     query_count,
                     ..floor
@@ -187,6 +192,18 @@ impl Store {
             self.buckets.stage_annotation(&query.key, count)?;
         }
         Ok(count.is_some())
+    }
+
+    /// Returns no charge once time has restored the whole budget of `key`.
+    pub fn list_refundable_charges(
+        &mut self,
+        key: &BucketKey,
+        now: Uptime,
+    ) -> Result<Vec<RefundableCharge>, BudgetError> {
+        let time = self.get_time(now);
+        let bucket = (self.buckets.read_bucket(key)?)
+            .filter(|bucket| bucket.count_queries(time, self.config) > 0.0);
+        Ok(bucket.unwrap_or_default().list_refundable_charges())
     }
 
     /// Returns those of another agent's `spans` that the bucket of `key` covers once it is synced.

@@ -6,7 +6,7 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tempfile::{TempDir, tempdir};
 
-use super::{Charge::*, *};
+use super::{Charge::*, creation::create_missing_store, *};
 
 mod annotations;
 mod damage;
@@ -54,7 +54,7 @@ fn build_query(borrower: u32, job: u32) -> Query {
         inherited_keys: Vec::new(),
         spelled_keys: Vec::new(),
         reduced_key: build_key(borrower),
-        format_hash: 1,
+        format_hash: None,
         request: build_request(job),
     }
 }
@@ -62,6 +62,7 @@ fn build_query(borrower: u32, job: u32) -> Query {
 fn build_history(data_directory: &TempDir, is_added_agent: bool) -> QueryHistory {
     QueryHistory {
         audit_directory: data_directory.path().join("audit"),
+        watermark_path: "/dev/null".into(),
         is_added_agent,
     }
 }
@@ -69,8 +70,10 @@ fn build_history(data_directory: &TempDir, is_added_agent: bool) -> QueryHistory
 impl Store {
     /// Opens the store of an agent without an audit log.
     fn open(directory: &Path, config: QueryBudgetConfig, now: Uptime) -> Result<Self, BudgetError> {
-        create_missing_store(directory, config, &build_history(&tempdir()?, false))?;
-        Self::open_existing(directory, config, now)
+        let data_directory = tempdir()?;
+        let history = build_history(&data_directory, false);
+        create_missing_store(directory, config, &history)?;
+        Self::open_existing(directory, &history.watermark_path, config, now)
     }
 }
 

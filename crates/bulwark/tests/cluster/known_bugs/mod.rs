@@ -22,7 +22,7 @@ async fn run_on_directories<T>(
 }
 
 /// Like [`run_on_directories`], once every process is ready.
-async fn run_on_cluster<T>(
+pub async fn run_on_cluster<T>(
     options: ClusterOptions,
     scenario: impl AsyncFnOnce(&LocalCluster) -> T,
 ) -> T {

@@ -17,7 +17,7 @@ async fn budget_continues_across_formats_and_stays_separate_within_one() {
         for index in 0..query_count {
             let query = Query {
                 reduced_key: build_key(0),
-                format_hash,
+                format_hash: Some(format_hash),
                 ..build_query(borrower, rand::random())
             };
             let result = budget.charge_query(&query, START).await.unwrap();

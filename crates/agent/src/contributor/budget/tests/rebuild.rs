@@ -1,7 +1,7 @@
 //! A new store from the audit log.
 
 use super::*;
-use crate::contributor::audit::{AuditLog, AuditRecord, tests::build_record};
+use crate::contributor::audit::{AuditLog, AuditRecord, create_missing_index, tests::build_record};
 
 const DAY_MS: u64 = 24 * 3600 * 1000;
 /// One query is restored each day.
@@ -10,11 +10,22 @@ const DAILY_CONFIG: QueryBudgetConfig = QueryBudgetConfig {
     ..CONFIG
 };
 
+fn build_digest(borrower: u32) -> Digest {
+    let mut digest = Digest::default();
+    digest.0[..16].copy_from_slice(&build_key(borrower)[2..]);
+    digest
+}
+
 /// Returns the queries that borrowers 1 to 3 have in a rebuilt store.
 async fn count_rebuilt_queries(history: &QueryHistory) -> Vec<u32> {
     let directory = tempdir().unwrap();
     let budget =
         QueryBudget::open_or_rebuild(directory.path(), history.clone(), DAILY_CONFIG, START).await;
+    let deadline = Instant::now() + Duration::from_secs(60);
+    while let Some(fault) = budget.describe_fault(START).await {
+        assert!(Instant::now() < deadline, "{fault}");
+        tokio::time::sleep(REOPEN_DELAY).await;
+    }
     join_all([1, 2, 3].map(|borrower| exhaust_budget(&budget, borrower, START))).await
 }
 
@@ -29,10 +40,8 @@ async fn new_store_counts_audited_contributions_and_is_exhausted_after_a_missing
         (1, 2, "contributed", 2),
         (2, 3, "source_unavailable", 5),
     ] {
-        let mut search_digest = Digest::default();
-        search_digest.0[..16].copy_from_slice(&build_key(borrower)[2..]);
         let records = (0..record_count).map(|_| AuditRecord {
-            search_digest,
+            search_digest: build_digest(borrower),
             outcome,
             ..build_record(day * DAY_MS)
         });
@@ -51,4 +60,78 @@ async fn new_store_counts_audited_contributions_and_is_exhausted_after_a_missing
         fs::write(path.with_file_name(format!("{date}.zst")), compressed).unwrap();
     }
     assert_eq!(count_rebuilt_queries(&history).await, [3, 4, 5]);
+}
+
+/// Returns a history with the audit file of three contributions for borrower 1, and that file's path.
+async fn write_history(data_directory: &TempDir) -> (QueryHistory, PathBuf) {
+    let history = build_history(data_directory, false);
+    create_missing_index(&history.audit_directory).unwrap();
+    let log = AuditLog::start(history.audit_directory.clone(), None).unwrap();
+    for time_ms in 0..3 {
+        let mut record = build_record(time_ms);
+        record.search_digest = build_digest(1);
+        log.append_records(vec![record]).await.unwrap();
+    }
+    let path = history.audit_directory.join("1970-01-01.jsonl");
+    (history, path)
+}
+
+#[tokio::test]
+async fn only_the_longest_copy_of_a_file_counts_and_a_short_one_is_a_gap() {
+    let data_directory = tempdir().unwrap();
+    let (history, path) = write_history(&data_directory).await;
+    let text = fs::read_to_string(&path).unwrap();
+    for name in ["0.jsonl", "copy.jsonl"] {
+        fs::write(path.with_file_name(name), &text[..text.len() / 3 * 2]).unwrap();
+    }
+    assert_eq!(count_rebuilt_queries(&history).await, [2, 5, 5]);
+    fs::remove_file(path).unwrap();
+    assert_eq!(count_rebuilt_queries(&history).await, [0, 0, 0]);
+}
+
+#[tokio::test]
+async fn records_from_a_rollback_are_a_gap() {
+    for name in ["1970-01-01.jsonl", "1970-01-02.jsonl"] {
+        let data_directory = tempdir().unwrap();
+        let (history, path) = write_history(&data_directory).await;
+        let mut record = serde_json::to_value(build_record(DAY_MS)).unwrap();
+        record.as_object_mut().unwrap().remove("search_digest");
+        let path = path.with_file_name(name);
+        let text = fs::read_to_string(&path).unwrap_or_default();
+        fs::write(path, format!("{text}{record}\n")).unwrap();
+        assert_eq!(count_rebuilt_queries(&history).await, [0, 0, 0], "{name}");
+    }
+}
+
+#[tokio::test]
+async fn start_does_not_wait_for_a_rebuild() {
+    let data_directory = tempdir().unwrap();
+    let (history, _) = write_history(&data_directory).await;
+    let directory = data_directory.path().join("query-budget");
+    let budget = QueryBudget::open_or_rebuild(&directory, history, CONFIG, START).await;
+    assert_eq!(
+        budget.state.lock().await.last_error,
+        BudgetError::Rebuilding.to_string()
+    );
+}
+
+#[tokio::test]
+async fn outdated_copy_of_the_store_is_refused_until_it_is_deleted() {
+    let (data_directory, directory) = (tempdir().unwrap(), tempdir().unwrap());
+    let mut history = build_history(&data_directory, false);
+    history.watermark_path = data_directory.path().join("watermark");
+    let open_budget = async |directory: &TempDir| {
+        QueryBudget::open_or_rebuild(directory.path(), history.clone(), CONFIG, START).await
+    };
+    open_budget(&directory).await.close(START).await.unwrap();
+    let copy = copy_store(&directory);
+    assert_eq!(
+        exhaust_budget(&open_budget(&directory).await, 1, START).await,
+        5
+    );
+    let budget = open_budget(&copy).await;
+    assert!((budget.describe_fault(START).await.unwrap()).contains("outdated copy"));
+    fs::remove_dir_all(&copy).unwrap();
+    tokio::time::sleep(REOPEN_DELAY).await;
+    assert_eq!(budget.describe_fault(START).await, None);
 }
