@@ -26,6 +26,9 @@ use crate::{
     },
 };
 
+/// Requests wait for the replay of a log up to this size, which takes less than a second.
+pub const MAX_INLINE_REPLAY_BYTES: u64 = 1 << 20;
+
 /// What shows the queries from before a new store.
 #[derive(Clone)]
 pub struct QueryHistory {
@@ -43,7 +46,13 @@ fn has_files(directory: &Path) -> Result<bool, BudgetError> {
     }
 }
 
-/// Replays the audit log on a thread of its own, since that can take hours.
+fn measure_log(audit_directory: &Path) -> Result<u64, BudgetError> {
+    (list_record_paths(audit_directory)?.iter())
+        .map(|path| Ok(fs::metadata(path)?.len()))
+        .sum()
+}
+
+/// Replays a large audit log on a thread of its own, since that can take hours.
 #[derive(Default)]
 pub struct StoreBuilder(Option<JoinHandle<Result<(), BudgetError>>>);
 
@@ -59,7 +68,9 @@ impl StoreBuilder {
             return thread.join().unwrap_or(Err(BudgetError::Closed));
         }
         if self.0.is_none() {
-            if has_files(directory)? || list_record_paths(&history.audit_directory)?.is_empty() {
+            if has_files(directory)?
+                || measure_log(&history.audit_directory)? <= MAX_INLINE_REPLAY_BYTES
+            {
                 return create_missing_store(directory, config, history);
             }
             let (directory, history) = (directory.to_owned(), history.clone());

@@ -106,7 +106,13 @@ async fn records_from_a_rollback_are_a_gap() {
 #[tokio::test]
 async fn start_does_not_wait_for_a_rebuild() {
     let data_directory = tempdir().unwrap();
-    let (history, _) = write_history(&data_directory).await;
+    let (history, path) = write_history(&data_directory).await;
+    let lines = fs::read(&path).unwrap();
+    fs::write(
+        path,
+        lines.repeat(creation::MAX_INLINE_REPLAY_BYTES as usize / lines.len() + 1),
+    )
+    .unwrap();
     let directory = data_directory.path().join("query-budget");
     let budget = QueryBudget::open_or_rebuild(&directory, history, CONFIG, START).await;
     assert_eq!(
