@@ -12,4 +12,5 @@ is not detected, since the topology names no CA; the next step's `install` repla
 
 **Test.** `install_refuses_a_damaged_bundle` and `install_refuses_a_bundle_without_its_initial_policy` in `crates/bulwark/tests/cluster/commands.rs`.
 
-**Cost.** A bundle whose certificates have expired cannot be installed.
+**Cost.** An expired certificate cannot be installed. The first version also refused one that was already installed, and failed
+`released_authority_accepts_a_released_join_request`.

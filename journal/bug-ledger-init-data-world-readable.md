@@ -12,4 +12,5 @@ cannot be changed, and the process logs a warning.
 
 **Test.** `data_directory_is_private` in `crates/bulwark/tests/cluster/commands.rs`.
 
-**Cost.** None.
+**Cost.** A directory with mode 1777 is refused. The first version of the fix changed its mode, which an independent model tester noted would
+lock other users out of `/tmp`.

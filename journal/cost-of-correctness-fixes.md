@@ -15,3 +15,16 @@ b509b2b and 221bdf6 ran alternately on one idle 32-core VM, three runs each, as 
 The medians differ by 4% in capacity and in CPU time, and the ranges overlap. No admitted job was late, and the checker found no violation.
 221bdf6 precedes the fixes of ledger time and of workers' progress. The cost to PostgreSQL sources, which run the query four times for a lookup
 instead of twice, was not measured.
+
+The same method, later, on a slower VM:
+
+| Figure | b509b2b | 7b75b78 |
+|---|---|---|
+| All banks at 500/s: p99, ms | 107.8, 100.1, 96.0 | 142.9, 150.3, 182.5 |
+| The same: CPU-ms per job | 38.5, 37.1, 37.7 | 45.6, 45.8, 47.2 |
+| The same: the agents' part | 12.3, 12.1, 12.2 | 19.1, 19.3, 19.9 |
+| Small jobs offered at 2,500/s: on time per second | 1,191, 1,173, 1,183 | 1,050, 1,076, 1,093 |
+| The same: CPU-ms per job | 22.7, 23.0, 23.0 | 25.1, 24.8, 24.4 |
+
+Capacity is 9% lower. A check of all banks takes 21% more CPU time, and its p99 is half as long again. No admitted job was late. Nearly all of the
+added CPU time is the agents'. The likely cause is the `fsync` of the audit log before each contribution, which was not measured by itself.

@@ -111,14 +111,29 @@ impl PublicBundle {
         let key = Zeroizing::new(files::read_text(
             &keys.identity_directory.join(TLS_KEY_FILE),
         )?);
-        let cause =
-            match Identity::verify_pem(node, &ca_certificates, &files::read_text(&path)?, &key) {
-                Ok(identity) if identity.get_key_digest() == key_digest => return Ok(()),
-                Ok(_) => format!("it is for another key than {TOPOLOGY_FILE} lists"),
-                Err(error) => {
-                    format!("it is unusable with the bundle's {CA_CERTIFICATE_FILE}: {error}")
-                }
-            };
+        let certificate = files::read_text(&path)?;
+        // The expiry of a certificate that is already installed must not keep a revision out.
+        let is_installed = [
+            (CA_CERTIFICATE_FILE, &ca_certificates),
+            (CERTIFICATE_FILE, &certificate),
+        ]
+        .into_iter()
+        .all(|(name, text)| {
+            files::read_text(&keys.identity_directory.join(name))
+                .is_ok_and(|installed| installed == *text)
+        });
+        let load_identity = if is_installed {
+            Identity::from_pem
+        } else {
+            Identity::verify_pem
+        };
+        let cause = match load_identity(node, &ca_certificates, &certificate, &key) {
+            Ok(identity) if identity.get_key_digest() == key_digest => return Ok(()),
+            Ok(_) => format!("it is for another key than {TOPOLOGY_FILE} lists"),
+            Err(error) => {
+                format!("it is unusable with the bundle's {CA_CERTIFICATE_FILE}: {error}")
+            }
+        };
         Err(format!("{cause}; copy the authority's newest bundle again")).with_path(&path)
     }
 

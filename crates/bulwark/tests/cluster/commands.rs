@@ -54,6 +54,10 @@ async fn data_directory_is_private() {
         let metadata = fs::metadata(directory.join(name)).unwrap();
         assert_eq!(metadata.permissions().mode() & 0o777, expected_mode);
     }
+    fs::create_dir(directory.join("shared")).unwrap();
+    fs::set_permissions(directory.join("shared"), Permissions::from_mode(0o1777)).unwrap();
+    let command = "ledger init --config ledger-0-0/node.toml --data-directory shared";
+    assert_refused(directory, command, &["shared by all users"]).await;
 }
 
 #[tokio::test]
