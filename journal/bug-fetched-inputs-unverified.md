@@ -15,5 +15,7 @@ the header, and not the inputs.
 
 **Test.** `coordinator_refuses_inputs_with_another_digest` in `crates/worker/tests/dishonest_peers.rs`.
 
-**Cost.** A fetch of a job with two candidates has twice the bytes, 60 kB for 60 banks, and one hash. Its time was not measured. During the upgrade a
+**Cost.** A fetch of a job with two candidates has twice the bytes, 60 kB for 60 banks, and one hash. In six alternating pairs of `bulwark bench` runs against
+ddbc0f5, the replicas sent 72 to 75 kB per job instead of 40 to 42 kB, which adds 1% to the cluster's traffic. Below saturation, the CPU time of
+replicas and workers stayed within the noise of the loaded host. During the upgrade a
 b509b2b coordinator forwards the whole job to its members. After a wrong response, the fetch is repeated only at its timeout.
