@@ -181,9 +181,16 @@ fn parse_url(text: &str) -> Result<BTreeMap<String, String>> {
     let (user, password) = credentials.split_once(':').unwrap_or((credentials, ""));
     let (text, parameters) = text.split_once('?').unwrap_or((text, ""));
     let (authority, database) = text.split_once('/').unwrap_or((text, ""));
+    // A host's name is logged, so no part of a password may become one.
     ensure!(
-        !authority.contains('@'),
+        !authority.contains('@')
+            && !(database.split_once('@')).is_some_and(|(_, tail)| tail.contains('/')),
         "the URL has a second @; write one in the password as %40"
+    );
+    ensure!(
+        (authority.split(','))
+            .all(|address| address.starts_with('[') || address.matches(':').count() <= 1),
+        "the URL has no @ after its password, or an IPv6 address without brackets"
     );
     let (names, ports): (Vec<_>, Vec<_>) = (authority.split(','))
         .map(|address| match address.rsplit_once(':') {
@@ -250,6 +257,9 @@ mod tests {
             ("host=a gssencmode=require", "gssencmode must be one of"),
             ("host=a connect_timeout=SECRET", "connect_timeout"),
             ("postgresql://u:x@SECRET@a/d", "%40"),
+            ("postgresql://u:x@SECRET/y@a/d", "%40"),
+            ("postgresql://u:SECRETa:5432/d", "no @"),
+            ("postgresql://u:SECRET%40a:5432/d", "no @"),
             ("postgresql://u:SECRET/d", "port is not a number"),
         ] {
             let message = format!("{:#}", parse_all(text).unwrap_err());
