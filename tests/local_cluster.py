@@ -44,6 +44,16 @@ def wait_until(get_value: Callable[[], T], describe_state: Callable[[], object] 
 
 
 @contextmanager
+def pause_process(pid: int) -> Iterator[None]:
+    os.kill(pid, signal.SIGSTOP)
+    try:
+        wait_until(partial(is_stopped, pid))
+        yield
+    finally:
+        os.kill(pid, signal.SIGCONT)
+
+
+@contextmanager
 def run_command(*arguments: str) -> Iterator[str]:
     """Runs a bulwark command, and yields the dashboard URL that it prints."""
     with subprocess.Popen([BINARY, *arguments], stdout=subprocess.PIPE, text=True) as process:
@@ -60,6 +70,7 @@ class Cluster:
         self.dashboard_url = dashboard_url
         self.manifest = json.loads((directory / "cluster.json").read_text())
         self.received: Counter[str] = Counter()
+        self._used_keys: set[str | None] = set()
         limits = httpx.Limits(max_connections=None, max_keepalive_connections=0)
         # Otherwise httpcore can close an idle connection that another thread has just taken.
         headers = {"Connection": "close"}
@@ -82,10 +93,13 @@ class Cluster:
         with ExitStack() as stack:
             for process in processes:
                 if process["name"].startswith("worker:"):
-                    os.kill(process["pid"], signal.SIGSTOP)
-                    stack.callback(os.kill, process["pid"], signal.SIGCONT)
-                    wait_until(partial(is_stopped, process["pid"]))
+                    stack.enter_context(pause_process(process["pid"]))
             yield
+
+    def get_supervisor_pid(self) -> int:
+        """Returns the ID of the `bulwark up` process, which serves the dashboard."""
+        status = Path(f"/proc/{self.get_process('worker:0:0')['pid']}/status").read_text()
+        return int(status.split("PPid:")[1].split()[0])
 
     def start_processes(self, *names: str) -> None:
         for entry in map(self.get_process, names):
@@ -93,12 +107,16 @@ class Cluster:
             self._stack.callback(process.kill)
             entry["pid"] = process.pid
 
-    def restart_process(self, name: str, *wrapper: str) -> None:
-        """Restarts `name` cleanly under the command `wrapper`, and waits until it is ready."""
+    def stop_process(self, name: str) -> None:
         entry = self.get_process(name)
         with open(os.pidfd_open(entry["pid"])) as pidfd:
             os.kill(entry["pid"], signal.SIGTERM)
             assert select.select([pidfd], [], [], TIMEOUT_SECONDS)[0], f"{name} still runs"
+
+    def restart_process(self, name: str, *wrapper: str) -> None:
+        """Restarts `name` cleanly under the command `wrapper`, and waits until it is ready."""
+        self.stop_process(name)
+        entry = self.get_process(name)
         entry["command"] = [*wrapper, *entry["command"]]
         self.start_processes(name)
 
@@ -109,8 +127,10 @@ class Cluster:
 
         wait_until(is_ready)
 
-    def run_checks(self, count: int, bank: int = 0, **members: object) -> Counter[str]:
-        """Submits `count` checks at once, and counts their outcomes, also in `received`."""
+    def run_checks(
+        self, count: int, bank: int = 0, *, key: str | None = None, **members: object
+    ) -> Counter[str]:
+        """Submits `count` checks at once, and counts their outcomes. `received` omits retries."""
         entry = self.manifest["banks"][bank]
         url = entry["url"] + "/v1/checks"
 
@@ -125,9 +145,11 @@ class Cluster:
             return [job["state"], *(["incomplete"] if job.get("missing_contributors") else [])]
 
         with ThreadPoolExecutor(count) as executor:
-            results = executor.map(run_check, [uuid.uuid4().hex for _ in range(count)])
+            results = executor.map(run_check, [key or uuid.uuid4().hex for _ in range(count)])
             outcomes = Counter(outcome for result in results for outcome in result)
-        self.received += outcomes
+        if key is None or key not in self._used_keys:
+            self.received += outcomes
+            self._used_keys.add(key)
         return outcomes
 
 

@@ -2,6 +2,7 @@
 
 import shutil
 import subprocess
+import time
 from collections.abc import Iterator
 from pathlib import Path
 
@@ -10,7 +11,7 @@ from local_cluster import (
     BINARY,
     TIMEOUT_SECONDS,
     Cluster,
-    KnownBugError,
+    pause_process,
     run_cluster,
     run_command,
     wait_until,
@@ -123,24 +124,60 @@ def test_refusals_of_all_banks_are_counted_across_a_new_leader(
     overload_bank(2)
 
 
-def test_a_shard_without_a_quorum_is_reported(cluster: Cluster, page: Page) -> None:
-    assert cluster.run_checks(3) == {"succeeded": 3}
-    expect(page.locator("#on-time")).to_have_text("100%")
-    replicas = ["ledger:0:0", "ledger:0:2", "ledger:0:4"]
-    cluster.kill_processes(*replicas)
-    expect(page.get_by_role("status")).to_contain_text("Shard 0 has no leader with a quorum")
-    assert cluster.run_checks(4, bank=1, timeout_ms=1000) == {"unknown": 4}
-    expect(page.get_by_role("status")).to_contain_text("Replicas down: " + ", ".join(replicas))
-    expect(page.locator("#on-time")).to_have_text("Unknown")
-    expect(page.locator("#refused")).to_have_text("Unknown")
-    expect(page.get_by_text("Stale: the counts and charts lack")).to_be_visible()
-    expect(find_card(page, "Group 1")).to_contain_text("Group 1 unknown")
+def test_an_outage_is_reported_and_its_checks_do_not_become_recent(
+    cluster: Cluster, page: Page, browser: Browser
+) -> None:
+    """The dashboard of `page` is paused for over a minute, and that of `live_page` runs."""
+    with (
+        run_command("dashboard", "--directory", str(cluster.directory)) as url,
+        browser.new_page() as live_page,
+    ):
+        open_page(live_page, url)
+        status = live_page.get_by_role("status")
+        with pause_process(cluster.get_supervisor_pid()):
+            assert cluster.run_checks(3) == {"succeeded": 3}
+            expect(live_page.locator("#on-time")).to_have_text("100%")
+            replicas = ["ledger:0:0", "ledger:0:2", "ledger:0:4"]
+            cluster.kill_processes(*replicas)
+            expect(status).to_contain_text("Shard 0 has no leader with a quorum")
+            assert cluster.run_checks(4, bank=1, timeout_ms=1000) == {"unknown": 4}
+            refused_at = time.monotonic()
+            expect(status).to_contain_text("Replicas down: " + ", ".join(replicas))
+            for figure in ["#on-time", "#refused", "#latency"]:
+                expect(live_page.locator(figure)).to_have_text("Unknown")
+            expect(live_page.get_by_text("Stale: the counts and charts lack")).to_be_visible()
+            expect(find_card(live_page, "Group 1")).to_contain_text("Group 1 unknown")
 
-    cluster.start_processes(*replicas)
-    # A job whose outcome was unknown can have been saved, and then expires.
-    expect_totals(page, cluster, ["succeeded", "unknown"])
-    expect(page.locator("#on-time")).to_contain_text("%")
-    expect(page.locator("#on-time")).not_to_have_text("100%")
+            cluster.start_processes(*replicas[:2])
+            expect(status).to_contain_text("Shard 0 waits for the return of ledger:0:4.")
+            expect(find_card(live_page, "Shard 0").locator("li b")).to_have_text(
+                ["recovering", "waiting", "recovering", "waiting", "down"]
+            )
+            time.sleep(max(0, refused_at + 60 - time.monotonic()))
+
+        # The agent that gave the 503s cannot report them before the shard serves.
+        live_page.evaluate("""() => {
+            const element = document.getElementById("on-time");
+            window.values = [];
+            const record = () => values.push(element.textContent);
+            new MutationObserver(record).observe(element, { childList: true });
+        }""")
+        with pause_process(cluster.get_process("bank:bank-01")["pid"]):
+            cluster.start_processes(replicas[2])
+            expect(status).to_contain_text("Agents down: bank:bank-01")
+            assert live_page.evaluate("values") == []
+
+        # A job whose outcome was unknown can have been saved, and then expires.
+        for shown_page in [page, live_page]:
+            expect_totals(shown_page, cluster, ["succeeded", "unknown"])
+            expect(shown_page.locator("#recent-unknown")).to_have_text("0\N{EN DASH}4")
+            expect(shown_page.locator("#refused")).not_to_have_text("Unknown")
+            assert shown_page.locator("#refused").inner_text().split("\N{EN DASH}")[0] == "0"
+            assert shown_page.locator("rect.good, rect.warning").count() == 0
+        expect(live_page.locator("#recent-succeeded")).to_have_text("0")
+        expect(live_page.locator("#on-time")).to_have_text("0%")
+        expect(page.locator("#recent-succeeded")).to_have_text("0\N{EN DASH}3")
+        expect(page.locator("#on-time")).to_contain_text("0\N{EN DASH}")
 
 
 def test_groups_without_a_quorum_are_reported(cluster: Cluster, page: Page) -> None:
@@ -156,12 +193,15 @@ def test_groups_without_a_quorum_are_reported(cluster: Cluster, page: Page) -> N
     assert cluster.run_checks(3) == {"succeeded": 3}
     killed_workers += kill_majority(1)
     expect(page.get_by_role("status")).to_contain_text("Shard 0 has no group that takes jobs")
+    expect(page.locator("#latency")).to_have_text("Unknown")
     assert cluster.run_checks(3, timeout_ms=1000)["succeeded"] == 0
     expect_totals(page, cluster)
     expect(page.locator("#on-time")).to_have_text("50%")
     expect(page.get_by_text("Workers down:")).to_have_text(
         "Workers down: " + ", ".join(killed_workers)
     )
+    for title in ["Group 0", "Group 1"]:
+        expect(find_card(page, title).get_by_text("up", exact=True)).to_have_count(2)
 
 
 def test_a_bank_is_down_only_without_any_agent(tmp_path: Path, page: Page) -> None:
@@ -182,6 +222,8 @@ def test_a_bank_is_down_only_without_any_agent(tmp_path: Path, page: Page) -> No
         expect(page.get_by_role("status")).to_contain_text("checks are incomplete")
         expect(page.locator("#on-time")).to_have_text("Unknown")
         assert cluster.run_checks(2, bank=1, timeout_ms=3000)["incomplete"] == 2
+        for _ in range(5):
+            assert cluster.run_checks(1, bank=1, key="retry", timeout_ms=3000)["incomplete"] == 1
         outcomes = cluster.run_checks(3, bank=2, contributors=["bank-00"], timeout_ms=1000)
         assert outcomes == {"contributor_failed": 3}
         expect_totals(page, cluster)
@@ -250,16 +292,22 @@ def test_the_dashboard_command_hides_the_token_and_marks_stale_figures(
         expect(page.get_by_role("status")).to_contain_text("<b>markup</b>")
 
 
-@pytest.mark.xfail(raises=KnownBugError, strict=True, reason="CLIENT20")
-def test_a_bank_with_an_unreadable_book_is_named(tmp_path: Path, page: Page) -> None:
-    book = tmp_path / "bank-01.csv"
+def test_banks_with_unusable_books_are_named(tmp_path: Path, page: Page) -> None:
     header = "borrower_id,balance_cents,variable_rate_balance_cents,monthly_payment_cents"
-    book.write_text(f"{header}\nb-1,100,0,1\n")
+    for bank in ["bank-01", "bank-02"]:
+        (tmp_path / f"{bank}.csv").write_text(f"{header}\nb-1,100,0,1\n")
     with run_cluster(tmp_path / "cluster", "--positions", str(tmp_path)) as cluster:
         open_page(page, cluster.dashboard_url)
-        book.unlink()
+        (tmp_path / "bank-01.csv").rename(tmp_path / "bank-01.moved")
         assert cluster.run_checks(3)["incomplete"] == 3
+        expect(page.get_by_role("status")).to_contain_text("Failing banks: bank-01.")
+        (tmp_path / "bank-02.csv").rename(tmp_path / "bank-02.moved")
+        assert cluster.run_checks(2) == {"contributor_failed": 2}
+        expect(page.get_by_role("status")).to_contain_text("Failing banks: bank-01, bank-02.")
+        expect(page.locator("#agents b")).to_have_text(["up", "failing", "failing"])
         expect_totals(page, cluster)
-        page.wait_for_timeout(3000)
-        if "bank-01" not in (status := page.get_by_role("status").inner_text()):
-            raise KnownBugError(f"every check lacks bank-01, and the status is {status!r}")
+        expect(page.locator("#on-time")).to_have_text("60%")
+
+        for book in tmp_path.glob("*.moved"):
+            book.rename(book.with_suffix(".csv"))
+        expect(page.locator("#agents b")).to_have_text(["up"] * 3)

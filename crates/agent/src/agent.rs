@@ -2,7 +2,7 @@
 
 use std::sync::{Arc, atomic::AtomicBool};
 
-use bulwark_node::NodeContext;
+use bulwark_node::{NodeContext, Readiness};
 use bulwark_protocol::{
     document::{Application, JobDocument},
     ids::{AgentId, BankId, Digest, JobId},
@@ -49,6 +49,7 @@ pub struct Agent {
     pub callback_holds: CallbackHolds,
     pub scan_permits: Arc<Semaphore>,
     pub metrics: AgentMetrics,
+    pub readiness: Readiness,
     pub shutdown: CancellationToken,
     topology: watch::Receiver<Arc<Topology>>,
     policies: watch::Receiver<Arc<PolicySet>>,
@@ -76,6 +77,7 @@ impl Agent {
             callback_holds: CallbackHolds::default(),
             scan_permits: Semaphore::new(MAX_SCAN_COUNT).into(),
             metrics: AgentMetrics::register(),
+            readiness: context.readiness.clone(),
             shutdown: context.shutdown.clone(),
             topology: context.topology.clone(),
             policies: context.policies.clone(),

@@ -79,6 +79,14 @@ impl AgentMetrics {
         }
     }
 
+    /// Counts the job that a request has just saved if it is incomplete. A retry saves none.
+    pub fn record_new_job(&self, record: &JobRecord, shard: &Shard) {
+        if !record.header.get_missing_contributors().is_empty() {
+            shard.unreported_submissions.lock().incomplete_count += 1;
+            self.incomplete_submissions.increment(1);
+        }
+    }
+
     /// Counts `result` in this agent's metrics, and for the next heartbeat to `shard`.
     pub fn record_submission(
         &self,
@@ -89,13 +97,7 @@ impl AgentMetrics {
         self.submission_duration.record(duration);
         let counts = &mut *shard.unreported_submissions.lock();
         let counter = match result {
-            Ok(record) => {
-                if !record.header.get_missing_contributors().is_empty() {
-                    counts.incomplete_count += 1;
-                    self.incomplete_submissions.increment(1);
-                }
-                &self.accepted_submissions
-            }
+            Ok(_) => &self.accepted_submissions,
             Err(SubmitError::Forwarded(_)) => return,
             Err(SubmitError::Conflict) => &self.conflicting_submissions,
             Err(SubmitError::Overloaded { .. }) => {

@@ -111,7 +111,7 @@ pub async fn send_heartbeats_forever(agent: Arc<Agent>, shard_id: ShardId) {
             demand: shard.credits.take_demand(),
             submissions: take(&mut shard.unreported_submissions.lock()),
         };
-        let request = shard.ledger.send_heartbeat(heartbeat);
+        let request = (shard.ledger).send_heartbeat(heartbeat, agent.readiness.has_fault());
         match starvation.measure_during(request).await {
             Ok(response) => {
                 (shard.late_agents).replace_list(&response.late_agents, &agent.get_topology());

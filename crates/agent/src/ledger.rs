@@ -4,13 +4,13 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use bulwark_protocol::{
     book_stamp::BookStamp,
-    heartbeat::{Heartbeat, HeartbeatResponse},
-    ids::{BankId, GroupId, JobId, PublicKey, ShardId},
+    heartbeat::{AgentReport, Heartbeat, HeartbeatResponse},
+    ids::{AgentId, BankId, GroupId, JobId, PublicKey, ShardId},
     job::Job,
     ledger_api::{
         Account, BankRequest, BankResponse, CallbackClaim, CallbackId, CallbackPage, CallbackPoll,
         ContributionSpan, ContributionUse, Directory, HistoryBounds, JobBatch, JobRecord, JobScan,
-        LedgerRequest, LedgerResponse, ShardSummary, WebhookSetting,
+        LedgerRequest, LedgerResponse, MONITORING_WIRE_VERSION, ShardSummary, WebhookSetting,
     },
     outage::OutageStatement,
     policy::PolicySet,
@@ -173,6 +173,28 @@ impl Ledger {
         expect_variant!(response.await?, Directory).map(|directory| *directory)
     }
 
+    /// Returns no reports from a leader with wire version 4.
+    pub async fn get_directory_with_reports(
+        &self,
+    ) -> Result<(Directory, Option<Vec<(AgentId, AgentReport)>>), LedgerError> {
+        if self.0.get_leader_wire_version() < MONITORING_WIRE_VERSION {
+            let directory = self.get_directory().await?;
+            // The version is known only once the leader is connected.
+            if self.0.get_leader_wire_version() < MONITORING_WIRE_VERSION {
+                return Ok((directory, None));
+            }
+        }
+        match self
+            .send_request(BankRequest::GetDirectoryWithReports, DIRECTORY_TIMEOUT)
+            .await?
+        {
+            BankResponse::DirectoryWithReports(directory, reports) => {
+                Ok((*directory, Some(reports)))
+            }
+            _ => Err(LedgerError::UnexpectedResponse),
+        }
+    }
+
     /// Returns whether the shard admits a job whose ID is not its submission ID, and deduplicates by the latter.
     pub async fn fetch_unique_id_support(&self) -> Result<bool, LedgerError> {
         match self
@@ -207,8 +229,14 @@ impl Ledger {
     pub async fn send_heartbeat(
         &self,
         heartbeat: Heartbeat,
+        has_fault: bool,
     ) -> Result<HeartbeatResponse, LedgerError> {
-        let response = self.send_request(BankRequest::Heartbeat(heartbeat), HEARTBEAT_TIMEOUT);
+        let request = match has_fault && self.0.get_leader_wire_version() >= MONITORING_WIRE_VERSION
+        {
+            true => BankRequest::HeartbeatWithFault(heartbeat),
+            false => BankRequest::Heartbeat(heartbeat),
+        };
+        let response = self.send_request(request, HEARTBEAT_TIMEOUT);
         expect_variant!(response.await?, Heartbeat)
     }
 

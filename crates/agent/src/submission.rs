@@ -340,6 +340,10 @@ impl Submission {
                 },
                 Ok(Admission::Saved(record)) => {
                     credit.release(true);
+                    // The job of an earlier request has another deadline.
+                    if record.header.deadline == header.deadline {
+                        self.agent.metrics.record_new_job(&record, shard);
+                    }
                     Ok(*record)
                 }
                 Ok(Admission::Backlogged) => {

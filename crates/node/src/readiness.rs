@@ -57,6 +57,11 @@ impl Readiness {
         }
     }
 
+    /// Returns whether any component fails.
+    pub fn has_fault(&self) -> bool {
+        !self.0.lock().faults.is_empty()
+    }
+
     /// Returns whether the process can do its work.
     pub fn is_ready(&self) -> bool {
         let state = self.0.lock();

@@ -14,6 +14,7 @@ use serde::{
 pub use self::verification::VerifyError;
 pub use crate::application::{Application, ApplicationError};
 use crate::{
+    heartbeat::AgentReport,
     ids::{BankId, GroupId, JobId, NodeId, ShardId},
     job::{FailureReason, Outcome},
     keys::RootSecret,
@@ -302,6 +303,12 @@ pub struct AgentView {
     pub spares: Vec<NodeId>,
     /// For each shard whose leader did not answer, which replicas answer this agent.
     pub reachable_replicas: BTreeMap<ShardId, Vec<bool>>,
+    /// Those of `reachable_replicas` that do not vote until they have recovered.
+    #[serde(default)]
+    pub recovering_replicas: Vec<NodeId>,
+    /// The reports behind each directory's `submissions`. A leader with wire version 4 gives none.
+    #[serde(default)]
+    pub agent_reports: BTreeMap<ShardId, BTreeMap<NodeId, AgentReport>>,
     /// The blocks that a check under the default policy takes, if the agent has that policy.
     pub check_block_count: Option<u64>,
 }

@@ -26,7 +26,7 @@ pub struct Heartbeat {
 /// The answers to submissions that the ledger's totals do not show.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SubmissionCounts {
-    /// Status 202, for a check with missing contributors.
+    /// The first status 202 of a check with missing contributors.
     pub incomplete_count: u64,
     /// Status 422, since the agent lacks the policy version in force.
     pub policy_unavailable_count: u64,
@@ -81,6 +81,15 @@ pub struct HeartbeatResponse {
     pub late_agents: Vec<(AgentId, u32)>,
     /// The agent's credits, which replace its earlier ones.
     pub credits: Credits,
+}
+
+/// What a leader has received from one agent in its term. Only monitoring uses it.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AgentReport {
+    /// The heartbeats whose [`SubmissionCounts`] the leader has added.
+    pub heartbeat_count: u64,
+    /// Whether the agent's `/readyz` named a fault at the newest of them.
+    pub has_fault: bool,
 }
 
 /// How much work an agent may start.

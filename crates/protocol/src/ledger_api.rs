@@ -12,16 +12,19 @@ use crate::{
     GROUP_SIZE,
     book_stamp::BookStamp,
     forwarding::{ForwardingStatus, RuleCopy},
-    heartbeat::{Heartbeat, HeartbeatResponse, SubmissionCounts},
+    heartbeat::{AgentReport, Heartbeat, HeartbeatResponse, SubmissionCounts},
     ids::{
-        BankId, Digest, EpochId, FencingToken, GroupId, JobId, PublicKey, SeedTableId, ShardId,
-        WorkerId,
+        AgentId, BankId, Digest, EpochId, FencingToken, GroupId, JobId, PublicKey, SeedTableId,
+        ShardId, WorkerId,
     },
     job::{BlockRange, InputLocation, Job, JobHeader, JobManifest, Lease, SignedResult},
     outage::OutageStatement,
     time::Timestamp,
     worker_keys::{ShardConfiguration, WorkerKeys},
 };
+
+/// The first wire version with the requests that show agents' faults and recovering replicas.
+pub const MONITORING_WIRE_VERSION: u8 = 5;
 
 /// A request to one replica.
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -48,6 +51,8 @@ pub enum LedgerRequest {
     SyncRuleCopy(Option<RuleCopy>),
     /// A worker's keys and policies. Answered with [`LedgerResponse::KeysRecorded`]. From wire version 5.
     ReportKeys(Arc<WorkerKeys>),
+    /// Answered by any replica with [`LedgerResponse::VoterStatus`]. From [`MONITORING_WIRE_VERSION`].
+    GetVoterStatus,
 }
 
 /// A replica's response.
@@ -80,6 +85,8 @@ pub enum LedgerResponse {
         /// The newest wire version that all replicas of the shard have supported.
         rules_version: u8,
     },
+    /// Whether the replica has recovered, and so counts toward the shard's majority.
+    VoterStatus(bool),
 }
 
 /// The leader of one Raft term.
@@ -177,6 +184,10 @@ pub enum BankRequest {
     /// Records the newest CSV book that the caller knows of, with a masked digest. Answered with
     /// `BookStamp`, linearizably, and rejected until the shard has turned on version 5.
     ExchangeBookStamps(Option<BookStamp>),
+    /// Like `Heartbeat`, from an agent whose `/readyz` names a fault. From [`MONITORING_WIRE_VERSION`].
+    HeartbeatWithFault(Heartbeat),
+    /// Answered with `DirectoryWithReports`. From [`MONITORING_WIRE_VERSION`].
+    GetDirectoryWithReports,
 }
 
 /// Selects terminal jobs of the caller's bank, as [`BankRequest::ListJobs`] does.
@@ -310,6 +321,8 @@ pub enum BankResponse {
     Backlogged,
     /// The newest CSV book that any agent of the caller's bank has reported.
     BookStamp(Option<BookStamp>),
+    /// The directory, and the agents' reports that its `submissions` include.
+    DirectoryWithReports(Box<Directory>, Vec<(AgentId, AgentReport)>),
 }
 
 /// The first wire version with [`BankResponse::Backlogged`].

@@ -7,8 +7,9 @@ use bulwark_mpc::BLOCK_TRIPLE_COUNT;
 use bulwark_protocol::{
     REPLICA_COUNT,
     document::{AgentView, ClusterStatus, GroupPlacement},
+    heartbeat::AgentReport,
     ids::{NodeId, ReplicaId, ShardId},
-    ledger_api::{Directory, LedgerRequest},
+    ledger_api::{Directory, LedgerRequest, LedgerResponse, MONITORING_WIRE_VERSION},
     outage::get_max_missing_count,
     policy::DEFAULT_POLICY_NAME,
     wire,
@@ -28,22 +29,20 @@ const PROBE_TIMEOUT: Duration = Duration::from_millis(500);
     responses((status = 200, body = ClusterStatus, description = "The status."))
 )]
 pub async fn get_cluster(State(agent): State<Arc<Agent>>) -> Json<ClusterStatus> {
-    let read_directory = async |shard_id| {
-        let directory = agent.shards[&shard_id].ledger.get_directory().await;
-        (shard_id, directory.ok())
-    };
-    let shards = join_all(
-        agent
-            .shards
-            .values()
-            .map(|shard| shard.id)
-            .map(read_directory),
-    )
-    .await;
-    let shards = shards.into_iter().collect();
+    let requests = (agent.shards.values())
+        .map(|shard| async { (shard.id, shard.ledger.get_directory_with_reports().await) });
+    let (mut shards, mut agent_reports) = (BTreeMap::new(), BTreeMap::new());
+    for (shard_id, response) in join_all(requests).await {
+        let (directory, reports) = response.ok().unzip();
+        shards.insert(shard_id, directory);
+        if let Some(reports) = reports.flatten() {
+            let reports = (reports.into_iter()).map(|(id, report)| (NodeId::Agent(id), report));
+            agent_reports.insert(shard_id, reports.collect());
+        }
+    }
     Json(ClusterStatus {
         block_triple_count: BLOCK_TRIPLE_COUNT,
-        agent_view: build_agent_view(&agent, &shards).await,
+        agent_view: build_agent_view(&agent, &shards, agent_reports).await,
         shards,
     })
 }
@@ -51,11 +50,13 @@ pub async fn get_cluster(State(agent): State<Arc<Agent>>) -> Json<ClusterStatus>
 async fn build_agent_view(
     agent: &Agent,
     directories: &BTreeMap<ShardId, Option<Directory>>,
+    agent_reports: BTreeMap<ShardId, BTreeMap<NodeId, AgentReport>>,
 ) -> AgentView {
     let (led_shards, leaderless_shards): (Vec<_>, Vec<_>) =
         (agent.shards.values()).partition(|shard| directories[&shard.id].is_some());
     let probes = (leaderless_shards.iter()).map(|shard| probe_replicas(agent, shard.id));
-    let reachable_replicas = join_all(probes).await.into_iter().collect();
+    let (reachable_replicas, recovering_replicas): (_, Vec<_>) =
+        join_all(probes).await.into_iter().unzip();
     let topology = agent.get_topology();
     let agent_delays_ms = topology.list_agents().map(|id| {
         let delays = (led_shards.iter()).map(|shard| shard.late_agents.get_agent_delay(id));
@@ -74,20 +75,33 @@ async fn build_agent_view(
         groups: groups.collect(),
         spares: Vec::from_iter(topology.list_spares().map(|(id, _)| NodeId::Worker(id))),
         reachable_replicas,
+        recovering_replicas: recovering_replicas.concat(),
+        agent_reports,
         check_block_count: policy.map(|policy| policy.count_blocks()),
     }
 }
 
-/// Returns which replicas of `shard` answer, which each does without a leader.
-async fn probe_replicas(agent: &Agent, shard: ShardId) -> (ShardId, Vec<bool>) {
-    let request = wire::encode(&LedgerRequest::WatchLeader {
-        known_term: 0,
-        wait_ms: 0,
-    });
-    let calls = (0..REPLICA_COUNT as u8).map(|replica| {
-        let node = NodeId::Ledger(ReplicaId { shard, replica });
-        (agent.network).call(node, Channel::Ledger, request.clone(), PROBE_TIMEOUT)
+/// Returns which replicas of `shard` answer, which each does without a leader, and those that recover.
+async fn probe_replicas(agent: &Agent, shard: ShardId) -> ((ShardId, Vec<bool>), Vec<NodeId>) {
+    let nodes =
+        (0..REPLICA_COUNT as u8).map(|replica| NodeId::Ledger(ReplicaId { shard, replica }));
+    let calls = nodes.clone().map(|node| {
+        let request = match agent.network.get_wire_version(node, Channel::Ledger) {
+            ..MONITORING_WIRE_VERSION => LedgerRequest::WatchLeader {
+                known_term: 0,
+                wait_ms: 0,
+            },
+            _ => LedgerRequest::GetVoterStatus,
+        };
+        (agent.network).call(node, Channel::Ledger, wire::encode(&request), PROBE_TIMEOUT)
     });
     let results = join_all(calls).await;
-    (shard, results.iter().map(Result::is_ok).collect())
+    let recovering_replicas = nodes.zip(&results).filter_map(|(node, result)| {
+        let response = wire::decode(result.as_ref().ok()?);
+        matches!(response, Ok(LedgerResponse::VoterStatus(false))).then_some(node)
+    });
+    (
+        (shard, results.iter().map(Result::is_ok).collect()),
+        recovering_replicas.collect(),
+    )
 }

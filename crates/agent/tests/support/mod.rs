@@ -193,7 +193,9 @@ impl TestWorld {
         let mut last_heartbeat = Heartbeat::default();
         for _ in 0..2 {
             let call = (timeout(WAIT_TIMEOUT, self.heartbeats.recv()).await.unwrap()).unwrap();
-            if let BankRequest::Heartbeat(heartbeat) = call.request {
+            if let BankRequest::Heartbeat(heartbeat) | BankRequest::HeartbeatWithFault(heartbeat) =
+                call.request
+            {
                 last_heartbeat = heartbeat;
             }
             call.respond(BankResponse::Heartbeat(response.clone()));
@@ -283,7 +285,9 @@ async fn serve_ledger(
             LedgerRequest::Bank(request @ BankRequest::GetConfiguration { .. }) => {
                 LedgerCall { request, responder }.respond(BankResponse::Done);
             }
-            LedgerRequest::Bank(request @ BankRequest::Heartbeat(_)) => {
+            LedgerRequest::Bank(
+                request @ (BankRequest::Heartbeat(_) | BankRequest::HeartbeatWithFault(_)),
+            ) => {
                 drop(heartbeats.send(LedgerCall { request, responder }));
             }
             LedgerRequest::Bank(request) if !matches!(request, BankRequest::ReportWebhook(_)) => {

@@ -1,20 +1,11 @@
 // Draws the charts in CSS pixels, so that labels keep their size at any width.
 
+import { WINDOW_MS, computeOverlap, countEvents } from "./counts.js";
 import { createShape, formatCompact, formatDuration, replaceContent, sumValues } from "./elements.js";
 
-const WINDOW_MS = 60_000;
 const BAR_COUNT = 30;
 const DEFAULT_TIMEOUT_MS = 3000;
 const MARGIN = { left: 40, top: 10, right: 16, bottom: 22 };
-
-/** Returns the mean rate of `outcomes` from `startMs` to `endMs`. An interval's events are spread evenly over it. */
-export function computeRate(intervals, outcomes, startMs, endMs) {
-  const count = sumValues(intervals, ({ start_ms, end_ms, counts }) => {
-    const overlapMs = Math.min(end_ms, endMs) - Math.max(start_ms, startMs);
-    return overlapMs > 0 ? (sumValues(outcomes, (name) => counts[name]) * overlapMs) / (end_ms - start_ms) : 0;
-  });
-  return count && (1000 * count) / (endMs - startMs);
-}
 
 /** A bar chart whose values reach `maxValue`. Horizontal positions are fractions of its width. */
 class Chart {
@@ -43,12 +34,14 @@ class Chart {
   }
 }
 
-/** `series` maps a class to its outcomes. */
+/** `series` maps a class to its outcomes. A bar omits the events that can precede it. */
 export function renderRateChart(intervals, series, endMs) {
   const getTime = (index) => endMs - WINDOW_MS * (1 - index / BAR_COUNT);
-  const bars = Array.from({ length: BAR_COUNT }, (_, index) =>
-    Object.values(series).map((outcomes) => computeRate(intervals, outcomes, getTime(index), getTime(index + 1))),
-  );
+  const bars = Array.from({ length: BAR_COUNT }, (_, index) => {
+    const getWeight = (interval) => computeOverlap(interval, getTime(index), getTime(index + 1));
+    const counts = Object.values(series).map((outcomes) => countEvents(intervals, outcomes, getTime(index), getWeight)[0]);
+    return counts.map((count) => (1000 * count * BAR_COUNT) / WINDOW_MS);
+  });
   const chart = new Chart("rate-chart", Math.max(...bars.map((rates) => sumValues(rates, Number))));
   bars.forEach((rates, index) => {
     let bottom = 0;

@@ -1,13 +1,12 @@
 // Polls status.json, and renders it.
 
-import { computeRate, renderLatencyChart, renderRateChart } from "./charts.js";
+import { renderLatencyChart, renderRateChart } from "./charts.js";
+import { MAX_STATUS_AGE_MS, REFUSALS, WINDOW_MS, canPrecede, computeOverlap, countEvents, formatBounds } from "./counts.js";
 import { createElement, formatCompact, formatDecimal, formatDuration, formatInteger, replaceContent, sumValues } from "./elements.js";
 import { assessHealth } from "./health.js";
 
 const POLL_INTERVAL_MS = 1000;
 const REQUEST_TIMEOUT_MS = 3000;
-/** Longer than the server takes to pass over one agent that does not answer. */
-const MAX_STATUS_AGE_MS = 5000;
 const RATE_WINDOW_MS = 10_000;
 const BUCKET_COUNT = 17;
 
@@ -21,7 +20,6 @@ const OUTCOME_LABELS = {
   policy_unavailable: "422 policy not approved",
   unknown: "503 unavailable",
 };
-const REFUSALS = ["overloaded", "contributor_failed", "policy_unavailable", "unknown"];
 const MISSES = ["failed", "expired"];
 const STATE_CLASSES = {
   up: "good",
@@ -30,6 +28,7 @@ const STATE_CLASSES = {
   coordinator: "leader",
   slow: "warning",
   waiting: "warning",
+  recovering: "warning",
   "no stock": "warning",
   "not started": "warning",
   down: "bad",
@@ -40,41 +39,48 @@ const STATE_CLASSES = {
 /** When the shown status was current, by the browser's clock. */
 let statusTime = null;
 
-const countRecent = (intervals, outcomes) => sumValues(intervals, ({ counts }) => sumValues(outcomes, (name) => counts[name]));
+const countRecent = ({ intervals, status_time_ms }, outcomes) => countEvents(intervals, outcomes, status_time_ms - WINDOW_MS);
 
-function renderOnTime(intervals, { shards, banks }) {
-  const succeededCount = countRecent(intervals, ["succeeded"]);
-  const totalCount = succeededCount + countRecent(intervals, [...REFUSALS, ...MISSES]);
+function renderOnTime(history, { shards, banks, awaitsReports }) {
+  const [minSucceeded, maxSucceeded] = countRecent(history, ["succeeded"]);
+  const [minLost, maxLost] = countRecent(history, [...REFUSALS, ...MISSES]);
+  const bounds = [maxLost ? (10_000 * minSucceeded) / (minSucceeded + maxLost) : 10_000, maxSucceeded && (10_000 * maxSucceeded) / (maxSucceeded + minLost)];
   // Rounded down, so that one miss never shows as 100%.
-  let value = totalCount ? `${Math.floor((10_000 * succeededCount) / totalCount) / 100}%` : "–";
+  let value = maxSucceeded + maxLost ? `${formatBounds(bounds, (bound) => Math.floor(bound) / 100)}%` : "–";
   let note = "of all checks, last minute";
   if (shards.some((shard) => !shard.isServing)) [value, note] = ["Unknown", "a shard counts no checks"];
   else if (banks.some((bank) => bank.isDown)) [value, note] = ["Unknown", "a bank's requests reach no agent"];
+  else if (awaitsReports) [value, note] = ["Unknown", "an agent has not reported"];
   replaceContent("on-time", value);
   replaceContent("on-time-note", note);
 }
 
-function renderFigures({ intervals, samples, status_time_ms }, histogram, health) {
-  const startMs = Math.max(status_time_ms - RATE_WINDOW_MS, Math.min(...intervals.map(({ start_ms }) => start_ms)));
-  const isCounting = health.shards.every((shard) => shard.isServing);
-  const formatRate = (outcomes) => formatDecimal(computeRate(intervals, outcomes, startMs, status_time_ms));
+function renderFigures(history, histogram, health) {
+  const { intervals, samples, status_time_ms: endMs } = history;
+  const startMs = endMs - RATE_WINDOW_MS;
+  const durationMs = Math.min(RATE_WINDOW_MS, endMs - Math.min(...intervals.map(({ start_ms }) => start_ms)));
+  const isCounting = health.shards.every((shard) => shard.isServing) && !health.awaitsReports;
+  const formatRate = (outcomes) => {
+    const counts = countEvents(intervals, outcomes, startMs, (interval) => computeOverlap(interval, startMs, endMs));
+    return formatBounds(counts, (count) => formatDecimal(count && (1000 * count) / durationMs));
+  };
   const succeededCount = sumValues(histogram, Number);
   let cumulativeCount = 0;
   const bucket = histogram.findIndex((count) => (cumulativeCount += count) >= 0.99 * succeededCount);
-  renderOnTime(intervals, health);
+  renderOnTime(history, health);
   replaceContent("goodput", formatRate(["succeeded"]));
   replaceContent("refused", isCounting ? formatRate(REFUSALS) : "Unknown");
-  replaceContent("latency", succeededCount ? `< ${formatDuration(2 ** bucket)}` : "–");
+  replaceContent("latency", health.isTotalOutage ? "Unknown" : succeededCount ? `< ${formatDuration(2 ** bucket)}` : "–");
   replaceContent("verdicts", formatInteger(sumValues(Object.values(samples), ({ directory }) => directory.totals.succeeded_count)));
 }
 
-function buildOutcomeRow([name, label], { intervals, totals }) {
+function buildOutcomeRow([name, label], history) {
   return createElement(
     "tr",
     {},
     createElement("th", { scope: "row" }, label),
-    createElement("td", { id: `recent-${name}` }, formatInteger(countRecent(intervals, [name]))),
-    createElement("td", { id: `total-${name}` }, formatInteger(totals[name] ?? 0)),
+    createElement("td", { id: `recent-${name}` }, formatBounds(countRecent(history, [name]), formatInteger)),
+    createElement("td", { id: `total-${name}` }, formatInteger(history.totals[name] ?? 0)),
   );
 }
 
@@ -118,9 +124,9 @@ function buildGroupCard({ id, state, members, guests, report }, { block_triple_c
 }
 
 /** Describes the checks of the last minute that got no complete verdict, whatever the processes' state. */
-function* describeLosses(intervals) {
-  const counts = ["incomplete", ...MISSES, ...REFUSALS].map((name) => [OUTCOME_LABELS[name], countRecent(intervals, [name])]);
-  const texts = counts.filter(([, count]) => count > 0).map(([label, count]) => `${label.toLowerCase()}: ${formatInteger(count)}`);
+function* describeLosses(history) {
+  const counts = ["incomplete", ...MISSES, ...REFUSALS].map((name) => [OUTCOME_LABELS[name], countRecent(history, [name])]);
+  const texts = counts.filter(([, bounds]) => bounds[1] > 0).map(([label, bounds]) => `${label.toLowerCase()}: ${formatBounds(bounds, formatInteger)}`);
   if (texts.length) yield ["warning", `In the last minute, ${texts.join("; ")}`];
 }
 
@@ -131,8 +137,9 @@ function renderProblems(problems) {
 function renderHistory(history) {
   const { intervals, status } = history;
   const health = assessHealth(history);
+  const recentIntervals = intervals.filter((interval) => !canPrecede(interval, "succeeded", history.status_time_ms - WINDOW_MS));
   const histogram = Array.from({ length: BUCKET_COUNT }, (_, bucket) =>
-    sumValues(intervals, (interval) => interval.latency_histogram[bucket]),
+    sumValues(recentIntervals, (interval) => interval.latency_histogram[bucket]),
   );
   renderFigures(history, histogram, health);
   renderRateChart(intervals, { good: ["succeeded"], warning: REFUSALS, bad: MISSES }, history.status_time_ms);
@@ -145,13 +152,13 @@ function renderHistory(history) {
   const isCounting = health.shards.every((shard) => shard.isServing);
   document.querySelector("main").className = isCounting ? "" : "incomplete";
   const problems = health.problems.length ? health.problems : [["good", "No process is down."]];
-  return [...problems, ...describeLosses(intervals)];
+  return [...problems, ...describeLosses(history)];
 }
 
 function markStale(cause) {
   const age = statusTime ? ` The figures are from ${statusTime.toLocaleTimeString()}.` : "";
   renderProblems([["bad", `No current status: ${cause}.${age}`]]);
-  replaceContent("on-time", "Unknown");
+  for (const id of ["goodput", "on-time", "latency", "refused"]) replaceContent(id, "Unknown");
   replaceContent("on-time-note", "no current status");
   document.querySelector("main").className = "stale";
 }

@@ -2,8 +2,15 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use bulwark_protocol::{document::ClusterStatus, ids::ShardId, ledger_api::Directory};
+use bulwark_protocol::{
+    document::ClusterStatus,
+    heartbeat::AgentReport,
+    ids::{GroupId, NodeId, ShardId},
+    ledger_api::Directory,
+};
 use serde::Serialize;
+
+use super::reports::ReportProgress;
 
 /// How long an interval is kept after its end.
 const WINDOW_MS: u64 = 60_000;
@@ -16,6 +23,8 @@ type Counts = BTreeMap<&'static str, u64>;
 struct Interval {
     start_ms: u64,
     end_ms: u64,
+    /// The earliest time of the answers that agents reported, or `None` if it has no bound.
+    reports_start_ms: Option<u64>,
     counts: Counts,
     latency_histogram: Vec<u64>,
 }
@@ -37,6 +46,11 @@ pub struct History {
     error: Option<String>,
     /// Kept while a shard has no leader.
     samples: BTreeMap<ShardId, ShardSample>,
+    /// When each shard last had no leader. A leader can resume in the same term.
+    outage_times_ms: BTreeMap<ShardId, u64>,
+    report_progress: BTreeMap<ShardId, ReportProgress>,
+    /// When each group was last available, or first listed.
+    group_times_ms: BTreeMap<GroupId, u64>,
     intervals: VecDeque<Interval>,
     /// The sum of all intervals, also of those that are no longer kept.
     totals: Counts,
@@ -92,19 +106,42 @@ impl History {
                 })
             });
             if let Some(directory) = directory {
-                self.record_directory(shard, directory, time_ms);
+                let reports = status.agent_view.agent_reports.get(&shard);
+                self.record_directory(shard, directory, reports, time_ms);
+            } else {
+                self.outage_times_ms.insert(shard, time_ms);
             }
         }
         (self.intervals).retain(|interval| interval.end_ms + WINDOW_MS > time_ms);
         (self.status, self.status_time_ms, self.error) = (Some(status), time_ms, None);
     }
 
-    fn record_directory(&mut self, shard: ShardId, directory: &Directory, time_ms: u64) {
+    fn record_directory(
+        &mut self,
+        shard: ShardId,
+        directory: &Directory,
+        reports: Option<&BTreeMap<NodeId, AgentReport>>,
+        time_ms: u64,
+    ) {
+        for status in &directory.groups {
+            if status.is_available || !self.group_times_ms.contains_key(&status.group) {
+                self.group_times_ms.insert(status.group, time_ms);
+            }
+        }
         let sample = ShardSample {
             time_ms,
             directory: directory.clone(),
         };
-        let Some(previous) = self.samples.insert(shard, sample) else {
+        let previous = self.samples.insert(shard, sample);
+        let progress = self.report_progress.entry(shard).or_default();
+        if (previous.as_ref()).is_some_and(|sample| sample.directory.leader != directory.leader) {
+            progress.start_term();
+        }
+        let start_ms = previous.as_ref().map_or(time_ms, |sample| sample.time_ms);
+        let reports_start_ms = reports.map_or(Some(start_ms), |reports| {
+            progress.record_reports(reports, start_ms)
+        });
+        let Some(previous) = previous else {
             return;
         };
         let counts = compute_increases(&previous.directory, directory);
@@ -116,8 +153,9 @@ impl History {
             .zip(previous.directory.totals.latency_histogram)
             .map(|(count, previous_count)| count.saturating_sub(previous_count));
         self.intervals.push_back(Interval {
-            start_ms: previous.time_ms,
+            start_ms,
             end_ms: time_ms,
+            reports_start_ms,
             counts,
             latency_histogram: latency_histogram.collect(),
         });

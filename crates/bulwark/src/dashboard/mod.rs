@@ -1,6 +1,7 @@
 //! The live status page. This server holds the API token, so the browser never sees it.
 
 mod history;
+mod reports;
 
 use std::{net::SocketAddr, sync::Arc, time::Duration};
 
@@ -18,7 +19,7 @@ use parking_lot::Mutex;
 use serde_json::{Value, json};
 use tokio::{
     net::TcpListener,
-    time::{Instant, sleep, timeout},
+    time::{Instant, sleep, timeout_at},
 };
 
 use self::history::History;
@@ -91,6 +92,10 @@ pub async fn serve_dashboard(listener: TcpListener, clients: Vec<AgentClient>) {
             serve_asset("text/javascript", include_str!("charts.js")),
         )
         .route(
+            "/counts.js",
+            serve_asset("text/javascript", include_str!("counts.js")),
+        )
+        .route(
             "/elements.js",
             serve_asset("text/javascript", include_str!("elements.js")),
         )
@@ -120,7 +125,10 @@ async fn poll_agents_forever(monitor: &Monitor, clients: &[AgentClient]) {
         while is_complete {
             let next_poll = sleep(POLL_INTERVAL);
             let request = client.fetch_json::<ClusterStatus>("/v1/cluster");
-            let result = timeout(STATUS_TIMEOUT, request).await;
+            let deadline = Instant::now() + STATUS_TIMEOUT;
+            // After a pause of this process, a response can be ready and old.
+            let result =
+                (timeout_at(deadline, request).await.ok()).filter(|_| Instant::now() < deadline);
             match result.context("the agent does not answer").flatten() {
                 Ok(status) => {
                     is_complete = status.shards.values().all(Option::is_some);

@@ -7,6 +7,7 @@ use std::{
 
 use bulwark_protocol::{
     book_stamp::BookStamp,
+    heartbeat::SubmissionCounts,
     ids::{AgentId, BankId},
     ledger_api::{
         BankRequest, BankResponse, Directory, JobScan, LeaderHint, MAX_BATCH_COUNT, ShardTotals,
@@ -34,6 +35,7 @@ impl Ledger {
             BankRequest::Submit { .. }
                 | BankRequest::FindSubmission(_)
                 | BankRequest::GetDirectory
+                | BankRequest::GetDirectoryWithReports
                 | BankRequest::ReportReadyShards(_)
                 | BankRequest::GetShardSummary
         ) {
@@ -53,7 +55,10 @@ impl Ledger {
                     .await?
             }
             BankRequest::Heartbeat(heartbeat) => {
-                BankResponse::Heartbeat(self.handle_heartbeat(agent, heartbeat).await?)
+                BankResponse::Heartbeat(self.handle_heartbeat(agent, heartbeat, false).await?)
+            }
+            BankRequest::HeartbeatWithFault(heartbeat) => {
+                BankResponse::Heartbeat(self.handle_heartbeat(agent, heartbeat, true).await?)
             }
             BankRequest::GetJob { job_id, wait_ms } => wrap_job(
                 self.read_job_by_public_id(JobKey { bank, job_id }, wait_ms)
@@ -61,7 +66,16 @@ impl Ledger {
             ),
             BankRequest::GetDirectory => {
                 self.update_policies().await?;
-                BankResponse::Directory(self.build_directory()?.into())
+                let term = self.status.borrow().term;
+                let submissions = self.observations.lock().get_reports(term).submissions;
+                BankResponse::Directory(self.build_directory(term, submissions)?.into())
+            }
+            BankRequest::GetDirectoryWithReports => {
+                self.update_policies().await?;
+                let term = self.status.borrow().term;
+                let reports = self.observations.lock().get_reports(term).clone();
+                let directory = self.build_directory(term, reports.submissions)?;
+                BankResponse::DirectoryWithReports(directory.into(), Vec::from_iter(reports.agents))
             }
             BankRequest::ReportPolicies(digests) => {
                 let policies = digests
@@ -163,15 +177,18 @@ impl Ledger {
         Ok(get_stamp())
     }
 
-    fn build_directory(&self) -> Result<Directory, RequestError> {
+    fn build_directory(
+        &self,
+        term: u64,
+        submissions: SubmissionCounts,
+    ) -> Result<Directory, RequestError> {
         let ledger_time = self.get_leader_time()?;
         let leader = LeaderHint {
-            term: self.status.borrow().term,
+            term,
             replica: self.config.replica_index,
         };
         let view = (self.get_view)();
         let policies = self.list_policy_statuses(&view, ledger_time);
-        let submissions = *self.observations.lock().get_submissions(leader.term);
         let silent_workers = self.list_silent_workers(&view.topology);
         let core = self.shared.core.lock();
         Ok(Directory {

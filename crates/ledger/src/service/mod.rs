@@ -269,6 +269,7 @@ impl Ledger {
                 }
                 return LedgerResponse::Leader(self.wait_for_leader(known_term, wait_ms).await);
             }
+            (_, LedgerRequest::GetVoterStatus) => Ok(LedgerResponse::VoterStatus(self.is_voter())),
             // A replica that is still recovering may name a version whose file has been deleted since.
             (_, LedgerRequest::GetPolicyVersions)
                 if !self.is_voter() || self.status.borrow().leader.is_none() =>

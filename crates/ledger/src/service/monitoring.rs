@@ -3,7 +3,11 @@
 use std::{collections::BTreeMap, convert::Infallible, sync::atomic::Ordering, time::Duration};
 
 use bulwark_consensus::Role;
-use bulwark_protocol::{heartbeat::SubmissionCounts, ids::WorkerId, topology::Topology};
+use bulwark_protocol::{
+    heartbeat::{AgentReport, SubmissionCounts},
+    ids::{AgentId, WorkerId},
+    topology::Topology,
+};
 use futures::future::join_all;
 use metrics::{counter, gauge};
 use tokio::time::{Instant, sleep};
@@ -18,14 +22,21 @@ const STATUS_INTERVAL: Duration = Duration::from_millis(500);
 /// The time in which a running worker connects, or repeats its `WatchLeader` poll.
 const POLL_GRACE_PERIOD: Duration = Duration::from_secs(2);
 
+/// What the agents have reported in one term.
+#[derive(Clone, Default)]
+pub(super) struct TermReports {
+    pub submissions: SubmissionCounts,
+    pub agents: BTreeMap<AgentId, AgentReport>,
+}
+
 pub(super) struct Observations {
     started_at: Instant,
     /// When each worker's newest `WatchLeader` poll ends. Workers poll every replica, so these
     /// survive a change of leader.
     poll_deadlines: BTreeMap<WorkerId, Instant>,
-    /// The term in which `submissions` were reported.
+    /// The term of `reports`.
     term: u64,
-    submissions: SubmissionCounts,
+    reports: TermReports,
 }
 
 impl Observations {
@@ -34,7 +45,7 @@ impl Observations {
             started_at,
             poll_deadlines: BTreeMap::new(),
             term: 0,
-            submissions: SubmissionCounts::default(),
+            reports: TermReports::default(),
         }
     }
 
@@ -42,12 +53,25 @@ impl Observations {
         (self.poll_deadlines).insert(worker, compute_wait_deadline(wait_ms));
     }
 
-    /// Returns the sum of the agents' reports in `term`.
-    pub fn get_submissions(&mut self, term: u64) -> &mut SubmissionCounts {
+    pub fn record_heartbeat(
+        &mut self,
+        term: u64,
+        agent: AgentId,
+        submissions: SubmissionCounts,
+        has_fault: bool,
+    ) {
+        let reports = self.get_reports(term);
+        reports.submissions += submissions;
+        let report = reports.agents.entry(agent).or_default();
+        report.heartbeat_count += 1;
+        report.has_fault = has_fault;
+    }
+
+    pub fn get_reports(&mut self, term: u64) -> &mut TermReports {
         if std::mem::replace(&mut self.term, term) != term {
-            self.submissions = SubmissionCounts::default();
+            self.reports = TermReports::default();
         }
-        &mut self.submissions
+        &mut self.reports
     }
 
     fn is_silent(&self, worker: WorkerId, now: Instant) -> bool {
