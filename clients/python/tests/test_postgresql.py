@@ -1,10 +1,13 @@
 """Queries, amounts and row security of a PostgreSQL position source."""
 
+import base64
 import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from typing import Any
 
+import httpx
 import pytest
 from postgresql import (
     COLUMNS,
@@ -687,8 +690,19 @@ def test_text_of_the_server_reaches_no_log_and_no_readiness(
         source.assert_working() if condition == "true" else source.assert_unavailable(
             "cannot read" if "FROM" in lag_query else "42501"
         )
-        assert "owes 87654321" not in source.get_readiness()
+        metrics = httpx.get(f"{source.contributor.process['admin_url']}/metrics", trust_env=False)
+        outputs = [source.get_readiness().encode(), metrics.content]
+        paths = source.contributor.data_directory.rglob("*")
+        for path in paths:
+            # The agent replaces files while it runs.
+            with suppress(FileNotFoundError, IsADirectoryError):
+                outputs.append(path.read_bytes().rstrip(b"\0"))
     log = source.contributor.read_log()[log_offset:]
+    marker = b"owes 87654321"
+    patterns = [marker, marker.hex().encode(), ", ".join(map(str, marker)).encode()]
+    patterns += [base64.b64encode(marker[offset : offset + 9]) for offset in range(3)]
+    output = b"\n".join([*outputs, log.encode()])
+    assert [pattern for pattern in patterns if pattern in output] == []
     assert [text for text in ["owes 87654321", "DETAIL", "indebted"] if text in log] == []
 
 
