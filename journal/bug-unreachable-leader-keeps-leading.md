@@ -13,7 +13,11 @@ when only the clients are cut off.
 **Second fix.** A leader that at least half of the clients reached stayed, and the others got no service. It now hands over to a follower with the same
 files whose product has been higher at all for 5 s. One bank could so move leadership by choosing its connections, so each replica does this at most once in 10 minutes.
 
+**Third fix.** An independent model tester restarted the successor while the cut lasted. It handed back to the former leader, which had used its handover, so 30 of 30 checks
+got 503. The limit now applies only once the replica's own product has risen. A client that chooses its connections must raise it, or give up a further connection for each handover.
+If an unrelated client that was down at the handover returns, the limit applies as before.
+
 **Tests.** `leadership_moves_to_the_replica_that_agents_and_workers_reach` and `leadership_moves_to_a_replica_that_every_client_reaches`. The latter replaces a
-test that demanded ten handovers in a row for one client, each within 3 s, which is the abuse that the interval prevents.
+test that demanded ten handovers in a row for one client, each within 3 s, which is the abuse that the interval prevents. It demands two handovers in one cut, each within 15 s.
 
 **Cost.** Sixteen small calls a second at the leader, with a new request of wire version 5. An earlier release refuses it, and is then no successor.

@@ -5,7 +5,7 @@ use std::{convert::Infallible, time::Duration};
 use bulwark_consensus::Lag;
 use bulwark_protocol::ids::NodeId;
 use futures::future::join_all;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep, sleep_until};
 
 use super::Ledger;
 use crate::peer::{PeerRequest, PeerResponse, ServiceHealth, call_peer};
@@ -15,7 +15,7 @@ const CHECK_INTERVAL: Duration = Duration::from_millis(250);
 const CHECK_COUNT: usize = 4;
 /// A follower with any further client takes over after this many consecutive checks, which outlast a reconnection.
 const PARTIAL_CUT_CHECK_COUNT: usize = 20;
-/// A replica hands over for that reason at most this often, since a client can choose its connections.
+/// A replica hands over for at most one such cut in this time, since a client can choose its connections.
 const PARTIAL_CUT_HANDOVER_INTERVAL: Duration = Duration::from_secs(600);
 /// The age at which a read of the terminal store counts as stalled.
 const READ_TIMEOUT: Duration = Duration::from_millis(750);
@@ -110,9 +110,18 @@ impl Ledger {
     /// While this replica leads, hands over to a follower that has the same files and more clients.
     pub(super) async fn monitor_partial_cuts(&self) -> Infallible {
         let mut successor_masks = [0; PARTIAL_CUT_CHECK_COUNT];
+        let mut last_handover = None;
         loop {
             sleep(CHECK_INTERVAL).await;
             let health = self.measure_health();
+            // Until its clients return, this replica hands over after each of its elections.
+            if let Some((time, _)) =
+                last_handover.take_if(|(_, cut_health)| health.has_more_clients(*cut_health))
+            {
+                sleep_until(time + PARTIAL_CUT_HANDOVER_INTERVAL).await;
+                successor_masks.fill(0);
+                continue;
+            }
             successor_masks.rotate_right(1);
             successor_masks[0] = match self.require_leadership() {
                 Ok(()) => {
@@ -135,7 +144,7 @@ impl Ledger {
                 self.replica.hand_over_leadership(successor_mask).await;
                 successor_masks.fill(0);
                 if self.require_leadership().is_err() {
-                    sleep(PARTIAL_CUT_HANDOVER_INTERVAL).await;
+                    last_handover = Some((Instant::now(), health));
                 }
             }
         }

@@ -47,12 +47,21 @@ async fn leadership_moves_to_a_replica_that_every_client_reaches() {
     let shard = Shard::create().await;
     let clients = ["worker:0:0", "bank:bank-00", "bank:bank-01"]
         .map(|name| name.parse::<NodeId>().expect("a process name"));
-    let expected = (wait_for_leader(&shard, |_| true).await + 1) % REPLICA_INDEXES.end;
-    for index in REPLICA_INDEXES {
-        let client_count = clients.len() - usize::from(index != expected);
+    let set_client_count = |index, client_count| {
         (shard.get_replica(index)).record_clients(clients.into_iter().take(client_count));
+    };
+    let first_leader = wait_for_leader(&shard, |_| true).await;
+    let expected = (first_leader + 1) % REPLICA_INDEXES.end;
+    set_client_count(first_leader, 2);
+    // The second round elects `first_leader` again while its cut lasts.
+    for round in 0..2 {
+        set_client_count(expected, 0);
+        wait_for_leader(&shard, |index| index == first_leader).await;
+        set_client_count(expected, 3);
+        let handover = wait_for_leader(&shard, |index| index == expected);
+        let result = tokio::time::timeout(Duration::from_secs(15), handover).await;
+        assert!(result.is_ok(), "no handover in round {round}");
     }
-    wait_for_leader(&shard, |index| index == expected).await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
