@@ -35,8 +35,8 @@ use crate::storage::{
     LoadError, Loaded, Log, LogWriter, SnapshotStore, load_storage, set_aside_storage,
 };
 use crate::{
-    Config, Disk, Environment, Lag, Network, NotLeader, ProposeError, ReplicaIndex, RestoreSource,
-    Role, StartError, StateMachine, StateMachineError, Statistics, Status,
+    Config, Disk, Environment, Lag, Network, NotLeader, ProposeError, RecoveryMark, ReplicaIndex,
+    RestoreSource, Role, StartError, StateMachine, StateMachineError, Statistics, Status,
 };
 
 const MAX_OBSOLETE_FILES: usize = 16;
@@ -174,10 +174,14 @@ impl<R: Send + 'static> Replica<R> {
     /// Returns the ID of the last forced recovery or restore before the current leader's term. It
     /// may have lost acknowledged writes.
     pub fn get_forced_recovery_id(&self) -> Option<u64> {
+        (self.get_recovery_mark().map(|mark| mark.id)).or(self.0.shared.recovery.lock().forced_id)
+    }
+
+    /// Returns the recovery that started the history of the current leader's term.
+    pub fn get_recovery_mark(&self) -> Option<RecoveryMark> {
         let shared = &self.0.shared;
-        let ballot = shared.leadership.lock().get_live_ballot();
-        let mark = ballot.and_then(|ballot| describe_recovery(shared.config.shard_number, ballot));
-        (mark.map(|mark| mark.id)).or(shared.recovery.lock().forced_id)
+        let ballot = shared.leadership.lock().get_live_ballot()?;
+        describe_recovery(shared.config.shard_number, ballot)
     }
 
     /// Returns why this replica cannot complete a majority now, if it cannot. While the answer is in

@@ -104,18 +104,20 @@ impl Ledger {
     }
 
     /// Returns the version that a restore or a forced recovery has taken out of force, if the files show
-    /// one: the leader or an agent has deleted `version` of the policy `name`, and the running banks are a
+    /// one: the leader or an agent has deleted the version of `name` that is `in_force`, and the running banks are a
     /// majority and all approve a later one. The lost entries had the approvals of the banks that are down.
     fn find_lost_version(
         &self,
         view: &ClusterView,
         name: &str,
-        version: u32,
+        in_force: &PolicyInForce,
         now: Timestamp,
     ) -> Option<u32> {
-        if self.shared.core.lock().state.forced_recovery_ids.is_empty() {
+        let in_force_since = in_force.grace_end.subtract_ms(GRACE_PERIOD_MS);
+        if in_force_since.0 >= self.replica.get_recovery_mark()?.time_ms {
             return None;
         }
+        let version = in_force.version;
         let list_versions = || view.policies.iter().filter(|policy| policy.name == name);
         let current = list_versions().find(|policy| policy.version == version);
         let banks = self.get_settings().banks;
@@ -125,7 +127,10 @@ impl Ledger {
             let are_down = (awaited_banks.iter())
                 .flat_map(|&bank| view.topology.list_bank_agents(bank))
                 .all(|agent| {
+                    // An expired report without `policy` shows that the agent had not approved it.
                     approvals.get_report(agent, now).is_none()
+                        && (approvals.0.get(&agent))
+                            .is_none_or(|report| report.approved_at.contains_key(&policy.digest))
                         && self.lock_probes().is_down(agent, Instant::now())
                 });
             let is_deleted = current.is_none_or(|current| {
@@ -167,7 +172,7 @@ impl Ledger {
         let is_initial_shard = view.topology.shard_table.contains(&self.shard);
         let mut new_versions = BTreeMap::<&str, u32>::new();
         for (name, current) in &in_force {
-            let version = self.find_lost_version(&view, name, current.version, now);
+            let version = self.find_lost_version(&view, name, current, now);
             new_versions.extend(version.map(|version| (name.as_str(), version)));
         }
         for policy in view.policies.iter() {

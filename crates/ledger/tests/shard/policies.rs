@@ -8,6 +8,8 @@ use bulwark_protocol::{
     ledger_api::{BankRequest, LedgerRequest, PolicyStatus},
     policy::{DEFAULT_POLICY_NAME, Policy, PolicyFile, PolicySet},
 };
+use futures::future::join_all;
+use tokio::time::Instant;
 
 use crate::support::{REPLICA_INDEXES, client::Client, wait_until};
 
@@ -169,4 +171,53 @@ async fn running_agent_without_a_report_is_awaited() {
         () = send_heartbeats => {}
         status = roll_out_version => assert_eq!(status.version, 2),
     }
+}
+
+/// Bank 1 is down during two rollouts, in which the other banks lack the version in force.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn rollout_that_no_recovery_has_lost_awaits_a_bank_that_is_down() {
+    let client = Client::create().await;
+    let restart_shard = async |is_restore| {
+        for index in REPLICA_INDEXES {
+            client.shard.stop_replica(index).await.unwrap();
+            if is_restore {
+                bulwark_consensus::record_data_loss(&client.shard.get_directory(index)).unwrap();
+            }
+        }
+        join_all(REPLICA_INDEXES.map(|index| client.shard.start_replica(index))).await;
+    };
+    let roll_out_version = async |version, duration_seconds| {
+        let deadline = Instant::now() + Duration::from_secs(duration_seconds);
+        while Instant::now() < deadline {
+            for bank in (0..BANK_COUNT).filter(|&bank| bank != 1) {
+                let report = BankRequest::ReportPolicies(vec![build_policy(version).digest]);
+                client.call_as_bank(BankId(bank), report).await;
+            }
+            tokio::time::sleep(Duration::from_millis(250)).await;
+        }
+        client.get_directory().await.policies[DEFAULT_POLICY_NAME].version
+    };
+    client.shard.wait_for_voters().await;
+    assert_eq!(report_versions(&client, |_| vec![2]).await.version, 2);
+    restart_shard(true).await;
+
+    // The last report of bank 1 shows that it never approved version 3.
+    install_versions(&client, &[2, 3, 4]);
+    client.get_directory().await;
+    let read_term = || {
+        let get_term = |index| client.shard.get_replica(index).watch_status().borrow().term;
+        REPLICA_INDEXES.map(get_term).max()
+    };
+    let term = read_term();
+    report_versions(&client, |_| vec![2]).await;
+    let version = roll_out_version(3, 7).await;
+    // On a loaded host, an election can discard that report.
+    assert!(version == 2 || read_term() != term);
+    wait_until(async || (report_versions(&client, |_| vec![3]).await.version == 3).then_some(()))
+        .await;
+
+    // A new leader has no report, but version 3 came into force after the restore.
+    restart_shard(false).await;
+    client.get_directory().await;
+    assert_eq!(roll_out_version(4, 4).await, 3);
 }
