@@ -8,6 +8,9 @@
 
 **Fix.** `init` ignores that file. It still refuses a log, a snapshot or a marker.
 
+**Regression.** An independent model tester then ran `init` without stopping the replicas. It reported success, and the shard never started, since a replica reads
+the marker only at its boot. `init` now takes the storage's lock, and says `the replica is running; stop it first`.
+
 **Test.** `replicas_that_started_too_early_can_be_initialized` in `crates/consensus/tests/files.rs`.
 
 **Cost.** None.

@@ -222,6 +222,8 @@ async fn replicas_that_started_too_early_can_be_initialized() {
     for index in 0..REPLICA_COUNT {
         shard.start_replica(index).await.unwrap();
         wait_until(|| fs::metadata(get_storage(index).join(OUTAGE_FILE)).ok()).await;
+        let error = initialize(&shard.get_data_directory(index)).unwrap_err();
+        assert!(error.to_string().contains("is running"), "{error}");
         shard.stop_replica(index).await;
     }
     for index in 0..REPLICA_COUNT {

@@ -29,6 +29,7 @@ const BOOT_TIMEOUT: Duration = Duration::from_secs(10);
 /// shard, and never for a replacement machine, which starts with an empty directory.
 pub fn initialize(data_directory: &Path) -> Result<(), StartError> {
     let directory = Directory::create(data_directory, STORAGE_DIRECTORY)?;
+    let lock = lock_storage(data_directory);
     // A replica that started too early has written only that file.
     if directory
         .list_files()?
@@ -37,6 +38,8 @@ pub fn initialize(data_directory: &Path) -> Result<(), StartError> {
     {
         return Err(StartError::AlreadyInitialized);
     }
+    // A replica reads the marker only at its boot.
+    let _lock = lock?;
     Ok(directory.write_file(&directory.path.join(INTACT_MARKER), 0, &[])?)
 }
 
