@@ -18,4 +18,4 @@ In seed 174, the demoted replica still campaigns first, probably because its lat
 **Cost.** After a loss on all links, a leader that stays lossy alone is found up to 1.8 s later.
 
 **Test.** `a_uniform_loss_causes_no_election_with_any_seed` in `crates/consensus/tests/simulation/slow_replicas.rs` is expected to fail. So is
-`a_lossy_leader_does_not_return_with_any_seed`.
+`a_lossy_leader_does_not_return_with_any_seed`. `packet_loss_is_attributed_to_the_right_replica` keeps their former first seeds, 10 and 46.

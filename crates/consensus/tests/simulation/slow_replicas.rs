@@ -152,6 +152,13 @@ async fn count_elections(world: Arc<World>, round_trip_ms: u64, loss_probability
     count_terms(&world) - term_count
 }
 
+/// These seeds first showed the two fixed causes of TEST4.
+#[test]
+fn packet_loss_is_attributed_to_the_right_replica() {
+    assert_eq!(simulate(10, |world| count_elections(world, 20, 0.05)), 0);
+    simulate(46, |world| measure_handover_ms(world, Slowness::Loss));
+}
+
 /// The range starts at a failing seed, and continues since other code gives other runs.
 #[test]
 #[should_panic(expected = "TEST4: a uniform loss has caused an election")]
