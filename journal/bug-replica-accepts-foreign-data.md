@@ -21,6 +21,8 @@ wrong mount during the upgrade would have claimed another cluster's directory.
 
 **Cost.** One small file, and about 20 bytes in each peer message.
 
+A replica that still runs b509b2b sends neither a seed nor a key. If it has a longer foreign log and all five restart, the upgraded ones take that log, as b509b2b did.
+
 **No fix possible offline.** What b509b2b stored has bank numbers, group numbers and group keys. The topology has no group key, and two clusters can have the same numbers.
 So `ledger backup` and `restore` cannot tell another cluster's copy of the same shard, and five restores of it agree with each other.
 `ledger_data_of_an_earlier_release_is_refused_in_another_cluster` shows that, and is expected to fail.

@@ -328,22 +328,28 @@ async fn a_restore_with_a_replica_of_the_previous_release_gives_no_second_result
         symlink(binary, &binary_link).unwrap();
     };
     // The last replica runs the previous release.
+    let start_replica = |index: usize| {
+        select_binary(if index == 4 {
+            &old_binary
+        } else {
+            Path::new(BINARY)
+        });
+        cluster.spawn_process(replicas[index]).unwrap();
+    };
+    let restore_replica = async |index: usize, backup: &str| {
+        fs::remove_dir_all(cluster.get_process(replicas[index]).unwrap().data_directory).unwrap();
+        let restore = format!(
+            "ledger restore --config cluster/ledger-0-{index}/node.toml --backup {backup} --accept-data-loss"
+        );
+        run_successfully(&workspace, &restore).await;
+    };
     let restore_shard = async |backup: &str| {
         for replica in replicas {
             cluster.kill_process(replica).unwrap();
         }
-        for (index, replica) in replicas.into_iter().enumerate() {
-            fs::remove_dir_all(cluster.get_process(replica).unwrap().data_directory).unwrap();
-            let restore = format!(
-                "ledger restore --config cluster/ledger-0-{index}/node.toml --backup {backup} --accept-data-loss"
-            );
-            run_successfully(&workspace, &restore).await;
-            select_binary(if index == 4 {
-                &old_binary
-            } else {
-                Path::new(BINARY)
-            });
-            cluster.spawn_process(replica).unwrap();
+        for index in 0..5 {
+            restore_replica(index, backup).await;
+            start_replica(index);
         }
     };
 
@@ -398,9 +404,25 @@ async fn a_restore_with_a_replica_of_the_previous_release_gives_no_second_result
 
     // A restore that removes no live job needs no upgrade.
     restore_shard("idle-backup").await;
-    for replica in replicas {
-        (cluster.wait_until_process_ready(replica, TIMEOUT).await).unwrap();
+    // A worker of the previous release needs a restart after a restore.
+    for node in cluster.list_running_processes() {
+        if matches!(node, NodeId::Worker(_)) {
+            cluster.restart_process(node).unwrap();
+        }
     }
+    cluster.wait_until_ready(TIMEOUT).await.unwrap();
+
+    // All five restart. The last has the longest log, and no snapshot of another shows the restore.
+    for replica in replicas {
+        cluster.kill_process(replica).unwrap();
+    }
+    for (index, replica) in replicas.into_iter().enumerate().take(4) {
+        restore_replica(index, "idle-backup").await;
+        let data_directory = cluster.get_process(replica).unwrap().data_directory;
+        fs::remove_file(data_directory.join("raft/restored.v1")).unwrap();
+    }
+    (0..5).for_each(start_replica);
+    cluster.wait_until_ready(TIMEOUT).await.unwrap();
 }
 
 /// See `journal/bug-bank-addition-during-upgrade.md`.

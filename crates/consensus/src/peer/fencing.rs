@@ -5,7 +5,7 @@ use std::time::Duration;
 use parking_lot::MutexGuard;
 
 use super::message::{Refusal, Trailer};
-use crate::history::{describe_recovery, get_ballot_history};
+use crate::history::{describe_recovery, get_ballot_history, get_log_history};
 use crate::membership::Members;
 use crate::shared::{PeerState, Shared};
 use crate::types::Ballot;
@@ -99,10 +99,16 @@ fn check_members(
 /// Returns whether peer `index` may neither follow nor lead under `ballot`. An earlier release sees no
 /// recovery, so it joins a lossy history only once the first entry has had no effect that it would miss.
 pub(super) fn needs_upgrade(shared: &Shared, index: ReplicaIndex, ballot: Ballot) -> bool {
-    let (history, summary) = *shared.state_summary.lock();
+    let history = get_ballot_history(Some(ballot));
+    let (applied_history, summary) = *shared.state_summary.lock();
+    // After a boot the state can precede `history`. An entry of it in the peer's log shows that the peer has joined.
+    let may_join = || match applied_history == history {
+        true => summary.supports_earlier_release,
+        false => get_log_history(shared.log_reports.lock().find_last_log_id(index)) == history,
+    };
     describe_recovery(shared.config.shard_number, ballot).is_some_and(|mark| mark.is_lossy)
         && shared.get_peer_state(index).is_earlier_release
-        && !(summary.supports_earlier_release && history == get_ballot_history(Some(ballot)))
+        && !may_join()
 }
 
 /// Checks that a request under `ballot` may be sent to peer `index`. Call it after [`build_trailer`].
