@@ -16,10 +16,14 @@ A cell also refuses the book if it lists the row's ID and further IDs, with any 
 
 The first fix knew five separators. A second model tester got the joint debtor approved with a JSON array, with `and`, and with one ID on each line.
 
+The second fix split `b–1,b–2` at its en dashes, so a third model tester got the joint debtor approved again. It also took the time `10:30` for two IDs,
+and refused a correct book. A cell is now also split without the characters that can be part of an ID, and a time of day is no list.
+
 ## Test
 
-`column_that_lists_all_holders_must_be_declared`.
+`column_that_lists_all_holders_must_be_declared` and `holder_list_is_not_split_within_an_id_or_a_time_of_day`.
 
 ## Cost
 
 Some load time for undeclared cells of several words, which was not measured. A column in which every list omits the row's ID, and no cell has a single further ID, is still missed.
+So is one whose lists all start or end with a word, such as `b-1 and b-2 (joint)`.

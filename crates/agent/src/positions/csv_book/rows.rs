@@ -1,11 +1,14 @@
 //! Interprets the records after the header. Each must be of a known kind, or the book is refused.
 
+use std::sync::LazyLock;
+
 use bulwark_protocol::{
     MAX_AMOUNT_CENTS,
     borrower_id::{BorrowerIdError, BorrowerIdFormat, IdKey, is_invisible},
     sealing::VALUE_COUNT,
 };
 use memchr::memmem;
+use regex::Regex;
 
 use super::{
     chunks::{Chunk, RowError},
@@ -25,6 +28,10 @@ use crate::{
         },
     },
 };
+
+static TIME_OF_DAY: LazyLock<Regex> = LazyLock::new(|| {
+    Regex::new(r"^([0-9/]+ )?[0-2]?[0-9](:[0-5][0-9]){1,2}$").expect("a valid pattern")
+});
 
 type Amounts = [Result<ParsedAmount, AmountError>; VALUE_COUNT];
 
@@ -163,7 +170,7 @@ impl RowParser<'_> {
                 }
             }
         }
-        self.check_undeclared_cells(fields, &key)
+        self.check_undeclared_cells(fields, &key, id.trim())
             .map_err(|(index, cause)| {
                 RowError::for_column(get_row(), &(index + 1).to_string(), cause)
             })?;
@@ -195,6 +202,7 @@ impl RowParser<'_> {
         &self,
         fields: &[Field],
         borrower: &IdKey,
+        id_text: &str,
     ) -> Result<(), (usize, &'static str)> {
         let is_further_borrower = |cell: &str| {
             IdKey::parse(cell, self.format).is_ok_and(|id| {
@@ -203,18 +211,12 @@ impl RowParser<'_> {
             })
         };
         // Dates and decimals have these separators too, so the list must include the row's own ID.
-        let is_holder_list = |cell: &str| {
+        let is_id_list = |cell: &str, is_separator: &dyn Fn(char) -> bool| {
             let is_own_id = |part: &str| {
                 IdKey::parse(part, self.format).is_ok_and(|id| id.canonical == borrower.canonical)
             };
             let is_id = |part: &str| is_own_id(part) || is_further_borrower(part);
-            let mut parts = cell
-                .split(|c: char| {
-                    !(c.is_alphanumeric()
-                        || matches!(c, '-' | '.' | '_')
-                        || borrower.canonical.contains(c))
-                })
-                .filter(|part| !part.is_empty());
+            let mut parts = cell.split(is_separator).filter(|part| !part.is_empty());
             parts.clone().nth(1).is_some()
                 && parts.clone().next().is_some_and(is_id)
                 && parts.clone().next_back().is_some_and(is_id)
@@ -222,6 +224,17 @@ impl RowParser<'_> {
                 && (parts.clone()).all(|part| !part.contains(char::is_numeric) || is_id(part))
                 && parts.clone().any(is_own_id)
                 && parts.any(is_further_borrower)
+        };
+        let is_separator = |c: char| {
+            !(c.is_alphanumeric() || matches!(c, '-' | '.' | '_') || borrower.canonical.contains(c))
+        };
+        // The canonical form replaces or removes these characters, so they can also be part of an ID.
+        let is_ambiguous = |c: char| !c.is_ascii() || c == '\'' || id_text.contains(c);
+        let is_holder_list = |cell: &str| {
+            (is_id_list(cell, &is_separator)
+                || (cell.contains(|c| is_separator(c) && is_ambiguous(c))
+                    && is_id_list(cell, &|c| is_separator(c) && !is_ambiguous(c))))
+                && !TIME_OF_DAY.is_match(cell)
         };
         let can_recognize_ids = self.format.is_some() || self.known_ids.is_some();
         for &index in &self.header.undeclared_indexes {

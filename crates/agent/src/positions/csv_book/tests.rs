@@ -899,6 +899,24 @@ fn column_that_lists_all_holders_must_be_declared() {
 }
 
 #[test]
+fn holder_list_is_not_split_within_an_id_or_a_time_of_day() {
+    let parse_holders = |first_id, second_id, cell: &str| {
+        let text =
+            format!("{HEADER},holders\n{first_id},{DEBT_CELLS},\"{cell}\"\n{second_id},0,0,0,\n");
+        parse_bytes(text.as_bytes())
+    };
+    for (first_id, second_id) in [
+        ("b\u{2013}1", "b\u{2013}2"),
+        ("1'002", "1'003"),
+        ("850101/1234", "850101/1235"),
+    ] {
+        let result = parse_holders(first_id, second_id, &format!("{first_id}, {second_id}"));
+        assert_refused(result, "row 2, column 5: the column may name");
+    }
+    parse_holders("10", "30", "10:30").unwrap();
+}
+
+#[test]
 fn digest_depends_on_which_columns_have_the_amounts() {
     let compute_digest = |header: String| {
         let book = parse_bytes(format!("{header}\nb-1,987,0,1,2\n").as_bytes());
