@@ -2,6 +2,7 @@
 
 use std::fmt;
 
+use jiff::fmt::temporal::Pieces;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 const NANOSECONDS_PER_MS: i32 = 1_000_000;
@@ -81,10 +82,21 @@ impl<'de> Deserialize<'de> for Timestamp {
 pub fn deserialize_bound<'de, D: Deserializer<'de>>(
     deserializer: D,
 ) -> Result<Option<Timestamp>, D::Error> {
-    let time = jiff::Timestamp::deserialize(deserializer)?;
-    let has_fraction = time.subsec_nanosecond() % NANOSECONDS_PER_MS > 0;
-    let time_ms = u64::try_from(time.as_millisecond()).map_err(serde::de::Error::custom)?;
-    Ok(Some(Timestamp(time_ms + u64::from(has_fraction))))
+    // A `jiff::Timestamp` ends a day before the year 9999 does.
+    let text = String::deserialize(deserializer)?;
+    let pieces = Pieces::parse(&text).map_err(serde::de::Error::custom)?;
+    let (Some(time), Some(offset)) = (pieces.time(), pieces.to_numeric_offset()) else {
+        return Err(serde::de::Error::custom(
+            "expected a date, a time and a UTC offset, such as 2027-01-31T00:00:00Z",
+        ));
+    };
+    let epoch = jiff::civil::date(1970, 1, 1).into();
+    let since_epoch = pieces.date().to_datetime(time).duration_since(epoch)
+        - offset.duration_since(jiff::tz::Offset::UTC);
+    let time_ns = since_epoch.as_nanos().max(0).unsigned_abs();
+    Ok(Some(Timestamp(
+        time_ns.div_ceil(NANOSECONDS_PER_MS as u128) as u64,
+    )))
 }
 
 #[cfg(test)]

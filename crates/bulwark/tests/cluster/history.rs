@@ -31,6 +31,18 @@ async fn a_bound_within_a_millisecond_follows_the_jobs_of_that_millisecond() {
         let page: Value = desk.fetch_json(&format!("/v1/checks?{name}={bound}")).await;
         assert_eq!(page["jobs"], expected_jobs, "{name}");
     }
+    for (bound, expected_jobs) in [
+        ("9999-12-31T23:59:59Z", json!([job])),
+        ("0001-01-01T00:00:00Z", json!([])),
+        (&bound.replace('Z', "%2B00:01"), json!([])),
+    ] {
+        let path = format!("/v1/checks?decided_before={bound}");
+        assert_eq!(
+            desk.fetch_json::<Value>(&path).await["jobs"],
+            expected_jobs,
+            "{bound}"
+        );
+    }
 }
 
 #[tokio::test]
