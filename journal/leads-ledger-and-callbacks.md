@@ -6,4 +6,4 @@
 | Slow commits keep restarting the callback backlog | Not reproduced. Each new epoch restarts the scan, but held and acknowledged callbacks are not attempted again. `backlog_drains_while_the_epoch_keeps_changing` drains 5,000 with ten epochs a second. |
 | Jitter shrinks the backlog's window | Confirmed in a model of the window: 12 callbacks/s with response times uniform in 50 to 500 ms, and 174/s at a constant 275 ms. Nothing is lost, and new callbacks do not wait. Unchanged, since the window cannot tell jitter from a queue that would delay them. |
 | A day's statement at the peak outlasts the client's timeout | Likely by arithmetic, and not run. One of 60 banks has 2.9 million jobs in a day at 2,000 jobs/s, and the Python client waits 60 s. The call then fails with an error, never with a wrong total, and shorter periods work. Unchanged: a fix needs daily totals in the ledger. |
-| `verify` reads a whole export into memory | True by reading: it holds the file's text, and one document at a time. Unchanged. |
+| `verify` reads a whole export into memory | Confirmed and [fixed](bug-verify-reads-whole-export.md) |

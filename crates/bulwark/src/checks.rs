@@ -1,7 +1,8 @@
 //! `bulwark submit`, `status` and `verify`: a loan desk in the shell.
 
 use std::{
-    io::{Write, stdout},
+    fs::File,
+    io::{self, BufReader, Read, Write, stdout},
     path::{Path, PathBuf},
     process::ExitCode,
 };
@@ -91,12 +92,8 @@ pub async fn print_status(arguments: StatusArguments) -> anyhow::Result<ExitCode
 pub fn verify_document(arguments: &VerifyArguments) -> anyhow::Result<()> {
     let path = &arguments.result_file;
     let jwks = files::read_json(&arguments.jwks)?;
-    let text = read_text(path)?;
-    // A map drops a repeated member, and the typed parser an unknown one.
-    let parse_text = || serde_json::Deserializer::from_str(&text);
-    let mut documents = parse_text()
-        .into_iter::<JobDocument>()
-        .zip(parse_text().into_iter())
+    let mut documents = serde_json::Deserializer::from_reader(open_input(path)?)
+        .into_iter::<Box<RawValue>>()
         .peekable();
     let is_json_lines = path
         .extension()
@@ -108,7 +105,7 @@ pub fn verify_document(arguments: &VerifyArguments) -> anyhow::Result<()> {
         path.display()
     );
     let mut document_count = 0;
-    while let Some((document, members)) = documents.next() {
+    while let Some(text) = documents.next() {
         document_count += 1;
         let is_export = is_json_lines || document_count > 1 || documents.peek().is_some();
         ensure!(
@@ -116,7 +113,13 @@ pub fn verify_document(arguments: &VerifyArguments) -> anyhow::Result<()> {
             "--request needs one job document, and {} has more",
             path.display()
         );
-        let verify = || verify_members(arguments, &jwks, &document?, &members?, is_export);
+        let verify = || {
+            let text = text?;
+            // A map drops a repeated member, and the typed parser an unknown one.
+            let document = serde_json::from_str(text.get())?;
+            let members = serde_json::from_str(text.get())?;
+            verify_members(arguments, &jwks, &document, &members, is_export)
+        };
         verify().with_context(|| format!("{}, document {document_count}", path.display()))?;
     }
     Ok(())
@@ -236,18 +239,27 @@ pub fn describe_verdict(verdict: &Verdict) -> String {
     format!("{decision} (dti_ok={dti_ok}, exposure_ok={exposure_ok}, stress_ok={stress_ok})")
 }
 
-/// Reads a file, or standard input for `-`, without its byte order mark.
-fn read_text(path: &Path) -> anyhow::Result<String> {
-    let text = match path == Path::new("-") {
-        true => std::io::read_to_string(std::io::stdin()).context("standard input")?,
-        false => files::read_text(path)?,
+/// Opens a file, or standard input for `-`, and skips its byte order mark.
+fn open_input(path: &Path) -> anyhow::Result<impl Read> {
+    const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
+    let open_reader = || {
+        let mut reader: Box<dyn Read> = match path == Path::new("-") {
+            true => Box::new(io::stdin()),
+            false => Box::new(File::open(path)?),
+        };
+        let mut prefix = Vec::new();
+        (reader.by_ref().take(BYTE_ORDER_MARK.len() as u64)).read_to_end(&mut prefix)?;
+        if prefix == BYTE_ORDER_MARK {
+            prefix.clear();
+        }
+        io::Result::Ok(BufReader::new(io::Cursor::new(prefix).chain(reader)))
     };
-    Ok(text.trim_start_matches('\u{feff}').to_owned())
+    open_reader().with_context(|| path.display().to_string())
 }
 
 fn read_input<T: DeserializeOwned>(path: &Path) -> anyhow::Result<T> {
     match path == Path::new("-") {
-        true => serde_json::from_str(&read_text(path)?).context("standard input"),
+        true => serde_json::from_reader(open_input(path)?).context("standard input"),
         false => Ok(files::read_json(path)?),
     }
 }

@@ -1,13 +1,13 @@
 //! `bulwark submit`, `status` and `verify`.
 
-use std::{fs, process::Stdio};
+use std::{fs, io::Write, process::Stdio};
 
 use bulwark_deploy::Signal;
 use bulwark_protocol::document::JobDocument;
 use serde_json::json;
 
 use crate::support::{
-    Workspace, assert_refused, build_command, build_small_options, connect_desk,
+    TIMEOUT, Workspace, assert_refused, build_command, build_small_options, connect_desk,
     desk::build_request, run_successfully,
 };
 
@@ -110,6 +110,17 @@ async fn a_check_is_submitted_read_and_verified_from_the_shell() {
         fs::write(workspace.join("result.json"), export.clone() + &last_line).unwrap();
         assert_refused(&workspace, verify, &["result.json, document 4"]).await;
     }
+
+    // The input has no end, so it must not be read whole.
+    let (reader, mut writer) = std::io::pipe().unwrap();
+    let output = build_command(&workspace, "verify --jwks jwks.json -")
+        .stdin(reader)
+        .output();
+    writeln!(writer, "\u{feff}{document}\n{forged_document}").unwrap();
+    let output = tokio::time::timeout(TIMEOUT, output).await;
+    let error =
+        String::from_utf8(output.expect("verify waits for the end").unwrap().stderr).unwrap();
+    assert!(error.contains("document 2"), "{error}");
 
     let mut unreadable_document = document.clone();
     unreadable_document["unreadable"] = json!(true);
