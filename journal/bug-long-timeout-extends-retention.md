@@ -13,4 +13,4 @@ at each bank's first job whose deadline has not passed.
 `a_key_that_is_used_again_after_retention_gets_another_job_id` in `crates/bulwark/tests/cluster/retention.rs`, which also checks that the long job stays.
 
 **Cost.** With a retention below the longest timeout, one more read of each entry. A bank's entries are pruned in order, so a long job keeps its own bank's
-later ones until its deadline.
+later ones until its deadline, which is at most 60 s. `long_timeout_extends_the_retention_of_no_later_job_of_its_bank` shows that, and is expected to fail.
