@@ -6,11 +6,12 @@
 
 **Cause.** The shutdown ended the renewal of the 500 ms lease, and then waited up to 1 s for attempts before it acknowledged anything.
 
-**Fix.** The agent renews the lease until it has acknowledged. After 1 s it tells its siblings which attempts are still in progress, releases
-the lease, and continues those attempts for 5 s. The siblings skip these callbacks, and read the outbox again after 7 s. The first fix abandoned such attempts, so they repeated.
+**Fix.** The agent renews the lease until it has acknowledged. It tells its siblings which attempts are in progress, releases the lease, and
+continues those attempts for 6 s. The siblings skip these callbacks for 8 s, or until the agent reports a failure.
+
+**Failed attempts.** The first fix abandoned such attempts, so they repeated. The second kept the lease for 1 s and reported no failure. With a slow
+endpoint, another model tester then measured first attempts after up to 4.8 s and retries after 6.9 s. The same run now gives 0.02 s and 0.4 s.
 
 **Test.** `sigterm_during_a_slow_callback_repeats_no_delivered_one` in `crates/bulwark/tests/cluster/callbacks.rs`.
 
-**Cost.** With a slow endpoint, the takeover comes up to 0.5 s later.
-The stop takes up to 5 s longer, and a callback that fails in that time is retried up to 7 s late.
-One request of wire version 5. A still slower attempt repeats, since a process must stop within 10 s.
+**Cost.** The stop takes up to 5 s longer. One request of wire version 5. A still slower attempt repeats, since a process must stop within 10 s.

@@ -4,12 +4,13 @@ use std::{collections::BTreeMap, time::Duration};
 
 use bulwark_protocol::{agent_api::CallbackHold, ids::ShardId, ledger_api::CallbackId};
 use parking_lot::Mutex;
-use tokio::time::Instant;
+use tokio::{sync::watch, time::Instant};
 
 #[derive(Default)]
 pub struct CallbackHolds {
     pause_end: Mutex<Option<Instant>>,
     reservation_ends: Mutex<BTreeMap<(ShardId, CallbackId), Instant>>,
+    cancellations: watch::Sender<()>,
 }
 
 impl CallbackHolds {
@@ -20,10 +21,18 @@ impl CallbackHolds {
             let mut ends = self.reservation_ends.lock();
             ends.retain(|_, end| *end > now);
             ends.extend(callbacks.iter().map(|&id| ((*shard, id), end)));
+            if hold.duration_ms == 0 {
+                self.cancellations.send_replace(());
+            }
         } else {
             let mut pause_end = self.pause_end.lock();
             *pause_end = (*pause_end).max(Some(end));
         }
+    }
+
+    /// Returns a receiver that changes whenever a sibling cancels a reservation.
+    pub fn watch_cancellations(&self) -> watch::Receiver<()> {
+        self.cancellations.subscribe()
     }
 
     /// Returns the end of the pause that the endpoint has asked for, if it is after `now`.

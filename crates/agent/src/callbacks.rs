@@ -38,12 +38,13 @@ const MAX_ACKNOWLEDGEMENT_COUNT: usize = 1024;
 /// Bounds each step of a stop: the attempts in progress, each acknowledgement, and the release of the lease.
 const STOP_TIMEOUT: Duration = Duration::from_secs(1);
 /// How long the remaining attempts continue once a sibling has the lease. A process has 10 s to stop.
-const DRAIN_TIMEOUT: Duration = Duration::from_secs(5);
+const DRAIN_TIMEOUT: Duration = Duration::from_secs(6);
 
 enum Event {
     Read(CallbackPoll, Result<CallbackPage, LedgerError>),
     Attempted(Box<Callback<JobRecord>>, anyhow::Result<()>),
     Acknowledged(Vec<CallbackId>, Result<(), LedgerError>),
+    ReservationCancelled(CallbackId),
 }
 
 /// Delivers the callbacks of `shard` whenever no other agent of the bank does, until the shutdown.
@@ -65,14 +66,18 @@ pub async fn deliver_callbacks(agent: &Agent, shard: &Shard, webhook: &Webhook) 
             .wait_for_revocation()
             .then(|()| std::future::pending());
         let prepare_release = async {
-            dispatcher.finish_attempts(STOP_TIMEOUT).await;
-            dispatcher.reserve_attempts().await
+            dispatcher.reserve_attempts().await;
+            let duration = match dispatcher.has_reservation {
+                true => Duration::ZERO,
+                false => STOP_TIMEOUT,
+            };
+            dispatcher.finish_attempts(duration).await;
         };
-        let has_reservation = tokio::select! {
-            has_reservation = prepare_release => has_reservation,
-            () = renew_lease => false,
-        };
-        if has_reservation {
+        tokio::select! {
+            () = prepare_release => {}
+            () = renew_lease => {}
+        }
+        if dispatcher.has_reservation {
             let release = timeout(STOP_TIMEOUT, lease.release());
             let (_, ()) = tokio::join!(release, dispatcher.finish_attempts(DRAIN_TIMEOUT));
             return;
@@ -90,6 +95,8 @@ struct Dispatcher<'a> {
     schedule: Schedule<JobRecord>,
     operations: FuturesUnordered<BoxFuture<'a, Event>>,
     running_attempts: BTreeSet<CallbackId>,
+    /// Whether a sibling has agreed not to repeat `running_attempts`.
+    has_reservation: bool,
     /// When the last reservation ends for which a callback was left in the outbox.
     rescan_at: Option<Instant>,
     is_acknowledging: bool,
@@ -111,6 +118,7 @@ impl<'a> Dispatcher<'a> {
             schedule: Schedule::new(now),
             operations: FuturesUnordered::new(),
             running_attempts: BTreeSet::new(),
+            has_reservation: false,
             rescan_at: None,
             is_acknowledging: false,
             delivered: Vec::new(),
@@ -140,17 +148,28 @@ impl<'a> Dispatcher<'a> {
         }
     }
 
-    /// Returns whether attempts are in progress, and a sibling has agreed not to repeat them yet.
-    async fn reserve_attempts(&mut self) -> bool {
+    /// Asks the siblings not to repeat the attempts in progress.
+    async fn reserve_attempts(&mut self) {
         let callbacks = Vec::from_iter(self.running_attempts.iter().copied());
         let hold = CallbackHold::new(
             DRAIN_TIMEOUT + 2 * STOP_TIMEOUT,
             Some((self.shard.id, callbacks)),
         );
-        !self.running_attempts.is_empty() && send_hold(self.agent, hold).await
+        self.has_reservation =
+            !self.running_attempts.is_empty() && send_hold(self.agent, hold).await;
+    }
+
+    /// Lets the siblings retry the callback `id`, whose attempt counts as running until they have answered.
+    fn cancel_reservation(&mut self, id: CallbackId) {
+        let hold = CallbackHold::new(Duration::ZERO, Some((self.shard.id, vec![id])));
+        let cancellation =
+            send_hold(self.agent, hold).map(move |_| Event::ReservationCancelled(id));
+        self.running_attempts.insert(id);
+        self.operations.push(cancellation.boxed());
     }
 
     async fn dispatch_forever(&mut self) {
+        let mut cancellations = self.agent.callback_holds.watch_cancellations();
         loop {
             let now = Instant::now();
             if self.rescan_at.take_if(|time| *time <= now).is_some() {
@@ -172,6 +191,7 @@ impl<'a> Dispatcher<'a> {
                 biased;
                 Some(event) = self.operations.next() => self.handle_event(event),
                 Some(()) = timer => {}
+                Ok(()) = cancellations.changed(), if self.rescan_at.is_some() => self.schedule.rescan_outbox(),
             }
         }
     }
@@ -236,6 +256,7 @@ impl<'a> Dispatcher<'a> {
                 self.schedule.handle_page(&poll, result.ok());
             }
             Event::Attempted(callback, result) => self.handle_attempt(*callback, result, now),
+            Event::ReservationCancelled(id) => _ = self.running_attempts.remove(&id),
             Event::Acknowledged(batch, result) => {
                 self.is_acknowledging = false;
                 if result.is_ok() {
@@ -272,6 +293,9 @@ impl<'a> Dispatcher<'a> {
                 if self.failure_log.try_acquire() {
                     let job_id = callback.payload.header.job_id;
                     tracing::warn!(%job_id, error = format!("{error:#}"), "callback failed, and will be retried");
+                }
+                if self.has_reservation {
+                    self.cancel_reservation(callback.id);
                 }
                 self.schedule.handle_failure(callback, now);
             }

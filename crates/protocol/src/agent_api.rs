@@ -39,7 +39,7 @@ pub enum AgentRequest {
 /// Asks an agent to start no attempt of some callbacks for a while.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct CallbackHold {
-    /// The time from the request's arrival to the end of the hold.
+    /// The time from the request's arrival to the end of the hold. Zero cancels a hold of `callbacks`.
     pub duration_ms: u32,
     /// The callbacks that the stopping sender still delivers, or `None` if the endpoint has paused all.
     pub callbacks: Option<(ShardId, Vec<CallbackId>)>,

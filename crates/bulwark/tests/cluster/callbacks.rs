@@ -108,13 +108,15 @@ async fn sigterm_during_a_slow_callback_repeats_no_delivered_one() {
         let (slow_reference, failing_reference) =
             tokio::join!(deliver_job("slow job"), deliver_job("failing slow job"));
         cluster.stop_process(holder).await;
-        deliver_job("later job").await;
-        start_agent(&cluster, holder).await;
+        let stopped_at = Instant::now();
         wait_until("the failed attempt is repeated", async || {
             count_callbacks(&failing_reference) > 1
         })
         .await;
-        count_callbacks(&reference) == 1 && count_callbacks(&slow_reference) == 1
+        let is_retry_timely = stopped_at.elapsed() < Duration::from_secs(1);
+        deliver_job("later job").await;
+        start_agent(&cluster, holder).await;
+        is_retry_timely && count_callbacks(&reference) == 1 && count_callbacks(&slow_reference) == 1
     })
     .await;
 }
@@ -173,12 +175,17 @@ async fn two_agents_share_a_pause_and_a_rejected_callback_repeats_no_other() {
 
     start_agent(&cluster, holder).await;
     // A machine that stalls the holder for the length of its lease also causes a repeat.
-    wait_until("an accepted callback arrives once", async || {
+    wait_until("three accepted callbacks arrive once", async || {
         // By then each agent has failed three times.
         run_job("rejected job", 10).await;
-        let reference = run_job("accepted job", 1).await;
-        run_job("rejected job", 10).await;
-        list_times(&reference).len() == 1
+        for _ in 0..3 {
+            let reference = run_job("accepted job", 1).await;
+            run_job("rejected job", 10).await;
+            if list_times(&reference).len() > 1 {
+                return false;
+            }
+        }
+        true
     })
     .await;
 }
