@@ -6,3 +6,6 @@ An independent model tester saw these, and did not find their causes or fix them
 - At 120 checks per second on four cores, 53 jobs expired in one run that replaced an agent during a rotation and killed workers.
 - A check that waits for a stopped bank gets 503 if the shard removes that bank meanwhile. That lasts 2 s, and only if the removal follows the stop at once.
 - A replaced worker can hold no triples, and stay unready, until the last member of its group has the revision.
+
+The logs of one more such expiry, on a host with twice as many runnable threads as cores, show its cause. The check had waited 2.7 of its 4 s for a missing bank. The
+leader was then killed, and its successor received the result 200 ms before the cut-off, too late to commit it. The test now runs while no other cluster does.

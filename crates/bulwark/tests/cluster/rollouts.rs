@@ -405,7 +405,7 @@ async fn assert_outcomes(cluster: &LocalCluster, outcomes: Vec<(AgentId, Outcome
 }
 
 async fn run_seed(seed: u64) {
-    let workspace = Workspace::acquire().await;
+    let workspace = Workspace::acquire_exclusively().await;
     let options = ClusterOptions {
         bank_count: REMOVED_BANK.0 + 1,
         ..build_small_options()

@@ -34,10 +34,11 @@ pub const TIMEOUT: Duration = Duration::from_secs(90);
 
 const CORES_PER_CLUSTER: usize = 10;
 
-static MACHINE: LazyLock<Semaphore> = LazyLock::new(|| {
-    let core_count = thread::available_parallelism().unwrap().get();
-    Semaphore::new((core_count / CORES_PER_CLUSTER).max(1))
-});
+static MACHINE: LazyLock<Semaphore> = LazyLock::new(|| Semaphore::new(count_cluster_permits()));
+
+fn count_cluster_permits() -> usize {
+    (thread::available_parallelism().unwrap().get() / CORES_PER_CLUSTER).max(1)
+}
 
 /// A temporary directory, and the right to run a cluster, so that tests do not overload each other.
 pub struct Workspace {
@@ -47,8 +48,17 @@ pub struct Workspace {
 
 impl Workspace {
     pub async fn acquire() -> Self {
+        Self::acquire_permits(1).await
+    }
+
+    /// For a test whose jobs have short deadlines: no other cluster runs meanwhile.
+    pub async fn acquire_exclusively() -> Self {
+        Self::acquire_permits(count_cluster_permits() as u32).await
+    }
+
+    async fn acquire_permits(count: u32) -> Self {
         Self {
-            _machine: MACHINE.acquire().await.unwrap(),
+            _machine: MACHINE.acquire_many(count).await.unwrap(),
             directory: tempfile::tempdir().unwrap(),
         }
     }
