@@ -3,6 +3,7 @@
 use std::{convert::Infallible, time::Duration};
 
 use bulwark_consensus::Role;
+use bulwark_protocol::time::Timestamp;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::{Ledger, RequestError};
@@ -60,19 +61,36 @@ impl Ledger {
     }
 
     /// Requests an entry when the state needs one and no command has provided it.
+    ///
+    /// While a tick is in flight, only a newer result or a timeout causes another. If each applied entry
+    /// did, the entries in flight would multiply for as long as any result is provisional.
     async fn request_ticks(&self) -> Infallible {
+        let (mut requested_at, mut requested_index) = (Timestamp::default(), None);
         loop {
             self.wait_for_leadership().await;
-            let tick_time = self.shared.core.lock().state.get_tick_time();
+            let (tick_time, applied_time, provisional_index) = {
+                let state = &self.shared.core.lock().state;
+                (
+                    state.get_tick_time(),
+                    state.get_time(),
+                    state.get_provisional_index(),
+                )
+            };
             let applied = self.shared.entry_applied.notified();
             let Some(tick_time) = tick_time else {
                 applied.await;
                 continue;
             };
-            let mut delay_ms =
-                (self.get_leader_time()).map_or(0, |now| tick_time.get_ms_since(now));
+            let now = self.get_leader_time().ok();
+            let mut delay_ms = now.map_or(0, |now| tick_time.get_ms_since(now));
             if delay_ms == 0 {
-                self.replica.request_tick();
+                let timeout_period = requested_at..requested_at.add_ms(LEASE_TICK_INTERVAL_MS);
+                let is_in_flight = applied_time < requested_at
+                    && now.is_some_and(|now| timeout_period.contains(&now));
+                if !is_in_flight || provisional_index > requested_index {
+                    self.replica.request_tick();
+                    (requested_at, requested_index) = (now.unwrap_or_default(), provisional_index);
+                }
                 delay_ms = LEASE_TICK_INTERVAL_MS;
             }
             timeout(Duration::from_millis(delay_ms), applied).await.ok();

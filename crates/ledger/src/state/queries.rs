@@ -40,7 +40,7 @@ impl LedgerState {
         let Some(&(cutoff, _)) = self.cutoffs.first() else {
             return has_uncertified_decision.then_some(self.time);
         };
-        Some(if self.has_provisional_results() {
+        Some(if !self.provisional.is_empty() {
             self.time
         } else if has_uncertified_decision
             || self.groups.values().any(|group| !group.leases.is_empty())
@@ -51,9 +51,9 @@ impl LedgerState {
         })
     }
 
-    /// Returns whether a result waits for an entry that certifies it.
-    pub fn has_provisional_results(&self) -> bool {
-        !self.provisional.is_empty()
+    /// Returns the log index of the newest result that waits for an entry that certifies it.
+    pub fn get_provisional_index(&self) -> Option<u64> {
+        self.provisional.back().map(|&(index, _)| index)
     }
 
     /// Returns the shard's totals, in which `refused_count` is 0.
