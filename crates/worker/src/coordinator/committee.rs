@@ -55,7 +55,7 @@ pub(super) struct Committee {
     stall_count: u32,
     /// Since when [`Self::is_generating`] has been false.
     outage_start_time: Option<Duration>,
-    /// The mean time from one finished batch to the next while any is running.
+    /// The mean [`RunningEpoch::measure_time_per_batch`] of the finished batches.
     batch_duration: Duration,
 }
 
@@ -114,9 +114,11 @@ impl Committee {
         })
     }
 
-    pub(super) fn get_blocks_per_second(&self) -> u64 {
-        let seconds = (self.batch_duration.max(Duration::from_micros(100))).as_secs_f64();
+    /// Returns the rate of generation. An unfinished batch lowers it as soon as it is slower than the mean.
+    pub(super) fn get_blocks_per_second(&self, now: Duration) -> u64 {
         (self.main.as_ref().filter(|_| self.is_generating())).map_or(0, |epoch| {
+            let duration = self.batch_duration.max(epoch.measure_time_per_batch(now));
+            let seconds = duration.max(Duration::from_micros(100)).as_secs_f64();
             (f64::from(epoch.plan.batch_block_count) / seconds) as u64
         })
     }

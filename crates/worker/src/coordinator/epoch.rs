@@ -104,8 +104,8 @@ impl RunningEpoch {
         link_ends.iter().max_by_key(get_rank).into_iter().collect()
     }
 
-    /// Removes the oldest batch if every seated member has confirmed it. Returns the time since
-    /// the previous one.
+    /// Removes the oldest batch if every seated member has confirmed it. Returns its
+    /// [`Self::measure_time_per_batch`].
     pub(super) fn pop_finished_batch(
         &mut self,
         now: Duration,
@@ -113,9 +113,19 @@ impl RunningEpoch {
     ) -> Option<Duration> {
         let end = (self.finished_count + 1) * u64::from(self.plan.batch_block_count);
         let is_held = |member| liveness.get_held_end(member, self.plan.epoch) >= end;
+        let duration = self.measure_time_per_batch(now);
         (self.batch_starts).pop_front_if(|_| self.members.iter().all(is_held))?;
         self.finished_count += 1;
-        Some(now - std::mem::replace(&mut self.progress_time, now))
+        self.progress_time = now;
+        Some(duration)
+    }
+
+    /// Returns the age of the oldest unfinished batch, divided by the batches that ran at its start. The
+    /// time between two finished batches is no measure, since those that share a full link finish together.
+    pub(super) fn measure_time_per_batch(&self, now: Duration) -> Duration {
+        (self.batch_starts.front()).map_or(Duration::ZERO, |&(start_time, running_count)| {
+            (now - start_time) / running_count
+        })
     }
 
     /// Returns why the epoch cannot continue, if a seat is absent or has restarted.
@@ -210,6 +220,8 @@ mod tests {
             let is_overdue =
                 epoch.is_overdue(Duration::from_millis(age_ms), Duration::from_secs(1));
             assert_eq!(is_overdue, expected);
+            let age = Duration::from_millis(age_ms);
+            assert_eq!(epoch.measure_time_per_batch(age), age / running_count);
         }
     }
 }

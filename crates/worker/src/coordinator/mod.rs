@@ -332,7 +332,7 @@ impl Coordinator {
         let health = GroupHealth {
             live_members: std::array::from_fn(|member| live_members.contains(member as u8)),
             guests: self.committee.list_guests(),
-            production_blocks_per_second: self.committee.get_blocks_per_second(),
+            production_blocks_per_second: self.committee.get_blocks_per_second(context.get_now()),
             discarded_block_count: self.stock.discarded_block_count,
             seed_table_id: get_table_id(context.id.member).filter(|&id| {
                 live_members
