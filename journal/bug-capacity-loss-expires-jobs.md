@@ -7,7 +7,10 @@ real processes had 99.5 to 100% successes.
 
 **Cause.** The window follows the remembered peak throughput, which decays over seconds.
 
-**Fix.** Not fixed yet, and no fix was tried.
+**Fix.** Under overload, the leader predicts the backlog from the throughput of the last 500 ms, if that is lower.
 
-**Test.** `jobs_that_are_admitted_during_a_loss_of_capacity_finish` in `crates/admission/tests/overload/known_bugs.rs` is expected to fail. The overload of a
-few groups of a shard has no test.
+**Test.** `jobs_that_are_admitted_during_a_loss_of_capacity_finish`, in which 1.3% expired before.
+
+**What remains.** On real processes whose overloaded workers lose two thirds of one core, 97.5% succeeded in one run before the fix, and 92.1% in one after, on a machine whose speed varied.
+So no gain is shown there. Most of those jobs were submitted around the moment of the loss. A live job cannot be refused any more, and 1.2 s of work then takes 3.6 s.
+That case and the overload of a few groups of a shard have no test of their own.

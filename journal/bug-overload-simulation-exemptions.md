@@ -5,9 +5,12 @@
 **Symptom.** With ledger links at 25 Mbit/s and timeouts of 60 s, the run exceeds the simulator's limit on messages. The tests also run one seed, and exempt
 jobs that are not saved in the first 6 s.
 
-**Cause.** Not isolated.
+**Causes.** While any result was provisional, the leader requested a tick after each applied entry. On full links one always is, so the ticks in flight multiplied.
+The exempted jobs waited 2 s behind the copies of the cold start.
 
-**Fix.** Not fixed yet, and no fix was tried.
+**Fix.** While a tick is in flight, only a newer result or a timeout requests another. An agent [limits its own open submissions](bug-simultaneous-burst.md#full-ledger-links). The exemption is deleted.
 
-**Test.** `overload_of_faster_ledger_links_with_the_longest_timeout_is_refused` in `crates/simulator/tests/overload.rs` is expected to fail. The other omitted
-case, full worker links at the default timeout, passes as `overload_of_the_triples_is_refused`.
+**Tests.** `overload_of_faster_ledger_links_with_the_longest_timeout_is_refused` no longer hits the limit. `overload_of_the_ledger_links_is_refused` runs three seeds; the third failed without
+the agent's limit. The other cases run one seed, and the goodput is still measured over 18 s, since batches of triples finish together.
+
+**Cost.** The first test now runs to its end, which took five minutes of one busy core.

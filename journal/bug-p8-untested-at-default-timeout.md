@@ -6,7 +6,6 @@
 
 **Cause.** Such a test fails on a busy machine.
 
-**Fix.** Not fixed yet, and no fix was tried.
+**Fix.** `tests/test_load.py` requires P8 at 3 s with a dead member in each group, with a slow one, and on full ledger links. `scripts/test` runs it when no other test runs.
 
-**Test.** `test_admitted_jobs_meet_the_default_timeout_on_a_full_link[ledger_links]` in `tests/known_bugs/test_load.py` is expected to fail. It runs that case
-again, and passed in two of two runs. The mark is not strict, so CI reports a miss without failing.
+**Reliability.** On four cores, the first two cases had every job on time in two runs each, the slowest after 0.96 s. The third had one late job in five runs of about 575, where each run allows five.

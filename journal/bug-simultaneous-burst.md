@@ -35,8 +35,8 @@ Their steady overload carried 74, 78 and 92 jobs/s, and one run before the fix 7
 One response in wire version 5; an older agent gets `Overloaded`. A burst on a shard whose capacity is far above its recent load starts at 34 jobs for each group,
 and the rest waits for a heartbeat or gets 429. A repeated submission copies its inputs again.
 
-## What remains
+## Full ledger links
 
-The excess is refused only after its collection and its copies. In the model, with the ledger's links as one first-come queue, those copies delay the jobs that were admitted
-before, and 6% of a run's admitted jobs expire. `simultaneous_burst_on_full_ledger_links_expires_no_admitted_job` is expected to fail. A fix needs a
-request for credits that does not wait for a heartbeat.
+The leader refuses the excess only after its collection and its copies. In the model, those copies delayed the jobs that were admitted before, and 6% of a run's admitted jobs expired.
+No rule at the leader changed that. An agent now always applies its own window to its submissions, from 14 on. It grows as they end, so one bank still takes the spare window without a heartbeat.
+`simultaneous_burst_on_full_ledger_links_expires_no_admitted_job` failed before. The cost: one bank's burst on an idle agent starts with 14 checks, and about doubles in each collection time.

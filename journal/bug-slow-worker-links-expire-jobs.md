@@ -4,9 +4,13 @@
 
 **Symptom.** Under overload on real processes, 86 to 95% of the admitted jobs succeeded.
 
-**Cause.** Not isolated. Earlier runs showed groups that evict their healthy members in turn, when no link carries a batch in time.
+**Causes.** A group reported its production from the times between finished batches. Batches on a full link finish together after seconds, so the leader admitted jobs against a
+rate that no longer existed. Also, the queue forms at one link, whose heartbeats are then late, and that healthy member is replaced. This is the contradiction in the manual's claim that overload evicts nobody.
 
-**Fix.** Not fixed yet, and no fix was tried.
+**Fix, of the first cause.** The report uses each batch's age over the batches that ran at its start, and an unfinished batch counts at once.
 
-**Test.** `test_admitted_jobs_meet_the_default_timeout_on_a_full_link[worker_links]` in `tests/known_bugs/test_load.py` is expected to fail. One of two runs
-showed the bug, and seed 0 of the shard simulator did not.
+**Result.** One run before had 94.8% on time. Three after had 100%, 97.6% and 97.7%. In the last, whose logs were read, every expiry followed a replacement.
+
+**What remains.** The replacements. No fix was built: from inside a group, the first of five equal links to fill looks like one slow link.
+
+**Test.** `test_admitted_jobs_meet_the_default_timeout_on_full_worker_links` in `tests/test_load.py` is expected to fail.

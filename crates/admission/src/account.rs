@@ -18,6 +18,8 @@ use crate::{
 /// What the largest bank offers in one target delay at the design's peak. It is an agent's limit before
 /// the first response, and the least for which it sizes its queue, since a limit grows with the load.
 const ASSUMED_LIMIT_JOB_COUNT: f64 = 128.0;
+/// The submissions that an agent starts without any proof of throughput: the headroom of a cold window.
+const INITIAL_HELD_JOB_COUNT: u64 = 14;
 
 /// A queued job. The queue is in the order of `expires_at`, so a short timeout overtakes a long one.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -201,10 +203,13 @@ impl<T> CreditAccount<T> {
             .then(|| Duration::from_millis(hold_ms as u64))
     }
 
+    /// Every bank's credits include the whole spare window, so a burst also waits for this agent's own
+    /// submissions to end. That takes no heartbeat, and bounds what many banks start at once.
     fn has_credit(&self) -> bool {
-        let fits_own_window =
-            || (self.held_cost as f64) < self.window.compute_size(1, self.job_cost.into());
+        let is_initial = self.held_cost < INITIAL_HELD_JOB_COUNT * u64::from(self.job_cost)
+            && self.find_own_delay().is_none();
         self.held_cost + self.saved_cost < self.credits.available_cost.into()
-            && (self.find_own_delay().is_none() || fits_own_window())
+            && (is_initial
+                || (self.held_cost as f64) < self.window.compute_size(1, self.job_cost.into()))
     }
 }

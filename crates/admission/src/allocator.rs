@@ -22,6 +22,8 @@ const UPDATE_INTERVAL_MS: u64 = 50;
 const MAX_SAMPLE_MS: f64 = 2.0 * TARGET_DELAY_MS;
 /// The default timeout. A job with more time gets no longer backlog, which would take the others' credits.
 const MAX_BACKLOG_MS: f64 = 3000.0;
+/// The round trips from a job's admission to its result.
+const ROUND_TRIPS_PER_JOB: f64 = 8.0;
 
 /// A job that has reached its terminal state.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -82,6 +84,8 @@ struct Bank {
     usage_cost: f64,
     /// As of the last division.
     live_cost: f64,
+    /// The shortest time between two heartbeats of an agent, beyond the leader's hold.
+    min_round_trip_ms: Option<u64>,
 }
 
 impl Bank {
@@ -143,6 +147,8 @@ pub struct Allocator {
     /// The results of the last division.
     mean_job: MeanJob,
     group_count: u32,
+    /// The part of a live job's time that the unloaded network explains.
+    network_delay_ms: f64,
     window_cost: f64,
     level_cost: f64,
     is_supply_short: bool,
@@ -175,7 +181,12 @@ impl Allocator {
             MAX_SAMPLE_MS.min(demand.mean_hold_ms.into()),
         );
         let bank = self.banks.entry(agent.bank).or_default();
-        bank.demands.insert(agent.index, (demand, now));
+        let round_trip_ms = (bank.demands.insert(agent.index, (demand, now)))
+            .and_then(|(_, time)| now.get_ms_since(time).checked_sub(HEARTBEAT_INTERVAL_MS));
+        bank.min_round_trip_ms = round_trip_ms
+            .into_iter()
+            .chain(bank.min_round_trip_ms)
+            .min();
     }
 
     /// Returns the credits for the response to the heartbeat of `agent`.
@@ -206,7 +217,7 @@ impl Allocator {
     /// thirds of its time. `proposed_count` admitted jobs are not live yet.
     ///
     /// Each bank's credits include all of the spare window, so only this bounds a simultaneous burst.
-    /// One window always passes: the recent throughput of an idle shard is far below its capacity.
+    /// One window passes if results prove it: an idle shard's throughput is far below its capacity.
     /// Without any heartbeat there are no credits, and no window to exceed.
     pub fn check_backlog(
         &mut self,
@@ -222,6 +233,10 @@ impl Allocator {
         if now.get_ms_since(self.divided_at) as f64 >= MEMORY_MS {
             self.divide_window(shard, now);
         }
+        self.advance_time(now);
+        if !self.is_capacity_proven(cutoff, proposed_count, shard, now) {
+            return false;
+        }
         let can_finish = |live_count: usize, cutoff: Timestamp| {
             let time_ms = MAX_BACKLOG_MS.min(cutoff.get_ms_since(now) as f64) / MARGIN_FACTOR;
             let job_cost = self.mean_job.cost;
@@ -232,6 +247,27 @@ impl Allocator {
         can_finish(live_cutoffs.len(), cutoff)
             || (iter::once(cutoff).chain(live_cutoffs).enumerate())
                 .all(|(count, live_cutoff)| can_finish(count, live_cutoff.max(cutoff)))
+    }
+
+    /// Returns whether the recent results prove that a job with `cutoff` can finish in two thirds of its
+    /// time. A group runs its leases together, so the job overtakes only those with long timeouts.
+    fn is_capacity_proven(
+        &self,
+        cutoff: Timestamp,
+        proposed_count: usize,
+        shard: &impl ShardLoad,
+        now: Timestamp,
+    ) -> bool {
+        let max_cutoff = cutoff.max(now.add_ms(MAX_BACKLOG_MS as u64));
+        let live_count = (shard.list_cutoffs().take_while(|&time| time <= max_cutoff)).count();
+        let proven_cost = self.window.compute_proven_cost(
+            self.group_count,
+            self.mean_job.cost,
+            cutoff.get_ms_since(now) as f64 / MARGIN_FACTOR,
+            self.network_delay_ms,
+            self.is_overloaded(),
+        );
+        (live_count + proposed_count) as f64 * self.mean_job.cost <= proven_cost
     }
 
     /// Returns the time that a job needs from now to its cut-off. It is 0 unless the shard is overloaded.
@@ -320,6 +356,19 @@ impl Allocator {
         }
     }
 
+    /// Uses the median bank. Without any measurement, the network may be arbitrarily slow.
+    fn estimate_network_delay_ms(&self) -> f64 {
+        let mut round_trips_ms = Vec::from_iter(
+            self.banks
+                .values()
+                .filter_map(|bank| bank.min_round_trip_ms),
+        );
+        round_trips_ms.sort_unstable();
+        (round_trips_ms.get(round_trips_ms.len() / 2)).map_or(f64::INFINITY, |&time_ms| {
+            ROUND_TRIPS_PER_JOB * time_ms as f64
+        })
+    }
+
     fn divide_window(&mut self, shard: &impl ShardLoad, now: Timestamp) {
         self.advance_time(now);
         if now.get_ms_since(self.divided_at) < UPDATE_INTERVAL_MS {
@@ -333,6 +382,7 @@ impl Allocator {
         let supplied_job_count =
             supply.stock_block_count as f64 / job.block_count + supply.leased_count as f64;
         self.group_count = supply.group_count;
+        self.network_delay_ms = self.estimate_network_delay_ms();
         let size = self.window.compute_size(supply.group_count, job.cost);
         self.window_cost = size.min(supplied_job_count * job.cost);
         self.is_supply_short = self.window_cost < size;

@@ -40,6 +40,13 @@ pub fn compute_max_wait(timeout: Duration) -> Duration {
     timeout * 2 / 5
 }
 
+/// Returns the leader's waits between its checks of a backlog, for a job with `remaining_time`. The first
+/// results of a burst often prove the capacity for the rest, which then need not be submitted again.
+pub fn list_backlog_waits(remaining_time: Duration) -> impl Iterator<Item = Duration> {
+    let total_time = compute_max_wait(remaining_time).min(BACKLOG_RETRY_DELAY);
+    [8, 8, 4, 2].map(|divisor| total_time / divisor).into_iter()
+}
+
 /// A contributor costs about a sixtieth of the CPU time of a default job's blocks.
 const CONTRIBUTOR_COST: u64 = 5;
 /// About that of a default check of 60 banks. It is assumed until jobs have been seen.

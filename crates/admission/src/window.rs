@@ -13,6 +13,8 @@ const THROUGHPUT_SMOOTHING_MS: f64 = 2.0 * SMOOTHING_MS;
 /// The headroom of each group over the shortest delay: two thirds of the design's peak rate. With
 /// less, a cold shard on a slow network refuses the peak. With more, a small cold one expires jobs.
 const HEADROOM_JOBS_PER_SECOND: f64 = 17.0;
+/// The rate of each group that needs no evidence.
+const MIN_JOBS_PER_SECOND: f64 = 1.0;
 /// The shortest delay that is assumed before the first result, and after an idle period.
 const MAX_HEADROOM_MS: f64 = 800.0;
 
@@ -25,6 +27,8 @@ pub struct Window {
     /// In cost per millisecond.
     throughput: f64,
     peak_throughput: f64,
+    /// The throughput over [`SMOOTHING_MS`].
+    current_throughput: f64,
     /// The shortest recent credit time.
     headroom_ms: f64,
 }
@@ -34,6 +38,7 @@ impl Default for Window {
         Self {
             throughput: 0.0,
             peak_throughput: 0.0,
+            current_throughput: 0.0,
             headroom_ms: MAX_HEADROOM_MS,
         }
     }
@@ -44,6 +49,7 @@ impl Window {
     pub fn record_result(&mut self, cost: u32, delay_ms: f64) {
         self.throughput += f64::from(cost) / THROUGHPUT_SMOOTHING_MS;
         self.peak_throughput = self.peak_throughput.max(self.throughput);
+        self.current_throughput += f64::from(cost) / SMOOTHING_MS;
         self.headroom_ms = self.headroom_ms.min(compute_credit_time_ms(delay_ms));
     }
 
@@ -51,6 +57,7 @@ impl Window {
     pub fn advance_time(&mut self, elapsed_ms: f64, may_have_queue: bool) {
         self.throughput *= compute_decay(elapsed_ms, THROUGHPUT_SMOOTHING_MS);
         self.peak_throughput *= compute_decay(elapsed_ms, MEMORY_MS);
+        self.current_throughput *= compute_decay(elapsed_ms, SMOOTHING_MS);
         if !may_have_queue {
             let increase_ms = MAX_HEADROOM_MS * elapsed_ms / MEMORY_MS;
             self.headroom_ms = MAX_HEADROOM_MS.min(self.headroom_ms + increase_ms);
@@ -74,6 +81,29 @@ impl Window {
     pub fn predict_finished_cost(&self, group_count: u32, job_cost: f64, time_ms: f64) -> f64 {
         let assumed_rate = f64::from(group_count) * HEADROOM_JOBS_PER_SECOND * job_cost;
         self.get_cost_per_second().max(assumed_rate) * time_ms / 1000.0
+    }
+
+    /// Returns the live cost that the results prove `group_count` groups to finish in `time_ms`, with jobs
+    /// of `job_cost`. The headroom for `network_delay_ms` is in no queue, and so needs no proof.
+    ///
+    /// Below overload, each throughput is a lower bound on the capacity. If the shard `is_overloaded`,
+    /// a higher one than the other is outdated, or a burst of results.
+    pub fn compute_proven_cost(
+        &self,
+        group_count: u32,
+        job_cost: f64,
+        time_ms: f64,
+        network_delay_ms: f64,
+        is_overloaded: bool,
+    ) -> f64 {
+        let unit_rate = f64::from(group_count) * job_cost / 1000.0;
+        let throughput = match is_overloaded {
+            true => self.current_throughput.min(self.peak_throughput),
+            false => self.current_throughput.max(self.peak_throughput),
+        };
+        let headroom_ms = (self.headroom_ms).min(compute_credit_time_ms(network_delay_ms));
+        throughput.max(MIN_JOBS_PER_SECOND * unit_rate) * time_ms
+            + HEADROOM_JOBS_PER_SECOND * unit_rate * headroom_ms
     }
 
     /// Returns the highest recent throughput.

@@ -206,8 +206,7 @@ async fn run_overload(world: Arc<World>, conditions: OverloadConditions, capacit
 }
 
 /// Offers Poisson arrivals at `jobs_per_second` for the whole run, and returns how many were not
-/// saved. One exception is not counted: in the warm-up, a job can get its credit and then pass its
-/// cut-off in the queue of the cold start.
+/// saved.
 async fn offer_jobs(world: Arc<World>, agent: Agent, jobs_per_second: f64, timeout_ms: u64) -> u64 {
     let pool = Arc::new(CreditPool::default());
     (world.scheduler).spawn_task(None, send_heartbeats(agent.clone(), pool.clone()));
@@ -229,7 +228,7 @@ async fn offer_jobs(world: Arc<World>, agent: Agent, jobs_per_second: f64, timeo
             .submit_once(world.draw_job(agent.bank, remaining_ms, None))
             .await;
         credit.release(is_saved);
-        !is_saved && delay.as_millis() >= WARM_UP_MS.into()
+        !is_saved
     };
     let refusals = join_all(delays.into_iter().map(submit_job)).await;
     refusals.into_iter().map(u64::from).sum()

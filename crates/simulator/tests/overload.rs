@@ -3,12 +3,16 @@
 use bulwark_simulator::{Bottleneck, OverloadConditions, run_overload_seed};
 
 fn run_conditions(bottleneck: Bottleneck, load_factor: f64, timeout_ms: u64) {
+    run_seed(0, bottleneck, load_factor, timeout_ms);
+}
+
+fn run_seed(seed: u64, bottleneck: Bottleneck, load_factor: f64, timeout_ms: u64) {
     let conditions = OverloadConditions {
         bottleneck,
         load_factor,
         timeout_ms,
     };
-    let summary = run_overload_seed(0, conditions);
+    let summary = run_overload_seed(seed, conditions);
     assert!(
         summary.refused_count > 0 && summary.succeeded_count > 200,
         "{summary:?}"
@@ -17,7 +21,9 @@ fn run_conditions(bottleneck: Bottleneck, load_factor: f64, timeout_ms: u64) {
 
 #[test]
 fn overload_of_the_ledger_links_is_refused() {
-    run_conditions(Bottleneck::LedgerLinks, 4.0, 3000);
+    for seed in 0..3 {
+        run_seed(seed, Bottleneck::LedgerLinks, 4.0, 3000);
+    }
 }
 
 #[test]
@@ -40,9 +46,7 @@ fn overload_of_the_worker_cpus_is_refused() {
     run_conditions(Bottleneck::WorkerCpus, 2.0, 3000);
 }
 
-/// TEST2.
 #[test]
-#[should_panic(expected = "liveness: message storm")]
 fn overload_of_faster_ledger_links_with_the_longest_timeout_is_refused() {
     run_conditions(Bottleneck::FastLedgerLinks, 4.0, 60_000);
 }

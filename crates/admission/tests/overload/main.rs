@@ -413,9 +413,7 @@ fn simultaneous_burst_of_many_banks_expires_no_admitted_job() {
     }
 }
 
-/// See `journal/bug-simultaneous-burst.md`.
 #[test]
-#[should_panic(expected = "admitted jobs expire")]
 fn simultaneous_burst_on_full_ledger_links_expires_no_admitted_job() {
     check_simultaneous_burst(Bottleneck::LedgerLink);
 }
@@ -433,4 +431,73 @@ fn burst_with_a_short_timeout_within_the_window_is_not_refused() {
         ..build_peak_scenario(60)
     });
     assert_all_on_time("short timeouts", jobs.iter());
+}
+
+/// Returns the percentage of the admitted jobs of `scenario` that expire.
+fn measure_expired_percent(scenario: &Scenario) -> f64 {
+    let summary = summarize_jobs(run_scenario(scenario).iter());
+    println!("{:?}: {summary:?}", scenario.bottleneck);
+    100.0 * summary.expired_count as f64 / (summary.expired_count + summary.on_time_count) as f64
+}
+
+#[test]
+fn cold_shard_with_a_low_capacity_and_a_slow_network_finishes_its_admitted_jobs() {
+    for bottleneck in BOTTLENECKS {
+        for capacity in [CAPACITY / 5.0, CAPACITY / 10.0] {
+            let percent = measure_expired_percent(&Scenario {
+                bottleneck,
+                capacity,
+                loads: vec![build_load(4.0 * capacity, 3000)],
+                ..build_peak_scenario(400)
+            });
+            assert!(
+                percent <= 1.0,
+                "over 1% of the admitted jobs expire: {percent:.1}%"
+            );
+        }
+    }
+}
+
+#[test]
+fn jobs_that_are_admitted_during_a_loss_of_capacity_finish() {
+    for bottleneck in BOTTLENECKS {
+        let percent = measure_expired_percent(&Scenario {
+            bottleneck,
+            slowdown: Some((5000, 3.0)),
+            ..build_peak_scenario(60)
+        });
+        assert!(
+            percent <= 1.0,
+            "over 1% of the admitted jobs expire: {percent:.1}%"
+        );
+    }
+}
+
+/// Thirty of the first jobs stay live, which is more than the later load proves.
+#[test]
+fn stuck_jobs_with_long_timeouts_cause_no_refusal_while_they_are_live() {
+    let jobs = run_scenario(&Scenario {
+        group_count: 2,
+        loads: vec![
+            Load {
+                bank: Some(7),
+                period_ms: 0..6000,
+                ..build_load(100.0, 60_000)
+            },
+            Load {
+                bank: Some(0),
+                period_ms: 45_000..50_000,
+                ..build_load(2.0, 3000)
+            },
+        ],
+        pause_ms: 0..70_000,
+        ..build_peak_scenario(60)
+    });
+    let summary = summarize_jobs(jobs.iter());
+    assert!(summary.expired_count >= 25, "{summary:?}");
+    let summary = summarize_jobs(jobs.iter().filter(|job| job.timeout_ms == 3000));
+    assert_eq!(
+        summary.on_time_count + summary.expired_count,
+        summary.offered_count
+    );
 }

@@ -4,14 +4,14 @@
 //! The bottleneck is one first-come queue, which a job visits before the ledger, after it, or both.
 
 use std::{
-    collections::{BTreeMap, BTreeSet},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     ops::Range,
     time::{Duration, Instant},
 };
 
 use bulwark_admission::{
     Allocator, BACKLOG_RETRY_DELAY, CreditAccount, Decision, EndedJob, ShardLoad, Supply, Ticket,
-    compute_job_cost, compute_max_wait,
+    compute_job_cost, compute_max_wait, list_backlog_waits,
 };
 use bulwark_protocol::{
     heartbeat::HEARTBEAT_INTERVAL_MS,
@@ -103,6 +103,8 @@ pub struct Job {
     credited_at_ms: u64,
     saved_at_ms: u64,
     is_collected: bool,
+    /// The leader's remaining waits for the backlog, while it holds the submission.
+    backlog_waits: Option<VecDeque<Duration>>,
 }
 
 #[derive(Clone, Copy)]
@@ -227,6 +229,7 @@ fn draw_jobs(scenario: &Scenario, rng: &mut ChaCha8Rng) -> Vec<Job> {
                 credited_at_ms: 0,
                 saved_at_ms: 0,
                 is_collected: false,
+                backlog_waits: None,
             });
             time_ms -= (1.0 - rng.random::<f64>()).ln() * 1000.0 / load.jobs_per_second;
         }
@@ -434,11 +437,24 @@ impl Model<'_> {
     fn submit_job(&mut self, index: usize, allocator: &mut Allocator) {
         let cutoff_ms = self.get_deadline_ms(index) - SKEW_BOUND_MS;
         let is_saved = self.now_ms + u64::from(allocator.get_required_ledger_time_ms()) < cutoff_ms;
+        let is_backlogged = is_saved
+            && !allocator.check_backlog(Timestamp(cutoff_ms), 0, self, Timestamp(self.now_ms));
+        if is_backlogged
+            && let Some(wait) = (self.jobs[index].backlog_waits)
+                .get_or_insert_with(|| {
+                    list_backlog_waits(Duration::from_millis(cutoff_ms - self.now_ms)).collect()
+                })
+                .pop_front()
+        {
+            let time_ms = self.now_ms + wait.as_millis() as u64;
+            return self.schedule_event(time_ms, Event::Submission(index));
+        }
+        self.jobs[index].backlog_waits = None;
         self.release_credit(index, is_saved);
         if !is_saved {
             return self.end_job(index, Outcome::Discarded);
         }
-        if !allocator.check_backlog(Timestamp(cutoff_ms), 0, self, Timestamp(self.now_ms)) {
+        if is_backlogged {
             let (job, retry_ms) = (
                 &self.jobs[index],
                 self.now_ms + BACKLOG_RETRY_DELAY.as_millis() as u64,

@@ -1,6 +1,8 @@
 //! Submission: the idempotency check, admission and the proposal.
 
-use bulwark_admission::RETRY_AFTER_MS;
+use std::time::Duration;
+
+use bulwark_admission::{RETRY_AFTER_MS, list_backlog_waits};
 use bulwark_protocol::{
     INPUT_COPY_COUNT,
     ids::BankId,
@@ -121,7 +123,6 @@ impl Ledger {
         let digest = job.compute_digest();
         let holder_mask = self.wait_for_holders(digest, stored_mask).await;
         tracing::debug!(target: "timeline", job = %job.header.job_id, "inputs stored");
-        let now = self.wait_for_leader_time().await?;
         let logged_job = LoggedJob::new(
             job,
             Some(InputLocation {
@@ -135,7 +136,7 @@ impl Ledger {
             byte_count: logged_job.byte_count,
             cutoff: (job.header.deadline).subtract_ms(settings.clock_skew_bound_ms),
         };
-        let guard = match self.admit_job(request, now) {
+        let guard = match self.admit_job(request).await? {
             Ok(guard) => guard,
             Err(refusal) => return Ok(Some(build_refusal_response(refusal))),
         };
@@ -175,14 +176,24 @@ impl Ledger {
         }
     }
 
-    fn admit_job(
+    /// Waits briefly for a backlog to shrink.
+    async fn admit_job(
         &self,
         request: AdmissionRequest<'_>,
-        now: Timestamp,
-    ) -> Result<ReservationGuard<'_>, Refusal> {
-        let core = &mut *self.shared.core.lock();
-        core.admission.admit_job(&core.state, request, now)?;
-        Ok(ReservationGuard(&self.shared, request.byte_count))
+    ) -> Result<Result<ReservationGuard<'_>, Refusal>, RequestError> {
+        let mut now = self.wait_for_leader_time().await?;
+        let mut waits = list_backlog_waits(Duration::from_millis(request.cutoff.get_ms_since(now)));
+        loop {
+            let result = {
+                let core = &mut *self.shared.core.lock();
+                core.admission.admit_job(&core.state, request, now)
+            };
+            let (Err(Refusal::Backlog), Some(wait)) = (result, waits.next()) else {
+                return Ok(result.map(|()| ReservationGuard(&self.shared, request.byte_count)));
+            };
+            tokio::time::sleep(wait).await;
+            now = self.wait_for_leader_time().await?;
+        }
     }
 
     /// Returns the response to a job that has just been saved, after which no error may claim that

@@ -1,1 +1,0 @@
-"""Open bugs. Each test checks the promised behaviour, and is expected to raise `KnownBugError`."""
