@@ -12,5 +12,6 @@ The exempted jobs waited 2 s behind the copies of the cold start.
 
 **Tests.** `overload_of_faster_ledger_links_with_the_longest_timeout_is_refused` no longer hits the limit. `overload_of_the_ledger_links_is_refused` runs three seeds; the third failed without
 the agent's limit. The other cases run one seed, and the goodput is still measured over 18 s, since batches of triples finish together.
+The simulated banks now submit a `Backlogged` job again, as agents do. Without that, the smaller cold backlog cost the small bank one job on full worker links.
 
 **Cost.** The first test now runs to its end, which took five minutes of one busy core.
