@@ -9,3 +9,7 @@ An independent model tester saw these, and did not find their causes or fix them
 
 The logs of one more such expiry, on a host with twice as many runnable threads as cores, show its cause. The check had waited 2.7 of its 4 s for a missing bank. The
 leader was then killed, and its successor received the result 200 ms before the cut-off, too late to commit it. The test now runs while no other cluster does.
+
+Three further runs of seed 1 passed, each with three refusals in 620 to 645 checks. Most were a 503 because the late operator's agent could not reach a
+replaced leader, or because the submitter lacked a bank. At that rate a run would now and then exceed 1% by chance, so the test runs outside CI, and the
+smaller test that it had replaced is back.

@@ -7,6 +7,7 @@ use bulwark_protocol::{
     document::{ClusterStatus, DocumentState, JobDocument},
     ids::{BankId, GroupId, NodeId},
 };
+use rand::{SeedableRng, rngs::StdRng, seq::SliceRandom};
 use serde_json::Value;
 
 use crate::{
@@ -15,7 +16,7 @@ use crate::{
     support::{
         QUERY_COUNT, TIMEOUT, Workspace, build_small_options, connect_desk,
         desk::{Desk, assert_approved, build_request},
-        fetch_readiness, parse_node, wait_for_fault, wait_until,
+        fetch_readiness, parse_node, run_successfully, wait_for_fault, wait_until,
     },
 };
 
@@ -405,4 +406,149 @@ async fn an_agent_that_lacks_the_leader_is_missing_from_a_new_group_and_shard() 
         groups.is_empty()
     })
     .await;
+}
+
+const OPERATOR_COUNT: u16 = 10;
+
+/// Installs revisions in a random order of the operators, each of which has an agent and a worker.
+struct Rollout<'a> {
+    cluster: &'a LocalCluster,
+    operators: Vec<BankId>,
+    rng: StdRng,
+}
+
+impl Rollout<'_> {
+    fn get_operator(&self, node: NodeId) -> BankId {
+        let number = match node {
+            NodeId::Agent(id) => id.bank.0,
+            NodeId::Ledger(id) => 2 * u16::from(id.replica),
+            NodeId::Worker(id) => {
+                self.cluster
+                    .get_topology()
+                    .get_worker(id)
+                    .unwrap()
+                    .operator
+                    .0
+            }
+        };
+        BankId(number % OPERATOR_COUNT)
+    }
+
+    /// Has the operators install the newest revision, in three steps.
+    async fn install_revision(&mut self) {
+        self.operators.shuffle(&mut self.rng);
+        for operators in self.operators.rchunks(4).rev() {
+            install_selectively(self.cluster, |&node| {
+                operators.contains(&self.get_operator(node))
+            })
+            .await;
+        }
+    }
+
+    async fn revise_topology(&mut self, arguments: &str) {
+        run_authority(self.cluster, arguments).await;
+        self.install_revision().await;
+    }
+
+    async fn restart_leader(&self) {
+        let desk = Desk::new(
+            self.cluster
+                .get_manifest()
+                .get_bank(self.operators[0])
+                .unwrap(),
+        );
+        let leader = find_leader(&desk).await;
+        self.cluster.stop_process(leader).await;
+        start_process(self.cluster, leader).await;
+    }
+
+    async fn run_all_changes(&mut self) {
+        let cluster = self.cluster;
+        // This operator also has a replica. It installs nothing before the rotation, which needs everyone.
+        let late_operator = self.operators.remove(4);
+        fs::write(
+            cluster.get_directory().join("fee.toml"),
+            "process = []\nsettings.fee_cents = 40",
+        )
+        .unwrap();
+        for arguments in [
+            "configure --plan fee.toml",
+            "remove bank-10",
+            "drain 1",
+            "resume 1",
+        ] {
+            self.revise_topology(arguments).await;
+        }
+        cluster.kill_process(parse_node("bank:bank-10")).unwrap();
+        self.restart_leader().await;
+        let [worker, agent] = ["worker:1:2", "bank:bank-11"].map(parse_node);
+        publish_replacement(cluster, worker).await;
+        self.install_revision().await;
+        start_process(cluster, worker).await;
+        publish_new_bank(cluster, agent).await;
+        install_selectively(cluster, |&node| node == agent).await;
+        cluster.spawn_process(agent).unwrap();
+        self.install_revision().await;
+        self.restart_leader().await;
+
+        self.operators.push(late_operator);
+        let arguments = "rotate root-secret --requests requests bank-01";
+        let request = run_successfully(cluster.get_directory(), arguments).await;
+        for step in [&format!("begin {request}"), "switch"] {
+            self.revise_topology(&format!("rotate {step}")).await;
+        }
+    }
+}
+
+#[tokio::test]
+async fn every_saved_job_succeeds_while_operators_install_revisions_in_random_order() {
+    let workspace = Workspace::acquire().await;
+    let options = ClusterOptions {
+        bank_count: OPERATOR_COUNT + 1,
+        ..build_small_options()
+    };
+    let cluster = workspace.start_cluster(options).await;
+    let banks = &cluster.get_manifest().banks[..OPERATOR_COUNT.into()];
+    let desks = Vec::from_iter(banks.iter().map(Desk::new));
+    let mut rollout = Rollout {
+        cluster: &cluster,
+        operators: (0..OPERATOR_COUNT).map(BankId).collect(),
+        rng: StdRng::seed_from_u64(1),
+    };
+    let (mut success_count, mut refusals) = (0, Vec::new());
+    let run_checks = async {
+        for (number, desk) in (0..).zip(&desks).cycle() {
+            let admin_url = cluster
+                .get_process(NodeId::Agent(BankId(number).into()))
+                .unwrap()
+                .admin_url;
+            let is_ready = async || fetch_readiness(&admin_url).await == Some(true);
+            if !is_ready().await {
+                continue;
+            }
+            let (key, request) = generate_check();
+            let response = desk.build_submission(&key, &request).send().await.unwrap();
+            if response.status() == 202 {
+                let job_id = response.json::<JobDocument>().await.unwrap().job_id;
+                let document = desk.wait_until_terminal(job_id).await;
+                assert_eq!(document.state, DocumentState::Succeeded, "{document:?}");
+                success_count += 1;
+            } else if is_ready().await {
+                refusals.push(response.text().await.unwrap());
+            }
+        }
+    };
+    tokio::select! {
+        () = run_checks => {}
+        () = rollout.run_all_changes() => {}
+    }
+    eprintln!("{success_count} verdicts, and these refusals by ready agents: {refusals:#?}");
+    assert!(success_count > 99 * refusals.len());
+    for desk in &desks {
+        let document = wait_for_missing_banks(desk, &[]).await;
+        assert_eq!(
+            (document.fee_cents, document.contributors.unwrap().len()),
+            (40, 11)
+        );
+    }
 }

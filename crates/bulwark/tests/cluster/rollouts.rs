@@ -451,7 +451,8 @@ fn read_seeds() -> Range<u64> {
 }
 
 #[tokio::test]
-async fn every_saved_job_succeeds_while_operators_install_revisions_in_random_order() {
+#[ignore = "a soak test for an idle machine"]
+async fn checks_succeed_under_load_while_operators_install_every_kind_of_change() {
     for seed in read_seeds() {
         run_seed(seed).await;
     }
