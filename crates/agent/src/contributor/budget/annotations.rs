@@ -6,9 +6,8 @@ use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::{
-    BucketKey, BudgetError,
+    BucketKey,
     bucket::{Bucket, ChargeState, JobCharge, Level},
-    chain::ChainedBuckets,
 };
 use crate::config::QueryBudgetConfig;
 
@@ -84,19 +83,15 @@ impl Content for PeakOrigin {
 }
 
 impl PeakLevel {
-    /// Reads the record of `reduced_key`, and converts it to the format with `format_hash`.
-    pub fn load(
-        buckets: &ChainedBuckets,
-        reduced_key: &BucketKey,
-        format_hash: Option<u32>,
-    ) -> Result<Self, BudgetError> {
-        let mut peak: Self = buckets.read_annotation(reduced_key)?.unwrap_or_default();
+    /// Converts a stored record, if there is one, to the format with `format_hash`.
+    pub fn from_record(record: Option<Self>, format_hash: Option<u32>) -> Self {
+        let mut peak = record.unwrap_or_default();
         if peak.content.format_hash != format_hash {
             peak.content.format_hash = format_hash;
             peak.content.former_peak =
                 (peak.level.query_count > 0.0).then_some((peak.content.key_hash, peak.level));
         }
-        Ok(peak)
+        peak
     }
 
     /// The bucket that reached the level inherits nothing, so that its charges stay refundable.

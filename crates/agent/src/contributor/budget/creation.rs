@@ -127,7 +127,8 @@ fn count_query(
     ]
     .map(|digest| build_bucket_key(record.submitter, digest));
     let mut bucket = buckets.read_bucket(&key)?.unwrap_or_default();
-    let mut peak = PeakLevel::load(buckets, &reduced_key, record.format_hash)?;
+    let mut peak =
+        PeakLevel::from_record(buckets.read_annotation(&reduced_key)?, record.format_hash);
     let earlier_count = [bucket.base, peak.get_inherited_level(&key)]
         .map(|level| level.drain_until(floor.time, config).query_count)
         .into_iter()

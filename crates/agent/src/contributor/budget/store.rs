@@ -141,7 +141,10 @@ impl Store {
             query,
             floor.time,
         )?;
-        let mut peak = PeakLevel::load(&self.buckets, &query.reduced_key, query.format_hash)?;
+        let mut peak = PeakLevel::from_record(
+            self.buckets.read_annotation(&query.reduced_key)?,
+            query.format_hash,
+        );
         let inherited = (peak.get_inherited_level(&query.key)).drain_until(floor.time, self.config);
         let query_count = floor.query_count.max(inherited.query_count);
         let has_share = floor.query_count + 1.0 <= f64::from(self.config.max_query_count);
