@@ -12,11 +12,10 @@ answers that commit an entry so correct the time before the next entry certifies
 A sender subtracts its unconfirmed gaps. In a first attempt it sent no time during one, so a short stall of both followers disabled the bound.
 
 **Limit.** If both followers also stall during the pause, ledger time lags by their stalls until three clocks agree. The three replicas see the same
-as when both followers' clocks step forward, so they cannot correct that.
+as when both followers' clocks step forward, so they cannot correct that. The cluster test then counts as an expected failure.
 
 **Rejected without an implementation.** Treating a jump of two peers' wall clocks as a gap: a real step of those two would leave no replica with a time.
 
-**Tests.** `test_leader_whose_clocks_stopped_extends_no_deadline` and `one_message_corrects_a_pause_that_stopped_both_clocks`.
+**Tests.** `test_leader_whose_clocks_stopped_extends_no_deadline` and `one_message_reveals_a_pause_that_stopped_both_clocks`.
 
-**Cost.** Seven bytes in each peer message. A follower whose two clocks both run fast now advances ledger time as such a leader does: until the next
-probe, or for as long as no three clocks agree. Replicas of b509b2b send no time.
+**Cost.** Seven bytes in each peer message. [Followers with fast clocks](bug-fast-follower-moves-ledger-time.md) could then advance ledger time. Replicas of b509b2b send no time.

@@ -4,6 +4,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
 use crate::recent_peak::RecentPeak;
@@ -41,6 +42,15 @@ impl ClockReading {
     fn measure_since(&self, previous: Self) -> Duration {
         (self.instant - previous.instant).max(self.wall_time.saturating_sub(previous.wall_time))
     }
+}
+
+/// The time at which a peer sent a message.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct MessageTime {
+    /// The earlier of the sender's wall clock and its anchored time, if it has one.
+    time_ms: u64,
+    /// The part of `time_ms` that may be steps of the sender's clocks: all of it without an anchor.
+    unconfirmed_ms: u64,
 }
 
 /// Bounds on what a replica's wall clock showed at `LedgerClock::origin`.
@@ -82,9 +92,13 @@ pub(crate) struct LedgerClock {
     last_reading: ClockReading,
     peers: BTreeMap<ReplicaIndex, OffsetInterval>,
     offset: Option<Duration>,
-    /// A lower bound on `offset` from the peers' messages. Only they show at once that both of this
-    /// replica's clocks have stopped, as in a paused virtual machine.
-    min_offset: RecentPeak<1>,
+    /// The offsets from each peer's messages. Only they show at once that both of this replica's
+    /// clocks have stopped, as in a paused virtual machine.
+    message_offsets: BTreeMap<ReplicaIndex, RecentPeak<1>>,
+    /// The same for all peers, less each message's [`MessageTime::unconfirmed_ms`].
+    confirmed_message_offset: RecentPeak<1>,
+    /// When a peer's message time jumped ahead of ledger time, until a majority has answered later probes.
+    peer_jumped_at: Option<Instant>,
     /// Only exchanges that began at or after this time count.
     gap_ended_at: Instant,
     is_gap_unconfirmed: bool,
@@ -102,7 +116,9 @@ impl LedgerClock {
             last_reading: reading,
             peers: BTreeMap::new(),
             offset: None,
-            min_offset: RecentPeak::default(),
+            message_offsets: BTreeMap::new(),
+            confirmed_message_offset: RecentPeak::default(),
+            peer_jumped_at: None,
             gap_ended_at: reading.instant,
             is_gap_unconfirmed: false,
             gap_duration: Duration::ZERO,
@@ -117,7 +133,7 @@ impl LedgerClock {
             + elapsed * u32::from(elapsed > MAX_READING_INTERVAL)
     }
 
-    /// Returns whether `reading` follows a gap that the peers have yet to confirm or correct.
+    /// Returns whether `reading` follows a gap, here or in a peer's messages, that is yet to be confirmed or corrected.
     pub fn detect_gap(&mut self, reading: ClockReading) -> bool {
         self.gap_duration = self.measure_gaps(reading);
         let previous = std::mem::replace(&mut self.last_reading, reading);
@@ -133,15 +149,20 @@ impl LedgerClock {
                     .retain(|_, peer| peer.sent_at < self.gap_ended_at || peer.confirms_gap);
             }
             self.gap_ended_at = reading.instant;
-            self.min_offset = RecentPeak::default();
+            self.message_offsets.clear();
+            self.confirmed_message_offset = RecentPeak::default();
             self.is_gap_unconfirmed = self.offset.is_some();
         }
-        self.is_gap_unconfirmed
+        self.peer_jumped_at.take_if(|time| {
+            let answers = (self.peers.values()).filter(|peer| peer.sent_at >= *time);
+            1 + answers.count() >= self.config.get_majority()
+        });
+        self.is_gap_unconfirmed || self.peer_jumped_at.is_some()
     }
 
     /// Returns whether a gap has outlasted the stall timeout, although a majority has answered since.
     pub fn is_gap_disputed(&mut self, reading: ClockReading) -> bool {
-        let has_gap = self.detect_gap(reading);
+        let has_gap = self.detect_gap(reading) && self.is_gap_unconfirmed;
         let answers = (self.peers.values()).filter(|peer| peer.sent_at >= self.gap_ended_at);
         has_gap
             && reading.instant - self.gap_ended_at > self.config.get_stall_timeout()
@@ -236,18 +257,49 @@ impl LedgerClock {
             .saturating_add(self.config.clock_skew_bound / 2)
     }
 
-    /// Returns the time that this replica's messages carry. It omits `min_offset`, which the peers
-    /// would otherwise renew for ever, and one wrong clock cannot advance it.
-    pub fn read_message_time_ms(&self, reading: ClockReading) -> Option<u64> {
-        let estimate = self.offset?.saturating_add(reading.instant - self.origin);
-        let time = (estimate.min(reading.wall_time)).saturating_sub(self.measure_gaps(reading));
-        Some(time.as_millis() as u64)
+    /// Returns the offset that the messages of enough peers to commit an entry have reached, and that
+    /// one has confirmed. One peer is too few, since a wrong rate advances both of its clocks.
+    fn compute_min_offset(&self) -> Duration {
+        let mut offsets = Vec::from_iter(self.message_offsets.values().map(RecentPeak::get_peak));
+        offsets.sort();
+        let ignored_count = self.config.get_majority().saturating_sub(2);
+        (offsets.into_iter().nth_back(ignored_count))
+            .unwrap_or_default()
+            .min(self.confirmed_message_offset.get_peak())
     }
 
-    /// Records the [`Self::read_message_time_ms`] of a peer's message that arrived before `reading`.
-    pub fn record_message_time(&mut self, time_ms: u64, reading: ClockReading) {
-        let offset = Duration::from_millis(time_ms).saturating_sub(reading.instant - self.origin);
-        self.min_offset.record_value(offset);
+    /// Returns the time that this replica's messages carry. It omits `message_offsets`, which the peers
+    /// would otherwise renew for ever.
+    pub fn read_message_time(&self, reading: ClockReading) -> MessageTime {
+        let estimate =
+            (self.offset.unwrap_or(Duration::MAX)).saturating_add(reading.instant - self.origin);
+        let time = estimate.min(reading.wall_time);
+        let unconfirmed = self.offset.map_or(time, |_| self.measure_gaps(reading));
+        MessageTime {
+            time_ms: time.as_millis() as u64,
+            unconfirmed_ms: unconfirmed.as_millis() as u64,
+        }
+    }
+
+    /// Records the `time` of a message of peer `index` that arrived before `reading`.
+    pub fn record_message_time(
+        &mut self,
+        index: ReplicaIndex,
+        time: MessageTime,
+        reading: ClockReading,
+    ) {
+        let offset =
+            Duration::from_millis(time.time_ms).saturating_sub(reading.instant - self.origin);
+        let peer_offset = self.message_offsets.entry(index).or_default();
+        // After a pause that stopped this replica's clocks, the other peers' answers may precede the pause.
+        if let Some(own_offset) = self.offset
+            && offset.saturating_sub(own_offset.max(peer_offset.get_peak())) > MAX_READING_INTERVAL
+        {
+            self.peer_jumped_at.get_or_insert(reading.instant);
+        }
+        peer_offset.record_value(offset);
+        (self.confirmed_message_offset)
+            .record_value(offset.saturating_sub(Duration::from_millis(time.unconfirmed_ms)));
     }
 
     /// Keeps later readings at or above the time of an applied entry.
@@ -260,7 +312,7 @@ impl LedgerClock {
         if self.detect_gap(reading) {
             return None;
         }
-        let offset = self.offset?.max(self.min_offset.get_peak());
+        let offset = self.offset?.max(self.compute_min_offset());
         let estimate = offset.saturating_add(reading.instant - self.origin);
         Some(self.applied_ms.max(estimate.as_millis() as u64))
     }

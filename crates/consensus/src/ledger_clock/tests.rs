@@ -52,6 +52,20 @@ impl Fixture {
         Some(self.clock.read_time_ms(self.read_clocks())? as i64 - self.true_ms)
     }
 
+    /// Returns the error of the confirmed time in this replica's messages.
+    fn measure_message_error_ms(&self) -> i64 {
+        let time = self.clock.read_message_time(self.read_clocks());
+        (time.time_ms - time.unconfirmed_ms) as i64 - self.true_ms
+    }
+
+    fn receive_message(&mut self, index: ReplicaIndex, error_ms: i64, unconfirmed_ms: u64) {
+        let time = MessageTime {
+            time_ms: (self.true_ms + error_ms) as u64,
+            unconfirmed_ms,
+        };
+        (self.clock).record_message_time(index, time, self.read_clocks());
+    }
+
     /// Runs a round of probes with the one-way `delays_ms`. `errors_ms` starts with the own clock's.
     fn sample_with_delays(&mut self, errors_ms: &[i64], delays_ms: [i64; 2]) -> Option<i64> {
         self.own_error_ms = errors_ms[0];
@@ -189,23 +203,63 @@ fn a_later_pause_does_not_confirm_a_step() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn one_message_corrects_a_pause_that_stopped_both_clocks() {
+async fn one_message_reveals_a_pause_that_stopped_both_clocks() {
     let mut fixture = Fixture::new();
     fixture.sample_clocks(&[0; 3]);
     fixture.true_ms += 3000;
     fixture.own_error_ms = -3000;
-    let (time_ms, reading) = (fixture.true_ms as u64, fixture.read_clocks());
-    fixture.clock.record_message_time(time_ms, reading);
+    fixture.advance_time(1);
+    fixture.receive_message(1, 0, 0);
+    // Peer 2 acknowledged the entry before the pause.
+    fixture.receive_message(2, -3000, 0);
+    assert_eq!(fixture.measure_error_ms(), None);
+    // Peer 2 has stalled for 2000 ms.
+    fixture.receive_message(2, 0, 2000);
     // This message has waited out the pause.
-    fixture.clock.record_message_time(time_ms - 3000, reading);
-    assert_eq!(fixture.measure_error_ms(), Some(0));
+    fixture.receive_message(1, -3000, 0);
+    assert_eq!(fixture.sample_clocks(&[-3000, 0]), None);
     assert_eq!(fixture.sample_clocks(&[-3000, 0, 0]), Some(0));
-    assert_eq!(
-        fixture.clock.read_message_time_ms(reading),
-        Some(time_ms - 3000)
-    );
+    assert_eq!(fixture.measure_message_error_ms(), -3000);
     fixture.instant += convert_ms(400);
     assert_eq!(fixture.sample_clocks(&[0; 3]), Some(0));
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_messages_of_one_fast_peer_do_not_advance_ledger_time() {
+    for replica_count in 3..=5 {
+        let mut fixture = Fixture::new();
+        fixture.sample_clocks(&vec![0; replica_count as usize]);
+        for index in 1..replica_count {
+            fixture.receive_message(index, if index == 1 { 3000 } else { 0 }, 0);
+        }
+        assert_eq!(fixture.sample_clocks(&[0, 3000, 0]), Some(0));
+        fixture.advance_time(1);
+        fixture.receive_message(1, 3040, 0);
+        assert_eq!(fixture.measure_error_ms(), Some(0));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn unconfirmed_steps_of_two_peers_do_not_advance_ledger_time() {
+    let mut fixture = Fixture::new();
+    fixture.sample_clocks(&[0; 3]);
+    for index in 1..3 {
+        fixture.receive_message(index, 3000, 3000);
+    }
+    assert_eq!(fixture.measure_error_ms(), Some(0));
+}
+
+/// See `journal/bug-fast-leader-moves-ledger-time.md`.
+#[test]
+#[should_panic(expected = "ledger time follows the fast clock")]
+fn a_fast_own_clock_among_three_does_not_advance_ledger_time() {
+    let mut fixture = Fixture::new();
+    for own_error_ms in (0..1000).step_by(40) {
+        let error_ms = fixture.sample_clocks(&[own_error_ms, 0, 0]).unwrap();
+        assert!(error_ms <= 100, "ledger time follows the fast clock");
+        fixture.advance_time(500);
+        fixture.instant += convert_ms(40);
+    }
 }
 
 #[test]
@@ -218,8 +272,7 @@ fn slewing_one_of_three_clocks_does_not_advance_ledger_time() {
         fixture.instant += convert_ms(40);
         let error_ms = fixture.sample_clocks(&[own_error_ms, 0, 0]).unwrap();
         assert!((0..=51).contains(&error_ms), "error_ms is {error_ms}");
-        let time_ms = fixture.clock.read_message_time_ms(fixture.read_clocks());
-        assert!(time_ms <= Some(fixture.true_ms as u64));
+        assert!(fixture.measure_message_error_ms() <= 0);
     }
 }
 
@@ -232,8 +285,7 @@ fn a_message_time_omits_unconfirmed_gaps() {
         fixture.own_error_ms += step_ms;
         for duration_ms in [0, 3000] {
             fixture.advance_time(duration_ms);
-            let time_ms = fixture.clock.read_message_time_ms(fixture.read_clocks());
-            assert!((-2..=0).contains(&(time_ms.unwrap() as i64 - fixture.true_ms)));
+            assert!((-2..=0).contains(&fixture.measure_message_error_ms()));
         }
     }
 }

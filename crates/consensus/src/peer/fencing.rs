@@ -26,10 +26,10 @@ pub(super) fn build_trailer(shared: &Shared) -> Trailer {
     let is_diverged = shared.leadership.lock().is_diverged;
     let is_restored = shared.recovery.lock().is_restored;
     let (clock, reading) = shared.lock_ledger_clock();
-    let time_ms = clock.read_message_time_ms(reading);
+    let time = Some(clock.read_message_time(reading));
     drop(clock);
     Trailer {
-        time_ms,
+        time,
         reachable_mask: shared.compute_answer_mask(REACHABILITY_WINDOW),
         is_restored,
         is_absent: false,
@@ -68,9 +68,9 @@ pub(super) fn record_trailer(
         return Err(Refusal::Diverged);
     }
     lock_members(shared).record_membership(&trailer.membership);
-    if let Some(time_ms) = trailer.time_ms {
+    if let Some(time) = trailer.time {
         let (mut clock, reading) = shared.lock_ledger_clock();
-        clock.record_message_time(time_ms, reading);
+        clock.record_message_time(index, time, reading);
     }
     Ok(())
 }

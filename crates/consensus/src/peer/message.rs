@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 use crate::epochs::Epoch;
 use crate::exclusion::Exclusion;
 use crate::latency::Health;
+use crate::ledger_clock::MessageTime;
 use crate::types::{AppliedState, Ballot, Lineage, LogId, Types, Vote, encode_after};
 use crate::{Config, Membership, NetworkError, ReplicaIndex};
 
@@ -73,8 +74,8 @@ pub(super) struct Trailer {
     pub is_restored: bool,
     /// The replicas that answer the sender's probes.
     pub reachable_mask: u8,
-    /// A lower bound on the sender's ledger time, if it has one.
-    pub time_ms: Option<u64>,
+    /// `None` only if `is_absent`.
+    pub time: Option<MessageTime>,
     /// That of the snapshot, if the message is its last chunk.
     pub lineage: Option<Lineage>,
 }
