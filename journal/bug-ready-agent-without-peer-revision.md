@@ -11,4 +11,4 @@ a new group after the drain of the only other group that it could use. One seede
 
 **Tests.** `agents_that_refuse_each_other_for_a_revision_are_not_ready`, `an_agent_that_lacks_a_running_group_is_not_ready` and the seeded `rollouts`.
 
-**Cost.** A firewall between two banks also makes their agents unready, although their reads and their checks of other named banks work.
+**Cost.** Agents became [unready for other banks' faults](bug-other-banks-make-agents-unready.md).

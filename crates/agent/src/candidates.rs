@@ -98,7 +98,7 @@ pub fn choose_candidates(query: &CandidateQuery, rng: &mut impl Rng) -> Vec<Grou
         .collect()
 }
 
-fn is_operated_by(entry: &GroupEntry, bank: BankId) -> bool {
+pub fn is_operated_by(entry: &GroupEntry, bank: BankId) -> bool {
     (entry.members.iter()).any(|member| member.operator == bank)
 }
 

@@ -13,6 +13,7 @@ use tokio::time::{Instant, sleep};
 
 use crate::{
     agent::Agent,
+    candidates::is_operated_by,
     shard::{Shard, ShardView},
 };
 
@@ -47,56 +48,102 @@ fn describe_unusable_group(agent: &Agent, shard: &Shard, view: &ShardView) -> Op
     ))
 }
 
-/// Names a group that gets the shard's jobs, and that this agent's topology lacks.
+/// Names a group that the agent's topology lacks, if every other group that gets jobs has a member of its bank.
 fn describe_unknown_group(agent: &Agent, view: &ShardView) -> Option<String> {
     let readers = agent.find_readers(view);
-    let status = view.groups.iter().find(|status| {
-        status.is_available
-            && !readers.is_draining(status.group)
-            && !readers.topology.groups.contains_key(&status.group)
-    })?;
-    Some(format!(
-        "group {} gets jobs, and is not in this agent's revision {}",
-        status.group, readers.topology.revision
-    ))
+    let entries = &readers.topology.groups;
+    let (known_groups, unknown_groups): (Vec<_>, Vec<_>) = (view.groups.iter())
+        .filter(|status| status.is_available && !readers.is_draining(status.group))
+        .map(|status| status.group)
+        .partition(|group| entries.contains_key(group));
+    let group = unknown_groups.first()?;
+    let is_required =
+        (known_groups.iter()).all(|group| is_operated_by(&entries[group], agent.bank));
+    is_required.then(|| {
+        format!(
+            "this bank must use group {group}, which is not in this agent's revision {}",
+            readers.topology.revision
+        )
+    })
 }
 
-/// Returns the banks that this agent cannot connect to, and whose absence a shard would not confirm.
-fn list_disconnected_banks(agent: &Agent) -> Vec<BankId> {
+/// The agent's connections to the other banks at one time.
+struct ConnectionSample {
+    /// The revision of the agent's topology.
+    revision: u64,
+    /// Whether a shard applies a later revision.
+    is_outdated: bool,
+    connected_banks: Vec<BankId>,
+    /// The remaining banks whose absence a shard would not confirm.
+    disconnected_banks: Vec<BankId>,
+}
+
+fn sample_connections(agent: &Agent) -> ConnectionSample {
     let topology = agent.get_topology();
     let is_connected =
         |peer| (agent.network).has_outbound_connection(NodeId::Agent(peer), Channel::Agent);
+    let get_configuration = |shard: &Shard| shard.get_newest_view()?.configuration.clone();
     let is_required = |shard: &Shard, bank| {
-        let configuration = (shard.get_newest_view()).and_then(|view| view.configuration.clone());
         shard.is_ready()
-            && configuration
+            && get_configuration(shard)
                 .is_some_and(|configuration| configuration.settings.banks.contains(&bank))
             && (topology.list_bank_agents(bank))
                 .any(|peer| shard.late_agents.get_agent_delay(peer).is_zero())
     };
-    (topology.banks.keys().copied())
-        .filter(|&bank| bank != agent.bank && !topology.list_bank_agents(bank).any(is_connected))
-        .filter(|&bank| {
-            agent
-                .shards
-                .list_used()
-                .any(|shard| is_required(shard, bank))
-        })
-        .collect()
+    let (connected_banks, mut disconnected_banks): (Vec<_>, Vec<_>) =
+        (topology.banks.keys().copied())
+            .filter(|&bank| bank != agent.bank)
+            .partition(|&bank| topology.list_bank_agents(bank).any(is_connected));
+    disconnected_banks
+        .retain(|&bank| (agent.shards.list_used()).any(|shard| is_required(shard, bank)));
+    ConnectionSample {
+        revision: topology.revision,
+        is_outdated: (agent.shards.list_used().filter_map(get_configuration))
+            .any(|configuration| configuration.settings.revision > topology.revision),
+        connected_banks,
+        disconnected_banks,
+    }
 }
 
-/// Makes the agent not ready while it cannot connect to a running bank, as when one of the two lacks the
-/// other's revision. Within `MIN_DOWN_DELAY`, the ledger lists a bank that is itself at fault as late.
+#[derive(Default)]
+struct ConnectionHistory {
+    /// The agent's revision at its last connection to each bank.
+    connected_revisions: BTreeMap<BankId, u64>,
+    disconnected_at: BTreeMap<BankId, Instant>,
+}
+
+impl ConnectionHistory {
+    /// Records `sample`, and returns a bank whose disconnection can be this agent's fault. It is not if the
+    /// agent's revision is current, has reached that bank before, and still reaches half of the banks.
+    fn find_own_fault(&mut self, sample: ConnectionSample, now: Instant) -> Option<BankId> {
+        let is_isolated = sample.connected_banks.len() < sample.disconnected_banks.len();
+        (self.connected_revisions).extend(
+            sample
+                .connected_banks
+                .iter()
+                .map(|&bank| (bank, sample.revision)),
+        );
+        self.disconnected_at = (sample.disconnected_banks.iter())
+            .map(|&bank| (bank, *self.disconnected_at.get(&bank).unwrap_or(&now)))
+            .collect();
+        // Within `MIN_DOWN_DELAY`, the ledger lists a bank that no other one reaches as late.
+        (sample.disconnected_banks.into_iter())
+            .filter(|bank| now >= self.disconnected_at[bank] + MIN_DOWN_DELAY)
+            .find(|bank| {
+                sample.is_outdated
+                    || is_isolated
+                    || self.connected_revisions.get(bank) != Some(&sample.revision)
+            })
+    }
+}
+
+/// Makes the agent not ready while its revision or its network keeps it from connecting to a running bank.
 pub async fn report_disconnected_banks_forever(agent: Arc<Agent>, readiness: Readiness) {
-    let mut disconnected_at = BTreeMap::<BankId, Instant>::new();
+    let mut history = ConnectionHistory::default();
     loop {
         sleep(Duration::from_millis(HEARTBEAT_INTERVAL_MS)).await;
-        let now = Instant::now();
-        disconnected_at = (list_disconnected_banks(&agent).into_iter())
-            .map(|bank| (bank, disconnected_at.get(&bank).copied().unwrap_or(now)))
-            .collect();
-        let entry = (disconnected_at.iter()).find(|&(_, &time)| now >= time + MIN_DOWN_DELAY);
-        let cause = entry.map(|(bank, _)| {
+        let bank = history.find_own_fault(sample_connections(&agent), Instant::now());
+        let cause = bank.map(|bank| {
             format!("this agent cannot connect to {bank}, which runs; install the newest revision on both sides, and check the firewall")
         });
         readiness.set_fault("connections", cause);
@@ -116,4 +163,31 @@ pub fn update_topology_fault(agent: &Agent, readiness: &Readiness) {
             .or_else(|| describe_unknown_group(agent, &view))
     });
     readiness.set_fault("topology", cause);
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_loss_of_one_bank_is_no_fault_of_a_current_agent() {
+        for (revision, is_outdated, connected_count, expected_bank) in [
+            (1, false, 3, None),
+            (1, true, 3, Some(BankId(3))),
+            (2, false, 3, Some(BankId(3))),
+            (1, false, 1, Some(BankId(1))),
+        ] {
+            let build_sample = |revision, connected_count| ConnectionSample {
+                revision,
+                is_outdated,
+                connected_banks: (0..connected_count).map(BankId).collect(),
+                disconnected_banks: (connected_count..4).map(BankId).collect(),
+            };
+            let (mut history, now) = (ConnectionHistory::default(), Instant::now());
+            assert_eq!(history.find_own_fault(build_sample(1, 4), now), None);
+            let banks = [now, now + MIN_DOWN_DELAY]
+                .map(|time| history.find_own_fault(build_sample(revision, connected_count), time));
+            assert_eq!(banks, [None, expected_bank]);
+        }
+    }
 }

@@ -348,6 +348,48 @@ async fn agents_that_refuse_each_other_for_a_revision_are_not_ready() {
     }
 }
 
+/// See `journal/bug-early-replacement-refuses-checks.md`.
+#[tokio::test]
+#[should_panic(expected = "the banks without the revision get 424")]
+async fn checks_go_ahead_while_one_bank_reaches_a_replaced_agent() {
+    let is_refused = {
+        let workspace = Workspace::acquire().await;
+        let options = ClusterOptions {
+            bank_count: 5,
+            ..build_small_options()
+        };
+        let cluster = workspace.start_cluster(options).await;
+        let (desk, agents) = (
+            connect_desk(&cluster),
+            ["bank:bank-01", "bank:bank-02"].map(parse_node),
+        );
+        publish_replacement(&cluster, agents[0]).await;
+        let is_early = |node: &NodeId| agents.contains(node) || !matches!(node, NodeId::Agent(_));
+        install_selectively(&cluster, is_early).await;
+        cluster.spawn_process(agents[0]).unwrap();
+        let wait_for_refusal = async {
+            loop {
+                let (key, mut request) = generate_check();
+                request["timeout_ms"] = 3000.into();
+                if desk
+                    .build_submission(&key, &request)
+                    .send()
+                    .await
+                    .unwrap()
+                    .status()
+                    == 424
+                {
+                    return;
+                }
+            }
+        };
+        tokio::time::timeout(TIMEOUT, wait_for_refusal)
+            .await
+            .is_ok()
+    };
+    assert!(!is_refused, "the banks without the revision get 424");
+}
+
 /// Adds and starts the processes of `plans`. All processes but `late_agent` get the revision.
 async fn add_processes_without(
     cluster: &LocalCluster,
@@ -376,11 +418,18 @@ async fn an_agent_that_lacks_a_running_group_is_not_ready() {
     let cluster = workspace.start_cluster(build_small_options()).await;
     let agent = parse_node("bank:bank-01");
     add_processes_without(&cluster, agent, plan_group(&cluster)).await;
-    wait_for_fault(&cluster.get_process(agent).unwrap().admin_url, "group 3").await;
-    // Bank 0 operates a member of group 0, so it must now use the new group.
+    // Banks 0 and 1 operate members of group 0, so they must now use the new group.
     run_authority(&cluster, "drain 1").await;
     install_selectively(&cluster, |&node| node != agent).await;
+    let admin_url = cluster.get_process(agent).unwrap().admin_url;
+    wait_for_fault(&admin_url, "group 3").await;
     wait_for_missing_banks(&connect_desk(&cluster), &[BankId(1)]).await;
+    run_authority(&cluster, "resume 1").await;
+    install_selectively(&cluster, |&node| node != agent).await;
+    wait_until("the agent is ready with group 1", async || {
+        fetch_readiness(&admin_url).await == Some(true)
+    })
+    .await;
 }
 
 #[tokio::test]

@@ -236,8 +236,14 @@ impl Rollout<'_> {
         let cluster = self.cluster;
         match change {
             Change::AddBank => {
-                let plan = plan_budgeted_agent(cluster, parse_node("bank:bank-12"));
-                self.add_processes(vec![plan]).await;
+                // The new bank starts before any other operator has its revision.
+                let agent = parse_node("bank:bank-12");
+                let plan = plan_budgeted_agent(cluster, agent);
+                let request = generate_keys(cluster, vec![plan], "").await;
+                run_authority(cluster, &format!("add {request}")).await;
+                install_selectively(cluster, |&node| node == agent).await;
+                self.spawn_process(agent).await;
+                self.install_revision(false).await;
             }
             Change::RemoveBank => {
                 run_authority(cluster, &format!("remove {REMOVED_BANK}")).await;
