@@ -44,8 +44,9 @@ class Process:
         self.topology_file = self.config_file.with_name("topology.json")
         self.should_run = True
         self.restart_count = 0
-        # Applies from the next restart.
+        # These apply from the next restart.
         self.environment = dict(os.environ)
+        self.group_id: int | None = None
         self._command: list[str] = entry["command"]
         self._child: subprocess.Popen[bytes] | None = None
         # An entry without a `pid` is a process that has not run yet.
@@ -60,6 +61,7 @@ class Process:
                 stdout=log,
                 stderr=log,
                 env=self.environment,
+                group=self.group_id,
             )
         return self._child.pid
 

@@ -24,6 +24,8 @@ class Workload:
         self.submitters = self.banks
         # The fraction of requests that omit `contributors`.
         self.consortium_wide_fraction = 0.0
+        # The weight, against 97 for all others, of the borrower whose checks can fail.
+        self.out_of_range_weight = 3
         self.books: Books = {bank: _draw_book(random) for bank in self.banks}
         canaries = [[random.randrange(2**33, MAX_AMOUNT) for _ in range(3)] for _ in range(3)]
         self.canary_amounts = [amount for row in canaries for amount in row]
@@ -49,7 +51,7 @@ class Workload:
         ordinary_borrower = f"{BORROWER_PREFIX}{random.randrange(BORROWER_COUNT)}"
         borrowers = [ordinary_borrower, CANARY_BORROWER, OUT_OF_RANGE_BORROWER]
         request: Json = {
-            "borrower_id": random.choices(borrowers, [87, 10, 3])[0],
+            "borrower_id": random.choices(borrowers, [87, 10, self.out_of_range_weight])[0],
             "contributors": random.sample(self.banks, random.randint(1, len(self.banks))),
             "application": dict(self._canary_application),
         }
