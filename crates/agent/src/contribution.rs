@@ -6,6 +6,7 @@ mod charging;
 mod digests;
 mod server;
 mod siblings;
+mod uses;
 
 use std::{pin::pin, sync::Arc, time::Duration};
 

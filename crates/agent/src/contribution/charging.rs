@@ -1,7 +1,5 @@
 //! Charges one request to the query budget, with the ledger's word on retries and refunds.
 
-mod uses;
-
 use std::time::Duration;
 
 use bulwark_protocol::{
@@ -12,10 +10,10 @@ use bulwark_protocol::{
 };
 use zeroize::Zeroizing;
 
-pub use self::uses::fetch_uses;
 use super::{
     digests::{derive_key_digest, hash_format, reduce_search_key},
     siblings::find_adopted_spans,
+    uses::fetch_uses,
 };
 use crate::{
     agent::Agent,

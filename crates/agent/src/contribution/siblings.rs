@@ -15,7 +15,7 @@ use bulwark_protocol::{
 use bulwark_transport::Channel;
 use futures::future::join_all;
 
-use super::charging::fetch_uses;
+use super::uses::fetch_uses;
 use crate::{
     agent::Agent,
     config::QueryBudgetConfig,

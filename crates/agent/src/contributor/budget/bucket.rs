@@ -7,7 +7,6 @@ use bulwark_protocol::{
 };
 use serde::{Deserialize, Serialize};
 
-use super::stored::LevelV2;
 use crate::config::QueryBudgetConfig;
 
 /// Jobs per bucket that can be retried for free, or refunded. It bounds a bucket's size.
@@ -19,6 +18,32 @@ pub const MAX_CHARGE_COUNT: usize = MAX_CONTRIBUTION_SPAN_COUNT;
 pub struct Level {
     pub query_count: f64,
     pub time: Timestamp,
+}
+
+/// The stored form of a [`Level`]. Its field order is the format.
+#[derive(Serialize, Deserialize)]
+pub struct LevelV2 {
+    /// `None` is zero, in one byte.
+    query_count: Option<f64>,
+    time_ms: u64,
+}
+
+impl From<Level> for LevelV2 {
+    fn from(level: Level) -> Self {
+        Self {
+            query_count: (level.query_count != 0.0).then_some(level.query_count),
+            time_ms: level.time.0,
+        }
+    }
+}
+
+impl From<LevelV2> for Level {
+    fn from(level: LevelV2) -> Self {
+        Self {
+            query_count: level.query_count.unwrap_or(0.0),
+            time: Timestamp(level.time_ms),
+        }
+    }
 }
 
 impl Level {

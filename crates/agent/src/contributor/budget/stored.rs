@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{
     annotations::{Annotation, Content},
-    bucket::{Bucket, ChargeState, JobCharge, Level},
+    bucket::{Bucket, ChargeState, JobCharge, Level, LevelV2},
     clock::{BudgetClock, Uptime},
 };
 
@@ -31,13 +31,6 @@ enum StoredBucket {
         base: LevelV2,
         charges: Vec<ChargeV2>,
     },
-}
-
-#[derive(Serialize, Deserialize)]
-pub struct LevelV2 {
-    /// `None` is zero, in one byte.
-    query_count: Option<f64>,
-    time_ms: u64,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -68,24 +61,6 @@ enum StoredCheckpoint {
         reserved_query_count: u32,
         has_spelled_keys: bool,
     },
-}
-
-impl From<Level> for LevelV2 {
-    fn from(level: Level) -> Self {
-        Self {
-            query_count: (level.query_count != 0.0).then_some(level.query_count),
-            time_ms: level.time.0,
-        }
-    }
-}
-
-impl From<LevelV2> for Level {
-    fn from(level: LevelV2) -> Self {
-        Self {
-            query_count: level.query_count.unwrap_or(0.0),
-            time: Timestamp(level.time_ms),
-        }
-    }
 }
 
 /// Version 1 did not record a job's last deadline, so none of its charges is refundable.
