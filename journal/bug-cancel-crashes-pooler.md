@@ -16,3 +16,5 @@ A first fix only omitted the request before the answer to `BEGIN`, which left a 
 `clients/python/tests/test_postgresql_connections.py`. The crash itself is a race, so the tests assert that its trigger is absent.
 
 **Cost.** A query that ignores `statement_timeout` is cancelled 1.5 s later, and only if the server or the pooler has a free connection.
+The first version opened these connections without a bound, and `test_query_that_outlasts_its_statement_timeout_is_cancelled` counted 18. One of a
+host's 16 connections is now reserved for them.

@@ -22,8 +22,8 @@ use super::{
 };
 use crate::config::PostgresqlConfig;
 
-/// For each host.
-const MAX_CONNECTION_COUNT: usize = 16;
+/// In each host's pool. Its [`Connector`] can open one more.
+const MAX_CONNECTION_COUNT: usize = 15;
 /// The time for a host to start a transaction, including the wait for a connection.
 const BEGIN_TIMEOUT: Duration = Duration::from_millis(1500);
 /// The time after which the next host is tried as well.
@@ -102,7 +102,11 @@ impl Host {
         Ok(Self {
             label: format!("{}:{}", address.name, address.port),
             pool,
-            connector: Arc::new(Connector { config, tls }),
+            connector: Arc::new(Connector {
+                config,
+                tls,
+                permit: Semaphore::new(1),
+            }),
             destination: Mutex::default(),
             has_lag_query,
         })

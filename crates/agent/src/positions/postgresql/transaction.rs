@@ -7,7 +7,7 @@ use std::{sync::Arc, time::Duration};
 
 use anyhow::{Context, Result, anyhow};
 use deadpool_postgres::Object;
-use tokio::time::timeout;
+use tokio::{sync::Semaphore, time::timeout};
 use tokio_postgres::{
     Client, Config, Row, SimpleQueryMessage, SimpleQueryRow,
     types::{ToSql, Type},
@@ -56,10 +56,11 @@ pub struct ServerState {
     pub database: DatabaseId,
 }
 
-/// Opens connections to one host, outside its pool.
+/// Opens connections to one host, outside its pool and one at a time.
 pub struct Connector {
     pub config: Config,
     pub tls: MakeRustlsConnect,
+    pub permit: Semaphore,
 }
 
 /// Cancels the statement of one transaction, and of no later one on its backend.
@@ -72,7 +73,7 @@ struct Canceller {
 impl Canceller {
     /// The driver's cancel request can crash PgBouncer 1.18 (journal/bug-cancel-crashes-pooler.md).
     async fn cancel_statement(&self) -> Result<(), tokio_postgres::Error> {
-        let Connector { config, tls } = &*self.connector;
+        let Connector { config, tls, .. } = &*self.connector;
         let (client, connection) = config.connect(tls.clone()).await?;
         let statement = format!(
             "SELECT pg_cancel_backend(pid) FROM pg_stat_activity \
@@ -202,6 +203,7 @@ async fn release_connection(connection: Object, canceller: Option<Canceller>) {
             Ok(result) => result.is_ok(),
             Err(_) => {
                 if let Some(canceller) = canceller {
+                    let _permit = canceller.connector.permit.acquire().await;
                     _ = timeout(RESPONSE_TIMEOUT, canceller.cancel_statement()).await;
                 }
                 _ = timeout(UNRESPONSIVE_TIMEOUT, rollback).await;
