@@ -102,6 +102,34 @@ def test_use_of_a_numeric_id_without_a_type_hides_no_debt(
             source.assert_unavailable("use 2 of $1 can be a number or text")
 
 
+@pytest.mark.parametrize(
+    "condition",
+    [
+        "number::text = $1",
+        "$1 = CAST(number AS varchar(20))",
+        "lpad(number::text, 9, '0') = $1",
+        # Without its zero, the second ID would be part of another borrower's.
+        "strpos(holders, $1) > 0",
+    ],
+)
+def test_text_of_a_numeric_column_hides_no_debt(
+    server: Server, source: Source, condition: str
+) -> None:
+    server.run_sql("""
+        CREATE TABLE IF NOT EXISTS numbered (number, holders, balance, payment) AS
+        VALUES (110000001, '110000001'::varchar, 5000000, 60000),
+            (12345671, '012345671', 40000000, 1), (120000002, '120000002', 40000000, 1)
+    """)
+    query = QUERY.replace("loans", "numbered").replace("borrower = $1", condition)
+    with (
+        source.declare_format(pattern="[0-9]{9}"),
+        source.start_agent(server.build_connection(), query, probe_id="110000001"),
+    ):
+        source.wait_until_ready()
+        outcomes = [source.get_outcome(id) for id in ["012345671", "020000002"]]
+        assert outcomes == ["declined", "approved"]
+
+
 def test_table_that_pads_its_ids_hides_no_debt(server: Server, source: Source) -> None:
     server.run_sql("""INSERT INTO loans VALUES ('15480014-K', 5000000, 60000),
         ('01000000-K', 40000000, 1), ('2000000-K', 40000000, 1),

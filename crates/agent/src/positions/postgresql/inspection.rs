@@ -30,7 +30,11 @@ const RELATIONS_QUERY: &str = "
             row_security_active(relation) AND EXISTS (
                 SELECT FROM pg_proc, pg_options_to_table(proconfig)
                 WHERE CASE option_name WHEN 'row_security' THEN option_value::bool END
-            ) AS can_hide_rows
+            ) AS can_hide_rows,
+            ARRAY(
+                SELECT quote_ident(attname) FROM pg_attribute WHERE attrelid = relation
+                    AND (SELECT typcategory FROM pg_type WHERE pg_type.oid = atttypid) = 'N'
+            ) AS number_columns
         FROM tree JOIN pg_class ON pg_class.oid = relation
             JOIN pg_namespace ON pg_namespace.oid = relnamespace
         WHERE relkind IN ('r', 'p', 'm', 'f') ORDER BY relation, depth DESC
@@ -61,6 +65,11 @@ static COLUMN: LazyLock<Regex> = LazyLock::new(|| {
     Regex::new(pattern).expect("the pattern is valid")
 });
 
+/// The name of a column that a plan's expression casts to a string type.
+static TEXT_CAST: LazyLock<Regex> = LazyLock::new(|| {
+    Regex::new(r#"\.("[^"]*"|\w+)\)::(?:text|character|bpchar)"#).expect("the pattern is valid")
+});
+
 #[derive(Deserialize)]
 struct Relation {
     schema: String,
@@ -76,6 +85,8 @@ struct Relation {
     is_copy: bool,
     /// Whether row security applies to it, and some function turns `row_security` on again.
     can_hide_rows: bool,
+    /// The columns of a numeric type, quoted as in a plan.
+    number_columns: BTreeSet<String>,
 }
 
 #[derive(Default, Deserialize)]
@@ -170,6 +181,17 @@ impl PlanNode {
             .collect()
     }
 
+    /// Returns the columns that this subtree casts to text in a condition that has `borrower_id`.
+    fn list_cast_columns(&self, borrower_id: &str) -> Vec<&str> {
+        let constant = format!("'{borrower_id}'");
+        (self.list_nodes().into_iter())
+            .flat_map(|node| [&node.filter, &node.join_filter, &node.index_condition])
+            .filter(|condition| condition.contains(&constant))
+            .flat_map(|condition| TEXT_CAST.captures_iter(condition))
+            .map(|captures| captures.extract::<1>().1[0])
+            .collect()
+    }
+
     /// Returns whether this subtree merges rows that have `amount_columns`. If `has_loan_id`, any
     /// further column but `id_columns` keeps loans apart.
     fn merges_equal_loans(
@@ -261,6 +283,8 @@ fn list_columns(expressions: &[String]) -> BTreeSet<&str> {
 /// What lookups must know about an accepted query.
 pub struct QueryProperties {
     pub reads_foreign_table: bool,
+    /// Whether `$1` can be compared with the text of a number, which has no leading zeros.
+    pub compares_number_as_text: bool,
     /// Of the tables that have partitions or child tables.
     parent_oids: Vec<u32>,
 }
@@ -380,6 +404,9 @@ pub async fn inspect_query(
     }
     Ok(QueryProperties {
         reads_foreign_table: relations.iter().any(|relation| relation.is_foreign),
+        compares_number_as_text: (plans.iter().zip(probes.list_ids()))
+            .flat_map(|(plan, borrower_id)| plan.list_cast_columns(borrower_id))
+            .any(|name| (relations.iter()).any(|relation| relation.number_columns.contains(name))),
         parent_oids: Vec::from_iter(relations.iter().filter_map(|relation| relation.parent_oid)),
     })
 }

@@ -56,6 +56,13 @@ impl Drop for StatementTimer<'_> {
     }
 }
 
+/// Returns `id` without the leading zeros of its first number, if that has any.
+fn remove_leading_zeros(id: &str) -> Option<Zeroizing<String>> {
+    let (prefix, number) = id.split_at(id.find(|c: char| c.is_ascii_digit())?);
+    let unpadded = number.strip_prefix('0')?.trim_start_matches('0');
+    (unpadded.starts_with(|c: char| c.is_ascii_digit())).then(|| [prefix, unpadded].concat().into())
+}
+
 pub struct Lookup<'a> {
     hosts: &'a Hosts,
     healthy_hosts: &'a [HealthyHost],
@@ -166,10 +173,12 @@ impl<'a> Lookup<'a> {
         host: &HealthyHost,
         transaction: &Transaction,
     ) -> Result<Vec<Vec<Row>>> {
-        let query = &host.query;
+        let (query, mut spellings) = (&host.query, self.spellings.to_vec());
+        if host.properties.compares_number_as_text {
+            spellings.extend(remove_leading_zeros(&self.spellings[0]));
+        }
         let fetch_version = || host.properties.fetch_partition_version(transaction);
-        let run_statement =
-            || (self.probes).fetch_verified_rows(query, transaction, self.spellings);
+        let run_statement = || (self.probes).fetch_verified_rows(query, transaction, &spellings);
         let take_locks = async {
             let _timer = StatementTimer(Instant::now(), &self.observations);
             run_statement().await

@@ -24,10 +24,10 @@ const INFERENCE_ERRORS: [SqlState; 5] = [
     SqlState::DATATYPE_MISMATCH,
 ];
 
-/// The tokens that can contain `$1`. Of a block comment and a dollar-quoted string, only the start.
+/// A semicolon, and the tokens that can contain `$1`. Of a block comment and a dollar-quoted string, only the start.
 static TOKEN: LazyLock<Regex> = LazyLock::new(|| {
     let pattern = r#"(?sx) --[^\n\r]* | /\* | [eE]'(?:[^'\\]|\\.|'')*' | '[^']*' | "[^"]*"
-        | \$[0-9]+ | \$\w*\$ | \w[\w$]*"#;
+        | \$[0-9]+ | \$\w*\$ | \w[\w$]* | ;"#;
     Regex::new(pattern).expect("the pattern is valid")
 });
 
@@ -66,7 +66,7 @@ pub struct QueryTemplate {
 impl QueryTemplate {
     pub async fn new(transaction: &Transaction, query: &str) -> Result<Self> {
         let mut template = Self {
-            segments: split_query(query.trim_end().trim_end_matches(';')),
+            segments: split_query(query),
             parameter_types: Vec::new(),
         };
         template.parameter_types = template.infer_types(transaction).await?;
@@ -158,8 +158,8 @@ impl QueryTemplate {
     }
 }
 
-/// Splits `query` at each `$1` outside comments, strings and identifiers.
-fn split_query(query: &str) -> Vec<String> {
+/// Splits `query` at each `$1` outside comments, strings and identifiers, and removes its final semicolon.
+fn split_query(mut query: &str) -> Vec<String> {
     let (mut segments, mut segment_start, mut offset) = (Vec::new(), 0, 0);
     while let Some(token) = TOKEN.find_at(query, offset) {
         offset = token.end();
@@ -168,6 +168,10 @@ fn split_query(query: &str) -> Vec<String> {
             "$1" => {
                 segments.push(query[segment_start..token.start()].to_owned());
                 segment_start = offset;
+            }
+            ";" if is_empty_statement(rest) => {
+                query = &query[..token.start()];
+                break;
             }
             "/*" => offset += find_comment_end(rest),
             tag if tag.starts_with('$') && tag.ends_with('$') => {
@@ -178,6 +182,18 @@ fn split_query(query: &str) -> Vec<String> {
     }
     segments.push(query[segment_start..].to_owned());
     segments
+}
+
+/// Returns whether `text` has only whitespace, semicolons and comments.
+fn is_empty_statement(mut text: &str) -> bool {
+    loop {
+        text = text.trim_start_matches(|c: char| c.is_whitespace() || c == ';');
+        text = match text.split_at_checked(2) {
+            Some(("--", rest)) => rest.trim_start_matches(|c| !matches!(c, '\n' | '\r')),
+            Some(("/*", rest)) => &rest[find_comment_end(rest)..],
+            _ => return text.is_empty(),
+        };
+    }
 }
 
 /// Returns the offset after the `*/` that closes a block comment. Comments can be nested.
@@ -245,6 +261,14 @@ async fn infer_parameter_type(
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn only_the_final_semicolon_is_removed() {
+        for suffix in [";", ";;\n", "; -- it's $1", "; /* ü; */\n-- a\n;"] {
+            assert_eq!(split_query(&format!("a=$1 ';'{suffix}")), ["a=", " ';'"]);
+        }
+        assert_eq!(split_query("a=$1; -- b\nOR c;"), ["a=", "; -- b\nOR c"]);
+    }
 
     #[test]
     fn query_is_split_only_at_its_parameter() {
