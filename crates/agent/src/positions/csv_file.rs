@@ -123,6 +123,8 @@ struct Source {
     /// Held during an update of `staged`.
     staging_lock: Mutex<()>,
     newest: NewestBook,
+    /// The stamp of this agent's unfinished file, unless it has replaced that of another unaccepted one.
+    unfinished_stamp: Mutex<Option<BookStamp>>,
     local_book: RwLock<Option<LocalBook>>,
 }
 
@@ -141,13 +143,26 @@ impl Source {
     /// Keeps the bank's other agents from using a book that is older than the file with `version`.
     fn announce_unaccepted_file(&self, version: FileVersion, is_finished: bool) {
         let mut stamp = version.build_unaccepted_stamp();
+        let (mut unfinished_stamp, stamps) =
+            (self.unfinished_stamp.lock(), self.newest.get_stamps());
+        let own_latest = (unfinished_stamp.take()).filter(|own| stamps.latest == Some(*own));
         if !is_finished {
             // A writer such as `cp -p` ends by setting an earlier modification time. So the stamp
             // exceeds that of the newest book only by its change time.
-            let Some(newest) = self.newest.get_stamps().accepted else {
+            let Some(newest) = stamps.accepted else {
                 return;
             };
             stamp.times = stamp.times.min([newest.times[0], version.get_times()[1]]);
+            *unfinished_stamp =
+                (own_latest.is_some() || stamps.latest == stamps.accepted).then_some(stamp);
+        } else if let (Some(own), Some(newest)) = (own_latest, stamps.accepted)
+            && stamp.times[0] < newest.times[0]
+        {
+            // The finished file is no successor. A stamp never decreases, so the newest book gets a higher one.
+            stamp = BookStamp {
+                times: own.times,
+                ..newest
+            };
         }
         if !stamp.is_in_future(SystemTime::now()) {
             self.newest.merge_stamp(stamp);
@@ -242,6 +257,7 @@ impl Loader {
                 topology,
                 staged: Mutex::default(),
                 staging_lock: Mutex::default(),
+                unfinished_stamp: Mutex::default(),
                 local_book: RwLock::default(),
             }),
             current: None,

@@ -950,3 +950,46 @@ fn copy_that_preserves_its_times_suspends_the_former_book_only_until_it_ends() {
         assert_eq!(get_balance(&mut sibling_loader), Ok(1));
     }
 }
+
+#[test]
+fn copy_that_ends_with_an_older_time_restores_the_newest_book() {
+    for has_refused_successor in [false, true] {
+        let (fixture, sibling) = (Fixture::new(), Fixture::new());
+        let exported_at = SystemTime::now() - Duration::from_secs(60);
+        let [mut loader, mut sibling_loader] = [&fixture, &sibling].map(|own| {
+            wait_for_timer_tick();
+            let loader = own.start_with_rows(1);
+            (loader.source.newest).renew_lease((Instant::now() + Duration::from_hours(1)).into());
+            loader
+        });
+        let sources = [loader.source.clone(), sibling_loader.source.clone()];
+        let exchange_stamps = || {
+            for (sender, recipient) in sources.iter().zip(sources.iter().rev()) {
+                (recipient.newest).merge_stamp(sender.newest.get_stamps().latest.unwrap());
+            }
+        };
+        if has_refused_successor {
+            wait_for_timer_tick();
+            fs::write(&sibling.config.path, HEADER).unwrap();
+            assert!(sibling_loader.get_book().is_err());
+        }
+        exchange_stamps();
+        wait_for_timer_tick();
+        let path = &fixture.config.path;
+        fs::write(path, HEADER).unwrap();
+        assert!(loader.get_book().is_err());
+        exchange_stamps();
+        assert!(sibling_loader.get_book().is_err());
+        fs::write(path, format!("{HEADER}\n{}", build_rows(1))).unwrap();
+        set_modification_time(path, exported_at);
+        // This call reads the stamps before it sees the finished file.
+        loader.get_book().ok();
+        exchange_stamps();
+        if has_refused_successor {
+            assert_refused(&mut loader, "or has refused one");
+        } else {
+            assert_eq!(get_balance(&mut loader), Ok(1));
+            assert_eq!(get_balance(&mut sibling_loader), Ok(1));
+        }
+    }
+}
