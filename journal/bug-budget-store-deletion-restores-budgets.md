@@ -23,6 +23,9 @@ audit files, and counts retries and refunded attempts as queries.
 more verdicts. Each checkpoint now also goes to `query-budget.watermark`, outside the store and without a sync. A store below it is refused as damaged, so its
 deletion starts a rebuild. Test: `outdated_copy_of_the_store_is_refused_until_it_is_deleted`.
 
+A copy from before a rebuild still gave a model tester three more verdicts, since it had more commits than the rebuilt store. Its budget time must now reach the watermark's
+too. Test: `copy_from_before_a_rebuild_is_refused`. A copy of an earlier rebuilt store can pass both conditions if no request came between the copy and the next rebuild.
+
 **What remains.** An agent that has lost all of `data/` looks like a new one, and an old copy of all of it like the current one. Only the ledger could tell them apart,
 with a replicated watermark for each agent, which is not built. `loss_of_the_data_directory_restores_no_query` is expected to fail. Damage inside an audit file
 hides those queries from a rebuild.

@@ -475,6 +475,22 @@ fn optional_hyphen_beside_a_required_one_does_not_change_the_borrower() {
     }
 }
 
+/// See `journal/bug-alternation-splits-borrower.md`.
+#[test]
+#[should_panic(
+    expected = "alternation-splits-borrower: the ID without its hyphen is not looked up"
+)]
+fn hyphen_that_an_alternation_makes_optional_does_not_change_the_borrower() {
+    let pattern = "CL-[0-9]{7,8}-[0-9K]|CL-[0-9]{7,8}[0-9K]";
+    let format = serde_json::from_value(json!({"pattern": pattern})).unwrap();
+    let id = BorrowerId::parse("CL-12345678-5", Some(&format)).unwrap();
+    assert_eq!(
+        id.as_reduced(),
+        "CL-123456785",
+        "alternation-splits-borrower: the ID without its hyphen is not looked up"
+    );
+}
+
 #[test]
 fn spellings_have_each_optional_number_of_zeros() {
     for (pattern, id, expected) in [

@@ -74,9 +74,10 @@ impl CheckpointFile {
 /// A lower bound on the newest checkpoint. It is outside the store, so it shows a restored copy.
 pub struct WatermarkFile(File);
 
-/// Returns bytes that sort in the order in which one store's checkpoints are written.
-fn encode_watermark(checkpoint: &Checkpoint) -> Vec<u8> {
-    ([checkpoint.commit_count, checkpoint.clock.time.0].map(u64::to_be_bytes)).concat()
+/// Returns two fields that never decrease in one store. A rebuild resets the commit count, but
+/// continues from the time of the newest audit record.
+fn encode_watermark(checkpoint: &Checkpoint) -> [[u8; 8]; 2] {
+    [checkpoint.commit_count, checkpoint.clock.time.0].map(u64::to_be_bytes)
 }
 
 impl WatermarkFile {
@@ -85,7 +86,8 @@ impl WatermarkFile {
         let (mut options, mut watermark) = (File::options(), Vec::new());
         let mut file = (options.create(true).truncate(false).read(true).write(true)).open(path)?;
         file.read_to_end(&mut watermark)?;
-        match watermark > encode_watermark(checkpoint) {
+        let mut fields = watermark.chunks(8).zip(encode_watermark(checkpoint));
+        match fields.any(|(recorded, current)| *recorded > current[..]) {
             true => Err(BudgetError::Damaged("it is an outdated copy")),
             false => Ok(Self(file)),
         }
@@ -93,6 +95,8 @@ impl WatermarkFile {
 
     /// Records the synced `checkpoint`. It needs no sync, since the former value stays a lower bound.
     pub fn record_checkpoint(&self, checkpoint: &Checkpoint) -> Result<(), BudgetError> {
-        Ok(self.0.write_all_at(&encode_watermark(checkpoint), 0)?)
+        Ok(self
+            .0
+            .write_all_at(encode_watermark(checkpoint).as_flattened(), 0)?)
     }
 }

@@ -141,3 +141,47 @@ async fn outdated_copy_of_the_store_is_refused_until_it_is_deleted() {
     tokio::time::sleep(REOPEN_DELAY).await;
     assert_eq!(budget.describe_fault(START).await, None);
 }
+
+#[tokio::test]
+async fn copy_from_before_a_rebuild_is_refused() {
+    let (data_directory, directory) = (tempdir().unwrap(), tempdir().unwrap());
+    let mut history = build_history(&data_directory, false);
+    history.watermark_path = data_directory.path().join("watermark");
+    let open_budget = async |directory: &TempDir| {
+        QueryBudget::open_or_rebuild(directory.path(), history.clone(), CONFIG, START).await
+    };
+    let budget = open_budget(&directory).await;
+    exhaust_budget(&budget, 2, START).await;
+    budget.close(START).await.unwrap();
+    write_history(&data_directory).await;
+    let rebuilt_directory = tempdir().unwrap();
+    let rebuilt = open_budget(&rebuilt_directory).await;
+    rebuilt.close(START).await.unwrap();
+    let copy = copy_store(&directory);
+    let fault = open_budget(&copy).await.describe_fault(START).await;
+    assert!(fault.is_some_and(|fault| fault.contains("outdated copy")));
+}
+
+/// See `journal/bug-rebuild-during-clock-step-restores-budgets.md`.
+#[tokio::test]
+#[should_panic(expected = "rebuild-during-clock-step: the step has restored queries")]
+async fn rebuild_during_a_forward_clock_step_restores_no_query() {
+    let (data_directory, directory) = (tempdir().unwrap(), tempdir().unwrap());
+    let (mut history, _) = write_history(&data_directory).await;
+    history.watermark_path = data_directory.path().join("watermark");
+    let budget =
+        QueryBudget::open_or_rebuild(directory.path(), history.clone(), DAILY_CONFIG, START).await;
+    // The wall clock advances by 10 days, and the uptime stays at `START`.
+    let refusal = AuditRecord {
+        outcome: "deadline_passed",
+        ..build_record(10 * DAY_MS)
+    };
+    let log = AuditLog::start(history.audit_directory.clone(), None).unwrap();
+    log.append_records(vec![refusal]).await.unwrap();
+    budget.close(START).await.unwrap();
+    assert_eq!(
+        count_rebuilt_queries(&history).await,
+        [2, 5, 5],
+        "rebuild-during-clock-step: the step has restored queries"
+    );
+}
