@@ -26,7 +26,7 @@ PEER_ROLES = {
     "follower": ("leader",),
     "coordinator": ("member", "follower"),
     "member": ("member",),
-    "agent": ("follower", "agent"),
+    "agent": ("leader", "agent"),
 }
 
 

@@ -14,6 +14,8 @@ from promises.run import Run
 
 MAX_PACKET_LENGTH = 1400
 SLOW_LINK_RATE = "256kbit"
+# An agent's links carry too little for `SLOW_LINK_RATE` to delay them.
+SLOW_AGENT_LINK_RATE = "32kbit"
 UPTIMES_SECONDS = (0.3, 0.6, 1.0, 2.0)
 DOWNTIME_SECONDS = 0.3
 
@@ -117,8 +119,9 @@ async def drop_large_packets(run: Run, target: Target, duration: float) -> str |
 
 
 async def throttle_link(run: Run, target: Target, duration: float) -> str | None:
+    rate = SLOW_AGENT_LINK_RATE if target.process.name.startswith("bank:") else SLOW_LINK_RATE
     commands = f"""qdisc add dev lo root handle 1: htb
-        class add dev lo parent 1: classid 1:1 htb rate {SLOW_LINK_RATE}\n"""
+        class add dev lo parent 1: classid 1:1 htb rate {rate} quantum 1500\n"""
     await asyncio.to_thread(run_command, "tc -batch -", commands)
     await apply_rules("output", match_links(target), "meta priority set 1:1", duration)
     statistics = await asyncio.to_thread(run_command, "tc -s class show dev lo")

@@ -16,7 +16,7 @@ pytestmark = pytest.mark.skipif(
 
 @pytest.mark.xfail(raises=KnownBugError, strict=False, reason="unreachable-leader-expires-jobs")
 def test_admitted_jobs_are_on_time_when_the_leader_becomes_unreachable() -> None:
-    command: list[str | Path] = [SCRIPT, "--duration=10", "--rate=40", "leader.inbound"]
+    command: list[str | Path] = [SCRIPT, "--duration=10", "leader.inbound"]
     result = subprocess.run(command, capture_output=True, text=True)
     if "\n    admitted: " in result.stdout:
         raise KnownBugError(result.stdout)
