@@ -27,3 +27,5 @@ and refused a correct book. A cell is now also split without the characters that
 
 Some load time for undeclared cells of several words, which was not measured. A column in which every list omits the row's ID, and no cell has a single further ID, is still missed.
 So is one whose lists all start or end with a word, such as `b-1 and b-2 (joint)`.
+
+**Open.** `holder_list_that_ends_with_a_word_must_be_declared` is expected to fail. No fix was tried for such lists, or for JSON objects.

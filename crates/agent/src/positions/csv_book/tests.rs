@@ -934,3 +934,14 @@ fn request_from_before_a_change_of_the_format_misses_no_debt() {
     let book = parse_with_settings(text.as_bytes(), "", "pattern = 'b-[0-9]'").unwrap();
     assert_eq!(["b-2", "b2"].map(|id| get_amounts(&book, id)), [DEBT, None]);
 }
+
+/// See `journal/bug-holder-list-hides-co-borrower.md`.
+#[test]
+#[should_panic(expected = "a joint debtor is hidden")]
+fn holder_list_that_ends_with_a_word_must_be_declared() {
+    let text = format!("{HEADER},holders\nb-1,{DEBT_CELLS},b-1 and b-2 (joint)\nb-2,0,0,0,b-2\n");
+    assert!(
+        parse_bytes(text.as_bytes()).is_err(),
+        "a joint debtor is hidden"
+    );
+}
