@@ -84,7 +84,8 @@ struct Bank {
     usage_cost: f64,
     /// As of the last division.
     live_cost: f64,
-    /// The shortest time between two heartbeats of an agent, beyond the leader's hold.
+    /// The shortest time between two heartbeats of an agent, beyond the leader's hold, since the shard
+    /// last had no queue.
     min_round_trip_ms: Option<u64>,
 }
 
@@ -180,13 +181,14 @@ impl Allocator {
             demand.released_count,
             MAX_SAMPLE_MS.min(demand.mean_hold_ms.into()),
         );
+        let may_have_queue = self.may_have_queue();
         let bank = self.banks.entry(agent.bank).or_default();
         let round_trip_ms = (bank.demands.insert(agent.index, (demand, now)))
             .and_then(|(_, time)| now.get_ms_since(time).checked_sub(HEARTBEAT_INTERVAL_MS));
-        bank.min_round_trip_ms = round_trip_ms
-            .into_iter()
-            .chain(bank.min_round_trip_ms)
-            .min();
+        bank.min_round_trip_ms = match (round_trip_ms, bank.min_round_trip_ms) {
+            (Some(new_ms), Some(old_ms)) if may_have_queue => Some(new_ms.min(old_ms)),
+            (new_ms, old_ms) => new_ms.or(old_ms),
+        };
     }
 
     /// Returns the credits for the response to the heartbeat of `agent`.
@@ -299,6 +301,10 @@ impl Allocator {
         }
     }
 
+    fn may_have_queue(&self) -> bool {
+        self.demand_ratio > 0.5 || self.is_load_unproven
+    }
+
     fn is_congested(&self) -> bool {
         self.demand_ratio > 1.0 || self.get_delay_ms() > TARGET_DELAY_MS
     }
@@ -321,8 +327,7 @@ impl Allocator {
         let decay = compute_decay(elapsed_ms, MEMORY_MS);
         let congestion = f64::from(u8::from(self.is_congested()));
         self.congested_fraction = congestion + decay * (self.congested_fraction - congestion);
-        let may_have_queue = self.demand_ratio > 0.5 || self.is_load_unproven;
-        self.window.advance_time(elapsed_ms, may_have_queue);
+        self.window.advance_time(elapsed_ms, self.may_have_queue());
         if self.is_overloaded() && compute_credit_time_ms(self.get_delay_ms()) > TARGET_DELAY_MS {
             self.window.remove_headroom();
         }

@@ -501,3 +501,16 @@ fn stuck_jobs_with_long_timeouts_cause_no_refusal_while_they_are_live() {
         summary.offered_count
     );
 }
+
+#[test]
+fn idle_shard_admits_the_peak_after_its_network_has_become_slow() {
+    let jobs = run_scenario(&Scenario {
+        loads: vec![Load {
+            period_ms: 5000..10_000,
+            ..build_load(PEAK_RATE, 3000)
+        }],
+        delays_ms: vec![(0, 60), (2000, 900)],
+        ..build_peak_scenario(60)
+    });
+    assert_all_on_time("slower network", jobs.iter());
+}
