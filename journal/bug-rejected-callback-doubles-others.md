@@ -6,12 +6,16 @@
 
 **Cause.** Retries of one callback count as failures of the agent's path, so both agents consider themselves unable, and both deliver.
 
-**Fix.** An agent that was already failing when it got the grant, and has failed again since, waits 1.5 s before it attempts a new callback. In that time the
-last holder delivers it and takes the lease back. A failing holder also acknowledges its deliveries before it gives up the lease.
+**Fix.** While every agent fails, the leader still names one as the holder, and the others as its fallbacks. A fallback waits 1.5 s after it has read a callback, and reads
+it again. By then the holder has acknowledged it, or has made its lease exclusive. A failing holder acknowledges its deliveries before it shares the lease.
+
+**Failed attempt.** At first an agent judged by its own failure count whether it was the fallback. One repeat reset that count at both agents, so they kept repeating. With
+many rejected callbacks, the holder also failed again before its next renewal, and the fallback delivered the page that it had read. The test repeated its round until
+one passed, which hid both until CI failed. It now runs once: of ten callbacks, eight to ten repeated in each of four runs, and with the fix four of four runs pass.
 
 **Rejected.** If only distinct callbacks counted as failures, an agent with a wrong secret would keep a single pending callback from its sibling. If failing agents
 took exclusive turns, each turn would attempt the whole backlog again.
 
-**Test.** `two_agents_share_a_pause_and_a_rejected_callback_repeats_no_other` in `crates/bulwark/tests/cluster/callbacks.rs`.
+**Test.** `two_agents_share_a_pause_and_a_rejected_callback_repeats_no_other` in `crates/bulwark/tests/cluster/callbacks.rs`, and `exactly_one_of_two_failing_agents_is_the_holder`.
 
-**Cost.** If the last holder's path fails while a callback is being rejected, the next callback is 1.5 s late. An endpoint that needs over a second can still get a repeat.
+**Cost.** One response of wire version 5. If the holder's path fails while a callback is being rejected, the next callback is 1.5 s late. An endpoint that needs over a second can still get a repeat.

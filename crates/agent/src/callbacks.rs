@@ -23,7 +23,6 @@ use futures::{
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use self::{
-    cursor::Lane,
     holds::send_hold,
     lease::Lease,
     schedule::{Callback, Schedule},
@@ -214,15 +213,10 @@ impl<'a> Dispatcher<'a> {
     }
 
     fn start_ledger_requests(&mut self, now: Instant) {
-        let (lease, ledger) = (self.lease, &self.shard.ledger);
+        let (lease, shard, ledger) = (self.lease, self.shard, &self.shard.ledger);
         while let Some(poll) = self.schedule.poll_read(now) {
             let read = async move {
-                let result = delay_failure(ledger.poll_callbacks(poll.clone())).await;
-                if Lane::from_poll(&poll) == Lane::New
-                    && result.as_ref().is_ok_and(|page| !page.callbacks.is_empty())
-                {
-                    lease.yield_to_last_holder().await;
-                }
+                let result = delay_failure(read_page(shard, lease, poll.clone())).await;
                 Event::Read(poll, result)
             };
             self.operations.push(read.boxed());
@@ -302,6 +296,24 @@ impl<'a> Dispatcher<'a> {
         }
         self.waiting_gauge.set(self.schedule.count_waiting() as f64);
     }
+}
+
+/// Reads a page of the outbox. A fallback agent gets only those callbacks that the holder leaves there.
+async fn read_page(
+    shard: &Shard,
+    lease: &Lease<'_>,
+    poll: CallbackPoll,
+) -> Result<CallbackPage, LedgerError> {
+    let page = shard.ledger.poll_callbacks(poll.clone()).await?;
+    if page.callbacks.is_empty() || !lease.yield_to_holder().await {
+        return Ok(page);
+    }
+    let repeated_poll = CallbackPoll {
+        sequences: page.sequences,
+        wait_ms: 0,
+        ..poll
+    };
+    shard.ledger.poll_callbacks(repeated_poll).await
 }
 
 async fn deliver_callback(

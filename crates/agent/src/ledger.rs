@@ -9,8 +9,9 @@ use bulwark_protocol::{
     job::Job,
     ledger_api::{
         Account, BankRequest, BankResponse, CallbackClaim, CallbackId, CallbackPage, CallbackPoll,
-        ContributionSpan, ContributionUse, Directory, HistoryBounds, JobBatch, JobRecord, JobScan,
-        LedgerRequest, LedgerResponse, MONITORING_WIRE_VERSION, ShardSummary, WebhookSetting,
+        CallbackRole, ContributionSpan, ContributionUse, Directory, HistoryBounds, JobBatch,
+        JobRecord, JobScan, LedgerRequest, LedgerResponse, MONITORING_WIRE_VERSION, ShardSummary,
+        WebhookSetting,
     },
     outage::OutageStatement,
     policy::PolicySet,
@@ -338,11 +339,15 @@ impl Ledger {
         expect_variant!(response.await?, Callbacks)
     }
 
-    /// Returns whether this agent is to deliver callbacks.
-    pub async fn claim_callbacks(&self, claim: CallbackClaim) -> Result<bool, LedgerError> {
+    pub async fn claim_callbacks(&self, claim: CallbackClaim) -> Result<CallbackRole, LedgerError> {
         let timeout = get_long_poll_timeout(claim.wait_ms);
         let response = self.send_request(BankRequest::ClaimCallbacks(claim), timeout);
-        expect_variant!(response.await?, CallbackGrant)
+        match response.await? {
+            BankResponse::CallbackGrant(true) => Ok(CallbackRole::Holder),
+            BankResponse::CallbackFallback => Ok(CallbackRole::Fallback),
+            BankResponse::CallbackGrant(false) => Ok(CallbackRole::Standby),
+            _ => Err(LedgerError::UnexpectedResponse),
+        }
     }
 
     /// Returns whether the ledger keeps the bank's callbacks for a webhook.

@@ -13,8 +13,8 @@ use bulwark_protocol::{
     heartbeat::HEARTBEAT_INTERVAL_MS,
     ids::{NodeId, ReplicaId, ShardId},
     ledger_api::{
-        BACKLOG_WIRE_VERSION, BankResponse, ContributionUse, GroupRequest, LedgerRequest,
-        LedgerResponse, OUT_OF_RANGE_WIRE_VERSION,
+        BACKLOG_WIRE_VERSION, BankResponse, CALLBACK_FALLBACK_WIRE_VERSION, ContributionUse,
+        GroupRequest, LedgerRequest, LedgerResponse, OUT_OF_RANGE_WIRE_VERSION,
     },
     topology::Topology,
     wire,
@@ -363,6 +363,11 @@ async fn serve_request(ledger: Arc<Ledger>, incoming: Incoming) {
         *refusal = BankResponse::Overloaded {
             retry_after_ms: RETRY_AFTER_MS,
         };
+    }
+    if incoming.responder.get_wire_version() < CALLBACK_FALLBACK_WIRE_VERSION
+        && let LedgerResponse::Bank(grant @ BankResponse::CallbackFallback) = &mut response
+    {
+        *grant = BankResponse::CallbackGrant(true);
     }
     incoming.responder.respond(wire::encode(&response));
 }

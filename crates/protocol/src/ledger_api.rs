@@ -129,7 +129,7 @@ pub enum BankRequest {
     GetGroupKeys,
     /// Reads the bank's outbox. Answered with `Callbacks`.
     PollCallbacks(CallbackPoll),
-    /// Takes, renews or releases the lease on the bank's callbacks. Answered with `CallbackGrant`.
+    /// Takes, renews or releases the lease on the bank's callbacks. Answered with `CallbackGrant` or `CallbackFallback`.
     ClaimCallbacks(CallbackClaim),
     /// Removes delivered callbacks from the outbox. Answered with `Done`.
     AcknowledgeCallbacks(Vec<CallbackId>),
@@ -323,7 +323,13 @@ pub enum BankResponse {
     BookStamp(Option<BookStamp>),
     /// The directory, and the agents' reports that its `submissions` include.
     DirectoryWithReports(Box<Directory>, Vec<(AgentId, AgentReport)>),
+    /// Like `CallbackGrant(true)`, but another agent, whose attempts fail too, tries each callback first.
+    /// From [`CALLBACK_FALLBACK_WIRE_VERSION`].
+    CallbackFallback,
 }
+
+/// The first wire version with [`BankResponse::CallbackFallback`].
+pub const CALLBACK_FALLBACK_WIRE_VERSION: u8 = 5;
 
 /// The first wire version with [`BankResponse::Backlogged`].
 pub const BACKLOG_WIRE_VERSION: u8 = 5;
@@ -360,6 +366,17 @@ pub struct CallbackClaim {
     pub is_able: bool,
     /// How long to wait for the end of another agent's lease.
     pub wait_ms: u32,
+}
+
+/// What a [`CallbackClaim`] lets an agent do.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum CallbackRole {
+    /// It delivers.
+    Holder,
+    /// It delivers what the holder, whose attempts fail too, leaves in the outbox.
+    Fallback,
+    /// It leaves the callbacks to the holder.
+    Standby,
 }
 
 /// Asks for the newest undelivered callbacks in a range.

@@ -1,12 +1,12 @@
 //! Decides whether this agent delivers a shard's callbacks, or leaves them to another agent of its bank.
 //!
 //! An agent delivers unless the leader says that another one holds the lease, and claims the lease
-//! only while its attempts succeed. So an endpoint that fails is tried by every agent. The last holder
-//! then still gets the first chance at each new callback, since the endpoint may reject only one.
+//! only while its attempts succeed. So an endpoint that fails is tried by every agent. The holder
+//! then still gets the first attempt at each callback, since the endpoint may reject only one.
 
 use std::time::Duration;
 
-use bulwark_protocol::ledger_api::{CALLBACK_LEASE_MS, CallbackClaim};
+use bulwark_protocol::ledger_api::{CALLBACK_LEASE_MS, CallbackClaim, CallbackRole};
 use tokio::{
     sync::watch,
     time::{sleep, timeout},
@@ -19,14 +19,14 @@ const RENEWAL_INTERVAL: Duration = Duration::from_millis(CALLBACK_LEASE_MS as u6
 const STANDBY_WAIT_MS: u32 = 10_000;
 /// After this many failed attempts in a row, another agent may have a better path to the endpoint.
 const MAX_FAILURE_COUNT: u32 = 3;
-/// The time in which the last holder delivers a new callback, and takes the lease back.
+/// The time in which a failing holder delivers a callback, and acknowledges it or makes its lease exclusive again.
 const FALLBACK_DELAY: Duration = Duration::from_millis(CALLBACK_LEASE_MS as u64 * 3);
 
 #[derive(Default)]
 struct Attempts {
     consecutive_failure_count: u32,
-    /// How many of those failures preceded the current grant.
-    earlier_failure_count: u32,
+    /// Whether the leader's last answer was [`CallbackRole::Fallback`].
+    is_fallback: bool,
     has_unacknowledged: bool,
 }
 
@@ -70,28 +70,18 @@ impl<'a> Lease<'a> {
         self.attempts.borrow().consecutive_failure_count >= MAX_FAILURE_COUNT
     }
 
-    /// Delays new callbacks if this agent was already failing at its grant, and has failed again since.
-    pub async fn yield_to_last_holder(&self) {
-        let is_fallback = |attempts: &Attempts| {
-            (MAX_FAILURE_COUNT..attempts.consecutive_failure_count)
-                .contains(&attempts.earlier_failure_count)
-        };
+    /// Gives the holder time to deliver, if this agent is its fallback. Returns whether it was.
+    pub async fn yield_to_holder(&self) -> bool {
         let mut attempts = self.attempts.subscribe();
-        drop(
-            timeout(
-                FALLBACK_DELAY,
-                attempts.wait_for(|attempts| !is_fallback(attempts)),
-            )
-            .await,
-        );
+        let was_fallback = attempts.borrow().is_fallback;
+        let promotion = attempts.wait_for(|attempts| !attempts.is_fallback);
+        drop(timeout(FALLBACK_DELAY, promotion).await);
+        was_fallback
     }
 
     /// Waits until this agent is to deliver.
     pub async fn wait_for_grant(&self) {
-        self.attempts.send_modify(|attempts| {
-            attempts.earlier_failure_count = attempts.consecutive_failure_count;
-            attempts.has_unacknowledged = false;
-        });
+        (self.attempts).send_modify(|attempts| attempts.has_unacknowledged = false);
         while self.agent.has_sibling() && !matches!(self.send_claim(false).await, Ok(true)) {}
     }
 
@@ -120,12 +110,16 @@ impl<'a> Lease<'a> {
         }
     }
 
+    /// Returns whether this agent is to deliver.
     async fn send_claim(&self, is_delivering: bool) -> Result<bool, LedgerError> {
         let claim = CallbackClaim {
             is_delivering,
             is_able: !self.is_failing() || self.attempts.borrow().has_unacknowledged,
             wait_ms: if is_delivering { 0 } else { STANDBY_WAIT_MS },
         };
-        delay_failure(self.shard.ledger.claim_callbacks(claim)).await
+        let role = delay_failure(self.shard.ledger.claim_callbacks(claim)).await?;
+        (self.attempts)
+            .send_modify(|attempts| attempts.is_fallback = role == CallbackRole::Fallback);
+        Ok(role != CallbackRole::Standby)
     }
 }

@@ -151,20 +151,20 @@ async fn two_agents_share_a_pause_and_a_rejected_callback_repeats_no_other() {
         let matches = requests.iter().filter(|(_, body)| body.contains(reference));
         Vec::from_iter(matches.map(|&(time, _)| time))
     };
-    let run_job = async |name: &str, attempt_count| {
+    let run_job = async |name: &str| {
         let id = rand::random::<u32>();
         let (reference, mut request) = (format!("{name} {id}"), build_request(&format!("b-{id}")));
         request["reference"] = reference.as_str().into();
         desk.run_check(&reference, &request).await;
-        wait_until("the attempts arrive", async || {
-            list_times(&reference).len() >= attempt_count
+        wait_until("the callback arrives", async || {
+            !list_times(&reference).is_empty()
         })
         .await;
         reference
     };
     cluster.stop_process(sibling).await;
     start_agent(&cluster, sibling).await;
-    let reference = run_job("paused job", 1).await;
+    let reference = run_job("paused job").await;
     cluster.stop_process(holder).await;
     wait_until("the sibling repeats the callback", async || {
         list_times(&reference).len() > 1
@@ -174,18 +174,25 @@ async fn two_agents_share_a_pause_and_a_rejected_callback_repeats_no_other() {
     assert!(times[1] >= times[0] + PAUSE, "{times:?}");
 
     start_agent(&cluster, holder).await;
-    // A machine that stalls the holder for the length of its lease also causes a repeat.
-    wait_until("three accepted callbacks arrive once", async || {
-        // By then each agent has failed three times.
-        run_job("rejected job", 10).await;
-        for _ in 0..3 {
-            let reference = run_job("accepted job", 1).await;
-            run_job("rejected job", 10).await;
-            if list_times(&reference).len() > 1 {
-                return false;
-            }
+    let reject_callbacks = async || {
+        // With this many, the holder fails three times between a success and its next renewal.
+        for _ in 0..6 {
+            run_job("rejected job").await;
         }
-        true
-    })
-    .await;
+        // Each agent probes ten times a second, so both have failed by then, and the fallback's delay is over.
+        let expected_count = list_times("rejected job").len() + 50;
+        wait_until("both agents fail", async || {
+            list_times("rejected job").len() >= expected_count
+        })
+        .await;
+    };
+    let mut references = Vec::new();
+    reject_callbacks().await;
+    for _ in 0..10 {
+        references.push(run_job("accepted job").await);
+        reject_callbacks().await;
+    }
+    references.retain(|reference| list_times(reference).len() > 1);
+    // A machine that stalls the holder during an attempt, for the length of its lease, causes a repeat.
+    assert!(references.len() <= 1, "repeated callbacks: {references:?}");
 }

@@ -10,7 +10,8 @@ use bulwark_protocol::{
     heartbeat::SubmissionCounts,
     ids::{AgentId, BankId},
     ledger_api::{
-        BankRequest, BankResponse, Directory, JobScan, LeaderHint, MAX_BATCH_COUNT, ShardTotals,
+        BankRequest, BankResponse, CallbackRole, Directory, JobScan, LeaderHint, MAX_BATCH_COUNT,
+        ShardTotals,
     },
 };
 
@@ -114,9 +115,11 @@ impl Ledger {
             BankRequest::PollCallbacks(poll) => {
                 BankResponse::Callbacks(self.poll_callbacks(bank, poll).await?)
             }
-            BankRequest::ClaimCallbacks(claim) => {
-                BankResponse::CallbackGrant(self.claim_callbacks(agent, claim).await?)
-            }
+            BankRequest::ClaimCallbacks(claim) => match self.claim_callbacks(agent, claim).await? {
+                CallbackRole::Holder => BankResponse::CallbackGrant(true),
+                CallbackRole::Fallback => BankResponse::CallbackFallback,
+                CallbackRole::Standby => BankResponse::CallbackGrant(false),
+            },
             BankRequest::AcknowledgeCallbacks(callbacks) => {
                 check_count("AcknowledgeCallbacks", callbacks.len(), MAX_BATCH_COUNT)?;
                 self.acknowledge_callbacks(bank, callbacks).await?;

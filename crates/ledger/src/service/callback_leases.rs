@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 use bulwark_protocol::{
     ids::{AgentId, BankId},
-    ledger_api::{CALLBACK_LEASE_MS, CallbackClaim},
+    ledger_api::{CALLBACK_LEASE_MS, CallbackClaim, CallbackRole},
 };
 use parking_lot::Mutex;
 use tokio::{sync::watch, time::Instant};
@@ -18,6 +18,8 @@ struct Lease {
     term: u64,
     /// `None` reserves the lease for whichever agent delivered under the previous leader.
     holder: Option<u8>,
+    /// False while the holder's attempts fail, so that other agents try too.
+    is_exclusive: bool,
     expires_at: Instant,
 }
 
@@ -35,40 +37,44 @@ impl CallbackLeases {
         claim: CallbackClaim,
         term: u64,
         now: Instant,
-    ) -> Result<(), Instant> {
-        let create_lease = |holder| Lease {
+    ) -> Result<CallbackRole, Instant> {
+        let create_lease = |holder, is_exclusive| Lease {
             term,
             holder,
+            is_exclusive,
             expires_at: now + LEASE_DURATION,
         };
         let mut leases = self.leases.lock();
-        let lease = leases.entry(agent.bank).or_insert(create_lease(None));
+        let lease = leases.entry(agent.bank).or_insert(create_lease(None, true));
         if lease.term != term {
-            *lease = create_lease(None);
+            *lease = create_lease(None, true);
         }
         let is_holder = lease
             .holder
             .map_or(claim.is_delivering, |index| index == agent.index);
         if !is_holder && now < lease.expires_at {
-            return Err(lease.expires_at);
+            if lease.is_exclusive {
+                return Err(lease.expires_at);
+            }
+            if !claim.is_able {
+                return Ok(CallbackRole::Fallback);
+            }
         }
-        if claim.is_able {
-            *lease = create_lease(Some(agent.index));
-        } else if now < lease.expires_at {
-            lease.expires_at = now;
+        if lease.is_exclusive && !claim.is_able {
             self.released.send_replace(());
         }
-        Ok(())
+        *lease = create_lease(Some(agent.index), claim.is_able);
+        Ok(CallbackRole::Holder)
     }
 }
 
 impl Ledger {
-    /// Returns whether `agent` is to deliver, which it is unless another agent holds the lease for `wait_ms`.
+    /// Returns the role of `agent`, which is `Standby` only if another agent holds an exclusive lease for `wait_ms`.
     pub(super) async fn claim_callbacks(
         &self,
         agent: AgentId,
         claim: CallbackClaim,
-    ) -> Result<bool, RequestError> {
+    ) -> Result<CallbackRole, RequestError> {
         let (leases, deadline) = (&self.callback_leases, compute_wait_deadline(claim.wait_ms));
         loop {
             let (released, term, now) = (
@@ -81,7 +87,7 @@ impl Ledger {
                     self.wait_for_event(released, expires_at.min(deadline))
                         .await?
                 }
-                result => return Ok(result.is_ok()),
+                result => return Ok(result.unwrap_or(CallbackRole::Standby)),
             }
         }
     }
@@ -126,5 +132,37 @@ mod tests {
         // A lease of an earlier term has expired, which says nothing about its holder.
         assert!(!is_granted(0, false, true, 3, 9 * lease_ms));
         assert!(is_granted(0, false, true, 3, 10 * lease_ms));
+    }
+
+    #[test]
+    fn exactly_one_of_two_failing_agents_is_the_holder() {
+        let (leases, start) = (CallbackLeases::default(), Instant::now());
+        let claim_role = |index, is_able, time_ms| {
+            let agent = AgentId {
+                bank: BankId(3),
+                index,
+            };
+            let claim = CallbackClaim {
+                is_delivering: true,
+                is_able,
+                wait_ms: 0,
+            };
+            let now = start + Duration::from_millis(time_ms);
+            (leases.apply_claim(agent, claim, 1, now)).unwrap_or(CallbackRole::Standby)
+        };
+        for time_ms in [0, 400, 800] {
+            assert_eq!(claim_role(0, false, time_ms), CallbackRole::Holder);
+            assert_eq!(claim_role(1, false, time_ms), CallbackRole::Fallback);
+        }
+        // The agent that succeeded last remains the holder when it fails again.
+        assert_eq!(claim_role(1, true, 900), CallbackRole::Holder);
+        assert_eq!(claim_role(0, false, 900), CallbackRole::Standby);
+        assert_eq!(claim_role(1, false, 1000), CallbackRole::Holder);
+        assert_eq!(claim_role(0, false, 1000), CallbackRole::Fallback);
+        // Nobody waits for a holder that has stopped.
+        assert_eq!(
+            claim_role(0, false, 1000 + u64::from(CALLBACK_LEASE_MS)),
+            CallbackRole::Holder
+        );
     }
 }
