@@ -1,6 +1,6 @@
 //! The form in which a consortium's banks store borrower IDs.
 
-use std::borrow::Cow;
+use std::{borrow::Cow, iter::successors};
 
 use regex::Regex;
 use regex_syntax::hir::{Hir, HirKind};
@@ -217,14 +217,22 @@ impl BorrowerIdFormat {
     }
 
     /// Returns whether the separator at `index` is optional only together with the field beside it.
+    /// Such a field can be omitted however short the field on the other side is. Otherwise the ID
+    /// without it matches only by chance, as a shorter ID without the separator.
     fn delimits_optional_field(&self, id: &str, index: usize) -> bool {
-        let (start, end) = (&id[..index], &id[index + 1..]);
-        let shortened_ids = [
-            [start.trim_end_matches(char::is_alphanumeric), end],
-            [start, end.trim_start_matches(char::is_alphanumeric)],
-        ];
-        !self.pattern.optional_character.is_match(&id[index..=index])
-            && (shortened_ids.iter()).any(|parts| self.pattern.regex.is_match(&parts.concat()))
+        let (start, separator, end) = (&id[..index], &id[index..=index], &id[index + 1..]);
+        let is_match = |parts: &[&str]| self.pattern.regex.is_match(&parts.concat());
+        let (prefix, suffix) = (
+            start.trim_end_matches(char::is_alphanumeric),
+            end.trim_start_matches(char::is_alphanumeric),
+        );
+        let mut starts = successors(Some(start), |text| text.strip_suffix(char::is_alphanumeric))
+            .filter(|start| is_match(&[start, separator, end]));
+        let mut ends = successors(Some(end), |text| text.strip_prefix(char::is_alphanumeric))
+            .filter(|end| is_match(&[start, separator, end]));
+        !self.pattern.optional_character.is_match(separator)
+            && (starts.all(|start| is_match(&[start, suffix]))
+                || ends.all(|end| is_match(&[prefix, end])))
     }
 
     /// Returns the one spelling of `text` that has this format.

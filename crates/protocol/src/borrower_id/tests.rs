@@ -461,6 +461,17 @@ fn optional_hyphen_beside_a_required_one_does_not_change_the_borrower() {
             true,
         ),
         ("B-[0-9]{4,6}(-[0-9]{2})?", ["B-1234-56", "B-123456"], false),
+        (
+            "B-[0-9]{4,6}|B-[0-9]{4,6}-[0-9]{2}",
+            ["B-1234-56", "B-123456"],
+            false,
+        ),
+        (
+            "C-[0-9]{3,5}-[0-9]|C-[0-9]{4,6}",
+            ["C-12345-6", "C-123456"],
+            true,
+        ),
+        ("C-[0-9](-|)[0-9]{3,4}", ["C-1-2345", "C-12345"], true),
         ("B-([0-9]{2}/)?[0-9]+", ["B-12/34", "B-1234"], false),
         ("b-[0-9]+(-[0-9]+)?", ["b-1-2", "b-12"], false),
         ("b-[0-9]+(-[0-9]+)?", ["b-1-23", "b-12-3"], false),
@@ -475,20 +486,12 @@ fn optional_hyphen_beside_a_required_one_does_not_change_the_borrower() {
     }
 }
 
-/// See `journal/bug-alternation-splits-borrower.md`.
 #[test]
-#[should_panic(
-    expected = "alternation-splits-borrower: the ID without its hyphen is not looked up"
-)]
 fn hyphen_that_an_alternation_makes_optional_does_not_change_the_borrower() {
     let pattern = "CL-[0-9]{7,8}-[0-9K]|CL-[0-9]{7,8}[0-9K]";
     let format = serde_json::from_value(json!({"pattern": pattern})).unwrap();
     let id = BorrowerId::parse("CL-12345678-5", Some(&format)).unwrap();
-    assert_eq!(
-        id.as_reduced(),
-        "CL-123456785",
-        "alternation-splits-borrower: the ID without its hyphen is not looked up"
-    );
+    assert_eq!(id.as_reduced(), "CL-123456785");
 }
 
 #[test]
