@@ -19,13 +19,20 @@ The first fix knew five separators. A second model tester got the joint debtor a
 The second fix split `b–1,b–2` at its en dashes, so a third model tester got the joint debtor approved again. It also took the time `10:30` for two IDs,
 and refused a correct book. A cell is now also split without the characters that can be part of an ID, and a time of day is no list.
 
+The third fix missed lists that start or end with a word, such as `b-1 and b-2 (joint)`, and JSON objects. One rule now replaces the rules for lists:
+every word of a cell is tested as an ID, and a date or a time of day is one word. A number below 100,000, or an ID without a digit, occurs in ordinary
+text too, so it counts only as the whole cell or together with the row's own ID.
+
 ## Test
 
-`column_that_lists_all_holders_must_be_declared` and `holder_list_is_not_split_within_an_id_or_a_time_of_day`.
+`further_id_within_any_text_must_be_declared`, `column_that_lists_all_holders_must_be_declared` and `holder_list_is_not_split_within_an_id_or_a_time_of_day`.
 
 ## Cost
 
-Some load time for undeclared cells of several words, which was not measured. A column in which every list omits the row's ID, and no cell has a single further ID, is still missed.
-So is one whose lists all start or end with a word, such as `b-1 and b-2 (joint)`.
+Some load time for undeclared cells of several words, which was not measured. More columns of free text need `ignored_columns`. `10 of 30` in the row of
+borrower 10 refuses a book that has borrower 30: only a list of words in each language could tell it from `10 or 30`, and in Dutch it means that.
 
-**Open.** `holder_list_that_ends_with_a_word_must_be_declared` is expected to fail. No fix was tried for such lists, or for JSON objects.
+## What remains
+
+`see 2024` can refer to a year or to a joint holder. `short_number_within_text_must_be_declared_if_it_is_a_holder` builds both books, and is expected to fail.
+Refusing both would refuse every undeclared address or note under a format of short numbers.

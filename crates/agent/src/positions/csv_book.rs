@@ -9,6 +9,7 @@ mod records;
 mod row_count;
 mod rows;
 mod summary;
+mod undeclared_cell;
 
 use std::{
     collections::{BTreeMap, BTreeSet, TryReserveError},

@@ -1,14 +1,11 @@
 //! Interprets the records after the header. Each must be of a known kind, or the book is refused.
 
-use std::sync::LazyLock;
-
 use bulwark_protocol::{
     MAX_AMOUNT_CENTS,
     borrower_id::{BorrowerIdError, BorrowerIdFormat, IdKey, is_invisible},
     sealing::VALUE_COUNT,
 };
 use memchr::memmem;
-use regex::Regex;
 
 use super::{
     chunks::{Chunk, RowError},
@@ -18,6 +15,7 @@ use super::{
     records::{Field, RecordReader},
     row_count::{is_control_label, parse_row_count, parse_trailer_row},
     summary::{Control, Summary},
+    undeclared_cell::has_further_borrower,
 };
 use crate::{
     config::CsvConfig,
@@ -28,10 +26,6 @@ use crate::{
         },
     },
 };
-
-static TIME_OF_DAY: LazyLock<Regex> = LazyLock::new(|| {
-    Regex::new(r"^([0-9/]+ )?[0-2]?[0-9](:[0-5][0-9]){1,2}$").expect("a valid pattern")
-});
 
 type Amounts = [Result<ParsedAmount, AmountError>; VALUE_COUNT];
 
@@ -204,38 +198,8 @@ impl RowParser<'_> {
         borrower: &IdKey,
         id_text: &str,
     ) -> Result<(), (usize, &'static str)> {
-        let is_further_borrower = |cell: &str| {
-            IdKey::parse(cell, self.format).is_ok_and(|id| {
-                id.canonical != borrower.canonical
-                    && (self.known_ids).is_none_or(|index| index.find_position(&id).is_some())
-            })
-        };
-        // Dates and decimals have these separators too, so the list must include the row's own ID.
-        let is_id_list = |cell: &str, is_separator: &dyn Fn(char) -> bool| {
-            let is_own_id = |part: &str| {
-                IdKey::parse(part, self.format).is_ok_and(|id| id.canonical == borrower.canonical)
-            };
-            let is_id = |part: &str| is_own_id(part) || is_further_borrower(part);
-            let mut parts = cell.split(is_separator).filter(|part| !part.is_empty());
-            parts.clone().nth(1).is_some()
-                && parts.clone().next().is_some_and(is_id)
-                && parts.clone().next_back().is_some_and(is_id)
-                // A word such as `and` can join two IDs.
-                && (parts.clone()).all(|part| !part.contains(char::is_numeric) || is_id(part))
-                && parts.clone().any(is_own_id)
-                && parts.any(is_further_borrower)
-        };
-        let is_separator = |c: char| {
-            !(c.is_alphanumeric() || matches!(c, '-' | '.' | '_') || borrower.canonical.contains(c))
-        };
-        // The canonical form replaces or removes these characters, so they can also be part of an ID.
-        let is_ambiguous = |c: char| !c.is_ascii() || c == '\'' || id_text.contains(c);
-        let is_holder_list = |cell: &str| {
-            (is_id_list(cell, &is_separator)
-                || (cell.contains(|c| is_separator(c) && is_ambiguous(c))
-                    && is_id_list(cell, &|c| is_separator(c) && !is_ambiguous(c))))
-                && !TIME_OF_DAY.is_match(cell)
-        };
+        let is_borrower =
+            |id: &IdKey| (self.known_ids).is_none_or(|index| index.find_position(id).is_some());
         let can_recognize_ids = self.format.is_some() || self.known_ids.is_some();
         for &index in &self.header.undeclared_indexes {
             let Some(cell) = fields.get(index).map(|field| field.decode_text()) else {
@@ -245,13 +209,8 @@ impl RowParser<'_> {
                 let cause = "the cell is a label of totals, but the row has an ID; leave the ID of totals empty, or add the column's name to ignored_columns";
                 return Err((index, cause));
             }
-            if can_recognize_ids
-                && (cell
-                    .split([';', '|'])
-                    .map(str::trim)
-                    .any(is_further_borrower)
-                    || is_holder_list(&cell))
-            {
+            let parse_id = |text| IdKey::parse(text, self.format).ok().filter(is_borrower);
+            if can_recognize_ids && has_further_borrower(&cell, borrower, id_text, parse_id) {
                 return Err((index, UNDECLARED_COLUMN_CAUSE));
             }
         }

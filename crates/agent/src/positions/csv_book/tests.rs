@@ -935,13 +935,45 @@ fn request_from_before_a_change_of_the_format_misses_no_debt() {
     assert_eq!(["b-2", "b2"].map(|id| get_amounts(&book, id)), [DEBT, None]);
 }
 
-/// See `journal/bug-holder-list-hides-co-borrower.md`.
+#[test]
+fn further_id_within_any_text_must_be_declared() {
+    for (pattern, [own_id, further_id], is_common_word) in [
+        ("b-[0-9]", ["b-1", "b-2"], false),
+        ("[0-9]{9}", ["123456782", "223456781"], false),
+        ("[A-Z]{2} [0-9]{2} [A-Z]", ["AB 12 C", "AB 13 C"], false),
+        ("[0-9]{4}", ["1001", "1002"], true),
+    ] {
+        for format in [format!("pattern = '{pattern}'"), String::new()] {
+            for template in [
+                "OWN and FURTHER (joint)",
+                "Holders: OWN (50%), FURTHER (50%).",
+                r#"{""primary"":""OWN"",""holder2"":""FURTHER""}"#,
+                r#"[{""id"": ""FURTHER"", ""share"": 50}]"#,
+                "jointly with FURTHER.",
+            ] {
+                let cell = (template.replace("OWN", own_id)).replace("FURTHER", further_id);
+                let text = format!(
+                    "{HEADER},holders\n{own_id},{DEBT_CELLS},\"{cell}\"\n{further_id},0,0,0,{further_id} (sole)\n"
+                );
+                let result = parse_with_settings(text.as_bytes(), "", &format);
+                match is_common_word && !template.contains("OWN") {
+                    true => assert!(result.is_ok(), "{cell}"),
+                    false => assert_refused(result, "row 2, column 5: the column may name"),
+                }
+            }
+        }
+    }
+}
+
+/// One bank's note refers to a year, and another's to a joint holder.
 #[test]
 #[should_panic(expected = "a joint debtor is hidden")]
-fn holder_list_that_ends_with_a_word_must_be_declared() {
-    let text = format!("{HEADER},holders\nb-1,{DEBT_CELLS},b-1 and b-2 (joint)\nb-2,0,0,0,b-2\n");
-    assert!(
-        parse_bytes(text.as_bytes()).is_err(),
-        "a joint debtor is hidden"
-    );
+fn short_number_within_text_must_be_declared_if_it_is_a_holder() {
+    let export_book = |number: u32| format!("{HEADER},note\n1001,{DEBT_CELLS},see {number}\n");
+    let (year, holder_id) = (2024, 2024);
+    let [with_year, with_holder] = [year, holder_id].map(|number| {
+        parse_with_settings(export_book(number).as_bytes(), "", "pattern = '[0-9]{4}'")
+    });
+    with_year.unwrap();
+    assert!(with_holder.is_err(), "a joint debtor is hidden");
 }
