@@ -24,3 +24,9 @@ which [a new copy of a replaced book](bug-recopied-book-supersedes-newer.md) is 
 ## Cost
 
 One faulty file at `PATH` of one agent takes the bank out, as it does with a single agent, until any agent gets a valid book with a later time.
+
+## A copy of the former book
+
+The stamp of an unfinished file exceeds the newest book's only by its change time, so `cp -p` of the former book at another agent superseded it for good.
+The agent with the unfinished file now raises its stamp above that copy's: `copy_of_the_former_book_does_not_supersede_an_unfinished_successor`.
+Until its next look at the file the other agent answers, as after a plain rename.

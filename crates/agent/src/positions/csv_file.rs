@@ -152,11 +152,14 @@ impl Source {
             let Some(newest) = stamps.accepted else {
                 return;
             };
-            stamp.times = stamp.times.min([newest.times[0], version.get_times()[1]]);
+            // Another agent's new copy of that book can have a later change time than this file.
+            let [modified_at, (seconds, nanoseconds)] = newest.times;
+            let changed_at = version.get_times()[1].max((seconds, nanoseconds + 1));
+            stamp.times = stamp.times.min([modified_at, changed_at]);
             *unfinished_stamp =
                 (own_latest.is_some() || stamps.latest == stamps.accepted).then_some(stamp);
         } else if let (Some(own), Some(newest)) = (own_latest, stamps.accepted)
-            && stamp.times[0] < newest.times[0]
+            && (stamp.times[0] < newest.times[0] || version.get_times() < own.times)
         {
             // The finished file is no successor. A stamp never decreases, so the newest book gets a higher one.
             stamp = BookStamp {

@@ -993,3 +993,32 @@ fn copy_that_ends_with_an_older_time_restores_the_newest_book() {
         }
     }
 }
+
+#[test]
+fn copy_of_the_former_book_does_not_supersede_an_unfinished_successor() {
+    let (fixture, sibling) = (Fixture::new(), Fixture::new());
+    let [mut loader, mut sibling_loader] = [&fixture, &sibling].map(|own| {
+        let loader = own.start_with_rows(1);
+        (loader.source.newest).renew_lease((Instant::now() + Duration::from_hours(1)).into());
+        loader
+    });
+    let sources = [loader.source.clone(), sibling_loader.source.clone()];
+    let exchange_stamps = || {
+        for (sender, recipient) in sources.iter().zip(sources.iter().rev()) {
+            (recipient.newest).merge_stamp(sender.newest.get_stamps().latest.unwrap());
+        }
+    };
+    exchange_stamps();
+    wait_for_timer_tick();
+    fs::write(&fixture.config.path, HEADER).unwrap();
+    let path = &sibling.config.path;
+    for _ in 0..2 {
+        assert!(loader.get_book().is_err());
+        exchange_stamps();
+        assert_refused(&mut sibling_loader, "is loading a newer book");
+        wait_for_timer_tick();
+        set_modification_time(path, fs::metadata(path).unwrap().modified().unwrap());
+        sibling_loader.get_book().ok();
+        exchange_stamps();
+    }
+}
