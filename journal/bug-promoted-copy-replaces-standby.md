@@ -19,4 +19,11 @@ it.
 
 **With no other listed standby**, a drill and a failover look the same. So the agent records which host is the primary, and a promotion is an outage
 unless that host is listed: `test_only_listed_standby_is_not_used_after_its_promotion_in_a_drill`. A bank that lists only standbys must now delete the
-file of timelines after one of them is promoted. A drill while the listed primary is unreachable still looks like a failover.
+file of timelines after one of them is promoted.
+
+**While the listed primary is unreachable**, a promotion counts as a failover. The agent kept that decision after the primary answered again. It now stores the
+primary's start time, and a former primary that returns with it has run throughout, which is an outage:
+`test_primary_that_ran_unreachable_throughout_a_promotion_is_not_ignored`. So a failover that leaves the former primary running needs an operator.
+
+**Open.** Until that primary answers, or if it has also restarted, the agent gets the same answers in a drill and in a failover.
+`test_drill_that_equals_a_failover_is_refused` is expected to fail. Refusing both would end the automatic failover that the manual promises.

@@ -140,6 +140,21 @@ class Server:
         finally:
             self.run_pg_ctl("start")
 
+    @contextmanager
+    def reject_agents(self) -> Iterator[None]:
+        """Closes and rejects the agents' connections, while the server keeps running."""
+        rules_file = self.directory / "data/pg_hba.conf"
+        rules = rules_file.read_text()
+        rules_file.write_text(f"host all all all reject\n{rules}")
+        self.run_pg_ctl("reload")
+        terminate = (
+            "SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE usename = 'bulwark'"
+        )
+        wait_until(lambda: not self.run_sql(terminate), "no agent is connected")
+        yield
+        rules_file.write_text(rules)
+        self.run_pg_ctl("reload")
+
     def build_connection(self, *ports: int, options: str = "") -> str:
         """Returns a connection string with one host for each of `ports`, by default this server."""
         ports = ports or (self.port,)

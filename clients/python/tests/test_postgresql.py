@@ -719,3 +719,19 @@ def test_check_database_reports_what_an_agent_would(server: Server, source: Sour
             result = run_bulwark("book", "check-database", "--config", contributor.config_file)
             assert result.returncode == exit_code and expected in result.stdout + result.stderr
             assert not timelines_file.exists()
+
+
+@pytest.mark.parametrize("volatility", ["STABLE", "IMMUTABLE"])
+def test_function_that_reads_a_table_in_a_condition_is_opaque(
+    server: Server, source: Source, volatility: str
+) -> None:
+    server.run_sql(f"""
+        CREATE OR REPLACE FUNCTION has_net_debt(id text) RETURNS bool {volatility} LANGUAGE plpgsql
+            AS 'BEGIN RETURN (SELECT sum(balance) > 0 FROM loans WHERE borrower = id); END'
+    """)
+    query = QUERY.replace("WHERE", "WHERE has_net_debt(borrower) AND")
+    with source.start_agent(server.build_connection(), query):
+        assert source.get_outcome() == "refused"
+        source.assert_unavailable("has_net_debt is a function")
+    with source.start_agent(server.build_connection(), query, allow_opaque_sources=True):
+        source.assert_working()

@@ -239,3 +239,22 @@ def test_host_with_a_locked_table_is_bypassed(source: Source) -> None:
         with primary.hold_transaction("LOCK loans"):
             assert [source.get_outcome() for _ in range(8)] == ["declined"] * 8
             source.assert_working()
+
+
+def test_primary_that_ran_unreachable_throughout_a_promotion_is_not_ignored(source: Source) -> None:
+    with (
+        start_server() as primary,
+        start_server(primary) as promoted,
+        source.start_agent(
+            primary.build_connection(primary.port, promoted.port), lag_query="SELECT 0"
+        ),
+    ):
+        source.assert_working()
+        with primary.reject_agents():
+            promoted.run_pg_ctl("promote")
+            timelines_file = source.contributor.data_directory / "postgresql-timelines.json"
+            wait_until(
+                lambda: f':{promoted.port}"' in timelines_file.read_text(), "the promotion is known"
+            )
+        primary.run_sql(NEW_LOAN)
+        source.assert_unavailable("promoted while its primary was running")

@@ -1,7 +1,7 @@
 """Wrong data that gives the agent the same answers as right data."""
 
 import pytest
-from postgresql import QUERY, Server, Source
+from postgresql import QUERY, Server, Source, start_server
 
 PROBE_ROW = "('probe', 5000000, 60000)"
 # For each fault, what a faulty job copies from a book in which `indebted` has large debt, and
@@ -50,3 +50,33 @@ def test_faulty_table_that_equals_a_right_one_is_refused(
     assert outcomes[1] == "approved"
     if outcomes[0] == "approved":
         raise DebtorApprovedError(fault)
+
+
+@pytest.mark.xfail(raises=DebtorApprovedError, strict=True, reason="promoted-copy-replaces-standby")
+def test_drill_that_equals_a_failover_is_refused(source: Source) -> None:
+    """The agent reaches only the promoted server, whose rows are the same in both cases."""
+    with start_server() as primary, start_server(primary) as promoted:
+        connection = primary.build_connection(primary.port, promoted.port)
+        with source.start_agent(connection):
+            source.assert_working()
+        promoted.run_pg_ctl("promote")
+        with primary.reject_agents(), source.start_agent(connection):
+            source.assert_working()
+            failover_rows = promoted.run_sql("TABLE loans")
+            primary.run_sql("INSERT INTO loans VALUES ('new', 40000000, 1)")
+            assert promoted.run_sql("TABLE loans") == failover_rows
+            if source.get_outcome("new") == "approved":
+                raise DebtorApprovedError
+
+
+@pytest.mark.xfail(raises=DebtorApprovedError, strict=True, reason="no plan shows the call")
+def test_immutable_function_of_the_id_alone_is_opaque(server: Server, source: Source) -> None:
+    server.run_sql("""
+        CREATE OR REPLACE FUNCTION is_small(id text) RETURNS bool IMMUTABLE LANGUAGE plpgsql
+            AS 'BEGIN RETURN (SELECT sum(balance) < 9000000 FROM loans WHERE borrower = id); END'
+    """)
+    query = QUERY.replace("WHERE", "WHERE is_small($1) AND")
+    with source.start_agent(server.build_connection(), query):
+        source.wait_until_ready()
+        if source.get_outcome() == "approved":
+            raise DebtorApprovedError

@@ -40,11 +40,14 @@ const RELATIONS_QUERY: &str = "
         WHERE relkind IN ('r', 'p', 'm', 'f') ORDER BY relation, depth DESC
     ) AS relations";
 
-/// Lists those of the functions `$1` that can read the bank's tables.
+/// Lists those of the functions `$1` that can read the bank's tables, and those of `$1` and `$2` whose
+/// source names one of the locked tables `$3`. The server does not enforce `IMMUTABLE`.
 const FUNCTIONS_QUERY: &str = "
     SELECT proname::text FROM pg_proc JOIN pg_language ON pg_language.oid = prolang
-    WHERE proname = ANY($1) AND pronamespace <> 'pg_catalog'::regnamespace
-        AND (proretset OR (provolatile <> 'i' AND lanname NOT IN ('c', 'internal')))";
+    WHERE proname = ANY($1 || $2) AND pronamespace <> 'pg_catalog'::regnamespace AND (
+        proname = ANY($1) AND (proretset OR (provolatile <> 'i' AND lanname NOT IN ('c', 'internal')))
+        OR regexp_split_to_array(lower(prosrc), '[^[:alnum:]_]+') && lower($3::text)::text[]
+    )";
 
 /// Makes the planner filter each branch of a join's input, wherever an index allows it.
 const NESTED_LOOP_SETTINGS: &str = "
@@ -117,6 +120,8 @@ struct PlanNode {
     join_filter: String,
     #[serde(rename = "Index Cond")]
     index_condition: String,
+    #[serde(rename = "Hash Cond", alias = "Merge Cond", alias = "One-Time Filter")]
+    other_condition: String,
     plans: Vec<PlanNode>,
 }
 
@@ -157,9 +162,19 @@ impl PlanNode {
     fn list_functions(&self) -> impl Iterator<Item = &str> {
         let scanned = (self.source_name.as_deref()).filter(|_| self.node_type == "Function Scan");
         (self.output.iter().chain([&self.function_call]))
-            .flat_map(|output| FUNCTION_CALL.captures_iter(output))
-            .map(|captures| captures.extract::<1>().1[0])
+            .flat_map(|output| list_calls(output))
             .chain(scanned)
+    }
+
+    fn list_condition_functions(&self) -> impl Iterator<Item = &str> {
+        [
+            &self.filter,
+            &self.join_filter,
+            &self.index_condition,
+            &self.other_condition,
+        ]
+        .into_iter()
+        .flat_map(|condition| list_calls(condition))
     }
 
     fn is_with_query(&self) -> bool {
@@ -272,6 +287,10 @@ impl PlanNode {
     }
 }
 
+fn list_calls(expression: &str) -> impl Iterator<Item = &str> {
+    (FUNCTION_CALL.captures_iter(expression)).map(|captures| captures.extract::<1>().1[0])
+}
+
 fn list_columns(expressions: &[String]) -> BTreeSet<&str> {
     (expressions
         .iter()
@@ -334,8 +353,11 @@ async fn find_opaque_source(
         return Ok(Some(relation.name.clone()));
     }
     let nodes = plans.iter().flat_map(PlanNode::list_nodes);
-    let names = Vec::from_iter(nodes.flat_map(PlanNode::list_functions));
-    let rows = (transaction.run_statement(FUNCTIONS_QUERY, &[(names, Type::NAME_ARRAY)])).await;
+    let names = Vec::from_iter(nodes.clone().flat_map(PlanNode::list_functions));
+    let condition_names = Vec::from_iter(nodes.flat_map(PlanNode::list_condition_functions));
+    let table_names = Vec::from_iter(relations.iter().map(|relation| relation.name.as_str()));
+    let parameters = [names, condition_names, table_names].map(|names| (names, Type::NAME_ARRAY));
+    let rows = (transaction.run_statement(FUNCTIONS_QUERY, &parameters)).await;
     let rows = rows.context("cannot list the functions of the query")?;
     Ok(rows.first().map(|row| row.try_get(0)).transpose()?)
 }

@@ -22,6 +22,10 @@ struct NewestTimeline {
     has_unlisted_predecessor: bool,
     /// The label of the last host that was a primary on it.
     primary_host: Option<String>,
+    /// When that host's server started.
+    primary_start_time_us: Option<i64>,
+    /// The same for the previous timeline. A primary that still has it ran throughout the promotion.
+    predecessor_start_time_us: Option<i64>,
 }
 
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -63,11 +67,12 @@ impl Timelines {
             *timeline = database.timeline.max(*timeline);
         }
         for (system_identifier, timeline) in timelines {
-            let has_earlier_primary = servers.iter().flatten().any(|server| {
+            let mut earlier_primaries = servers.iter().flatten().filter(|server| {
                 !server.is_standby
                     && server.database.system_identifier == system_identifier
                     && server.database.timeline < timeline
             });
+            let has_earlier_primary = earlier_primaries.clone().next().is_some();
             let database = DatabaseId {
                 system_identifier,
                 timeline,
@@ -89,9 +94,13 @@ impl Timelines {
                     && !(is_listed || has_earlier_primary);
                 newest.timeline = timeline;
                 newest.is_ambiguous |= has_earlier_primary;
+                newest.predecessor_start_time_us = newest.primary_start_time_us.take();
             }
+            newest.is_ambiguous |= earlier_primaries
+                .any(|server| Some(server.start_time_us) == newest.predecessor_start_time_us);
             if let Some(index) = primary_index.filter(|_| timeline == newest.timeline) {
                 newest.primary_host = Some(labels[index].clone());
+                newest.primary_start_time_us = servers[index].map(|server| server.start_time_us);
             }
         }
     }
