@@ -13,6 +13,7 @@ use crate::{
     average::{RecentMean, compute_decay},
     compute_job_cost,
     fair_share::{Claim, compute_level},
+    service_rate::ServiceRate,
     window::{Window, compute_credit_time_ms},
 };
 
@@ -137,6 +138,7 @@ impl Bank {
 pub struct Allocator {
     banks: BTreeMap<BankId, Bank>,
     window: Window,
+    service_rate: ServiceRate,
     /// From a job's credit to the ledger's answer, and from its admission to its end.
     hold_ms: RecentMean,
     ledger_delay_ms: RecentMean,
@@ -171,6 +173,7 @@ impl Allocator {
             f64::from(cost) * TARGET_DELAY_MS / MEMORY_MS;
         if !job.is_expired {
             self.window.record_result(cost, self.get_delay_ms());
+            self.service_rate.record_result(cost, job.duration_ms, now);
         }
     }
 
@@ -268,6 +271,7 @@ impl Allocator {
             cutoff.get_ms_since(now) as f64 / MARGIN_FACTOR,
             self.network_delay_ms,
             self.is_overloaded(),
+            self.service_rate.compute_rate(now),
         );
         (live_count + proposed_count) as f64 * self.mean_job.cost <= proven_cost
     }

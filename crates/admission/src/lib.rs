@@ -10,9 +10,10 @@ mod allocator;
 mod average;
 mod fair_share;
 mod pool;
+mod service_rate;
 mod window;
 
-use std::time::Duration;
+use std::{iter, time::Duration};
 
 use bulwark_protocol::heartbeat::HEARTBEAT_INTERVAL_MS;
 
@@ -34,6 +35,10 @@ const MARGIN_FACTOR: f64 = 1.5;
 pub const RETRY_AFTER_MS: u32 = SMOOTHING_MS as u32;
 /// When an agent repeats a job that the leader has refused for its backlog: with the next credits.
 pub const BACKLOG_RETRY_DELAY: Duration = Duration::from_millis(HEARTBEAT_INTERVAL_MS);
+/// The leader's longest wait for a backlog to shrink: all that a job with the default timeout may wait.
+const MAX_BACKLOG_WAIT: Duration = Duration::from_millis(TARGET_DELAY_MS as u64);
+/// How often the leader checks the backlog again meanwhile.
+const BACKLOG_CHECK_COUNT: u32 = 16;
 
 /// Returns the part of a job's `timeout` that it may spend waiting for credits.
 pub fn compute_max_wait(timeout: Duration) -> Duration {
@@ -43,8 +48,11 @@ pub fn compute_max_wait(timeout: Duration) -> Duration {
 /// Returns the leader's waits between its checks of a backlog, for a job with `remaining_time`. The first
 /// results of a burst often prove the capacity for the rest, which then need not be submitted again.
 pub fn list_backlog_waits(remaining_time: Duration) -> impl Iterator<Item = Duration> {
-    let total_time = compute_max_wait(remaining_time).min(BACKLOG_RETRY_DELAY);
-    [8, 8, 4, 2].map(|divisor| total_time / divisor).into_iter()
+    let total_time = compute_max_wait(remaining_time).min(MAX_BACKLOG_WAIT);
+    iter::repeat_n(
+        total_time / BACKLOG_CHECK_COUNT,
+        BACKLOG_CHECK_COUNT as usize,
+    )
 }
 
 /// A contributor costs about a sixtieth of the CPU time of a default job's blocks.

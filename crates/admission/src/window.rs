@@ -27,8 +27,6 @@ pub struct Window {
     /// In cost per millisecond.
     throughput: f64,
     peak_throughput: f64,
-    /// The throughput over [`SMOOTHING_MS`].
-    current_throughput: f64,
     /// The shortest recent credit time.
     headroom_ms: f64,
 }
@@ -38,7 +36,6 @@ impl Default for Window {
         Self {
             throughput: 0.0,
             peak_throughput: 0.0,
-            current_throughput: 0.0,
             headroom_ms: MAX_HEADROOM_MS,
         }
     }
@@ -49,7 +46,6 @@ impl Window {
     pub fn record_result(&mut self, cost: u32, delay_ms: f64) {
         self.throughput += f64::from(cost) / THROUGHPUT_SMOOTHING_MS;
         self.peak_throughput = self.peak_throughput.max(self.throughput);
-        self.current_throughput += f64::from(cost) / SMOOTHING_MS;
         self.headroom_ms = self.headroom_ms.min(compute_credit_time_ms(delay_ms));
     }
 
@@ -57,7 +53,6 @@ impl Window {
     pub fn advance_time(&mut self, elapsed_ms: f64, may_have_queue: bool) {
         self.throughput *= compute_decay(elapsed_ms, THROUGHPUT_SMOOTHING_MS);
         self.peak_throughput *= compute_decay(elapsed_ms, MEMORY_MS);
-        self.current_throughput *= compute_decay(elapsed_ms, SMOOTHING_MS);
         if !may_have_queue {
             let increase_ms = MAX_HEADROOM_MS * elapsed_ms / MEMORY_MS;
             self.headroom_ms = MAX_HEADROOM_MS.min(self.headroom_ms + increase_ms);
@@ -86,8 +81,8 @@ impl Window {
     /// Returns the live cost that the results prove `group_count` groups to finish in `time_ms`, with jobs
     /// of `job_cost`. The headroom for `network_delay_ms` is in no queue, and so needs no proof.
     ///
-    /// Below overload, each throughput is a lower bound on the capacity. If the shard `is_overloaded`,
-    /// a higher one than the other is outdated, or a burst of results.
+    /// Below overload, the peak throughput and `service_rate` are lower bounds on the capacity. If the shard
+    /// `is_overloaded`, the peak may be outdated, or a burst of results.
     pub fn compute_proven_cost(
         &self,
         group_count: u32,
@@ -95,11 +90,12 @@ impl Window {
         time_ms: f64,
         network_delay_ms: f64,
         is_overloaded: bool,
+        service_rate: f64,
     ) -> f64 {
         let unit_rate = f64::from(group_count) * job_cost / 1000.0;
         let throughput = match is_overloaded {
-            true => self.current_throughput.min(self.peak_throughput),
-            false => self.current_throughput.max(self.peak_throughput),
+            true => service_rate,
+            false => service_rate.max(self.peak_throughput),
         };
         let headroom_ms = (self.headroom_ms).min(compute_credit_time_ms(network_delay_ms));
         throughput.max(MIN_JOBS_PER_SECOND * unit_rate) * time_ms

@@ -162,26 +162,12 @@ impl Agent {
 
     /// Returns whether the job was saved, or `None` if that is unknown.
     pub async fn submit_job(&self, job: &Arc<Job>, timeout_ms: u64) -> Option<bool> {
-        self.attempt_submission(job, timeout_ms).await.0
-    }
-
-    /// Like [`Self::submit_job`], and also returns whether the response was `Backlogged`.
-    pub async fn attempt_submission(
-        &self,
-        job: &Arc<Job>,
-        timeout_ms: u64,
-    ) -> (Option<bool>, bool) {
         let (world, job_id) = (&self.client.world, job.header.job_id);
         let start = world
             .jobs
             .lock()
             .start_request(job_id, world.get_true_time());
-        let reply = (self.client).submit_job(job, timeout_ms).await;
-        let is_backlogged = matches!(
-            reply.0,
-            Some(LedgerResponse::Bank(BankResponse::Backlogged))
-        );
-        let is_saved = match reply {
+        match (self.client).submit_job(job, timeout_ms).await {
             (Some(LedgerResponse::Bank(BankResponse::Job(record))), _) => {
                 check_acknowledgement(world, job, &record);
                 world.jobs.lock().observe_response(start, Some(&record));
@@ -208,8 +194,7 @@ impl Agent {
             (Some(response), _) => {
                 panic!("the ledger answered a correct submission with {response:?}")
             }
-        };
-        (is_saved, is_backlogged)
+        }
     }
 
     /// Reads from the leader, or from a random replica, which may be a deposed leader.

@@ -2,7 +2,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use bulwark_admission::{BACKLOG_RETRY_DELAY, CreditPool, compute_job_cost, compute_max_wait};
+use bulwark_admission::{CreditPool, compute_job_cost};
 use bulwark_protocol::{
     heartbeat::Heartbeat,
     ledger_api::{BankRequest, BankResponse, JobState},
@@ -10,7 +10,7 @@ use bulwark_protocol::{
 use bulwark_simulation_runtime::{run_in_virtual_time, sleep_ms};
 use futures::future::{join, join_all};
 use rand::Rng;
-use tokio::time::{Instant, sleep, timeout_at};
+use tokio::time::{Instant, sleep};
 
 use crate::{
     Summary,
@@ -219,25 +219,16 @@ async fn offer_jobs(world: Arc<World>, agent: Agent, jobs_per_second: f64, timeo
     let submit_job = async |delay: Duration| {
         sleep(delay).await;
         let deadline = Instant::now() + Duration::from_millis(timeout_ms);
-        let retry_deadline = Instant::now() + compute_max_wait(Duration::from_millis(timeout_ms));
         let cost = compute_job_cost(world.policy.count_blocks(), 2);
         let Ok(mut credit) = pool.acquire_credit(cost, deadline).await else {
             return true;
         };
         let remaining_ms = (deadline - Instant::now()).as_millis() as u64;
-        let job = agent.track_job(world.draw_job(agent.bank, remaining_ms, None), false);
-        loop {
-            let (outcome, is_backlogged) = agent.attempt_submission(&job, remaining_ms).await;
-            credit.release(outcome == Some(true) || is_backlogged);
-            // As a real agent does.
-            let renewal = async {
-                sleep(BACKLOG_RETRY_DELAY).await;
-                credit.reacquire().await
-            };
-            if !is_backlogged || !matches!(timeout_at(retry_deadline, renewal).await, Ok(Ok(()))) {
-                return outcome != Some(true);
-            }
-        }
+        let is_saved = agent
+            .submit_once(world.draw_job(agent.bank, remaining_ms, None))
+            .await;
+        credit.release(is_saved);
+        !is_saved
     };
     let refusals = join_all(delays.into_iter().map(submit_job)).await;
     refusals.into_iter().map(u64::from).sum()
