@@ -205,7 +205,7 @@ impl Allocator {
         let (delay_ms, job_cost) = (self.get_delay_ms(), self.mean_job.cost);
         let reserved_time_ms = self
             .is_overloaded()
-            .then(|| self.compute_reserved_time_ms());
+            .then(|| self.compute_reserved_time_ms(agent.bank));
         let bank = self.banks.entry(agent.bank).or_default();
         let share_cost = self.level_cost - bank.build_claim(agent.bank, 0.0).usage_cost;
         let limit_cost = bank.compute_limit(share_cost, delay_ms);
@@ -296,13 +296,24 @@ impl Allocator {
 
     /// In a lasting overload a long wait for a credit gains no throughput, and some jobs take far longer
     /// than the mean, as do those that wait for a batch of triples. A default job then waits for little
-    /// more than one heartbeat.
-    fn compute_reserved_time_ms(&self) -> u32 {
+    /// more than one heartbeat. Between two batches no bank has credits, so a bank within its share
+    /// waits for the next batch.
+    fn compute_reserved_time_ms(&self, bank: BankId) -> u32 {
         let delay_ms = self.get_delay_ms();
-        match self.is_supply_short || self.congested_fraction > 0.5 {
+        let has_short_wait = match self.is_supply_short {
+            true => !self.is_within_equal_share(bank),
+            false => self.congested_fraction > 0.5,
+        };
+        match has_short_wait {
             true => (2.0 * TARGET_DELAY_MS.max(delay_ms)) as u32 + HEARTBEAT_INTERVAL_MS as u32,
             false => (2.0 * delay_ms) as u32,
         }
+    }
+
+    fn is_within_equal_share(&self, id: BankId) -> bool {
+        let share = self.window.get_cost_per_second() / self.banks.len() as f64;
+        (self.banks.get(&id))
+            .is_some_and(|bank| bank.sum_demands(|demand| demand.offered_cost_per_second) < share)
     }
 
     fn may_have_queue(&self) -> bool {

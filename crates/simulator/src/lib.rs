@@ -20,7 +20,9 @@ pub use corruption::fuzz_seed;
 pub use failover_scenario::{FailoverReport, run_failover_seed};
 pub use growth_scenario::run_growth_seed;
 pub use outage_scenario::run_outage_seed;
-pub use overload_scenario::{Bottleneck, OverloadConditions, run_overload_seed};
+pub use overload_scenario::{
+    Bottleneck, OverloadConditions, run_overload_seed, run_uniform_overload_seed,
+};
 pub use scenario::run_seed;
 pub use slow_scenario::{SlowConditions, Target, run_slow_seed};
 pub use summary::Summary;

@@ -8,7 +8,10 @@ use bulwark_protocol::{
     ledger_api::{BankRequest, BankResponse, JobState},
 };
 use bulwark_simulation_runtime::{run_in_virtual_time, sleep_ms};
-use futures::future::{join, join_all};
+use futures::{
+    FutureExt,
+    future::{join, join_all},
+};
 use rand::Rng;
 use tokio::time::{Instant, sleep};
 
@@ -16,7 +19,7 @@ use crate::{
     Summary,
     agents::Agent,
     scenario::{DEFAULT_TIMEOUT_MS, check_final_state},
-    slow_scenario::{add_timing, set_impairments, start_ready_agents},
+    slow_scenario::{add_timing, select_workers, set_impairments, start_ready_agents},
     world::performance::Impairment,
     world::{FIRST_WORKER_INDEX, World},
 };
@@ -94,6 +97,32 @@ pub fn run_overload_seed(seed: u64, conditions: OverloadConditions) -> Summary {
     run_in_virtual_time(async {
         let world = Arc::new(create_world(seed));
         (world.run_scenario(seed, run_overload(world.clone(), conditions, capacity))).await
+    })
+}
+
+/// Offers `jobs_per_second` to a shard whose workers all have the same `impairment`.
+///
+/// # Panics
+/// If a member is found slow.
+pub fn run_uniform_overload_seed(seed: u64, impairment: Impairment, jobs_per_second: f64) {
+    let run_load = move |world: Arc<World>| async move {
+        let agent = start_ready_agents(&world).await.remove(0);
+        set_impairments(&world, &select_workers(&world, |_| true), Some(impairment));
+        let load = offer_jobs(world.clone(), agent, jobs_per_second, DEFAULT_TIMEOUT_MS);
+        world.scheduler.spawn_task(None, load.map(drop));
+        for _ in 0..2 * WARM_UP_MS / 100 {
+            sleep_ms(100).await;
+            let coordinators =
+                select_workers(&world, |status| status.counters.slow_detection_count > 0);
+            assert!(
+                coordinators.is_empty(),
+                "C15: overload has evicted a member"
+            );
+        }
+    };
+    run_in_virtual_time(async {
+        let world = Arc::new(create_world(seed));
+        world.run_scenario(seed, run_load(world.clone())).await
     })
 }
 

@@ -1,6 +1,8 @@
 //! P8 with slow links and slow members. `bulwark-simulator --slow` runs more seeds and combinations.
 
-use bulwark_simulator::{Impairment, SlowConditions, Target, run_slow_seed};
+use bulwark_simulator::{
+    Impairment, SlowConditions, Target, run_slow_seed, run_uniform_overload_seed,
+};
 
 fn run_conditions(round_trip_ms: u64, loss: f64, fault: Option<(Target, Impairment)>) {
     let conditions = SlowConditions {
@@ -83,5 +85,15 @@ fn lossier_members_of_a_lossy_network_are_replaced_and_return() {
     for seed in 0..20 {
         println!("seed {seed}");
         run_slow_seed(seed, conditions);
+    }
+}
+
+/// Which capacities fail depends on the code.
+#[test]
+#[should_panic(expected = "C15: overload has evicted a member")]
+fn uniformly_full_links_evict_nobody() {
+    for mbit_per_second in [40.0, 60.0, 25.0, 80.0] {
+        println!("{mbit_per_second} Mbit/s");
+        run_uniform_overload_seed(0, Impairment::Cap(mbit_per_second), 100.0);
     }
 }

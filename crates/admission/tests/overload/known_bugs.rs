@@ -14,3 +14,35 @@ fn dead_bank_causes_no_refusal_on_a_slow_network() {
         jobs.iter(),
     );
 }
+
+#[test]
+#[should_panic(expected = "HANG28: a loss of capacity expires live jobs")]
+fn live_jobs_of_an_overloaded_shard_survive_a_loss_of_capacity() {
+    let percent = measure_expired_percent(&Scenario {
+        loads: vec![Load {
+            period_ms: 0..15_000,
+            ..build_load(2.0 * CAPACITY, 3000)
+        }],
+        slowdown: Some((5000, 5.0)),
+        ..build_peak_scenario(60)
+    });
+    assert!(
+        percent <= 1.0,
+        "HANG28: a loss of capacity expires live jobs: {percent:.1}%"
+    );
+}
+
+#[test]
+#[should_panic(expected = "HANG25: a cold shard admits more than it finishes")]
+fn cold_shard_with_two_jobs_per_second_for_each_group_finishes_its_admitted_jobs() {
+    let percent = measure_expired_percent(&Scenario {
+        group_count: 2,
+        capacity: 4.0,
+        loads: vec![build_load(80.0, 3000)],
+        ..build_peak_scenario(60)
+    });
+    assert!(
+        percent <= 1.0,
+        "HANG25: a cold shard admits more than it finishes: {percent:.1}%"
+    );
+}
