@@ -14,4 +14,5 @@ capacity, every admitted job succeeded in two runs on real processes, and 97.4% 
 **Cost.** 5 to 7% of those runs' checks got 429.
 
 **What remains.** `dead_bank_causes_no_refusal_on_a_slow_network` in `crates/admission/tests/overload/known_bugs.rs` is still expected to fail, with about 50 refusals and 33 expiries. The doubled
-rate exceeds the capacity for 2 s. Letting a waiting check resume without a credit gained nothing.
+rate exceeds the capacity for 2 s. Letting a waiting check resume without a credit gained nothing. Nor did a hold of up to 1.2 s at the leader (46 refusals, 41 expiries), or also measuring the rate
+over the busy time (49 and 40). Averaging that rate over 1 s gave 86 and 22.

@@ -14,3 +14,11 @@ rate that no longer existed. Also, the queue forms at one link, whose heartbeats
 **What remains.** The replacements. No fix was built: from inside a group, the first of five equal links to fill looks like one slow link.
 
 **Test.** `test_admitted_jobs_meet_the_default_timeout_on_full_worker_links` in `tests/test_load.py` is expected to fail.
+
+## C15: uniformly full links evict healthy members
+
+In a later run of 20 s at 100 Mbit/s, all 738 admitted jobs succeeded and nobody was evicted. Seven simulator seeds at that capacity evicted nobody either.
+`uniformly_full_links_evict_nobody` uses 40 Mbit/s with fair queueing, and is expected to fail.
+
+Two signs that a witness's own link is full were compared with simulator traces, and neither was built. The quorum's wait for a batch is 0.4 to 1.3 s on full links, but as long on a network with 1% loss,
+where a capped member must still be evicted. The quorum's round trip rises to 130 ms, but a network that slows down everywhere raises it too.

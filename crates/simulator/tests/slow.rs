@@ -92,8 +92,8 @@ fn lossier_members_of_a_lossy_network_are_replaced_and_return() {
 #[test]
 #[should_panic(expected = "C15: overload has evicted a member")]
 fn uniformly_full_links_evict_nobody() {
-    for mbit_per_second in [40.0, 60.0, 25.0, 80.0] {
+    for mbit_per_second in [40.0, 30.0, 20.0, 35.0, 45.0, 50.0] {
         println!("{mbit_per_second} Mbit/s");
-        run_uniform_overload_seed(0, Impairment::Cap(mbit_per_second), 100.0);
+        run_uniform_overload_seed(0, Impairment::FairCap(mbit_per_second), 100.0);
     }
 }

@@ -46,3 +46,13 @@ fn cold_shard_with_two_jobs_per_second_for_each_group_finishes_its_admitted_jobs
         "HANG25: a cold shard admits more than it finishes: {percent:.1}%"
     );
 }
+
+/// See `journal/bug-outdated-round-trip-refuses-jobs.md`.
+#[test]
+#[should_panic(expected = "P8: an idle shard refuses a burst that it could finish")]
+fn idle_shard_on_a_slow_network_admits_a_large_burst() {
+    assert_all_on_time(
+        "P8: an idle shard refuses a burst that it could finish",
+        run_idle_burst(100, 3000, 720).iter(),
+    );
+}

@@ -515,20 +515,24 @@ fn idle_shard_admits_the_peak_after_its_network_has_become_slow() {
     assert_all_on_time("slower network", jobs.iter());
 }
 
-/// Each burst is at most two fifths of what the shard finishes in its timeout.
+/// Returns `job_count` jobs that six banks offer at once to an idle shard with a capacity of 100 jobs/s.
+fn run_idle_burst(job_count: usize, timeout_ms: u64, delay_ms: u64) -> Vec<Job> {
+    let loads = (0..job_count).map(|index| Load {
+        period_ms: 5000..5001,
+        ..build_burst(index % 6, 0.001, timeout_ms)
+    });
+    run_scenario(&Scenario {
+        group_count: 2,
+        capacity: 100.0,
+        loads: loads.collect(),
+        ..build_peak_scenario(delay_ms)
+    })
+}
+
 #[test]
 fn idle_shard_admits_a_burst_below_its_capacity() {
     for (job_count, timeout_ms, delay_ms) in [(18, 500, 150), (48, 1500, 150), (60, 2000, 400)] {
-        let loads = (0..job_count).map(|index| Load {
-            period_ms: 5000..5001,
-            ..build_burst(index % 6, 0.001, timeout_ms)
-        });
-        let jobs = run_scenario(&Scenario {
-            group_count: 2,
-            capacity: 100.0,
-            loads: loads.collect(),
-            ..build_peak_scenario(delay_ms)
-        });
+        let jobs = run_idle_burst(job_count, timeout_ms, delay_ms);
         assert_all_on_time(&format!("timeout {timeout_ms} ms"), jobs.iter());
     }
 }
