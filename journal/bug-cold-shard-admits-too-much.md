@@ -29,3 +29,4 @@ refuse all others, which `stuck_jobs_with_long_timeouts_cause_no_refusal_while_t
 **What remains.** With ten workers and 40 busy loops on one core, at 3 to 8 jobs/s, 42% of the admitted jobs succeeded before and 92% after. A group finishes its leases together, and
 such a burst of results overstated its rate, which is now [measured over the busy time](bug-outdated-round-trip-refuses-jobs.md#bursts-at-an-idle-shard). The four jobs for each group that need no proof can still expire:
 `cold_shard_with_two_jobs_per_second_for_each_group_finishes_its_admitted_jobs` is expected to fail. The expected failure of [HANG27](bug-starved-host-misses-deadlines.md) covers starved workers.
+With the rate over the busy time, 80 of 89 admitted jobs succeeded in one run with the busy loops, so no gain is shown. The nine expiries came 6 to 9 s after the start.

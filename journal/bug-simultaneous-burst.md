@@ -40,3 +40,15 @@ and the rest waits for a heartbeat or gets 429. A repeated submission copies its
 The leader refuses the excess only after its collection and its copies. In the model, those copies delayed the jobs that were admitted before, and 6% of a run's admitted jobs expired.
 No rule at the leader changed that. An agent now always applies its own window to its submissions, from 14 on. It grows as they end, so one bank still takes the spare window without a heartbeat.
 `simultaneous_burst_on_full_ledger_links_expires_no_admitted_job` failed before. The cost: one bank's burst on an idle agent starts with 14 checks, and about doubles in each collection time.
+
+## Bursts from 1, 20 and 60 banks
+
+One run of a development build on four cores of a shared machine, with two groups and 60 banks, whose host is the bottleneck. A steady overload carried 40 jobs/s, so the bursts of 240 and 480 checks are two
+and four times the work of one timeout. A cold shard had been idle for 5 s. A warm one also got 20 jobs/s for 4 s, which count too. Every admitted job succeeded within 3 s.
+
+| Admitted of offered | 1 bank | 20 banks | 60 banks |
+|---|---|---|---|
+| Cold, two times | 94 of 240 | 165 of 240 | 116 of 240 |
+| Cold, four times | 114 of 480 | 118 of 480 | 101 of 480 |
+| Warm, two times | 193 of 312 | 257 of 312 | 196 of 304 |
+| Warm, four times | 153 of 564 | 148 of 561 | 118 of 565 |
