@@ -8,8 +8,11 @@ password, the text between them was the host. A host's name is in the log and in
 
 **Cause.** The parser took everything before the last colon as a name, and looked for a second `@` only before the first `/`.
 
-**Fix.** A name with a colon must be in brackets, and a database name cannot have an `@` before a `/`.
+**Fix.** A name with a colon must be in brackets, and a database name cannot have an unencoded `@`. The first fix refused that only before a `/`, which an
+independent model tester showed to miss a URL without a path.
 
 **Test.** `errors_name_the_cause_and_no_part_of_a_password`, in `crates/agent/src/positions/postgresql/connection_string.rs`.
 
-**Cost.** An IPv6 address in a URL needs its brackets, as in libpq.
+**Cost.** An IPv6 address in a URL needs its brackets, as in libpq, and an `@` in a database name is written `%40`.
+
+**What remains.** A password such as `x@host?user=y` gives the same text as a valid URL.

@@ -183,9 +183,8 @@ fn parse_url(text: &str) -> Result<BTreeMap<String, String>> {
     let (authority, database) = text.split_once('/').unwrap_or((text, ""));
     // A host's name is logged, so no part of a password may become one.
     ensure!(
-        !authority.contains('@')
-            && !(database.split_once('@')).is_some_and(|(_, tail)| tail.contains('/')),
-        "the URL has a second @; write one in the password as %40"
+        !text.contains('@'),
+        "the URL has a second @; write one in the password or the database name as %40"
     );
     ensure!(
         (authority.split(','))
@@ -258,6 +257,7 @@ mod tests {
             ("host=a connect_timeout=SECRET", "connect_timeout"),
             ("postgresql://u:x@SECRET@a/d", "%40"),
             ("postgresql://u:x@SECRET/y@a/d", "%40"),
+            ("postgresql://u:x@SECRET/y@a?dbname=d", "%40"),
             ("postgresql://u:SECRETa:5432/d", "no @"),
             ("postgresql://u:SECRET%40a:5432/d", "no @"),
             ("postgresql://u:SECRET/d", "port is not a number"),
