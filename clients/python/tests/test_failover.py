@@ -209,3 +209,12 @@ def test_many_calls_at_a_silent_agent_leave_connections_for_the_next(
             ]
     assert all(isinstance(call.exception(), ApiError) for call in calls)
     assert time.monotonic() - start_time < 30
+
+
+def test_refusal_is_reported_after_one_timeout_of_a_silent_agent(agents: list[FixedAgent]) -> None:
+    agents[0].shutdown()
+    agents[1].status, start_time = 424, time.monotonic()
+    urls = [f"http://127.0.0.1:{agent.server_port}" for agent in agents]
+    with Client(urls, "token") as client, pytest.raises(OutcomeUnknownError, match="424"):
+        submit_check(client, "bank-01", timeout_ms=200)
+    assert time.monotonic() - start_time < 30

@@ -1,13 +1,17 @@
 //! A client of one agent's HTTP API.
 
-use std::{net::IpAddr, path::PathBuf, time::Duration};
+use std::{
+    net::IpAddr,
+    path::PathBuf,
+    time::{Duration, Instant},
+};
 
 use anyhow::{Context, anyhow, bail, ensure};
 use bulwark_agent::is_valid_token;
 use bulwark_deploy::{BankManifest, ClusterManifest, MANIFEST_FILE, build_http_client, files};
 use bulwark_node::agent_config::SecretString;
 use bulwark_protocol::{
-    document::JobDocument,
+    document::{DEFAULT_TIMEOUT_MS, JobDocument},
     ids::{BankId, JobId},
 };
 use futures::{StreamExt, stream::FuturesUnordered};
@@ -141,7 +145,7 @@ impl AgentClient {
     }
 
     pub async fn fetch_json<T: DeserializeOwned>(&self, path: &str) -> anyhow::Result<T> {
-        self.send_request(Effect::ReadOnly, |base_url| {
+        self.send_request(Effect::ReadOnly, Duration::ZERO, |base_url| {
             self.http.get(format!("{base_url}{path}"))
         })
         .await
@@ -154,7 +158,9 @@ impl AgentClient {
     ) -> anyhow::Result<JobDocument> {
         let idempotency_key = HeaderValue::from_str(idempotency_key)
             .context("the idempotency key has a control character")?;
-        self.send_request(Effect::NothingSaved, |base_url| {
+        let timeout_ms = serde_json::to_value(body)?["timeout_ms"].as_u64();
+        let check_timeout = Duration::from_millis(timeout_ms.unwrap_or(DEFAULT_TIMEOUT_MS.into()));
+        self.send_request(Effect::NothingSaved, check_timeout, |base_url| {
             (self.http.post(format!("{base_url}/v1/checks")))
                 .header("Idempotency-Key", &idempotency_key)
                 .json(body)
@@ -180,9 +186,12 @@ impl AgentClient {
     async fn send_request<T: DeserializeOwned>(
         &self,
         mut effect: Effect,
+        check_timeout: Duration,
         build_request: impl Fn(&str) -> RequestBuilder,
     ) -> anyhow::Result<T> {
-        let response = self.send_with_retries(&mut effect, build_request).await?;
+        let response = self
+            .send_with_retries(&mut effect, check_timeout, build_request)
+            .await?;
         let status = response.status();
         if !status.is_success() {
             let problem = response
@@ -206,10 +215,13 @@ impl AgentClient {
     async fn send_with_retries(
         &self,
         effect: &mut Effect,
+        check_timeout: Duration,
         build_request: impl Fn(&str) -> RequestBuilder,
     ) -> anyhow::Result<Response> {
         for _ in 0..MAX_RETRY_COUNT {
-            let response = self.send_to_agents(effect, &build_request).await?;
+            let response = self
+                .send_to_agents(effect, check_timeout, &build_request)
+                .await?;
             if ![
                 StatusCode::TOO_MANY_REQUESTS,
                 StatusCode::SERVICE_UNAVAILABLE,
@@ -220,15 +232,17 @@ impl AgentClient {
             }
             tokio::time::sleep(RETRY_DELAY).await;
         }
-        self.send_to_agents(effect, &build_request).await
+        self.send_to_agents(effect, check_timeout, &build_request)
+            .await
     }
 
     /// Asks the next agent whenever one fails or [`FAILOVER_DELAY`] passes. Returns the first response
     /// below 500, or else a server error in preference to no response. The refusal of a submission
-    /// waits for the open attempts, which can still save the check.
+    /// waits for the open attempts, which can still save the check, until they exceed `check_timeout`.
     async fn send_to_agents(
         &self,
         effect: &mut Effect,
+        check_timeout: Duration,
         build_request: impl Fn(&str) -> RequestBuilder,
     ) -> anyhow::Result<Response> {
         let mut requests = (self.base_urls.iter()).map(|base_url| {
@@ -238,6 +252,7 @@ impl AgentClient {
         });
         let mut attempts = FuturesUnordered::from_iter(requests.next());
         let (mut failure, mut refusal) = (Err(anyhow!("the bank has no URL")), None);
+        let mut last_start = Instant::now();
         loop {
             match tokio::time::timeout(FAILOVER_DELAY, attempts.next()).await {
                 Ok(None) => return refusal.map_or(failure, Ok),
@@ -258,10 +273,17 @@ impl AgentClient {
                     effect.record_attempt(!error.is_connect());
                     failure = failure.or(Err(error.into()))
                 }
+                Err(_) if refusal.is_some() && last_start.elapsed() > check_timeout => {
+                    effect.record_attempt(true);
+                    attempts.clear();
+                }
                 Err(_) => {}
             }
-            if refusal.is_none() {
-                attempts.extend(requests.next());
+            if refusal.is_none()
+                && let Some(request) = requests.next()
+            {
+                attempts.push(request);
+                last_start = Instant::now();
             }
         }
     }
@@ -313,6 +335,25 @@ mod tests {
             let read = tokio::time::timeout(REQUEST_TIMEOUT / 2, client.fetch_json::<u8>("/"));
             assert_eq!(read.await??, 7);
         }
+        Ok(())
+    }
+
+    #[tokio::test]
+    async fn refusal_does_not_wait_for_the_request_timeout_of_a_silent_agent() -> anyhow::Result<()>
+    {
+        let urls = [
+            start_agent(None).await?,
+            start_agent(Some(StatusCode::FAILED_DEPENDENCY)).await?,
+        ];
+        let client = AgentClient::new(&urls, "token".to_owned().into(), None)?;
+        let body = serde_json::json!({"timeout_ms": 200});
+        let submission =
+            tokio::time::timeout(REQUEST_TIMEOUT / 2, client.submit_check("key", &body));
+        let error = submission.await?.unwrap_err().to_string();
+        assert!(
+            error.contains("424") && error.contains("may have saved"),
+            "{error}"
+        );
         Ok(())
     }
 

@@ -208,9 +208,11 @@ class Client:
                 timeout_seconds = min(timeout_seconds, _FAILOVER_DELAY_SECONDS * 2**round_index)
             round_arguments = {**arguments, "timeout": timeout_seconds + wait_seconds}
             refusal: ApiError | None = None
+            has_timeout = False
             for index, response in self._run_round(method, path, round_arguments):
                 if isinstance(response, httpx.TransportError):
                     cause = response
+                    has_timeout |= isinstance(cause, httpx.ReadTimeout)
                     may_have_effect |= not isinstance(
                         cause, httpx.ConnectError | httpx.ConnectTimeout
                     )
@@ -231,6 +233,9 @@ class Client:
             if refusal is not None and (method == "GET" or not may_have_effect):
                 raise refusal
             cause = refusal or cause
+            # Each further round would wait for the silent agent again.
+            if has_timeout and refusal is not None and refusal.status != 429:
+                break
         raise OutcomeUnknownError(f"{method} {path} has an unknown outcome: {cause}") from cause
 
     def _run_round(
