@@ -7,6 +7,10 @@ from support import Cluster, wait_until
 UUID = "6f1c2a9e-3b4d-4e5f-8a7b-0c1d2e3f4a5b"
 
 
+class KnownBugError(Exception):
+    """The only failure that the test of an open bug expects."""
+
+
 def test_source_needs_a_declared_format(server: Server, cluster: Cluster) -> None:
     source = Source(cluster)
     with source.start_agent(server.build_connection()):
@@ -108,6 +112,9 @@ def test_use_of_a_numeric_id_without_a_type_hides_no_debt(
         "number::text = $1",
         "$1 = CAST(number AS varchar(20))",
         "lpad(number::text, 9, '0') = $1",
+        "concat(number) = $1",
+        "coalesce(number, 0)::text = $1",
+        "strpos(holders, $1) > 0 AND payment > 0",
         # Without its zero, the second ID would be part of another borrower's.
         "strpos(holders, $1) > 0",
     ],
@@ -128,6 +135,38 @@ def test_text_of_a_numeric_column_hides_no_debt(
         source.wait_until_ready()
         outcomes = [source.get_outcome(id) for id in ["012345671", "020000002"]]
         assert outcomes == ["declined", "approved"]
+
+
+@pytest.mark.parametrize(
+    "clause",
+    [
+        "WHERE number::text = replace($1, '-', '')",
+        "WHERE replace($1, '-', '') = ANY (numbers::text[])",
+        pytest.param(
+            "JOIN ssn_customers ON ssn = number::text WHERE ssn = replace($1, '-', '')",
+            marks=pytest.mark.xfail(
+                raises=KnownBugError, strict=True, reason="bug-numeric-column-as-text-hides-debt"
+            ),
+        ),
+    ],
+)
+def test_text_of_a_number_hides_no_debt_of_an_id_with_hyphens(
+    server: Server, source: Source, clause: str
+) -> None:
+    server.run_sql("""
+        CREATE TABLE IF NOT EXISTS ssn_loans (number, numbers, balance, payment) AS
+        VALUES (110000001, ARRAY[110000001], 5000000, 60000), (45671, ARRAY[45671], 40000000, 1);
+        CREATE TABLE IF NOT EXISTS ssn_customers (ssn) AS VALUES ('110000001'), ('000045671')
+    """)
+    query = QUERY.replace("loans", "ssn_loans").replace("WHERE borrower = $1", clause)
+    with (
+        source.declare_format(pattern="[0-9]{3}-[0-9]{2}-[0-9]{4}"),
+        source.start_agent(server.build_connection(), query, probe_id="110-00-0001"),
+    ):
+        source.wait_until_ready()
+        if (outcome := source.get_outcome("000-04-5671")) == "approved":
+            raise KnownBugError
+        assert outcome == "declined"
 
 
 def test_table_that_pads_its_ids_hides_no_debt(server: Server, source: Source) -> None:

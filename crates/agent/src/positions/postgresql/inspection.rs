@@ -33,7 +33,7 @@ const RELATIONS_QUERY: &str = "
             ) AS can_hide_rows,
             ARRAY(
                 SELECT quote_ident(attname) FROM pg_attribute WHERE attrelid = relation
-                    AND (SELECT typcategory FROM pg_type WHERE pg_type.oid = atttypid) = 'N'
+                    AND atttypid IN (SELECT unnest(ARRAY[pg_type.oid, typarray]) FROM pg_type WHERE typcategory = 'N')
             ) AS number_columns
         FROM tree JOIN pg_class ON pg_class.oid = relation
             JOIN pg_namespace ON pg_namespace.oid = relnamespace
@@ -68,6 +68,11 @@ static COLUMN: LazyLock<Regex> = LazyLock::new(|| {
     Regex::new(pattern).expect("the pattern is valid")
 });
 
+/// A constant of a string type in a plan's expression.
+static TEXT_CONSTANT: LazyLock<Regex> = LazyLock::new(|| {
+    Regex::new(r"'([^']*)'::(?:text|citext|character|bpchar)").expect("the pattern is valid")
+});
+
 /// The name of a column that a plan's expression casts to a string type.
 static TEXT_CAST: LazyLock<Regex> = LazyLock::new(|| {
     Regex::new(r#"\.("[^"]*"|\w+)\)::(?:text|character|bpchar)"#).expect("the pattern is valid")
@@ -88,7 +93,7 @@ struct Relation {
     is_copy: bool,
     /// Whether row security applies to it, and some function turns `row_security` on again.
     can_hide_rows: bool,
-    /// The columns of a numeric type, quoted as in a plan.
+    /// The columns of a numeric type or an array of one, quoted as in a plan.
     number_columns: BTreeSet<String>,
 }
 
@@ -196,14 +201,30 @@ impl PlanNode {
             .collect()
     }
 
-    /// Returns the columns that this subtree casts to text in a condition that has `borrower_id`.
+    /// Returns the columns that this subtree casts to text in a condition that has `borrower_id`, or
+    /// from which it computes a text to compare with it. The query may have removed the ID's punctuation or prefix.
     fn list_cast_columns(&self, borrower_id: &str) -> Vec<&str> {
-        let constant = format!("'{borrower_id}'");
-        (self.list_nodes().into_iter())
+        let get_digits = |text: &str| text.replace(|c: char| !c.is_ascii_digit(), "");
+        let id_digits = get_digits(borrower_id);
+        let has_id = |condition: &str| {
+            TEXT_CONSTANT.captures_iter(condition).any(|captures| {
+                &captures[1] == borrower_id
+                    || (!id_digits.is_empty() && get_digits(&captures[1]) == id_digits)
+            })
+        };
+        let conditions = (self.list_nodes().into_iter())
             .flat_map(|node| [&node.filter, &node.join_filter, &node.index_condition])
-            .filter(|condition| condition.contains(&constant))
-            .flat_map(|condition| TEXT_CAST.captures_iter(condition))
+            .filter(|condition| has_id(condition));
+        let operands = (conditions
+            .clone()
+            .flat_map(|condition| condition.split(" AND ")))
+        .flat_map(|term| term.split(" OR "))
+        .filter(|comparison| has_id(comparison))
+        .flat_map(|comparison| COLUMN.captures_iter(comparison))
+        .filter_map(|captures| Some(captures.get(1)?.as_str().split_once('.')?.1));
+        (conditions.flat_map(|condition| TEXT_CAST.captures_iter(condition)))
             .map(|captures| captures.extract::<1>().1[0])
+            .chain(operands)
             .collect()
     }
 

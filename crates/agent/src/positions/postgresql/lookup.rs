@@ -56,10 +56,12 @@ impl Drop for StatementTimer<'_> {
     }
 }
 
-/// Returns `id` without the leading zeros of its first number, if that has any.
+/// Returns `id` without the leading zeros of its first number, if that has any. They can span
+/// punctuation, as in `000-12-3456`.
 fn remove_leading_zeros(id: &str) -> Option<Zeroizing<String>> {
     let (prefix, number) = id.split_at(id.find(|c: char| c.is_ascii_digit())?);
-    let unpadded = number.strip_prefix('0')?.trim_start_matches('0');
+    let unpadded = (number.strip_prefix('0')?)
+        .trim_start_matches(|c: char| c == '0' || c.is_ascii_punctuation());
     (unpadded.starts_with(|c: char| c.is_ascii_digit())).then(|| [prefix, unpadded].concat().into())
 }
 
