@@ -10,6 +10,7 @@ use std::{
 };
 
 use bulwark_protocol::{
+    MAX_CONTRIBUTOR_COUNT,
     config::CA_CERTIFICATE_FILE,
     ids::{BankId, GroupId, NodeId, compute_sha256},
     topology::{ClusterSettings, Endpoint, GroupEntry, TOPOLOGY_FORMAT_VERSION, Topology},
@@ -34,6 +35,17 @@ pub struct Authority {
     directory: PathBuf,
     /// What the authority publishes.
     pub bundle: PublicBundle,
+}
+
+/// Fails if `topology` has grown from `previous_count` banks to more than a consortium-wide check can ask.
+fn check_bank_count(previous_count: usize, topology: &Topology) -> Result<(), DeployError> {
+    let bank_count = topology.banks.len();
+    if bank_count > previous_count.max(MAX_CONTRIBUTOR_COUNT) {
+        return Err(DeployError::Invalid(format!(
+            "the consortium would have {bank_count} banks, and a check asks at most {MAX_CONTRIBUTOR_COUNT}"
+        )));
+    }
+    Ok(())
 }
 
 impl Authority {
@@ -68,6 +80,7 @@ impl Authority {
         topology.shard_table = topology.groups.values().map(|entry| entry.shard).collect();
         topology.validate()?;
         topology.validate_guest_supply()?;
+        check_bank_count(0, &topology)?;
 
         files::create_empty_directory(directory)?;
         files::write_file(
@@ -131,6 +144,7 @@ impl Authority {
                         (topology.clone(), self.load_issuer(CERTIFICATE_VALIDITY)?);
                     let certificates = insert_processes(&issuer, topology, requests)?;
                     self.check_bank_numbers(&previous, topology)?;
+                    check_bank_count(previous.banks.len(), topology)?;
                     Ok(certificates)
                 }
             }
