@@ -1,10 +1,15 @@
 //! Selects the policy version that is in force, and tells the ledger which later ones are approved.
 
-use std::{collections::BTreeSet, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
 
 use bulwark_node::Readiness;
 use bulwark_protocol::policy::Policy;
 use futures::future::join_all;
+use parking_lot::Mutex;
 use tokio::time::Instant;
 
 use crate::{agent::Agent, shard::Shard, submit_error::PolicyUnavailable};
@@ -57,19 +62,29 @@ pub fn update_policy_fault(agent: &Agent, readiness: &Readiness) {
     readiness.set_fault("policies", cause);
 }
 
-/// Reports the approved policies to each shard in which a version may await approval.
+/// Reports the approved policies to each shard in which a version may await approval. Each leader also
+/// gets one report, which shows whether a recovery has lost a rollout.
 pub async fn report_policies_forever(agent: Arc<Agent>) {
+    let reported_terms = Mutex::new(BTreeMap::new());
     loop {
         let policies = agent.get_policies();
         let report_policies = async |shard: &Shard| {
+            let Some(term) = shard.get_newest_view().map(|view| view.leader_term) else {
+                return;
+            };
             let is_pending = |policy: &Arc<Policy>| {
                 (shard.get_policy_version(&policy.name))
                     .is_some_and(|version| version < policy.version)
             };
-            if shard.is_awaiting_approval() || policies.iter().any(is_pending) {
-                if let Err(error) = shard.ledger.report_policies(&policies).await {
-                    tracing::debug!(%error, "cannot report the approved policies");
+            let is_rollout = shard.is_awaiting_approval() || policies.iter().any(is_pending);
+            let is_new_term = reported_terms.lock().get(&shard.id) != Some(&term);
+            if is_rollout || is_new_term {
+                match shard.ledger.report_policies(&policies).await {
+                    Ok(()) => drop(reported_terms.lock().insert(shard.id, term)),
+                    Err(error) => tracing::debug!(%error, "cannot report the approved policies"),
                 }
+            }
+            if is_rollout {
                 shard.refresh_view(Instant::now() + REPORT_INTERVAL).await;
             }
         };

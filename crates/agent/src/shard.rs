@@ -50,6 +50,7 @@ pub struct ShardView {
     pub clock: LedgerClock,
     pub forwardings: Vec<ForwardingStatus>,
     pub has_unique_ids: bool,
+    pub leader_term: u64,
     /// `None` if the leader has wire version 4.
     pub configuration: Option<Arc<ShardConfiguration>>,
     policies: BTreeMap<String, PolicyStatus>,
@@ -170,6 +171,7 @@ impl Shard {
             clock,
             forwardings: directory.forwardings,
             has_unique_ids,
+            leader_term: directory.leader.term,
             configuration,
             policies: directory.policies,
             requested_at: sent_at,

@@ -103,6 +103,43 @@ impl Ledger {
         banks
     }
 
+    /// Returns the time of the last restore or forced recovery, if `in_force` was logged before it.
+    fn find_later_recovery(&self, in_force: &PolicyInForce) -> Option<Timestamp> {
+        let recovered_at = Timestamp(self.replica.get_recovery_mark()?.time_ms);
+        (in_force.grace_end.subtract_ms(GRACE_PERIOD_MS) < recovered_at).then_some(recovered_at)
+    }
+
+    /// Returns whether, since `recovered_at`, most banks have reported `version` of `name` and no later
+    /// one. A later version needs every bank's approval, so the recovery has then lost no rollout.
+    fn is_version_confirmed(
+        &self,
+        view: &ClusterView,
+        name: &str,
+        version: u32,
+        recovered_at: Timestamp,
+    ) -> bool {
+        let is_confirmation = |report: &Report| {
+            let known_versions = Vec::from_iter(
+                (view.policies.iter())
+                    .filter(|policy| policy.name == name)
+                    .filter(|policy| report.approved_at.contains_key(&policy.digest))
+                    .map(|policy| policy.version),
+            );
+            let reported_count = (report.names.iter())
+                .filter(|other| other.as_ref().is_none_or(|other| other == name))
+                .count();
+            report.received_at >= recovered_at
+                && known_versions.len() == reported_count
+                && known_versions.iter().max() == Some(&version)
+        };
+        let (banks, approvals) = (self.get_settings().banks, self.approvals.lock());
+        let confirming_banks = banks.iter().filter(|&&bank| {
+            (view.topology.list_bank_agents(bank))
+                .any(|agent| approvals.0.get(&agent).is_some_and(is_confirmation))
+        });
+        2 * confirming_banks.count() > banks.len()
+    }
+
     /// Returns the version that a restore or a forced recovery has taken out of force, if the files show
     /// one: the leader or an agent has deleted the version of `name` that is `in_force`, and the running banks are a
     /// majority and all approve a later one. The lost entries had the approvals of the banks that are down.
@@ -113,10 +150,6 @@ impl Ledger {
         in_force: &PolicyInForce,
         now: Timestamp,
     ) -> Option<u32> {
-        let in_force_since = in_force.grace_end.subtract_ms(GRACE_PERIOD_MS);
-        if in_force_since.0 >= self.replica.get_recovery_mark()?.time_ms {
-            return None;
-        }
         let version = in_force.version;
         let list_versions = || view.policies.iter().filter(|policy| policy.name == name);
         let current = list_versions().find(|policy| policy.version == version);
@@ -172,7 +205,17 @@ impl Ledger {
         let is_initial_shard = view.topology.shard_table.contains(&self.shard);
         let mut new_versions = BTreeMap::<&str, u32>::new();
         for (name, current) in &in_force {
-            let version = self.find_lost_version(&view, name, current, now);
+            let Some(recovered_at) = self.find_later_recovery(current) else {
+                continue;
+            };
+            // A confirmed version is logged again, once that prolongs no grace period.
+            let is_confirmed = current.get_min_version(compute_earliest_start(now))
+                == current.version
+                && self.is_version_confirmed(&view, name, current.version, recovered_at);
+            let version = match is_confirmed {
+                true => Some(current.version),
+                false => self.find_lost_version(&view, name, current, now),
+            };
             new_versions.extend(version.map(|version| (name.as_str(), version)));
         }
         for policy in view.policies.iter() {

@@ -173,33 +173,41 @@ async fn running_agent_without_a_report_is_awaited() {
     }
 }
 
+async fn restart_shard(client: &Client, is_restore: bool) {
+    for index in REPLICA_INDEXES {
+        client
+            .shard
+            .stop_replica(index)
+            .await
+            .expect("a clean stop");
+        if is_restore {
+            bulwark_consensus::record_data_loss(&client.shard.get_directory(index))
+                .expect("a writable directory");
+        }
+    }
+    join_all(REPLICA_INDEXES.map(|index| client.shard.start_replica(index))).await;
+}
+
+/// Has all banks but bank 1 report only `version`, and returns the version in force afterwards.
+async fn roll_out_version(client: &Client, version: u32, duration_seconds: u64) -> u32 {
+    let deadline = Instant::now() + Duration::from_secs(duration_seconds);
+    while Instant::now() < deadline {
+        for bank in (0..BANK_COUNT).filter(|&bank| bank != 1) {
+            let report = BankRequest::ReportPolicies(vec![build_policy(version).digest]);
+            client.call_as_bank(BankId(bank), report).await;
+        }
+        tokio::time::sleep(Duration::from_millis(250)).await;
+    }
+    client.get_directory().await.policies[DEFAULT_POLICY_NAME].version
+}
+
 /// Bank 1 is down during two rollouts, in which the other banks lack the version in force.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn rollout_that_no_recovery_has_lost_awaits_a_bank_that_is_down() {
     let client = Client::create().await;
-    let restart_shard = async |is_restore| {
-        for index in REPLICA_INDEXES {
-            client.shard.stop_replica(index).await.unwrap();
-            if is_restore {
-                bulwark_consensus::record_data_loss(&client.shard.get_directory(index)).unwrap();
-            }
-        }
-        join_all(REPLICA_INDEXES.map(|index| client.shard.start_replica(index))).await;
-    };
-    let roll_out_version = async |version, duration_seconds| {
-        let deadline = Instant::now() + Duration::from_secs(duration_seconds);
-        while Instant::now() < deadline {
-            for bank in (0..BANK_COUNT).filter(|&bank| bank != 1) {
-                let report = BankRequest::ReportPolicies(vec![build_policy(version).digest]);
-                client.call_as_bank(BankId(bank), report).await;
-            }
-            tokio::time::sleep(Duration::from_millis(250)).await;
-        }
-        client.get_directory().await.policies[DEFAULT_POLICY_NAME].version
-    };
     client.shard.wait_for_voters().await;
     assert_eq!(report_versions(&client, |_| vec![2]).await.version, 2);
-    restart_shard(true).await;
+    restart_shard(&client, true).await;
 
     // The last report of bank 1 shows that it never approved version 3.
     install_versions(&client, &[2, 3, 4]);
@@ -210,14 +218,30 @@ async fn rollout_that_no_recovery_has_lost_awaits_a_bank_that_is_down() {
     };
     let term = read_term();
     report_versions(&client, |_| vec![2]).await;
-    let version = roll_out_version(3, 7).await;
+    let version = roll_out_version(&client, 3, 7).await;
     // On a loaded host, an election can discard that report.
     assert!(version == 2 || read_term() != term);
     wait_until(async || (report_versions(&client, |_| vec![3]).await.version == 3).then_some(()))
         .await;
 
     // A new leader has no report, but version 3 came into force after the restore.
-    restart_shard(false).await;
+    restart_shard(&client, false).await;
     client.get_directory().await;
-    assert_eq!(roll_out_version(4, 4).await, 3);
+    assert_eq!(roll_out_version(&client, 4, 4).await, 3);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn first_rollout_after_a_restore_awaits_a_bank_that_is_down_throughout() {
+    let client = Client::create().await;
+    client.shard.wait_for_voters().await;
+    assert_eq!(report_versions(&client, |_| vec![2]).await.version, 2);
+    restart_shard(&client, true).await;
+    client.shard.wait_for_voters().await;
+    assert_eq!(roll_out_version(&client, 2, 2).await, 2);
+
+    // The next leader has the confirmation from the log.
+    restart_shard(&client, false).await;
+    install_versions(&client, &[2, 3]);
+    client.get_directory().await;
+    assert_eq!(roll_out_version(&client, 3, 4).await, 2);
 }
