@@ -123,13 +123,17 @@ pub fn list_independent_groups(
 /// the input of the contributor with `readers`.
 pub fn has_usable_group(readers: &Readers, header: &JobHeader) -> bool {
     let independent_groups = Vec::from_iter(list_independent_groups(&readers.topology, header));
+    // The submitter may have to prefer a group that only the leader's topology has.
+    let is_unknown_and_independent = |group: &GroupId| {
+        !readers.topology.groups.contains_key(group)
+            && (readers.configuration)
+                .and_then(|configuration| configuration.operators.get(group))
+                .is_none_or(|operators| !operators.contains(&header.submitter))
+    };
     let (preferred_groups, other_groups): (Vec<_>, Vec<_>) = (readers.statuses.iter())
         .filter(|status| status.is_available && !readers.is_draining(status.group))
         .map(|status| status.group)
-        // The submitter may have to prefer a group whose operators this agent does not know.
-        .partition(|group| {
-            independent_groups.contains(group) || !readers.topology.groups.contains_key(group)
-        });
+        .partition(|group| independent_groups.contains(group) || is_unknown_and_independent(group));
     let groups = match preferred_groups.is_empty() {
         true => other_groups,
         false => preferred_groups,
@@ -170,17 +174,22 @@ fn list_choices(query: &CandidateQuery) -> Vec<Choice> {
 
 #[cfg(test)]
 mod tests {
-    use bulwark_protocol::{ledger_api::GroupStatus, testing::TestCluster};
+    use bulwark_protocol::{
+        ids::JobId,
+        ledger_api::GroupStatus,
+        policy::{Policy, PolicyFile},
+        shard_settings::ShardSettings,
+        testing::TestCluster,
+        time::Timestamp,
+        worker_keys::{ShardConfiguration, WorkerKeys},
+    };
     use rand::SeedableRng;
     use rand_chacha::ChaCha8Rng;
 
     use super::*;
 
-    /// Counts how often each of four groups is a candidate in 4,000 choices. Bank 0 operates group 0.
-    fn count_choices(submitter: u16, edit: impl Fn(&mut Topology, &mut [GroupStatus])) -> [u32; 4] {
-        let mut rng = ChaCha8Rng::seed_from_u64(1);
-        let mut topology = TestCluster::new(21, 4, &mut rng).topology;
-        let mut statuses = [0, 1, 2, 3].map(|group| GroupStatus {
+    fn build_status(group: u16) -> GroupStatus {
+        GroupStatus {
             group: GroupId(group),
             is_available: true,
             coordinator: 0,
@@ -188,7 +197,41 @@ mod tests {
             leased_count: 0,
             queued_count: 0,
             health: Default::default(),
-        });
+        }
+    }
+
+    #[test]
+    fn submitter_with_a_member_in_every_group_gets_no_statement_through_an_unknown_one() {
+        let cluster = TestCluster::new(10, 2, &mut ChaCha8Rng::seed_from_u64(1));
+        let policy = Policy::new(PolicyFile::default()).unwrap();
+        // Bank 0 submits, and operates a member of group 0. The contributor lacks group 1.
+        let header = cluster.build_header(JobId(Default::default()), &policy, Timestamp(0), 3);
+        let (mut topology, new_group) = (cluster.topology.clone(), GroupId(1));
+        topology.groups.remove(&new_group);
+        let settings = ShardSettings::new(&topology);
+        let keys = WorkerKeys::new(Default::default(), &topology, &Default::default());
+        let members = std::array::from_fn(|_| keys.select_bank(BankId(1), &settings));
+        for (operators, is_expected) in [([0, 6, 7, 8, 9], true), ([5, 6, 7, 8, 9], false)] {
+            let configuration = ShardConfiguration {
+                settings: settings.clone(),
+                groups: [(new_group, members.clone())].into(),
+                operators: [(new_group, operators.map(BankId))].into(),
+            };
+            let readers = Readers {
+                topology: topology.clone().into(),
+                verifying_key: Default::default(),
+                configuration: Some(&configuration),
+                statuses: &[0, 1].map(build_status),
+            };
+            assert_eq!(has_usable_group(&readers, &header), is_expected);
+        }
+    }
+
+    /// Counts how often each of four groups is a candidate in 4,000 choices. Bank 0 operates group 0.
+    fn count_choices(submitter: u16, edit: impl Fn(&mut Topology, &mut [GroupStatus])) -> [u32; 4] {
+        let mut rng = ChaCha8Rng::seed_from_u64(1);
+        let mut topology = TestCluster::new(21, 4, &mut rng).topology;
+        let mut statuses = [0, 1, 2, 3].map(build_status);
         edit(&mut topology, &mut statuses);
         let query = CandidateQuery {
             readers: &Readers {

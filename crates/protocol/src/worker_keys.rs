@@ -75,6 +75,8 @@ pub struct ShardConfiguration {
     pub settings: ShardSettings,
     /// The members of each group.
     pub groups: BTreeMap<GroupId, [MemberKeys; GROUP_SIZE]>,
+    /// The operators of each group's members, which an agent's own topology can lack.
+    pub operators: BTreeMap<GroupId, [BankId; GROUP_SIZE]>,
 }
 
 impl ShardConfiguration {

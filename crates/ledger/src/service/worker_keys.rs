@@ -40,7 +40,7 @@ impl Ledger {
         let default_keys = WorkerKeys::new(PublicKey::default(), &view.topology, &view.policies)
             .select_bank(bank, &settings);
         let reports = self.key_reports.lock();
-        let mut groups = BTreeMap::new();
+        let (mut groups, mut operators) = (BTreeMap::new(), BTreeMap::new());
         for (group, entry) in view.topology.list_shard_groups(self.shard) {
             let get_keys = |index: usize| match reports.get(&WorkerId {
                 group,
@@ -55,7 +55,12 @@ impl Ledger {
                 },
             };
             groups.insert(group, array::from_fn(get_keys));
+            operators.insert(group, array::from_fn(|index| entry.members[index].operator));
         }
-        ShardConfiguration { settings, groups }
+        ShardConfiguration {
+            settings,
+            groups,
+            operators,
+        }
     }
 }
