@@ -102,6 +102,7 @@ pub async fn send_heartbeats_forever(agent: Arc<Agent>, shard_id: ShardId) {
         let inbound_delay_ms = match shard.get_newest_view() {
             // Most banks cannot connect to this agent, so they cannot get its outage statement.
             Some(view) if view.is_joining(agent.bank) => Ok(u32::MAX),
+            _ if agent.reachability.is_isolated() => Ok(u32::MAX),
             _ => agent.reachability.get_delay().as_millis().try_into(),
         };
         let heartbeat = Heartbeat {

@@ -2,7 +2,8 @@
 //! connection itself.
 //!
 //! Any message of another bank is proof, so no bank can make this one unreachable. An agent that gets
-//! none asks for one.
+//! none asks for one. An agent is *isolated* if it has no connection to most running banks, since they lack
+//! its revision or a firewall is in between.
 
 use std::time::Duration;
 
@@ -11,8 +12,10 @@ use parking_lot::Mutex;
 use tokio::time::Instant;
 
 const MAX_SILENCE: Duration = Duration::from_millis(HEARTBEAT_INTERVAL_MS);
-/// The banks that get a repeated request: one more than may collude.
-const RETRY_BANK_COUNT: usize = 3;
+/// The most banks that may collude.
+pub const MAX_COLLUDING_COUNT: usize = 2;
+/// The banks that get a repeated request.
+const RETRY_BANK_COUNT: usize = MAX_COLLUDING_COUNT + 1;
 
 /// The requests for a probe since the last message of another bank.
 struct OpenRequests {
@@ -26,6 +29,7 @@ struct OpenRequests {
 struct State {
     contacted_at: Option<Instant>,
     open_requests: Option<OpenRequests>,
+    is_isolated: bool,
 }
 
 #[derive(Default)]
@@ -34,10 +38,16 @@ pub struct Reachability(Mutex<State>);
 impl Reachability {
     /// Records a message on a connection that another bank has opened.
     pub fn record_contact(&self) {
-        *self.0.lock() = State {
-            contacted_at: Some(Instant::now()),
-            open_requests: None,
-        };
+        let state = &mut *self.0.lock();
+        (state.contacted_at, state.open_requests) = (Some(Instant::now()), None);
+    }
+
+    pub fn set_isolated(&self, is_isolated: bool) {
+        self.0.lock().is_isolated = is_isolated;
+    }
+
+    pub fn is_isolated(&self) -> bool {
+        self.0.lock().is_isolated
     }
 
     /// Returns how long other banks take to reach this agent, at least.

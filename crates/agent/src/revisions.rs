@@ -14,6 +14,7 @@ use tokio::time::{Instant, sleep};
 use crate::{
     agent::Agent,
     candidates::is_operated_by,
+    reachability::MAX_COLLUDING_COUNT,
     shard::{Shard, ShardView},
 };
 
@@ -135,14 +136,26 @@ impl ConnectionHistory {
                     || self.connected_revisions.get(bank) != Some(&sample.revision)
             })
     }
+
+    /// Returns whether the banks that have stayed disconnected outnumber `connected_count`, and those that may collude.
+    fn is_isolated(&self, connected_count: usize, now: Instant) -> bool {
+        let disconnected_count = (self.disconnected_at.values())
+            .filter(|&&time| now >= time + MIN_DOWN_DELAY)
+            .count();
+        disconnected_count > connected_count.max(MAX_COLLUDING_COUNT)
+    }
 }
 
-/// Makes the agent not ready while its revision or its network keeps it from connecting to a running bank.
+/// Makes the agent not ready while its revision or its network keeps it from connecting to a running bank,
+/// and records whether it is isolated.
 pub async fn report_disconnected_banks_forever(agent: Arc<Agent>, readiness: Readiness) {
     let mut history = ConnectionHistory::default();
     loop {
         sleep(Duration::from_millis(HEARTBEAT_INTERVAL_MS)).await;
-        let bank = history.find_own_fault(sample_connections(&agent), Instant::now());
+        let (sample, now) = (sample_connections(&agent), Instant::now());
+        let connected_count = sample.connected_banks.len();
+        let bank = history.find_own_fault(sample, now);
+        (agent.reachability).set_isolated(history.is_isolated(connected_count, now));
         let cause = bank.map(|bank| {
             format!("this agent cannot connect to {bank}, which runs; install the newest revision on both sides, and check the firewall")
         });
@@ -168,6 +181,25 @@ pub fn update_topology_fault(agent: &Agent, readiness: &Readiness) {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn isolation_needs_a_majority_of_more_banks_than_may_collude() {
+        for (connected_count, bank_count, is_expected) in
+            [(1, 4, true), (3, 6, false), (0, 2, false)]
+        {
+            let sample = ConnectionSample {
+                revision: 1,
+                is_outdated: false,
+                connected_banks: (0..connected_count).map(BankId).collect(),
+                disconnected_banks: (connected_count..bank_count).map(BankId).collect(),
+            };
+            let (mut history, now) = (ConnectionHistory::default(), Instant::now());
+            history.find_own_fault(sample, now);
+            let results = [now, now + MIN_DOWN_DELAY]
+                .map(|time| history.is_isolated(connected_count.into(), time));
+            assert_eq!(results, [false, is_expected]);
+        }
+    }
 
     #[test]
     fn the_loss_of_one_bank_is_no_fault_of_a_current_agent() {

@@ -46,6 +46,8 @@ pub enum Refusal {
     AvoidableKeyMismatch(GroupId),
     #[error("it is joining, and most other banks have yet to install its revision")]
     Joining,
+    #[error("it has no connection to most other banks")]
+    Isolated,
     #[error("its topology lacks shard {0}, which is in use")]
     MissingShard(ShardId),
     #[error("it lacks policy {0}, which is in force")]
@@ -60,6 +62,7 @@ impl Refusal {
             self,
             Self::KeyMismatch(_)
                 | Self::Joining
+                | Self::Isolated
                 | Self::MissingShard(_)
                 | Self::MissingPolicyVersion(_)
         )
@@ -82,6 +85,7 @@ impl Refusal {
             | Self::KeyMismatch(_)
             | Self::AvoidableKeyMismatch(_)
             | Self::Joining
+            | Self::Isolated
             | Self::MissingShard(_) => ContributionFailureReason::InvalidCandidates,
             Self::OperatedCandidate(_) => ContributionFailureReason::OperatedCandidate,
             Self::DeadlinePassed => ContributionFailureReason::DeadlinePassed,

@@ -348,25 +348,53 @@ async fn agents_that_refuse_each_other_for_a_revision_are_not_ready() {
     }
 }
 
+#[tokio::test]
+async fn checks_go_ahead_while_one_bank_reaches_a_replaced_agent() {
+    let workspace = Workspace::acquire().await;
+    let options = ClusterOptions {
+        bank_count: 5,
+        ..build_small_options()
+    };
+    let cluster = workspace.start_cluster(options).await;
+    let agents = ["bank:bank-01", "bank:bank-02"].map(parse_node);
+    publish_replacement(&cluster, agents[0]).await;
+    let is_early = |node: &NodeId| agents.contains(node) || !matches!(node, NodeId::Agent(_));
+    install_selectively(&cluster, is_early).await;
+    cluster.spawn_process(agents[0]).unwrap();
+    let admin_url = cluster.get_process(agents[0]).unwrap().admin_url;
+    wait_for_fault(&admin_url, "cannot connect to bank-00").await;
+    let desk = connect_desk(&cluster);
+    // The leader learns of the isolation with the next heartbeat.
+    wait_until("a bank without the revision gets 202", async || {
+        let (key, mut request) = generate_check();
+        request["timeout_ms"] = 3000.into();
+        let response = desk.build_submission(&key, &request).send().await;
+        response.unwrap().status() == 202
+    })
+    .await;
+    for bank_index in [0, 2] {
+        let desk = Desk::new(&cluster.get_manifest().banks[bank_index]);
+        wait_for_missing_banks(&desk, &[BankId(1)]).await;
+    }
+    install_selectively(&cluster, |_| true).await;
+    wait_for_missing_banks(&desk, &[]).await;
+}
+
 /// See `journal/bug-early-replacement-refuses-checks.md`.
 #[tokio::test]
-#[should_panic(expected = "the banks without the revision get 424")]
-async fn checks_go_ahead_while_one_bank_reaches_a_replaced_agent() {
+#[should_panic(expected = "the bank without the revision gets 424")]
+async fn checks_go_ahead_at_the_last_bank_that_lacks_a_replaced_agent() {
     let is_refused = {
         let workspace = Workspace::acquire().await;
         let options = ClusterOptions {
-            bank_count: 5,
+            bank_count: 4,
             ..build_small_options()
         };
         let cluster = workspace.start_cluster(options).await;
-        let (desk, agents) = (
-            connect_desk(&cluster),
-            ["bank:bank-01", "bank:bank-02"].map(parse_node),
-        );
-        publish_replacement(&cluster, agents[0]).await;
-        let is_early = |node: &NodeId| agents.contains(node) || !matches!(node, NodeId::Agent(_));
-        install_selectively(&cluster, is_early).await;
-        cluster.spawn_process(agents[0]).unwrap();
+        let (desk, agent) = (connect_desk(&cluster), parse_node("bank:bank-01"));
+        publish_replacement(&cluster, agent).await;
+        install_selectively(&cluster, |&node| node != parse_node("bank:bank-00")).await;
+        cluster.spawn_process(agent).unwrap();
         let wait_for_refusal = async {
             loop {
                 let (key, mut request) = generate_check();
@@ -387,7 +415,7 @@ async fn checks_go_ahead_while_one_bank_reaches_a_replaced_agent() {
             .await
             .is_ok()
     };
-    assert!(!is_refused, "the banks without the revision get 424");
+    assert!(!is_refused, "the bank without the revision gets 424");
 }
 
 /// Adds and starts the processes of `plans`. All processes but `late_agent` get the revision.
