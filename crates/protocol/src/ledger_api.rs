@@ -679,6 +679,9 @@ pub struct Offer {
 pub const MAX_OFFER_RANGE_COUNT: usize = 8;
 /// How long a lease lasts after its grant or renewal, at least. The leader adds the network's delay.
 pub const LEASE_DURATION_MS: u64 = 800;
+/// A fencing token is at least this multiple of the ledger time of its grant.
+/// It is far above the leases that a shard can grant in one millisecond.
+pub const TOKENS_PER_MS: u32 = 1024;
 /// The longest interval between the reports of a coordinator.
 pub const REPORT_INTERVAL_MS: u64 = 200;
 /// The most elements of a list in a request or a response, and the highest `max_lease_count`.

@@ -94,7 +94,7 @@ impl Worker {
             keys.distrust_key_file();
         }
         let mut unsealer = Unsealer::new(id, &secret);
-        unsealer.record_retired_keys(&topology, &topology);
+        unsealer.record_retired_keys(&topology, &topology, Default::default());
         let mut rng = ChaCha20Rng::from_seed(seed);
         let context = Context {
             id,
@@ -214,7 +214,7 @@ impl Worker {
 
     /// Replaces the topology.
     pub fn set_topology(&mut self, topology: Arc<Topology>) {
-        (self.participant).replace_topology(&self.context.topology, &topology);
+        (self.participant).replace_topology(&self.context, &topology);
         self.context.topology = topology;
         if let Some(coordinator) = &mut self.coordinator {
             coordinator.check_topology(&self.context);

@@ -26,9 +26,7 @@ fn a_lease_that_arrives_after_a_later_one_still_has_its_blocks() {
     );
 }
 
-/// See `journal/bug-job-uses-up-its-leases.md`.
 #[test]
-#[should_panic(expected = "the job has no result, although its group is healthy again")]
 fn a_job_succeeds_after_three_leases_have_lapsed() {
     let mut world = World::start(1, 1);
     world.job_timeout_ms = 60_000;
@@ -43,4 +41,6 @@ fn a_job_succeeds_after_three_leases_have_lapsed() {
         !world.ledger.results.is_empty(),
         "the job has no result, although its group is healthy again"
     );
+    world.check_verdicts();
+    assert_eq!(world.ledger.count_leases(), 3);
 }

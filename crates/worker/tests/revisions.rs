@@ -5,7 +5,7 @@ mod support;
 use std::sync::Arc;
 
 use bulwark_protocol::{
-    ids::BankId, keys::RootSecret, ledger_api::ReleaseReason, topology::Topology,
+    ids::BankId, job::Outcome, keys::RootSecret, ledger_api::ReleaseReason, topology::Topology,
 };
 use support::{World, to_duration};
 
@@ -114,11 +114,7 @@ fn job_whose_key_is_retired_does_not_fail_after_three_restarts() {
     assert_released(&world);
 }
 
-/// See `journal/bug-job-uses-up-its-leases.md`.
 #[test]
-#[should_panic(
-    expected = "RESULT26: the job has no result, although three members can read it again"
-)]
 fn a_job_succeeds_once_its_third_reader_has_returned() {
     let mut world = World::start(6, 1);
     world.job_timeout_ms = 60_000;
@@ -133,13 +129,9 @@ fn a_job_succeeds_once_its_third_reader_has_returned() {
     );
 }
 
-/// See `journal/bug-replaced-agent-fails-valid-checks.md`.
-#[test]
-#[should_panic(expected = "RESULT7: a job that was admitted under a valid key has no result")]
-fn a_job_that_is_live_while_its_key_is_retired_succeeds() {
-    let mut world = World::start(7, 1);
-    let job = world.build_job();
-    world.submit_job(job);
+/// Has all members retire the key of `CONTRIBUTOR` while the only job has no result.
+fn retire_key(world: &mut World) {
+    assert!(world.ledger.results.is_empty());
     let mut topology = world.cluster.topology.clone();
     let key = RootSecret::generate(&mut world.rng).derive_verifying_key();
     (topology.banks.entry(CONTRIBUTOR)).and_modify(|entry| entry.verifying_key = key);
@@ -148,6 +140,43 @@ fn a_job_that_is_live_while_its_key_is_retired_succeeds() {
             worker.set_topology(topology.clone().into())
         });
     }
+}
+
+#[test]
+fn a_job_that_is_leased_before_its_key_is_retired_succeeds() {
+    for uses_seed_tables in [false, true] {
+        let mut world = World::start(7, 1);
+        world.uses_seed_tables = uses_seed_tables;
+        world.ledger.lease_filter = Box::new(|polled| polled.leases.is_empty());
+        let job = world.build_job();
+        world.submit_job(job);
+        world.run_for(to_duration(200));
+        retire_key(&mut world);
+        world.ledger.lease_filter = Box::new(|_| true);
+        // The next job's lease shows the coordinator that it has missed one.
+        let job = world.build_job();
+        world.submit_job(job);
+        world.run_for(to_duration(500));
+        assert_eq!(world.ledger.releases, [ReleaseReason::Unsupported]);
+        let outcomes = Vec::from_iter(
+            world
+                .ledger
+                .results
+                .values()
+                .map(|(result, _)| result.outcome),
+        );
+        assert!(matches!(outcomes[..], [Outcome::Succeeded { .. }]));
+    }
+}
+
+/// See `journal/bug-replaced-agent-fails-valid-checks.md`.
+#[test]
+#[should_panic(expected = "RESULT7: a job that was admitted under a valid key has no result")]
+fn a_job_that_is_live_while_its_key_is_retired_succeeds() {
+    let mut world = World::start(7, 1);
+    let job = world.build_job();
+    world.submit_job(job);
+    retire_key(&mut world);
     world.run_for(to_duration(1000));
     assert!(
         !world.ledger.results.is_empty(),

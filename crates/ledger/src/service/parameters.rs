@@ -2,7 +2,11 @@
 
 use std::{collections::VecDeque, convert::Infallible, time::Duration};
 
-use bulwark_protocol::{MAX_ATTEMPT_COUNT, ledger_api::LEASE_DURATION_MS, wire::WIRE_VERSION};
+use bulwark_protocol::{
+    MAX_ATTEMPT_COUNT,
+    ledger_api::{LEASE_DURATION_MS, TOKENS_PER_MS},
+    wire::WIRE_VERSION,
+};
 use futures::future::join_all;
 use tokio::time::{Instant, sleep};
 
@@ -33,8 +37,6 @@ const COMMIT_DELAY_STEP_MS: u64 = 200;
 const MAX_COMMIT_DELAY_MS: u64 = 4000;
 /// A grant's commit, and the commit of the report that precedes its renewal.
 const COMMITS_PER_LEASE: u64 = 2;
-/// Far above the leases that a shard can grant in one millisecond.
-const TOKENS_PER_MS: u32 = 1024;
 const DEFERRAL_THRESHOLD_MS: u64 = 4000;
 const RESERVED_PERCENT: u8 = 25;
 

@@ -149,8 +149,37 @@ impl LedgerState {
         });
     }
 
+    /// Renews each due lease whose job no reporting candidate could lease again. The lease keeps its
+    /// token, triples and verdict mask, so its group can still finish the one evaluation.
+    fn renew_last_leases(&mut self) {
+        let is_reporting = |id| {
+            (self.groups.get(&id))
+                .is_some_and(|group| group.is_offer_fresh(self.time, &self.parameters))
+        };
+        let mut last_leases = Vec::new();
+        for (&group_id, group) in &self.groups {
+            for (&token, lease) in &group.leases {
+                if lease.expires_at <= self.time
+                    && (self.jobs[&lease.key])
+                        .list_open_candidates(self.parameters.max_attempt_count)
+                        .all(|id| id != group_id && !is_reporting(id))
+                {
+                    last_leases.push((group_id, token));
+                }
+            }
+        }
+        let expires_at = self.compute_lease_expiry();
+        for (group_id, token) in last_leases {
+            let leases = &mut self.groups.entry(group_id).or_default().leases;
+            (leases.entry(token)).and_modify(|lease| lease.expires_at = expires_at);
+        }
+    }
+
     /// An expired lease's token still completes the job until another lease replaces it.
     pub(super) fn expire_leases(&mut self, events: &mut Vec<Event>) {
+        if self.parameters.version >= 5 {
+            self.renew_last_leases();
+        }
         let mut expired = Vec::new();
         for (&group_id, group) in &mut self.groups {
             let leases = (group.leases).extract_if(.., |_, lease| lease.expires_at <= self.time);

@@ -14,7 +14,7 @@ use super::{
     share_keys::{KeyContext, ShareKeys},
 };
 use crate::{
-    ids::{BankId, Digest, PublicKey, WorkerId},
+    ids::{BankId, Digest, FencingToken, PublicKey, WorkerId},
     job::Job,
     keys::{AgreementKey, RootSecret},
     salted_shares::combine_digests,
@@ -62,7 +62,13 @@ pub struct Unsealer {
     /// By bank and index of its verifying key, which a topology change can replace. `None` if that is invalid.
     share_keys: HashMap<(BankId, usize), (PublicKey, Option<ShareKeys>)>,
     /// By bank and verifying key, the keys that revisions have retired. Live jobs can still have them.
-    retired_keys: HashMap<BankId, HashMap<PublicKey, Option<ShareKeys>>>,
+    retired_keys: HashMap<BankId, HashMap<PublicKey, RetiredKey>>,
+}
+
+struct RetiredKey {
+    share_keys: Option<ShareKeys>,
+    /// Lower tokens were granted before the retirement, so their jobs were not sealed after it.
+    first_refused_token: FencingToken,
 }
 
 impl Unsealer {
@@ -76,15 +82,26 @@ impl Unsealer {
         }
     }
 
-    /// Remembers the keys that `next` lists as retired, only to recognize their inputs. A revision of
-    /// release b509b2b lists none, so those that `previous` has and `next` lacks count too.
-    pub fn record_retired_keys(&mut self, previous: &Topology, next: &Topology) {
+    /// Remembers the keys that `next` lists as retired, and refuses them from `first_refused_token` on.
+    /// A revision of release b509b2b lists none, so those that `previous` has and `next` lacks count too.
+    pub fn record_retired_keys(
+        &mut self,
+        previous: &Topology,
+        next: &Topology,
+        first_refused_token: FencingToken,
+    ) {
         let listed_keys = (next.retired_keys.iter())
             .flat_map(|(&bank, keys)| keys.iter().map(move |&key| (bank, key)));
         for (bank, key) in listed_keys.chain(next.list_dropped_keys(previous)) {
             let context = self.build_key_context(bank, key);
-            (self.retired_keys.entry(bank).or_default().entry(key))
-                .or_insert_with(|| context.agree_as_worker(&self.sealing_key));
+            let was_accepted = previous.list_unsealing_keys(bank).any(|other| other == key);
+            (self.retired_keys.entry(bank).or_default().entry(key)).or_insert_with(|| RetiredKey {
+                share_keys: context.agree_as_worker(&self.sealing_key),
+                first_refused_token: match was_accepted {
+                    true => first_refused_token,
+                    false => FencingToken(0),
+                },
+            });
         }
         // A removed bank can return with its keys.
         for (&bank, keys) in &mut self.retired_keys {
@@ -109,6 +126,18 @@ impl Unsealer {
         job: &Job,
         attempt: u8,
     ) -> Result<InputShares, UnsealError> {
+        self.unseal_leased_job(topology, tables, job, attempt, FencingToken(u64::MAX))
+    }
+
+    /// Like [`Self::unseal_job`], and accepts the keys that were retired after the grant of `token`.
+    pub fn unseal_leased_job(
+        &mut self,
+        topology: &Topology,
+        tables: &SeedTables,
+        job: &Job,
+        attempt: u8,
+        token: FencingToken,
+    ) -> Result<InputShares, UnsealError> {
         let header = &job.header;
         let invalid = UnsealError::Invalid(header.submitter);
         if job.contributions.len() != header.contributors.len() {
@@ -125,7 +154,8 @@ impl Unsealer {
                 .ok_or(invalid)?;
         let binding = Binding::for_application(header);
         let body_digest = binding.compute_digest(view.body);
-        let keys = self.select_share_keys(topology, header.submitter, &body_digest, view.mac)?;
+        let keys =
+            self.select_share_keys(topology, header.submitter, &body_digest, view.mac, token)?;
         // Decryption comes first: once it proves the keys right, a wrong MAC proves an alteration.
         let plaintext = (view.decrypt_shares(keys, &binding))
             .ok_or(UnsealError::Unreadable(header.submitter))?;
@@ -159,8 +189,13 @@ impl Unsealer {
             let invalid = UnsealError::Invalid(bank);
             let section = Section::find(envelope, candidate_index).ok_or(invalid)?;
             let body_digest = binding.compute_digest(section.get_body());
-            let keys =
-                self.select_share_keys(topology, bank, &body_digest, section.get_mac(member))?;
+            let keys = self.select_share_keys(
+                topology,
+                bank,
+                &body_digest,
+                section.get_mac(member),
+                token,
+            )?;
             let context = binding.compute_digest(section.get_prefix());
             let seeds = match section.table_id {
                 Some(id) => tables.derive_seeds(id, bank, &context),
@@ -193,19 +228,23 @@ impl Unsealer {
         })
     }
 
-    /// Returns the keys of the bank's entry, unless `mac` is from its other key in a rotation.
+    /// Returns the keys of the bank's entry, unless `mac` is from its other key in a rotation or a retired one.
     fn select_share_keys(
         &mut self,
         topology: &Topology,
         bank: BankId,
         body_digest: &Digest,
         mac: &[u8],
+        token: FencingToken,
     ) -> Result<&ShareKeys, UnsealError> {
-        let is_retired_key = (self.retired_keys.get(&bank)).is_some_and(|keys| {
-            (keys.values().flatten()).any(|keys| keys.is_valid_mac(body_digest, mac))
+        let retired_key = (self.retired_keys.get(&bank).into_iter().flatten()).find(|(_, key)| {
+            (key.share_keys.as_ref()).is_some_and(|keys| keys.is_valid_mac(body_digest, mac))
         });
-        if is_retired_key {
-            return Err(UnsealError::MissingKey(bank));
+        if let Some((&verifying_key, _)) = retired_key {
+            let key = &self.retired_keys[&bank][&verifying_key];
+            return (key.share_keys.as_ref())
+                .filter(|_| token < key.first_refused_token)
+                .ok_or(UnsealError::MissingKey(bank));
         }
         let is_other_key = (self.get_share_keys(topology, bank, 1))
             .is_ok_and(|keys| keys.is_valid_mac(body_digest, mac));

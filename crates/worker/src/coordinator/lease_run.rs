@@ -7,7 +7,7 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use bulwark_protocol::{
     GROUP_QUORUM, GROUP_SIZE,
     job::{Lease, SignedResult},
-    ledger_api::ReleaseReason,
+    ledger_api::{LEASE_DURATION_MS, ReleaseReason},
     receipt::build_signing_input,
 };
 use bulwark_signing::{KeyShare, SigningSession};
@@ -23,6 +23,8 @@ use crate::{
 pub(super) const ROUND_TRIPS_PER_PLAN: u32 = 7;
 /// The timeout grows after each this many plans of a lease.
 const PLANS_PER_BACKOFF: usize = 4;
+/// Longer than a lease lasts without a renewal.
+const LAPSE_DELAY: Duration = Duration::from_millis(2 * LEASE_DURATION_MS);
 
 pub(super) struct LeaseRun {
     lease: Arc<Lease>,
@@ -34,6 +36,8 @@ pub(super) struct LeaseRun {
     timeout_time: Duration,
     abstentions: BTreeMap<u8, Abstention>,
     is_rejected: bool,
+    /// Since when the lease has needed a member that is down, because live members do not support the job.
+    blocked_since: Option<Duration>,
     /// By the plan's sequence number and the member.
     signatures: BTreeMap<(u32, u8), Signature>,
 }
@@ -48,12 +52,19 @@ impl LeaseRun {
             timeout_time: Duration::ZERO,
             abstentions: BTreeMap::new(),
             is_rejected: false,
+            blocked_since: None,
             signatures: BTreeMap::new(),
         }
     }
 
     pub(super) fn get_active_members(&self) -> MemberSet {
         self.plans.last().copied().unwrap_or_default()
+    }
+
+    /// A blocked lease lapses, so that the other candidate gets the job. The ledger keeps a job's last
+    /// lease, and the next renewal shows whether this is one.
+    pub(super) fn needs_renewal(&self, now: Duration) -> bool {
+        (self.blocked_since).is_none_or(|since| now >= since + LAPSE_DELAY)
     }
 
     pub(super) fn record_abstention(&mut self, member: u8, reason: Abstention) {
@@ -127,8 +138,9 @@ impl LeaseRun {
             candidates = live_members - self.select_abstainers(Abstention::CannotSign);
         }
         if !candidates.is_quorum() {
-            return self.check_release(live_members, candidates, has_timed_out);
+            return self.check_release(context.get_now(), live_members, candidates, has_timed_out);
         }
+        self.blocked_since = None;
         let (active_members, blocks) = (self.get_active_members(), self.lease.blocks);
         let has_failed = has_timed_out || must_reject || !(active_members - candidates).is_empty();
         if (has_failed || planner.count_defects(active_members, blocks) > self.defect_count)
@@ -155,9 +167,11 @@ impl LeaseRun {
                 && self.lease.job.header.list_banks().all(is_member))
     }
 
-    /// Waits without a quorum, for a seed table, and for the answers that may show the inputs invalid.
+    /// Waits without a quorum, for a seed table, for the answers that may show the inputs invalid, and
+    /// for a member that is down and may be the third to support the job.
     fn check_release(
-        &self,
+        &mut self,
+        now: Duration,
         live_members: MemberSet,
         candidates: MemberSet,
         has_timed_out: bool,
@@ -170,10 +184,14 @@ impl LeaseRun {
             return Ok(());
         }
         let unsupporting_members = select(Abstention::Unsupported) | select(Abstention::CannotSign);
-        Err(match (live_members - unsupporting_members).is_quorum() {
-            true => ReleaseReason::TriplesLost,
-            false => ReleaseReason::Unsupported,
-        })
+        if (live_members - unsupporting_members).is_quorum() {
+            return Err(ReleaseReason::TriplesLost);
+        }
+        if !(MemberSet::ALL - unsupporting_members).is_quorum() {
+            return Err(ReleaseReason::Unsupported);
+        }
+        self.blocked_since.get_or_insert(now);
+        Ok(())
     }
 
     fn issue_plan(&mut self, context: &mut Context, planner: &mut Planner, members: MemberSet) {

@@ -108,12 +108,13 @@ impl Leases {
     }
 
     /// Lists the leases that need a renewal.
-    pub(super) fn list_running(&self) -> Vec<FencingToken> {
-        let running = self
-            .states
-            .iter()
-            .filter(|(_, (_, state))| !matches!(state, State::Concluded(..)));
-        running.map(|(&token, _)| token).collect()
+    pub(super) fn list_renewals(&self, now: Duration) -> Vec<FencingToken> {
+        (self.states.iter())
+            .filter(
+                |(_, (_, state))| matches!(state, State::Running(run) if run.needs_renewal(now)),
+            )
+            .map(|(&token, _)| token)
+            .collect()
     }
 
     /// Adds the new conclusions to the `report` of `call`, and the unacknowledged ones if `repeats`.

@@ -351,7 +351,7 @@ impl Coordinator {
         };
         // Without a quorum the leases must expire, so that the other candidate gets the jobs.
         if is_periodic && live_members.is_quorum() {
-            report.renewals = self.leases.list_running();
+            report.renewals = self.leases.list_renewals(context.get_now());
             report.renewals.extend(self.fetches.list_renewals());
         }
         self.leases

@@ -15,6 +15,7 @@ use bulwark_protocol::{
     MAX_CONTRIBUTOR_COUNT,
     ids::{Digest, FencingToken},
     job::Lease,
+    ledger_api::TOKENS_PER_MS,
     policy::PolicySet,
     sealing::{InputShares, UnsealError, Unsealer},
     topology::Topology,
@@ -57,8 +58,9 @@ impl Participant {
         }
     }
 
-    pub(crate) fn replace_topology(&mut self, previous: &Topology, next: &Topology) {
-        self.unsealer.record_retired_keys(previous, next);
+    pub(crate) fn replace_topology(&mut self, context: &Context, next: &Topology) {
+        let next_token = FencingToken(context.wall_time.0.saturating_mul(TOKENS_PER_MS.into()));
+        (self.unsealer).record_retired_keys(&context.topology, next, next_token);
         self.seeds.exchange.set_topology(next);
     }
 
@@ -178,11 +180,12 @@ impl Participant {
         lease: &Lease,
     ) -> Result<InputShares, Abstention> {
         self.unsealer
-            .unseal_job(
+            .unseal_leased_job(
                 &context.topology,
                 self.seeds.exchange.get_tables(),
                 &lease.job,
                 lease.attempt,
+                lease.token,
             )
             .map_err(|error| {
                 tracing::info!(job = %lease.job.header.job_id, %error, "abstaining");
