@@ -13,12 +13,14 @@ of them. The simulator's failover test showed the last one, as seven `TriplesLos
 **Fix.** No job is saved unless three members of each candidate [have its keys and policy](revision-agreement.md). Stock on which a lease has failed
 is offered after stock that every member holds. The coordinator keeps responses that arrive early, and raises no floor while it lacks a lease.
 
-**Still open.** Three faults in a row at each candidate still expire a job, and so does a release because the members' clocks are past the deadline.
-The ledger cannot know that a lapsed lease opened no verdict, so it cannot use its mask again; more masks change the sealed input's format. A backoff
-between leases was considered and not built: it needs a timer for each job in the replicated state.
+A group's third lease no longer lapses unless another candidate that reports could take the job. It stays one lease, with one token, one range of triples and
+one mask, exactly as if its coordinator had renewed it. A coordinator releases a lease as `Unsupported` only if three members say so. If fewer do and it needs a member
+that is down, it lets the lease lapse, so the other candidate gets the job, the retries are 800 ms apart, and the last one waits.
 
-A release as `Unsupported` is final, also if two members lack a key and the third reader is only paused. Repeating such leases would let a
-submitter with a retired key hold slots and use up stock until its deadlines.
+**Still open.** A job expires if its last lease loses its triples too, which takes three restarts, or if three members' clocks are past the deadline. The ledger cannot
+know that such a lease opened no verdict, so a further one needs a fourth mask. Members cannot derive one from the sealed input. A linear combination of their
+three shares is not independent of the opened masks. Hashes of their shares lie on no polynomial of degree 2, so two plans would open different values. Neither has the
+submitter's commitment, which the receipt signs. More masks change the sealed input, which takes [two releases](../docs/formats.md#change-a-message).
 
 **Failed attempt.** Commit a91e22c repeated a job's last attempt once for each lease duration, until the deadline. The job then succeeded after three
 lapsed leases, but all the repeated leases had one verdict mask. The argument was that they evaluate the same inputs, and so open the same value. It was
@@ -27,6 +29,7 @@ that rule, and a job that kept failing took new blocks every 800 ms for up to 60
 
 **Test.** `a_lease_that_arrives_after_a_later_one_still_has_its_blocks` and
 `a_job_whose_third_reader_has_restarted_gets_blocks_that_this_reader_holds`. `a_job_succeeds_after_three_leases_have_lapsed` and
-`a_job_succeeds_once_its_third_reader_has_returned` are expected to fail.
+`a_job_succeeds_once_its_third_reader_has_returned` cover the last lease. `job_is_leased_after_three_losses_of_triples` is expected to fail.
 
-**Cost.** Members keep used blocks until the missing response has arrived.
+**Cost.** Members keep used blocks until the missing response has arrived. A last lease holds its slot until the deadline. If two members lack a key while a third
+is down, the other candidate gets the job 800 ms later than before.

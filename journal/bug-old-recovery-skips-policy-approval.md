@@ -9,9 +9,12 @@ for 10 s before it had the file. Version 2 came into force, and that bank's chec
 
 **Fix.** The rule applies only to a version that came into force before the last recovery, and not if the last report of an agent that is down lacked the later version.
 
-**Limit.** It still applies to a policy's first rollout after a recovery, if a bank is down throughout and the leader or an agent lacks the former file. The leader then has the
-same state, files and reports as after a lost rollout. The log would have to record that every bank has been up since the recovery, which was not built.
+That left a policy's first rollout after a recovery. Each agent now reports its policies once to every leader. If, since the recovery, most banks have reported the
+version in force and no later one, no rollout was lost, and the leader logs that version again. The rule then no longer applies.
 
-**Test.** `rollout_that_no_recovery_has_lost_awaits_a_bank_that_is_down` in `crates/ledger/tests/shard/policies.rs`.
+**Limit.** It still applies if half of the banks have the later file at their first report after the recovery, or within 55 s of the previous rollout. In the first case the
+leader has the same state, files and reports as after a lost rollout, so no rule can tell the two apart.
 
-**Cost.** After a recovery that only b509b2b ran, which has no recorded time, a lost version waits for every bank.
+**Test.** `rollout_that_no_recovery_has_lost_awaits_a_bank_that_is_down` and `first_rollout_after_a_restore_awaits_a_bank_that_is_down_throughout` in `crates/ledger/tests/shard/policies.rs`.
+
+**Cost.** One request from each agent after an election. After a recovery that only b509b2b ran, which has no recorded time, a lost version waits for every bank.

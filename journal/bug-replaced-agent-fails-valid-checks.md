@@ -17,7 +17,11 @@ They forgot those keys at a restart, so the authority now lists them in `key-his
 
 **Cost.** See [the design](revision-agreement.md). Each retired key of a bank adds one MAC to the check of each of its inputs.
 
-**Open.** Such a job expires and is refunded, which the wait after `switch` avoids. A lease does not say when its job was admitted, so a member cannot
+**Leases that precede the retirement.** A fencing token shows when its lease was granted, so a member still accepts a retired key under a token from before it
+loaded the revision. `a_job_that_is_leased_before_its_key_is_retired_succeeds` checks that, and that a later lease is released. Three members whose clocks are
+ahead accept the key for that much longer.
+
+**Open.** A job that is leased after the retirement expires and is refunded, which the wait after `switch` avoids. A lease does not say when its job was admitted, so a member cannot
 tell it from one that a thief of the key has sealed since. Accepting the key for one more job timeout would break the promise that `finish` refuses it. The
 admission time would have to be added to the ledger's and the coordinator's lease messages, which was not tried.
 `a_job_that_is_live_while_its_key_is_retired_succeeds` is expected to fail.

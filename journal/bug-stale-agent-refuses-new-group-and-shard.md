@@ -13,5 +13,8 @@ It is missing if the submitter's only other groups are its own, which `an_agent_
 
 **Test.** `an_agent_that_lacks_the_leader_is_missing_from_a_new_group_and_shard`.
 
-**Cost.** A request with an unknown group waits for a read of the directory. A submitter that has a member in every group can omit a bank by choosing
-one that the bank lacks.
+**Cost.** A request with an unknown group waits for a read of the directory.
+
+**Regression.** A submitter with a member in every group could then omit a bank by choosing a group that the bank lacked, since the bank had to assume that the submitter
+was bound to that group. The shard's configuration now has each group's operators, so the bank refuses that candidate and signs nothing.
+`submitter_with_a_member_in_every_group_gets_no_statement_through_an_unknown_one` checks it. The configuration grows by about six bytes for each group.
