@@ -136,6 +136,7 @@ pub(crate) async fn run_elections(shared: Arc<Shared>, raft: Raft) -> Result<(),
                     // A leader or another candidate may have appeared meanwhile.
                     if let Some((state, voter_ballot)) = granted
                         && state == read_election_state(&raft).await?
+                        && shared.leadership.lock().is_recovered
                     {
                         // A refused candidate raises the terms of its voters, and not this replica's.
                         let next = Vote::new(state.vote.leader_id.term + 1, config.replica_index);

@@ -14,6 +14,7 @@ mod error;
 mod exclusion;
 mod handover;
 mod history;
+mod incarnations;
 mod lag;
 mod latency;
 mod leader_monitor;

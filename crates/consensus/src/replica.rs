@@ -20,6 +20,7 @@ use crate::epochs::Epochs;
 use crate::exclusion::Exclusion;
 use crate::handover::hand_over_leadership;
 use crate::history::describe_recovery;
+use crate::incarnations::Incarnations;
 use crate::latency::Latencies;
 use crate::leader_monitor::monitor_leadership;
 use crate::leadership::Leadership;
@@ -326,6 +327,8 @@ fn start_storage(
         .and_then(|snapshot| snapshot.applied.last_log_id);
     let leadership = Leadership::default();
     let ledger_clock = LedgerClock::new(&config, ClockReading::new(&*clock));
+    let boot_id = random.random();
+    let incarnations = Incarnations::new(&config, clock.get_wall_time(), boot_id);
     let shared = Arc::new(Shared {
         booted_at,
         network,
@@ -337,7 +340,8 @@ fn start_storage(
             is_restored: loaded.is_restored,
             ..Default::default()
         }),
-        epochs: Mutex::new(Epochs::new(random.random())),
+        epochs: Mutex::new(Epochs::new(boot_id)),
+        incarnations: Mutex::new(incarnations),
         random: Mutex::new(random),
         members: Default::default(),
         peer_states: Default::default(),

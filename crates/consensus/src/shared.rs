@@ -20,6 +20,7 @@ use tokio::time::Instant;
 use crate::competitors::Competitors;
 use crate::contact::Contacts;
 use crate::epochs::Epochs;
+use crate::incarnations::Incarnations;
 use crate::lag::LogReports;
 use crate::latency::Latencies;
 use crate::leadership::Leadership;
@@ -75,6 +76,7 @@ pub(crate) struct Shared {
     pub metrics: OnceLock<WatchReceiverOf<Types, RaftDataMetrics<Types>>>,
     pub recovery: Mutex<RecoveryState>,
     pub epochs: Mutex<Epochs>,
+    pub incarnations: Mutex<Incarnations>,
     pub members: Mutex<Members>,
     pub peer_states: Mutex<BTreeMap<ReplicaIndex, PeerState>>,
     pub log_reports: Mutex<LogReports>,

@@ -31,6 +31,11 @@ pub enum Fence {
     /// A newer configuration gives the replica's index to another process.
     #[error("a newer topology revision has replaced this replica; stop it")]
     Replaced,
+    /// A later boot with this replica's key has polled the peers.
+    #[error(
+        "another process has started with this replica's key; stop the one that is not at the topology's address"
+    )]
+    Duplicated,
 }
 
 /// Why a replica cannot complete a majority at present.

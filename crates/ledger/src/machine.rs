@@ -167,6 +167,12 @@ impl Shared {
     }
 }
 
+/// See [`StateSummary::fingerprint`].
+fn compute_fingerprint(state: &LedgerState) -> Option<(u16, [u8; 8])> {
+    let (group, key) = state.list_group_keys().next()?;
+    Some((group.0, *key.0.first_chunk()?))
+}
+
 impl Machine {
     pub fn new(shared: Arc<Shared>, network: Arc<dyn Network>) -> Self {
         Self {
@@ -192,6 +198,25 @@ impl Machine {
             Ok(())
         };
         self.shared.record_corruption(discard.await)
+    }
+
+    /// Refuses the `state` of another cluster from `replica_index`. A replica of b509b2b names no
+    /// fingerprint in its messages, so only its snapshot shows whose data it has.
+    fn check_group_keys(
+        &self,
+        state: &LedgerState,
+        replica_index: ReplicaIndex,
+    ) -> Result<(), StateMachineError> {
+        match (self.summarize_state().fingerprint).zip(compute_fingerprint(state)) {
+            Some(((group, key), (other_group, other_key)))
+                if group == other_group && key != other_key =>
+            {
+                Err(StateMachineError::PeerUnavailable(format!(
+                    "replica {replica_index} holds another cluster's data: its snapshot has another key for group {group}; start it with its own directory, or with an empty one"
+                )))
+            }
+            _ => Ok(()),
+        }
     }
 
     async fn fetch_missing_entries(
@@ -272,9 +297,8 @@ impl StateMachine for Machine {
 
     fn summarize_state(&self) -> StateSummary {
         let state = &self.shared.core.lock().state;
-        let first_key = state.list_group_keys().next();
         StateSummary {
-            fingerprint: first_key.and_then(|(group, key)| Some((group.0, *key.0.first_chunk()?))),
+            fingerprint: compute_fingerprint(state),
             supports_earlier_release: state.get_parameters().version < 5,
         }
     }
@@ -310,6 +334,7 @@ impl StateMachine for Machine {
                 replica_index,
             } => {
                 let state = LedgerState::decode(&snapshot)?;
+                self.check_group_keys(&state, replica_index)?;
                 if state.get_recovery_id() != self.fetched_recovery_id {
                     self.discard_unapplied_entries().await?;
                     self.fetched_recovery_id = state.get_recovery_id();

@@ -1,5 +1,7 @@
 //! A rolling upgrade from the previous release to this build, which `scripts/test-upgrade` runs.
 
+mod replicas;
+
 use std::{
     env, fs,
     io::{BufRead, BufReader},

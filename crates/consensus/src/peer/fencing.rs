@@ -1,4 +1,4 @@
-//! Builds the trailer of each message, and by it refuses peers that are foreign or replaced.
+//! Builds the trailer of each message, and by it refuses peers that are foreign, replaced or superseded.
 
 use std::time::Duration;
 
@@ -28,6 +28,7 @@ pub(super) fn build_trailer(shared: &Shared) -> Trailer {
     let (clock, reading) = shared.lock_ledger_clock();
     let time = Some(clock.read_message_time(reading));
     drop(clock);
+    let incarnations = shared.incarnations.lock().list_incarnations();
     Trailer {
         time,
         reachable_mask: shared.compute_answer_mask(REACHABILITY_WINDOW),
@@ -37,6 +38,7 @@ pub(super) fn build_trailer(shared: &Shared) -> Trailer {
         fingerprint,
         is_diverged,
         membership: lock_members(shared).newest.clone(),
+        incarnations,
         lineage: None,
     }
 }
@@ -68,6 +70,7 @@ pub(super) fn record_trailer(
         return Err(Refusal::Diverged);
     }
     lock_members(shared).record_membership(&trailer.membership);
+    (shared.incarnations.lock()).merge_incarnations(&trailer.incarnations);
     if let Some(time) = trailer.time {
         let (mut clock, reading) = shared.lock_ledger_clock();
         clock.record_message_time(index, time, reading);
@@ -81,7 +84,12 @@ pub(super) fn check_collector(
     index: ReplicaIndex,
     trailer: &Trailer,
 ) -> Result<(), Refusal> {
-    check_members(shared, &lock_members(shared), index, trailer)
+    check_members(shared, &lock_members(shared), index, trailer)?;
+    let incarnations = shared.incarnations.lock();
+    let is_current = |index| !incarnations.is_outdated(&trailer.incarnations, index);
+    (incarnations.has_floor() && is_current(index) && is_current(shared.config.replica_index))
+        .then_some(())
+        .ok_or(Refusal::Recovering)
 }
 
 fn check_members(
@@ -122,6 +130,9 @@ pub(super) fn check_ballot(
             "replica {index} must be upgraded to join a shard that has lost entries"
         )));
     }
+    if !shared.incarnations.lock().has_floor() {
+        return Err(Refusal::Recovering.into());
+    }
     if Some(ballot) <= shared.members.lock().retired_ballot {
         // Recovery then ends this replica's leadership.
         shared.probe_request.notify_one();
@@ -141,6 +152,15 @@ pub(super) fn check_response(
     trailer: &Trailer,
 ) -> Result<(), NetworkError> {
     record_trailer(shared, index, trailer)?;
+    let incarnations = shared.incarnations.lock();
+    if incarnations.is_outdated(&trailer.incarnations, index)
+        || incarnations.is_outdated(&request_trailer.incarnations, shared.config.replica_index)
+    {
+        return Err(NetworkError(format!(
+            "a later boot has superseded this process or that of replica {index}"
+        )));
+    }
+    drop(incarnations);
     let mut members = lock_members(shared);
     check_members(shared, &members, index, request_trailer)?;
     if let Some(ballot) = ballot {
@@ -157,5 +177,9 @@ pub(super) fn find_fence(shared: &Shared) -> Option<Fence> {
     let foreign_count = (shared.peer_states.lock().values())
         .filter(|state| state.fence == Some(Fence::Foreign))
         .count();
-    (foreign_count >= shared.config.get_majority()).then_some(Fence::Foreign)
+    ((foreign_count >= shared.config.get_majority()).then_some(Fence::Foreign)).or((shared
+        .incarnations
+        .lock()
+        .is_superseded())
+    .then_some(Fence::Duplicated))
 }

@@ -68,6 +68,8 @@ pub(super) struct Trailer {
     pub fingerprint: Option<(u16, [u8; 8])>,
     /// The sender counts no process that this revision has replaced.
     pub membership: Membership,
+    /// See [`crate::incarnations::Incarnations::list_incarnations`].
+    pub incarnations: Vec<u64>,
     /// The sender cannot take the shard's entries. See [`crate::Fence::Diverged`].
     pub is_diverged: bool,
     /// The sender's disk is from a backup, and it has no floor yet.

@@ -16,7 +16,7 @@ use crate::shared::Shared;
 pub(crate) fn build_report(shared: &Shared) -> Report {
     let replica_index = shared.config.replica_index;
     // Read before the vote and the log, so that a true flag describes them.
-    let has_floor = shared.metrics.get().is_some();
+    let has_floor = shared.incarnations.lock().has_floor();
     let recovery = *shared.recovery.lock();
     let is_recovered = shared.leadership.lock().is_recovered;
     let epoch = shared.epochs.lock().own;

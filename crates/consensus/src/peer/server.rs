@@ -25,7 +25,13 @@ use super::validation::merge_commits;
 use crate::ReplicaIndex;
 use crate::applier::{Machine, Raft};
 use crate::shared::Shared;
-use crate::types::Types;
+use crate::types::{LogId, Types, Vote};
+
+/// Returns whether the leader with `vote` is known to hold this shard's log. An earlier release names
+/// no origin, so only a `commit` under its own ballot shows that.
+fn is_accepted_leader(trailer: &Trailer, vote: Vote, commit: Option<LogId>) -> bool {
+    !trailer.is_absent || commit.is_some_and(|log_id| log_id.leader_id == vote.leader_id)
+}
 
 pub(crate) struct Server {
     shared: Arc<Shared>,
@@ -84,9 +90,10 @@ impl Server {
             ))),
             Request::Append(request) => {
                 let received_at = Instant::now();
+                let is_accepted = is_accepted_leader(&trailer, request.vote, request.leader_commit);
                 let reply = self.handle_append(request).await;
                 let reply = reply.map(|reply| (reply, received_at.elapsed()));
-                self.encode_response(check_sender().and(self.record_divergence(reply)))
+                self.encode_response(check_sender().and(self.record_divergence(reply, is_accepted)))
             }
             Request::Vote {
                 request,
@@ -96,9 +103,11 @@ impl Server {
                 self.encode_response(check_sender().and(reply))
             }
             Request::Snapshot(chunk) => {
+                let is_accepted =
+                    is_accepted_leader(&trailer, chunk.vote, chunk.applied.last_log_id);
                 let reply = (self.get_raft())
                     .and_then(|raft| self.snapshots.handle_chunk(raft, chunk, lineage));
-                self.encode_response(check_sender().and(self.record_divergence(reply)))
+                self.encode_response(check_sender().and(self.record_divergence(reply, is_accepted)))
             }
             Request::TransferLeader(request) => {
                 self.encode_response(self.handle_transfer(request).await)
@@ -106,9 +115,19 @@ impl Server {
         }
     }
 
-    fn record_divergence<T>(&self, reply: Result<T, Refusal>) -> Result<T, Refusal> {
-        if let Err(Refusal::Diverged) = reply {
-            (self.shared).update_leadership(|leadership| leadership.is_diverged = true);
+    fn record_divergence<T>(
+        &self,
+        reply: Result<T, Refusal>,
+        is_leader_accepted: bool,
+    ) -> Result<T, Refusal> {
+        match reply {
+            Err(Refusal::Diverged) if is_leader_accepted => {
+                (self.shared).update_leadership(|leadership| leadership.is_diverged = true);
+            }
+            Err(Refusal::Diverged) => tracing::warn!(
+                "a leader of an earlier release contradicts committed entries; check whether it holds another cluster's data"
+            ),
+            _ => {}
         }
         reply
     }
@@ -134,6 +153,10 @@ impl Server {
             return Err(Refusal::Malformed);
         }
         record_trailer(&self.shared, from_index, &trailer)?;
+        // The probes of a superseded process would keep changing this replica's epoch.
+        if (self.shared.incarnations.lock()).is_outdated(&trailer.incarnations, from_index) {
+            return Err(Refusal::Recovering);
+        }
         if !matches!(request, Request::Probe { .. }) {
             check_collector(&self.shared, from_index, &trailer)?;
         }
@@ -157,14 +180,15 @@ impl Server {
         is_relayed: bool,
     ) -> Report {
         (self.shared.epochs.lock()).record_probe(from_index, boot_id, is_recovered);
+        self.shared.incarnations.lock().record_probe(from_index);
         for index in self.shared.config.list_peers().filter(|_| is_relayed) {
             spawn_probe(&self.shared, index, Some(Instant::now()), false);
         }
         let mut report = build_report(&self.shared);
         if self.shared.leadership.lock().is_diverged {
             report.is_intact = false;
-            // Without a floor it has promised nothing in this boot, and so equals an empty disk.
-            if !report.has_floor {
+            // Before Raft starts it has promised nothing in this boot, and so equals an empty disk.
+            if !report.has_floor && self.raft.get().is_none() {
                 (report.ballot, report.stored_ballot, report.last_log_id) = (None, None, None);
             }
         }

@@ -48,23 +48,31 @@ impl Recovery {
         let floor = self.wait_for_floor(&mut forcing).await?;
         let raft = self.start_raft(floor, applier).await?;
         on_start(&raft);
-        self.wait_for_catch_up(&raft, &mut forcing).await?;
-        self.shared
-            .update_leadership(|leadership| leadership.is_recovered = true);
-        // Tells the leader that this replica can succeed it.
-        self.shared.probe_request.notify_one();
         loop {
-            timeout(CLOCK_PROBE_INTERVAL, self.shared.probe_request.notified())
-                .await
-                .ok();
-            self.leave_retired_ballot(&raft).await?;
-            self.check_exclusion(&raft, &mut forcing).await?;
-            sleep(POLL_INTERVAL).await;
+            self.wait_for_catch_up(&raft, &mut forcing).await?;
+            (self.shared).update_leadership(|leadership| leadership.is_recovered = true);
+            // Tells the leader that this replica can succeed it.
+            self.shared.probe_request.notify_one();
+            while self.shared.incarnations.lock().has_floor() {
+                timeout(CLOCK_PROBE_INTERVAL, self.shared.probe_request.notified())
+                    .await
+                    .ok();
+                self.leave_retired_ballot(&raft).await?;
+                self.check_exclusion(&raft, &mut forcing).await?;
+                sleep(POLL_INTERVAL).await;
+            }
+            (self.shared).update_leadership(|leadership| leadership.is_recovered = false);
         }
     }
 
     /// Returns this replica's report and its peers'.
     async fn poll_peers(&self, forcing: &mut Forcing) -> Result<(Report, Vec<Report>)> {
+        let shared = &self.shared;
+        let boot_id =
+            (shared.incarnations.lock()).reclaim_index(&shared.config, || shared.draw_random());
+        if let Some(boot_id) = boot_id {
+            shared.epochs.lock().own.boot_id = boot_id;
+        }
         forcing.round_started_at = Instant::now();
         let peers = probe_peers(&self.shared).await;
         forcing.record_round(&peers);
@@ -197,7 +205,31 @@ impl Recovery {
         )
         .await?;
         shared.metrics.get_or_init(|| raft.data_metrics());
+        shared.incarnations.lock().record_floor();
         Ok(raft)
+    }
+
+    /// If another process with this index has superseded this one, takes a floor as a new boot does.
+    async fn renew_floor(&self, raft: &Raft, forcing: &mut Forcing) -> Result<()> {
+        let shared = &self.shared;
+        while !shared.incarnations.lock().has_floor() {
+            tracing::warn!("another boot with this replica's key has superseded this process");
+            forcing.set_outage(true).await?;
+            let floor = self.wait_for_floor(forcing).await?;
+            // Both processes may have used a ballot of this index.
+            let ballot =
+                floor.ballot.map(
+                    |ballot| match ballot.node_id == shared.config.replica_index {
+                        true => self.build_ballot(ballot.term + 1),
+                        false => ballot,
+                    },
+                );
+            if raise_ballot(shared, raft, ballot).await? {
+                shared.recovery.lock().log_floor = floor.log_id;
+                shared.incarnations.lock().record_floor();
+            }
+        }
+        Ok(())
     }
 
     /// Ends a leadership that has counted a replaced replica.
@@ -257,6 +289,7 @@ impl Recovery {
     async fn wait_for_catch_up(&self, raft: &Raft, forcing: &mut Forcing) -> Result<()> {
         let shared = &self.shared;
         loop {
+            self.renew_floor(raft, forcing).await?;
             let has_time = shared.read_ledger_time().is_some();
             let log_floor = shared.recovery.lock().log_floor;
             let has_log = build_report(shared).last_log_id >= log_floor;

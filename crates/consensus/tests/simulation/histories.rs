@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use bulwark_consensus::{Fence, RESTORE_MARKER, ReplicaIndex};
+use bulwark_consensus::{Fence, RESTORE_MARKER, Replica, ReplicaIndex, Role};
 
 use bulwark_simulation_runtime::{Files, SimulatedDisk, sleep_ms};
 use tokio::sync::Notify;
@@ -328,19 +328,15 @@ fn a_leader_discards_the_acknowledgement_of_a_replaced_replica() {
     }
 }
 
-/// An open bug: see `journal/bug-replaced-replica-still-counts.md`. A copy of A calls B and C, while
-/// L and D call A.
+/// A copy of A calls B and C, while L and D call A.
 #[test]
-#[should_panic(expected = "both sides of a partition acknowledge writes")]
 fn two_processes_with_one_key_complete_no_two_majorities() {
     simulate(0, |world| async move {
         let (l, [a, b, c, _]) = world.converge_shard().await;
         sleep_ms(100).await;
         // The checker has one state for each index.
         world.conditions.lock().is_data_loss_accepted = true;
-        let disk = SimulatedDisk::new(world.random.clone());
-        disk.state.lock().files = world.copy_files(a);
-        let copy = world.boot_process(REPLICA_COUNT, a, disk).await;
+        let copy = start_copy(&world, a).await;
         sleep_ms(100).await;
         world.set_filter(move |from, to, kind| match kind {
             Response => Deliver,
@@ -354,6 +350,58 @@ fn two_processes_with_one_key_complete_no_two_majorities() {
             "both sides of a partition acknowledge writes"
         );
     });
+}
+
+/// Starts a second process of replica `index`, which no peer's call reaches.
+async fn start_copy(world: &Arc<World>, index: ReplicaIndex) -> Replica<u64> {
+    let disk = SimulatedDisk::new(world.random.clone());
+    disk.state.lock().files = world.copy_files(index);
+    world.boot_process(REPLICA_COUNT, index, disk).await
+}
+
+/// A is paused while its copy recovers. L and D then restart in turn, and must still not count A.
+#[test]
+fn a_superseded_process_completes_no_majority_after_its_peers_restart() {
+    simulate(0, |world| async move {
+        let (l, [a, b, c, d]) = world.converge_shard().await;
+        sleep_ms(100).await;
+        world.scheduler.set_paused(a, true);
+        let copy = start_copy(&world, a).await;
+        let has_recovered = || copy.watch_status().borrow().role == Role::Follower;
+        world.wait_until("the copy recovers", has_recovered).await;
+        world.scheduler.set_paused(REPLICA_COUNT, true);
+        for index in [d, l] {
+            world.restart_replica(index);
+            (world.wait_until("the replica rejoins", || world.is_recovered(index))).await;
+        }
+        world.cut_links(move |from, to| [b, c].contains(&from) || [b, c].contains(&to));
+        world.scheduler.set_paused(a, false);
+        for _ in 0..10 {
+            for index in [l, a, d] {
+                assert!(!world.write_to(index).await, "VIOLATION: A was counted");
+            }
+            sleep_ms(300).await;
+        }
+        world.heal_links();
+        world.converge_shard().await;
+    });
+}
+
+#[test]
+fn the_process_that_the_peers_call_supersedes_its_copy() {
+    for (seed, copy_clock_offset_ms) in [(0, 0), (1, 0), (2, -9000), (3, 9000)] {
+        simulate(seed, |world| async move {
+            let (leader, [follower, ..]) = world.converge_shard().await;
+            let index = if seed % 2 == 0 { follower } else { leader };
+            world.start_load(40);
+            world.lock_node(index).clock_offset_ms = copy_clock_offset_ms;
+            let copy = start_copy(&world, index).await;
+            world.lock_node(index).clock_offset_ms = 0;
+            sleep_ms(3000).await;
+            world.converge_shard().await;
+            assert_eq!(copy.watch_status().borrow().fence, Some(Fence::Duplicated));
+        });
+    }
 }
 
 /// Loses the shard's newest entries in a restore or a forced recovery, and then starts the absent

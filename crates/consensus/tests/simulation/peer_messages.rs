@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use bulwark_consensus::ReplicaIndex;
+use bulwark_consensus::{Fence, ReplicaIndex};
 
 use bulwark_simulation_runtime::sleep_ms;
 
@@ -124,5 +124,24 @@ fn a_request_that_overtakes_another_waits_for_it() {
         let send_second = send_entries(&world, term, Some(first[0]), &second, None);
         let responses = futures::join!(send_first, send_second);
         assert_eq!(responses, (MATCHED, MATCHED));
+    });
+}
+
+/// The requests have no trailer, like those of b509b2b. A fence tells the operator to empty the directory.
+#[test]
+fn a_leader_of_an_earlier_release_fences_a_follower_only_after_its_own_commit() {
+    simulate(0, |world| async move {
+        prepare_follower(&world).await;
+        let previous = Some((TERM, 3));
+        for (commit, expected) in [(None, None), (previous, Some(Fence::Diverged))] {
+            assert_eq!(
+                send_entries(&world, TERM, previous, &[], commit).await,
+                DIVERGED
+            );
+            assert_eq!(
+                world.get_status(FOLLOWER).expect("a status").fence,
+                expected
+            );
+        }
     });
 }

@@ -84,7 +84,8 @@ impl World {
             }),
             checker: Mutex::default(),
             disks: ALL.into_iter().map(create_disk).collect(),
-            nodes: ALL.into_iter().map(|_| Mutex::default()).collect(),
+            // The last node is for a second process of one replica.
+            nodes: (0..=REPLICA_COUNT).map(|_| Mutex::default()).collect(),
             started_at: Instant::now(),
             random,
         }
@@ -166,7 +167,12 @@ impl World {
             random_seed: self.random.lock_rng().random(),
         };
         let network = Arc::new(SimulatedNetwork(self.clone(), index));
-        let start = Replica::start(config, environment, network, Machine(self.clone(), index));
+        let start = Replica::start(
+            config,
+            environment,
+            network,
+            Machine(self.clone(), process_index),
+        );
         async { start.await.expect("the replica starts") }
     }
 
