@@ -175,6 +175,11 @@ impl Latencies {
         (self.list_health()).any(|(peer_index, peer)| peer_index == index && !peer.is_slow)
     }
 
+    /// Returns whether the last report of peer `index`, however old, called it slow.
+    pub fn is_peer_slow(&self, index: ReplicaIndex) -> bool {
+        (self.peer_health.get(&index)).is_some_and(|(_, peer)| peer.is_slow)
+    }
+
     pub fn is_slow(&self) -> bool {
         self.build_health().is_slow
     }

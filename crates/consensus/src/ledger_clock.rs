@@ -157,7 +157,20 @@ impl LedgerClock {
             let answers = (self.peers.values()).filter(|peer| peer.sent_at >= *time);
             1 + answers.count() >= self.config.get_majority()
         });
-        self.is_gap_unconfirmed || self.peer_jumped_at.is_some()
+        self.is_gap_unconfirmed || self.peer_jumped_at.is_some() || self.is_behind_all_peers()
+    }
+
+    /// Returns whether unconfirmed gaps put the messages of all running peers ahead of ledger time. Either
+    /// their clocks have stepped, or this replica's stopped while they stalled, and no time is safe in both cases.
+    fn is_behind_all_peers(&self) -> bool {
+        let peer_offsets = (self.message_offsets.values().map(RecentPeak::get_peak))
+            .filter(|offset| !offset.is_zero());
+        (self.offset.zip(peer_offsets.clone().min())).is_some_and(|(own_offset, peer_offset)| {
+            let limit = peer_offset.saturating_sub(self.config.clock_skew_bound / 2);
+            own_offset < limit
+                && self.compute_min_offset() < limit
+                && 1 + peer_offsets.count() >= self.config.get_majority()
+        })
     }
 
     /// Returns whether a gap has outlasted the stall timeout, although a majority has answered since.

@@ -246,7 +246,22 @@ async fn unconfirmed_steps_of_two_peers_do_not_advance_ledger_time() {
     for index in 1..3 {
         fixture.receive_message(index, 3000, 3000);
     }
+    assert_eq!(fixture.measure_error_ms(), None);
+    fixture.receive_message(3, 0, 0);
     assert_eq!(fixture.measure_error_ms(), Some(0));
+}
+
+#[tokio::test(start_paused = true)]
+async fn stopped_clocks_give_no_time_if_both_peers_have_stalled() {
+    let mut fixture = Fixture::new();
+    fixture.sample_clocks(&[0; 3]);
+    fixture.true_ms += 3000;
+    fixture.own_error_ms = -3000;
+    for index in 1..3 {
+        fixture.receive_message(index, 0, 2000);
+    }
+    assert_eq!(fixture.sample_clocks(&[-3000, 0, 0]), None);
+    assert_eq!(fixture.sample_clocks(&[-3000, 0, 0, 0]), Some(0));
 }
 
 /// See `journal/bug-fast-leader-moves-ledger-time.md`.

@@ -75,7 +75,14 @@ pub(super) async fn answer_pre_vote(
         .or(state.modified_at.map(|instant| instant.elapsed()))
         .unwrap_or(Duration::MAX);
     let base_timeout = shared.get_base_timeout();
-    let lease = (shared.contacts.lock()).compute_lease(&shared.config, base_timeout);
+    let is_candidate_slow = shared.latencies.lock().is_peer_slow(candidate);
+    let contacts = shared.contacts.lock();
+    let lease = match is_candidate_slow {
+        // This replica campaigns first, also if late requests have made its timeout the longer one.
+        true => contacts.compute_timeout(&shared.config, base_timeout) + base_timeout,
+        false => contacts.compute_lease(&shared.config, base_timeout),
+    };
+    drop(contacts);
     // A leader that campaigns has stepped down.
     let has_live_leader = state.vote.committed && leader != candidate && silence < lease;
     let mut competitors = shared.competitors.lock();

@@ -9,6 +9,7 @@ use bulwark_simulation_runtime::sleep_ms;
 
 use crate::leadership::{count_terms, measure_worst_of};
 use crate::links::Interface;
+use crate::network::{Action, Kind};
 use crate::random_faults::read_seed_range_or;
 use crate::scenarios::{measure_outage_ms, start_loaded_shard};
 use crate::world::{ALL, World, simulate};
@@ -172,14 +173,33 @@ fn a_uniform_loss_causes_no_election_with_any_seed() {
     }
 }
 
-/// TEST4. The range starts at a failing seed too.
+/// Late requests give the healthy followers longer timeouts than the demoted replica has.
 #[test]
-#[should_panic(expected = "the slow replica leads again")]
-fn a_lossy_leader_does_not_return_with_any_seed() {
-    for seed in read_seed_range_or(174..1000) {
-        println!("seed {seed}");
-        simulate(seed, |world| measure_handover_ms(world, Slowness::Loss));
-    }
+fn a_demoted_replica_does_not_lead_before_followers_with_longer_timeouts() {
+    simulate(0, |world| async move {
+        let (slow, followers) = start_shard(&world, 20).await;
+        slow_down_replica(&world, slow, Slowness::Delay);
+        let find_successor = || world.find_leader().filter(|index| *index != slow);
+        (world.wait_until("another replica leads", || find_successor().is_some())).await;
+        set_network(&world, 20, 0.0);
+        let leader = find_successor().expect("a leader");
+        for follower in followers
+            .repeat(9)
+            .into_iter()
+            .filter(|index| *index != leader)
+        {
+            world.set_filter(move |_, to, kind| match kind {
+                Kind::Replication if to == follower => Action::Hold,
+                _ => Action::Deliver,
+            });
+            sleep_ms(160).await;
+            world.heal_links();
+            sleep_ms(40).await;
+        }
+        world.crash_replica(find_successor().expect("a leader"));
+        (world.wait_until("a leader exists", || world.find_leader().is_some())).await;
+        assert!(find_successor().is_some(), "the slow replica leads again");
+    });
 }
 
 #[test]
