@@ -16,4 +16,4 @@ So after a jump in one peer's time, a replica has no ledger time until two peers
 **Cost.** One more byte in each peer message, and a round of probes after such a jump. With two replicas down, a leader whose clocks stopped is corrected only as far as the slower follower's clock.
 
 **Open.** Two followers whose clocks both run fast advance ledger time until one of them has a new anchor. When their messages arrive, the leader sees
-the same as after a pause that stopped its own clocks.
+the same as after a pause that stopped its own clocks. In that run only its own clock is wrong, and P3 requires it to follow the two.

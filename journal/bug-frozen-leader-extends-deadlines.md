@@ -11,8 +11,9 @@ certified 2 s after their deadlines, with an earlier `decided_at`, and 20 reads 
 answers that commit an entry so correct the time before the next entry certifies it. A replica does not pass that bound on, so it cannot circulate.
 A sender subtracts its unconfirmed gaps. In a first attempt it sent no time during one, so a short stall of both followers disabled the bound.
 
-**Limit.** If both followers also stall during the pause, ledger time lags by their stalls until three clocks agree. The three replicas see the same
-as when both followers' clocks step forward, so they cannot correct that. The cluster test then counts as an expected failure.
+**Stalled followers.** If both followers also stalled during the pause, ledger time lagged by their stalls. The three replicas see the same as when both followers' clocks
+step forward, so no time is safe. A replica now has none while all its running peers are over 50 ms ahead, and the shard waits until three clocks agree.
+`stopped_clocks_give_no_time_if_both_peers_have_stalled` shows it. The cost is that wait, also after a real step of both followers' clocks with two replicas down.
 
 **Rejected without an implementation.** Treating a jump of two peers' wall clocks as a gap: a real step of those two would leave no replica with a time.
 

@@ -11,6 +11,8 @@ history was lossy if such a replica took part.
 removed no job, which the ledger reports by its version. If neither release has three running replicas, the upgraded ones wait, and log which peers to upgrade.
 
 **No fix possible.** Three replicas of b509b2b can be forced and elect without any of this build, so they still expire such a job.
+`a_restore_by_three_replicas_of_the_previous_release_expires_no_decided_job` shows that, and is expected to fail. For the same reason, a replica that is rolled back to b509b2b
+after a recovery has removed a job cannot count: it would expire that job.
 
 **Test.** `a_restore_with_a_replica_of_the_previous_release_gives_no_second_result` in `crates/bulwark/tests/cluster/upgrade.rs`.
 

@@ -17,7 +17,22 @@ older two can have the longer logs, and nobody wins.
 
 **Cost.** About 45 bytes in each peer message, and usually one election for each replacement. A b509b2b replica sends no membership, so the protection starts when all five are upgraded.
 
-**Open: two machines with one key.** A copy of a running replica, started without `replace`, gives one index two votes, and both sides of a partition can commit.
-`two_processes_with_one_key_complete_no_two_majorities` shows that, and is expected to fail. Refusing every boot but the last one that probed was examined on paper, and
-not built. A peer that restarts forgets the order and takes the former process for a new boot, and a leader that the copy never polled still counts the former one.
-An order that survives both needs a number from outside the replicas, which is the revision that `replace` issues.
+## Two machines with one key
+
+**Symptom.** A copy of a running replica, started without `replace`, gave one index two votes, and both sides of a partition committed.
+
+**Cause.** Recovery assumed that a replica's earlier boot had ended before the poll.
+
+**Fix.** Boots are ordered by an incarnation, and each message carries the highest known one of every index, so a restarted peer learns the order in its own poll.
+Nobody counts a superseded process. The epochs keep an unpolled candidate from counting it. The wall clock only proposes the order: a superseded process that two peers
+probe takes a higher incarnation and a new floor.
+
+**Rejected.** A permanent fence: after a clock step, a dead boot would fence its successor, and an unreachable copy would fence the real replica.
+
+**Tests.** `two_processes_with_one_key_complete_no_two_majorities`, `a_superseded_process_completes_no_majority_after_its_peers_restart` and
+`the_process_that_the_peers_call_supersedes_its_copy` in the replication simulator.
+
+**Cost.** 46 bytes in each peer message. A boot whose wall clock is before the previous boot's waits for two peers' probes. A copy of the leader causes an election.
+
+**Limit.** Incarnations are not stored. If one process is cut off, and every replica that knows of it restarts at once, the other counts again. The first then returns
+without a new poll. Replicas of b509b2b count both.

@@ -21,7 +21,12 @@ wrong mount during the upgrade would have claimed another cluster's directory.
 
 **Cost.** One small file, and about 20 bytes in each peer message.
 
-A replica that still runs b509b2b sends neither a seed nor a key. If it has a longer foreign log and all five restart, the upgraded ones take that log, as b509b2b did.
+**During the upgrade.** A replica that still runs b509b2b sends neither a seed nor a key. If it had a longer foreign log and all five restarted, the upgraded ones took its snapshot.
+They now compare the snapshot's first group key with their own, and the shard waits until that directory is replaced. Such a leader also fenced intact replicas, whose
+`/readyz` then advised emptying them; that now needs a commit under its ballot. The tests are
+`upgraded_replicas_refuse_the_foreign_log_of_a_replica_of_the_previous_release` (`cluster/upgrade/replicas.rs`) and
+`a_leader_of_an_earlier_release_fences_a_follower_only_after_its_own_commit`. Not covered: a snapshot from before the first group key, and a foreign log
+that has the same leader and term at the same index, so that it sends entries and no snapshot.
 
 **No fix possible offline.** What b509b2b stored has bank numbers, group numbers and group keys. The topology has no group key, and two clusters can have the same numbers.
 So `ledger backup` and `restore` cannot tell another cluster's copy of the same shard, and five restores of it agree with each other.

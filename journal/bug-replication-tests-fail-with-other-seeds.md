@@ -13,7 +13,8 @@ test, of a saturated host, now passes seeds 0 to 99.
 Demoting a leader that had been slow for over 400 ms failed: the loss often deposes it sooner.
 
 **Open.** In seed 85, the followers' timeouts end the term without a handover. A retransmission takes 200 ms, so a timeout that tolerates it would delay every failover.
-In seed 174, the demoted replica still campaigns first, probably because its late requests have lengthened the others' timeouts by more than its own extra wait. A longer wait was not tried.
+In seed 174, the lossy replica leads again. The guess was that late requests had lengthened the others' timeouts by more than its own extra wait. That defect was real:
+a follower now grants a slow candidate's pre-vote only after its own timeout (`a_demoted_replica_does_not_lead_before_followers_with_longer_timeouts`). Seed 174 still fails, for an unknown cause.
 
 **Cost.** After a loss on all links, a leader that stays lossy alone is found up to 1.8 s later.
 

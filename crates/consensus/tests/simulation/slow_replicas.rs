@@ -173,6 +173,16 @@ fn a_uniform_loss_causes_no_election_with_any_seed() {
     }
 }
 
+/// TEST4. The range starts at a failing seed too.
+#[test]
+#[should_panic(expected = "the slow replica leads again")]
+fn a_lossy_leader_does_not_return_with_any_seed() {
+    for seed in read_seed_range_or(174..1000) {
+        println!("seed {seed}");
+        simulate(seed, |world| measure_handover_ms(world, Slowness::Loss));
+    }
+}
+
 /// Late requests give the healthy followers longer timeouts than the demoted replica has.
 #[test]
 fn a_demoted_replica_does_not_lead_before_followers_with_longer_timeouts() {
