@@ -23,7 +23,8 @@ wrong mount during the upgrade would have claimed another cluster's directory.
 
 **During the upgrade.** A replica that still runs b509b2b sends neither a seed nor a key. If it had a longer foreign log and all five restarted, the upgraded ones took its snapshot.
 They now compare the snapshot's first group key with their own, and the shard waits until that directory is replaced. Such a leader also fenced intact replicas, whose
-`/readyz` then advised emptying them; that now needs a commit under its ballot. The tests are
+`/readyz` then advised emptying them; that now needs a commit under its ballot. That first attempt still lost jobs in 2 of 10 runs, since Raft truncates a log
+while the leader searches for a common entry. A follower now reports such a conflict without truncating. The tests are
 `upgraded_replicas_refuse_the_foreign_log_of_a_replica_of_the_previous_release` (`cluster/upgrade/replicas.rs`) and
 `a_leader_of_an_earlier_release_fences_a_follower_only_after_its_own_commit`. Not covered: a snapshot from before the first group key, and a foreign log
 that has the same leader and term at the same index, so that it sends entries and no snapshot.

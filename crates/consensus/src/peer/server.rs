@@ -91,7 +91,7 @@ impl Server {
             Request::Append(request) => {
                 let received_at = Instant::now();
                 let is_accepted = is_accepted_leader(&trailer, request.vote, request.leader_commit);
-                let reply = self.handle_append(request).await;
+                let reply = self.handle_append(request, is_accepted).await;
                 let reply = reply.map(|reply| (reply, received_at.elapsed()));
                 self.encode_response(check_sender().and(self.record_divergence(reply, is_accepted)))
             }
@@ -198,6 +198,7 @@ impl Server {
     async fn handle_append(
         &self,
         mut request: AppendEntriesRequest<Types>,
+        is_leader_accepted: bool,
     ) -> Result<AppendReply, Refusal> {
         let (raft, config) = (self.get_raft()?, &self.shared.config);
         (self
@@ -219,6 +220,20 @@ impl Server {
         let grows_log = request.entries.last().map(|entry| entry.log_id.index) > last_index;
         if grows_log && can_compact && self.shared.is_log_full() {
             return Err(Refusal::LogFull);
+        }
+        // Raft would truncate the log at a conflicting `prev_log_id`, which may be another cluster's.
+        let is_conflicting = |log_id: &LogId| {
+            (self.shared.log.lock().find_log_id(log_id.index)).is_some_and(|own| own != *log_id)
+        };
+        if !is_leader_accepted && let Some(log_id) = request.prev_log_id.filter(is_conflicting) {
+            (request.prev_log_id, request.leader_commit) = (None, None);
+            request.entries.clear();
+            let result = (raft.append_entries(request).await).map_err(|_| Refusal::Stopped)?;
+            self.sequencer.record_conflict();
+            return Ok(match result {
+                Ok(_) => AppendReply::Conflict(log_id, None),
+                Err(_) => result.into(),
+            });
         }
         // Raft remembers a commit beyond its log, and would apply a wrong one up to its index.
         request.leader_commit = request.leader_commit.min(request.last_log_id());

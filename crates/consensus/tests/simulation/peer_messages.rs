@@ -13,8 +13,9 @@ const FOLLOWER: ReplicaIndex = 0;
 const LEADER: ReplicaIndex = 1;
 /// Above the terms that the shard reaches by itself.
 const TERM: u64 = 50;
-/// `Ok(AppendReply::Matched(_))` and `Err(Refusal::Diverged)`, after the header.
+/// `Ok(AppendReply::Matched(_))`, `Ok(AppendReply::Conflict(..))` and `Err(Refusal::Diverged)`, after the header.
 const MATCHED: [u8; 2] = [0, 0];
+const CONFLICT: [u8; 2] = [0, 1];
 const DIVERGED: [u8; 2] = [1, 6];
 
 /// A term of `LEADER` and an index.
@@ -140,6 +141,19 @@ fn a_leader_of_an_earlier_release_fences_a_follower_only_after_its_own_commit() 
             );
             assert_eq!(
                 world.get_status(FOLLOWER).expect("a status").fence,
+                expected
+            );
+        }
+    });
+}
+
+#[test]
+fn a_leader_of_an_earlier_release_removes_no_entry_without_a_common_one() {
+    simulate(0, |world| async move {
+        prepare_follower(&world).await;
+        for (previous, expected) in [((TERM, 5), CONFLICT), ((TERM - 1, 5), MATCHED)] {
+            assert_eq!(
+                send_entries(&world, TERM, Some(previous), &[], None).await,
                 expected
             );
         }

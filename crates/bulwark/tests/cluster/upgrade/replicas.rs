@@ -35,7 +35,7 @@ async fn start_released_cluster(workspace: &Workspace) -> LocalCluster {
     create_cluster(workspace, &get_released_binary());
     select_binary(workspace, &get_released_binary());
     let cluster = LocalCluster::open(&workspace.join("cluster")).unwrap();
-    let launcher = Launcher::new(&workspace.join("bulwark"));
+    let launcher = Launcher::new(workspace.join("bulwark"));
     cluster.start(launcher, TIMEOUT).await.unwrap();
     cluster
 }
@@ -64,6 +64,15 @@ async fn upgraded_replicas_refuse_the_foreign_log_of_a_replica_of_the_previous_r
         }
         other.wait_until_ready(TIMEOUT).await.unwrap();
     }
+    // A snapshot of the first terms could end with a log ID that both clusters have.
+    let read_snapshot =
+        || fs::read(workspace.join("cluster/ledger-0-4/data/raft/snapshot.v1")).ok();
+    let previous_snapshot = read_snapshot();
+    (connect_desk(&other).run_check("key", &build_request("b-1"))).await;
+    wait_until("the snapshot changes", async || {
+        read_snapshot() != previous_snapshot
+    })
+    .await;
     wait_for_snapshots_with_keys(&other).await;
     other.stop().await;
     drop(other);
