@@ -7,10 +7,11 @@
 **Cause.** `get_prune_limit` uses the longest timeout of all jobs ever admitted.
 
 **Fix.** The limit is the retention alone. The leader reads the deadlines of the entries that are past it and younger than the longest timeout, and stops
-at each bank's first job whose deadline has not passed.
+at each bank's first job whose deadline has not passed. A bank's entries are pruned in order, so at first that job still kept its bank's later ones for up to 60 s.
+`ExpireEntries` now marks those as absent, in the set that a recovery uses for withdrawn decisions.
 
 **Tests.** `long_timeout_extends_the_retention_of_no_later_job` in `crates/ledger/tests/state_rules.rs`, and
 `a_key_that_is_used_again_after_retention_gets_another_job_id` in `crates/bulwark/tests/cluster/retention.rs`, which also checks that the long job stays.
+`long_timeout_extends_the_retention_of_no_later_job_of_its_bank` is beside it.
 
-**Cost.** With a retention below the longest timeout, one more read of each entry. A bank's entries are pruned in order, so a long job keeps its own bank's
-later ones until its deadline, which is at most 60 s. `long_timeout_extends_the_retention_of_no_later_job_of_its_bank` shows that, and is expected to fail.
+**Cost.** With a retention below the longest timeout, one more read of each entry. The state then holds 8 bytes for each marked job, for at most 60 s.

@@ -154,3 +154,26 @@ async fn an_undelivered_callback_keeps_only_its_own_banks_entries_and_only_until
     })
     .await;
 }
+
+#[tokio::test]
+async fn long_timeout_extends_the_retention_of_no_later_job_of_its_bank() {
+    let workspace = Workspace::acquire().await;
+    let mut options = build_small_options();
+    options.settings.retention_seconds = Some(1);
+    let cluster = workspace.start_cluster(options).await;
+    let desk = connect_desk(&cluster);
+    let run_job = async |key: &str, timeout_ms: u32| {
+        let mut request = build_request(key);
+        request["timeout_ms"] = timeout_ms.into();
+        format!("/v1/checks/{}", desk.run_check(key, &request).await.job_id)
+    };
+    let fetch_status = async |path: &str| desk.build_read(path).send().await.unwrap().status();
+    let long_path = run_job("b-1", 60_000).await;
+    let short_path = run_job("b-2", 5000).await;
+    wait_until("the short job is deleted", async || {
+        fetch_status(&short_path).await == 404
+    })
+    .await;
+    assert_eq!(fetch_status(&long_path).await, 200);
+    assert_ne!(run_job("b-2", 5000).await, short_path);
+}

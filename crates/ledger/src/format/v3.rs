@@ -107,7 +107,7 @@ define_stored_types! {
     } without {
         SetSettings,
         SetWebhook,
-        RecordBookStamp,
+        RecordBookStamp, ExpireEntries,
         DiscardCallbacks,
         RedeliverEntry,
         StoreRuleCopy,

@@ -126,6 +126,7 @@ define_stored_types! {
         SetSettings(settings: ShardSettings),
         MoveEntries { first_sequence: u64, entries: Vec<TerminalEntry> },
         RecordBookStamp { bank: u16, stamp: BookStamp },
+        ExpireEntries { bank: u16, sequences: Vec<u64> },
     };
 
     struct TerminalEntry = state::TerminalEntry {

@@ -19,7 +19,7 @@ impl Ledger {
     pub(super) async fn prune_banks(&self, limit: Timestamp) -> Result<(), RequestError> {
         let topology = (self.get_view)().topology;
         let banks = Vec::from_iter(self.shared.core.lock().state.list_banks());
-        let mut first_bank_sequences = Vec::new();
+        let (mut first_bank_sequences, mut expirations) = (Vec::new(), Vec::new());
         for bank in banks {
             let (mut sequences, awaited_sequence) = {
                 let state = &self.shared.core.lock().state;
@@ -35,9 +35,15 @@ impl Ledger {
             if !may_be_removed || self.get_newest_settings().banks.contains(&bank) {
                 sequences.end = awaited_sequence.unwrap_or(sequences.end);
             }
-            let end_sequence = self
+            let (end_sequence, expired_sequences) = self
                 .find_first_retained(bank, sequences.clone(), limit)
                 .await?;
+            if !expired_sequences.is_empty() && self.get_rules_version() >= 5 {
+                expirations.push(Command::ExpireEntries {
+                    bank,
+                    sequences: expired_sequences,
+                });
+            }
             if awaited_sequence.is_some_and(|sequence| sequence < end_sequence)
                 && self.get_rules_version() >= 5
             {
@@ -47,7 +53,8 @@ impl Ledger {
                 first_bank_sequences.push((bank, end_sequence));
             }
         }
-        if !first_bank_sequences.is_empty() {
+        // Its `limit` tells contributors that an absent job may have existed, so it comes first.
+        if !first_bank_sequences.is_empty() || !expirations.is_empty() {
             let command = Command::Prune {
                 first_sequence: 0,
                 first_bank_sequences,
@@ -55,17 +62,21 @@ impl Ledger {
             };
             self.propose_command(command).await?;
         }
+        for command in expirations {
+            self.propose_command(command).await?;
+        }
         Ok(())
     }
 
     /// Returns the first of the `sequences` of `bank` whose entry is from `limit` on, or whose deadline has
     /// not passed. Until its deadline, a pruned job's contributions could be submitted and evaluated again.
+    /// Also returns the later ones that are past both, and still readable.
     async fn find_first_retained(
         &self,
         bank: BankId,
         sequences: Range<u64>,
         limit: Timestamp,
-    ) -> Result<u64, RequestError> {
+    ) -> Result<(u64, Vec<u64>), RequestError> {
         let build_key = |sequence| EntryKey::Bank(bank, sequence);
         let (now, earliest_admission) = {
             let state = &self.shared.core.lock().state;
@@ -75,20 +86,25 @@ impl Ledger {
             .find_first_since(sequences.clone(), build_key, limit)
             .await?;
         if limit <= earliest_admission {
-            return Ok(end);
+            return Ok((end, Vec::new()));
         }
         let start = self
             .find_first_since(sequences.start..end, build_key, earliest_admission)
             .await?;
+        let (mut first_retained, mut expired_sequences) = (end, Vec::new());
         for batch_start in (start..end).step_by(BATCH_ENTRY_COUNT) {
             let keys = (batch_start..end).take(BATCH_ENTRY_COUNT).map(build_key);
             let entries = self.read_entries(keys.collect()).await?;
-            if let Some(entry) = (entries.iter()).find(|entry| entry.record.header.deadline >= now)
-            {
-                return Ok(entry.bank_sequence);
+            let state = &self.shared.core.lock().state;
+            for entry in entries {
+                if entry.record.header.deadline >= now {
+                    first_retained = first_retained.min(entry.bank_sequence);
+                } else if entry.bank_sequence > first_retained && !state.is_withdrawn(&entry) {
+                    expired_sequences.push(entry.bank_sequence);
+                }
             }
         }
-        Ok(end)
+        Ok((first_retained, expired_sequences))
     }
 
     /// Removes pruned entries from the start of the sequence, until `deadline`. It moves retained

@@ -14,7 +14,7 @@ pub(crate) struct Bank {
     pub pruned_count: u64,
     pub entry_count: u64,
     pub outbox: RangeSet,
-    /// The retained entries whose decisions a recovery has withdrawn.
+    /// The unpruned entries that read as absent: a recovery has withdrawn them, or their retention has ended.
     pub withdrawn_sequences: BTreeSet<u64>,
     /// For each redelivery in the outbox, the bank sequence number of its job's own entry.
     pub redeliveries: BTreeMap<u64, u64>,
@@ -82,6 +82,22 @@ impl Bank {
         self.redeliveries = self.redeliveries.split_off(&end_sequence);
     }
 
+    pub fn expire_entries(&mut self, mut sequences: Vec<u64>) {
+        let end = self
+            .get_first_awaited_sequence()
+            .unwrap_or(self.entry_count + 1);
+        sequences.retain(|sequence| (self.pruned_count + 1..end).contains(sequence));
+        self.withdrawn_sequences.extend(sequences);
+    }
+
+    /// Returns the lowest sequence number that an undelivered callback retains.
+    pub fn get_first_awaited_sequence(&self) -> Option<u64> {
+        let originals = self.redeliveries.values().copied();
+        originals
+            .chain(self.outbox.list_within(0..u64::MAX).next())
+            .min()
+    }
+
     pub fn prune_entries(&mut self, first_sequence: u64) {
         let originals = self.redeliveries.values().copied();
         let first_sequence = originals.fold(first_sequence, u64::min);
@@ -89,5 +105,22 @@ impl Bank {
             (first_sequence.saturating_sub(1)).clamp(self.pruned_count, self.entry_count);
         self.discard_callbacks(self.pruned_count + 1);
         (self.withdrawn_sequences).retain(|&sequence| sequence > self.pruned_count);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn expiry_spares_a_job_whose_redelivery_was_logged_first() {
+        let mut bank = Bank {
+            pruned_count: 1,
+            entry_count: 5,
+            redeliveries: BTreeMap::from([(5, 4)]),
+            ..Bank::default()
+        };
+        bank.expire_entries(vec![1, 3, 4, 6]);
+        assert_eq!(bank.withdrawn_sequences, BTreeSet::from([3]));
     }
 }

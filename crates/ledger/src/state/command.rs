@@ -130,6 +130,13 @@ pub enum Command {
         /// Its digest is masked.
         stamp: BookStamp,
     },
+    /// Ends the retention of single entries that follow a retained one. It spares those that a callback needs.
+    ExpireEntries {
+        /// The entries' owner.
+        bank: BankId,
+        /// Their bank sequence numbers.
+        sequences: Vec<u64>,
+    },
 }
 
 /// A job, with the settings at its admission.

@@ -147,7 +147,7 @@ impl LedgerState {
         true
     }
 
-    /// A `Prune` can come between the proposer's read of the job and this command.
+    /// `Prune` or `ExpireEntries` can come between the proposer's read of the job and this command.
     pub(super) fn redeliver_entry(
         &mut self,
         record: JobRecord,
@@ -155,7 +155,9 @@ impl LedgerState {
         events: &mut Vec<Event>,
     ) -> CommandResult {
         let bank = self.banks.entry(record.header.submitter).or_default();
-        if original_sequence <= bank.pruned_count {
+        if original_sequence <= bank.pruned_count
+            || bank.withdrawn_sequences.contains(&original_sequence)
+        {
             return CommandResult::Pruned;
         }
         bank.redeliveries

@@ -230,6 +230,13 @@ impl LedgerState {
                 }
                 CommandResult::Done
             }
+            Command::ExpireEntries { bank, sequences } => {
+                self.banks
+                    .entry(bank)
+                    .or_default()
+                    .expire_entries(sequences);
+                CommandResult::Done
+            }
             Command::MoveEntries {
                 first_sequence,
                 entries,

@@ -45,7 +45,7 @@ impl LedgerState {
         }
     }
 
-    /// Returns whether a recovery has withdrawn `entry`. Its job then reads as lost.
+    /// Returns whether a recovery or `ExpireEntries` has withdrawn `entry`. Its job then reads as absent.
     pub fn is_withdrawn(&self, entry: &TerminalEntry) -> bool {
         (self.banks.get(&entry.record.header.submitter))
             .is_some_and(|bank| bank.withdrawn_sequences.contains(&entry.bank_sequence))

@@ -9,10 +9,7 @@ use super::{Event, LedgerState, TerminalEntry};
 impl LedgerState {
     /// Returns the lowest bank sequence number that an undelivered callback of `bank` retains.
     pub fn get_first_awaited_sequence(&self, bank: BankId) -> Option<u64> {
-        let originals = self.banks.get(&bank)?.redeliveries.values().copied();
-        originals
-            .chain(self.list_callbacks(bank, 0..u64::MAX).next())
-            .min()
+        self.banks.get(&bank)?.get_first_awaited_sequence()
     }
 
     /// Returns whether the bank of `entry` no longer retains it.

@@ -1,7 +1,5 @@
 //! Restores, settings, retention and listings.
 
-use std::time::Duration;
-
 use bulwark_deploy::ClusterOptions;
 use bulwark_protocol::ids::NodeId;
 use serde_json::Value;
@@ -63,32 +61,4 @@ async fn agent_that_installs_a_removal_before_the_replicas_accepts_checks() {
     })
     .await;
     assert!(is_accepted, "RESULT3: the agent accepts no check");
-}
-
-#[tokio::test]
-#[should_panic(expected = "CLIENT17: the job outlasts its retention and its deadline")]
-async fn long_timeout_extends_the_retention_of_no_later_job_of_its_bank() {
-    let mut options = build_small_options();
-    options.settings.retention_seconds = Some(1);
-    let is_deleted_first = run_on_cluster(options, async |cluster| {
-        let desk = connect_desk(cluster);
-        let run_job = async |key: &str, timeout_ms: u32| {
-            let mut request = build_request(key);
-            request["timeout_ms"] = timeout_ms.into();
-            format!("/v1/checks/{}", desk.run_check(key, &request).await.job_id)
-        };
-        let is_deleted = async |path| desk.build_read(path).send().await.unwrap().status() == 404;
-        let long_path = run_job("b-1", 60_000).await;
-        let short_path = run_job("b-2", 5000).await;
-        poll_until(Duration::from_secs(15), async || {
-            is_deleted(&short_path).await
-        })
-        .await
-            && !is_deleted(&long_path).await
-    })
-    .await;
-    assert!(
-        is_deleted_first,
-        "CLIENT17: the job outlasts its retention and its deadline"
-    );
 }
