@@ -138,11 +138,19 @@ impl ConnectionHistory {
     }
 
     /// Returns whether the banks that have stayed disconnected outnumber `connected_count`, and those that may collude.
-    fn is_isolated(&self, connected_count: usize, now: Instant) -> bool {
-        let disconnected_count = (self.disconnected_at.values())
-            .filter(|&&time| now >= time + MIN_DOWN_DELAY)
+    /// A bank with an inbound connection counts as connected, since it can request contributions.
+    fn is_isolated(
+        &self,
+        connected_count: usize,
+        has_inbound_connection: impl Fn(BankId) -> bool,
+        now: Instant,
+    ) -> bool {
+        let (inbound_banks, other_banks): (Vec<BankId>, Vec<_>) =
+            (self.disconnected_at.keys()).partition(|&&bank| has_inbound_connection(bank));
+        let disconnected_count = (other_banks.iter())
+            .filter(|&bank| now >= self.disconnected_at[bank] + MIN_DOWN_DELAY)
             .count();
-        disconnected_count > connected_count.max(MAX_COLLUDING_COUNT)
+        disconnected_count > (connected_count + inbound_banks.len()).max(MAX_COLLUDING_COUNT)
     }
 }
 
@@ -155,7 +163,14 @@ pub async fn report_disconnected_banks_forever(agent: Arc<Agent>, readiness: Rea
         let (sample, now) = (sample_connections(&agent), Instant::now());
         let connected_count = sample.connected_banks.len();
         let bank = history.find_own_fault(sample, now);
-        (agent.reachability).set_isolated(history.is_isolated(connected_count, now));
+        let topology = agent.get_topology();
+        let has_inbound_connection = |bank| {
+            topology.list_bank_agents(bank).any(|peer| {
+                (agent.network).has_inbound_connection(NodeId::Agent(peer), Channel::Agent)
+            })
+        };
+        let is_isolated = history.is_isolated(connected_count, has_inbound_connection, now);
+        agent.reachability.set_isolated(is_isolated);
         let cause = bank.map(|bank| {
             format!("this agent cannot connect to {bank}, which runs; install the newest revision on both sides, and check the firewall")
         });
@@ -196,9 +211,22 @@ mod tests {
             let (mut history, now) = (ConnectionHistory::default(), Instant::now());
             history.find_own_fault(sample, now);
             let results = [now, now + MIN_DOWN_DELAY]
-                .map(|time| history.is_isolated(connected_count.into(), time));
+                .map(|time| history.is_isolated(connected_count.into(), |_| false, time));
             assert_eq!(results, [false, is_expected]);
         }
+    }
+
+    #[test]
+    fn agent_with_inbound_connections_from_half_of_the_banks_is_not_isolated() {
+        let now = Instant::now();
+        let history = ConnectionHistory {
+            disconnected_at: (0..6).map(|bank| (BankId(bank), now)).collect(),
+            ..Default::default()
+        };
+        let results = [2, 3, 6].map(|inbound_count| {
+            history.is_isolated(0, |bank| bank.0 < inbound_count, now + MIN_DOWN_DELAY)
+        });
+        assert_eq!(results, [true, false, false]);
     }
 
     #[test]

@@ -352,7 +352,8 @@ async fn agents_that_refuse_each_other_for_a_revision_are_not_ready() {
 async fn checks_go_ahead_while_one_bank_reaches_a_replaced_agent() {
     let workspace = Workspace::acquire().await;
     let options = ClusterOptions {
-        bank_count: 5,
+        // Isolation needs three disconnected banks that are not late, so two of the five may be late.
+        bank_count: 7,
         ..build_small_options()
     };
     let cluster = workspace.start_cluster(options).await;
