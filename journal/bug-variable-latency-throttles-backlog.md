@@ -11,3 +11,6 @@
 **Test.** `variable_latency_does_not_shrink_the_window`, in `crates/agent/src/callbacks/backlog_window.rs`.
 
 **Cost.** A real queue starts to shrink seven attempts later.
+
+**Regression.** Another model tester found that a few fast responses then hid a queue, and new callbacks took 2.5 s instead of 0.5 s. The window now also shrinks when the
+mean duration rises (`fast_responses_do_not_hide_a_queue`).
