@@ -282,7 +282,10 @@ async fn serve_ledger(
             LedgerRequest::Bank(request @ BankRequest::GetRulesVersion) => {
                 LedgerCall { request, responder }.respond(BankResponse::RulesVersion(5));
             }
-            LedgerRequest::Bank(request @ BankRequest::GetConfiguration { .. }) => {
+            LedgerRequest::Bank(
+                request @ (BankRequest::GetConfiguration { .. }
+                | BankRequest::ReportNamedPolicies(_)),
+            ) => {
                 LedgerCall { request, responder }.respond(BankResponse::Done);
             }
             LedgerRequest::Bank(
