@@ -49,19 +49,18 @@ pub enum LetterCase {
 pub struct IdPattern {
     source: String,
     regex: Regex,
-    /// Matches each character that is optional by itself, as in `-?` and unlike in `(-[0-9])?`.
-    optional_character: Regex,
+    /// Matches the whole text of each optional part, such as `-?` or `(-[0-9])?`.
+    optional_part: Regex,
 }
 
-fn list_optional_characters(pattern: &Hir) -> Vec<Hir> {
-    match pattern.kind() {
-        HirKind::Repetition(repetition)
-            if repetition.min == 0 && repetition.sub.properties().minimum_len() == Some(1) =>
-        {
-            vec![(*repetition.sub).clone()]
-        }
-        kind => Vec::from_iter(kind.subs().iter().flat_map(list_optional_characters)),
+fn list_optional_parts(pattern: &Hir) -> Vec<Hir> {
+    let mut parts = Vec::from_iter(pattern.kind().subs().iter().flat_map(list_optional_parts));
+    if let HirKind::Repetition(repetition) = pattern.kind()
+        && repetition.min == 0
+    {
+        parts.push((*repetition.sub).clone());
     }
+    parts
 }
 
 impl TryFrom<String> for IdPattern {
@@ -73,12 +72,12 @@ impl TryFrom<String> for IdPattern {
         let regex = Regex::new(&format!("^(?:{source})$"))?;
         let syntax_tree = regex_syntax::parse(&source)
             .map_err(|error| regex::Error::Syntax(error.to_string()))?;
-        let optional_character =
-            Regex::new(&Hir::alternation(list_optional_characters(&syntax_tree)).to_string())?;
+        let optional_parts = Hir::alternation(list_optional_parts(&syntax_tree));
+        let optional_part = Regex::new(&format!("^(?:{optional_parts})$"))?;
         Ok(Self {
             source,
             regex,
-            optional_character,
+            optional_part,
         })
     }
 }
@@ -217,8 +216,8 @@ impl BorrowerIdFormat {
     }
 
     /// Returns whether the separator at `index` is optional only together with the field beside it.
-    /// Such a field can be omitted however short the field on the other side is. Otherwise the ID
-    /// without it matches only by chance, as a shorter ID without the separator.
+    /// Such a field is an optional group, or can be omitted however short the field on the other side
+    /// is. Otherwise the ID without it matches only by chance, as a shorter ID without the separator.
     fn delimits_optional_field(&self, id: &str, index: usize) -> bool {
         let (start, separator, end) = (&id[..index], &id[index..=index], &id[index + 1..]);
         let is_match = |parts: &[&str]| self.pattern.regex.is_match(&parts.concat());
@@ -230,8 +229,11 @@ impl BorrowerIdFormat {
             .filter(|start| is_match(&[start, separator, end]));
         let mut ends = successors(Some(end), |text| text.strip_prefix(char::is_alphanumeric))
             .filter(|end| is_match(&[start, separator, end]));
-        !self.pattern.optional_character.is_match(separator)
-            && (starts.all(|start| is_match(&[start, suffix]))
+        let is_optional = |part: &str| self.pattern.optional_part.is_match(part);
+        !is_optional(separator)
+            && ((is_optional(&id[index..id.len() - suffix.len()]) && is_match(&[start, suffix]))
+                || (is_optional(&id[prefix.len()..=index]) && is_match(&[prefix, end]))
+                || starts.all(|start| is_match(&[start, suffix]))
                 || ends.all(|end| is_match(&[prefix, end])))
     }
 
