@@ -23,6 +23,10 @@ The third fix missed lists that start or end with a word, such as `b-1 and b-2 (
 every word of a cell is tested as an ID, and a date or a time of day is one word. A number below 100,000, or an ID without a digit, occurs in ordinary
 text too, so it counts only as the whole cell or together with the row's own ID.
 
+That rule lost three cases, which a model tester found by reading: an ID that ends in punctuation (`A123456(7),B123456(8)`), IDs that a dash joins, and
+it took the minutes and seconds of `2024-01-05T09:10:30` for IDs. A word now extends over the punctuation that encloses the row's own ID, a cell is also
+split at its dashes, and a timestamp is one word.
+
 ## Test
 
 `further_id_within_any_text_must_be_declared`, `column_that_lists_all_holders_must_be_declared` and `holder_list_is_not_split_within_an_id_or_a_time_of_day`.
@@ -34,5 +38,5 @@ borrower 10 refuses a book that has borrower 30: only a list of words in each la
 
 ## What remains
 
-`see 2024` can refer to a year or to a joint holder. `short_number_within_text_must_be_declared_if_it_is_a_holder` builds both books, and is expected to fail.
+`see 2024` can refer to a year or to a joint holder, and `12-3` to a loan of borrower 12 or to two borrowers. `short_number_within_text_must_be_declared_if_it_is_a_holder` builds both books, and is expected to fail.
 Refusing both would refuse every undeclared address or note under a format of short numbers.

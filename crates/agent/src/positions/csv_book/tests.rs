@@ -909,11 +909,29 @@ fn holder_list_is_not_split_within_an_id_or_a_time_of_day() {
         ("b\u{2013}1", "b\u{2013}2"),
         ("1'002", "1'003"),
         ("850101/1234", "850101/1235"),
+        ("A123456(7)", "B123456(8)"),
+        ("(12)A-345", "(13)A-345"),
     ] {
         let result = parse_holders(first_id, second_id, &format!("{first_id}, {second_id}"));
         assert_refused(result, "row 2, column 5: the column may name");
     }
-    parse_holders("10", "30", "10:30").unwrap();
+    for (first_id, second_id, dash) in [
+        ("1001", "1002", '\u{2013}'),
+        ("b-1", "b-2", '\u{2014}'),
+        ("b-1", "b-2", '-'),
+        ("123456782", "223456781", '-'),
+    ] {
+        let result = parse_holders(first_id, second_id, &format!("{first_id}{dash}{second_id}"));
+        assert_refused(result, "row 2, column 5: the column may name");
+    }
+    for cell in [
+        "10:30",
+        "2024-01-05T09:10:30",
+        "2024-10-30T09:10:30.5+01:00",
+        "10-30",
+    ] {
+        parse_holders("10", "30", cell).expect(cell);
+    }
 }
 
 #[test]

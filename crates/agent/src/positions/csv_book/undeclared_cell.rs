@@ -8,13 +8,18 @@ use regex::Regex;
 /// Years, house numbers and postal codes have up to this many digits.
 const MAX_COMMON_DIGIT_COUNT: usize = 5;
 
-/// A time of day, a date, or alphanumeric characters with inner dashes, points and apostrophes.
-static WORD: LazyLock<Regex> = LazyLock::new(|| {
-    let pattern = r"(?x) [0-2]?[0-9] (:[0-5][0-9]){1,2} (\.[0-9]+)? (?-u:\b)
-        | ([0-9]{1,2}/[0-9]{1,2}/[0-9]{4} | [0-9]{4}/[0-9]{1,2}/[0-9]{1,2}) (?-u:\b)
-        | \w+ ([\p{Dash}.'’] \w+)*";
-    Regex::new(pattern).expect("the pattern is valid")
-});
+static WORD: LazyLock<Regex> = LazyLock::new(|| build_word_pattern(r"\p{Dash}.'’"));
+static WORD_WITHOUT_DASHES: LazyLock<Regex> = LazyLock::new(|| build_word_pattern(".'’"));
+
+/// Matches a date, a time of day, both, or alphanumeric characters with `inner_characters` between them.
+fn build_word_pattern(inner_characters: &str) -> Regex {
+    let date = "[0-9]{4}-[0-9]{2}-[0-9]{2}";
+    let time = r"[0-2]?[0-9](:[0-5][0-9]){1,2}(\.[0-9]+)?Z?";
+    let slashed_date = "[0-9]{1,2}/[0-9]{1,2}/[0-9]{4}|[0-9]{4}/[0-9]{1,2}/[0-9]{1,2}";
+    let word = format!(r"\w+([{inner_characters}]\w+)*");
+    let pattern = format!(r"(({date}T)?{time}|{slashed_date})(?-u:\b)|{word}");
+    Regex::new(&pattern).expect("the pattern is valid")
+}
 
 /// Returns whether `id` is a short number or has no digit, so that any text can contain it by chance.
 fn is_common_word(id: &IdKey) -> bool {
@@ -39,16 +44,50 @@ pub fn has_further_borrower<'a>(
     if cell.chars().all(char::is_alphanumeric) {
         return false;
     }
-    let words = Vec::from_iter(WORD.find_iter(cell));
-    let id_word_count = WORD.find_iter(id_text).count();
+    let ids = find_ids(cell, id_text, &WORD, &parse_id);
+    let has_own_id = !ids.iter().all(is_further);
+    if (ids.iter()).any(|id| is_further(id) && (has_own_id || !is_common_word(id))) {
+        return true;
+    }
+    if cell.is_ascii() && !cell.contains('-') {
+        return false;
+    }
+    // A dash can also join two IDs. A hyphen more often precedes a short suffix, as in `12-3`.
+    let ids = find_ids(cell, id_text, &WORD_WITHOUT_DASHES, &parse_id);
+    !ids.iter().all(is_further)
+        && (ids.iter()).any(|id| is_further(id) && !(is_common_word(id) && cell.contains('-')))
+}
+
+/// Returns the IDs in `cell` that consist of at most as many matches of `word` as `id_text` does.
+fn find_ids<'a>(
+    cell: &'a str,
+    id_text: &str,
+    word: &Regex,
+    parse_id: impl Fn(&'a str) -> Option<IdKey<'a>>,
+) -> Vec<IdKey<'a>> {
+    // An ID such as `A123456(7)` extends beyond its words.
+    let is_punctuation = |c: char| !c.is_alphanumeric();
+    let prefix = id_text.strip_suffix(id_text.trim_start_matches(is_punctuation));
+    let suffix = id_text.strip_prefix(id_text.trim_end_matches(is_punctuation));
+    let parse_range = |start: usize, end: usize| {
+        let outer_start = (prefix.filter(|prefix| cell[..start].ends_with(prefix)))
+            .map_or(start, |prefix| start - prefix.len());
+        let outer_end = (suffix.filter(|suffix| cell[end..].starts_with(suffix)))
+            .map_or(end, |suffix| end + suffix.len());
+        let is_extended = (outer_start, outer_end) != (start, end);
+        (is_extended.then(|| parse_id(&cell[outer_start..outer_end])))
+            .flatten()
+            .or_else(|| parse_id(&cell[start..end]))
+    };
+    let words = Vec::from_iter(word.find_iter(cell));
+    let id_word_count = word.find_iter(id_text).count();
     let (mut remaining, mut ids) = (&words[..], Vec::new());
     while let Some(first) = remaining.first() {
         let longest = (remaining.iter().take(id_word_count).enumerate().rev())
-            .find_map(|(index, last)| Some((index, parse_id(&cell[first.start()..last.end()])?)));
+            .find_map(|(index, last)| Some((index, parse_range(first.start(), last.end())?)));
         let (last_index, id) = longest.unzip();
         ids.extend(id);
         remaining = &remaining[last_index.unwrap_or(0) + 1..];
     }
-    let has_own_id = !ids.iter().all(is_further);
-    (ids.iter()).any(|id| is_further(id) && (has_own_id || !is_common_word(id)))
+    ids
 }
