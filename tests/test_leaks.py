@@ -161,6 +161,26 @@ def get_directory(cluster: Cluster, name: str) -> Path:
     return Path(cluster.get_process(name)["config_file"]).parent
 
 
+def configure_database(config_file: Path, content: bytes, connection: bytes) -> None:
+    """Writes `content` to `config_file`, with a PostgreSQL source at `connection`."""
+    # Without an ID format, the agent would not try to connect.
+    topology_file = config_file.with_name("topology.json")
+    topology = json.loads(topology_file.read_text())
+    topology["settings"]["borrower_id_format"] = {"pattern": "[0-9A-Z]{16}"}
+    topology_file.write_text(json.dumps(topology))
+    positions = b"""[agent.positions]
+        source = "postgresql"
+        connection = "%s"
+        query = "SELECT * FROM loans WHERE borrower = $1"
+        amount_unit = "cents"
+        [[agent.positions.probes]]
+        borrower_id = "%s"
+        min_balance_cents = %s
+        min_monthly_payment_cents = 1
+    """ % (connection, BORROWER_ID, AMOUNTS[0])
+    config_file.write_bytes(re.sub(rb"\[agent.positions\][^\[]*", positions, content))
+
+
 @pytest.fixture(scope="module")
 def cluster(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Cluster]:
     """A cluster in which one agent, one worker and one replica are stopped."""
@@ -247,11 +267,6 @@ def test_damaged_configuration_leaks_no_value(recorder: Recorder, config_file: P
     content = config_file.read_bytes()
     tokens = re.findall(rb'(?:api_token = "|whsec_)([^"]+)', content)
     assert len(tokens) == 2
-    # Without an ID format, the agent would not try to connect.
-    topology_file = config_file.with_name("topology.json")
-    topology = json.loads(topology_file.read_text())
-    topology["settings"]["borrower_id_format"] = {"pattern": "[0-9A-Z]{16}"}
-    topology_file.write_text(json.dumps(topology))
     with socket.socket() as closed_port:
         closed_port.bind(("127.0.0.1", 0))
         port = closed_port.getsockname()[1]
@@ -261,20 +276,36 @@ def test_damaged_configuration_leaks_no_value(recorder: Recorder, config_file: P
             (pairs, [*tokens, PASSWORD, BORROWER_ID, AMOUNTS[0]]),
             (url, [PASSWORD]),
         ]:
-            positions = b"""[agent.positions]
-                source = "postgresql"
-                connection = "%s"
-                query = "SELECT * FROM loans WHERE borrower = $1"
-                amount_unit = "cents"
-                [[agent.positions.probes]]
-                borrower_id = "%s"
-                min_balance_cents = %s
-                min_monthly_payment_cents = 1
-            """ % (connection, BORROWER_ID, AMOUNTS[0])
-            config_file.write_bytes(re.sub(rb"\[agent.positions\][^\[]*", positions, content))
+            configure_database(config_file, content, connection)
             with recorder.run_node(AGENT):
                 assert b"127.0.0.1:%d" % port in recorder.log_file.read_bytes()
             recorder.damage_file(AGENT, config_file, secrets)
+
+
+def test_damaged_database_key_is_not_leaked(recorder: Recorder, config_file: Path) -> None:
+    command = "openssl req -x509 -newkey ed25519 -nodes -subj /CN=bulwark"
+    command += " -keyout client-key.pem -out client.pem"
+    subprocess.run(command.split(), cwd=config_file.parent, check=True, capture_output=True)
+    key_file = config_file.with_name("client-key.pem")
+    with socket.socket() as closed_port:
+        closed_port.bind(("127.0.0.1", 0))
+        connection = f"host=127.0.0.1 port={closed_port.getsockname()[1]} user=bulwark"
+        connection += f" sslcert={key_file.with_name('client.pem')} sslkey={key_file}"
+        configure_database(config_file, config_file.read_bytes(), connection.encode())
+        recorder.damage_file(AGENT, key_file, [read_pem_secret(key_file)])
+
+
+def test_damaged_manifest_leaks_no_token(recorder: Recorder, tmp_path: Path) -> None:
+    bank = recorder.cluster.manifest["banks"][0]
+    secrets = [bank["api_token"].encode(), bank["webhook_secret"].removeprefix("whsec_").encode()]
+    content = (recorder.cluster.directory / "cluster.json").read_bytes()
+    for variant in damage_content(content, secrets):
+        (tmp_path / "cluster.json").write_bytes(variant)
+        with recorder.run_process(BINARY, "status", "--directory", tmp_path, "0" * 32) as process:
+            assert process.wait(TIMEOUT_SECONDS) == 1
+    for cause in [b"cluster.json", b"401"]:
+        assert any(cause in output for output in recorder.outputs.values())
+    assert find_leaks(recorder.outputs, secrets) == {}
 
 
 def test_damaged_reload_leaks_no_secret(recorder: Recorder, config_file: Path) -> None:
