@@ -83,6 +83,8 @@ struct Bank {
     demands: BTreeMap<u8, (Demand, Timestamp)>,
     /// Its throughput over [`MEMORY_MS`], times the target delay.
     usage_cost: f64,
+    /// Its offered cost per second over [`MEMORY_MS`].
+    mean_offered_rate: f64,
     /// As of the last division.
     live_cost: f64,
     /// The shortest time between two heartbeats of an agent, beyond the leader's hold, since the shard
@@ -218,14 +220,15 @@ impl Allocator {
         }
     }
 
-    /// Returns whether a job with `cutoff`, and each live job that it would overtake, can finish in two
-    /// thirds of its time. `proposed_count` admitted jobs are not live yet.
+    /// Returns whether a job of `bank` with `cutoff`, and each live job that it would overtake, can finish
+    /// in two thirds of its time. `proposed_count` admitted jobs are not live yet.
     ///
     /// Each bank's credits include all of the spare window, so only this bounds a simultaneous burst.
     /// One window passes if results prove it: an idle shard's throughput is far below its capacity.
     /// Without any heartbeat there are no credits, and no window to exceed.
     pub fn check_backlog(
         &mut self,
+        bank: BankId,
         cutoff: Timestamp,
         proposed_count: usize,
         shard: &impl ShardLoad,
@@ -239,7 +242,7 @@ impl Allocator {
             self.divide_window(shard, now);
         }
         self.advance_time(now);
-        if !self.is_capacity_proven(cutoff, proposed_count, shard, now) {
+        if !self.is_capacity_proven(bank, cutoff, proposed_count, shard, now) {
             return false;
         }
         let can_finish = |live_count: usize, cutoff: Timestamp| {
@@ -256,8 +259,12 @@ impl Allocator {
 
     /// Returns whether the recent results prove that a job with `cutoff` can finish in two thirds of its
     /// time. A group runs its leases together, so the job overtakes only those with long timeouts.
+    ///
+    /// Under overload the large banks keep the backlog at that bound, so a `bank` within its share may
+    /// use the last third too.
     fn is_capacity_proven(
         &self,
+        bank: BankId,
         cutoff: Timestamp,
         proposed_count: usize,
         shard: &impl ShardLoad,
@@ -265,10 +272,14 @@ impl Allocator {
     ) -> bool {
         let max_cutoff = cutoff.max(now.add_ms(MAX_BACKLOG_MS as u64));
         let live_count = (shard.list_cutoffs().take_while(|&time| time <= max_cutoff)).count();
+        let margin_factor = match self.is_overloaded() && self.is_within_share(bank) {
+            true => 1.0,
+            false => MARGIN_FACTOR,
+        };
         let proven_cost = self.window.compute_proven_cost(
             self.group_count,
             self.mean_job.cost,
-            cutoff.get_ms_since(now) as f64 / MARGIN_FACTOR,
+            cutoff.get_ms_since(now) as f64 / margin_factor,
             self.network_delay_ms,
             self.is_overloaded(),
             self.service_rate.compute_rate(now),
@@ -296,24 +307,31 @@ impl Allocator {
 
     /// In a lasting overload a long wait for a credit gains no throughput, and some jobs take far longer
     /// than the mean, as do those that wait for a batch of triples. A default job then waits for little
-    /// more than one heartbeat. Between two batches no bank has credits, so a bank within its share
-    /// waits for the next batch.
+    /// more than one heartbeat. A bank within its share has no lasting queue: it waits only for the next
+    /// batch, or for the end of a random burst.
     fn compute_reserved_time_ms(&self, bank: BankId) -> u32 {
         let delay_ms = self.get_delay_ms();
-        let has_short_wait = match self.is_supply_short {
-            true => !self.is_within_equal_share(bank),
-            false => self.congested_fraction > 0.5,
-        };
-        match has_short_wait {
-            true => (2.0 * TARGET_DELAY_MS.max(delay_ms)) as u32 + HEARTBEAT_INTERVAL_MS as u32,
-            false => (2.0 * delay_ms) as u32,
+        if self.is_within_share(bank) {
+            (MARGIN_FACTOR * delay_ms) as u32
+        } else if self.is_supply_short || self.congested_fraction > 0.5 {
+            (2.0 * TARGET_DELAY_MS.max(delay_ms)) as u32 + HEARTBEAT_INTERVAL_MS as u32
+        } else {
+            (2.0 * delay_ms) as u32
         }
     }
 
-    fn is_within_equal_share(&self, id: BankId) -> bool {
-        let share = self.window.get_cost_per_second() / self.banks.len() as f64;
-        (self.banks.get(&id))
-            .is_some_and(|bank| bank.sum_demands(|demand| demand.offered_cost_per_second) < share)
+    /// Returns whether the throughput would suffice if no bank offered more than bank `id` does on average.
+    /// Its queue counts too, since the mean lags at the start of an overload.
+    fn is_within_share(&self, id: BankId) -> bool {
+        self.banks.get(&id).is_some_and(|bank| {
+            let queued_cost = bank.sum_demands(|demand| demand.queued_cost);
+            let own_rate = bank.mean_offered_rate + queued_cost * 1000.0 / TARGET_DELAY_MS;
+            let rates = self.banks.values().map(|other| {
+                let rate = other.sum_demands(|demand| demand.offered_cost_per_second);
+                rate.max(other.mean_offered_rate).min(own_rate)
+            });
+            rates.sum::<f64>() < self.window.get_cost_per_second()
+        })
     }
 
     fn may_have_queue(&self) -> bool {
@@ -352,7 +370,9 @@ impl Allocator {
         for bank in self.banks.values_mut() {
             bank.usage_cost *= decay;
             bank.demands.retain(|_, &mut (_, time)| is_recent(time));
-            offered_rate += bank.sum_demands(|demand| demand.offered_cost_per_second);
+            let rate = bank.sum_demands(|demand| demand.offered_cost_per_second);
+            bank.mean_offered_rate = rate + decay * (bank.mean_offered_rate - rate);
+            offered_rate += rate;
         }
         self.is_load_unproven = offered_rate > MARGIN_FACTOR * self.window.get_cost_per_second();
     }

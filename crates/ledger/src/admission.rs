@@ -94,7 +94,13 @@ impl Admission {
             Refusal::Memory
         } else if !request.header.candidates.iter().any(can_lease) {
             Refusal::NoCandidate
-        } else if !(self.allocator).check_backlog(request.cutoff, self.reserved_count, state, now) {
+        } else if !(self.allocator).check_backlog(
+            request.header.submitter,
+            request.cutoff,
+            self.reserved_count,
+            state,
+            now,
+        ) {
             Refusal::Backlog
         } else {
             self.reserved_count += 1;

@@ -536,3 +536,31 @@ fn idle_shard_admits_a_burst_below_its_capacity() {
         assert_all_on_time(&format!("timeout {timeout_ms} ms"), jobs.iter());
     }
 }
+
+/// Bank 2 offers half of its share, so only its random bursts exceed that.
+#[test]
+fn small_bank_of_a_small_overloaded_shard_is_served() {
+    let capacity = 24.0;
+    let loads = Vec::from_iter([0.7, 0.26, 0.04].into_iter().enumerate().map(
+        |(bank, fraction)| Load {
+            bank: Some(bank),
+            ..build_load(4.0 * fraction * capacity, 3000)
+        },
+    ));
+    let jobs = Vec::from_iter((0..40).flat_map(|seed| {
+        run_scenario(&Scenario {
+            seed,
+            group_count: 2,
+            bottleneck: Bottleneck::LedgerLink,
+            capacity,
+            loads: loads.clone(),
+            ..build_peak_scenario(120)
+        })
+    }));
+    assert_eq!(summarize_jobs(jobs.iter()).expired_count, 0);
+    let summary = summarize_jobs(jobs.iter().filter(|job| job.bank == 2));
+    assert!(
+        summary.offered_count - summary.on_time_count <= summary.offered_count / 2000,
+        "{summary:?}"
+    );
+}

@@ -438,7 +438,13 @@ impl Model<'_> {
         let cutoff_ms = self.get_deadline_ms(index) - SKEW_BOUND_MS;
         let is_saved = self.now_ms + u64::from(allocator.get_required_ledger_time_ms()) < cutoff_ms;
         let is_backlogged = is_saved
-            && !allocator.check_backlog(Timestamp(cutoff_ms), 0, self, Timestamp(self.now_ms));
+            && !allocator.check_backlog(
+                BankId(self.jobs[index].bank as u16),
+                Timestamp(cutoff_ms),
+                0,
+                self,
+                Timestamp(self.now_ms),
+            );
         if is_backlogged
             && let Some(wait) = (self.jobs[index].backlog_waits)
                 .get_or_insert_with(|| {
