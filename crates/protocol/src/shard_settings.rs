@@ -63,6 +63,16 @@ impl ShardSettings {
         next
     }
 
+    /// Dates each bank that `logged` lacks to the first revision that can have added it. After a recovery,
+    /// it may have joined long before this revision, which most banks may not have yet.
+    pub fn backdate_joins(&mut self, logged: &Self) {
+        for (bank, revision) in &mut self.joining_banks {
+            if !logged.banks.contains(bank) {
+                *revision = logged.revision.saturating_add(1).min(*revision);
+            }
+        }
+    }
+
     /// Ends the joining of each bank that runs, and that most other banks have in their topologies.
     /// `bank_revisions` has the revision of each bank that has reported one.
     pub fn complete_joins(&mut self, bank_revisions: &BTreeMap<BankId, u64>) {

@@ -163,6 +163,7 @@ define_stored_types! {
         totals: ShardTotals,
     } defaults {
         settings: None,
+        settings_recovery_id: 0,
         skipped_token_count: 0, parameters: state::Parameters::INITIAL, policies: Default::default(),
         complete_since: Default::default(),
         forced_recovery_ids: Default::default(),

@@ -185,6 +185,7 @@ define_stored_types! {
         forced_recovery_ids: Vec<u64>,
     } defaults {
         settings: None,
+        settings_recovery_id: 0,
         forwardings: Vec::new(),
         live_aliases: Default::default(),
         recent_aliases: std::collections::VecDeque::new(),

@@ -203,6 +203,7 @@ define_stored_types! {
         forwardings: Vec<Forwarding>,
     } defaults {
         settings: None,
+        settings_recovery_id: 0,
         live_aliases: Default::default(),
         recent_aliases: std::collections::VecDeque::new(),
         uncertified_decisions: std::collections::VecDeque::new(),

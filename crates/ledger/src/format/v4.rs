@@ -223,5 +223,6 @@ define_stored_types! {
         rule_copies: Vec<(u16, RuleCopy)>,
         forwarding_recovery_id: u64,
         settings: Option<ShardSettings>,
+        settings_recovery_id: u64,
     };
 }

@@ -198,7 +198,8 @@ impl Ledger {
     }
 
     /// Puts in force the highest version that every bank has approved. In a shard of the first revision, a
-    /// policy starts at this replica's highest version, so that it needs no answer from every bank.
+    /// policy starts at this replica's highest version, so that it needs no answer from every bank. After a
+    /// recovery it starts at the lowest, since the lost entries may have awaited approval of any other.
     pub(super) async fn update_policies(&self) -> Result<(), RequestError> {
         let (view, now) = ((self.get_view)(), self.get_leader_time()?);
         let in_force = self.shared.core.lock().state.get_policies().clone();
@@ -218,16 +219,18 @@ impl Ledger {
             };
             new_versions.extend(version.map(|version| (name.as_str(), version)));
         }
+        let is_recovered = self.replica.get_recovery_mark().is_some();
         for policy in view.policies.iter() {
-            if in_force
-                .get(&policy.name)
-                .map_or(is_initial_shard, |current| {
-                    policy.version > current.version
-                        && self.list_awaited_banks(&view, policy, now).is_empty()
-                })
-            {
-                let version = new_versions.entry(&policy.name).or_default();
-                *version = policy.version.max(*version);
+            let current = in_force.get(&policy.name);
+            if current.map_or(is_initial_shard, |current| {
+                policy.version > current.version
+                    && self.list_awaited_banks(&view, policy, now).is_empty()
+            }) {
+                let version = new_versions.entry(&policy.name).or_insert(policy.version);
+                *version = match current.is_none() && is_recovered {
+                    true => policy.version.min(*version),
+                    false => policy.version.max(*version),
+                };
             }
         }
         for (name, version) in new_versions {
@@ -245,6 +248,13 @@ impl Ledger {
     ) -> Result<(), RequestError> {
         let now = self.get_leader_time()?;
         tracing::info!(name, version, "putting a policy version in force");
+        let has_later_file = ((self.get_view)().policies.get_by_name(name))
+            .is_some_and(|highest| highest.version > version);
+        // A recovery may have lost this first version's replacement, so it counts as logged before that.
+        let grace_end = match current.is_none() && has_later_file {
+            true => Timestamp(0),
+            false => now.add_ms(GRACE_PERIOD_MS),
+        };
         let command = Command::SetPolicy {
             name: name.to_owned(),
             previous_version: current.map(|current| current.version),
@@ -253,7 +263,7 @@ impl Ledger {
                 grace_version: current.map_or(version, |current| {
                     current.get_min_version(compute_earliest_start(now))
                 }),
-                grace_end: now.add_ms(GRACE_PERIOD_MS),
+                grace_end,
             },
         };
         self.propose_command(command).await.map(drop)

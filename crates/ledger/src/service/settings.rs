@@ -66,10 +66,14 @@ impl Ledger {
     /// Like [`Self::get_newest_settings`], without the banks that wait for another one to join.
     pub(super) fn get_settings(&self) -> ShardSettings {
         let mut settings = self.get_newest_settings();
-        if !settings.joining_banks.is_empty()
-            && let Some(logged) = &self.shared.core.lock().state.settings
-        {
-            settings.defer_joins(logged);
+        if !settings.joining_banks.is_empty() {
+            let state = &self.shared.core.lock().state;
+            // The lost entries may have made any of these banks a member, which no check may omit.
+            if let Some(logged) = &state.settings
+                && !state.has_recovered_settings()
+            {
+                settings.defer_joins(logged);
+            }
         }
         settings
     }
@@ -83,8 +87,12 @@ impl Ledger {
         {
             settings = peer_settings.clone();
         }
-        if let Some(logged) = &self.shared.core.lock().state.settings {
+        let state = &self.shared.core.lock().state;
+        if let Some(logged) = &state.settings {
             settings = logged.apply_revision(settings);
+            if state.has_recovered_settings() {
+                settings.backdate_joins(logged);
+            }
         }
         settings.complete_joins(&reports.bank_revisions);
         settings
@@ -92,11 +100,17 @@ impl Ledger {
 
     /// Like [`Self::get_settings`], and logs them first if they are new and all replicas can read them.
     pub(super) async fn commit_settings(&self) -> Result<ShardSettings, RequestError> {
+        (self.record_recovery(self.replica.get_forced_recovery_id())).await?;
+        let is_recovered = self.shared.core.lock().state.has_recovered_settings();
+        if is_recovered {
+            // Only the first settings after a recovery defer no bank, so they must be the newest.
+            self.fetch_installations().await;
+        }
         let settings = self.get_settings();
         let must_log = {
             let state = &self.shared.core.lock().state;
             state.get_parameters().version >= SETTINGS_WIRE_VERSION
-                && state.settings.as_ref() != Some(&settings)
+                && (state.settings.as_ref() != Some(&settings) || state.has_recovered_settings())
         };
         if must_log {
             tracing::info!(settings.revision, "logging the shard's settings");

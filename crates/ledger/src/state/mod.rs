@@ -93,6 +93,8 @@ pub struct LedgerState {
     pub(crate) forwarding_recovery_id: u64,
     /// Only leaders read them. No entry is applied with them.
     pub(crate) settings: Option<ShardSettings>,
+    /// The recovery ID under which `settings` were logged.
+    pub(crate) settings_recovery_id: u64,
 }
 
 /// A change that the state's owner acts on.
@@ -273,6 +275,7 @@ impl LedgerState {
                 self.settings
                     .take_if(|current| current.revision <= settings.revision);
                 self.settings.get_or_insert(settings);
+                self.settings_recovery_id = self.get_recovery_id();
                 CommandResult::Done
             }
             Command::SetParameters(mut parameters) => {

@@ -245,3 +245,16 @@ async fn first_rollout_after_a_restore_awaits_a_bank_that_is_down_throughout() {
     client.get_directory().await;
     assert_eq!(roll_out_version(&client, 3, 4).await, 2);
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn restore_from_before_a_policy_puts_no_unapproved_version_in_force() {
+    let client = Client::create().await;
+    client.shard.wait_for_voters().await;
+    install_versions(&client, &[2, 3]);
+    restart_shard(&client, true).await;
+    assert_eq!(report_versions(&client, |_| vec![2]).await.version, 2);
+    wait_until(async || {
+        (report_versions(&client, |_| vec![2, 3]).await.version == 3).then_some(())
+    })
+    .await;
+}

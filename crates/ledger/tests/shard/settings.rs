@@ -2,11 +2,16 @@
 
 use std::{sync::Arc, time::Duration};
 
-use bulwark_protocol::ledger_api::BankResponse;
+use bulwark_protocol::{
+    ids::BankId,
+    ledger_api::{BankRequest, BankResponse},
+};
+use futures::future::join_all;
 
 use crate::support::{
     REPLICA_INDEXES,
     client::{BANK, Client},
+    wait_until,
 };
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -40,4 +45,43 @@ async fn leader_with_an_older_revision_keeps_the_logged_retention_and_fee() {
     let response = client.get_job(BANK, 0, 0).await;
     assert!(matches!(response, BankResponse::Job(_)), "{response:?}");
     assert_eq!(client.submit_job(1, 60_000).await.fee_cents, 40);
+}
+
+/// Banks 7 and 8 join in revisions 3 and 4, which the restored log lacks. No agent has revision 5.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn restore_omits_no_bank_that_has_joined_since_the_backup() {
+    let client = Client::create().await;
+    client.shard.wait_for_voters().await;
+    let all_banks = client.shard.view.read().topology.banks.clone();
+    let install_revision = |revision, bank_count| {
+        let mut view = client.shard.view.write();
+        let topology = Arc::make_mut(&mut view.topology);
+        topology.revision = revision;
+        topology.banks = all_banks.clone().into_iter().take(bank_count).collect();
+    };
+    let fetch_settings = async |bank, revision| {
+        let request = BankRequest::GetConfiguration {
+            revision,
+            known_digest: None,
+        };
+        match client.call_as_bank(BankId(bank), request).await {
+            BankResponse::Configuration(configuration) => configuration.settings.clone(),
+            response => panic!("{response:?}"),
+        }
+    };
+    install_revision(2, 7);
+    client.submit_job(0, 60_000).await;
+
+    for index in REPLICA_INDEXES {
+        client.shard.stop_replica(index).await.unwrap();
+        bulwark_consensus::record_data_loss(&client.shard.get_directory(index)).unwrap();
+    }
+    install_revision(5, 9);
+    join_all(REPLICA_INDEXES.map(|index| client.shard.start_replica(index))).await;
+    assert_eq!(fetch_settings(0, 4).await.banks.len(), 9);
+    wait_until(async || {
+        join_all((0..9).map(|bank| fetch_settings(bank, 4))).await;
+        (fetch_settings(0, 4).await.joining_banks.is_empty()).then_some(())
+    })
+    .await;
 }
