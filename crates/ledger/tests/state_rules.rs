@@ -512,6 +512,60 @@ fn a_recovery_keeps_every_job_if_the_shard_committed_an_entry_after_it_began() {
     }
 }
 
+/// Before version 5, the retry of a lost key would get the lost job's ID.
+#[test]
+fn a_recovery_that_may_have_lost_jobs_turns_on_unique_ids_without_a_live_job() {
+    for (is_lossy, expected_version) in [(true, 5), (false, 4)] {
+        let mut log = TestLog::default();
+        let parameters = Parameters {
+            version: 4,
+            ..log.state.get_parameters()
+        };
+        log.append_entry(1, &[Command::SetParameters(parameters)]);
+        log.recovery = Some(RecoveryMark {
+            id: 1,
+            is_lossy,
+            time_ms: log.now.0 + 1,
+        });
+        log.append_entry(1, &[]);
+        assert_eq!(log.state.get_parameters().version, expected_version);
+    }
+}
+
+/// A read of the store can return an entry that is pruned meanwhile.
+#[test]
+fn an_expired_entry_stays_withdrawn_once_it_is_pruned() {
+    let (mut scenario, lease) = Scenario::start_lease(3000);
+    scenario.complete_lease(&lease);
+    scenario.append_tick(1);
+    let entry = (scenario.0.events.iter()).find_map(|event| match event {
+        Event::Terminal(entry) => Some(entry.clone()),
+        _ => None,
+    });
+    let entry = entry.expect("the job has ended");
+    let sequences = vec![entry.bank_sequence];
+    let expiry = [
+        Command::AcknowledgeCallbacks {
+            bank: BANK,
+            sequences: sequences.clone(),
+        },
+        Command::ExpireEntries {
+            bank: BANK,
+            sequences,
+        },
+    ];
+    let prune = Command::Prune {
+        first_sequence: entry.sequence + 1,
+        first_bank_sequences: vec![(BANK, entry.bank_sequence + 1)],
+        limit: scenario.0.now,
+    };
+    assert!(!scenario.0.state.is_withdrawn(&entry));
+    for commands in [&expiry[..], &[prune]] {
+        scenario.0.append_entry(1, commands);
+        assert!(scenario.0.state.is_withdrawn(&entry));
+    }
+}
+
 #[test]
 fn parameters_that_were_chosen_before_a_recovery_do_not_lower_its_version() {
     let mut scenario = Scenario::new();

@@ -43,20 +43,16 @@ pub(super) fn limit_count(max_count: u32) -> usize {
 impl Ledger {
     pub(super) async fn look_up_job(&self, key: JobKey) -> Result<Lookup, StoreError> {
         loop {
-            let (retained, bank_sequences) = {
+            let retained = {
                 let core = self.shared.core.lock();
                 if let Some((record, cutoff)) = core.state.get_live_job(key) {
                     return Ok(Lookup::Live { record, cutoff });
                 }
-                (
-                    core.state.get_retained_sequences(),
-                    core.state.get_bank_sequences(key.bank),
-                )
+                core.state.get_retained_sequences()
             };
             let entry = (self.shared.store.read_entry(EntryKey::Job(key)).await?)
                 .filter(|entry| JobKey::list_keys(&entry.record.header).any(|other| other == key))
                 // Another bank's undelivered callback keeps pruned entries in the store.
-                .filter(|entry| entry.bank_sequence >= bank_sequences.start)
                 .filter(|entry| !self.is_withdrawn(entry));
             match entry {
                 Some(entry) if retained.contains(&entry.sequence) => {

@@ -33,7 +33,9 @@ impl LedgerState {
         let uncertain_jobs = self.jobs.iter().filter(|(_, job)| is_uncertain(job));
         for key in Vec::from_iter(uncertain_jobs.map(|(&key, _)| key)) {
             self.remove_job(key);
-            // A build without this rule would expire the job, so it must not follow this history.
+        }
+        if is_lossy {
+            // An earlier version would expire those jobs, and give the retry of a lost job that job's ID.
             self.parameters.version = self.parameters.version.max(5);
         }
         // A lost leader may have replaced an uncertified entry, and decided its jobs otherwise.
@@ -45,10 +47,11 @@ impl LedgerState {
         }
     }
 
-    /// Returns whether a recovery or `ExpireEntries` has withdrawn `entry`. Its job then reads as absent.
+    /// Returns whether a recovery, `ExpireEntries` or `Prune` has withdrawn `entry`. Its job then reads as absent.
     pub fn is_withdrawn(&self, entry: &TerminalEntry) -> bool {
-        (self.banks.get(&entry.record.header.submitter))
-            .is_some_and(|bank| bank.withdrawn_sequences.contains(&entry.bank_sequence))
+        self.is_pruned(entry)
+            || (self.banks.get(&entry.record.header.submitter))
+                .is_some_and(|bank| bank.withdrawn_sequences.contains(&entry.bank_sequence))
     }
 
     /// Returns the time of the oldest decision that a restore withdraws, if the entries after this
