@@ -369,5 +369,9 @@ async fn serve_request(ledger: Arc<Ledger>, incoming: Incoming) {
     {
         *grant = BankResponse::CallbackGrant(true);
     }
+    if let LedgerResponse::Group(group_response) = response {
+        let wire_version = incoming.responder.get_wire_version();
+        response = LedgerResponse::Group(group_response.into_wire_form(wire_version));
+    }
     incoming.responder.respond(wire::encode(&response));
 }

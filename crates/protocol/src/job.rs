@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     MAX_CONTRIBUTOR_COUNT,
     ids::{BankId, Digest, EpochId, FencingToken, GroupId, JobId},
+    ledger_api::TOKENS_PER_MS,
     reference::SealedReference,
     subject::get_max_missing_count,
     subject::{JobSubject, SubjectError},
@@ -198,11 +199,19 @@ pub struct Lease<J = Arc<Job>> {
     pub blocks: BlockRange,
     /// With the inputs' digest, seeds the checks' coefficients. Drawn by the ledger after the inputs were sealed.
     pub challenge: Digest,
+    /// The ledger time at which the job was admitted. From wire version 5, messages carry it beside the lease.
+    #[serde(skip)]
+    pub admitted_at: Option<Timestamp>,
     /// The job.
     pub job: J,
 }
 
 impl<J> Lease<J> {
+    /// Returns `admitted_at`, or else the time of the grant, which is no earlier.
+    pub fn get_latest_admission_time(&self) -> Timestamp {
+        (self.admitted_at).unwrap_or(Timestamp(self.token.0 / u64::from(TOKENS_PER_MS)))
+    }
+
     /// Returns the same grant with another form of its job.
     pub fn replace_job<T>(&self, job: T) -> Lease<T> {
         Lease {
@@ -211,6 +220,7 @@ impl<J> Lease<J> {
             attempt: self.attempt,
             blocks: self.blocks,
             challenge: self.challenge,
+            admitted_at: self.admitted_at,
             job,
         }
     }

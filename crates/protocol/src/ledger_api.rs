@@ -594,6 +594,39 @@ pub enum GroupResponse {
     /// The job whose inputs have this digest. Up to wire version 4 it has only the caller's group's part
     /// of each position, and so another digest.
     Inputs(Digest, Arc<Job>),
+    /// The wire form of `Leases` from [`ADMISSION_TIME_WIRE_VERSION`], with each lease's `admitted_at`.
+    LeasesWithAdmissionTimes(PolledLeases, Vec<Option<Timestamp>>),
+}
+
+/// The first wire version whose messages carry [`Lease::admitted_at`].
+pub const ADMISSION_TIME_WIRE_VERSION: u8 = 5;
+
+impl GroupResponse {
+    /// Returns the form to encode for a worker with `wire_version`.
+    pub fn into_wire_form(self, wire_version: u8) -> Self {
+        match self {
+            Self::Leases(polled) if wire_version >= ADMISSION_TIME_WIRE_VERSION => {
+                let times = polled
+                    .leases
+                    .iter()
+                    .map(|lease| lease.admitted_at)
+                    .collect();
+                Self::LeasesWithAdmissionTimes(polled, times)
+            }
+            response => response,
+        }
+    }
+
+    /// Reverses [`Self::into_wire_form`] after decoding.
+    pub fn into_memory_form(self) -> Self {
+        let Self::LeasesWithAdmissionTimes(mut polled, times) = self else {
+            return self;
+        };
+        for (lease, admitted_at) in polled.leases.iter_mut().zip(times) {
+            lease.admitted_at = admitted_at;
+        }
+        Self::Leases(polled)
+    }
 }
 
 /// The response to one of several polls. A coordinator that lacks the previous one polls with a `wait_ms` of 0.

@@ -148,7 +148,7 @@ impl Worker {
         if let Some(coordinator) = &mut self.coordinator {
             coordinator.record_ledger_response(call);
         }
-        match (response, &mut self.coordinator) {
+        match (response.into_memory_form(), &mut self.coordinator) {
             (GroupResponse::Group(record), _) => self.handle_record(record),
             // The next term withdraws all stock from before the recovery.
             (GroupResponse::Leases(polled), _)
@@ -173,7 +173,7 @@ impl Worker {
             (GroupResponse::Reported { lost_tokens }, Some(coordinator)) => {
                 coordinator.handle_reported(&self.context, call, &lost_tokens)
             }
-            (_, None) => {}
+            (GroupResponse::LeasesWithAdmissionTimes(..), _) | (_, None) => {}
         }
     }
 
@@ -347,6 +347,10 @@ impl Worker {
                 (self.participant.seeds).handle_message(context, member, message)
             }
             Message::Start(lease, plan) => self.start_plan(member, lease, plan),
+            Message::StartWithAdmissionTime(mut lease, plan, admitted_at) => {
+                Arc::make_mut(&mut lease).admitted_at = admitted_at;
+                self.start_plan(member, lease, plan)
+            }
             Message::Shares(token, shares) => {
                 self.store.record_lease(shares.blocks);
                 if let Some(key) = self.keys.get_key_share() {

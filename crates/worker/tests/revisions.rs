@@ -51,7 +51,7 @@ fn a_coordinator_that_lacks_a_bank_has_three_other_members_evaluate() {
 }
 
 #[test]
-fn a_job_whose_key_is_retired_after_its_admission_is_released() {
+fn a_job_that_is_admitted_after_its_key_is_retired_is_released() {
     for uses_seed_tables in [false, true] {
         let mut world = World::start(3, 1);
         world.uses_seed_tables = uses_seed_tables;
@@ -144,9 +144,9 @@ fn retire_key(world: &mut World) {
 
 #[test]
 fn a_job_that_is_leased_before_its_key_is_retired_succeeds() {
-    for uses_seed_tables in [false, true] {
+    for (uses_seed_tables, wire_version) in [(false, 5), (true, 5), (true, 4)] {
         let mut world = World::start(7, 1);
-        world.uses_seed_tables = uses_seed_tables;
+        (world.uses_seed_tables, world.wire_version) = (uses_seed_tables, wire_version);
         world.ledger.lease_filter = Box::new(|polled| polled.leases.is_empty());
         let job = world.build_job();
         world.submit_job(job);
@@ -169,17 +169,21 @@ fn a_job_that_is_leased_before_its_key_is_retired_succeeds() {
     }
 }
 
-/// See `journal/bug-replaced-agent-fails-valid-checks.md`.
 #[test]
-#[should_panic(expected = "RESULT7: a job that was admitted under a valid key has no result")]
 fn a_job_that_is_live_while_its_key_is_retired_succeeds() {
-    let mut world = World::start(7, 1);
-    let job = world.build_job();
-    world.submit_job(job);
-    retire_key(&mut world);
-    world.run_for(to_duration(1000));
-    assert!(
-        !world.ledger.results.is_empty(),
-        "RESULT7: a job that was admitted under a valid key has no result"
-    );
+    for uses_seed_tables in [false, true] {
+        let mut world = World::start(7, 1);
+        world.uses_seed_tables = uses_seed_tables;
+        // The first lease does not reach the group, and the second follows the retirement.
+        world.ledger.lease_filter =
+            Box::new(|polled| polled.leases.iter().all(|lease| lease.attempt > 0));
+        let job = world.build_job();
+        world.submit_job(job);
+        world.run_for(to_duration(100));
+        retire_key(&mut world);
+        world.run_for(to_duration(1000));
+        assert_eq!(world.ledger.releases, []);
+        assert_eq!(world.ledger.count_leases(), 2);
+        world.check_verdicts();
+    }
 }

@@ -14,10 +14,11 @@ use super::{
     share_keys::{KeyContext, ShareKeys},
 };
 use crate::{
-    ids::{BankId, Digest, FencingToken, PublicKey, WorkerId},
+    ids::{BankId, Digest, PublicKey, WorkerId},
     job::Job,
     keys::{AgreementKey, RootSecret},
     salted_shares::combine_digests,
+    time::Timestamp,
     topology::Topology,
     verdict::INCOMPLETE_OFFSET,
 };
@@ -67,8 +68,8 @@ pub struct Unsealer {
 
 struct RetiredKey {
     share_keys: Option<ShareKeys>,
-    /// Lower tokens were granted before the retirement, so their jobs were not sealed after it.
-    first_refused_token: FencingToken,
+    /// A job that was admitted before this time was not sealed after the retirement.
+    retired_at: Timestamp,
 }
 
 impl Unsealer {
@@ -82,14 +83,9 @@ impl Unsealer {
         }
     }
 
-    /// Remembers the keys that `next` lists as retired, and refuses them from `first_refused_token` on.
+    /// Remembers the keys that `next` lists as retired, and refuses them for jobs admitted from `now` on.
     /// A revision of release b509b2b lists none, so those that `previous` has and `next` lacks count too.
-    pub fn record_retired_keys(
-        &mut self,
-        previous: &Topology,
-        next: &Topology,
-        first_refused_token: FencingToken,
-    ) {
+    pub fn record_retired_keys(&mut self, previous: &Topology, next: &Topology, now: Timestamp) {
         let listed_keys = (next.retired_keys.iter())
             .flat_map(|(&bank, keys)| keys.iter().map(move |&key| (bank, key)));
         for (bank, key) in listed_keys.chain(next.list_dropped_keys(previous)) {
@@ -97,9 +93,9 @@ impl Unsealer {
             let was_accepted = previous.list_unsealing_keys(bank).any(|other| other == key);
             (self.retired_keys.entry(bank).or_default().entry(key)).or_insert_with(|| RetiredKey {
                 share_keys: context.agree_as_worker(&self.sealing_key),
-                first_refused_token: match was_accepted {
-                    true => first_refused_token,
-                    false => FencingToken(0),
+                retired_at: match was_accepted {
+                    true => now,
+                    false => Timestamp(0),
                 },
             });
         }
@@ -126,17 +122,17 @@ impl Unsealer {
         job: &Job,
         attempt: u8,
     ) -> Result<InputShares, UnsealError> {
-        self.unseal_leased_job(topology, tables, job, attempt, FencingToken(u64::MAX))
+        self.unseal_leased_job(topology, tables, job, attempt, Timestamp(u64::MAX))
     }
 
-    /// Like [`Self::unseal_job`], and accepts the keys that were retired after the grant of `token`.
+    /// Like [`Self::unseal_job`], and accepts the keys that were retired after `admitted_at`.
     pub fn unseal_leased_job(
         &mut self,
         topology: &Topology,
         tables: &SeedTables,
         job: &Job,
         attempt: u8,
-        token: FencingToken,
+        admitted_at: Timestamp,
     ) -> Result<InputShares, UnsealError> {
         let header = &job.header;
         let invalid = UnsealError::Invalid(header.submitter);
@@ -154,8 +150,13 @@ impl Unsealer {
                 .ok_or(invalid)?;
         let binding = Binding::for_application(header);
         let body_digest = binding.compute_digest(view.body);
-        let keys =
-            self.select_share_keys(topology, header.submitter, &body_digest, view.mac, token)?;
+        let keys = self.select_share_keys(
+            topology,
+            header.submitter,
+            &body_digest,
+            view.mac,
+            admitted_at,
+        )?;
         // Decryption comes first: once it proves the keys right, a wrong MAC proves an alteration.
         let plaintext = (view.decrypt_shares(keys, &binding))
             .ok_or(UnsealError::Unreadable(header.submitter))?;
@@ -194,7 +195,7 @@ impl Unsealer {
                 bank,
                 &body_digest,
                 section.get_mac(member),
-                token,
+                admitted_at,
             )?;
             let context = binding.compute_digest(section.get_prefix());
             let seeds = match section.table_id {
@@ -235,7 +236,7 @@ impl Unsealer {
         bank: BankId,
         body_digest: &Digest,
         mac: &[u8],
-        token: FencingToken,
+        admitted_at: Timestamp,
     ) -> Result<&ShareKeys, UnsealError> {
         let retired_key = (self.retired_keys.get(&bank).into_iter().flatten()).find(|(_, key)| {
             (key.share_keys.as_ref()).is_some_and(|keys| keys.is_valid_mac(body_digest, mac))
@@ -243,7 +244,7 @@ impl Unsealer {
         if let Some((&verifying_key, _)) = retired_key {
             let key = &self.retired_keys[&bank][&verifying_key];
             return (key.share_keys.as_ref())
-                .filter(|_| token < key.first_refused_token)
+                .filter(|_| admitted_at < key.retired_at)
                 .ok_or(UnsealError::MissingKey(bank));
         }
         let is_other_key = (self.get_share_keys(topology, bank, 1))

@@ -15,7 +15,6 @@ use bulwark_protocol::{
     MAX_CONTRIBUTOR_COUNT,
     ids::{Digest, FencingToken},
     job::Lease,
-    ledger_api::TOKENS_PER_MS,
     policy::PolicySet,
     sealing::{InputShares, UnsealError, Unsealer},
     topology::Topology,
@@ -59,8 +58,7 @@ impl Participant {
     }
 
     pub(crate) fn replace_topology(&mut self, context: &Context, next: &Topology) {
-        let next_token = FencingToken(context.wall_time.0.saturating_mul(TOKENS_PER_MS.into()));
-        (self.unsealer).record_retired_keys(&context.topology, next, next_token);
+        (self.unsealer).record_retired_keys(&context.topology, next, context.wall_time);
         self.seeds.exchange.set_topology(next);
     }
 
@@ -185,7 +183,7 @@ impl Participant {
                 self.seeds.exchange.get_tables(),
                 &lease.job,
                 lease.attempt,
-                lease.token,
+                lease.get_latest_admission_time(),
             )
             .map_err(|error| {
                 tracing::info!(job = %lease.job.header.job_id, %error, "abstaining");

@@ -219,14 +219,19 @@ impl Runtime {
         }
     }
 
+    fn get_wire_version(&self, peer: WorkerId) -> u8 {
+        (self.node.network).get_wire_version(NodeId::Worker(peer), Channel::Worker)
+    }
+
     fn flush_outputs(&mut self) -> Result<()> {
         while let Some(output) = self.worker.poll_output() {
             match output {
                 Output::Send(recipient, Message::ProbeRequest { .. })
-                    if (self.node.network)
-                        .get_wire_version(NodeId::Worker(recipient), Channel::Worker)
-                        < PROBE_WIRE_VERSION => {}
-                Output::Send(recipient, message) => {
+                    if self.get_wire_version(recipient) < PROBE_WIRE_VERSION => {}
+                Output::Send(recipient, mut message) => {
+                    if matches!(message, Message::Start(..)) {
+                        message = message.into_wire_form(self.get_wire_version(recipient));
+                    }
                     let (channel, parts) = codec::encode_message(&message);
                     if let Err(error) =
                         self.node

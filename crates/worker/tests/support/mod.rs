@@ -20,6 +20,7 @@ use bulwark_protocol::{
     policy::{Policy, PolicyFile, PolicySet},
     testing::TestCluster,
     time::Timestamp,
+    wire::WIRE_VERSION,
 };
 use bulwark_worker::{Message, Now, Worker, WorkerConfig, WorkerSetup, WorkerStatus};
 use bytes::Bytes;
@@ -93,6 +94,8 @@ pub struct World {
     pub job_timeout_ms: u64,
     /// Whether banks use the reported tables. Otherwise positions have records.
     pub uses_seed_tables: bool,
+    /// Of all connections.
+    pub wire_version: u8,
     pub cost_model: Option<CostModel>,
     /// Each job with its submission time and its expected `exposure_ok`.
     pub jobs: Vec<(JobHeader, Duration, bool)>,
@@ -139,6 +142,7 @@ impl World {
             congested_links: BTreeMap::new(),
             job_timeout_ms: 3000,
             uses_seed_tables: true,
+            wire_version: WIRE_VERSION,
             cost_model: None,
             jobs: Vec::new(),
             events: BTreeMap::new(),

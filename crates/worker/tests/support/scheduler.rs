@@ -86,6 +86,8 @@ impl World {
         while self.now < end_time {
             self.ledger.handle_time(self.now);
             for (id, call, response) in std::mem::take(&mut self.ledger.responses) {
+                let bytes = wire::encode(&response.into_wire_form(self.wire_version));
+                let response = wire::decode(&bytes).unwrap();
                 let payload = Payload::Response(self.nodes[&id].boot_count, call, response);
                 self.schedule_event(
                     self.now,
@@ -194,7 +196,8 @@ impl World {
             match output {
                 Output::Send(recipient, message) => {
                     self.check_message(id, recipient, &message);
-                    let (bytes, is_bulk) = (wire::encode(&message), message.is_bulk());
+                    let bytes = wire::encode(&message.clone().into_wire_form(self.wire_version));
+                    let is_bulk = message.is_bulk();
                     let cost = self.charge_write(
                         id,
                         connections.insert(Some((recipient, is_bulk))),
