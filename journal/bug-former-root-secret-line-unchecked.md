@@ -12,5 +12,10 @@ job and fee, and exhausted query budgets were full again.
 
 **Test.** `the_topology_lists_a_rotated_secret_only_with_all_of_its_former_lines`.
 
-**Cost.** A secret that an earlier release rotated is protected only from its next
-rotation.
+**Secrets that b509b2b rotated.** Their lines have no checksum, so an agent records the lines' verifying keys in its data directory, and does not start if a
+recorded line now has other lines before it. The error names the record, which the operator can delete, so an intact secret is never locked out. That is why a checksum in
+the ledger was rejected. `a_restart_needs_the_former_lines_of_a_secret_that_the_previous_release_rotated` failed without the record.
+
+**Open.** Damage goes unnoticed if it precedes the first start of this release, or if `data/` is lost too. The topology and the authority of b509b2b keep no key of a former line,
+and retention deletes the jobs that it sealed, so nothing is left to compare with. The next rotation ends that for intact lines.
+`a_secret_that_the_previous_release_rotated_needs_its_former_lines` is expected to fail.

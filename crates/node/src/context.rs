@@ -17,6 +17,7 @@ use crate::{
     AgentTable, ConfigFile, Readiness, create_data_directory,
     identity::{check_keys_forever, watch_identity, watch_root_secret},
     reload::{load_policies, load_topology, watch_path},
+    root_secret_record::check_former_lines,
 };
 
 /// Holds a connection from every client of a shard at once.
@@ -64,6 +65,7 @@ impl NodeContext {
         ));
         let policies = watch_path(config.policy_directory.clone(), None, load_policies)?;
         create_data_directory(&config.data_directory)?;
+        check_former_lines(&config.data_directory, &root_secret.borrow())?;
         let listener = bind_listener(config.listen_address).context("invalid listen_address")?;
         let (network, inbox) = Network::start(identity, topology.clone(), listener);
         Ok(Self {

@@ -13,6 +13,7 @@ mod policy_versions;
 mod process;
 mod readiness;
 mod reload;
+mod root_secret_record;
 #[cfg(feature = "testing")]
 mod testing;
 mod toml_file;
