@@ -17,7 +17,9 @@ A group's third lease no longer lapses unless another candidate that reports cou
 one mask, exactly as if its coordinator had renewed it. A coordinator releases a lease as `Unsupported` only if three members say so. If fewer do and it needs a member
 that is down, it lets the lease lapse, so the other candidate gets the job, the retries are 800 ms apart, and the last one waits.
 
-**Still open.** A job expires if its last lease loses its triples too, which takes three restarts, or if three members' clocks are past the deadline. The ledger cannot
+A group's third lease was also released as `TriplesLost` when a member that held its blocks was only paused. It now waits for that member in the same way.
+
+**Still open.** A job expires if three members have lost the triples of its last lease too, or if three members' clocks are past the deadline. The ledger cannot
 know that such a lease opened no verdict, so a further one needs a fourth mask. Members cannot derive one from the sealed input. A linear combination of their
 three shares is not independent of the opened masks. Hashes of their shares lie on no polynomial of degree 2, so two plans would open different values. Neither has the
 submitter's commitment, which the receipt signs. More masks change the sealed input, which takes [two releases](../docs/formats.md#change-a-message).
@@ -29,7 +31,7 @@ that rule, and a job that kept failing took new blocks every 800 ms for up to 60
 
 **Test.** `a_lease_that_arrives_after_a_later_one_still_has_its_blocks` and
 `a_job_whose_third_reader_has_restarted_gets_blocks_that_this_reader_holds`. `a_job_succeeds_after_three_leases_have_lapsed` and
-`a_job_succeeds_once_its_third_reader_has_returned` cover the last lease. `job_is_leased_after_three_losses_of_triples` is expected to fail.
+`a_job_succeeds_once_its_third_reader_has_returned` cover the last lease, with `a_last_lease_waits_for_a_paused_member_that_holds_its_triples`. `job_is_leased_after_three_losses_of_triples` is expected to fail.
 
-**Cost.** Members keep used blocks until the missing response has arrived. A last lease holds its slot until the deadline. If two members lack a key while a third
+**Cost.** Members keep used blocks until the missing response has arrived. A last lease holds its slot until the deadline. If two members lack a key, or the blocks of a third lease, while a third member
 is down, the other candidate gets the job 800 ms later than before.

@@ -12,7 +12,6 @@ use crate::context::Context;
 
 /// A fetch without a response is repeated after this time, and then at the longer interval.
 const FETCH_TIMEOUT: Duration = Duration::from_millis(500);
-/// Longer than a lease lasts without a renewal.
 const RETRY_INTERVAL: Duration = Duration::from_millis(1750);
 /// Keeps an offer's `max_lease_count` within the ledger's limit.
 const MAX_IDLE_LEASE_COUNT: usize = MAX_BATCH_COUNT / 4;
@@ -118,7 +117,7 @@ impl Fetches {
     pub(super) fn list_renewals(&self) -> impl Iterator<Item = FencingToken> {
         self.0.values().filter_map(|fetch| {
             let lease = fetch.lease.as_ref()?;
-            (lease.attempt > 0 || fetch.timeout_count != 1).then_some(lease.token)
+            (lease.attempt > 0 || fetch.timeout_count == 0).then_some(lease.token)
         })
     }
 }

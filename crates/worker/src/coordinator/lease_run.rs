@@ -5,9 +5,9 @@
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use bulwark_protocol::{
-    GROUP_QUORUM, GROUP_SIZE,
+    GROUP_QUORUM, GROUP_SIZE, MAX_ATTEMPT_COUNT,
     job::{Lease, SignedResult},
-    ledger_api::{LEASE_DURATION_MS, ReleaseReason},
+    ledger_api::ReleaseReason,
     receipt::build_signing_input,
 };
 use bulwark_signing::{KeyShare, SigningSession};
@@ -23,8 +23,6 @@ use crate::{
 pub(super) const ROUND_TRIPS_PER_PLAN: u32 = 7;
 /// The timeout grows after each this many plans of a lease.
 const PLANS_PER_BACKOFF: usize = 4;
-/// Longer than a lease lasts without a renewal.
-const LAPSE_DELAY: Duration = Duration::from_millis(2 * LEASE_DURATION_MS);
 
 pub(super) struct LeaseRun {
     lease: Arc<Lease>,
@@ -36,8 +34,8 @@ pub(super) struct LeaseRun {
     timeout_time: Duration,
     abstentions: BTreeMap<u8, Abstention>,
     is_rejected: bool,
-    /// Since when the lease has needed a member that is down, because live members do not support the job.
-    blocked_since: Option<Duration>,
+    /// Whether the lease needs a member that is down.
+    is_blocked: bool,
     /// By the plan's sequence number and the member.
     signatures: BTreeMap<(u32, u8), Signature>,
 }
@@ -52,7 +50,7 @@ impl LeaseRun {
             timeout_time: Duration::ZERO,
             abstentions: BTreeMap::new(),
             is_rejected: false,
-            blocked_since: None,
+            is_blocked: false,
             signatures: BTreeMap::new(),
         }
     }
@@ -61,10 +59,9 @@ impl LeaseRun {
         self.plans.last().copied().unwrap_or_default()
     }
 
-    /// A blocked lease lapses, so that the other candidate gets the job. The ledger keeps a job's last
-    /// lease, and the next renewal shows whether this is one.
-    pub(super) fn needs_renewal(&self, now: Duration) -> bool {
-        (self.blocked_since).is_none_or(|since| now >= since + LAPSE_DELAY)
+    /// A blocked lease lapses, so that the other candidate gets the job. The ledger keeps a job's last lease.
+    pub(super) fn needs_renewal(&self) -> bool {
+        !self.is_blocked
     }
 
     pub(super) fn record_abstention(&mut self, member: u8, reason: Abstention) {
@@ -138,9 +135,9 @@ impl LeaseRun {
             candidates = live_members - self.select_abstainers(Abstention::CannotSign);
         }
         if !candidates.is_quorum() {
-            return self.check_release(context.get_now(), live_members, candidates, has_timed_out);
+            return self.check_release(live_members, candidates, has_timed_out);
         }
-        self.blocked_since = None;
+        self.is_blocked = false;
         let (active_members, blocks) = (self.get_active_members(), self.lease.blocks);
         let has_failed = has_timed_out || must_reject || !(active_members - candidates).is_empty();
         if (has_failed || planner.count_defects(active_members, blocks) > self.defect_count)
@@ -168,10 +165,9 @@ impl LeaseRun {
     }
 
     /// Waits without a quorum, for a seed table, for the answers that may show the inputs invalid, and
-    /// for a member that is down and may be the third to support the job.
+    /// for a member that is down and may be the third to support the job, or to hold the last attempt's blocks.
     fn check_release(
         &mut self,
-        now: Duration,
         live_members: MemberSet,
         candidates: MemberSet,
         has_timed_out: bool,
@@ -185,12 +181,18 @@ impl LeaseRun {
         }
         let unsupporting_members = select(Abstention::Unsupported) | select(Abstention::CannotSign);
         if (live_members - unsupporting_members).is_quorum() {
-            return Err(ReleaseReason::TriplesLost);
-        }
-        if !(MemberSet::ALL - unsupporting_members).is_quorum() {
+            let is_last_attempt = usize::from(self.lease.attempt) + 1 >= MAX_ATTEMPT_COUNT;
+            let possible_members = MemberSet::ALL.filter(|member| {
+                (self.abstentions.get(&member))
+                    .is_none_or(|&reason| reason == Abstention::MissingTable)
+            });
+            if !(is_last_attempt && possible_members.is_quorum()) {
+                return Err(ReleaseReason::TriplesLost);
+            }
+        } else if !(MemberSet::ALL - unsupporting_members).is_quorum() {
             return Err(ReleaseReason::Unsupported);
         }
-        self.blocked_since.get_or_insert(now);
+        self.is_blocked = true;
         Ok(())
     }
 

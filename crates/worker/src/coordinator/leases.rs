@@ -108,11 +108,9 @@ impl Leases {
     }
 
     /// Lists the leases that need a renewal.
-    pub(super) fn list_renewals(&self, now: Duration) -> Vec<FencingToken> {
+    pub(super) fn list_renewals(&self) -> Vec<FencingToken> {
         (self.states.iter())
-            .filter(
-                |(_, (_, state))| matches!(state, State::Running(run) if run.needs_renewal(now)),
-            )
+            .filter(|(_, (_, state))| matches!(state, State::Running(run) if run.needs_renewal()))
             .map(|(&token, _)| token)
             .collect()
     }

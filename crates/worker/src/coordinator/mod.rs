@@ -13,7 +13,7 @@ mod polls;
 mod slow_members;
 mod stock;
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use bulwark_protocol::{
     ids::{Digest, EpochId, FencingToken, WorkerId},
@@ -52,6 +52,9 @@ pub(crate) struct Coordinator {
     last_token: FencingToken,
     /// Live leases of the newest group record that no poll has returned yet.
     unpolled_leases: Vec<(FencingToken, BlockRange)>,
+    /// Polled leases that the newest group record lacks. The record can precede their grant, so one
+    /// renewal shows whether they have ended.
+    unlisted_tokens: Vec<FencingToken>,
     polls: Polls,
     probes: LedgerProbes,
     /// In monotonic time, since leases expire while this process is starved.
@@ -77,6 +80,7 @@ impl Coordinator {
             fetches: Fetches::default(),
             last_token: FencingToken::default(),
             unpolled_leases: Vec::new(),
+            unlisted_tokens: Vec::new(),
             polls: Polls::default(),
             probes: LedgerProbes::default(),
             next_renewal_time: Duration::ZERO,
@@ -163,6 +167,11 @@ impl Coordinator {
 
     pub(crate) fn handle_record(&mut self, record: GroupRecord) {
         self.stock.record_group(&record);
+        let live_tokens = BTreeSet::from_iter(record.live_leases.iter().map(|entry| entry.0));
+        self.unlisted_tokens = (self.leases.list_ranges().chain(self.fetches.list_ranges()))
+            .map(|entry| entry.0)
+            .filter(|token| !live_tokens.contains(token))
+            .collect();
         self.unpolled_leases = record.live_leases;
         self.unpolled_leases
             .retain(|(token, _)| *token > self.last_token);
@@ -351,8 +360,10 @@ impl Coordinator {
         };
         // Without a quorum the leases must expire, so that the other candidate gets the jobs.
         if is_periodic && live_members.is_quorum() {
-            report.renewals = self.leases.list_renewals(context.get_now());
-            report.renewals.extend(self.fetches.list_renewals());
+            let mut tokens = BTreeSet::from_iter(self.unlisted_tokens.drain(..));
+            tokens.extend(self.leases.list_renewals());
+            tokens.extend(self.fetches.list_renewals());
+            report.renewals = Vec::from_iter(tokens);
         }
         self.leases
             .add_conclusions(&mut report, context.get_next_call(), is_periodic);
