@@ -8,7 +8,6 @@ use serde::{Deserialize, Serialize};
 use crate::{
     MAX_CONTRIBUTOR_COUNT,
     ids::{BankId, Digest, EpochId, FencingToken, GroupId, JobId},
-    ledger_api::TOKENS_PER_MS,
     reference::SealedReference,
     subject::get_max_missing_count,
     subject::{JobSubject, SubjectError},
@@ -207,11 +206,6 @@ pub struct Lease<J = Arc<Job>> {
 }
 
 impl<J> Lease<J> {
-    /// Returns `admitted_at`, or else the time of the grant, which is no earlier.
-    pub fn get_latest_admission_time(&self) -> Timestamp {
-        (self.admitted_at).unwrap_or(Timestamp(self.token.0 / u64::from(TOKENS_PER_MS)))
-    }
-
     /// Returns the same grant with another form of its job.
     pub fn replace_job<T>(&self, job: T) -> Lease<T> {
         Lease {

@@ -15,8 +15,10 @@ use bulwark_protocol::{
     MAX_CONTRIBUTOR_COUNT,
     ids::{Digest, FencingToken},
     job::Lease,
+    ledger_api::TOKENS_PER_MS,
     policy::PolicySet,
     sealing::{InputShares, UnsealError, Unsealer},
+    time::Timestamp,
     topology::Topology,
 };
 use bulwark_signing::KeyShare;
@@ -177,13 +179,15 @@ impl Participant {
         context: &Context,
         lease: &Lease,
     ) -> Result<InputShares, Abstention> {
+        // A process with wire version 4 sends no admission time, and the grant is no earlier.
+        let granted_at = Timestamp(lease.token.0 / u64::from(TOKENS_PER_MS));
         self.unsealer
             .unseal_leased_job(
                 &context.topology,
                 self.seeds.exchange.get_tables(),
                 &lease.job,
                 lease.attempt,
-                lease.get_latest_admission_time(),
+                lease.admitted_at.unwrap_or(granted_at),
             )
             .map_err(|error| {
                 tracing::info!(job = %lease.job.header.job_id, %error, "abstaining");
