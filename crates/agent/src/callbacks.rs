@@ -20,7 +20,7 @@ use futures::{
     future::{BoxFuture, OptionFuture},
     stream::FuturesUnordered,
 };
-use tokio::time::{Instant, sleep, sleep_until, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 
 use self::{
     holds::send_hold,
@@ -36,8 +36,10 @@ const ACKNOWLEDGEMENT_DELAY: Duration = Duration::from_secs(5);
 const MAX_ACKNOWLEDGEMENT_COUNT: usize = 1024;
 /// Bounds each step of a stop: the attempts in progress, each acknowledgement, and the release of the lease.
 const STOP_TIMEOUT: Duration = Duration::from_secs(1);
-/// How long the remaining attempts continue once a sibling has the lease. A process has 10 s to stop.
-const DRAIN_TIMEOUT: Duration = Duration::from_secs(6);
+/// How long after the signal attempts continue, if a sibling has the lease. A process has 10 s to stop.
+const DRAIN_TIMEOUT: Duration = Duration::from_millis(9500);
+/// Outlasts the process, so that no sibling reads a callback whose acknowledgement is in flight.
+const RESERVATION_DURATION: Duration = Duration::from_secs(10);
 
 enum Event {
     Read(CallbackPoll, Result<CallbackPage, LedgerError>),
@@ -60,6 +62,7 @@ pub async fn deliver_callbacks(agent: &Agent, shard: &Shard, webhook: &Webhook) 
             dispatcher.finish_attempts(STOP_TIMEOUT).await;
             continue;
         }
+        let drain_deadline = Instant::now() + DRAIN_TIMEOUT;
         // If the lease lapsed before the last acknowledgement, another agent would repeat the callbacks.
         let renew_lease = lease
             .wait_for_revocation()
@@ -78,7 +81,8 @@ pub async fn deliver_callbacks(agent: &Agent, shard: &Shard, webhook: &Webhook) 
         }
         if dispatcher.has_reservation {
             let release = timeout(STOP_TIMEOUT, lease.release());
-            let (_, ()) = tokio::join!(release, dispatcher.finish_attempts(DRAIN_TIMEOUT));
+            let drain = timeout_at(drain_deadline, dispatcher.drain_attempts());
+            let (_, _) = tokio::join!(release, drain);
             return;
         }
     }
@@ -147,13 +151,23 @@ impl<'a> Dispatcher<'a> {
         }
     }
 
+    /// Finishes the attempts in progress, and acknowledges each as soon as it has succeeded.
+    async fn drain_attempts(&mut self) {
+        while !self.running_attempts.is_empty()
+            && let Some(event) = self.operations.next().await
+        {
+            self.handle_event(event);
+            if self.get_acknowledgement_time().is_some() {
+                self.start_acknowledgement();
+            }
+        }
+        self.finish_attempts(Duration::ZERO).await;
+    }
+
     /// Asks the siblings not to repeat the attempts in progress.
     async fn reserve_attempts(&mut self) {
         let callbacks = Vec::from_iter(self.running_attempts.iter().copied());
-        let hold = CallbackHold::new(
-            DRAIN_TIMEOUT + 2 * STOP_TIMEOUT,
-            Some((self.shard.id, callbacks)),
-        );
+        let hold = CallbackHold::new(RESERVATION_DURATION, Some((self.shard.id, callbacks)));
         self.has_reservation =
             !self.running_attempts.is_empty() && send_hold(self.agent, hold).await;
     }
@@ -213,7 +227,7 @@ impl<'a> Dispatcher<'a> {
     }
 
     fn start_ledger_requests(&mut self, now: Instant) {
-        let (lease, shard, ledger) = (self.lease, self.shard, &self.shard.ledger);
+        let (lease, shard) = (self.lease, self.shard);
         while let Some(poll) = self.schedule.poll_read(now) {
             let read = async move {
                 let result = delay_failure(read_page(shard, lease, poll.clone())).await;
@@ -224,15 +238,19 @@ impl<'a> Dispatcher<'a> {
         let is_urgent = self.delivered.len() >= MAX_ACKNOWLEDGEMENT_COUNT
             || (lease.is_failing() && self.agent.has_sibling());
         if (self.get_acknowledgement_time()).is_some_and(|time| is_urgent || time <= now) {
-            self.is_acknowledging = true;
-            let batch =
-                self.delivered[..self.delivered.len().min(MAX_ACKNOWLEDGEMENT_COUNT)].to_vec();
-            let acknowledgement = async move {
-                let result = delay_failure(ledger.acknowledge_callbacks(&batch)).await;
-                Event::Acknowledged(batch, result)
-            };
-            self.operations.push(acknowledgement.boxed());
+            self.start_acknowledgement();
         }
+    }
+
+    fn start_acknowledgement(&mut self) {
+        self.is_acknowledging = true;
+        let ledger = &self.shard.ledger;
+        let batch = self.delivered[..self.delivered.len().min(MAX_ACKNOWLEDGEMENT_COUNT)].to_vec();
+        let acknowledgement = async move {
+            let result = delay_failure(ledger.acknowledge_callbacks(&batch)).await;
+            Event::Acknowledged(batch, result)
+        };
+        self.operations.push(acknowledgement.boxed());
     }
 
     fn handle_event(&mut self, event: Event) {

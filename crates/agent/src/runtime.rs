@@ -37,6 +37,9 @@ use crate::{
 
 /// How long readiness waits for the connections to other agents, of which some may be paused.
 const CONNECTION_TIMEOUT: Duration = Duration::from_secs(2);
+/// How long a stopping agent contributes while its callbacks drain. With 3 s for the API's requests and
+/// 1 s for the last contributions, that leaves 1 s of a process's 10 s to close the query budget.
+const LAST_CONTRIBUTIONS_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Runs the agent of `context` until its shutdown.
 pub async fn run(mut context: NodeContext) -> anyhow::Result<()> {
@@ -111,7 +114,7 @@ pub async fn run(mut context: NodeContext) -> anyhow::Result<()> {
         is_connected.store(true, Ordering::SeqCst);
         on_connected();
     });
-    let shard_tasks = tokio::spawn(run_shard_tasks(
+    let mut dispatchers = tokio::spawn(run_shard_tasks(
         agent.clone(),
         context.topology,
         webhook,
@@ -120,12 +123,16 @@ pub async fn run(mut context: NodeContext) -> anyhow::Result<()> {
     ));
     tracing::info!(agent = %agent.id, address = %config.http_address, "serving the HTTP API");
     server.serve(router, &agent.shutdown).await;
-    let mut shard_tasks = shard_tasks.await?;
+    let early_result = timeout(LAST_CONTRIBUTIONS_TIMEOUT, &mut dispatchers).await;
     stop_serving.cancel();
     agent_server.await?;
     background_tasks.shutdown().await;
-    shard_tasks.shutdown().await;
     agent.contributor.close().await;
+    let mut shard_tasks = match early_result {
+        Ok(result) => result?,
+        Err(_) => dispatchers.await?,
+    };
+    shard_tasks.shutdown().await;
     Ok(())
 }
 

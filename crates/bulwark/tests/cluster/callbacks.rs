@@ -70,7 +70,7 @@ async fn sigterm_during_a_slow_callback_repeats_no_delivered_one() {
         let is_first = !recorded_bodies.lock().unwrap().contains(&body);
         recorded_bodies.lock().unwrap().push(body.clone());
         if body.contains("slow job") && is_first {
-            tokio::time::sleep(Duration::from_secs(3)).await;
+            tokio::time::sleep(Duration::from_secs(8)).await;
         }
         match body.contains("failing") && is_first {
             true => StatusCode::INTERNAL_SERVER_ERROR,
