@@ -36,5 +36,5 @@ Two more entries in the meter for each contribution. A bank that loads a large u
 It also wrote on the runtime's only thread, so a stalled disk stopped the agent's API and callbacks. It now has a thread of its own, and a write that takes 2 s fails `/readyz`.
 `test_blocked_audit_write_does_not_block_the_api` shows it.
 
-The budget store syncs on other threads, but still reads its tables and fills its journal on the runtime's. A disk that stalls those calls blocks the agent:
-`test_blocked_budget_write_does_not_block_the_api` is expected to fail. The store needs a thread that takes requests in batches, which is not built.
+The budget store also read its tables and filled its journal on the runtime's thread. It now has a thread of its own, which costs a request two or three switches of thread.
+`test_blocked_budget_write_does_not_block_the_api` shows it.

@@ -7,7 +7,7 @@ from pathlib import Path
 
 import httpx
 import pytest
-from local_cluster import KnownBugError, run_cluster
+from local_cluster import run_cluster
 
 
 def test_restart_into_a_higher_uptime_restores_no_query(tmp_path: Path) -> None:
@@ -45,7 +45,6 @@ def test_blocked_audit_write_does_not_block_the_api(tmp_path: Path) -> None:
                 cluster.kill_processes("bank:bank-01")
 
 
-@pytest.mark.xfail(raises=KnownBugError, strict=False, reason="unmeasured-storage-waits")
 def test_blocked_budget_write_does_not_block_the_api(tmp_path: Path) -> None:
     library, source = tmp_path / "journal.so", Path(__file__).with_name("blocking_journal.c")
     subprocess.run(["cc", "-shared", "-fPIC", "-o", library, source], check=True)
@@ -55,11 +54,14 @@ def test_blocked_budget_write_does_not_block_the_api(tmp_path: Path) -> None:
         bank = cluster.manifest["banks"][1]
         url, headers = bank["url"] + "/v1/account", {"Authorization": f"Bearer {bank['api_token']}"}
         cluster.http.get(url, headers=headers).raise_for_status()
+        readiness_url = cluster.get_process("bank:bank-01")["admin_url"] + "/readyz"
         (tmp_path / "stall").touch()
         # The journal's buffer is full after about 64 charges.
         for _ in range(20):
             cluster.run_checks(20, contributors=["bank-01"], timeout_ms=3000)
-            try:
-                cluster.http.get(url, headers=headers, timeout=5).raise_for_status()
-            except httpx.ReadTimeout as error:
-                raise KnownBugError("the agent answers no read within 5 s") from error
+            cluster.http.get(url, headers=headers, timeout=5).raise_for_status()
+            if "query budget: its disk" in cluster.http.get(readiness_url, timeout=5).text:
+                break
+        else:
+            pytest.fail("no write of the budget store has stalled")
+        cluster.kill_processes("bank:bank-01")

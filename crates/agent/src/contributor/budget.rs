@@ -13,6 +13,7 @@ mod clock;
 mod creation;
 mod migration;
 mod store;
+mod store_thread;
 mod stored;
 #[cfg(test)]
 mod tests;
@@ -20,7 +21,6 @@ mod tests;
 use std::{
     io,
     path::{Path, PathBuf},
-    sync::Arc,
     time::{Duration, Instant},
 };
 
@@ -29,18 +29,14 @@ use bulwark_protocol::{
     ledger_api::{ContributionSpan, HistoryBounds},
     wire::DecodeError,
 };
-use tokio::{
-    sync::{Mutex, OwnedMutexGuard},
-    task::{JoinError, spawn_blocking},
-};
 
 pub use self::{
     bucket::{Denial, JobRequest, RefundableCharge},
     clock::Uptime,
     creation::QueryHistory,
 };
-use self::{creation::StoreBuilder, store::Store};
-use super::group_commit::{GroupCommit, PendingSync, SyncError};
+use self::{creation::StoreBuilder, store::Store, store_thread::StoreThread};
+use super::group_commit::{GroupCommit, SyncError};
 use crate::config::QueryBudgetConfig;
 
 const REOPEN_DELAY: Duration = Duration::from_millis(500);
@@ -72,8 +68,6 @@ pub enum BudgetError {
     Damaged(&'static str),
     #[error(transparent)]
     Sync(#[from] SyncError),
-    #[error(transparent)]
-    Cancelled(#[from] JoinError),
     #[error("the store is closed after an error or for the shutdown")]
     Closed,
     #[error("the store is being rebuilt from the audit log")]
@@ -99,6 +93,7 @@ pub struct UnsyncedCharge {
 }
 
 /// One submitter's request about one borrower.
+#[derive(Clone)]
 pub struct Query {
     /// Derived from the search key of the borrower ID.
     pub key: BucketKey,
@@ -115,6 +110,8 @@ pub struct Query {
 }
 
 struct State {
+    directory: PathBuf,
+    history: QueryHistory,
     config: QueryBudgetConfig,
     /// After a failed write, as on a full disk, a store refuses all others until it is reopened.
     store: Option<Store>,
@@ -128,6 +125,24 @@ struct State {
 }
 
 impl State {
+    /// Does nothing before `reopen_at`.
+    fn reopen_store(&mut self, now: Uptime) -> Result<(), BudgetError> {
+        if self.reopen_at.is_none_or(|time| Instant::now() < time) {
+            return Ok(());
+        }
+        let (directory, history, config) = (&self.directory, &self.history, self.config);
+        let result = (self.builder.ensure_store(directory, config, history))
+            .and_then(|()| Store::open_existing(directory, &history.watermark_path, config, now));
+        self.reopen_at = result.is_err().then(|| Instant::now() + REOPEN_DELAY);
+        let result = result.map_err(|error| match error {
+            BudgetError::Rebuilding => error,
+            _ => BudgetError::Open(directory.clone(), error.into()),
+        });
+        self.store = Some(result.inspect_err(|error| self.last_error = error.to_string())?);
+        self.open_count += 1;
+        Ok(())
+    }
+
     /// Closes the store if `operation` fails.
     fn access_store<T>(
         &mut self,
@@ -144,10 +159,7 @@ impl State {
 }
 
 pub struct QueryBudget {
-    directory: PathBuf,
-    history: QueryHistory,
-    /// A sync blocks the store's writers, so they wait for this lock without blocking the runtime.
-    state: Arc<Mutex<State>>,
+    thread: StoreThread<State>,
     group_commit: GroupCommit,
 }
 
@@ -160,6 +172,8 @@ impl QueryBudget {
         now: Uptime,
     ) -> Self {
         let state = State {
+            directory: directory.to_owned(),
+            history,
             config,
             store: None,
             builder: StoreBuilder::default(),
@@ -168,50 +182,41 @@ impl QueryBudget {
             open_count: 0,
         };
         let budget = Self {
-            directory: directory.to_owned(),
-            history,
-            state: Arc::new(state.into()),
+            thread: StoreThread::start(state),
             group_commit: GroupCommit::default(),
         };
-        if let Err(error) = budget.lock_state(now).await {
+        if let Err(error) = budget.access_state(now, |_| Ok(())).await {
             tracing::error!(%error, "cannot contribute without the query budget");
         }
         budget
     }
 
-    /// Locks the state, and reopens the store if that is due.
-    async fn lock_state(&self, now: Uptime) -> Result<OwnedMutexGuard<State>, BudgetError> {
-        let mut state = self.state.clone().lock_owned().await;
-        if state.reopen_at.is_none_or(|time| Instant::now() < time) {
-            return Ok(state);
-        }
-        let (directory, config) = (self.directory.clone(), state.config);
-        let history = self.history.clone();
-        let reopen_store = move || {
-            let result = state
-                .builder
-                .ensure_store(&directory, config, &history)
-                .and_then(|()| {
-                    Store::open_existing(&directory, &history.watermark_path, config, now)
-                });
-            state.reopen_at = result.is_err().then(|| Instant::now() + REOPEN_DELAY);
-            let result = result.map_err(|error| match error {
-                BudgetError::Rebuilding => error,
-                _ => BudgetError::Open(directory, error.into()),
-            });
-            state.store = Some(result.inspect_err(|error| state.last_error = error.to_string())?);
-            state.open_count += 1;
-            Ok(state)
+    /// Runs `operation` on the store's thread, after reopening the store if that is due.
+    async fn access_state<T: Send + 'static>(
+        &self,
+        now: Uptime,
+        operation: impl FnOnce(&mut State) -> Result<T, BudgetError> + Send + 'static,
+    ) -> Result<T, BudgetError> {
+        let operation = move |state: &mut State| {
+            state.reopen_store(now)?;
+            operation(state)
         };
-        spawn_blocking(reopen_store).await?
+        self.thread.run_operation(operation).await
+    }
+
+    async fn access_store<T: Send + 'static>(
+        &self,
+        now: Uptime,
+        operation: impl FnOnce(&mut Store) -> Result<T, BudgetError> + Send + 'static,
+    ) -> Result<T, BudgetError> {
+        (self.access_state(now, |state| state.access_store(operation))).await
     }
 
     /// Waits for the store as a request does, and returns why it is not open.
     pub async fn describe_fault(&self, now: Uptime) -> Option<String> {
-        match self.lock_state(now).await {
-            Ok(state) => state.store.is_none().then(|| state.last_error.clone()),
-            Err(error) => Some(error.to_string()),
-        }
+        let get_fault =
+            |state: &mut State| Ok(state.store.is_none().then(|| state.last_error.clone()));
+        (self.access_state(now, get_fault).await).unwrap_or_else(|error| Some(error.to_string()))
     }
 
     /// Returns what [`Self::stage_charge`] would deny, and counts nothing.
@@ -220,12 +225,14 @@ impl QueryBudget {
         query: &Query,
         now: Uptime,
     ) -> Result<Result<Charge, Denial>, BudgetError> {
-        (self.lock_state(now).await?).access_store(|store| store.charge_query(query, false, now))
+        let query = query.clone();
+        (self.access_store(now, move |store| store.charge_query(&query, false, now))).await
     }
 
-    /// Returns whether the submitter may measure the duration of the lookup for `query`, and counts that.
+    /// Returns whether the answer to `query` may have only the short padding, and counts that.
     pub async fn count_lookup(&self, query: &Query, now: Uptime) -> Result<bool, BudgetError> {
-        (self.lock_state(now).await?).access_store(|store| store.count_lookup(query, now))
+        let query = query.clone();
+        (self.access_store(now, move |store| store.count_lookup(&query, now))).await
     }
 
     /// Counts the job of `query`. Returns `None` if the reservation covers the charge.
@@ -234,12 +241,15 @@ impl QueryBudget {
         query: &Query,
         now: Uptime,
     ) -> Result<Result<Option<UnsyncedCharge>, Denial>, BudgetError> {
-        let mut state = self.lock_state(now).await?;
-        let result = state.access_store(|store| store.charge_query(query, true, now))?;
-        let open_count = state.open_count;
-        Ok(result.map(|charge| {
-            (charge == Charge::AboveReservation).then_some(UnsyncedCharge { open_count })
-        }))
+        let query = query.clone();
+        let stage_charge = move |state: &mut State| {
+            let result = state.access_store(|store| store.charge_query(&query, true, now))?;
+            let open_count = state.open_count;
+            Ok(result.map(|charge| {
+                (charge == Charge::AboveReservation).then_some(UnsyncedCharge { open_count })
+            }))
+        };
+        self.access_state(now, stage_charge).await
     }
 
     /// Returns once `oldest_charge` and all that followed it would outlast a power loss.
@@ -248,23 +258,21 @@ impl QueryBudget {
         oldest_charge: UnsyncedCharge,
         now: Uptime,
     ) -> Result<(), BudgetError> {
-        let state = self.lock_state(now).await?;
-        if state.open_count != oldest_charge.open_count {
+        let state = self.thread.state.lock().await;
+        if state.store.is_none() || state.open_count != oldest_charge.open_count {
             return Err(BudgetError::Closed);
         }
-        Ok(self.request_sync(state, now).await?)
-    }
-
-    /// Requested under the lock, so a shared sync has the `open_count` of `state` or a lower one.
-    fn request_sync(&self, state: OwnedMutexGuard<State>, now: Uptime) -> PendingSync {
-        let (shared_state, open_count) = (self.state.clone(), state.open_count);
-        self.group_commit.request_sync(move || {
+        let (shared_state, open_count) = (self.thread.state.clone(), state.open_count);
+        // Requested under the lock, so a shared sync has this `open_count` or a lower one.
+        let pending_sync = self.group_commit.request_sync(move || {
             let mut state = shared_state.blocking_lock();
             match state.open_count == open_count {
                 true => state.access_store(|store| store.sync_to_disk(now)),
                 false => Err(BudgetError::Closed),
             }
-        })
+        });
+        drop(state);
+        Ok(pending_sync.await?)
     }
 
     /// Applies the ledger's `answers`, which say whether each charge is unused, to the bucket of `key`.
@@ -275,7 +283,8 @@ impl QueryBudget {
         answers: &[(RefundableCharge, bool)],
         now: Uptime,
     ) -> Result<usize, BudgetError> {
-        (self.lock_state(now).await?).access_store(|store| store.settle_charges(key, answers))
+        let (key, answers) = (*key, answers.to_vec());
+        (self.access_store(now, move |store| store.settle_charges(&key, &answers))).await
     }
 
     pub async fn list_refundable_charges(
@@ -283,7 +292,8 @@ impl QueryBudget {
         key: &BucketKey,
         now: Uptime,
     ) -> Result<Vec<RefundableCharge>, BudgetError> {
-        (self.lock_state(now).await?).access_store(|store| store.list_refundable_charges(key, now))
+        let key = *key;
+        (self.access_store(now, move |store| store.list_refundable_charges(&key, now))).await
     }
 
     /// Returns those of another agent's `spans` that the bucket of `key` covers, even after a power loss.
@@ -293,10 +303,15 @@ impl QueryBudget {
         spans: &[(ContributionSpan, HistoryBounds)],
         now: Uptime,
     ) -> Result<Vec<ContributionSpan>, BudgetError> {
-        let mut state = self.lock_state(now).await?;
-        let adopted_spans = state.access_store(|store| store.adopt_charges(key, spans, now))?;
+        let (key, spans) = (*key, spans.to_vec());
+        let adopt_charges = move |state: &mut State| {
+            let spans = state.access_store(|store| store.adopt_charges(&key, &spans, now))?;
+            Ok((spans, state.open_count))
+        };
+        let (adopted_spans, open_count) = self.access_state(now, adopt_charges).await?;
         if !adopted_spans.is_empty() {
-            self.request_sync(state, now).await?;
+            self.sync_charges(UnsyncedCharge { open_count }, now)
+                .await?;
         }
         Ok(adopted_spans)
     }
@@ -307,29 +322,30 @@ impl QueryBudget {
         config: QueryBudgetConfig,
         now: Uptime,
     ) -> Result<(), BudgetError> {
-        let mut state = self.state.clone().lock_owned().await;
-        state.config = config;
-        let close_store = move || {
+        let close_store = move |state: &mut State| {
+            state.config = config;
             let Some(store) = state.store.take() else {
                 return Ok(());
             };
             state.reopen_at = Some(Instant::now());
             store.close(now)
         };
-        spawn_blocking(close_store).await??;
-        self.lock_state(now).await.map(drop)
+        self.thread.run_operation(close_store).await?;
+        self.access_state(now, |_| Ok(())).await
     }
 
     /// Saves the budget time, from which the store continues after a power loss.
     pub async fn save_time(&self, now: Uptime) -> Result<(), BudgetError> {
-        Ok(self.request_sync(self.lock_state(now).await?, now).await?)
+        let open_count = self.access_state(now, |state| Ok(state.open_count)).await?;
+        self.sync_charges(UnsyncedCharge { open_count }, now).await
     }
 
     /// Syncs every charge, releases the reservation, and refuses all later charges.
     pub async fn close(&self, now: Uptime) -> Result<(), BudgetError> {
-        let mut state = self.state.lock().await;
-        state.reopen_at = None;
-        let store = state.store.take().ok_or(BudgetError::Closed)?;
-        spawn_blocking(move || store.close(now)).await?
+        let close_store = move |state: &mut State| {
+            state.reopen_at = None;
+            state.store.take().ok_or(BudgetError::Closed)?.close(now)
+        };
+        self.thread.run_operation(close_store).await
     }
 }

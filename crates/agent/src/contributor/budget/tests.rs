@@ -1,4 +1,4 @@
-use std::{fs, process::Command, time::SystemTime};
+use std::{fs, process::Command, sync::Arc, time::SystemTime};
 
 use bulwark_protocol::{ids::JobId, ledger_api::HistoryBounds, time::Timestamp, wire};
 use futures::future::join_all;
@@ -148,7 +148,7 @@ async fn sync_of_a_reopened_store_does_not_confirm_an_earlier_charge() {
     charge_job(&budget, 1, 1, START).await;
     let charge = budget.stage_charge(&build_query(1, 2), START).await;
     let charge = charge.unwrap().unwrap().unwrap();
-    let mut state = budget.state.lock().await;
+    let mut state = budget.thread.state.lock().await;
     (state.store, state.reopen_at) = (None, Some(Instant::now()));
     drop(state);
     let result = budget.sync_charges(charge, START).await;

@@ -116,7 +116,7 @@ async fn start_does_not_wait_for_a_rebuild() {
     let directory = data_directory.path().join("query-budget");
     let budget = QueryBudget::open_or_rebuild(&directory, history, CONFIG, START).await;
     assert_eq!(
-        budget.state.lock().await.last_error,
+        budget.thread.state.lock().await.last_error,
         BudgetError::Rebuilding.to_string()
     );
 }
