@@ -29,3 +29,6 @@ too. Test: `copy_from_before_a_rebuild_is_refused`. A copy of an earlier rebuilt
 **What remains.** An agent that has lost all of `data/` looks like a new one, and an old copy of all of it like the current one. Only the ledger could tell them apart,
 with a replicated watermark for each agent, which is not built. `loss_of_the_data_directory_restores_no_query` is expected to fail. Damage inside an audit file
 hides those queries from a rebuild.
+
+Such a watermark would detect the loss, but cannot recover a count: the ledger must not be able to link two jobs of one borrower, so histories that differ only in their borrowers
+look the same. The agent could only exhaust every budget, and then no consortium-wide check would be approved for 10 days after one bank's disk failure.

@@ -54,6 +54,7 @@ impl Answer {
     /// Appends and syncs the audit records of `answers`. If that fails, none of them contributes.
     pub async fn record_all(agent: &Agent, answers: &mut [Self]) {
         let (contributor, time) = (&agent.contributor, SystemTime::now().into());
+        let uptime = Uptime::now();
         let records = answers.iter().map(|answer| {
             let outcome = match &answer.result {
                 Ok(_) => CONTRIBUTED_OUTCOME,
@@ -64,6 +65,7 @@ impl Answer {
             AuditRecord {
                 version: AUDIT_FORMAT_VERSION,
                 time,
+                uptime: (uptime.boot_id as u32, uptime.elapsed_ms),
                 submitter: answer.sender,
                 job_id: answer.request.header.job_id,
                 borrower_digest: digests.canonical,

@@ -42,6 +42,8 @@ const MAX_QUEUED_COUNT: usize = 4096;
 pub struct AuditRecord {
     pub version: u32,
     pub time: Timestamp,
+    /// A hash of the boot, and the milliseconds since it, by which a rebuild restores budgets.
+    pub uptime: (u32, u64),
     pub submitter: BankId,
     pub job_id: JobId,
     /// A keyed hash of the canonical borrower ID. In version 1, of the ID as submitted.

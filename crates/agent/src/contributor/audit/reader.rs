@@ -17,6 +17,8 @@ use serde::Deserialize;
 #[derive(Deserialize)]
 pub struct QueryRecord {
     pub time: Timestamp,
+    #[serde(default)]
+    pub uptime: (u32, u64),
     pub submitter: BankId,
     /// `None` in the records of release b509b2b and earlier ones.
     pub search_digest: Option<Digest>,

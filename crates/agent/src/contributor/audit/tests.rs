@@ -9,6 +9,7 @@ pub fn build_record(time_ms: u64) -> AuditRecord {
     AuditRecord {
         version: AUDIT_FORMAT_VERSION,
         time: Timestamp(time_ms),
+        uptime: (1, time_ms),
         submitter: BankId(1),
         job_id: JobId([0; 16]),
         borrower_digest: Digest::default(),

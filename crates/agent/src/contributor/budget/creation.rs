@@ -5,10 +5,9 @@ use std::{
     io::ErrorKind,
     path::{Path, PathBuf},
     thread::{self, JoinHandle},
-    time::SystemTime,
 };
 
-use bulwark_protocol::{ids::Digest, time::Timestamp};
+use bulwark_protocol::ids::Digest;
 
 use super::{
     BudgetError,
@@ -17,6 +16,7 @@ use super::{
     build_bucket_key,
     chain::{ChainedBuckets, EmptyBucketFilter, open_database},
     checkpoint::Checkpoint,
+    clock::{BudgetClock, Uptime},
 };
 use crate::{
     agent_metrics::CONTRIBUTED_OUTCOME,
@@ -144,22 +144,19 @@ fn count_query(
 }
 
 /// Counts every contribution, since a record shows neither a retry nor a refund. After missing records,
-/// or one without its budget's key, every budget is exhausted. Budget time continues from the newest
-/// record, or from the wall clock if that is earlier.
+/// or one without its budget's key, every budget is exhausted. Budget time starts at the time of the
+/// first record, and runs with the records' uptime.
 fn replay_audit_log(
     audit_directory: &Path,
     buckets: &mut ChainedBuckets,
     config: QueryBudgetConfig,
 ) -> Result<Checkpoint, BudgetError> {
-    let (max_count, wall_time) = (
-        f64::from(config.max_query_count),
-        Timestamp::from(SystemTime::now()),
-    );
+    let max_count = f64::from(config.max_query_count);
     let build_exhausted_level = |time| Level {
         query_count: max_count,
         time,
     };
-    let (mut floor, mut time) = (Level::default(), Timestamp::default());
+    let (mut floor, mut clock) = (Level::default(), BudgetClock::default());
     let (mut is_after_gap, mut missing_time) = (false, None);
     let mut entries = read_entries(audit_directory)?;
     let mut files = RecordFiles::scan_directory(audit_directory)?;
@@ -183,7 +180,14 @@ fn replay_audit_log(
         let mut is_complete = false;
         for record in records.transpose()?.flatten().into_iter().flatten() {
             let record = record?;
-            time = time.max(record.time.min(wall_time));
+            if clock == BudgetClock::default() {
+                clock.time = record.time;
+            }
+            let (boot_id, elapsed_ms) = (record.uptime.0.into(), record.uptime.1);
+            let time = clock.advance_to(Uptime {
+                boot_id,
+                elapsed_ms,
+            });
             is_complete |= entry.last_time.is_none_or(|time| time == record.time);
             if std::mem::take(&mut is_after_gap) || record.search_digest.is_none() {
                 floor = build_exhausted_level(time);
@@ -197,10 +201,10 @@ fn replay_audit_log(
         }
         if !is_complete {
             (is_after_gap, missing_time) = (true, entry.first_time);
-            floor = build_exhausted_level(time);
+            floor = build_exhausted_level(clock.time);
         }
     }
-    let query_count = floor.drain_until(time, config).query_count;
+    let query_count = floor.drain_until(clock.time, config).query_count;
     if query_count > 0.0 {
         tracing::warn!(
             query_count,
@@ -212,6 +216,6 @@ fn replay_audit_log(
         floor,
         ..Checkpoint::default()
     };
-    checkpoint.clock.time = time;
+    checkpoint.clock.time = clock.time;
     Ok(checkpoint)
 }

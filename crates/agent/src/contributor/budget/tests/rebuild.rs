@@ -162,26 +162,21 @@ async fn copy_from_before_a_rebuild_is_refused() {
     assert!(fault.is_some_and(|fault| fault.contains("outdated copy")));
 }
 
-/// See `journal/bug-rebuild-during-clock-step-restores-budgets.md`.
 #[tokio::test]
-#[should_panic(expected = "rebuild-during-clock-step: the step has restored queries")]
 async fn rebuild_during_a_forward_clock_step_restores_no_query() {
     let (data_directory, directory) = (tempdir().unwrap(), tempdir().unwrap());
     let (mut history, _) = write_history(&data_directory).await;
     history.watermark_path = data_directory.path().join("watermark");
     let budget =
         QueryBudget::open_or_rebuild(directory.path(), history.clone(), DAILY_CONFIG, START).await;
-    // The wall clock advances by 10 days, and the uptime stays at `START`.
+    // The wall clock advances by 10 days, and the uptime by 1 ms.
     let refusal = AuditRecord {
         outcome: "deadline_passed",
+        uptime: build_record(3).uptime,
         ..build_record(10 * DAY_MS)
     };
     let log = AuditLog::start(history.audit_directory.clone(), None).unwrap();
     log.append_records(vec![refusal]).await.unwrap();
     budget.close(START).await.unwrap();
-    assert_eq!(
-        count_rebuilt_queries(&history).await,
-        [2, 5, 5],
-        "rebuild-during-clock-step: the step has restored queries"
-    );
+    assert_eq!(count_rebuilt_queries(&history).await, [2, 5, 5]);
 }
