@@ -11,5 +11,8 @@ outage statement.
 
 **Test.** `test_retries_of_one_bank_fail_no_check_of_another` in `clients/python/tests/test_postgresql_submitters.py`.
 
-**Cost.** One submitter gets three quarters of the pool's rate. Two submitters together can still fill the pool, and so can one whose lookups are slow enough to be
-repeated, but the queue behind them stays short.
+**Two submitters** could still fill the pool, with 4 reserved connections each and 8 shared ones. Each now has one, and all take turns at 11 more. Test:
+`busy_submitter_uses_idle_connections_and_blocks_no_other`.
+
+**Cost.** One submitter gets three quarters of the pool's rate. Sixteen connections cannot be reserved for 60 banks, so five submitters can occupy them all, or fewer whose
+lookups are slow enough to be repeated. Another bank's lookup then waits behind at most one of each.

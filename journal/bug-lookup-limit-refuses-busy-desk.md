@@ -10,4 +10,4 @@
 
 **Test.** `busy_submitter_uses_idle_connections_and_blocks_no_other`.
 
-**Cost.** Two submitters can occupy the pool, instead of four.
+**Cost.** Two submitters can occupy the pool, instead of four. That is [fixed too](bug-flood-excludes-bank.md).

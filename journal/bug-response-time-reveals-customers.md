@@ -21,5 +21,11 @@ of one table showed no difference.
 
 **Cost.** At a PostgreSQL source, a retry or a check after refunds takes 300 ms longer, and fails if its timeout has no room for that.
 
-**What remains.** Three samples of each borrower in 30 days. They show a difference of 30 ms; the tester needed over 100 for the measured 0.2 ms. A lookup
-also delays concurrent ones, which nothing hides.
+**The first three lookups** still showed a difference of 30 ms, and so did the wait of a submitter's next request for a retry's permit. Every answer to another bank is now
+padded to a multiple of at least 40 ms after its request, and a retry keeps its permit for a multiple of 40 ms. Tests: `padded_duration_is_a_multiple_of_the_interval` and
+`wait_for_a_permit_shows_no_duration_of_an_earlier_lookup`. Cost: up to 40 ms for each check, and at most 300 retries per second for one submitter at one agent.
+
+Keeping the permit of a first lookup too was written and rejected: it limited an honest desk to 300 checks per second.
+
+**What remains.** A lookup of over 40 ms shows in three answers, and in the wait for a permit: `first_answers_show_no_lookup_that_outlasts_the_short_padding` is expected
+to fail. A check with the shortest timeout waits 133 ms, so no padding can both answer it and hide a slower lookup. A lookup also delays concurrent ones, which nothing hides.

@@ -20,7 +20,7 @@ use bulwark_protocol::{
     ledger_api::GroupStatus,
     time::Timestamp,
 };
-use tokio::time::{Instant, timeout_at};
+use tokio::time::Instant;
 
 use self::charging::BudgetRequest;
 pub use self::{
@@ -33,7 +33,7 @@ use crate::{
     contributor::{
         Refusal,
         budget::{UnsyncedCharge, Uptime},
-        lookups::pad_duration,
+        lookups::Padding,
     },
     readers::ALL_MEMBERS_MASK,
     shard::{Shard, ShardView},
@@ -64,7 +64,14 @@ async fn build_contribution(
     let deadline =
         Instant::now() + Duration::from_millis(header.deadline.get_ms_since(ledger_time));
     if sender == agent.bank {
-        let contribution = seal_position(agent, header, borrower_id, deadline, false, storage_time);
+        let contribution = seal_position(
+            agent,
+            header,
+            borrower_id,
+            deadline,
+            Padding::None,
+            storage_time,
+        );
         return Ok((contribution.await?, None));
     }
     check_candidates(agent, header).await?;
@@ -72,17 +79,13 @@ async fn build_contribution(
     // charged last, so that a request that gets no contribution costs nothing.
     let mut budget_request = BudgetRequest::new(agent, header, borrower_id, format, ledger_time);
     budget_request.check_budget(storage_time).await?;
-    let is_padded = agent.contributor.lookup_limiter.is_some()
-        && !budget_request.count_lookup(storage_time).await?;
-    let contribution = seal_position(
-        agent,
-        header,
-        borrower_id,
-        deadline,
-        is_padded,
-        storage_time,
-    )
-    .await?;
+    let padding = match agent.contributor.lookup_limiter {
+        None => Padding::None,
+        Some(_) if budget_request.count_lookup(storage_time).await? => Padding::Short,
+        Some(_) => Padding::Long,
+    };
+    let contribution =
+        seal_position(agent, header, borrower_id, deadline, padding, storage_time).await?;
     let charge = budget_request.charge_budget(storage_time);
     Ok((contribution, charge.await?))
 }
@@ -236,38 +239,26 @@ fn check_request(
     Err(Refusal::InvalidRequest(cause))
 }
 
-/// If the lookup `is_padded`, the response time does not show its duration.
 async fn seal_position(
     agent: &Agent,
     header: &JobHeader,
     borrower_id: &BorrowerId,
     deadline: Instant,
-    is_padded: bool,
+    padding: Padding,
     storage_time: &mut Duration,
 ) -> Result<ContributionResponse, Refusal> {
     let reader_masks = check_readers(agent, header).await?;
     let contributor = &agent.contributor;
-    let permit = match &contributor.lookup_limiter {
-        Some(limiter) => {
-            let permit = timeout_at(deadline, limiter.acquire_permit(header.submitter)).await;
-            Some(permit.map_err(|_| Refusal::DeadlinePassed)?)
-        }
-        None => None,
-    };
-    let started_at = Instant::now();
     let lookup = pin!(contributor.positions.get_position(borrower_id));
-    let position = match contributor.positions.get_csv_file() {
+    let position = match &contributor.lookup_limiter {
+        Some(limiter) => (limiter
+            .run_lookup(header.submitter, deadline, padding, lookup)
+            .await)
+            .ok_or(Refusal::DeadlinePassed)?,
         // The book is in memory, so the only wait is for its loader, whoever the borrower is.
-        Some(_) => {
-            contributor
-                .delay_meter
-                .measure_wait(storage_time, lookup)
-                .await
-        }
-        None => lookup.await,
+        None => (contributor.delay_meter.measure_wait(storage_time, lookup)).await,
     }
     .map_err(|error| contributor.log_error(error, Refusal::SourceUnavailable))?;
-    drop(permit);
     // The job's failure names no bank, so only this one learns that it is at fault.
     if !position.is_usable() {
         agent.metrics.unusable_contributions.increment(1);
@@ -275,9 +266,6 @@ async fn seal_position(
             let (submitter, job_id) = (header.submitter, header.job_id);
             tracing::error!(%submitter, %job_id, "the borrower's position is unusable, so the job fails");
         }
-    }
-    if is_padded {
-        pad_duration(started_at).await;
     }
     let input = agent.seal_position(header, position.get_amounts())?;
     Ok(

@@ -104,7 +104,7 @@ impl<'a> BudgetRequest<'a> {
         self.resolve_query(false, storage_time).await.map(drop)
     }
 
-    /// Returns whether the submitter may measure the duration of this request's lookup, and counts that.
+    /// Returns whether the answer may have only the short padding, and counts that.
     pub async fn count_lookup(&self, storage_time: &mut Duration) -> Result<bool, Refusal> {
         let contributor = &self.agent.contributor;
         let access = contributor.budget.count_lookup(&self.query, Uptime::now());

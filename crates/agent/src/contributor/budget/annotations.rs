@@ -109,7 +109,7 @@ impl PeakLevel {
     }
 }
 
-/// The lookups of one budget whose duration the submitter could measure. No refund lowers their level.
+/// The lookups of one budget whose answers had only the short padding. No refund lowers their level.
 pub type LookupCount = Annotation<LastLookup>;
 
 #[derive(Serialize, Deserialize)]

@@ -182,7 +182,7 @@ impl Store {
         ))
     }
 
-    /// Counts a lookup for `query`, unless its duration must be hidden. Returns whether it was counted.
+    /// Counts a lookup for `query`, unless its answer needs the long padding. Returns whether it was counted.
     pub fn count_lookup(&mut self, query: &Query, now: Uptime) -> Result<bool, BudgetError> {
         let previous = self.buckets.read_annotation(&query.key)?;
         let count = LookupCount::add_lookup(
