@@ -7,12 +7,18 @@
 **Cause.** The agent appends to its open file without checking that it still has a name.
 
 **Fix.** The writer compares the open file's inode with that of its path, before each write and after its sync. If they differ, it opens the path again and
-repeats the write. So an operator who moves the file before shipping it loses nothing, and can get a line twice. Lines that arrive between an operator's
-*copy* and its removal are still lost: the agent cannot know what was copied.
+repeats the write. So an operator who moves the file before shipping it loses nothing, and can get a line twice.
 
 **Test.** `record_after_the_removal_or_the_replacement_of_the_open_file_is_kept` in `crates/agent/src/contributor/audit/tests.rs`.
 
 **Cost.** Five `stat` calls for each batch.
 
-**What remains.** `record_between_the_copy_and_the_removal_of_the_open_file_is_kept` is expected to fail. A `mv` to another file system is such a copy. The agent could
-write the whole removed file again from its descriptor. That was rejected: each shipment would repeat all lines of the day, and removing the file would free no space.
+**Copy, then remove.** That lost the lines in between, as does a `mv` to another file system. The open file now has a second hard link, `audit.open`. If that is its last
+name at the next write, even after a restart, the file returns to `audit/` as a closed file. Appending it to the new open file was rejected: each shipment would repeat the whole day.
+Test: `record_between_the_copy_and_the_removal_of_the_open_file_is_kept`. Cost: the lines of such a file are shipped twice.
+
+**Failed attempt.** A model tester found that the first version refused every request if `audit/` was on another file system, and could repeat a compressed file.
+The link is now inside `audit/` in that case, is released before a file is closed, and no failure of it stops the log.
+
+**What remains.** The agent cannot know what was copied. A removal after the next date's first line looks like that of a file that was copied after midnight, and a
+truncation leaves nothing to return.

@@ -2,6 +2,7 @@
 
 mod archive;
 mod index;
+mod link;
 mod reader;
 #[cfg(test)]
 pub mod tests;

@@ -3,7 +3,7 @@
 //! | Name | Content |
 //! |---|---|
 //! | `DATE.jsonl` | The newest records of that date |
-//! | `DATE-UNIX_MS.jsonl` | A full file, which was closed at that time |
+//! | `DATE-UNIX_MS.jsonl` | A file that was closed at that time, since it was full or had been removed while open |
 //! | `DATE-UNIX_MS.jsonl.zst` | The same, compressed |
 
 use std::{
@@ -23,11 +23,14 @@ use super::format_date;
 const TEMPORARY_NAME: &str = ".compressing";
 const COMPRESSION_LEVEL: i32 = 1;
 
-/// Renames the full file at `path`, unless the operator has moved it.
-pub fn close_file(path: &Path, time: Timestamp) -> io::Result<()> {
-    let date = path.file_stem().unwrap_or_default().display();
-    let name = format!("{date}-{:013}.jsonl", time.0);
-    match fs::rename(path, path.with_file_name(name)) {
+/// Renames the file at `path` to a closed file of the date of `open_path`, unless the operator has moved it.
+pub fn close_file(path: &Path, open_path: &Path, time: Timestamp) -> io::Result<()> {
+    let date = open_path.file_stem().unwrap_or_default().display();
+    let closed_path = open_path.with_file_name(format!("{date}-{:013}.jsonl", time.0));
+    if closed_path.try_exists()? || closed_path.with_added_extension("zst").try_exists()? {
+        return close_file(path, open_path, time.add_ms(1));
+    }
+    match fs::rename(path, closed_path) {
         Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
         result => result,
     }

@@ -114,24 +114,30 @@ fn retention_keeps_new_records_during_and_after_a_backward_clock_step() {
     );
 }
 
-/// See `journal/bug-audit-lines-lost-after-removal.md`.
 #[test]
-#[should_panic(expected = "LEAK12: the record is in neither the copy nor the directory")]
 fn record_between_the_copy_and_the_removal_of_the_open_file_is_kept() {
-    let directory = tempfile::tempdir().unwrap();
-    let directory = directory.path().join("audit");
-    let (path, writer) = (
-        directory.join("1970-01-01.jsonl"),
-        &mut Writer::new(directory.clone(), None),
-    );
-    append_record(writer, 0);
-    fs::copy(&path, directory.join("copy")).unwrap();
-    append_record(writer, 1);
-    fs::remove_file(path).unwrap();
-    append_record(writer, 2);
-    assert!(has_record(&directory, 0) && has_record(&directory, 2));
-    assert!(
-        has_record(&directory, 1),
-        "LEAK12: the record is in neither the copy nor the directory"
-    );
+    for (is_restarted, has_outer_link) in [(false, true), (true, true), (true, false)] {
+        let directory = tempfile::tempdir().unwrap();
+        let directory = directory.path().join("audit");
+        if !has_outer_link {
+            // A link to this path fails, as one to another file system does.
+            fs::create_dir(directory.with_added_extension("open")).unwrap();
+        }
+        let path = directory.join("1970-01-01.jsonl");
+        let writer = &mut Writer::new(directory.clone(), None);
+        append_record(writer, 0);
+        fs::copy(&path, directory.join("copy")).unwrap();
+        append_record(writer, 1);
+        fs::remove_file(path).unwrap();
+        if is_restarted {
+            *writer = Writer::new(directory.clone(), None);
+        }
+        append_record(writer, 2);
+        let find_records = || [0, 1, 2].map(|time_ms| has_record(&directory, time_ms));
+        assert_eq!(find_records(), [true; 3]);
+        // The file has returned as a closed one, whose removal is final.
+        fs::remove_file(directory.join("1970-01-01-0000000000002.jsonl")).unwrap();
+        append_record(writer, 3);
+        assert_eq!(find_records(), [true, false, true]);
+    }
 }

@@ -16,6 +16,7 @@ use super::{
     AuditRecord,
     archive::{close_file, select_date},
     index::IndexLine,
+    link::{link_open_file, release_links},
 };
 
 /// A file of this length is closed and compressed. It has about 690,000 records.
@@ -85,7 +86,9 @@ impl Writer {
             };
             let length = day_file.file.metadata()?.len();
             if length >= self.max_file_length {
-                close_file(&day_file.path, time)?;
+                // After the compression, the link would be the last name of a file that was not removed.
+                release_links(&self.directory, &day_file.path, time);
+                close_file(&day_file.path, &day_file.path, time)?;
                 continue;
             }
             day_file.file.write_all(lines)?;
@@ -119,6 +122,7 @@ impl Writer {
                 file.write_all(b"\n")?;
             }
         }
+        link_open_file(&self.directory, &path, time);
         File::open(&self.directory)?.sync_all()?;
         File::open(self.directory.join(".."))?.sync_all()?;
         self.file_opened.notify_one();
