@@ -3,6 +3,7 @@
 pub mod audit;
 pub mod budget;
 mod delay;
+mod former_format;
 mod group_commit;
 pub mod lookups;
 mod refusal;
@@ -10,7 +11,7 @@ mod refusal;
 use std::{path::Path, sync::Arc, time::Duration};
 
 use bulwark_node::Readiness;
-use bulwark_protocol::outage::MIN_DOWN_DELAY;
+use bulwark_protocol::{borrower_id::BorrowerIdFormat, outage::MIN_DOWN_DELAY};
 use parking_lot::Mutex;
 use tokio::time::{Instant, timeout};
 
@@ -18,6 +19,7 @@ use self::{
     audit::AuditLog,
     budget::{BudgetError, QueryBudget, QueryHistory, Uptime},
     delay::DelayMeter,
+    former_format::FormerFormat,
     lookups::LookupLimiter,
 };
 pub use self::{audit::format_date, refusal::Refusal};
@@ -38,6 +40,8 @@ pub struct Contributor {
     /// `None` for a source in memory, whose lookups use no connection and take no measurable time.
     pub lookup_limiter: Option<LookupLimiter>,
     pub budget: QueryBudget,
+    /// `None` unless an earlier release has counted queries under a declared ID format.
+    pub former_format: Option<FormerFormat>,
     pub audit_log: AuditLog,
     pub delay_meter: DelayMeter,
     pub error_log: LogLimit,
@@ -52,6 +56,7 @@ impl Contributor {
         is_added: bool,
         positions: Arc<PositionSource>,
         data_directory: &Path,
+        id_format: Option<&BorrowerIdFormat>,
     ) -> anyhow::Result<Self> {
         let budget_directory = data_directory.join(BUDGET_DIRECTORY);
         let audit_directory = data_directory.join(AUDIT_DIRECTORY);
@@ -60,9 +65,14 @@ impl Contributor {
             watermark_path: budget_directory.with_extension("watermark"),
             is_added_agent: is_added,
         };
+        // Earlier releases wrote no watermark.
+        let is_upgrade = budget_directory.exists() && !history.watermark_path.exists();
+        let format_path = budget_directory.with_extension("format");
+        let former_format = FormerFormat::open(&format_path, id_format.filter(|_| is_upgrade));
         let has_database = matches!(config.positions, PositionSourceConfig::Postgresql(_));
         Ok(Self {
             positions,
+            former_format,
             lookup_limiter: has_database.then(LookupLimiter::default),
             budget: QueryBudget::open_or_rebuild(
                 &budget_directory,

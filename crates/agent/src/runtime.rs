@@ -51,6 +51,7 @@ pub async fn run(mut context: NodeContext) -> anyhow::Result<()> {
     let base_directory = &context.config_directory;
     let webhook_setting = config.get_webhook_setting()?;
     let webhook = Webhook::new(&config, base_directory, credentials.clone())?.map(Arc::new);
+    let id_format = (context.topology.borrow().settings.borrower_id_format).clone();
     let positions = Arc::new(PositionSource::open(&config.positions, &context).await?);
     config.query_budget.validate()?;
     let agent_count = context.topology.borrow().get_agent_count(id.bank);
@@ -62,6 +63,7 @@ pub async fn run(mut context: NodeContext) -> anyhow::Result<()> {
         is_added,
         positions.clone(),
         &context.config.data_directory,
+        id_format.as_ref(),
     )
     .await?;
     contributor.report_health(&context.readiness).await;

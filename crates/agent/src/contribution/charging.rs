@@ -73,6 +73,7 @@ impl<'a> BudgetRequest<'a> {
             Some(view) if view.has_unique_ids => header.get_submission_id(),
             _ => header.job_id,
         };
+        let reduced_key = reduce_search_key(search_key);
         let query = Query {
             key: build_key(search_key),
             inherited_keys: (inherited_keys.iter().copied())
@@ -83,7 +84,11 @@ impl<'a> BudgetRequest<'a> {
                 .filter(|id| !inherited_keys.contains(id))
                 .map(build_key)
                 .collect(),
-            reduced_key: build_key(&reduce_search_key(search_key)),
+            former_keys: (agent.contributor.former_format.iter())
+                .flat_map(|former| former.list_search_keys(&reduced_key, format))
+                .map(|key| build_key(&key))
+                .collect(),
+            reduced_key: build_key(&reduced_key),
             format_hash: format.map(hash_format),
             request: JobRequest {
                 job_id,

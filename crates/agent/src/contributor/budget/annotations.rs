@@ -86,7 +86,7 @@ impl PeakLevel {
     /// Converts a stored record, if there is one, to the format with `format_hash`.
     pub fn from_record(record: Option<Self>, format_hash: Option<u32>) -> Self {
         let mut peak = record.unwrap_or_default();
-        if peak.content.format_hash != format_hash {
+        if !peak.has_format(format_hash) {
             peak.content.format_hash = format_hash;
             peak.content.former_peak =
                 (peak.level.query_count > 0.0).then_some((peak.content.key_hash, peak.level));
@@ -100,6 +100,21 @@ impl PeakLevel {
             Some((key_hash, level)) if key_hash != xxh3_64(key) => level,
             _ => Level::default(),
         }
+    }
+
+    pub fn has_format(&self, format_hash: Option<u32>) -> bool {
+        self.content.format_hash == format_hash
+    }
+
+    /// Records the `level` that the bucket of `key` reached under a former format.
+    pub fn record_former_level(
+        &mut self,
+        key: &BucketKey,
+        level: Level,
+        config: QueryBudgetConfig,
+    ) {
+        self.record_charge(key, level, config);
+        self.content.former_peak = Some((self.content.key_hash, self.level));
     }
 
     pub fn record_charge(&mut self, key: &BucketKey, level: Level, config: QueryBudgetConfig) {

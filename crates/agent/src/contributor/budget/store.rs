@@ -126,6 +126,20 @@ impl Store {
         Level { time, ..floor }
     }
 
+    /// Until the first charge under a format, the buckets of `query.former_keys` count towards the level.
+    fn load_peak_level(&self, query: &Query, time: Timestamp) -> Result<PeakLevel, BudgetError> {
+        let record: Option<PeakLevel> = self.buckets.read_annotation(&query.reduced_key)?;
+        let has_format = (record.as_ref()).is_some_and(|peak| peak.has_format(query.format_hash));
+        let mut peak = PeakLevel::from_record(record, query.format_hash);
+        for key in query.former_keys.iter().filter(|_| !has_format) {
+            if let Some(bucket) = self.buckets.read_bucket(key)? {
+                let query_count = bucket.count_queries(time, self.config);
+                peak.record_former_level(key, Level { query_count, time }, self.config);
+            }
+        }
+        Ok(peak)
+    }
+
     /// Decides on `query`, and with `is_committed` counts it.
     pub fn charge_query(
         &mut self,
@@ -141,10 +155,7 @@ impl Store {
             query,
             floor.time,
         )?;
-        let mut peak = PeakLevel::from_record(
-            self.buckets.read_annotation(&query.reduced_key)?,
-            query.format_hash,
-        );
+        let mut peak = self.load_peak_level(query, floor.time)?;
         let inherited = (peak.get_inherited_level(&query.key)).drain_until(floor.time, self.config);
         let query_count = floor.query_count.max(inherited.query_count);
         let has_share = floor.query_count + 1.0 <= f64::from(self.config.max_query_count);

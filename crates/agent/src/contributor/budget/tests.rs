@@ -53,6 +53,7 @@ fn build_query(borrower: u32, job: u32) -> Query {
         key: build_key(borrower),
         inherited_keys: Vec::new(),
         spelled_keys: Vec::new(),
+        former_keys: Vec::new(),
         reduced_key: build_key(borrower),
         format_hash: None,
         request: build_request(job),

@@ -54,3 +54,20 @@ async fn neither_retries_nor_new_jobs_get_more_unpadded_lookups_than_the_budget(
     assert!(count_lookup(1, 10, later).await);
     assert!(!count_lookup(1, 11, later).await);
 }
+
+#[tokio::test]
+async fn budget_continues_from_a_former_bucket_without_a_peak_level() {
+    let directory = tempdir().unwrap();
+    let budget = QueryBudget::open(directory.path(), CONFIG, START).await;
+    for job in 0..3 {
+        charge_job(&budget, 1, job, START).await;
+    }
+    for (job, is_allowed) in [(3, true), (4, true), (5, false)] {
+        let query = Query {
+            former_keys: vec![build_key(0), build_key(1)],
+            ..build_query(2, job)
+        };
+        let result = budget.charge_query(&query, START).await.unwrap();
+        assert_eq!(result.is_ok(), is_allowed, "job {job}");
+    }
+}
