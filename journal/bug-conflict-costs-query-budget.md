@@ -16,3 +16,5 @@ Looking for the saved job before every collection was rejected: it adds a linear
 
 **Cost.** One more record for each check, and one more read of the ledger for each refund. Conflicts under one key still cost one unit if their deadlines
 enclose the saved job's.
+
+**Open.** `charge_covers_no_deadline_between_those_of_its_contributions` is expected to fail. A charge would have to list its deadlines, which has not been tried.

@@ -15,3 +15,6 @@ Keeping the unit only at the bank with the row was rejected: its `budget_exhaust
 
 **Cost.** After such failures, a submitter has one query less for that borrower, at each bank that contributed. Release b509b2b promised to refund them all,
 which contradicted its promise that a bank learns only what its budget's verdicts imply.
+
+Both cannot hold. The check of an unusable row must not yield a verdict, and that of an unknown borrower must, so the submitter can always tell the two apart. If the first
+failure were refunded, it would learn that without a verdict and without a unit.

@@ -71,3 +71,28 @@ async fn budget_continues_from_a_former_bucket_without_a_peak_level() {
         assert_eq!(result.is_ok(), is_allowed, "job {job}");
     }
 }
+
+/// See `journal/bug-conflict-costs-query-budget.md`.
+#[tokio::test]
+#[should_panic(expected = "conflict-costs-query-budget: a charge covers the saved job's deadline")]
+async fn charge_covers_no_deadline_between_those_of_its_contributions() {
+    let directory = tempdir().unwrap();
+    let budget = QueryBudget::open(directory.path(), CONFIG, START).await;
+    let mut query = build_query(1, 1);
+    query.request.history = Some(COMPLETE_HISTORY);
+    for timeout_ms in [1000, 3000] {
+        query.request.deadline = LEDGER_TIME.add_ms(timeout_ms);
+        budget.charge_query(&query, START).await.unwrap().unwrap();
+    }
+    let saved_deadline = LEDGER_TIME.add_ms(2000);
+    for charge in budget
+        .list_refundable_charges(&query.key, START)
+        .await
+        .unwrap()
+    {
+        assert!(
+            !(charge.first_deadline..=charge.span.last_deadline).contains(&saved_deadline),
+            "conflict-costs-query-budget: a charge covers the saved job's deadline"
+        );
+    }
+}
