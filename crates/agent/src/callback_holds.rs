@@ -8,7 +8,7 @@ use tokio::{sync::watch, time::Instant};
 
 #[derive(Default)]
 pub struct CallbackHolds {
-    pause_end: Mutex<Option<Instant>>,
+    pause_end: watch::Sender<Option<Instant>>,
     reservation_ends: Mutex<BTreeMap<(ShardId, CallbackId), Instant>>,
     cancellations: watch::Sender<()>,
 }
@@ -25,8 +25,7 @@ impl CallbackHolds {
                 self.cancellations.send_replace(());
             }
         } else {
-            let mut pause_end = self.pause_end.lock();
-            *pause_end = (*pause_end).max(Some(end));
+            (self.pause_end).send_modify(|pause_end| *pause_end = (*pause_end).max(Some(end)));
         }
     }
 
@@ -35,9 +34,14 @@ impl CallbackHolds {
         self.cancellations.subscribe()
     }
 
+    /// Returns a receiver of the end of the last pause.
+    pub fn watch_pause_end(&self) -> watch::Receiver<Option<Instant>> {
+        self.pause_end.subscribe()
+    }
+
     /// Returns the end of the pause that the endpoint has asked for, if it is after `now`.
     pub fn get_pause_end(&self, now: Instant) -> Option<Instant> {
-        self.pause_end.lock().filter(|&end| end > now)
+        self.pause_end.borrow().filter(|&end| end > now)
     }
 
     /// Returns until when a stopping sibling delivers the callback `id`, if that is after `now`.

@@ -4,6 +4,7 @@ mod backlog_window;
 mod cursor;
 mod holds;
 mod lease;
+mod pause_file;
 mod resolver;
 mod schedule;
 mod setting;
@@ -27,7 +28,7 @@ use self::{
     lease::Lease,
     schedule::{Callback, Schedule},
 };
-pub use self::{setting::report_webhook_forever, webhook::Webhook};
+pub use self::{pause_file::restore_pause, setting::report_webhook_forever, webhook::Webhook};
 use crate::{agent::Agent, ledger::LedgerError, log_limit::LogLimit, shard::Shard};
 
 const LEDGER_RETRY_DELAY: Duration = Duration::from_millis(50);

@@ -18,7 +18,7 @@ use tokio_util::sync::CancellationToken;
 
 use crate::{
     agent::Agent,
-    callbacks::{Webhook, deliver_callbacks, report_webhook_forever},
+    callbacks::{Webhook, deliver_callbacks, report_webhook_forever, restore_pause},
     contribution::{
         exchange_book_stamps_forever, maintain_audit_log_forever,
         report_contribution_health_forever, save_budget_time_forever, serve_agents,
@@ -78,6 +78,10 @@ pub async fn run(mut context: NodeContext) -> anyhow::Result<()> {
         context.inbox,
         stop_serving.clone(),
     ));
+    if let Some(url) = &config.callback_url {
+        let data_directory = &context.config.data_directory;
+        background_tasks.spawn(restore_pause(&agent.callback_holds, data_directory, url));
+    }
     background_tasks.spawn(credentials.follow_table(context.agent_table));
     background_tasks.spawn(save_budget_time_forever(agent.clone()));
     background_tasks.spawn(update_budget_share_forever(

@@ -32,7 +32,7 @@ const RESPONSE_TIMEOUT: Duration = Duration::from_secs(10);
 const BODY_TIMEOUT: Duration = Duration::from_millis(200);
 const MAX_BODY_BYTES: usize = 16 * 1024;
 /// An endpoint is never disabled for longer, since its callbacks must still arrive once it is back.
-const MAX_PAUSE: Duration = Duration::from_secs(300);
+pub const MAX_PAUSE: Duration = Duration::from_secs(300);
 const USER_AGENT: &str = concat!("Bulwark/", env!("CARGO_PKG_VERSION"));
 
 /// The bank's endpoint. The client follows no redirect and uses no proxy.

@@ -58,6 +58,40 @@ async fn callback_has_a_user_agent_and_is_repeated_only_after_retry_after() {
 }
 
 #[tokio::test]
+async fn pause_outlasts_a_restart_of_the_agent() {
+    const PAUSE: Duration = Duration::from_secs(5);
+    let workspace = Workspace::acquire().await;
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let mut options = build_small_options();
+    options.set_callback_url(&format!("http://{}/", listener.local_addr().unwrap()));
+    let times = Arc::new(Mutex::new(Vec::new()));
+    let recorded_times = times.clone();
+    let refuse_request = async move || {
+        recorded_times.lock().unwrap().push(Instant::now());
+        let headers = [(header::RETRY_AFTER, PAUSE.as_secs().to_string())];
+        (StatusCode::TOO_MANY_REQUESTS, headers)
+    };
+    let router = Router::new().route("/", post(refuse_request));
+    tokio::spawn(axum::serve(listener, router).into_future());
+    let cluster = workspace.start_cluster(options).await;
+    let (desk, agent) = (connect_desk(&cluster), parse_node("bank:bank-00"));
+    desk.run_check("key", &build_request("b-1")).await;
+    let data_directory = cluster.get_process(agent).unwrap().data_directory;
+    wait_until("the pause is saved", async || {
+        data_directory.join("callback-pause.json").exists()
+    })
+    .await;
+    cluster.stop_process(agent).await;
+    start_agent(&cluster, agent).await;
+    wait_until("the callback is repeated", async || {
+        times.lock().unwrap().len() >= 2
+    })
+    .await;
+    let times = times.lock().unwrap();
+    assert!(times[1] >= times[0] + PAUSE, "{times:?}");
+}
+
+#[tokio::test]
 async fn sigterm_during_a_slow_callback_repeats_no_delivered_one() {
     let workspace = Workspace::acquire().await;
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
