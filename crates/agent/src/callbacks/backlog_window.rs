@@ -40,3 +40,22 @@ impl BacklogWindow {
         };
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// See `journal/bug-variable-latency-throttles-backlog.md`.
+    #[test]
+    #[should_panic(expected = "variable-latency-throttles-backlog: the window is small")]
+    fn variable_latency_does_not_shrink_the_window() {
+        let mut window = BacklogWindow::default();
+        for duration_ms in [50, 200, 300, 250].repeat(MAX_SIZE) {
+            window.record_success(Duration::from_millis(duration_ms));
+        }
+        assert!(
+            window.get_size() > MAX_SIZE / 2,
+            "variable-latency-throttles-backlog: the window is small"
+        );
+    }
+}
