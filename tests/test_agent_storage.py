@@ -5,9 +5,8 @@ import subprocess
 import time
 from pathlib import Path
 
-import httpx
 import pytest
-from local_cluster import run_cluster
+from local_cluster import run_cluster, wait_until
 
 
 def test_restart_into_a_higher_uptime_restores_no_query(tmp_path: Path) -> None:
@@ -56,12 +55,14 @@ def test_blocked_budget_write_does_not_block_the_api(tmp_path: Path) -> None:
         cluster.http.get(url, headers=headers).raise_for_status()
         readiness_url = cluster.get_process("bank:bank-01")["admin_url"] + "/readyz"
         (tmp_path / "stall").touch()
+
         # The journal's buffer is full after about 64 charges.
-        for _ in range(20):
+        def has_stalled() -> bool:
             cluster.run_checks(20, contributors=["bank-01"], timeout_ms=3000)
             cluster.http.get(url, headers=headers, timeout=5).raise_for_status()
-            if "query budget: its disk" in cluster.http.get(readiness_url, timeout=5).text:
-                break
-        else:
-            pytest.fail("no write of the budget store has stalled")
-        cluster.kill_processes("bank:bank-01")
+            return "query budget: its disk" in cluster.http.get(readiness_url, timeout=5).text
+
+        try:
+            wait_until(has_stalled)
+        finally:
+            cluster.kill_processes("bank:bank-01")
