@@ -20,3 +20,5 @@ A unique index is no evidence either: it can be that of the customers, and a tab
 `allow_opaque_sources`: `test_except_without_all_is_refused` and `test_distinct_in_a_materialized_view_is_refused`.
 
 **Cost.** Such a query must be corrected or declared before the upgrade; `bulwark book check-database` shows it.
+
+**Third find.** A `UNION` of balances alone passed, since a single column was taken for a loan's ID. It needs the setting too: `test_union_of_balances_alone_is_refused`.

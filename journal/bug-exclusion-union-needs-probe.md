@@ -13,3 +13,6 @@ same outage as soon as one of the excluded tables had a row.
 **Test.** `test_table_that_only_excludes_loans_needs_no_probe`, in `clients/python/tests/test_postgresql.py`.
 
 **Cost.** None.
+
+**`<> ALL`.** PostgreSQL 15 omits that operator from a plan. Such subqueries count as exclusions if the text of the query and its views has one `<> ALL` for each condition without an operator.
+The same test covers it.

@@ -15,4 +15,6 @@ independent model tester showed to miss a URL without a path.
 
 **Cost.** An IPv6 address in a URL needs its brackets, as in libpq, and an `@` in a database name is written `%40`.
 
-**What remains.** A password such as `x@host?user=y` gives the same text as a valid URL.
+**Second fix.** A password such as `x@host?user=y` gives the same text as a valid URL, and so does `1234/d?user=y`. If a URL can be read both ways, logs and `/readyz` have a host's
+position instead of its name and port. Refusing it would stop agents whose `sslrootcert` has an `@`. The agent still resolves the name. `label_has_no_part_of_a_password` and
+`test_password_that_reads_as_a_host_is_not_shown` show it.

@@ -25,5 +25,8 @@ file of timelines after one of them is promoted.
 primary's start time, and a former primary that returns with it has run throughout, which is an outage:
 `test_primary_that_ran_unreachable_throughout_a_promotion_is_not_ignored`. So a failover that leaves the former primary running needs an operator.
 
-**Open.** Until that primary answers, or if it has also restarted, the agent gets the same answers in a drill and in a failover.
+**If that primary has restarted**, two primaries answer. That was an outage only without `lag_query`, although a query that returns 0 on any primary cannot decide between them. It is now one whenever
+both pass the check on different timelines of one system: `test_lag_query_does_not_decide_between_a_restarted_primary_and_its_copy`.
+
+**Open.** Until that primary answers, the agent gets the same answers in a drill and in a failover.
 `test_drill_that_equals_a_failover_is_refused` is expected to fail. Refusing both would end the automatic failover that the manual promises.

@@ -209,6 +209,24 @@ def start_pgbouncer(server: Server, pool_size: int) -> Iterator[int]:
             process.terminate()
 
 
+def build_query(table: str, condition: str = "borrower = $1", columns: str = COLUMNS) -> str:
+    return f"SELECT {columns} FROM {table} WHERE {condition}"
+
+
+def create_foreign_table(server: Server, table: str) -> str:
+    """Creates a foreign table that reads `table` as the role `bulwark`, and returns its name."""
+    server.run_sql(f"""
+        CREATE EXTENSION IF NOT EXISTS postgres_fdw;
+        CREATE SERVER IF NOT EXISTS loopback FOREIGN DATA WRAPPER postgres_fdw
+            OPTIONS (host '{server.directory}', port '{server.port}', dbname 'postgres');
+        CREATE USER MAPPING IF NOT EXISTS FOR bulwark SERVER loopback
+            OPTIONS (user 'bulwark', password_required 'false');
+        CREATE FOREIGN TABLE foreign_{table} (borrower text, balance bigint, payment numeric)
+            SERVER loopback OPTIONS (table_name '{table}')
+    """)
+    return f"foreign_{table}"
+
+
 def build_positions(
     connection: str, query: str = QUERY, probe_id: str = "probe", **settings: Any
 ) -> dict[str, Any]:

@@ -1,14 +1,12 @@
 """The form in which a PostgreSQL query gets a borrower ID."""
 
+from collections.abc import Iterator
+
 import pytest
 from postgresql import PROBE, QUERY, Server, Source, build_positions, run_bulwark, start_pgbouncer
 from support import Cluster, wait_until
 
 UUID = "6f1c2a9e-3b4d-4e5f-8a7b-0c1d2e3f4a5b"
-
-
-class KnownBugError(Exception):
-    """The only failure that the test of an open bug expects."""
 
 
 def test_source_needs_a_declared_format(server: Server, cluster: Cluster) -> None:
@@ -113,6 +111,11 @@ def test_use_of_a_numeric_id_without_a_type_hides_no_debt(
         "$1 = CAST(number AS varchar(20))",
         "lpad(number::text, 9, '0') = $1",
         "concat(number) = $1",
+        "number::text = (SELECT $1::text)",
+        "number::text IN ($1, $1 || '01')",
+        "md5(number::text) = md5($1)",
+        "number::text = ltrim($1, '0')",
+        "to_char(number, 'FM000000000') LIKE $1 || '%'",
         "coalesce(number, 0)::text = $1",
         "strpos(holders, $1) > 0 AND payment > 0",
         # Without its zero, the second ID would be part of another borrower's.
@@ -137,36 +140,92 @@ def test_text_of_a_numeric_column_hides_no_debt(
         assert outcomes == ["declined", "approved"]
 
 
-@pytest.mark.parametrize(
-    "clause",
-    [
-        "WHERE number::text = replace($1, '-', '')",
-        "WHERE replace($1, '-', '') = ANY (numbers::text[])",
-        pytest.param(
-            "JOIN ssn_customers ON ssn = number::text WHERE ssn = replace($1, '-', '')",
-            marks=pytest.mark.xfail(
-                raises=KnownBugError, strict=True, reason="bug-numeric-column-as-text-hides-debt"
-            ),
-        ),
-    ],
-)
-def test_text_of_a_number_hides_no_debt_of_an_id_with_hyphens(
-    server: Server, source: Source, clause: str
-) -> None:
+@pytest.fixture
+def ssn_format(server: Server, source: Source) -> Iterator[None]:
     server.run_sql("""
         CREATE TABLE IF NOT EXISTS ssn_loans (number, numbers, balance, payment) AS
         VALUES (110000001, ARRAY[110000001], 5000000, 60000), (45671, ARRAY[45671], 40000000, 1);
         CREATE TABLE IF NOT EXISTS ssn_customers (ssn) AS VALUES ('110000001'), ('000045671')
     """)
+    with source.declare_format(pattern="[0-9]{3}-[0-9]{2}-[0-9]{4}"):
+        yield
+
+
+@pytest.mark.parametrize(
+    "clause",
+    [
+        "WHERE number::text = replace($1, '-', '')",
+        "WHERE replace($1, '-', '') = ANY (numbers::text[])",
+        ", unnest(numbers) holder WHERE holder::text = replace($1, '-', '')",
+        ", unnest(numbers::text[]) holder WHERE holder = replace($1, '-', '')",
+        "JOIN (SELECT unnest(numbers) holder, number loan FROM ssn_loans) h ON loan = number "
+        "WHERE holder::text = replace($1, '-', '')",
+        "JOIN (SELECT number::text holder, number loan FROM ssn_loans OFFSET 0) h ON loan = number "
+        "WHERE holder = replace($1, '-', '')",
+        "JOIN ssn_customers ON ssn::int = number WHERE ssn = replace($1, '-', '')",
+        "JOIN ssn_customers ON ssn = lpad(number::text, 9, '0') WHERE ssn = replace($1, '-', '')",
+        "JOIN ssn_customers ON ltrim(ssn, '0') = number::text WHERE ssn = replace($1, '-', '')",
+    ],
+)
+@pytest.mark.usefixtures("ssn_format")
+def test_text_of_a_number_hides_no_debt_of_an_id_with_hyphens(
+    server: Server, source: Source, clause: str
+) -> None:
     query = QUERY.replace("loans", "ssn_loans").replace("WHERE borrower = $1", clause)
-    with (
-        source.declare_format(pattern="[0-9]{3}-[0-9]{2}-[0-9]{4}"),
-        source.start_agent(server.build_connection(), query, probe_id="110-00-0001"),
-    ):
+    with source.start_agent(server.build_connection(), query, probe_id="110-00-0001"):
         source.wait_until_ready()
-        if (outcome := source.get_outcome("000-04-5671")) == "approved":
-            raise KnownBugError
-        assert outcome == "declined"
+        assert source.get_outcome("000-04-5671") == "declined"
+
+
+@pytest.mark.parametrize(
+    "clause",
+    [
+        "JOIN ssn_customers ON ssn = number::text WHERE ssn = replace($1, '-', '')",
+        "JOIN ssn_customers ON ssn = number::text WHERE number = replace($1, '-', '')::int",
+        "JOIN ssn_customers ON ssn = ANY (numbers::text[]) WHERE ssn = replace($1, '-', '')",
+        ", unnest(numbers) n JOIN ssn_customers ON ssn = n::text WHERE ssn = replace($1, '-', '')",
+        "WHERE number::text = (SELECT ssn FROM ssn_customers WHERE ssn = replace($1, '-', ''))",
+    ],
+)
+@pytest.mark.usefixtures("ssn_format")
+def test_join_of_padded_ids_with_the_text_of_a_number_is_refused(
+    server: Server, source: Source, clause: str
+) -> None:
+    query = QUERY.replace("loans", "ssn_loans").replace("WHERE borrower = $1", clause)
+    with source.start_agent(server.build_connection(), query, probe_id="110-00-0001"):
+        wait_until(lambda: "joins a text column" in source.get_readiness(), "the join is refused")
+        assert source.get_outcome("000-04-5671") == "refused"
+
+
+@pytest.mark.parametrize(
+    ("condition", "cause"),
+    [
+        ("number::text = left($1, 9)", "with a part of the ID"),
+        ("number::text LIKE left($1, 9) || '%'", "searches the text of a number"),
+        ("number::text = left($1, 9)::int::text", None),
+        ("number::text = rtrim($1, 'Z')", None),
+        # Without its zero, the second ID would be a prefix of another borrower's.
+        ("to_char(number, 'FM000000000') LIKE rtrim($1, 'Z') || '%'", None),
+    ],
+)
+def test_part_of_an_id_is_compared_with_the_text_of_a_number(
+    server: Server, source: Source, condition: str, cause: str | None
+) -> None:
+    server.run_sql("""
+        CREATE TABLE IF NOT EXISTS lettered (number, balance, payment) AS
+        VALUES (110000001, 5000000, 60000), (12345671, 40000000, 1), (200000025, 40000000, 1)
+    """)
+    query = QUERY.replace("loans", "lettered").replace("borrower = $1", condition)
+    with (
+        source.declare_format(pattern="[0-9]{9}Z"),
+        source.start_agent(server.build_connection(), query, probe_id="110000001Z"),
+    ):
+        if cause:
+            wait_until(lambda: cause in source.get_readiness(), "the query is refused")
+        else:
+            source.wait_until_ready()
+        outcomes = [source.get_outcome(id) for id in ["012345671Z", "020000002Z"]]
+        assert outcomes == (["refused"] * 2 if cause else ["declined", "approved"])
 
 
 def test_table_that_pads_its_ids_hides_no_debt(server: Server, source: Source) -> None:

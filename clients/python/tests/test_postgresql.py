@@ -16,6 +16,8 @@ from postgresql import (
     Server,
     Source,
     build_positions,
+    build_query,
+    create_foreign_table,
     run_bulwark,
     start_pgbouncer,
 )
@@ -27,10 +29,6 @@ UNUSABLE = "input_out_of_range"
 SUM_QUERY = QUERY.replace("balance ", "COALESCE(SUM(balance), 0) ").replace(
     "payment ", "COALESCE(SUM(payment), 0)::float8 "
 )
-
-
-def build_query(table: str, condition: str = "borrower = $1", columns: str = COLUMNS) -> str:
-    return f"SELECT {columns} FROM {table} WHERE {condition}"
 
 
 def test_rows_add_up_and_the_borrower_id_stays_a_parameter(server: Server, source: Source) -> None:
@@ -298,20 +296,6 @@ def test_probe_detects_missing_debt_in_the_same_lookup(server: Server, source: S
     ):
         source.assert_unavailable("the form of the ID")
     assert "indebted" not in source.contributor.read_log().lower()
-
-
-def create_foreign_table(server: Server, table: str) -> str:
-    """Creates a foreign table that reads `table` as the role `bulwark`, and returns its name."""
-    server.run_sql(f"""
-        CREATE EXTENSION IF NOT EXISTS postgres_fdw;
-        CREATE SERVER IF NOT EXISTS loopback FOREIGN DATA WRAPPER postgres_fdw
-            OPTIONS (host '{server.directory}', port '{server.port}', dbname 'postgres');
-        CREATE USER MAPPING IF NOT EXISTS FOR bulwark SERVER loopback
-            OPTIONS (user 'bulwark', password_required 'false');
-        CREATE FOREIGN TABLE foreign_{table} (borrower text, balance bigint, payment numeric)
-            SERVER loopback OPTIONS (table_name '{table}')
-    """)
-    return f"foreign_{table}"
 
 
 def test_row_security_that_the_server_does_not_report_hides_the_probe(
@@ -584,6 +568,8 @@ def test_empty_partition_and_join_need_no_probe(server: Server, source: Source) 
         "WHERE excluded.balance = loans.balance)",
         f"EXCEPT ALL {build_query('waived')}",
         "AND balance NOT IN (SELECT balance FROM repaid UNION ALL SELECT balance FROM waived)",
+        "AND balance <> ALL (SELECT balance FROM repaid UNION ALL SELECT balance FROM waived)",
+        "AND balance <> ALL (ARRAY(SELECT balance FROM repaid UNION ALL SELECT 1 FROM waived))",
     ],
 )
 def test_table_that_only_excludes_loans_needs_no_probe(

@@ -338,3 +338,9 @@ def test_lag_query_replaces_the_replay_functions(source: Source) -> None:
                         source.assert_working()
                     else:
                         source.assert_unavailable("max_standby_lag_seconds")
+
+
+def test_password_that_reads_as_a_host_is_not_shown(source: Source) -> None:
+    with source.start_agent("postgresql://bulwark:x@%2Fsecret-part?user=y@127.0.0.1/loans"):
+        source.assert_unavailable("host 1 (to show its name")
+        assert "secret-part" not in source.get_readiness() + source.contributor.read_log()

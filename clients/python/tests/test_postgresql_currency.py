@@ -119,6 +119,19 @@ def test_former_primary_is_never_used_again(source: Source) -> None:
             source.assert_working()
 
 
+def test_lag_query_does_not_decide_between_a_restarted_primary_and_its_copy(source: Source) -> None:
+    with start_server() as primary, start_server(primary) as promoted:
+        connection = primary.build_connection(primary.port, promoted.port)
+        with source.start_agent(connection, lag_query="SELECT 0"):
+            source.assert_working()
+            with primary.stop_temporarily():
+                promoted.run_pg_ctl("promote")
+                promoted.run_sql("INSERT INTO loans VALUES ('drill', 40000000, 1)")
+                wait_until(lambda: source.get_outcome("drill") == "declined", "the copy is used")
+            primary.run_sql(NEW_LOAN)
+            source.assert_unavailable("two primaries")
+
+
 def test_standby_that_is_promoted_beside_its_primary_is_not_used(source: Source) -> None:
     cause = "promoted while its primary was running"
     with start_server() as primary, start_server(primary) as promoted:

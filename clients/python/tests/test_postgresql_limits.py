@@ -52,6 +52,36 @@ def test_faulty_table_that_equals_a_right_one_is_refused(
         raise DebtorApprovedError(fault)
 
 
+@pytest.mark.xfail(raises=DebtorApprovedError, strict=True, reason="limit-or-max-drops-loans")
+@pytest.mark.parametrize(
+    "clause",
+    [
+        # The debtor's first row is a loan if `key` is a customer, and else an old snapshot.
+        pytest.param(
+            "WHERE day = (SELECT max(day) FROM keyed k WHERE k.key = keyed.key) AND",
+            id="latest_row",
+        ),
+        # `07` is the debtor's key 7 with padding, or another key.
+        pytest.param("JOIN (TABLE codes) c ON code = key::text WHERE", id="padded_join_key"),
+    ],
+)
+def test_condition_that_equals_a_right_one_is_refused(
+    server: Server, source: Source, clause: str
+) -> None:
+    """Only the meaning of the column `key` tells a query that hides debt from a right one."""
+    server.run_sql("""
+        CREATE TABLE IF NOT EXISTS keyed (borrower, key, day, balance, payment) AS
+        VALUES ('probe', 10, date '2024-01-01', 5000000, 60000),
+            ('indebted', 7, '2024-01-01', 40000000, 1), ('indebted', 7, '2024-02-01', 1, 1);
+        CREATE TABLE IF NOT EXISTS codes (code) AS VALUES ('10'), ('07')
+    """)
+    query = QUERY.replace("loans WHERE", f"keyed {clause}")
+    with source.start_agent(server.build_connection(), query):
+        source.wait_until_ready()
+        if source.get_outcome() == "approved":
+            raise DebtorApprovedError
+
+
 @pytest.mark.xfail(raises=DebtorApprovedError, strict=True, reason="promoted-copy-replaces-standby")
 def test_drill_that_equals_a_failover_is_refused(source: Source) -> None:
     """The agent reaches only the promoted server, whose rows are the same in both cases."""
@@ -69,7 +99,6 @@ def test_drill_that_equals_a_failover_is_refused(source: Source) -> None:
                 raise DebtorApprovedError
 
 
-@pytest.mark.xfail(raises=DebtorApprovedError, strict=True, reason="no plan shows the call")
 def test_immutable_function_of_the_id_alone_is_opaque(server: Server, source: Source) -> None:
     server.run_sql("""
         CREATE OR REPLACE FUNCTION is_small(id text) RETURNS bool IMMUTABLE LANGUAGE plpgsql
@@ -77,6 +106,4 @@ def test_immutable_function_of_the_id_alone_is_opaque(server: Server, source: So
     """)
     query = QUERY.replace("WHERE", "WHERE is_small($1) AND")
     with source.start_agent(server.build_connection(), query):
-        source.wait_until_ready()
-        if source.get_outcome() == "approved":
-            raise DebtorApprovedError
+        source.assert_unavailable("is_small is a function")

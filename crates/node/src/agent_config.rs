@@ -230,9 +230,9 @@ pub struct PostgresqlConfig {
     /// offset debt; set it if each sum is of one loan's entries (journal/bug-sum-in-query.md).
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub allow_sum_within_loan: bool,
-    /// Accepts a `DISTINCT`, `GROUP BY` or `UNION` over amounts and further columns. It is off by default
-    /// because equal loans can count as one; set it if those columns identify a loan
-    /// (journal/bug-distinct-merges-equal-loans.md).
+    /// Accepts a `DISTINCT`, `GROUP BY` or `UNION` over amounts and further columns, and a `LIMIT`, an aggregate
+    /// or a window function that selects rows. It is off by default because loans can be merged or dropped;
+    /// set it if a row of each loan remains (journal/bug-distinct-merges-equal-loans.md).
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub allow_distinct_by_loan: bool,
     /// Accepts rows from a function, a foreign table or a materialized view. It is off by default because the plan does not

@@ -55,10 +55,29 @@ pub struct HostAddress {
     pub name: String,
     pub ip_address: Option<String>,
     pub port: u16,
+    /// Whether the name and the port can be part of a password.
+    pub may_be_secret: bool,
+}
+
+impl HostAddress {
+    /// Returns the host's name in logs and errors. `index` is its position in the connection string.
+    pub fn build_label(&self, index: usize) -> String {
+        match self.may_be_secret {
+            true => format!(
+                "host {} (to show its name, write each @ in the URL's password and parameters as %40)",
+                index + 1
+            ),
+            false => format!("{}:{}", self.name, self.port),
+        }
+    }
 }
 
 /// The options of a connection string. Each part of the source takes those that it interprets.
-pub struct ConnectionOptions(BTreeMap<String, String>);
+pub struct ConnectionOptions {
+    values: BTreeMap<String, String>,
+    /// Whether it is a URL whose password can also end at an `@` in what was read as its parameters.
+    is_ambiguous: bool,
+}
 
 impl ConnectionOptions {
     pub fn parse(text: &str) -> Result<Self> {
@@ -71,11 +90,18 @@ impl ConnectionOptions {
                 options.entry(key.to_owned()).or_insert(value);
             }
         }
-        Ok(Self(options))
+        let credentials = url
+            .and_then(|url| url.rsplit_once('@'))
+            .map_or("", |(text, _)| text);
+        let is_ambiguous = credentials.contains(':') && has_parameters(credentials);
+        Ok(Self {
+            values: options,
+            is_ambiguous,
+        })
     }
 
     pub fn take_text(&mut self, key: &str) -> Option<String> {
-        self.0.remove(key)
+        self.values.remove(key)
     }
 
     /// Takes an option whose value is one of the names in `choices`.
@@ -114,6 +140,7 @@ impl ConnectionOptions {
                 ip_address,
                 port: (get_item(&ports, index).map_or(Ok(5432), |port| port.parse()))
                     .context("port is not a number from 0 to 65535")?,
+                may_be_secret: self.is_ambiguous,
             })
         };
         (0..host_count).map(build_host).collect()
@@ -129,11 +156,12 @@ impl ConnectionOptions {
                 text += &format!("{key}='{value}' ");
             }
         }
-        if let Some(key) = (UNSUPPORTED_OPTIONS.iter()).find(|&&key| self.0.contains_key(key)) {
+        if let Some(key) = (UNSUPPORTED_OPTIONS.iter()).find(|&&key| self.values.contains_key(key))
+        {
             bail!("the option {key} is not supported");
         }
         ensure!(
-            self.0.is_empty(),
+            self.values.is_empty(),
             "an option is not one of libpq's; check the spelling, and quote or percent-encode the password"
         );
         Ok(text.parse()?)
@@ -168,13 +196,14 @@ fn read_value(characters: &mut Peekable<Chars>) -> Result<String> {
     Ok(value)
 }
 
+fn has_parameters(url: &str) -> bool {
+    url.split_once('?')
+        .is_some_and(|(_, tail)| tail.contains('='))
+}
+
 /// Parses `[user[:password]@][host[:port][,...]][/dbname][?key=value[&...]]`.
 fn parse_url(text: &str) -> Result<BTreeMap<String, String>> {
     // An `@` in the parameters, as in `?user=name@server`, does not end the credentials.
-    let has_parameters = |text: &str| {
-        text.split_once('?')
-            .is_some_and(|(_, tail)| tail.contains('='))
-    };
     let (credentials, text) = (text.split_once('@'))
         .filter(|(credentials, _)| !has_parameters(credentials))
         .unwrap_or(("", text));
@@ -241,6 +270,20 @@ mod tests {
             assert_eq!(config.get_password(), Some(br"p '@\".as_slice()));
             assert_eq!(config.get_dbname(), Some("d"));
             assert_eq!(config.get_keepalives_retries(), Some(3));
+        }
+    }
+
+    #[test]
+    fn label_has_no_part_of_a_password() {
+        for (text, expected) in [
+            ("postgresql://u:x@SECRET?user=y@a/d", "host 1 ("),
+            ("postgresql://u:1234/d?user=y@a/d", "host 1 ("),
+            ("postgresql://u:x?y@a/d", "a:5432"),
+            ("postgresql://u:x@a/d?user=u%40s", "a:5432"),
+            ("postgresql://a/d?user=u@s", "a:5432"),
+        ] {
+            let label = parse_all(text).unwrap().0[0].build_label(0);
+            assert!(label.starts_with(expected), "{label}");
         }
     }
 

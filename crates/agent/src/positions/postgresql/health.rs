@@ -115,8 +115,9 @@ impl HealthCheck<'_> {
     /// The file is read each time, so that deleting it needs no restart.
     async fn update_timelines(&self, servers: Vec<Option<ServerState>>) -> Result<Timelines> {
         let (data_directory, is_dry_run) = (self.data_directory.clone(), self.is_dry_run);
-        let labels =
-            Vec::from_iter((0..servers.len()).map(|index| self.hosts.get_label(index).to_owned()));
+        let labels = Vec::from_iter(
+            (0..servers.len()).map(|index| self.hosts.get_address(index).to_owned()),
+        );
         let update_file = move || {
             let stored = Timelines::load_file(&data_directory)?;
             let mut timelines = stored.clone();
@@ -151,15 +152,20 @@ impl HealthCheck<'_> {
     }
 
     /// Loans can be booked on either of two primaries, unless `lag_query` shows that both are current.
+    /// It cannot show that for a promoted standby, which no longer receives its former primary's loans.
     fn check_single_primary(&self, results: &[Result<HealthyHost>]) -> Result<()> {
-        let mut primaries = (results.iter().flatten()).filter(|host| !host.server.is_standby);
-        if self.config.lag_query.is_none()
-            && let Some(first) = primaries.next()
-            && let Some(second) =
-                primaries.find(|host| host.server.start_time_us != first.server.start_time_us)
-        {
+        let primaries = (results.iter().flatten()).filter(|host| !host.server.is_standby);
+        let mut pairs = (primaries.clone())
+            .flat_map(|first| primaries.clone().map(move |second| (first, second)));
+        let conflict = pairs.find(|(first, second)| {
+            let (database, other) = (first.server.database, second.server.database);
+            first.server.start_time_us != second.server.start_time_us
+                && (self.config.lag_query.is_none()
+                    || (database.system_identifier == other.system_identifier && database != other))
+        });
+        if let Some((first, second)) = conflict {
             bail!(
-                "{} and {} are two primaries, so either can be out of date; stop one, remove it from connection, or set lag_query",
+                "{} and {} are two primaries, so either can be out of date; stop one or remove it from connection, or if they replicate logically, set lag_query",
                 self.hosts.get_label(first.index),
                 self.hosts.get_label(second.index)
             );

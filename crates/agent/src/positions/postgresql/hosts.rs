@@ -69,6 +69,8 @@ impl Target {
 
 struct Host {
     label: String,
+    /// The name and the port, which can be part of a password unless a server answers there.
+    address: String,
     pool: Pool,
     connector: Arc<Connector>,
     /// The database to which the address now leads, and the creation time of the first connection to it.
@@ -78,7 +80,7 @@ struct Host {
 
 impl Host {
     fn new(
-        address: &HostAddress,
+        (index, address): &(usize, HostAddress),
         mut config: Config,
         tls: &TlsOptions,
         has_lag_query: bool,
@@ -100,7 +102,8 @@ impl Host {
             .create_timeout(Some(CONNECT_TIMEOUT))
             .build()?;
         Ok(Self {
-            label: format!("{}:{}", address.name, address.port),
+            label: address.build_label(*index),
+            address: format!("{}:{}", address.name, address.port),
             pool,
             connector: Arc::new(Connector {
                 config,
@@ -170,7 +173,7 @@ pub struct Hosts {
 impl Hosts {
     pub fn new(settings: &PostgresqlConfig, base_directory: &Path) -> Result<Self> {
         let mut options = ConnectionOptions::parse(settings.connection.expose())?;
-        let mut addresses = options.take_hosts()?;
+        let mut addresses = Vec::from_iter(options.take_hosts()?.into_iter().enumerate());
         let orders = [("disable", false), ("random", true)];
         if options.take_choice("load_balance_hosts", &orders)? == Some(true) {
             addresses.shuffle(&mut rand::rng());
@@ -197,6 +200,10 @@ impl Hosts {
 
     pub fn get_label(&self, index: usize) -> &str {
         &self.hosts[index].label
+    }
+
+    pub fn get_address(&self, index: usize) -> &str {
+        &self.hosts[index].address
     }
 
     pub fn is_preferred(&self, state: ServerState) -> bool {

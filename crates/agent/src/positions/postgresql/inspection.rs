@@ -1,6 +1,9 @@
 //! Finds what the probes' amounts cannot show, in the query's plans and in the relations that it locks.
 
 mod branches;
+mod definitions;
+mod number_text;
+mod reductions;
 
 use std::{collections::BTreeSet, sync::LazyLock};
 
@@ -8,10 +11,16 @@ use anyhow::{Context, Result, bail, ensure};
 use futures::future::try_join_all;
 use regex::Regex;
 use serde::Deserialize;
-use tokio_postgres::types::Type;
 
-use self::branches::check_branches;
-use super::{probe::Probes, query::ValidatedQuery, transaction::Transaction};
+use self::{
+    branches::check_branches, definitions::Definitions, number_text::NumberTexts,
+    reductions::Reductions,
+};
+use super::{
+    probe::Probes,
+    query::{PlanKind, ValidatedQuery},
+    transaction::Transaction,
+};
 use crate::config::PostgresqlConfig;
 
 /// Lists the relations that this transaction has read, also in functions, and all of their partitions.
@@ -34,25 +43,15 @@ const RELATIONS_QUERY: &str = "
             ARRAY(
                 SELECT quote_ident(attname) FROM pg_attribute WHERE attrelid = relation
                     AND atttypid IN (SELECT unnest(ARRAY[pg_type.oid, typarray]) FROM pg_type WHERE typcategory = 'N')
-            ) AS number_columns
+            ) AS number_columns,
+            ARRAY(
+                SELECT quote_ident(attname) FROM pg_attribute WHERE attrelid = relation
+                    AND atttypid IN (SELECT oid FROM pg_type WHERE typcategory = 'D')
+            ) AS time_columns
         FROM tree JOIN pg_class ON pg_class.oid = relation
             JOIN pg_namespace ON pg_namespace.oid = relnamespace
         WHERE relkind IN ('r', 'p', 'm', 'f') ORDER BY relation, depth DESC
     ) AS relations";
-
-/// Lists those of the functions `$1` that can read the bank's tables, and those of `$1` and `$2` whose
-/// source names one of the locked tables `$3`. The server does not enforce `IMMUTABLE`.
-const FUNCTIONS_QUERY: &str = "
-    SELECT proname::text FROM pg_proc JOIN pg_language ON pg_language.oid = prolang
-    WHERE proname = ANY($1 || $2) AND pronamespace <> 'pg_catalog'::regnamespace AND (
-        proname = ANY($1) AND (proretset OR (provolatile <> 'i' AND lanname NOT IN ('c', 'internal')))
-        OR regexp_split_to_array(lower(prosrc), '[^[:alnum:]_]+') && lower($3::text)::text[]
-    )";
-
-/// Makes the planner filter each branch of a join's input, wherever an index allows it.
-const NESTED_LOOP_SETTINGS: &str = "
-    SET LOCAL enable_hashjoin = off; SET LOCAL enable_mergejoin = off; SET LOCAL enable_material = off;
-    SET LOCAL enable_seqscan = off; SET LOCAL jit = off";
 
 /// A function's name, with or without quotes.
 static FUNCTION_CALL: LazyLock<Regex> =
@@ -70,12 +69,14 @@ static COLUMN: LazyLock<Regex> = LazyLock::new(|| {
 
 /// A constant of a string type in a plan's expression.
 static TEXT_CONSTANT: LazyLock<Regex> = LazyLock::new(|| {
-    Regex::new(r"'([^']*)'::(?:text|citext|character|bpchar)").expect("the pattern is valid")
+    Regex::new(r"'((?:[^']|'')*)'::(?:text|citext|character|bpchar)").expect("the pattern is valid")
 });
 
-/// The name of a column that a plan's expression casts to a string type.
-static TEXT_CAST: LazyLock<Regex> = LazyLock::new(|| {
-    Regex::new(r#"\.("[^"]*"|\w+)\)::(?:text|character|bpchar)"#).expect("the pattern is valid")
+/// A quoted constant, a number, or a name with its qualifiers and the parenthesis of a call.
+static EXPRESSION_TOKEN: LazyLock<Regex> = LazyLock::new(|| {
+    let pattern =
+        r#"(?x) '(?:[^']|'')*' | (?:::|\w+Plan\ )? (?:"[^"]*"|[\w$]+) (?:\.(?:"[^"]*"|\w+))* \(?"#;
+    Regex::new(pattern).expect("the pattern is valid")
 });
 
 #[derive(Deserialize)]
@@ -95,6 +96,8 @@ struct Relation {
     can_hide_rows: bool,
     /// The columns of a numeric type or an array of one, quoted as in a plan.
     number_columns: BTreeSet<String>,
+    /// The same for dates and times.
+    time_columns: BTreeSet<String>,
 }
 
 #[derive(Default, Deserialize)]
@@ -108,11 +111,21 @@ struct PlanNode {
     #[serde(rename = "Join Type", alias = "Command")]
     operation: String,
     schema: String,
+    alias: String,
     #[serde(rename = "Relation Name", alias = "Function Name", alias = "CTE Name")]
     source_name: Option<String>,
     /// The mean of all runs of this node, which is rounded.
     #[serde(rename = "Actual Rows")]
     row_count: f64,
+    #[serde(rename = "Actual Loops")]
+    loop_count: f64,
+    /// The blocks that all runs of a bitmap scan have read.
+    #[serde(rename = "Exact Heap Blocks")]
+    exact_block_count: Option<u64>,
+    #[serde(rename = "Lossy Heap Blocks")]
+    lossy_block_count: u64,
+    #[serde(rename = "Plan Rows")]
+    estimated_row_count: f64,
     #[serde(rename = "Subplan Name")]
     subplan_name: String,
     #[serde(rename = "Function Call", alias = "Table Function Call")]
@@ -127,6 +140,12 @@ struct PlanNode {
     index_condition: String,
     #[serde(rename = "Hash Cond", alias = "Merge Cond", alias = "One-Time Filter")]
     other_condition: String,
+    /// The statement that a foreign server runs.
+    #[serde(rename = "Remote SQL")]
+    remote_sql: String,
+    /// Describes a join or an aggregate that a foreign server computes.
+    #[serde(rename = "Relations")]
+    remote_relations: String,
     plans: Vec<PlanNode>,
 }
 
@@ -171,7 +190,7 @@ impl PlanNode {
             .chain(scanned)
     }
 
-    fn list_condition_functions(&self) -> impl Iterator<Item = &str> {
+    fn list_conditions(&self) -> impl Iterator<Item = &str> {
         [
             &self.filter,
             &self.join_filter,
@@ -179,7 +198,27 @@ impl PlanNode {
             &self.other_condition,
         ]
         .into_iter()
-        .flat_map(|condition| list_calls(condition))
+        .map(String::as_str)
+    }
+
+    fn list_condition_functions(&self) -> impl Iterator<Item = &str> {
+        self.list_conditions().flat_map(list_calls)
+    }
+
+    /// `alias` is quoted as in an expression.
+    fn has_alias(&self, alias: &str) -> bool {
+        self.alias == alias.trim_matches('"')
+    }
+
+    /// Returns whether this node can scan a partition of the table `alias`.
+    fn has_parent_alias(&self, alias: &str) -> bool {
+        let remove_suffix = |alias: &'_ str| {
+            let name = alias
+                .trim_matches('"')
+                .trim_end_matches(|c: char| c.is_ascii_digit());
+            name.trim_end_matches('_').to_owned()
+        };
+        remove_suffix(&self.alias) == remove_suffix(alias)
     }
 
     fn is_with_query(&self) -> bool {
@@ -198,33 +237,6 @@ impl PlanNode {
             .filter_map(|captures| {
                 is_id(captures.get(2)?.as_str()).then_some(captures.get(1)?.as_str())
             })
-            .collect()
-    }
-
-    /// Returns the columns that this subtree casts to text in a condition that has `borrower_id`, or
-    /// from which it computes a text to compare with it. The query may have removed the ID's punctuation or prefix.
-    fn list_cast_columns(&self, borrower_id: &str) -> Vec<&str> {
-        let get_digits = |text: &str| text.replace(|c: char| !c.is_ascii_digit(), "");
-        let id_digits = get_digits(borrower_id);
-        let has_id = |condition: &str| {
-            TEXT_CONSTANT.captures_iter(condition).any(|captures| {
-                &captures[1] == borrower_id
-                    || (!id_digits.is_empty() && get_digits(&captures[1]) == id_digits)
-            })
-        };
-        let conditions = (self.list_nodes().into_iter())
-            .flat_map(|node| [&node.filter, &node.join_filter, &node.index_condition])
-            .filter(|condition| has_id(condition));
-        let operands = (conditions
-            .clone()
-            .flat_map(|condition| condition.split(" AND ")))
-        .flat_map(|term| term.split(" OR "))
-        .filter(|comparison| has_id(comparison))
-        .flat_map(|comparison| COLUMN.captures_iter(comparison))
-        .filter_map(|captures| Some(captures.get(1)?.as_str().split_once('.')?.1));
-        (conditions.flat_map(|condition| TEXT_CAST.captures_iter(condition)))
-            .map(|captures| captures.extract::<1>().1[0])
-            .chain(operands)
             .collect()
     }
 
@@ -247,9 +259,9 @@ impl PlanNode {
                 .filter(|output| !id_columns.contains(output.as_str()))
                 .count()
         };
-        // A single output is a loan's ID, from which functions can compute the amounts.
+        // A single output can be a loan's ID, from which functions compute the amounts.
         if is_merging
-            && count_outputs(self) > 1
+            && (!has_loan_id || count_outputs(self) > 1)
             && !columns.is_disjoint(amount_columns)
             && (!has_loan_id || columns.is_subset(amount_columns))
         {
@@ -292,20 +304,85 @@ impl PlanNode {
         !matches!(&*self.parent_relationship, "SubPlan" | "InitPlan")
     }
 
+    /// Returns the table or function that this node scans. A partition counts as its table.
+    fn get_source<'a>(&'a self, relations: &'a [Relation]) -> Option<&'a str> {
+        let name = self.source_name.as_ref()?;
+        let relation = (relations.iter())
+            .find(|relation| relation.schema == self.schema && relation.name == *name);
+        Some(relation.map_or(name, |relation| &relation.root))
+    }
+
     /// Returns the tables and functions that this subtree scans, apart from those in its expressions.
-    /// A partition counts as its table.
     fn list_sources<'a>(&'a self, relations: &'a [Relation]) -> BTreeSet<&'a str> {
-        let source = self.source_name.as_ref().map(|name| {
-            let relation = (relations.iter())
-                .find(|relation| relation.schema == self.schema && relation.name == *name);
-            relation.map_or(name, |relation| &relation.root).as_str()
-        });
         (self.plans.iter())
             .filter(|node| node.is_input())
             .flat_map(|node| node.list_sources(relations))
-            .chain(source)
+            .chain(self.get_source(relations))
             .collect()
     }
+}
+
+/// Returns whether a constant of `expression` is `borrower_id`. The query may have changed its
+/// punctuation, prefix or leading zeros.
+fn has_id_constant(expression: &str, borrower_id: &str) -> bool {
+    let get_number = |text: &str| {
+        let digits = text.replace(|c: char| !c.is_ascii_digit(), "");
+        digits.trim_start_matches('0').to_owned()
+    };
+    let id_number = get_number(borrower_id);
+    list_constants(expression).any(|constant| {
+        constant == borrower_id || (!id_number.is_empty() && get_number(constant) == id_number)
+    })
+}
+
+/// Returns the numbers of `expression`, and its other constants without their quotes.
+fn list_constants(expression: &str) -> impl Iterator<Item = &str> {
+    (EXPRESSION_TOKEN
+        .find_iter(expression)
+        .map(|token| token.as_str()))
+    .filter(|token| token.starts_with(|c: char| c == '\'' || c.is_ascii_digit()))
+    .map(|constant| constant.trim_matches('\''))
+}
+
+/// Returns the operands of the `AND` and `OR` operators of a plan's `condition`, without their parentheses.
+fn split_comparisons(condition: &str) -> Vec<&str> {
+    let (mut depth, mut quote, mut start, mut operands) = (0, None, 0, Vec::new());
+    let mut is_enclosed = condition.starts_with('(');
+    for (index, character) in condition.char_indices() {
+        is_enclosed &= index == 0 || depth > 0;
+        match (quote, character) {
+            (Some(_), _) => quote = quote.filter(|&quote| quote != character),
+            (None, '\'' | '"') => quote = Some(character),
+            (None, '(') => depth += 1,
+            (None, ')') => depth -= 1,
+            (None, ' ') if depth == 0 && index >= start => {
+                let is_next = |operator: &&str| condition[index..].starts_with(operator);
+                if let Some(operator) = [" AND ", " OR "].into_iter().find(is_next) {
+                    operands.push(&condition[start..index]);
+                    start = index + operator.len();
+                }
+            }
+            _ => {}
+        }
+    }
+    match condition.strip_suffix(')').filter(|_| is_enclosed) {
+        Some(text) => split_comparisons(&text[1..]),
+        None if operands.is_empty() => vec![condition],
+        None => (operands.into_iter().chain([&condition[start..]]))
+            .flat_map(split_comparisons)
+            .collect(),
+    }
+}
+
+fn list_expression_columns(expression: &str) -> impl Iterator<Item = &str> {
+    (EXPRESSION_TOKEN
+        .find_iter(expression)
+        .map(|token| token.as_str()))
+    .filter(|token| {
+        COLUMN
+            .find(token)
+            .is_some_and(|column| column.as_str() == *token)
+    })
 }
 
 fn list_calls(expression: &str) -> impl Iterator<Item = &str> {
@@ -313,11 +390,9 @@ fn list_calls(expression: &str) -> impl Iterator<Item = &str> {
 }
 
 fn list_columns(expressions: &[String]) -> BTreeSet<&str> {
-    (expressions
-        .iter()
-        .flat_map(|text| COLUMN.captures_iter(text)))
-    .filter_map(|captures| Some(captures.get(1)?.as_str()))
-    .collect()
+    (expressions.iter())
+        .flat_map(|text| list_expression_columns(text))
+        .collect()
 }
 
 /// What lookups must know about an accepted query.
@@ -348,6 +423,17 @@ impl QueryProperties {
     }
 }
 
+async fn fetch_plan(
+    transaction: &Transaction,
+    query: &ValidatedQuery,
+    borrower_id: &str,
+    kind: PlanKind,
+) -> Result<PlanNode> {
+    let plan = query.fetch_plan(transaction, borrower_id, kind).await?;
+    // A parser's error could quote a plan, which has the probe's ID.
+    (PlanNode::deserialize(&plan[0]["Plan"]).ok()).context("cannot parse the output of EXPLAIN")
+}
+
 async fn fetch_plans(
     transaction: &Transaction,
     query: &ValidatedQuery,
@@ -355,32 +441,14 @@ async fn fetch_plans(
 ) -> Result<Vec<PlanNode>> {
     let mut requests = Vec::new();
     for borrower_id in probes.list_ids() {
-        requests.push(query.fetch_plan(transaction, borrower_id));
+        requests.push(fetch_plan(
+            transaction,
+            query,
+            borrower_id,
+            PlanKind::Executed,
+        ));
     }
-    // A parser's error could quote a plan, which has the probe's ID.
-    (try_join_all(requests).await?.iter())
-        .map(|plan| PlanNode::deserialize(&plan[0]["Plan"]).ok())
-        .collect::<Option<_>>()
-        .context("cannot parse the output of EXPLAIN")
-}
-
-/// Returns the name of a relation or a function whose own query `plans` do not show.
-async fn find_opaque_source(
-    transaction: &Transaction,
-    plans: &[PlanNode],
-    relations: &[Relation],
-) -> Result<Option<String>> {
-    if let Some(relation) = relations.iter().find(|relation| relation.is_opaque) {
-        return Ok(Some(relation.name.clone()));
-    }
-    let nodes = plans.iter().flat_map(PlanNode::list_nodes);
-    let names = Vec::from_iter(nodes.clone().flat_map(PlanNode::list_functions));
-    let condition_names = Vec::from_iter(nodes.flat_map(PlanNode::list_condition_functions));
-    let table_names = Vec::from_iter(relations.iter().map(|relation| relation.name.as_str()));
-    let parameters = [names, condition_names, table_names].map(|names| (names, Type::NAME_ARRAY));
-    let rows = (transaction.run_statement(FUNCTIONS_QUERY, &parameters)).await;
-    let rows = rows.context("cannot list the functions of the query")?;
-    Ok(rows.first().map(|row| row.try_get(0)).transpose()?)
+    try_join_all(requests).await
 }
 
 /// Fails if `query` can miss debt although it finds that of the probes.
@@ -395,11 +463,16 @@ pub async fn inspect_query(
     let row = row.context("cannot list the tables of the query")?;
     let relations: Vec<Relation> = serde_json::from_str(row.get(0).unwrap_or("[]"))?;
 
-    let mut outputs = (plans.iter().flat_map(PlanNode::list_nodes)).flat_map(|node| &node.output);
+    let definitions = Definitions::fetch(transaction, &config.query, &plans).await?;
+
+    let has_sum = (plans.iter().flat_map(PlanNode::list_nodes))
+        .flat_map(|node| node.output.iter().chain([&node.filter]))
+        .any(|expression| SUM_CALL.is_match(expression));
     ensure!(
-        config.allow_sum_within_loan || !outputs.any(|output| SUM_CALL.is_match(output)),
+        config.allow_sum_within_loan || !has_sum,
         "the query has a SUM, which lets a credit balance offset debt and skips NULL amounts; return one row for each loan, and if a SUM only adds up the entries of one loan, set allow_sum_within_loan = true"
     );
+    let mut compares_number_as_text = false;
     for (plan, borrower_id) in plans.iter().zip(probes.list_ids()) {
         let id_columns = plan.list_id_columns(borrower_id);
         let mut roots = plan.list_nodes();
@@ -416,12 +489,24 @@ pub async fn inspect_query(
             config.allow_distinct_by_loan || !has_merge,
             "the query has a DISTINCT, a GROUP BY or a UNION, EXCEPT or INTERSECT without ALL, which can count two loans as one; remove it, or if its columns include the loan's ID, set allow_distinct_by_loan = true"
         );
+        let (relations, definitions) = (&*relations, &definitions);
+        let reductions = Reductions {
+            plan,
+            borrower_id,
+            relations,
+            definitions,
+            config,
+        };
+        reductions.check_plan()?;
+        let number_texts = NumberTexts {
+            plan,
+            borrower_id,
+            relations,
+            definitions,
+        };
+        compares_number_as_text |= number_texts.check_plan(transaction, query).await?;
     }
-    // The planner reads a small table whole, which must not decide whether a query is accepted.
-    if check_branches(&plans, &relations).is_err() {
-        transaction.run_commands(NESTED_LOOP_SETTINGS).await?;
-        check_branches(&fetch_plans(transaction, query, probes).await?, &relations)?;
-    }
+    check_branches(transaction, query, probes, &plans, &relations, &definitions).await?;
     let planned = BTreeSet::from_iter(
         (plans.iter().flat_map(PlanNode::list_nodes))
             .flat_map(|node| node.list_sources(&relations)),
@@ -438,8 +523,10 @@ pub async fn inspect_query(
             "a function reads {name}, which has row-level security, and a function has SET row_security = on; remove that clause, or give the role BYPASSRLS"
         );
     }
+    let opaque_relation = relations.iter().find(|relation| relation.is_opaque);
     if !config.allow_opaque_sources
-        && let Some(name) = find_opaque_source(transaction, &plans, &relations).await?
+        && let Some(name) = (opaque_relation.map(|relation| &*relation.name))
+            .or_else(|| definitions.find_opaque_function(&plans))
     {
         bail!(
             "{name} is a function or a foreign table, or a materialized view, whose query cannot be checked; read the tables directly or through a view, or set allow_opaque_sources = true if it is current, sums or merges no loans, has a probe in each UNION branch, and hides no rows"
@@ -447,9 +534,7 @@ pub async fn inspect_query(
     }
     Ok(QueryProperties {
         reads_foreign_table: relations.iter().any(|relation| relation.is_foreign),
-        compares_number_as_text: (plans.iter().zip(probes.list_ids()))
-            .flat_map(|(plan, borrower_id)| plan.list_cast_columns(borrower_id))
-            .any(|name| (relations.iter()).any(|relation| relation.number_columns.contains(name))),
+        compares_number_as_text,
         parent_oids: Vec::from_iter(relations.iter().filter_map(|relation| relation.parent_oid)),
     })
 }

@@ -184,6 +184,28 @@ fn split_query(mut query: &str) -> Vec<String> {
     segments
 }
 
+/// Returns `source` with a space for each comment.
+pub fn remove_comments(mut source: &str) -> String {
+    let mut text = String::new();
+    while let Some(token) = TOKEN.find(source) {
+        text += &source[..token.start()];
+        source = &source[token.end()..];
+        let length = match token.as_str() {
+            "/*" => find_comment_end(source),
+            tag if tag.starts_with('$') && tag.ends_with('$') => {
+                source.find(tag).map_or(0, |index| index + tag.len())
+            }
+            _ => 0,
+        };
+        match token.as_str().starts_with(['-', '/']) {
+            true => text.push(' '),
+            false => text.extend([token.as_str(), &source[..length]]),
+        }
+        source = &source[length..];
+    }
+    text + source
+}
+
 /// Returns whether `text` has only whitespace, semicolons and comments.
 fn is_empty_statement(mut text: &str) -> bool {
     loop {

@@ -10,6 +10,8 @@ use crate::config::AmountUnit;
 use crate::positions::{AMOUNT_COLUMNS, Position};
 
 const MAX_ROW_COUNT: usize = 10_000;
+/// The `LIMIT` that the agent puts around the query.
+pub const ROW_LIMIT: usize = MAX_ROW_COUNT + 1;
 
 /// Why the rows of a borrower give no position.
 #[derive(Debug, thiserror::Error)]
@@ -20,6 +22,15 @@ pub enum RowError {
     Null(&'static str),
     #[error("column {0}: the amount is not an integer number of cents")]
     NotAnInteger(&'static str),
+}
+
+#[derive(Clone, Copy)]
+pub enum PlanKind {
+    /// Runs the query, and has the row count of each node.
+    Executed,
+    Estimated,
+    /// Does not depend on the ID, so the planner removes no `UNION` branch for it.
+    Generic,
 }
 
 /// The bank's query, after the server has shown that it depends on `$1` and has the columns.
@@ -80,14 +91,22 @@ impl ValidatedQuery {
         Ok(row_sets)
     }
 
-    /// Runs the query for `borrower_id`, and returns its plan with the row count of each node.
+    /// Returns the plan for `borrower_id`.
     pub async fn fetch_plan(
         &self,
         transaction: &Transaction,
         borrower_id: &str,
+        kind: PlanKind,
     ) -> Result<serde_json::Value> {
-        let prefix = "EXPLAIN (ANALYZE, VERBOSE, TIMING false, FORMAT JSON) ";
-        let rows = (self.run_statement(transaction, prefix, &[&[Some(borrower_id)]])).await?;
+        let (options, id_count) = match kind {
+            PlanKind::Executed => ("ANALYZE, TIMING false,", 1),
+            PlanKind::Estimated => ("", 1),
+            // Several IDs share one plan.
+            PlanKind::Generic => ("", 2),
+        };
+        let prefix = format!("EXPLAIN ({options} VERBOSE, FORMAT JSON) ");
+        let ids = [Some(borrower_id); 2];
+        let rows = (self.run_statement(transaction, &prefix, &[&ids[..id_count]])).await?;
         Ok((rows.first().context("the server returned no plan")?).try_get(0)?)
     }
 
@@ -98,7 +117,7 @@ impl ValidatedQuery {
         prefix: &str,
         id_groups: &[&[Option<&str>]],
     ) -> Result<Vec<Row>, QueryError> {
-        let (columns, limit) = (&self.columns, MAX_ROW_COUNT + 1);
+        let (columns, limit) = (&self.columns, ROW_LIMIT);
         let (mut branches, mut parameters) = (Vec::new(), Vec::new());
         let mut first_index = 0;
         for &ids in id_groups {

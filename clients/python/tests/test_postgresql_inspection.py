@@ -1,0 +1,330 @@
+"""Queries that find the probe's debt, but can drop that of another borrower."""
+
+import tomllib
+from collections.abc import Callable, Iterator
+from typing import Any
+
+import pytest
+import tomli_w
+from postgresql import (
+    COLUMNS,
+    PROBE,
+    Server,
+    Source,
+    build_positions,
+    build_query,
+    create_foreign_table,
+    run_bulwark,
+)
+from support import wait_until
+
+QueryCheck = Callable[..., str]
+DROPS_LOANS = "keeps only some of a borrower's rows"
+USABLE = ": usable"
+# `history` has two snapshots of `book`. The debtor's loans are too large only together.
+SCHEMA = """
+    CREATE TABLE book (id, customer_id, borrower, opened, balance, payment) AS
+    VALUES (1, 1, 'probe'::varchar, date '2020-01-01', 5000000, 60000),
+        (2, 2, 'indebted', '2020-01-01', 20000000, 1),
+        (3, 2, 'indebted', '2021-01-01', 20000001, 1);
+    CREATE TABLE customers AS SELECT DISTINCT customer_id id, borrower ssn FROM book;
+    CREATE TABLE history (LIKE book, batch int, as_of date) PARTITION BY RANGE (batch);
+    CREATE TABLE history_old PARTITION OF history FOR VALUES FROM (0) TO (2);
+    CREATE TABLE history_new PARTITION OF history DEFAULT;
+    INSERT INTO history SELECT book.*, n, date '2024-01-01' + n FROM book, generate_series(1, 2) n;
+    CREATE TABLE batches AS SELECT DISTINCT batch, as_of, 'done'::text status, 1 rate FROM history;
+    CREATE VIEW first_loan AS SELECT * FROM book LIMIT 1000;
+    CREATE INDEX ON book (borrower, balance); CREATE INDEX ON book (customer_id, id);
+    CREATE INDEX ON history (id, as_of); CREATE INDEX ON history (as_of);
+    CREATE INDEX ON history (borrower, as_of);
+    CREATE VIEW debts AS TABLE book;
+    CREATE FUNCTION sum_debt(id text) RETURNS numeric IMMUTABLE LANGUAGE plpgsql
+        AS 'BEGIN RETURN (SELECT sum(balance) FROM public.Debts WHERE borrower = $1); END'
+"""
+# With the second, the planner turns `max()` into a `LIMIT`, and joins by nested loops.
+PLANNER_OPTIONS = ["", "-c enable_seqscan=off -c enable_hashjoin=off -c enable_hashagg=off"]
+
+
+def build_aggregate(name: str) -> str:
+    return COLUMNS.replace("balance ", f"coalesce({name}balance), 0) ").replace(
+        "payment ", f"coalesce({name}payment), 0) "
+    )
+
+
+def filter_history(condition: str) -> str:
+    return build_query("history h", f"borrower = $1 AND {condition}")
+
+
+@pytest.fixture(scope="module")
+def tables(server: Server) -> None:
+    server.run_sql(SCHEMA)
+    create_foreign_table(server, "book")
+
+
+@pytest.fixture(scope="module")
+def check_query(server: Server, source: Source, tables: None) -> Iterator[QueryCheck]:
+    """Returns the output of `book check-database`, which needs no restart of an agent."""
+    config_file = source.contributor.config_file.with_name("inspected.toml")
+
+    def run_check(query: str, planner_options: str = "", **settings: Any) -> str:
+        connection = server.build_connection(options=f"options='-c jit=off {planner_options}'")
+        config = tomllib.loads(source.contributor.config_file.read_text())
+        config["agent"]["positions"] = build_positions(connection, query, **settings)
+        config_file.write_text(tomli_w.dumps(config))
+        result = run_bulwark("book", "check-database", "--config", config_file)
+        return result.stdout + result.stderr
+
+    yield run_check
+    config_file.unlink(missing_ok=True)
+
+
+@pytest.mark.usefixtures("tables")
+@pytest.mark.parametrize(
+    "query",
+    [build_query("book") + " LIMIT 1", build_query("book", columns=build_aggregate("max("))],
+)
+def test_query_that_keeps_one_loan_approves_no_debtor(
+    server: Server, source: Source, query: str
+) -> None:
+    with source.start_agent(server.build_connection(), query):
+        wait_until(lambda: "not been checked" not in source.get_readiness(), "a check has ended")
+        assert source.get_outcome() == "refused"
+        source.assert_unavailable(DROPS_LOANS)
+
+
+@pytest.mark.parametrize(
+    "query",
+    [
+        build_query("book") + " ORDER BY opened DESC FETCH FIRST 5 ROWS WITH TIES",
+        build_query("book", columns=build_aggregate("max(")),
+        build_query("book", columns=build_aggregate("avg(")),
+        build_query("book", columns=build_aggregate("sum(DISTINCT ")),
+        build_query("book", "md5(borrower) = md5($1) LIMIT 1"),
+        build_query("book", "hashtext(borrower) = hashtext($1) LIMIT 1"),
+        build_query("book", "borrower = ANY (ARRAY[$1]) LIMIT 1"),
+        "SELECT coalesce(max(balance) FILTER (WHERE borrower = $1), 0) balance_cents, 0 "
+        "variable_rate_balance_cents, 60000 * count($1) / 3 monthly_payment_cents FROM book",
+        build_query("first_loan"),
+        build_query("book TABLESAMPLE BERNOULLI (99.99) REPEATABLE (1)"),
+        build_query("foreign_book") + " LIMIT 1",
+        build_query("foreign_book", columns=build_aggregate("max(")),
+        f"WITH rows AS MATERIALIZED ({build_query('book')}) TABLE rows LIMIT 1",
+        f"WITH rows AS MATERIALIZED ({build_query('book')} LIMIT 1) TABLE rows",
+        f"{build_query('book')} UNION ALL ({build_query('loans')} LIMIT 1)",
+        f"SELECT 0 balance_cents, 0 variable_rate_balance_cents, 0 monthly_payment_cents "
+        f"UNION ALL {build_query('book')} ORDER BY 1 DESC LIMIT 1",
+        build_query("book", "customer_id = (SELECT id FROM customers WHERE ssn = $1) LIMIT 1"),
+        build_query(
+            "customers, LATERAL (SELECT * FROM book WHERE borrower = ssn LIMIT 1) AS one",
+            "ssn = $1",
+        ),
+        build_query(
+            "(SELECT borrower, max(balance) balance, max(payment) payment, count(*) "
+            "FROM book GROUP BY borrower) AS largest"
+        ),
+        "SELECT coalesce((SELECT max(balance) FROM book WHERE borrower = $1), 0) balance_cents, "
+        "0 variable_rate_balance_cents, 60000 monthly_payment_cents WHERE $1 IS NOT NULL",
+    ],
+)
+def test_no_setting_accepts_a_query_that_drops_loans(check_query: QueryCheck, query: str) -> None:
+    names = ["allow_sum_within_loan", "allow_distinct_by_loan", "allow_opaque_sources"]
+    for options in PLANNER_OPTIONS:
+        assert DROPS_LOANS in check_query(query, options, **dict.fromkeys(names, True))
+
+
+@pytest.mark.parametrize(
+    "query",
+    [
+        build_query("book", "customer_id = (SELECT id FROM customers WHERE ssn = $1 LIMIT 1)"),
+        build_query("book", "id = (SELECT max(id) FROM book WHERE borrower = $1)"),
+        build_query(
+            "book", "borrower = $1 AND id IN (SELECT max(id) FROM book GROUP BY customer_id)"
+        ),
+        build_query(
+            "book", "id IN (SELECT DISTINCT ON (borrower) id FROM book WHERE borrower = $1)"
+        ),
+        filter_history("as_of = (SELECT max(as_of) FROM history WHERE borrower = $1)"),
+        filter_history("as_of = (SELECT max(as_of) FROM history WHERE borrower = h.borrower)"),
+        build_query(
+            "(SELECT *, row_number() OVER (PARTITION BY id ORDER BY as_of DESC) n FROM history) h",
+            "borrower = $1 AND n = 1",
+        ),
+        build_query(
+            "(SELECT id, borrower FROM book) b, LATERAL (SELECT balance, payment FROM history "
+            "WHERE id = b.id ORDER BY as_of DESC LIMIT 1) AS latest"
+        ),
+        build_query("history", columns=build_aggregate("max(")) + " GROUP BY id",
+    ],
+)
+def test_selection_of_rows_needs_a_declaration(check_query: QueryCheck, query: str) -> None:
+    for options in PLANNER_OPTIONS:
+        assert "set allow_distinct_by_loan" in check_query(query, options)
+        assert USABLE in check_query(query, options, allow_distinct_by_loan=True)
+
+
+@pytest.mark.parametrize(
+    "query",
+    [
+        filter_history("as_of = (SELECT max(as_of) FROM history)"),
+        filter_history(
+            "as_of = (SELECT max(as_of) FROM batches WHERE status IN ('done', 'sent') "
+            "AND as_of BETWEEN '2020-01-01' AND now() - interval '12 hours' AND batch > 0)"
+        ),
+        filter_history("batch IN (SELECT max(batch) FROM batches WHERE status = 'done')"),
+        filter_history("batch = (SELECT batch FROM batches ORDER BY as_of DESC LIMIT 1)"),
+        filter_history("batch = (SELECT max(batch) FROM history JOIN batches USING (batch))"),
+        filter_history("as_of = (SELECT max(as_of) FROM history WHERE id = h.id)"),
+        filter_history("(id, as_of) IN (SELECT id, max(as_of) FROM history GROUP BY id)"),
+        filter_history("EXISTS (SELECT 1 FROM batches WHERE batch = h.batch LIMIT 1)"),
+        build_query("history JOIN (SELECT max(batch) batch FROM batches) b USING (batch)"),
+        build_query(
+            "history JOIN (SELECT id, max(as_of) as_of FROM history GROUP BY 1) l USING (id, as_of)"
+        ),
+        "WITH latest AS MATERIALIZED (SELECT max(as_of) FROM history) "
+        + filter_history("as_of = (TABLE latest)"),
+        build_query("book").replace(
+            "balance ", "balance * (SELECT rate FROM batches ORDER BY as_of DESC LIMIT 1) "
+        ),
+        build_query("book") + " ORDER BY opened OFFSET 0",
+    ],
+)
+def test_latest_snapshot_needs_no_declaration(check_query: QueryCheck, query: str) -> None:
+    for options in PLANNER_OPTIONS:
+        assert USABLE in check_query(query, options)
+
+
+def test_maximum_within_a_summed_loan_needs_one_declaration(check_query: QueryCheck) -> None:
+    columns = build_aggregate("sum(").replace("sum(payment", "max(payment")
+    query = build_query("history", columns=columns)
+    assert USABLE in check_query(f"{query} GROUP BY id", allow_sum_within_loan=True)
+    assert DROPS_LOANS in check_query(query, allow_sum_within_loan=True)
+
+
+def test_sum_in_a_having_clause_is_refused(check_query: QueryCheck) -> None:
+    subquery = "SELECT borrower FROM book GROUP BY borrower HAVING sum(balance) > 0"
+    query = build_query("book", f"borrower = $1 AND borrower IN ({subquery})")
+    assert "the query has a SUM" in check_query(query)
+
+
+@pytest.mark.parametrize(
+    ("definition", "is_opaque"),
+    [
+        ("STABLE RETURN (SELECT sum(balance) > 0 FROM book WHERE borrower = $1)", True),
+        (
+            "IMMUTABLE BEGIN ATOMIC SELECT sum(balance) > 0 FROM debts WHERE borrower = $1; END",
+            True,
+        ),
+        ("IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN sum_debt ($1) > 0; END'", True),
+        ("STABLE LANGUAGE sql AS 'SELECT count(*) > 0 FROM generate_series(1, 1), \"book\"'", True),
+        (
+            "STABLE LANGUAGE plpgsql AS $$ BEGIN EXECUTE 'TABLE bo' || 'ok'; RETURN true; END $$",
+            True,
+        ),
+        (
+            "IMMUTABLE LANGUAGE plpgsql AS $$ BEGIN -- the ID from book\n"
+            "RETURN book <> substring(book FROM 2) /* join book */; END $$",
+            False,
+        ),
+    ],
+)
+def test_function_in_a_condition_is_opaque_if_it_reads_a_relation(
+    server: Server, check_query: QueryCheck, definition: str, is_opaque: bool
+) -> None:
+    server.run_sql(f"""
+        CREATE OR REPLACE FUNCTION is_open(book text) RETURNS bool {definition};
+        CREATE OR REPLACE VIEW open_loans AS SELECT * FROM book WHERE is_open('probe')
+    """)
+    for query in [
+        build_query("book", "borrower = $1 AND is_open(borrower)"),
+        build_query("book", "borrower = $1 AND IS_OPEN($1)"),
+        build_query("open_loans"),
+    ]:
+        assert ("is a function" if is_opaque else USABLE) in check_query(query)
+
+
+def test_function_that_is_inlined_or_unused_is_not_opaque(
+    server: Server, check_query: QueryCheck
+) -> None:
+    server.run_sql("""
+        CREATE FUNCTION count_loans() RETURNS bigint STABLE RETURN (SELECT count(*) FROM book);
+        CREATE VIEW counted AS SELECT *, count_loans() FROM book;
+        CREATE FUNCTION list_loans(id text) RETURNS SETOF counted STABLE LANGUAGE sql
+            AS 'SELECT * FROM counted WHERE borrower = $1'
+    """)
+    assert USABLE in check_query(build_query("list_loans($1)"))
+
+
+@pytest.mark.parametrize("schema", ["reports", "public"])
+def test_unused_overload_of_a_built_in_function_is_not_opaque(
+    server: Server, check_query: QueryCheck, schema: str
+) -> None:
+    server.run_sql(f"""
+        CREATE SCHEMA IF NOT EXISTS {schema}; GRANT USAGE ON SCHEMA {schema} TO bulwark;
+        CREATE FUNCTION {schema}.round(float8, int) RETURNS numeric LANGUAGE plpgsql
+            AS 'BEGIN RETURN round($1::numeric, $2); END'
+    """)
+    query = build_query("book", columns=COLUMNS.replace("balance ", "round(balance * 1.0, 0) "))
+    assert USABLE in check_query(query)
+    query = query.replace("round(balance * 1.0", f"{schema}.round(balance::float8")
+    assert "round is a function" in check_query(query)
+
+
+def test_union_of_balances_alone_is_refused(check_query: QueryCheck) -> None:
+    branch = build_query("book", columns="balance")
+    columns = COLUMNS.replace("payment ", "balance / 50 ", 1)
+    query = f"SELECT {columns} FROM ({branch} UNION {branch}) AS debts"
+    assert "set allow_distinct_by_loan" in check_query(query)
+
+
+@pytest.mark.parametrize(
+    "branch",
+    [
+        build_query("holders LEFT JOIN cards USING (borrower)", columns=build_aggregate("(")),
+        build_query("cards", columns=build_aggregate("sum(")),
+        build_query("cards", "borrower = $1 AND $1 LIKE 'card%'"),
+    ],
+)
+def test_branch_needs_a_probe_with_debt_in_it(
+    server: Server, check_query: QueryCheck, branch: str
+) -> None:
+    server.run_sql("""
+        CREATE TABLE IF NOT EXISTS cards (borrower, balance, payment) AS
+            VALUES ('cardholder', 5000000, 60000);
+        CREATE TABLE IF NOT EXISTS holders (borrower) AS VALUES ('cardholder'), ('probe')
+    """)
+    query = f"{build_query('book')} UNION ALL {branch}"
+    assert "UNION branch that reads cards" in check_query(query, allow_sum_within_loan=True)
+    assert "reads cards" in check_query(f"{query} ORDER BY 1", allow_sum_within_loan=True)
+    probes = [PROBE, PROBE | {"borrower_id": "cardholder"}]
+    assert USABLE in check_query(query, allow_sum_within_loan=True, probes=probes)
+
+
+def test_branch_of_zeros_needs_no_debt(check_query: QueryCheck) -> None:
+    query = f"{build_query('book')} UNION ALL SELECT 0, 0, 0 FROM customers WHERE ssn = $1"
+    assert USABLE in check_query(query)
+    assert USABLE in check_query(f"{query} ORDER BY 1")
+
+
+@pytest.mark.parametrize(
+    "query",
+    [
+        build_query("accounts JOIN all_loans USING (id)"),
+        build_query("all_loans", "id IN (SELECT id FROM accounts WHERE borrower = $1)"),
+    ],
+)
+def test_probe_can_have_accounts_that_are_no_loans(
+    server: Server, check_query: QueryCheck, query: str
+) -> None:
+    server.run_sql("""
+        DROP TABLE IF EXISTS mortgages, leases, accounts CASCADE;
+        CREATE TABLE mortgages (id int PRIMARY KEY, balance int, payment int);
+        CREATE TABLE leases (LIKE mortgages INCLUDING ALL);
+        INSERT INTO mortgages SELECT n, 5000000, 60000 FROM generate_series(1, 2000) n;
+        INSERT INTO leases SELECT id + 2000, balance, payment FROM mortgages;
+        CREATE VIEW all_loans AS TABLE mortgages UNION ALL TABLE leases;
+        CREATE TABLE accounts (borrower, id) AS
+            VALUES ('probe', 1), ('probe', 9001), ('probe', 9002), ('lessee', 2001);
+        ANALYZE mortgages, leases, accounts
+    """)
+    assert "UNION branch that reads leases, or" in check_query(query)
+    assert USABLE in check_query(query, probes=[PROBE, PROBE | {"borrower_id": "lessee"}])

@@ -1,0 +1,289 @@
+//! Finds the comparisons of an ID with the text of a number, which has no leading zeros.
+
+use std::sync::LazyLock;
+
+use anyhow::{Result, bail, ensure};
+use regex::Regex;
+
+use super::{
+    super::{
+        query::{PlanKind, ValidatedQuery},
+        transaction::Transaction,
+    },
+    PlanNode, Relation, TEXT_CONSTANT,
+    definitions::Definitions,
+    fetch_plan, has_id_constant, list_constants, list_expression_columns, split_comparisons,
+};
+
+const REMEDY: &str = "compare both as numbers, or pad the number with lpad";
+
+/// The scans whose columns are not those of a table.
+const DERIVED_SCANS: [&str; 4] = ["CTE Scan", "Function Scan", "Subquery Scan", "Values Scan"];
+
+/// Matches a comparison by `=`, unless that tests the number that a search returns.
+static EQUALITY: LazyLock<Regex> =
+    LazyLock::new(|| Regex::new(r" = [^0-9]").expect("the pattern is valid"));
+
+/// The name of a column, or of the array of an `unnest`, that a plan's expression casts to a string type.
+static TEXT_CAST: LazyLock<Regex> = LazyLock::new(|| {
+    Regex::new(r#"(?:\.("[^"]*"|\w+)|unnest\(\w+\.("[^"]*"|\w+)\)+)\)::(?:text|character|bpchar)"#)
+        .expect("the pattern is valid")
+});
+
+/// The plan for one probe.
+pub(super) struct NumberTexts<'a> {
+    pub(super) plan: &'a PlanNode,
+    pub(super) borrower_id: &'a str,
+    pub(super) relations: &'a [Relation],
+    pub(super) definitions: &'a Definitions,
+}
+
+impl<'a> NumberTexts<'a> {
+    /// Returns whether an ID must also be looked up without its leading zeros. Fails if that would not
+    /// find its rows, or could find those of another.
+    pub(super) async fn check_plan(
+        &self,
+        transaction: &Transaction,
+        query: &ValidatedQuery,
+    ) -> Result<bool> {
+        self.check_joins()?;
+        let comparisons = self.list_id_comparisons();
+        ensure!(
+            comparisons
+                .iter()
+                .all(|comparison| EQUALITY.is_match(comparison)
+                    || has_padding(comparison)
+                    || !self.casts_number(comparison)),
+            "the query searches the text of a number for the ID, but that text has no leading zeros; {REMEDY}"
+        );
+        let mut equalities = comparisons;
+        equalities.retain(|comparison| EQUALITY.is_match(comparison));
+        let mut has_lost_zeros = false;
+        for equality in equalities {
+            has_lost_zeros |= !self.removes_zeros(transaction, query, equality).await?;
+        }
+        Ok(has_lost_zeros)
+    }
+
+    /// Returns whether the query itself removes the leading zeros of the ID in `equality`. Fails if it
+    /// does not, and selects other characters from a shorter ID, as `left($1, 9)` does.
+    async fn removes_zeros(
+        &self,
+        transaction: &Transaction,
+        query: &ValidatedQuery,
+        equality: &str,
+    ) -> Result<bool> {
+        let constant = (TEXT_CONSTANT.find_iter(equality))
+            .filter(|constant| has_id_constant(constant.as_str(), self.borrower_id))
+            .find_map(|constant| list_constants(constant.as_str()).next());
+        let (Some((prefix, number)), Some(expected), false) = (
+            shorten_number(self.borrower_id),
+            constant.and_then(shorten_number),
+            has_padding(equality),
+        ) else {
+            return Ok(false);
+        };
+        let expected = format!("{}{}", expected.0, expected.1);
+        let columns = Vec::from_iter(list_expression_columns(equality).map(get_column_name));
+        for zeros in ["0", ""] {
+            let borrower_id = format!("{prefix}{zeros}{number}");
+            let plan = fetch_plan(transaction, query, &borrower_id, PlanKind::Estimated).await?;
+            let is_expected = |comparison: &&str| {
+                list_constants(comparison).any(|constant| constant == expected)
+                    && (list_expression_columns(comparison).map(get_column_name))
+                        .eq(columns.iter().copied())
+            };
+            if list_comparisons(&plan).iter().any(is_expected) {
+                return Ok(!zeros.is_empty());
+            }
+        }
+        bail!(
+            "the query compares the text of a number, which has no leading zeros, with a part of the ID; {REMEDY}"
+        )
+    }
+
+    /// Returns the comparisons of a number's text with a value that can be computed from the ID.
+    fn list_id_comparisons(&self) -> Vec<&'a str> {
+        let nodes = self.plan.list_nodes();
+        let is_derived_text = |column: &str, comparison: &str| {
+            let alias = column.split('.').next().unwrap_or(column);
+            !self.is_number(column, comparison)
+                && (nodes.iter())
+                    .any(|node| node.has_alias(alias) && DERIVED_SCANS.contains(&&*node.node_type))
+        };
+        let mut comparisons = list_comparisons(self.plan);
+        comparisons.retain(|comparison| {
+            let has_computed_text = (TEXT_CONSTANT.find_iter(comparison))
+                .any(|constant| self.definitions.has_computed_constant(constant.as_str()));
+            let has_subquery_value = nodes.iter().any(|node| node.is_referenced_in(comparison))
+                || list_expression_columns(comparison)
+                    .any(|column| is_derived_text(column, comparison));
+            self.has_number(comparison)
+                && (self.has_id_text(comparison)
+                    || has_computed_text
+                    || (has_subquery_value
+                        && self.casts_number(comparison)
+                        && EQUALITY.is_match(comparison)))
+        });
+        comparisons
+    }
+
+    /// Fails if one row must have the ID both as text and as the text of a number. No spelling of an
+    /// ID with a leading zero finds such a row.
+    fn check_joins(&self) -> Result<()> {
+        ensure!(
+            !(self.plan.list_nodes().into_iter())
+                .any(|node| self.joins_by_constant(node) || self.joins_by_condition(node)),
+            "the query joins a text column of IDs with the text of a number, which has no leading zeros; {REMEDY}"
+        );
+        Ok(())
+    }
+
+    /// The planner replaces `a = b AND a = $1` with a comparison on each side of the join.
+    fn joins_by_constant(&self, node: &'a PlanNode) -> bool {
+        let inputs = Vec::from_iter(node.plans.iter().filter(|child| child.is_input()));
+        let has_comparison = |input: &'a PlanNode, has_number: bool| {
+            (input
+                .list_nodes()
+                .into_iter()
+                .flat_map(list_plain_comparisons))
+            .any(|comparison| {
+                self.has_id_text(comparison)
+                    && list_expression_columns(comparison).next().is_some()
+                    && self.has_number(comparison) == has_number
+            })
+        };
+        matches!(inputs[..], [outer, inner] if outer.parent_relationship == "Outer"
+        && [true, false].into_iter().any(|has_number| {
+            has_comparison(outer, has_number) && has_comparison(inner, !has_number)
+        }))
+    }
+
+    /// Returns whether `node` compares the text of a number with other text, and either one is the ID.
+    fn joins_by_condition(&self, node: &'a PlanNode) -> bool {
+        let nodes = self.plan.list_nodes();
+        let id_comparisons = (nodes.iter().flat_map(|node| node.list_conditions()))
+            .flat_map(split_comparisons)
+            .filter(|comparison| has_id_constant(comparison, self.borrower_id));
+        let id_columns = Vec::from_iter(id_comparisons.flat_map(list_expression_columns));
+        list_plain_comparisons(node).any(|comparison| {
+            let mut columns = Vec::from_iter(list_expression_columns(comparison));
+            for subquery in nodes
+                .iter()
+                .filter(|node| node.is_referenced_in(comparison))
+            {
+                columns.extend(
+                    subquery
+                        .get_output()
+                        .iter()
+                        .flat_map(|output| list_expression_columns(output)),
+                );
+            }
+            let is_number = |column: &&str| self.is_number(column, comparison);
+            // `ssn::bigint = number` compares numbers.
+            let converts_number = self.casts_number(comparison)
+                || comparison.contains("concat(")
+                || (comparison.contains("::text")
+                    && columns
+                        .iter()
+                        .any(|column| self.is_renamed_number(column, comparison)));
+            converts_number
+                && !self.has_id_text(comparison)
+                && columns.iter().any(is_number)
+                && !columns.iter().all(is_number)
+                && columns.iter().any(|column| id_columns.contains(column))
+        })
+    }
+
+    fn has_id_text(&self, expression: &str) -> bool {
+        (TEXT_CONSTANT.find_iter(expression))
+            .any(|constant| has_id_constant(constant.as_str(), self.borrower_id))
+    }
+
+    fn has_number(&self, comparison: &str) -> bool {
+        list_expression_columns(comparison).any(|column| self.is_number(column, comparison))
+    }
+
+    fn is_number(&self, column: &str, comparison: &str) -> bool {
+        self.has_number_name(column) || self.is_renamed_number(column, comparison)
+    }
+
+    fn has_number_name(&self, column: &str) -> bool {
+        let name = get_column_name(column);
+        (self.relations.iter()).any(|relation| relation.number_columns.contains(name))
+    }
+
+    fn casts_number(&self, expression: &str) -> bool {
+        (TEXT_CAST.captures_iter(expression))
+            .any(|captures| self.has_number_name(captures.extract::<1>().1[0]))
+    }
+
+    /// Returns whether `column` belongs to a function or a subquery that can have made it of a number.
+    /// A plan does not show which of a subquery's columns has which name. That matters little to an
+    /// equality, which finds no other borrower by a shorter ID, as a search in a list would.
+    fn is_renamed_number(&self, column: &str, comparison: &str) -> bool {
+        let (nodes, alias) = (
+            self.plan.list_nodes(),
+            column.split('.').next().unwrap_or(column),
+        );
+        let Some(scan) = nodes.iter().find(|node| node.has_alias(alias)) else {
+            return false;
+        };
+        let producer = match (&*scan.node_type, &scan.source_name) {
+            ("Subquery Scan", _) => scan.plans.iter().find(|child| child.is_input()),
+            ("CTE Scan", Some(name)) => (nodes.iter().copied())
+                .find(|node| node.subplan_name.strip_prefix("CTE ") == Some(name)),
+            _ => None,
+        };
+        let outputs = (producer.iter().flat_map(|producer| producer.list_nodes()))
+            .flat_map(|node| node.output.iter().chain([&node.function_call]));
+        let expressions = Vec::from_iter(outputs.chain([&scan.function_call]));
+        let inputs = Vec::from_iter(
+            expressions
+                .iter()
+                .flat_map(|text| list_expression_columns(text)),
+        );
+        let is_equality = EQUALITY.is_match(comparison);
+        let is_cast = comparison.contains(&format!("{column})::"));
+        let is_number = |input: &&str| self.has_number_name(input);
+        let is_unchanged = producer.is_some()
+            && inputs
+                .iter()
+                .any(|input| get_column_name(input) == get_column_name(column));
+        (is_equality && expressions.iter().any(|text| self.casts_number(text)))
+            || (is_cast
+                && !is_unchanged
+                && inputs.iter().any(is_number)
+                && (is_equality || inputs.iter().all(is_number)))
+    }
+}
+
+fn get_column_name(column: &str) -> &str {
+    column.split_once('.').map_or(column, |(_, name)| name)
+}
+
+/// Splits `id` before its first number, and removes that number's second digit, if the first is not zero.
+fn shorten_number(id: &str) -> Option<(&str, String)> {
+    let (prefix, number) = id.split_at(id.find(|c: char| c.is_ascii_digit())?);
+    let (index, _) = number.match_indices(|c: char| c.is_ascii_digit()).nth(1)?;
+    (!number.starts_with('0')).then(|| (prefix, [&number[..index], &number[index + 1..]].concat()))
+}
+
+fn list_comparisons(plan: &PlanNode) -> Vec<&str> {
+    (plan.list_nodes().into_iter())
+        .flat_map(PlanNode::list_conditions)
+        .flat_map(split_comparisons)
+        .collect()
+}
+
+/// Returns whether `comparison` has a constant with which `lpad`, `ltrim` or `to_char` adds or removes zeros.
+fn has_padding(comparison: &str) -> bool {
+    TEXT_CONSTANT.captures_iter(comparison).any(|captures| {
+        captures[1].contains('0') && !captures[1].contains(|c: char| c.is_ascii_digit() && c != '0')
+    })
+}
+
+fn list_plain_comparisons(node: &PlanNode) -> impl Iterator<Item = &str> {
+    (node.list_conditions().flat_map(split_comparisons))
+        .filter(|comparison| !has_padding(comparison))
+}
