@@ -1,14 +1,16 @@
-# Removing a stopped bank refuses other banks' checks
+# Removing a stopped bank refused other banks' checks
 
-**Open.** Found by an independent model tester, who stopped the bank's agent, and installed the removal at the replicas first.
+**Found by** an independent model tester, who stopped the bank's agent, and installed the removal at the replicas first.
 
-**Symptom.** An agent that lacks the revision answers 503 to the checks of up to 2 s: 16 to 34 of 160 in each of three runs.
+**Symptom.** An agent that lacked the revision answered 503 to the checks of up to 2 s: 16 to 34 of 160 in each of three runs.
 
-**Cause**, from reading the code. The check waits its whole collection time for the stopped bank, and the ledger then rejects its outdated list of banks.
-The second attempt in `Submission::save_job` needs a new directory, and the wait for that ends with the collection time, which has elapsed.
+**Cause.** The leader stops listing a removed bank as late, while the agent's directory has it for up to 2 s more. A check then waited its whole collection time for the bank,
+the ledger rejected its outdated list of banks, and no time was left for a second attempt.
 
-**Failed attempt.** Waiting for the directory until the job's deadline left 9 refusals in 480 checks, but 2 saved jobs expired, which is worse.
-The cause of those is unknown; three clusters shared four cores. A second attempt has at most a third of the timeout, so a better fix would end the
-collection once the shard's banks change.
+**Fix.** A consortium-wide check whose collection takes over 250 ms keeps the directory that recent, and starts its second attempt once a contributor is no member.
 
-**Test.** None. Two cluster tests with three banks and a `timeout_ms` of 9,000 did not trigger it. The runs above had four banks and the default timeout.
+**Failed attempt.** Waiting for the directory until the job's deadline left 9 refusals in 480 checks, but 2 saved jobs expired.
+
+**Test.** `a_check_stops_waiting_for_a_stopped_bank_that_the_replicas_remove` failed before. With 11 banks on real processes, 7 of 160 checks got 503 before the fix, and none in two runs after it.
+
+**Cost.** While collections are slow, an agent reads the directory up to four times a second, as under overload.

@@ -22,7 +22,7 @@ use bulwark_protocol::{
 use parking_lot::Mutex;
 use tokio::{
     sync::{Notify, watch},
-    time::{Instant, sleep_until, timeout, timeout_at},
+    time::{Instant, sleep, sleep_until, timeout, timeout_at},
 };
 
 use crate::{
@@ -239,6 +239,27 @@ impl Shard {
         self.request_refresh();
         let view = receiver.wait_for(|view| view.as_ref().is_some_and(|v| v.requested_at >= now));
         timeout_at(deadline, view).await.ok()?.ok()?.clone()
+    }
+
+    /// Waits until one of `banks` is no member, and keeps the directory recent meanwhile. The leader
+    /// does not list a removed bank as late, so a check would wait for it throughout.
+    pub async fn wait_for_removal(&self, banks: &[BankId]) -> BankId {
+        let mut receiver = self.view.subscribe();
+        sleep(SHORT_REFRESH_INTERVAL).await;
+        loop {
+            let view = receiver.borrow_and_update().clone();
+            let configuration = view.as_ref().and_then(|view| view.configuration.as_ref());
+            let is_removed = |bank: &&BankId| {
+                configuration.is_some_and(|known| !known.settings.banks.contains(bank))
+            };
+            if let Some(&bank) = banks.iter().find(is_removed) {
+                return bank;
+            }
+            if view.is_none_or(|view| view.requested_at.elapsed() >= SHORT_REFRESH_INTERVAL) {
+                self.request_refresh();
+            }
+            drop(timeout(SHORT_REFRESH_INTERVAL, receiver.changed()).await);
+        }
     }
 
     /// Returns a lower bound on ledger time, unless the shard has never answered.

@@ -324,6 +324,10 @@ impl Submission {
                     Err(error) => return ControlFlow::Continue(error),
                 },
                 result = &mut saved_job => return ControlFlow::Break(result),
+                bank = shard.wait_for_removal(&header.contributors), if self.check.is_consortium_wide => {
+                    let cause = format!("{bank} is no longer a member of shard {}", shard.id);
+                    return ControlFlow::Continue(SubmitError::Mismatch(cause));
+                }
             };
             if let Err(error) =
                 self.check_evaluators(&view, &header, Some(collection.get_reader_masks()))

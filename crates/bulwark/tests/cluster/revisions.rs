@@ -1,6 +1,6 @@
 //! Operators install each revision at their own pace. Every job that is saved meanwhile gets a verdict.
 
-use std::{collections::BTreeSet, fs};
+use std::{collections::BTreeSet, fs, time::Instant};
 
 use bulwark_deploy::{ClusterOptions, LocalCluster, ProcessPlan};
 use bulwark_protocol::{
@@ -274,6 +274,29 @@ async fn a_removed_bank_is_asked_until_one_replica_has_the_revision() {
         find_leader(&desk).await != leader
     })
     .await;
+}
+
+#[tokio::test]
+async fn a_check_stops_waiting_for_a_stopped_bank_that_the_replicas_remove() {
+    let workspace = Workspace::acquire().await;
+    let cluster = workspace.start_cluster(build_small_options()).await;
+    let (desk, (key, mut request)) = (connect_desk(&cluster), generate_check());
+    wait_for_missing_banks(&desk, &[]).await;
+    run_authority(&cluster, "remove bank-02").await;
+    cluster.stop_process(parse_node("bank:bank-02")).await;
+    // The collection time is 40 s, so the check waits for the stopped bank.
+    request["timeout_ms"] = 60_000.into();
+    let started_at = Instant::now();
+    let (document, ()) = tokio::join!(
+        desk.run_check(&key, &request),
+        install_selectively(&cluster, |node| matches!(node, NodeId::Ledger(_))),
+    );
+    assert_approved(&document, &desk.fetch_jwks().await);
+    assert_eq!(document.contributors.unwrap().len(), 2);
+    assert!(
+        started_at.elapsed().as_secs() < 40,
+        "the check has waited for the whole collection time"
+    );
 }
 
 #[tokio::test]
