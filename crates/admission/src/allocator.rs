@@ -39,6 +39,8 @@ pub struct EndedJob {
     pub duration_ms: u64,
     /// Whether it expired, and so adds to the delay but not to the throughput.
     pub is_expired: bool,
+    /// Whether it was saved with so much time that it had to wait for spare capacity.
+    pub is_deferrable: bool,
 }
 
 /// The sums over a shard's groups.
@@ -144,6 +146,8 @@ pub struct Allocator {
     /// From a job's credit to the ledger's answer, and from its admission to its end.
     hold_ms: RecentMean,
     ledger_delay_ms: RecentMean,
+    /// Like `ledger_delay_ms`, without the deferrable jobs, which the others overtake.
+    urgent_delay_ms: RecentMean,
     /// Whether clearly more is offered than the shard has recently finished.
     is_load_unproven: bool,
     /// The part of the last [`MEMORY_MS`] in which the shard was congested.
@@ -169,7 +173,11 @@ impl Allocator {
         let cost = compute_job_cost(job.block_count, job.contributor_count);
         // An older job has waited for an outage, and tells nothing of the present queue.
         if (job.duration_ms as f64) < MEMORY_MS {
-            (self.ledger_delay_ms).add_samples(1, MAX_SAMPLE_MS.min(job.duration_ms as f64));
+            let delay_ms = MAX_SAMPLE_MS.min(job.duration_ms as f64);
+            self.ledger_delay_ms.add_samples(1, delay_ms);
+            if !job.is_deferrable {
+                self.urgent_delay_ms.add_samples(1, delay_ms);
+            }
         }
         self.banks.entry(job.bank).or_default().usage_cost +=
             f64::from(cost) * TARGET_DELAY_MS / MEMORY_MS;
@@ -290,7 +298,7 @@ impl Allocator {
     /// Returns the time that a job needs from now to its cut-off. It is 0 unless the shard is overloaded.
     pub fn get_required_ledger_time_ms(&self) -> u32 {
         match self.is_overloaded() {
-            true => (MARGIN_FACTOR * self.ledger_delay_ms.get_value()) as u32,
+            true => (MARGIN_FACTOR * self.urgent_delay_ms.get_value()) as u32,
             false => 0,
         }
     }
@@ -366,6 +374,7 @@ impl Allocator {
         }
         self.hold_ms.advance_time(elapsed_ms);
         self.ledger_delay_ms.advance_time(elapsed_ms);
+        self.urgent_delay_ms.advance_time(elapsed_ms);
         let mut offered_rate = 0.0;
         for bank in self.banks.values_mut() {
             bank.usage_cost *= decay;

@@ -1,8 +1,5 @@
 //! Open bugs. Each test asserts the promised behaviour, and is expected to fail at that assertion.
 
-use bulwark_admission::{Allocator, EndedJob};
-use bulwark_protocol::{ids::BankId, time::Timestamp};
-
 use super::*;
 
 #[test]
@@ -57,29 +54,5 @@ fn idle_shard_on_a_slow_network_admits_a_large_burst() {
     assert_all_on_time(
         "P8: an idle shard refuses a burst that it could finish",
         run_idle_burst(100, 3000, 720).iter(),
-    );
-}
-
-/// See `journal/bug-batch-refuses-other-banks-checks.md`.
-#[test]
-#[should_panic(expected = "exceeds the default timeout")]
-fn deferred_jobs_do_not_refuse_the_default_timeout() {
-    let mut allocator = Allocator::default();
-    for index in 0..400 {
-        // Only a job with a long timeout can succeed after 3,500 ms.
-        let is_deferred = index % 10 != 0;
-        let job = EndedJob {
-            bank: BankId(is_deferred.into()),
-            block_count: 307,
-            contributor_count: 6,
-            duration_ms: if is_deferred { 3500 } else { 100 },
-            is_expired: false,
-        };
-        allocator.record_job(job, Timestamp(25 * index));
-    }
-    let required_ms = allocator.get_required_ledger_time_ms();
-    assert!(
-        required_ms <= 3000,
-        "required_ms = {required_ms} exceeds the default timeout, whose jobs take 100 ms"
     );
 }

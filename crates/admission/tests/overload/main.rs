@@ -3,6 +3,9 @@
 mod known_bugs;
 mod model;
 
+use bulwark_admission::{Allocator, EndedJob};
+use bulwark_protocol::{ids::BankId, time::Timestamp};
+
 use self::model::{BANK_COUNT, Bottleneck, Job, Load, Outcome, Scenario, run_scenario};
 
 const DURATION_MS: u64 = 30_000;
@@ -563,4 +566,22 @@ fn small_bank_of_a_small_overloaded_shard_is_served() {
         summary.offered_count - summary.on_time_count <= summary.offered_count / 2000,
         "{summary:?}"
     );
+}
+
+#[test]
+fn deferred_jobs_do_not_refuse_the_default_timeout() {
+    let mut allocator = Allocator::default();
+    for index in 0..400 {
+        let is_deferred = index % 10 != 0;
+        let job = EndedJob {
+            bank: BankId(is_deferred.into()),
+            block_count: 307,
+            contributor_count: 6,
+            duration_ms: if is_deferred { 3500 } else { 100 },
+            is_expired: false,
+            is_deferrable: is_deferred,
+        };
+        allocator.record_job(job, Timestamp(25 * index));
+    }
+    assert!((149..=150).contains(&allocator.get_required_ledger_time_ms()));
 }

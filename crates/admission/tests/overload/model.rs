@@ -495,6 +495,8 @@ impl Model<'_> {
             contributor_count: BANK_COUNT,
             duration_ms: self.now_ms - self.jobs[index].saved_at_ms,
             is_expired: outcome == Outcome::Expired,
+            // The model's queue is in the order of arrival.
+            is_deferrable: false,
         };
         allocator.record_job(job, Timestamp(self.now_ms));
         self.ended_jobs.push((job, Timestamp(self.now_ms)));

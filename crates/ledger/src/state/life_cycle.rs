@@ -114,6 +114,7 @@ impl LedgerState {
             contributor_count: job.job.header.contributors.len(),
             duration_ms: self.time.get_ms_since(job.admitted_at),
             is_expired: matches!(state, JobState::Expired { .. }),
+            is_deferrable: self.is_deferrable(job.cutoff, job.admitted_at),
         }));
         self.append_terminal_entry(job.build_record(state), Some(&job), events);
         if self.parameters.version >= 5 {
