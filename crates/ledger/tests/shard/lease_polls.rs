@@ -11,6 +11,14 @@ use crate::support::client::{Client, expect_variant};
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn each_lease_answers_one_of_the_waiting_polls() {
     let client = Client::create().await;
+    // A lease that lapsed would be granted again, and answer the next job's poll.
+    tokio::select! {
+        () = check_waiting_polls(&client) => {}
+        _ = client.renew_leases_forever() => {}
+    }
+}
+
+async fn check_waiting_polls(client: &Client) {
     let request = GroupRequest::PollLeases {
         term: 1,
         after_token: FencingToken(0),

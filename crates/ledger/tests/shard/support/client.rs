@@ -1,11 +1,13 @@
 //! The requests of one bank and one group, repeated until they succeed.
 
 use std::{
+    convert::Infallible,
     ops::Range,
     sync::{
         Arc,
         atomic::{AtomicU64, Ordering},
     },
+    time::Duration,
 };
 
 use bulwark_ledger::testing::{
@@ -16,7 +18,7 @@ use bulwark_protocol::{
     job::{InputLocation, Job, Lease, SignedResult},
     ledger_api::{
         Account, BankRequest, BankResponse, CallbackId, CallbackPage, Directory, GroupRequest,
-        GroupResponse, JobRecord, JobState, LedgerRequest, LedgerResponse,
+        GroupResponse, JobRecord, JobState, LedgerRequest, LedgerResponse, REPORT_INTERVAL_MS,
     },
     time::Timestamp,
 };
@@ -189,6 +191,19 @@ impl Client {
         let mut report = build_report(1, sequence, 1 << 40, 1000);
         report.completions = completions;
         self.call_as_worker(GroupRequest::Report(report)).await;
+    }
+
+    /// Renews every live lease at the interval of a coordinator.
+    pub async fn renew_leases_forever(&self) -> Infallible {
+        loop {
+            let response = self.call_as_worker(GroupRequest::GetGroup).await;
+            let leases = expect_variant!(response, GroupResponse::Group).live_leases;
+            let sequence = self.report_count.fetch_add(1, Ordering::Relaxed);
+            let mut report = build_report(1, sequence, 1 << 40, 1000);
+            report.renewals = leases.into_iter().map(|(token, _)| token).collect();
+            self.call_as_worker(GroupRequest::Report(report)).await;
+            tokio::time::sleep(Duration::from_millis(REPORT_INTERVAL_MS)).await;
+        }
     }
 
     pub async fn list_grants(&self) -> Vec<Lease<InputLocation>> {
