@@ -306,4 +306,30 @@ mod tests {
             "the repaired table has a wrong master seed"
         );
     }
+
+    /// See `journal/bug-repaired-seed-unbound.md`.
+    #[test]
+    #[should_panic(expected = "LEAK24: the repaired table has a wrong master seed")]
+    fn repair_accepts_no_wrong_master_seed_while_the_third_holder_is_down() {
+        let rng = &mut ChaCha8Rng::seed_from_u64(1);
+        let mut cluster = TestCluster::new(6, 1, rng);
+        let mut exchanges = cluster.exchange_seeds(GroupId(0), rng);
+        let (worker, expected) = (exchanges[0].worker, exchanges[0].table.columns.clone());
+        let seed_index = list_seed_indexes(0)[OWN_SEED_COUNT] as u8;
+        let holders = (1..GROUP_SIZE as u8)
+            .filter_map(|member| Some((member, find_column(member, seed_index)?)));
+        let [(dishonest_member, column), (dead_member, _)] = Vec::from_iter(holders)[..] else {
+            panic!("a set has three holders");
+        };
+        exchanges[usize::from(dishonest_member)].table.columns[column][0][0] ^= 1;
+        let secret = &cluster.secrets[&NodeId::Worker(worker)];
+        exchanges[0] = SeedExchange::new(worker, secret, &cluster.topology, None);
+        let live_members =
+            Vec::from_iter((0..GROUP_SIZE as u8).filter(|&member| member != dead_member));
+        deliver_seed_requests(&mut exchanges, &live_members, rng);
+        assert!(
+            exchanges[0].get_table_id().is_none() || exchanges[0].table.columns == expected,
+            "LEAK24: the repaired table has a wrong master seed"
+        );
+    }
 }
