@@ -13,6 +13,8 @@ count only if they [leave fewer than three live members](bug-few-findings-expire
 
 **Cost.** Each signer of a rejection unseals the inputs once more.
 
-**Open.** Members get the job from their coordinator, which can alter it so that they do find an error. Each member would have to read the lease
-from the ledger. That would not help: as an active member, the same process gets a signed `input_out_of_range` by sending wrong shares, and only
-a protocol against deviating workers stops that. `members_sign_no_rejection_of_inputs_that_the_coordinator_has_altered` is expected to fail.
+**Open, since it needs a new protocol.** Members get the job from their coordinator, which can alter it so that they do find an error. No member can check that alone:
+it receives the same bytes as if the submitter had sent the altered job, and `contribution_to_another_job_is_invalid` requires a signed failure for those. Each member would
+have to read the lease from the ledger. That would not help: as an active member, the same process gets a signed `input_out_of_range` with wrong shares, as
+`wrong_share_of_an_active_member_opens_no_verdict` shows, and only a protocol against deviating workers stops that. Either failure is refunded, and opens no verdict.
+`members_sign_no_rejection_of_inputs_that_the_coordinator_has_altered` is expected to fail.

@@ -21,7 +21,8 @@ They forgot those keys at a restart, so the authority now lists them in `key-his
 one more job timeout would break the promise that `finish` refuses it. A first fix compared the lease's token, which left the jobs that were leased later.
 From wire version 5 a lease carries its job's admission time, and a member accepts a retired key for a job that was admitted before it loaded the revision.
 Three members whose clocks are ahead accept the key for that much longer. `a_job_that_is_live_while_its_key_is_retired_succeeds` failed without this, and
-`a_job_that_is_leased_before_its_key_is_retired_succeeds` checks that a later job is released. It costs 7 bytes for each lease.
+`a_job_that_is_leased_before_its_key_is_retired_succeeds` checks that a later job is released. On real processes, a job whose workers were paused across `switch` and `finish` expired before, and now succeeds.
+It costs 7 bytes in each message with a lease.
 
 **What remains.** A member that has restarted since does not know when it loaded the revision, and refuses the key. Processes of b509b2b send no admission time,
 so the token stands in. The job can then expire, which the wait after `switch` avoids.
