@@ -27,8 +27,13 @@ That rule lost three cases, which a model tester found by reading: an ID that en
 it took the minutes and seconds of `2024-01-05T09:10:30` for IDs. A word now extends over the punctuation that encloses the row's own ID, a cell is also
 split at its dashes, and a timestamp is one word.
 
+Another model tester got the holder approved with `JOINT-200000001`, `cust.no.200000001` and Japanese text without spaces. A word is now also split before its
+first and after its last part with a digit, and at letters without case. That keeps decimals, timestamps, IBANs and UUIDs whole. A loan number such as
+`LN-200000001` cannot be told from a holder, so its column needs `ignored_columns`, unless the number has the row's own ID.
+
 ## Test
 
+`further_id_that_is_attached_to_a_word_must_be_declared`,
 `further_id_within_any_text_must_be_declared`, `column_that_lists_all_holders_must_be_declared` and `holder_list_is_not_split_within_an_id_or_a_time_of_day`.
 
 ## Cost

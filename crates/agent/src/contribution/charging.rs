@@ -62,7 +62,7 @@ impl<'a> BudgetRequest<'a> {
         // Beside a required separator, the key of release b509b2b also kept the optional ones.
         let (formatted_id, reduced_id) = (borrower_id.as_formatted(), borrower_id.as_reduced());
         let separated_key = Zeroizing::new(formatted_id.to_lowercase());
-        if reduced_id != formatted_id && reduced_id.contains(|c: char| c.is_ascii_punctuation()) {
+        if reduced_id != formatted_id && reduced_id.contains(|c: char| !c.is_alphanumeric()) {
             inherited_keys.insert(0, separated_key.as_bytes());
         }
         inherited_keys.dedup();

@@ -1,9 +1,9 @@
 //! The form in which a consortium's banks store borrower IDs.
 
-use std::{borrow::Cow, iter::successors};
+use std::{borrow::Cow, collections::BTreeSet, iter::successors, ops::Range};
 
 use regex::Regex;
-use regex_syntax::hir::{Hir, HirKind};
+use regex_syntax::hir::{Class, Hir, HirKind};
 use serde::{Deserialize, Serialize};
 
 use super::{
@@ -15,6 +15,8 @@ use super::{
 };
 
 const DIGIT_GROUP_SEPARATORS: [char; 7] = ['-', '.', ',', '\'', '/', '(', ')'];
+/// Bounds the search through all subsets of an ID's separators.
+const MAX_SEPARATOR_SET_SIZE: usize = 10;
 
 /// The `borrower_id_format` of the cluster's settings.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -51,6 +53,30 @@ pub struct IdPattern {
     regex: Regex,
     /// Matches the whole text of each optional part, such as `-?` or `(-[0-9])?`.
     optional_part: Regex,
+    /// The separators that the pattern has as literals, or in classes without a digit.
+    separators: BTreeSet<char>,
+    /// A lower bound on the bytes of a match.
+    min_length: usize,
+}
+
+fn is_separator(character: char) -> bool {
+    character.is_ascii_punctuation() || character == ' '
+}
+
+fn list_separators(pattern: &Hir) -> BTreeSet<char> {
+    let has_character = |character: char| match pattern.kind() {
+        HirKind::Literal(literal) => literal.0.contains(&(character as u8)),
+        HirKind::Class(Class::Unicode(class)) => {
+            let contains =
+                |c| (class.iter()).any(|range| (range.start()..=range.end()).contains(&c));
+            contains(character) && !contains('0')
+        }
+        _ => false,
+    };
+    (' '..='~')
+        .filter(|&character| is_separator(character) && has_character(character))
+        .chain(pattern.kind().subs().iter().flat_map(list_separators))
+        .collect()
 }
 
 fn list_optional_parts(pattern: &Hir) -> Vec<Hir> {
@@ -78,6 +104,8 @@ impl TryFrom<String> for IdPattern {
             source,
             regex,
             optional_part,
+            separators: list_separators(&syntax_tree),
+            min_length: syntax_tree.properties().minimum_len().unwrap_or(0),
         })
     }
 }
@@ -137,8 +165,8 @@ impl BorrowerIdFormat {
         if self.width.is_none() {
             // A database may store the ID with or without an optional zero.
             let comparable = id.replace(|c: char| !c.is_alphanumeric() && !reduced.contains(c), "");
-            let has_optional_zero =
-                find_leading_zeros(&reduced).len() < find_leading_zeros(&comparable).len();
+            let has_optional_zero = reduced.matches('0').count() < id.matches('0').count()
+                && find_leading_zeros(&reduced).len() < find_leading_zeros(&comparable).len();
             let is_between_lengths = is_digits(&id)
                 && digits.len() > id.len()
                 && (digits.len()..=MAX_BORROWER_ID_LENGTH)
@@ -174,13 +202,18 @@ impl BorrowerIdFormat {
             let bare = id.replace(|c: char| !c.is_alphanumeric(), "");
             if is_match(&bare) {
                 id = bare.into();
-            } else if bare.len() + 1 < id.len() {
-                id = self.remove_optional_separators(id);
+            } else {
+                if bare.len() + 1 < id.len() {
+                    id = self.remove_optional_separators(id);
+                }
+                if let Some(punctuated) = self.replace_spaces(&id) {
+                    id = self.remove_optional_separators(punctuated.into());
+                }
             }
         }
         for index in find_leading_zeros(&id).rev() {
             let shorter = [&id[..index], &id[index + 1..]].concat();
-            if !self.is_valid_id(&shorter) {
+            if !self.is_valid_id(&shorter) || self.is_in_fixed_field(&id, &shorter, index) {
                 break;
             }
             id = shorter.into();
@@ -188,38 +221,104 @@ impl BorrowerIdFormat {
         id
     }
 
-    /// Removes each separator that `pattern` makes optional at a fixed offset. One that can move
-    /// separates fields, as in `b-1-23` and `b-12-3`, and so does that of an optional field.
-    fn remove_optional_separators<'a>(&self, mut id: Cow<'a, str>) -> Cow<'a, str> {
-        for index in (0..id.len()).rev() {
-            if !id.as_bytes()[index].is_ascii_punctuation() {
-                continue;
-            }
-            let shorter = [&id[..index], &id[index + 1..]].concat();
-            let can_move_to = |offset| {
-                shorter
-                    .split_at_checked(offset)
-                    .is_some_and(|(start, end)| {
-                        (self.pattern.regex).is_match(&[start, &id[index..=index], end].concat())
-                    })
-            };
-            if self.is_valid_id(&shorter)
-                && ![index.wrapping_sub(1), index + 1]
-                    .into_iter()
-                    .any(can_move_to)
-                && !self.delimits_optional_field(&id, index)
-            {
-                id = shorter.into();
-            }
-        }
-        id
+    /// Returns whether the zero at `index`, which `shorter` lacks, is in a field of a fixed length that
+    /// an omitted separator ends. `shorter` then has other fields: under `[0-9]{6}/?[0-9]{3,4}`,
+    /// `0551011230` is `055101/1230`, and `551011230` is `551011/230`.
+    fn is_in_fixed_field(&self, id: &str, shorter: &str, index: usize) -> bool {
+        let digit_count = id[index..].bytes().take_while(u8::is_ascii_digit).count();
+        self.pattern.separators.iter().any(|&separator| {
+            (index + 1..index + digit_count).any(|offset| {
+                self.can_insert(id, offset, separator)
+                    && self.can_insert(shorter, offset, separator)
+                    && !self.can_insert(shorter, offset - 1, separator)
+                    && !self.can_insert(id, offset + 1, separator)
+            })
+        })
     }
 
-    /// Returns whether the separator at `index` is optional only together with the field beside it.
+    fn can_insert(&self, id: &str, offset: usize, separator: char) -> bool {
+        id.split_at_checked(offset).is_some_and(|(start, end)| {
+            (self.pattern.regex)
+                .is_match(&[start, separator.encode_utf8(&mut [0; 4]), end].concat())
+        })
+    }
+
+    /// Returns `id` with punctuation instead of its spaces, if `pattern` allows both, as in `[- ]`.
+    fn replace_spaces(&self, id: &str) -> Option<String> {
+        (DIGIT_GROUP_SEPARATORS.iter())
+            .filter(|separator| id.contains(' ') && self.pattern.separators.contains(separator))
+            .map(|separator| id.replace(' ', separator.encode_utf8(&mut [0; 4])))
+            .find(|punctuated| self.is_valid_id(punctuated))
+    }
+
+    /// Removes thousands separators, and each set of separators that `pattern` also matches without,
+    /// unless they [delimit fields](Self::delimits_field).
+    fn remove_optional_separators<'a>(&self, mut id: Cow<'a, str>) -> Cow<'a, str> {
+        if id.len() <= self.pattern.min_length {
+            return id;
+        }
+        if let Some(ungrouped) = remove_grouping(&id).filter(|id| self.is_valid_id(id)) {
+            id = ungrouped.into();
+        }
+        loop {
+            for index in (0..id.len()).rev() {
+                if !is_separator(id.as_bytes()[index].into()) {
+                    continue;
+                }
+                let shorter = [&id[..index], &id[index + 1..]].concat();
+                if self.is_valid_id(&shorter) && !self.delimits_field(&id, index) {
+                    id = shorter.into();
+                }
+            }
+            match self.remove_separator_set(&id) {
+                Some(shorter) => id = shorter.into(),
+                None => return id,
+            }
+        }
+    }
+
+    /// Removes separators that are optional only together, as the parentheses of `(\([0-9]\)|[0-9])` are.
+    fn remove_separator_set(&self, id: &str) -> Option<String> {
+        let set_sizes = 2..=id.len().saturating_sub(self.pattern.min_length);
+        if set_sizes.is_empty() || id.matches(is_separator).count() < 2 {
+            return None;
+        }
+        let indexes = Vec::from_iter(
+            (id.rmatch_indices(is_separator).map(|(index, _)| index))
+                .filter(|&index| !self.delimits_field(id, index))
+                .take(MAX_SEPARATOR_SET_SIZE),
+        );
+        let mut masks = (0..1_usize << indexes.len()).rev();
+        masks.find_map(|mask| {
+            if !set_sizes.contains(&(mask.count_ones() as usize)) {
+                return None;
+            }
+            let mut shorter = id.to_owned();
+            for bit in (0..indexes.len()).filter(|bit| mask >> bit & 1 == 1) {
+                shorter.remove(indexes[bit]);
+            }
+            let span = indexes[mask.ilog2() as usize]..indexes[mask.trailing_zeros() as usize] + 1;
+            (self.is_valid_id(&shorter) && !self.delimits_optional_field(id, span))
+                .then_some(shorter)
+        })
+    }
+
+    /// Returns whether the separator at `index` can move, as in `b-1-23` and `b-12-3`, or is that of an
+    /// optional field.
+    fn delimits_field(&self, id: &str, index: usize) -> bool {
+        let shorter = [&id[..index], &id[index + 1..]].concat();
+        let can_move_to = |offset| self.can_insert(&shorter, offset, id.as_bytes()[index].into());
+        (id[..index].ends_with(char::is_alphanumeric) && can_move_to(index - 1))
+            || (id[index + 1..].starts_with(char::is_alphanumeric) && can_move_to(index + 1))
+            || (!self.pattern.optional_part.is_match(&id[index..=index])
+                && self.delimits_optional_field(id, index..index + 1))
+    }
+
+    /// Returns whether `span`, which starts and ends with a separator, is optional only with the field beside it.
     /// Such a field is an optional group, or can be omitted however short the field on the other side
     /// is. Otherwise the ID without it matches only by chance, as a shorter ID without the separator.
-    fn delimits_optional_field(&self, id: &str, index: usize) -> bool {
-        let (start, separator, end) = (&id[..index], &id[index..=index], &id[index + 1..]);
+    fn delimits_optional_field(&self, id: &str, span: Range<usize>) -> bool {
+        let (start, separator, end) = (&id[..span.start], &id[span.clone()], &id[span.end..]);
         let is_match = |parts: &[&str]| self.pattern.regex.is_match(&parts.concat());
         let (prefix, suffix) = (
             start.trim_end_matches(char::is_alphanumeric),
@@ -230,11 +329,10 @@ impl BorrowerIdFormat {
         let mut ends = successors(Some(end), |text| text.strip_prefix(char::is_alphanumeric))
             .filter(|end| is_match(&[start, separator, end]));
         let is_optional = |part: &str| self.pattern.optional_part.is_match(part);
-        !is_optional(separator)
-            && ((is_optional(&id[index..id.len() - suffix.len()]) && is_match(&[start, suffix]))
-                || (is_optional(&id[prefix.len()..=index]) && is_match(&[prefix, end]))
-                || starts.all(|start| is_match(&[start, suffix]))
-                || ends.all(|end| is_match(&[prefix, end])))
+        (is_optional(&id[span.start..id.len() - suffix.len()]) && is_match(&[start, suffix]))
+            || (is_optional(&id[prefix.len()..span.end]) && is_match(&[prefix, end]))
+            || starts.all(|start| is_match(&[start, suffix]))
+            || ends.all(|end| is_match(&[prefix, end]))
     }
 
     /// Returns the one spelling of `text` that has this format.

@@ -516,3 +516,134 @@ fn spellings_have_each_optional_number_of_zeros() {
         );
     }
 }
+
+/// Asserts that the spellings of each of `borrowers` have one search key, which no other borrower has.
+fn assert_search_keys(pattern: &str, borrowers: &[&[&str]]) {
+    let format = serde_json::from_value(json!({"pattern": pattern})).unwrap();
+    let mut keys = Vec::new();
+    for (index, spellings) in borrowers.iter().enumerate() {
+        for spelling in *spellings {
+            let request = BorrowerId::parse(spelling, Some(&format)).expect(spelling);
+            let key = request.get_key().build_search_key(&mut vec![]).to_vec();
+            keys.push((index, spelling, key));
+        }
+    }
+    for (index, spelling, key) in &keys {
+        for (other_index, other, other_key) in &keys {
+            let is_same = index == other_index;
+            assert_eq!(key == other_key, is_same, "{pattern}: {spelling}, {other}");
+        }
+    }
+}
+
+#[test]
+fn spaces_and_sets_of_optional_separators_do_not_change_the_borrower() {
+    let rut: &[&[&str]] = &[
+        &["15.480.010-3", "15480010-3"],
+        &["5.480.014-K", "5480014-K"],
+    ];
+    let cases: &[(&str, &[&[&str]])] = &[
+        (
+            r"[0-9]{1,2}\.[0-9]{3}\.[0-9]{3}-[0-9K]|[0-9]{7,8}-[0-9K]",
+            rut,
+        ),
+        (r"[0-9]{1,3}(\.[0-9]{3})*-[0-9K]|[0-9]+-[0-9K]", rut),
+        (r"[0-9]{1,2}(\.?[0-9]{3}){2}-?[0-9K]", rut),
+        (
+            r"CHE-([0-9]{3}\.[0-9]{3}\.[0-9]{3}|[0-9]{9})",
+            &[&["CHE-023.456.789", "CHE-023456789"]],
+        ),
+        (
+            r"[A-Z]-[0-9]{6}(\([0-9A]\)|[0-9A])",
+            &[&["A-112101(3)", "A-1121013"]],
+        ),
+        (
+            r"([0-9]{2}\.[0-9]{3}\.[0-9]{3}|[0-9]{8})/[0-9]{4}-?[0-9]{2}",
+            &[&[
+                "00.043.069/0001-00",
+                "00.043.069/000100",
+                "00043069/0001-00",
+            ]],
+        ),
+        (
+            "A-[0-9]{2}-[0-9]{2}-[0-9]{2}|A-[0-9]{6}",
+            &[&["A-12-34-56", "A-123456"]],
+        ),
+        (
+            r"\([0-9]{2}\)/[0-9]{2}-[0-9]|[0-9]{2}/[0-9]{3}",
+            &[&["(12)/34-5", "12/345"]],
+        ),
+        ("C-[0-9]{3} ?[0-9]{3}", &[&["C-023 456", "C-023456"]]),
+        (
+            "[0-9]{6} ?- ?[0-9]{4}",
+            &[&["010190 - 1234", "010190 -1234", "010190-1234"]],
+        ),
+        (
+            "[0-9]{3}[- ][0-9]{3}[- ][0-9]{3}",
+            &[&["046 454 286", "046 454-286", "046-454-286"]],
+        ),
+        (
+            "[0-9]{3} [0-9]{3}|[0-9]{3}-[0-9]{3}",
+            &[&["046 454", "046-454"]],
+        ),
+        (
+            "AB[- ][0-9]{3} ?[0-9]{3}",
+            &[&["AB 123 456", "AB 123456", "AB-123 456", "AB-123456"]],
+        ),
+        (
+            "[0-9]{6}[-+ ][0-9]{4}",
+            &[&["190702 4415", "190702-4415"], &["190702+4415"]],
+        ),
+        (
+            "[0-9]{6}[-+A][0-9]{3}[0-9A-Y]",
+            &[&["131052-308T"], &["131052+308T"], &["131052A308T"]],
+        ),
+        (
+            "B-[0-9]{4,8}(-[0-9]{2}-[0-9]{2})?",
+            &[&["B-1234-56-78"], &["B-12345678"]],
+        ),
+        (r"B-[0-9]{4,6}(\([0-9]\))?", &[&["B-1234(5)"], &["B-12345"]]),
+        ("B-[0-9]{4,6}( [0-9]{2})?", &[&["B-1234 56"], &["B-123456"]]),
+        (
+            "([0-9]{1,6}-)?[0-9]{2,10}/[0-9]{4}",
+            &[&["19-2000145/0800"], &["192000145/0800"]],
+        ),
+        (
+            "[a-z][a-z.]*@[a-z.]+",
+            &[&["a.b.c@d.example"], &["abc@d.example"]],
+        ),
+    ];
+    for (pattern, borrowers) in cases {
+        assert_search_keys(pattern, borrowers);
+    }
+}
+
+#[test]
+fn zero_of_a_fixed_field_is_required_although_its_separator_is_optional() {
+    for pattern in [
+        "[0-9]{6}/?[0-9]{3,4}",
+        "[0-9]{6}[/ ]?[0-9]{3,4}",
+        "[0-9]{6}/[0-9]{3,4}|[0-9]{9,10}",
+    ] {
+        let borrowers: [&[&str]; 4] = [
+            &["055101/1230", "0551011230"],
+            &["551011/230", "551011230"],
+            &["005101/1230", "0051011230"],
+            &["051011/230", "051011230"],
+        ];
+        assert_search_keys(pattern, &borrowers);
+        let format = serde_json::from_value(json!({"pattern": pattern})).unwrap();
+        let id = BorrowerId::parse("551011230", Some(&format)).unwrap();
+        assert_eq!(id.list_spellings(&format).len(), 1);
+    }
+    for (pattern, id) in [
+        ("[0-9]{7,8}-?[0-9K]", "01234567-4"),
+        (r"[0-9]{1,2}\.?[0-9]{3}\.?[0-9]{3}-?[0-9K]", "01.234.567-4"),
+        ("[0-9]{8}-[0-9]|[0-9]{8,9}", "012345678"),
+        ("[0-9]+-?[0-9]+", "012"),
+        ("[0-9]{1,2}-?[0-9]{3,5}", "0123456"),
+        ("B-?[0-9]+", "B01"),
+    ] {
+        assert_formatted(json!({"pattern": pattern}), &[(id, Err(AmbiguousFormat))]);
+    }
+}

@@ -995,3 +995,47 @@ fn short_number_within_text_must_be_declared_if_it_is_a_holder() {
     with_year.unwrap();
     assert!(with_holder.is_err(), "a joint debtor is hidden");
 }
+
+#[test]
+fn further_id_that_is_attached_to_a_word_must_be_declared() {
+    let parse_note = |pattern: &str, own_id: &str, cell: &str| {
+        let text = format!("{HEADER},note\n{own_id},{DEBT_CELLS},{cell}\n");
+        parse_with_settings(text.as_bytes(), "", &format!("pattern = '{pattern}'"))
+    };
+    for (pattern, own_id, further_id) in [
+        ("[0-9]{9}", "100000001", "200000001"),
+        ("b-[0-9]+", "b-1", "b-2"),
+        ("[0-9]{6}/[0-9]{4}", "850101/1234", "850101/1235"),
+        ("[A-Z]{2}[0-9]{6}[A-D]", "AB123456C", "AB123457C"),
+    ] {
+        for template in [
+            "joint with cust.no.{}",
+            "JOINT-{}",
+            "{}-JOINT",
+            "joint_{}",
+            "連帯債務者{}",
+            "2024年より連帯債務者{}です",
+        ] {
+            let result = parse_note(pattern, own_id, &template.replace("{}", further_id));
+            assert_refused(result, "row 2, column 5: the column may name");
+            parse_note(pattern, own_id, &template.replace("{}", own_id)).expect(template);
+        }
+    }
+    for cell in [
+        "2024-01-05T09:10:30.123456789Z",
+        "2024-01-05 09:10:30.123456789 UTC",
+        "05-JAN-24 09.10.30.123456789 AM",
+        "20240105T091030.123456789Z",
+        "2024年01月05日",
+        "rate 0.123456789",
+        "EUR 123456789.25",
+        "NL91ABNA0417164300",
+        "IBAN-NL91ABNA0417164300",
+        "123456789012-abcd-4e5f-abcd-123456789012",
+        "LN-100000001-01",
+        "LN-10000000101",
+        "LN-2024-00123",
+    ] {
+        parse_note("[0-9]{9,12}", "100000001", cell).expect(cell);
+    }
+}

@@ -8,15 +8,24 @@ use regex::Regex;
 /// Years, house numbers and postal codes have up to this many digits.
 const MAX_COMMON_DIGIT_COUNT: usize = 5;
 
-static WORD: LazyLock<Regex> = LazyLock::new(|| build_word_pattern(r"\p{Dash}.'’"));
-static WORD_WITHOUT_DASHES: LazyLock<Regex> = LazyLock::new(|| build_word_pattern(".'’"));
+static WORD: LazyLock<Regex> = LazyLock::new(|| build_word_pattern(r"\w+([\p{Dash}.'’]\w+)*"));
+static WORD_WITHOUT_DASHES: LazyLock<Regex> =
+    LazyLock::new(|| build_word_pattern(r"\w+([.'’]\w+)*"));
+/// Splits a word before its first and after its last part with a digit, as in `JOINT-200000001`, and at
+/// letters without case, whose scripts may have no spaces. A decimal, an IBAN and a UUID stay whole.
+static WORD_WITHOUT_AFFIXES: LazyLock<Regex> = LazyLock::new(|| {
+    let (letters, connector) = (r"\p{LC}+", r"[\p{Dash}.'’_]");
+    let part = r"\p{LC}*\d[\d\p{LC}]*";
+    build_word_pattern(&format!(
+        "{part}({connector}({letters}{connector})*{part})*|{letters}"
+    ))
+});
 
-/// Matches a date, a time of day, both, or alphanumeric characters with `inner_characters` between them.
-fn build_word_pattern(inner_characters: &str) -> Regex {
+/// Matches a date, a time of day, both, or else the pattern `word`.
+fn build_word_pattern(word: &str) -> Regex {
     let date = "[0-9]{4}-[0-9]{2}-[0-9]{2}";
     let time = r"[0-2]?[0-9](:[0-5][0-9]){1,2}(\.[0-9]+)?Z?";
     let slashed_date = "[0-9]{1,2}/[0-9]{1,2}/[0-9]{4}|[0-9]{4}/[0-9]{1,2}/[0-9]{1,2}";
-    let word = format!(r"\w+([{inner_characters}]\w+)*");
     let pattern = format!(r"(({date}T)?{time}|{slashed_date})(?-u:\b)|{word}");
     Regex::new(&pattern).expect("the pattern is valid")
 }
@@ -40,6 +49,22 @@ pub fn has_further_borrower<'a>(
     if (cell.split([';', '|'])).any(|part| parse_id(part.trim()).is_some_and(|id| is_further(&id)))
     {
         return true;
+    }
+    let can_have_affix = |c: char| !c.is_ascii() || matches!(c, '-' | '.' | '\'' | '_');
+    if cell.contains(can_have_affix)
+        && cell.contains(char::is_alphabetic)
+        && cell.contains(char::is_numeric)
+    {
+        // A loan number often has the row's ID, or other punctuation than an ID.
+        let parse_attached_id = |text: &'a str| {
+            let is_id_character = |c: char| c.is_alphanumeric() || id_text.contains(c);
+            let is_loan_number = text != id_text && text.contains(id_text);
+            (text.chars().all(is_id_character) && !is_loan_number).then(|| parse_id(text))?
+        };
+        let ids = find_ids(cell, id_text, &WORD_WITHOUT_AFFIXES, parse_attached_id);
+        if ids.iter().any(|id| is_further(id) && !is_common_word(id)) {
+            return true;
+        }
     }
     if cell.chars().all(char::is_alphanumeric) {
         return false;

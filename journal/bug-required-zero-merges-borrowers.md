@@ -1,0 +1,13 @@
+# A required zero was removed after an optional slash
+
+**Found by** an independent model tester.
+
+**Symptom.** Under `[0-9]{6}/?[0-9]{3,4}`, the Czech birth number, `551011/230` was declined on the debt of `055101/1230`, whose own request got 422.
+
+**Cause.** Without its slash the ID has nine or ten digits, so its zero seemed optional.
+
+**Fix.** A zero stays if the pattern allows a separator at one fixed offset after it, both with and without the zero. The shorter ID then has other fields.
+
+**Test.** `zero_of_a_fixed_field_is_required_although_its_separator_is_optional`.
+
+**Cost.** One match for each digit and each kind of separator in the pattern, for a zero that could otherwise be removed.
