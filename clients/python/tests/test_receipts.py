@@ -136,6 +136,17 @@ def test_signed_members_and_a_late_decision_are_refused(bank: Bank, auditor: Aud
         auditor.assert_refused(name, document | {name: value})
 
 
+def test_policy_and_verdict_must_be_objects(bank: Bank, auditor: Auditor) -> None:
+    document, _ = fetch_signed_document(bank)
+    values: list[object] = [False, 0, "", [], {}, True]
+    for name in ["policy", "verdict"]:
+        for value in values:
+            changed_document = document | {name: value}
+            with pytest.raises(VerificationError, match=name):
+                verify_job(Job.from_document(changed_document), auditor.jwks)
+            assert auditor.run_command(changed_document, None).returncode == 1
+
+
 def test_incomplete_check_is_never_approved(bank: Bank, tmp_path: Path) -> None:
     """Signs the receipts with a key of this test, since no group signs the wrong ones."""
     document, _ = fetch_signed_document(bank)

@@ -3,7 +3,9 @@
 from collections.abc import Mapping
 from dataclasses import asdict, dataclass, field, fields
 from datetime import date, datetime
-from typing import Any, Literal, Self
+from typing import Any, Literal, Self, TypeVar
+
+from .errors import VerificationError
 
 JobState = Literal["queued", "leased", "succeeded", "failed", "expired"]
 FeeState = Literal["held", "charged", "refunded"]
@@ -135,11 +137,11 @@ class Job:
             decided_at=datetime.fromisoformat(decided_at) if decided_at else None,
             fee=document["fee"],
             fee_cents=document["fee_cents"],
-            verdict=Verdict(**select_fields(Verdict, verdict)) if verdict else None,
+            verdict=_parse_member(Verdict, "verdict", verdict),
             verdict_key=document.get("verdict_key"),
             error=document.get("error"),
             receipt=document.get("receipt"),
-            policy=PolicyId(**select_fields(PolicyId, policy)) if policy else None,
+            policy=_parse_member(PolicyId, "policy", policy),
             consortium_wide=document.get("consortium_wide"),
             contributors=None if contributors is None else tuple(contributors),
             missing_contributors=tuple(document.get("missing_contributors", ())),
@@ -159,6 +161,18 @@ class Job:
     def is_terminal(self) -> bool:
         """Whether the state is final."""
         return self.state not in ("queued", "leased")
+
+
+_Member = TypeVar("_Member", Verdict, PolicyId)
+
+
+def _parse_member(model: type[_Member], name: str, value: Any) -> _Member | None:
+    if value is None:
+        return None
+    try:
+        return model(**select_fields(model, value))
+    except (AttributeError, TypeError):
+        raise VerificationError(f"the job's {name} is not a complete object") from None
 
 
 def _list_unknown_names(
