@@ -99,6 +99,12 @@ impl Cursor {
         }
     }
 
+    /// Returns whether a callback that a page of `epoch` had with `sequence` is missing from the newest
+    /// epoch. If `sequence` is beyond the pages so far, a later page may still have it.
+    pub fn is_superseded(&self, sequence: u64, epoch: Timestamp) -> bool {
+        self.epoch != Some(epoch) && !self.gaps.iter().any(|gap| gap.contains(&sequence))
+    }
+
     pub fn has_gaps(&self) -> bool {
         !self.gaps.is_empty()
     }

@@ -8,11 +8,14 @@
 mod tests;
 
 use std::{
-    collections::{BTreeMap, BTreeSet, VecDeque},
+    collections::{BTreeMap, VecDeque},
     time::Duration,
 };
 
-use bulwark_protocol::ledger_api::{CallbackId, CallbackPage, CallbackPoll};
+use bulwark_protocol::{
+    ledger_api::{CallbackId, CallbackPage, CallbackPoll},
+    time::Timestamp,
+};
 use tokio::time::Instant;
 
 use super::{
@@ -82,8 +85,8 @@ impl<T> FirstAttempts<T> {
 /// The callbacks that one agent holds for one shard.
 pub struct Schedule<T> {
     cursor: Cursor,
-    /// Callbacks that are queued, in flight, waiting or not yet acknowledged.
-    held: BTreeSet<CallbackId>,
+    /// Callbacks that are queued, in flight, waiting or not yet acknowledged, with the epoch of their last page.
+    held: BTreeMap<CallbackId, Timestamp>,
     new: FirstAttempts<T>,
     backlog: FirstAttempts<T>,
     backlog_window: BacklogWindow,
@@ -100,7 +103,7 @@ impl<T> Schedule<T> {
     pub fn new(now: Instant) -> Self {
         Self {
             cursor: Cursor::default(),
-            held: BTreeSet::new(),
+            held: BTreeMap::new(),
             new: FirstAttempts::new(),
             backlog: FirstAttempts::new(),
             backlog_window: BacklogWindow::default(),
@@ -144,7 +147,7 @@ impl<T> Schedule<T> {
             page.callbacks.reverse();
         }
         for (id, payload) in page.callbacks {
-            if self.held.insert(id) {
+            if self.held.insert(id, page.epoch).is_none() {
                 self.get_queue(lane).queued.push_back(Callback {
                     id,
                     payload,
@@ -185,8 +188,25 @@ impl<T> Schedule<T> {
         }
     }
 
+    /// Drops the next callbacks of each queue that the outbox no longer has, as after a restore.
+    fn drop_superseded_callbacks(&mut self) {
+        let mut release_if_superseded = |id: CallbackId| {
+            (self.held.get(&id)).is_some_and(|&epoch| self.cursor.is_superseded(id.sequence, epoch))
+                && self.held.remove(&id).is_some()
+        };
+        for queue in [&mut self.new.queued, &mut self.backlog.queued] {
+            while (queue.pop_front_if(|callback| release_if_superseded(callback.id))).is_some() {}
+        }
+        while let Some(entry) = self.waiting.first_entry()
+            && release_if_superseded(entry.get().id)
+        {
+            entry.remove();
+        }
+    }
+
     /// Returns a callback to attempt now.
     pub fn poll_attempt(&mut self, now: Instant) -> Option<Callback<T>> {
+        self.drop_superseded_callbacks();
         let backlog_limit = match self.new.queued.is_empty() {
             true => self.backlog_window.get_size(),
             false => 1,

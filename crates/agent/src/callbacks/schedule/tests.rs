@@ -1,6 +1,6 @@
 //! The schedule against an outbox and an endpoint in virtual time.
 
-use bulwark_protocol::time::Timestamp;
+use std::collections::BTreeSet;
 
 use super::*;
 
@@ -232,4 +232,29 @@ fn backlog_drains_while_the_epoch_keeps_changing() {
         simulation.run_steps(10, 1, |_| true);
     }
     assert_eq!(simulation.latencies_ms.range(..=5000).count(), 5000);
+}
+
+#[test]
+fn failed_callbacks_that_a_restore_has_removed_are_dropped() {
+    // Without a removal, the new epoch is only that of another leader.
+    for kept_count in [0, 400, 1000] {
+        let mut simulation = Simulation::new();
+        simulation.run_steps(1000, 1, |_| false);
+        simulation.run_steps(10, 0, |_| false);
+        (simulation.outbox.callbacks).retain(|id| id.sequence <= kept_count);
+        simulation.outbox.last_sequence = kept_count;
+        simulation.outbox.epoch = simulation.get_time();
+        let count_attempts =
+            |simulation: &Simulation| simulation.attempt_counts.values().sum::<u32>();
+        let earlier_count = count_attempts(&simulation);
+        simulation.run_steps(100, 0, |_| false);
+        assert!(
+            count_attempts(&simulation) - earlier_count <= 11,
+            "{kept_count}"
+        );
+        simulation.run_steps(500, 0, |_| true);
+        let delivered = Vec::from_iter(simulation.latencies_ms.keys().copied());
+        assert_eq!(delivered, Vec::from_iter(1..=kept_count));
+        assert_eq!(simulation.schedule.count_waiting(), 0);
+    }
 }
