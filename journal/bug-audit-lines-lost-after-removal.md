@@ -21,4 +21,4 @@ Test: `record_between_the_copy_and_the_removal_of_the_open_file_is_kept`. Cost: 
 The link is now inside `audit/` in that case, is released before a file is closed, and no failure of it stops the log.
 
 **What remains.** The agent cannot know what was copied. A removal after the next date's first line looks like that of a file that was copied after midnight, and a
-truncation leaves nothing to return.
+truncation leaves nothing to return. `record_between_a_copy_before_midnight_and_a_removal_after_it_is_kept` is expected to fail.

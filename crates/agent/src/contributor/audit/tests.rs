@@ -141,3 +141,24 @@ fn record_between_the_copy_and_the_removal_of_the_open_file_is_kept() {
         assert_eq!(find_records(), [true, false, true]);
     }
 }
+
+/// See `journal/bug-audit-lines-lost-after-removal.md`.
+#[test]
+#[should_panic(expected = "LEAK12: the record is in neither the copy nor the directory")]
+fn record_between_a_copy_before_midnight_and_a_removal_after_it_is_kept() {
+    const DAY_MS: u64 = 24 * 3600 * 1000;
+    let directory = tempfile::tempdir().unwrap();
+    let directory = directory.path().join("audit");
+    let path = directory.join("1970-01-01.jsonl");
+    let writer = &mut Writer::new(directory.clone(), None);
+    append_record(writer, 0);
+    fs::copy(&path, directory.join("copy")).unwrap();
+    append_record(writer, 1);
+    append_record(writer, DAY_MS);
+    fs::remove_file(path).unwrap();
+    append_record(writer, DAY_MS + 1);
+    assert!(
+        has_record(&directory, 1),
+        "LEAK12: the record is in neither the copy nor the directory"
+    );
+}
