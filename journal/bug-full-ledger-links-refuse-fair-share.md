@@ -22,5 +22,6 @@ until 1.5 times the delay remains, and its job may wait in the ledger for all of
 | Simulator | 2 of 36 | 0 of 40 |
 | Queueing model, 24 jobs/s | 26 of 100 | 3 of 100 |
 
-**Cost.** None was measurable. The simulator's goodput is about 93% of the capacity before and after. One of the 40 seeds had 88%, since a cold start wastes some collections.
+**Cost.** When the model's overloaded shard loses three quarters of its capacity, 2.8% of the admitted jobs expire instead of 2.4% (60 seeds). With shares of the peak throughput
+it was 3.0%, so the leader also bounds them by 1.5 times the current rate. The simulator's goodput is about 93% of the capacity before and after. One of the 40 seeds had 88%, since a cold start wastes some collections.
 At 12 jobs/s, the model still refuses small banks in the first seconds of an overload.

@@ -280,17 +280,24 @@ impl Allocator {
     ) -> bool {
         let max_cutoff = cutoff.max(now.add_ms(MAX_BACKLOG_MS as u64));
         let live_count = (shard.list_cutoffs().take_while(|&time| time <= max_cutoff)).count();
-        let margin_factor = match self.is_overloaded() && self.is_within_share(bank) {
-            true => 1.0,
-            false => MARGIN_FACTOR,
-        };
+        let service_rate = self.service_rate.compute_rate(now);
+        // After a loss of capacity, the peak throughput overstates the shares.
+        let cost_per_second = self
+            .window
+            .get_cost_per_second()
+            .min(MARGIN_FACTOR * 1000.0 * service_rate);
+        let margin_factor =
+            match self.is_overloaded() && self.is_within_share(bank, cost_per_second) {
+                true => 1.0,
+                false => MARGIN_FACTOR,
+            };
         let proven_cost = self.window.compute_proven_cost(
             self.group_count,
             self.mean_job.cost,
             cutoff.get_ms_since(now) as f64 / margin_factor,
             self.network_delay_ms,
             self.is_overloaded(),
-            self.service_rate.compute_rate(now),
+            service_rate,
         );
         (live_count + proposed_count) as f64 * self.mean_job.cost <= proven_cost
     }
@@ -319,7 +326,7 @@ impl Allocator {
     /// batch, or for the end of a random burst.
     fn compute_reserved_time_ms(&self, bank: BankId) -> u32 {
         let delay_ms = self.get_delay_ms();
-        if self.is_within_share(bank) {
+        if self.is_within_share(bank, self.window.get_cost_per_second()) {
             (MARGIN_FACTOR * delay_ms) as u32
         } else if self.is_supply_short || self.congested_fraction > 0.5 {
             (2.0 * TARGET_DELAY_MS.max(delay_ms)) as u32 + HEARTBEAT_INTERVAL_MS as u32
@@ -328,9 +335,9 @@ impl Allocator {
         }
     }
 
-    /// Returns whether the throughput would suffice if no bank offered more than bank `id` does on average.
+    /// Returns whether `cost_per_second` would suffice if no bank offered more than bank `id` does on average.
     /// Its queue counts too, since the mean lags at the start of an overload.
-    fn is_within_share(&self, id: BankId) -> bool {
+    fn is_within_share(&self, id: BankId, cost_per_second: f64) -> bool {
         self.banks.get(&id).is_some_and(|bank| {
             let queued_cost = bank.sum_demands(|demand| demand.queued_cost);
             let own_rate = bank.mean_offered_rate + queued_cost * 1000.0 / TARGET_DELAY_MS;
@@ -338,7 +345,7 @@ impl Allocator {
                 let rate = other.sum_demands(|demand| demand.offered_cost_per_second);
                 rate.max(other.mean_offered_rate).min(own_rate)
             });
-            rates.sum::<f64>() < self.window.get_cost_per_second()
+            rates.sum::<f64>() < cost_per_second
         })
     }
 
