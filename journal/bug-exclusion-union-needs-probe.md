@@ -16,3 +16,5 @@ same outage as soon as one of the excluded tables had a row.
 
 **`<> ALL`.** PostgreSQL 15 omits that operator from a plan. Such subqueries count as exclusions if the text of the query and its views has one `<> ALL` for each condition without an operator.
 The same test covers it.
+
+On PostgreSQL 17, a plan has `NOT (ANY (…))` for `NOT IN`, which was refused. The test was run once against 17.10.

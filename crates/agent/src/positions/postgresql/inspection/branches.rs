@@ -139,6 +139,7 @@ impl<'a> Branches<'a> {
 
 /// Returns the names of the subqueries that follow `<> ALL`. Before PostgreSQL 17, a plan omits the
 /// operator of such a condition, so each of those that lack one must have it in the query's text.
+/// From that version on, this includes `NOT IN`.
 fn list_excluding_subplans<'a>(plan: &'a PlanNode, definitions: &Definitions) -> BTreeSet<&'a str> {
     let nodes = plan.list_nodes();
     let conditions = nodes.iter().flat_map(|node| node.list_conditions());
@@ -149,7 +150,8 @@ fn list_excluding_subplans<'a>(plan: &'a PlanNode, definitions: &Definitions) ->
             .filter(|node| node.is_referenced_in(comparison))
         {
             let operand = (comparison.split_once(" <> ALL "))
-                .or_else(|| comparison.strip_prefix("ALL (")?.split_once(" <> "));
+                .or_else(|| comparison.strip_prefix("ALL (")?.split_once(" <> "))
+                .or_else(|| comparison.strip_prefix("NOT (ANY (")?.split_once(" = "));
             if operand.is_some_and(|(_, operand)| node.is_referenced_in(operand)) {
                 names.insert(&*node.subplan_name);
             } else if comparison == node.subplan_name {
