@@ -17,3 +17,7 @@ So after a jump in one peer's time, a replica has no ledger time until two peers
 
 **Open.** Two followers whose clocks both run fast advance ledger time until one of them has a new anchor. When their messages arrive, the leader sees
 the same as after a pause that stopped its own clocks. In that run only its own clock is wrong, and P3 requires it to follow the two.
+
+The reverse holds too. With two replicas down, a leader and one follower whose clocks both run slow see the same as with one fast follower, so ledger time lags and a
+success can be late. Only stopping the shard is right in both runs of either pair, and would turn one wrong clock into an outage in cases that are now served correctly.
+`two_fast_peers_among_three_do_not_advance_ledger_time` and `a_slow_own_clock_and_a_slow_peer_among_three_do_not_delay_ledger_time` are expected to fail.

@@ -1,14 +1,18 @@
-# With two replicas down, a leader's fast clock moves ledger time
+# With two replicas down, a leader's fast clock moved ledger time
 
-Open. Found by an independent model tester.
+Found by an independent model tester.
 
 **Symptom.** The leader's wall and monotonic clocks ran 8.3% fast for 15 s. 38 of 38 jobs then had a `decided_at` 1.2 s in the future.
 
-**Cause.** No three clocks agree, so the anchor stays. The latest clock bounds it, and that is the leader's own.
+**Cause.** No three clocks agreed, so the anchor stayed. The latest clock bounded it, and that was the leader's own.
 
-**Why it is open.** Take two runs with L, A and B, while D and E are down and have correct clocks. In the first, L's clocks run 8.3% fast. In the second, L's are correct,
+**Fix.** A replica has no ledger time while its running peers agree with each other, and are more than the skew bound behind it.
+
+**Why the shard stops.** Take two runs with L, A and B, while D and E are down and have correct clocks. In the first, L's clocks run 8.3% fast. In the second, L's are correct,
 those of A and B are slower by that ratio, and every event is later by it. All readings and messages are equal, and both runs have three correct clocks.
-P3 requires L's time in the second run, and the bound for one wrong clock forbids it in the first. Only stopping the shard satisfies both. It continues, since a time that is ahead
-can expire a job early but issues no late success.
+P3 requires L's time in the second run, and the bound for one wrong clock forbids it in the first. A handover to A would issue late successes in the second.
 
-**Test.** `a_fast_own_clock_among_three_does_not_advance_ledger_time`, which is expected to fail.
+**Test.** `a_fast_own_clock_among_three_does_not_advance_ledger_time`.
+
+**Cost.** With two replicas down, the shard answers 503 while its leader's clocks run fast, or the wall clocks of both followers are equally slow. It resumes when a
+fourth replica returns or the clocks agree. Ledger time gets ahead by the bound and one probe interval's drift before it stops.

@@ -3,7 +3,7 @@
 **Found by** a model's measurements.
 
 **Symptom.** At a uniform loss of 5%, some seeds have an election. In about one seed of 40, a lossy replica leads again after its successor crashes. A third
-test, of a saturated host, now passes seeds 0 to 99.
+test, of a saturated host, failed for [another cause](bug-pauses-advance-ledger-time.md).
 
 | Cause | Fix | Failures in seeds 0 to 149 |
 |---|---|---|

@@ -16,8 +16,8 @@ const SAMPLE_LIFETIME: Duration = Duration::from_secs(5);
 pub(crate) const MAX_READING_INTERVAL: Duration = Duration::from_millis(50);
 /// How often a task that needs ledger time checks whether a gap is still unconfirmed.
 pub(crate) const GAP_POLL_INTERVAL: Duration = Duration::from_millis(2);
-/// An interval wider than half the skew bound counts after this many samples, which show that the
-/// width is the link's round trip and not the delay of one message.
+/// An interval wider than half the skew bound counts after this many sequential samples, which show that
+/// the width is the link's round trip and not the delay of one message.
 const MIN_SLOW_SAMPLE_COUNT: u32 = 4;
 /// Two clocks drift apart by at most the elapsed time divided by this. NTP slews each by 500 ppm.
 const DRIFT_DIVISOR: u32 = 1000;
@@ -60,8 +60,10 @@ struct OffsetInterval {
     upper: Duration,
     /// The start of the newest sample's exchange.
     sent_at: Instant,
-    /// The number of samples whose intersection this is.
+    /// The number of intersected samples that do not overlap in time. One pause delays all that do.
     sample_count: u32,
+    /// The end of the exchange of the last sample in `sample_count`.
+    counted_at: Instant,
     /// The clock advanced as far as the local monotonic clock during the last gap.
     confirms_gap: bool,
 }
@@ -76,11 +78,16 @@ impl OffsetInterval {
         let drift = (now - previous.sent_at) / DRIFT_DIVISOR;
         let lower = self.lower.max(previous.lower.saturating_sub(drift));
         let upper = self.upper.min(previous.upper.saturating_add(drift));
+        let (sample_count, counted_at) = match self.sent_at >= previous.counted_at {
+            true => (previous.sample_count.saturating_add(1), now),
+            false => (previous.sample_count, previous.counted_at),
+        };
         (lower <= upper).then_some(Self {
             lower,
             upper,
             sent_at: self.sent_at.max(previous.sent_at),
-            sample_count: previous.sample_count.saturating_add(1),
+            sample_count,
+            counted_at,
             confirms_gap: previous.confirms_gap,
         })
     }
@@ -102,6 +109,8 @@ pub(crate) struct LedgerClock {
     /// Only exchanges that began at or after this time count.
     gap_ended_at: Instant,
     is_gap_unconfirmed: bool,
+    /// See [`Self::is_contradicted_by`].
+    is_ahead_of_all_peers: bool,
     /// The total advance of the clocks in unconfirmed gaps, all of which may have been steps.
     gap_duration: Duration,
     /// The time of the last applied entry.
@@ -121,6 +130,7 @@ impl LedgerClock {
             peer_jumped_at: None,
             gap_ended_at: reading.instant,
             is_gap_unconfirmed: false,
+            is_ahead_of_all_peers: false,
             gap_duration: Duration::ZERO,
             applied_ms: 0,
         }
@@ -133,7 +143,8 @@ impl LedgerClock {
             + elapsed * u32::from(elapsed > MAX_READING_INTERVAL)
     }
 
-    /// Returns whether `reading` follows a gap, here or in a peer's messages, that is yet to be confirmed or corrected.
+    /// Returns whether `reading` follows a gap, here or in a peer's messages, that is yet to be confirmed or corrected,
+    /// or whether all running peers contradict the offset.
     pub fn detect_gap(&mut self, reading: ClockReading) -> bool {
         self.gap_duration = self.measure_gaps(reading);
         let previous = std::mem::replace(&mut self.last_reading, reading);
@@ -157,7 +168,10 @@ impl LedgerClock {
             let answers = (self.peers.values()).filter(|peer| peer.sent_at >= *time);
             1 + answers.count() >= self.config.get_majority()
         });
-        self.is_gap_unconfirmed || self.peer_jumped_at.is_some() || self.is_behind_all_peers()
+        self.is_gap_unconfirmed
+            || self.peer_jumped_at.is_some()
+            || self.is_ahead_of_all_peers
+            || self.is_behind_all_peers()
     }
 
     /// Returns whether unconfirmed gaps put the messages of all running peers ahead of ledger time. Either
@@ -219,6 +233,7 @@ impl LedgerClock {
                 .saturating_sub(sent_at - self.origin),
             sent_at,
             sample_count: 1,
+            counted_at: received_at,
             confirms_gap: false,
         }
     }
@@ -228,11 +243,12 @@ impl LedgerClock {
     pub fn update_offset(&mut self, reading: ClockReading) -> bool {
         self.detect_gap(reading);
         let now = reading.instant;
-        let mut intervals: Vec<_> = (self.peers.values().copied())
+        let peers: Vec<_> = (self.peers.values().copied())
             .filter(|peer| peer.sent_at >= self.gap_ended_at)
             .filter(|peer| now - peer.sent_at <= SAMPLE_LIFETIME)
             .collect();
-        let confirming_count = 1 + intervals.iter().filter(|peer| peer.confirms_gap).count();
+        let confirming_count = 1 + peers.iter().filter(|peer| peer.confirms_gap).count();
+        let mut intervals = peers.clone();
         intervals.retain(|peer| {
             peer.upper - peer.lower <= self.config.clock_skew_bound / 2
                 || peer.sample_count >= MIN_SLOW_SAMPLE_COUNT
@@ -244,7 +260,19 @@ impl LedgerClock {
         if agreed.is_some() || confirming_count >= self.config.get_majority() {
             self.is_gap_unconfirmed = false;
         }
+        if 1 + peers.len() >= self.config.get_majority() {
+            self.is_ahead_of_all_peers = agreed.is_none() && self.is_contradicted_by(&peers);
+        }
         agreed.is_some()
+    }
+
+    /// Returns whether the clocks of all `peers` agree, and lag the offset by more than the skew bound.
+    /// Either they are slow, or this replica's run fast, and no time is safe in both cases.
+    fn is_contradicted_by(&self, peers: &[OffsetInterval]) -> bool {
+        peers.iter().all(|peer| {
+            let limit = peer.upper.saturating_add(self.config.clock_skew_bound);
+            self.offset > Some(limit) && peers.iter().all(|other| other.lower <= limit)
+        })
     }
 
     /// Returns the median of the majority of clocks that are closest together, if they are within the

@@ -264,16 +264,82 @@ async fn stopped_clocks_give_no_time_if_both_peers_have_stalled() {
     assert_eq!(fixture.sample_clocks(&[-3000, 0, 0, 0]), Some(0));
 }
 
-/// See `journal/bug-fast-leader-moves-ledger-time.md`.
 #[test]
-#[should_panic(expected = "ledger time follows the fast clock")]
 fn a_fast_own_clock_among_three_does_not_advance_ledger_time() {
     let mut fixture = Fixture::new();
     for own_error_ms in (0..1000).step_by(40) {
-        let error_ms = fixture.sample_clocks(&[own_error_ms, 0, 0]).unwrap();
-        assert!(error_ms <= 100, "ledger time follows the fast clock");
+        let error_ms = fixture.sample_clocks(&[own_error_ms, 0, 0]);
+        assert!(error_ms <= Some(100), "ledger time follows the fast clock");
+        assert!(error_ms.is_some() || own_error_ms > 100);
         fixture.advance_time(500);
         fixture.instant += convert_ms(40);
+    }
+    // The peers' samples expire.
+    fixture.advance_time(6000);
+    assert_eq!(fixture.sample_clocks(&[1000]), None);
+    assert_eq!(fixture.sample_clocks(&[1000, 0, 0, 0]), Some(0));
+}
+
+#[test]
+fn slow_peers_that_disagree_leave_ledger_time_running() {
+    let mut fixture = Fixture::new();
+    fixture.sample_clocks(&[0; 3]);
+    assert_eq!(fixture.sample_clocks(&[0, -9000, -3000]), Some(0));
+}
+
+/// An open bug: see `journal/bug-fast-follower-moves-ledger-time.md`.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "ledger time follows the two fast clocks")]
+async fn two_fast_peers_among_three_do_not_advance_ledger_time() {
+    let mut fixture = Fixture::new();
+    for error_ms in (0..1000).step_by(40) {
+        fixture.sample_clocks(&[0, error_ms, error_ms]);
+        (1..3).for_each(|index| fixture.receive_message(index, error_ms, 0));
+        let own_error_ms = fixture.measure_error_ms();
+        assert!(
+            own_error_ms <= Some(100),
+            "ledger time follows the two fast clocks"
+        );
+        fixture.advance_time(500);
+    }
+}
+
+/// An open bug: see `journal/bug-fast-follower-moves-ledger-time.md`.
+#[test]
+#[should_panic(expected = "ledger time follows the two slow clocks")]
+fn a_slow_own_clock_and_a_slow_peer_among_three_do_not_delay_ledger_time() {
+    let mut fixture = Fixture::new();
+    for lag_ms in (0..1000).step_by(40) {
+        let error_ms = fixture.sample_clocks(&[-lag_ms, -lag_ms, 0]);
+        assert!(
+            error_ms.is_none_or(|error_ms| error_ms >= -100),
+            "ledger time follows the two slow clocks"
+        );
+        fixture.advance_time(500);
+        fixture.true_ms += 40;
+        fixture.own_error_ms -= 40;
+    }
+}
+
+#[test]
+fn probes_that_wait_for_one_pause_of_their_peers_do_not_advance_ledger_time() {
+    let mut fixture = Fixture::new();
+    fixture.sample_clocks(&[0; 5]);
+    fixture.pause_process(100);
+    fixture.advance_time(1);
+    let mut send_times = Vec::new();
+    for _ in 0..20 {
+        send_times.push(fixture.instant);
+        fixture.advance_time(16);
+    }
+    let reading = fixture.read_clocks();
+    for sent_at in send_times {
+        for index in 1..3 {
+            (fixture.clock).add_sample(index, reading.wall_time, sent_at, reading);
+        }
+        fixture.clock.update_offset(reading);
+        let error_ms = fixture.measure_error_ms().unwrap();
+        assert!(error_ms <= 25, "error_ms is {error_ms}");
     }
 }
 
