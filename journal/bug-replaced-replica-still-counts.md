@@ -34,5 +34,19 @@ probe takes a higher incarnation and a new floor.
 
 **Cost.** 46 bytes in each peer message. A boot whose wall clock is before the previous boot's waits for two peers' probes. A copy of the leader causes an election.
 
-**Limit.** Incarnations are not stored. If one process is cut off, and every replica that knows of it restarts at once, the other counts again. The first then returns
-without a new poll. Replicas of b509b2b count both.
+## A restart of all peers
+
+**Symptom.** In the simulator, the newer process was paused while the four peers restarted and polled the older one. That one acknowledged a write. The newer one then
+returned without a new poll, and replaced the entry with two other peers.
+
+**Cause.** Incarnations were only in memory.
+
+**Fix.** Each replica writes them to `raft/incarnations.v1` whenever one is superseded. A disk without a snapshot names no origin, so its file is not read: the first attempt
+did, and a foreign disk then superseded all four peers.
+
+**Test.** `a_copy_completes_no_majority_after_all_its_peers_restart`.
+
+**Cost.** One small write at every replica for each boot of any.
+
+**Limit.** The newer process is still forgotten if all peers that know it restart before their first snapshot or before that write ends. Replicas of b509b2b count both
+processes, which no new code can prevent. `a_copy_completes_no_majority_before_the_first_snapshot` is expected to fail.

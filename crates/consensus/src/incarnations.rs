@@ -23,12 +23,18 @@ fn get_random_bits(boot_id: u64) -> u64 {
     boot_id % (1 << RANDOM_BIT_COUNT)
 }
 
+fn compute_successor(incarnation: u64, boot_id: u64) -> u64 {
+    incarnation.saturating_add(1 + get_random_bits(boot_id))
+}
+
 impl Incarnations {
+    /// `newest` has the incarnations that the previous boot stored, or is empty. In that case,
     /// `wall_time` usually puts the first incarnation above those of earlier boots.
-    pub fn new(config: &Config, wall_time: Duration, boot_id: u64) -> Self {
-        let own = (wall_time.as_millis() as u64) << RANDOM_BIT_COUNT | get_random_bits(boot_id);
+    pub fn new(config: &Config, wall_time: Duration, boot_id: u64, mut newest: Vec<u64>) -> Self {
         let own_index = usize::from(config.replica_index);
-        let mut newest = vec![0; config.replica_count.into()];
+        newest.resize(config.replica_count.into(), 0);
+        let own = ((wall_time.as_millis() as u64) << RANDOM_BIT_COUNT | get_random_bits(boot_id))
+            .max(compute_successor(newest[own_index], boot_id));
         newest[own_index] = own;
         Self {
             own_index,
@@ -46,10 +52,14 @@ impl Incarnations {
         incarnations
     }
 
-    pub fn merge_incarnations(&mut self, incarnations: &[u64]) {
+    /// Returns whether any of `incarnations` supersedes a known one.
+    pub fn merge_incarnations(&mut self, incarnations: &[u64]) -> bool {
+        let mut has_changed = false;
         for (newest, incarnation) in self.newest.iter_mut().zip(incarnations) {
+            has_changed |= *newest != 0 && incarnation > newest;
             *newest = (*newest).max(*incarnation);
         }
+        has_changed
     }
 
     /// Returns whether a message's `incarnations` have a superseded one for `index`. An earlier release
@@ -87,7 +97,7 @@ impl Incarnations {
     ) -> Option<u64> {
         let boot_id = (1 + self.probers.len() >= config.get_majority() && self.is_superseded())
             .then(draw_boot_id)?;
-        self.own = self.newest[self.own_index].saturating_add(1 + get_random_bits(boot_id));
+        self.own = compute_successor(self.newest[self.own_index], boot_id);
         self.newest[self.own_index] = self.own;
         self.probers.clear();
         Some(boot_id)

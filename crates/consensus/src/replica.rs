@@ -34,6 +34,7 @@ use crate::runtime::TaskGroup;
 use crate::shared::{RecoveryState, Shared};
 use crate::storage::{
     LoadError, Loaded, Log, LogWriter, SnapshotStore, load_storage, set_aside_storage,
+    store_incarnations,
 };
 use crate::{
     Config, Disk, Environment, Lag, Network, NotLeader, ProposeError, RecoveryMark, ReplicaIndex,
@@ -300,6 +301,18 @@ async fn restore_from_disk(
     Ok(Loaded::default())
 }
 
+/// Runs until a write fails. No message waits for it.
+async fn store_incarnation_changes(
+    shared: Arc<Shared>,
+    disk: Arc<dyn Disk>,
+) -> std::io::Result<()> {
+    loop {
+        shared.incarnation_change.notified().await;
+        let incarnations = shared.incarnations.lock().list_incarnations();
+        store_incarnations(&*disk, incarnations).await?;
+    }
+}
+
 /// Builds the shared state from `loaded`, and starts the tasks that write the log.
 fn start_storage(
     config: Config,
@@ -328,7 +341,8 @@ fn start_storage(
     let leadership = Leadership::default();
     let ledger_clock = LedgerClock::new(&config, ClockReading::new(&*clock));
     let boot_id = random.random();
-    let incarnations = Incarnations::new(&config, clock.get_wall_time(), boot_id);
+    let incarnations =
+        Incarnations::new(&config, clock.get_wall_time(), boot_id, loaded.incarnations);
     let shared = Arc::new(Shared {
         booted_at,
         network,
@@ -342,6 +356,7 @@ fn start_storage(
         }),
         epochs: Mutex::new(Epochs::new(boot_id)),
         incarnations: Mutex::new(incarnations),
+        incarnation_change: Default::default(),
         random: Mutex::new(random),
         members: Default::default(),
         peer_states: Default::default(),
@@ -369,11 +384,17 @@ fn start_storage(
     });
     let (obsolete_files, mut names) = mpsc::channel(MAX_OBSOLETE_FILES);
     shared.spawn_essential(writer.run(obsolete_files));
-    shared.spawn_essential(async move {
+    if covered.is_some() {
+        // This boot supersedes the one that wrote the snapshot.
+        shared.incarnation_change.notify_one();
+    }
+    let storing = store_incarnation_changes(shared.clone(), disk.clone());
+    let removing = async move {
         while let Some(name) = names.recv().await {
             disk.remove_file(&name).await?;
         }
-        std::io::Result::Ok(())
-    });
+        Ok(())
+    };
+    shared.spawn_essential(async { futures::try_join!(storing, removing).map(drop) });
     shared
 }

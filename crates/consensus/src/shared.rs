@@ -77,6 +77,8 @@ pub(crate) struct Shared {
     pub recovery: Mutex<RecoveryState>,
     pub epochs: Mutex<Epochs>,
     pub incarnations: Mutex<Incarnations>,
+    /// Signals that an incarnation has been superseded, so that `incarnations` must be stored.
+    pub incarnation_change: Notify,
     pub members: Mutex<Members>,
     pub peer_states: Mutex<BTreeMap<ReplicaIndex, PeerState>>,
     pub log_reports: Mutex<LogReports>,

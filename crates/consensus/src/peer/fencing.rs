@@ -70,7 +70,9 @@ pub(super) fn record_trailer(
         return Err(Refusal::Diverged);
     }
     lock_members(shared).record_membership(&trailer.membership);
-    (shared.incarnations.lock()).merge_incarnations(&trailer.incarnations);
+    if (shared.incarnations.lock()).merge_incarnations(&trailer.incarnations) {
+        shared.incarnation_change.notify_one();
+    }
     if let Some(time) = trailer.time {
         let (mut clock, reading) = shared.lock_ledger_clock();
         clock.record_message_time(index, time, reading);

@@ -153,11 +153,16 @@ impl Server {
             return Err(Refusal::Malformed);
         }
         record_trailer(&self.shared, from_index, &trailer)?;
+        let is_probe = matches!(request, Request::Probe { .. });
+        if is_probe {
+            // Also a refused one, or two superseded replicas would wait for each other.
+            self.shared.incarnations.lock().record_probe(from_index);
+        }
         // The probes of a superseded process would keep changing this replica's epoch.
         if (self.shared.incarnations.lock()).is_outdated(&trailer.incarnations, from_index) {
             return Err(Refusal::Recovering);
         }
-        if !matches!(request, Request::Probe { .. }) {
+        if !is_probe {
             check_collector(&self.shared, from_index, &trailer)?;
         }
         Ok((request, trailer))
@@ -180,7 +185,6 @@ impl Server {
         is_relayed: bool,
     ) -> Report {
         (self.shared.epochs.lock()).record_probe(from_index, boot_id, is_recovered);
-        self.shared.incarnations.lock().record_probe(from_index);
         for index in self.shared.config.list_peers().filter(|_| is_relayed) {
             spawn_probe(&self.shared, index, Some(Instant::now()), false);
         }

@@ -72,6 +72,7 @@ impl Recovery {
             (shared.incarnations.lock()).reclaim_index(&shared.config, || shared.draw_random());
         if let Some(boot_id) = boot_id {
             shared.epochs.lock().own.boot_id = boot_id;
+            shared.incarnation_change.notify_one();
         }
         forcing.round_started_at = Instant::now();
         let peers = probe_peers(&self.shared).await;

@@ -6,6 +6,7 @@ use std::io;
 use openraft::LogIdOptionExt;
 
 use super::frame::decode_frame;
+use super::incarnation_file::load_incarnations;
 use super::segment::{Record, Segment};
 use super::snapshot::decode_snapshot;
 use super::{FORMAT_SUFFIX, INTACT_MARKER, RESTORE_MARKER, SNAPSHOT_FILE};
@@ -20,6 +21,7 @@ pub const SET_ASIDE_PREFIX: &str = "corrupt-";
 pub(crate) struct Loaded {
     pub is_intact: bool,
     pub is_restored: bool,
+    pub incarnations: Vec<u64>,
     pub ballot: Option<Ballot>,
     pub snapshot: Option<Snapshot>,
     /// The consecutive entries after `snapshot`.
@@ -58,6 +60,8 @@ pub(crate) async fn load_storage(disk: &dyn Disk) -> Result<Loaded, LoadError> {
         let snapshot = decode_snapshot(&disk.read_file(SNAPSHOT_FILE).await?)
             .ok_or_else(|| LoadError::Corrupt(format!("{SNAPSHOT_FILE} fails its checksum")))?;
         loaded.snapshot = Some(snapshot);
+        // Without a snapshot, peers cannot tell another shard's disk, whose incarnations would supersede theirs.
+        loaded.incarnations = load_incarnations(disk, &names).await?;
     }
     let segments = list_segments(&names);
     for segment in &segments {

@@ -2,6 +2,7 @@
 
 mod file_disk;
 mod frame;
+mod incarnation_file;
 mod inspection;
 mod load;
 mod log;
@@ -15,6 +16,7 @@ pub use file_disk::{
     reinstate_storage,
 };
 pub use frame::{decode_frame, encode_frame};
+pub(crate) use incarnation_file::store_incarnations;
 pub use inspection::{StoredLog, read_stored_log};
 pub use load::SET_ASIDE_PREFIX;
 pub(crate) use load::{LoadError, Loaded, load_storage, set_aside_storage};

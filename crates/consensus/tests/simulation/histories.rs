@@ -388,6 +388,113 @@ fn a_superseded_process_completes_no_majority_after_its_peers_restart() {
 }
 
 #[test]
+fn a_copy_completes_no_majority_after_all_its_peers_restart() {
+    restart_peers_of_paused_copy(Duration::from_millis(300));
+}
+
+/// An open bug: see `journal/bug-replaced-replica-still-counts.md`.
+#[test]
+#[should_panic(expected = "VIOLATION: replicas differ")]
+fn a_copy_completes_no_majority_before_the_first_snapshot() {
+    restart_peers_of_paused_copy(Duration::from_secs(3600));
+}
+
+/// A is paused while its copy recovers, and the copy while all four peers restart and poll A.
+fn restart_peers_of_paused_copy(snapshot_interval: Duration) {
+    simulate(0, move |world| async move {
+        world.config.lock().snapshot_interval = snapshot_interval;
+        let (l, [a, b, c, d]) = world.converge_shard().await;
+        sleep_ms(1000).await;
+        // A waiting request would tell A of its copy.
+        world.set_filter(move |_, to, kind| match kind {
+            Response => Deliver,
+            _ if to == a => Drop,
+            _ => Deliver,
+        });
+        sleep_ms(100).await;
+        world.scheduler.set_paused(a, true);
+        let copy = start_copy(&world, a).await;
+        let has_recovered = || copy.watch_status().borrow().role == Role::Follower;
+        world.wait_until("the copy recovers", has_recovered).await;
+        sleep_ms(100).await;
+        world.scheduler.set_paused(REPLICA_COUNT, true);
+        for index in [l, b, c, d] {
+            world.crash_replica(index);
+        }
+        world.set_filter(|_, _, kind| match kind {
+            Probe | Response => Deliver,
+            _ => Drop,
+        });
+        sleep_ms(100).await;
+        world.scheduler.set_paused(a, false);
+        for index in [l, b, c, d] {
+            world.start_replica(index);
+        }
+        sleep_ms(1000).await;
+        world.cut_links(move |from, to| [c, d].contains(&from) || [c, d].contains(&to));
+        world.write_until_acknowledged().await;
+
+        for index in [l, a, b] {
+            world.scheduler.set_paused(index, true);
+        }
+        world.heal_links();
+        world.scheduler.set_paused(REPLICA_COUNT, false);
+        sleep_ms(5000).await;
+        let write = copy.propose(vec![0; 8].into()).await;
+        assert!(write.is_err(), "VIOLATION: the copy was counted");
+        assert_eq!(copy.watch_status().borrow().fence, Some(Fence::Duplicated));
+    });
+}
+
+/// A and B once booted with a fast clock, and return with empty disks. Each needs the other's probe.
+#[test]
+fn two_superseded_replicas_reclaim_their_indexes_beside_one_peer() {
+    simulate(0, |world| async move {
+        let (l, [a, b, c, d]) = world.converge_shard().await;
+        for index in [a, b] {
+            boot_with_fast_clock(&world, index).await;
+        }
+        (([a, b, c, d]).into_iter()).for_each(|index| world.crash_replica(index));
+        // Both learn the former incarnations before they reach each other.
+        world.cut_links(move |from, to| from != l && to != l);
+        for index in [a, b] {
+            world.restart_with_files(index, Files::new());
+        }
+        sleep_ms(1000).await;
+        assert_eq!(get_fence(&world, a), Some(Fence::Duplicated));
+        world.heal_links();
+        sleep_ms(1000).await;
+        assert_eq!([a, b].map(|index| get_fence(&world, index)), [None; 2]);
+        force_replicas(&world, &[l, a, b]).await;
+        sleep_ms(15_000).await;
+        world.write_until_acknowledged().await;
+    });
+}
+
+#[test]
+fn a_boot_with_a_fast_clock_supersedes_no_later_boot_on_the_same_disk() {
+    simulate(0, |world| async move {
+        world.config.lock().snapshot_interval = Duration::from_millis(300);
+        let (l, [a, ..]) = world.converge_shard().await;
+        sleep_ms(1000).await;
+        boot_with_fast_clock(&world, a).await;
+        // With one peer, it could not reclaim its index.
+        world.cut_links(move |from, to| from != l && to != l);
+        world.restart_replica(a);
+        sleep_ms(1000).await;
+        assert_eq!(get_fence(&world, a), None);
+    });
+}
+
+async fn boot_with_fast_clock(world: &Arc<World>, index: ReplicaIndex) {
+    world.lock_node(index).clock_offset_ms = 600_000;
+    world.restart_replica(index);
+    sleep_ms(1000).await;
+    world.lock_node(index).clock_offset_ms = 0;
+    world.converge_shard().await;
+}
+
+#[test]
 fn the_process_that_the_peers_call_supersedes_its_copy() {
     for (seed, copy_clock_offset_ms) in [(0, 0), (1, 0), (2, -9000), (3, 9000)] {
         simulate(seed, |world| async move {
