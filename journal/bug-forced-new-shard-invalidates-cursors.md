@@ -19,3 +19,6 @@ shard cannot tell that it never had jobs from having lost them all.
 unchanged ID would hide that loss, and `docs/operations.md` promises a new one for every recovery. A needless change costs the banks one reconciliation.
 
 `recovery_of_an_unused_shard_leaves_the_recovery_id_unchanged` shows the change of `recovery_id`, and is expected to fail.
+
+A source could tell its target that no rule exists yet, and the target could then omit its recovery from the ID. That was designed and not built: it contradicts the promise of
+a new ID for every recovery, which `a_recovery_of_an_unused_shard_leaves_cursors_valid` asserts for the same run. No code passes both tests.

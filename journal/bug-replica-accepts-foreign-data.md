@@ -26,9 +26,14 @@ They now compare the snapshot's first group key with their own, and the shard wa
 `/readyz` then advised emptying them; that now needs a commit under its ballot. That first attempt still lost jobs in 2 of 10 runs, since Raft truncates a log
 while the leader searches for a common entry. A follower now reports such a conflict without truncating. The tests are
 `upgraded_replicas_refuse_the_foreign_log_of_a_replica_of_the_previous_release` (`cluster/upgrade/replicas.rs`) and
-`a_leader_of_an_earlier_release_fences_a_follower_only_after_its_own_commit`. Not covered: a snapshot from before the first group key, and a foreign log
-that has the same leader and term at the same index, so that it sends entries and no snapshot.
+`a_leader_of_an_earlier_release_fences_a_follower_only_after_its_own_commit`. A snapshot without that key is refused too (`a_snapshot_without_the_first_group_key_is_refused`).
+
+**Open.** A foreign log that sends entries and no snapshot is accepted if all five restart: it has the same leader and term at the same index, or the others have no snapshot either.
+Its messages then equal those of a replica of b509b2b with this shard's longest log, which P1 requires the others to follow.
+`a_foreign_disk_without_an_origin_replaces_no_log_when_all_replicas_restart` is expected to fail.
 
 **No fix possible offline.** What b509b2b stored has bank numbers, group numbers and group keys. The topology has no group key, and two clusters can have the same numbers.
+A sealed input has only MACs for workers, and the IDs and commitments of a job need its bank's secret. A replica's configuration therefore verifies no byte of that data.
+The configured data directory is no reference either: the systemd unit passes another. Refusing every directory without `identity.v1` would refuse each backup of b509b2b.
 So `ledger backup` and `restore` cannot tell another cluster's copy of the same shard, and five restores of it agree with each other.
 `ledger_data_of_an_earlier_release_is_refused_in_another_cluster` shows that, and is expected to fail.

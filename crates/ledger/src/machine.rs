@@ -207,15 +207,13 @@ impl Machine {
         state: &LedgerState,
         replica_index: ReplicaIndex,
     ) -> Result<(), StateMachineError> {
-        match (self.summarize_state().fingerprint).zip(compute_fingerprint(state)) {
-            Some(((group, key), (other_group, other_key)))
-                if group == other_group && key != other_key =>
-            {
-                Err(StateMachineError::PeerUnavailable(format!(
-                    "replica {replica_index} holds another cluster's data: its snapshot has another key for group {group}; start it with its own directory, or with an empty one"
-                )))
-            }
-            _ => Ok(()),
+        // No entry changes or removes a key, so every later state of this shard has it.
+        let first_key = self.shared.core.lock().state.list_group_keys().next();
+        match first_key.filter(|first| state.list_group_keys().all(|key| key != *first)) {
+            Some((group, _)) => Err(StateMachineError::PeerUnavailable(format!(
+                "replica {replica_index} holds another cluster's data: its snapshot lacks the key of group {group}; start it with its own directory, or with an empty one"
+            ))),
+            None => Ok(()),
         }
     }
 

@@ -259,6 +259,20 @@ fn a_running_majority_contradicts_a_foreign_disk_without_an_origin() {
     });
 }
 
+/// An open bug: see `journal/bug-replica-accepts-foreign-data.md`.
+#[test]
+#[should_panic(expected = "VIOLATION: replicas differ")]
+fn a_foreign_disk_without_an_origin_replaces_no_log_when_all_replicas_restart() {
+    let files = create_foreign_files(Duration::from_secs(3600));
+    simulate(0, |world| async move {
+        world.config.lock().snapshot_interval = Duration::from_secs(3600);
+        world.converge_shard().await;
+        (ALL.into_iter()).for_each(|index| world.restart_replica(index));
+        world.restart_with_files(0, files);
+        sleep_ms(5000).await;
+    });
+}
+
 #[test]
 fn a_disk_of_another_shard_is_fenced() {
     let foreign_files = create_foreign_files(Duration::from_millis(300));
@@ -389,19 +403,19 @@ fn a_superseded_process_completes_no_majority_after_its_peers_restart() {
 
 #[test]
 fn a_copy_completes_no_majority_after_all_its_peers_restart() {
-    restart_peers_of_paused_copy(Duration::from_millis(300));
+    (0..5).for_each(|seed| restart_peers_of_paused_copy(seed, Duration::from_millis(300)));
 }
 
 /// An open bug: see `journal/bug-replaced-replica-still-counts.md`.
 #[test]
 #[should_panic(expected = "VIOLATION: replicas differ")]
 fn a_copy_completes_no_majority_before_the_first_snapshot() {
-    restart_peers_of_paused_copy(Duration::from_secs(3600));
+    (0..5).for_each(|seed| restart_peers_of_paused_copy(seed, Duration::from_secs(3600)));
 }
 
 /// A is paused while its copy recovers, and the copy while all four peers restart and poll A.
-fn restart_peers_of_paused_copy(snapshot_interval: Duration) {
-    simulate(0, move |world| async move {
+fn restart_peers_of_paused_copy(seed: u64, snapshot_interval: Duration) {
+    simulate(seed, move |world| async move {
         world.config.lock().snapshot_interval = snapshot_interval;
         let (l, [a, b, c, d]) = world.converge_shard().await;
         sleep_ms(1000).await;
@@ -411,8 +425,9 @@ fn restart_peers_of_paused_copy(snapshot_interval: Duration) {
             _ if to == a => Drop,
             _ => Deliver,
         });
-        sleep_ms(100).await;
         world.scheduler.set_paused(a, true);
+        // So would the response to its last probe.
+        sleep_ms(100).await;
         let copy = start_copy(&world, a).await;
         let has_recovered = || copy.watch_status().borrow().role == Role::Follower;
         world.wait_until("the copy recovers", has_recovered).await;

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use bulwark_consensus::{NetworkError, RecoveryMark};
-use bulwark_protocol::wire;
+use bulwark_protocol::{ids::PublicKey, ledger_api::GroupKey, wire};
 use bytes::Bytes;
 use futures::future::BoxFuture;
 use rand::{Rng, SeedableRng, seq::IndexedRandom};
@@ -266,4 +266,32 @@ async fn a_recovery_fetches_the_entries_of_an_unfinished_transfer_again() {
     machine.network = Arc::new(Sender(Some(leader.shared)));
     machine.restore(source).await.unwrap();
     check_entries(&machine, &[kept]).await;
+}
+
+#[tokio::test]
+async fn a_snapshot_without_the_first_group_key_is_refused() {
+    let build_snapshot = |keys: &[(u16, u8)]| {
+        let commands = keys.iter().map(|&(group, byte)| Command::RegisterKey {
+            group: GroupId(group),
+            key: GroupKey {
+                public_key: PublicKey([byte; 32]),
+                public_key_package: Bytes::new(),
+            },
+        });
+        let mut log = TestLog::default();
+        log.append_entry(0, &Vec::from_iter(commands));
+        RestoreSource::Peer {
+            snapshot: log.state.encode(),
+            replica_index: 1,
+        }
+    };
+    let directory = TempDir::new().unwrap();
+    let mut machine = open_machine(&directory);
+    machine.restore(build_snapshot(&[(1, 1)])).await.unwrap();
+    for keys in [&[][..], &[(0, 2)], &[(1, 2)], &[(0, 1), (1, 2)]] {
+        let error = machine.restore(build_snapshot(keys)).await.unwrap_err();
+        assert!(error.to_string().contains("another cluster's data"));
+    }
+    let later_snapshot = build_snapshot(&[(0, 3), (1, 1)]);
+    machine.restore(later_snapshot).await.unwrap();
 }
