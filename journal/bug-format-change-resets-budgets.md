@@ -19,7 +19,7 @@ charge. Under another format, that level becomes the floor of each such bucket b
 
 **Cost.** One more record for each check. An inherited level is not refundable, and can be that of a similar ID.
 
-**Queries that b509b2b counted** have no such record. At its first start on such a store, the agent saves the format in `query-budget.format`. Under another format, it walks
+**Queries that b509b2b counted** have no such record. At its first start on such a store, the agent saves the format in `query-budget/former-format`. Under another format, it walks
 the former pattern's automaton to list the keys that differ from an ID only in separators and leading zeros, and inherits the highest of their buckets. Tests:
 `former_search_keys_have_the_separators_and_zeros_of_the_former_pattern` and `budget_continues_from_a_former_bucket_without_a_peak_level`.
 
@@ -27,4 +27,4 @@ After a change of the format, that costs two searches for each request, of at mo
 A format that was replaced before the agent's upgrade is recorded nowhere.
 
 **Failed attempt.** A model tester found that the first version took up to 4 ms for a check, since it built the automaton's states each time and searched without a former
-format too, and that a damaged file stopped the agent.
+format too, and that a damaged file stopped the agent. Another found that an added agent's copy of the store lacked the file while it was beside the store.

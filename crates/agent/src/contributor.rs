@@ -66,8 +66,11 @@ impl Contributor {
             is_added_agent: is_added,
         };
         // Earlier releases wrote no watermark.
-        let is_upgrade = budget_directory.exists() && !history.watermark_path.exists();
-        let format_path = budget_directory.with_extension("format");
+        let is_upgrade = (budget_directory.read_dir())
+            .is_ok_and(|mut entries| entries.next().is_some())
+            && !history.watermark_path.exists();
+        // Inside the store, so that an added agent's copy has it.
+        let format_path = budget_directory.join("former-format");
         let former_format = FormerFormat::open(&format_path, id_format.filter(|_| is_upgrade));
         let has_database = matches!(config.positions, PositionSourceConfig::Postgresql(_));
         Ok(Self {
