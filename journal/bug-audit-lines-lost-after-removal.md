@@ -18,7 +18,8 @@ name at the next write, even after a restart, the file returns to `audit/` as a 
 Test: `record_between_the_copy_and_the_removal_of_the_open_file_is_kept`. Cost: the lines of such a file are shipped twice.
 
 **Failed attempt.** A model tester found that the first version refused every request if `audit/` was on another file system, and could repeat a compressed file.
-The link is now inside `audit/` in that case, is released before a file is closed, and no failure of it stops the log.
+The link is now inside `audit/` in that case, is released before a file is closed, and no failure of it stops the log. Another found that a copy of `data/`, which
+splits the link, repeated the open file, so a file returns only if `audit/` has no complete copy. Test: `copy_of_the_data_directory_repeats_no_record`.
 
 **What remains.** The agent cannot know what was copied. A removal after the next date's first line looks like that of a file that was copied after midnight, and a
 truncation leaves nothing to return. `record_between_a_copy_before_midnight_and_a_removal_after_it_is_kept` is expected to fail.

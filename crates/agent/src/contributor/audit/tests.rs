@@ -142,6 +142,18 @@ fn record_between_the_copy_and_the_removal_of_the_open_file_is_kept() {
     }
 }
 
+#[test]
+fn copy_of_the_data_directory_repeats_no_record() {
+    let directory = tempfile::tempdir().unwrap();
+    let directory = directory.path().join("audit");
+    append_record(&mut Writer::new(directory.clone(), None), 0);
+    let link_path = directory.with_added_extension("open");
+    fs::remove_file(&link_path).unwrap();
+    fs::copy(directory.join("1970-01-01.jsonl"), link_path).unwrap();
+    append_record(&mut Writer::new(directory.clone(), None), 1);
+    assert_eq!(fs::read_dir(directory).unwrap().count(), 1);
+}
+
 /// See `journal/bug-audit-lines-lost-after-removal.md`.
 #[test]
 #[should_panic(expected = "LEAK12: the record is in neither the copy nor the directory")]
