@@ -58,11 +58,12 @@ async fn callback_has_a_user_agent_and_is_repeated_only_after_retry_after() {
 }
 
 #[tokio::test]
-async fn pause_outlasts_a_restart_of_the_agent() {
+async fn pause_outlasts_a_restart_of_the_agent_and_reaches_a_returning_sibling() {
     const PAUSE: Duration = Duration::from_secs(5);
     let workspace = Workspace::acquire().await;
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let mut options = build_small_options();
+    options.agents_per_bank = 2;
     options.set_callback_url(&format!("http://{}/", listener.local_addr().unwrap()));
     let times = Arc::new(Mutex::new(Vec::new()));
     let recorded_times = times.clone();
@@ -74,7 +75,9 @@ async fn pause_outlasts_a_restart_of_the_agent() {
     let router = Router::new().route("/", post(refuse_request));
     tokio::spawn(axum::serve(listener, router).into_future());
     let cluster = workspace.start_cluster(options).await;
-    let (desk, agent) = (connect_desk(&cluster), parse_node("bank:bank-00"));
+    let [agent, sibling] = ["bank:bank-00", "bank:bank-00:1"].map(parse_node);
+    let desk = &connect_desks(&cluster, 0)[0];
+    cluster.stop_process(sibling).await;
     desk.run_check("key", &build_request("b-1")).await;
     let data_directory = cluster.get_process(agent).unwrap().data_directory;
     wait_until("the pause is saved", async || {
@@ -83,12 +86,31 @@ async fn pause_outlasts_a_restart_of_the_agent() {
     .await;
     cluster.stop_process(agent).await;
     start_agent(&cluster, agent).await;
-    wait_until("the callback is repeated", async || {
-        times.lock().unwrap().len() >= 2
+    let measure_pause = async |index: usize| {
+        wait_until("the callback is repeated", async || {
+            times.lock().unwrap().len() > index
+        })
+        .await;
+        let times = times.lock().unwrap();
+        times[index] - times[index - 1]
+    };
+    assert!(measure_pause(1).await >= PAUSE);
+
+    // A machine that stalls the holder for the length of its lease also ends the pause.
+    wait_until("the sibling takes over with the pause", async || {
+        let index = times.lock().unwrap().len();
+        start_agent(&cluster, sibling).await;
+        cluster.stop_process(agent).await;
+        if measure_pause(index).await >= PAUSE {
+            return true;
+        }
+        cluster.stop_process(sibling).await;
+        start_agent(&cluster, agent).await;
+        let index = times.lock().unwrap().len();
+        measure_pause(index).await;
+        false
     })
     .await;
-    let times = times.lock().unwrap();
-    assert!(times[1] >= times[0] + PAUSE, "{times:?}");
 }
 
 #[tokio::test]
