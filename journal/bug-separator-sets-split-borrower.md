@@ -20,3 +20,4 @@ Under such a pattern a PostgreSQL table with the separators is unavailable, as i
 
 **What remains.** A separator that can move delimits fields, so `X-12-3456` and `X-123456` are two borrowers under `X-[0-9]{2,3}-?[0-9]{3,4}`, as the manual
 says. One key for both would also cover `X-123-456`, which PostgreSQL would give the debt of either.
+`optional_hyphen_that_can_move_does_not_change_the_borrower` is expected to fail. Refusing every ID with such a separator was not tried.

@@ -647,3 +647,21 @@ fn zero_of_a_fixed_field_is_required_although_its_separator_is_optional() {
         assert_formatted(json!({"pattern": pattern}), &[(id, Err(AmbiguousFormat))]);
     }
 }
+
+/// In another consortium with this pattern, `X-123456` is the borrower `X-123-456`.
+#[test]
+#[should_panic(
+    expected = "separator-sets-split-borrower: the spelling without a hyphen is another borrower"
+)]
+fn optional_hyphen_that_can_move_does_not_change_the_borrower() {
+    let format = serde_json::from_value(json!({"pattern": "X-[0-9]{2,3}-?[0-9]{3,4}"})).unwrap();
+    let [own, other, bare] = ["X-12-3456", "X-123-456", "X-123456"].map(|id| {
+        let id = BorrowerId::parse(id, Some(&format)).ok()?;
+        Some(id.get_key().build_search_key(&mut vec![]).to_vec())
+    });
+    assert_ne!(own, other);
+    assert!(
+        bare.is_none() || bare == own,
+        "separator-sets-split-borrower: the spelling without a hyphen is another borrower"
+    );
+}
