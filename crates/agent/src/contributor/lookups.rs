@@ -109,7 +109,15 @@ mod tests {
 
     /// Requests all `lookups`, each a submitter and a duration, at once. Returns when each starts and is answered.
     async fn measure_lookups(lookups: &[(u16, u64)], padding: Padding) -> Vec<[u128; 2]> {
-        let (limiter, start) = (LookupLimiter::default(), Instant::now());
+        measure_lookups_at(&LookupLimiter::default(), lookups, padding).await
+    }
+
+    async fn measure_lookups_at(
+        limiter: &LookupLimiter,
+        lookups: &[(u16, u64)],
+        padding: Padding,
+    ) -> Vec<[u128; 2]> {
+        let start = Instant::now();
         let measure_lookup = async |&(bank, duration_ms): &(u16, u64)| {
             let lookup = async {
                 let start_ms = start.elapsed().as_millis();
@@ -128,13 +136,25 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn busy_submitter_uses_idle_connections_and_blocks_no_other() {
         let lookups = [0, 1, 2, 3].map(|bank| [(bank, 100); 20]).concat();
-        let times = measure_lookups(&lookups, Padding::Short).await;
+        let limiter = LookupLimiter::default();
+        let times = measure_lookups_at(&limiter, &lookups, Padding::Short).await;
         let count_immediate_starts =
             |times: &[[u128; 2]]| times.iter().filter(|time| time[0] == 0).count();
         assert_eq!(
             Vec::from_iter(times.chunks(20).map(count_immediate_starts)),
             [12, 1, 1, 1]
         );
+        let times = measure_lookups_at(&limiter, &[(1, 100); 20], Padding::Short).await;
+        assert_eq!(count_immediate_starts(&times), 12);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn submitter_takes_turns_with_two_that_flood() {
+        let lookups = [&[(0, 100); 200][..], &[(1, 100); 200], &[(2, 100); 20]].concat();
+        let times = measure_lookups(&lookups, Padding::Short).await;
+        // On its reserved connection alone, the last of the 20 would start after 1,900 ms.
+        let times = &times[400..];
+        assert!(times.iter().all(|time| time[0] <= 600), "{times:?}");
     }
 
     #[tokio::test(start_paused = true)]
