@@ -11,15 +11,15 @@ use openraft::storage::{EntryResponder, RaftStateMachine};
 use openraft::{EntryPayload, Membership, RaftSnapshotBuilder};
 use tokio::sync::Mutex;
 
-use crate::history::{describe_recovery, get_ballot_history, get_log_history};
+use crate::history::{describe_recovery, get_ballot_history};
 use crate::queue::CommandQueue;
 use crate::shared::Shared;
 use crate::types::{
-    AppliedState, Batch, Entry, LogId, Snapshot, Types, convert_to_term, measure_entry,
+    AppliedState, Ballot, Batch, Entry, LogId, Snapshot, Types, convert_to_term, measure_entry,
 };
 use crate::{
-    AppliedEntry, Certification, Config, ReplicaIndex, RestoreSource, SnapshotFuture, StateMachine,
-    StateMachineError, StateSummary,
+    AppliedEntry, Certification, Config, RecoveryMark, ReplicaIndex, RestoreSource, SnapshotFuture,
+    StateMachine, StateMachineError, StateSummary,
 };
 
 /// Entries of this size in all are applied beside replication. That pays for two thread switches,
@@ -173,16 +173,31 @@ impl Machine {
         Ok(())
     }
 
+    /// Returns the recovery whose first batch has `ballot`. It includes the loss of an earlier history
+    /// that ended with blank entries only, and so never reached the state machine.
+    fn find_new_recovery(&self, ballot: Ballot) -> Option<RecoveryMark> {
+        let applied_history = get_ballot_history(self.applied.batch_ballot);
+        let describe_if_new = |ballot| {
+            describe_recovery(self.shared.config.shard_number, ballot)
+                .filter(|_| get_ballot_history(Some(ballot)) != applied_history)
+        };
+        let mark = describe_if_new(ballot)?;
+        let log = self.shared.log.lock();
+        let earlier_marks = log.lineage.list_ballots().map_while(describe_if_new);
+        let loss = (std::iter::once(mark).chain(earlier_marks)).find(|mark| mark.is_lossy);
+        Some(RecoveryMark {
+            id: mark.id,
+            ..loss.unwrap_or(mark)
+        })
+    }
+
     fn convert_batch(&self, log_id: LogId, batch: Batch) -> Result<AppliedEntry> {
         let time_ms = batch.time_ms.max(self.applied.time_ms);
-        let is_first_of_history =
-            get_log_history(Some(log_id)) != get_ballot_history(self.applied.batch_ballot);
         Ok(AppliedEntry {
             index: log_id.index,
             term: convert_to_term(log_id.leader_id, self.shared.config.replica_count),
             is_first_of_term: self.applied.batch_ballot != Some(log_id.leader_id),
-            recovery: describe_recovery(self.shared.config.shard_number, log_id.leader_id)
-                .filter(|_| is_first_of_history),
+            recovery: self.find_new_recovery(log_id.leader_id),
             time_ms,
             seed: batch.seed,
             certification: Certification {

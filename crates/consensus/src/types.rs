@@ -142,6 +142,11 @@ impl Lineage {
         }
     }
 
+    /// Iterates over the ballots of the known entries, newest first.
+    pub fn list_ballots(&self) -> impl Iterator<Item = Ballot> {
+        self.first_log_ids.iter().rev().map(|first| first.leader_id)
+    }
+
     /// Returns whether another leader's entry is known at the index of `log_id`, which is applied.
     pub fn contradicts_entry(&self, log_id: LogId) -> bool {
         (self.first_log_ids.iter())

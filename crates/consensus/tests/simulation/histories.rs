@@ -215,6 +215,36 @@ fn a_replica_that_returns_from_an_abandoned_force_starts_no_history() {
 }
 
 /// A lossy recovery would cost the ledger its live jobs.
+/// The restored history elects a leader, and ends before the state machine has seen it.
+#[test]
+fn a_forced_recovery_after_an_unfinished_restore_reports_the_loss() {
+    run_trace(|world, l, [a, b, c, d]| async move {
+        let mut backup = world.copy_files(l);
+        backup.insert(RESTORE_MARKER.into(), Vec::new());
+        assert!(world.write_to(l).await);
+        (ALL.into_iter()).for_each(|index| world.crash_replica(index));
+        world.checker.lock().permit_loss(0);
+        world.set_filter(|_, _, kind| if kind == Replication { Drop } else { Deliver });
+        for index in [l, a, b] {
+            world.restart_with_files(index, backup.clone());
+        }
+        sleep_ms(1000).await;
+        force_replicas(&world, &[l, a, b]).await;
+        sleep_ms(15_000).await;
+
+        for index in [l, a, b] {
+            world.restart_replica(index);
+        }
+        sleep_ms(1000).await;
+        world.heal_links();
+        force_replicas(&world, &[l, a, b]).await;
+        world.write_until_acknowledged().await;
+        for index in [c, d] {
+            world.restart_with_files(index, Files::new());
+        }
+    });
+}
+
 #[test]
 fn a_restored_minority_starts_no_history() {
     run_trace(|world, l, [a, b, ..]| async move {
