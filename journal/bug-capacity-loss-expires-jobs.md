@@ -14,3 +14,6 @@ real processes had 99.5 to 100% successes.
 **What remains.** On real processes whose overloaded workers lose two thirds of one core, 97.5% succeeded in one run before the fix, and 92.1% in one after, on a machine whose speed varied.
 So no gain is shown there. Most of those jobs were submitted around the moment of the loss. A live job cannot be refused any more, and 1.2 s of work then takes 3.6 s.
 `live_jobs_of_an_overloaded_shard_survive_a_loss_of_capacity` is expected to fail. The overload of a few groups of a shard has no test.
+
+**Failed attempt.** A shorter backlog under overload, in the queueing model. With 1 s instead of 2 s, 2.5% expired instead of 3.5%, but small banks were refused. Only 300 ms passed the
+expected failure, and then six other tests of goodput and fair shares failed.

@@ -30,3 +30,11 @@ refuse all others, which `stuck_jobs_with_long_timeouts_cause_no_refusal_while_t
 such a burst of results overstated its rate, which is now [measured over the busy time](bug-outdated-round-trip-refuses-jobs.md#bursts-at-an-idle-shard). The four jobs for each group that need no proof can still expire:
 `cold_shard_with_two_jobs_per_second_for_each_group_finishes_its_admitted_jobs` is expected to fail. The expected failure of [HANG27](bug-starved-host-misses-deadlines.md) covers starved workers.
 With the rate over the busy time, 80 of 89 admitted jobs succeeded in one run with the busy loops, so no gain is shown. The nine expiries came 6 to 9 s after the start.
+
+**Further attempts**, in the queueing model, where 7.0% of the expected failure's admitted jobs expire:
+
+| Tried | Expired | Why it was not kept |
+|---|---|---|
+| No assumed rate of 1 job/s for each group | 4.1% | Over 20 seeds it helped at 4 jobs/s, but more expired on a host with 8 jobs/s and on ledger links with 16. |
+| An allowance for 60 ms less | 5.0% | An idle shard refuses more of a burst. |
+| An allowance for 125 ms less | 3.1% | `idle_shard_admits_a_burst_below_its_capacity` fails. |

@@ -36,3 +36,6 @@ A hold of three fifths refused fewer near the capacity. It was not kept, since i
 
 **What remains.** A burst that needs over about half of its timeout can still get 429, and so can 50 jobs for each group on a very slow network. b509b2b admitted those, but also expired most of
 a burst that was twice as large. Until the first results, a fast and a slow cold shard look the same. `idle_shard_on_a_slow_network_admits_a_large_burst` is expected to fail.
+
+An allowance up to five times as large on slow networks served 97 instead of 94 of that test's 100 jobs. The rest get no credit at their agents. It was not kept, since 8% instead of 7% of a slow cold
+shard's jobs expired with it.

@@ -21,8 +21,8 @@ const SIGNATURE_LENGTH: usize = 64;
 pub const MIN_OUTAGE_DELAY_MS: u32 = 250;
 /// The whole collection time of a default job. An agent with this delay is down.
 pub const MIN_DOWN_DELAY: Duration = Duration::from_secs(2);
-/// A saturated agent's delay is a queue, which the credits shorten. It is an outage only from this
-/// value on, since a heartbeat passes that queue several times.
+/// A saturated agent's delay is a queue, which the credits shorten. It is always an outage from this
+/// value on, which allows for a heartbeat that passes that queue several times.
 pub const MIN_SATURATED_OUTAGE_DELAY_MS: u32 = 4000;
 
 /// Returns the part of a job's `timeout_ms` in which the banks must answer.

@@ -22,6 +22,10 @@ use super::{Ledger, RequestError, validation::check_ownership};
 
 /// The time from a heartbeat to the next probe. An outage is noticed at most this late.
 const PROBE_INTERVAL: Duration = Duration::from_millis(HEARTBEAT_INTERVAL_MS);
+/// A saturated agent's queue explains a delay of up to this multiple of its recent ones.
+const QUEUE_GROWTH_FACTOR: u32 = 3;
+/// The time constant of `Probe::peak_delay_ms`, in heartbeats.
+const PEAK_HEARTBEAT_COUNT: u32 = 16;
 
 /// The leader's measurements in one term. They are in memory, so a new leader starts without any.
 pub(super) struct BankProbes {
@@ -36,6 +40,8 @@ struct Probe {
     sent_at: Instant,
     /// The last round trip, plus the `contribution_delay_ms` that the agent reported with it.
     delay_ms: u32,
+    /// The highest recent `delay_ms`.
+    peak_delay_ms: u32,
     is_saturated: bool,
 }
 
@@ -61,6 +67,7 @@ impl BankProbes {
             sent_at: self.started_at,
             is_saturated: false,
             delay_ms: 0,
+            peak_delay_ms: 0,
         })
     }
 
@@ -74,13 +81,16 @@ impl BankProbes {
     ) -> Instant {
         let probe = self.get_probe(agent);
         let round_trip_ms = convert_to_ms(now - probe.sent_at);
+        let delay_ms = round_trip_ms.saturating_add(heartbeat.contribution_delay_ms);
         *probe = Probe {
             sent_at: if round_trip_ms < MIN_OUTAGE_DELAY_MS {
                 now + PROBE_INTERVAL
             } else {
                 now
             },
-            delay_ms: round_trip_ms.saturating_add(heartbeat.contribution_delay_ms),
+            delay_ms,
+            peak_delay_ms: (probe.peak_delay_ms - probe.peak_delay_ms / PEAK_HEARTBEAT_COUNT)
+                .max(delay_ms.min(MIN_SATURATED_OUTAGE_DELAY_MS)),
             is_saturated: heartbeat.is_saturated,
         };
         probe.sent_at
@@ -102,7 +112,9 @@ impl BankProbes {
     fn get_delay_ms(&mut self, agent: AgentId, now: Instant) -> u32 {
         let probe = self.get_probe(agent);
         let delay_ms = probe.delay_ms.max(convert_to_ms(now - probe.sent_at));
-        match probe.is_saturated && delay_ms < MIN_SATURATED_OUTAGE_DELAY_MS {
+        let max_queue_delay_ms = (QUEUE_GROWTH_FACTOR * probe.peak_delay_ms)
+            .clamp(convert_to_ms(MIN_DOWN_DELAY), MIN_SATURATED_OUTAGE_DELAY_MS);
+        match probe.is_saturated && delay_ms < max_queue_delay_ms {
             true => 0,
             false => delay_ms,
         }
@@ -248,15 +260,27 @@ mod tests {
         assert_eq!(measure_silence_after_saturation(false), 2000);
     }
 
-    /// See `journal/bug-saturated-agent-stops.md`.
     #[test]
-    #[should_panic(expected = "a pause is taken for a queue")]
     fn saturated_agent_that_is_paused_is_late() {
         assert_eq!(
             measure_silence_after_saturation(true),
             2000,
             "a pause is taken for a queue"
         );
+    }
+
+    #[test]
+    fn prompt_heartbeat_of_a_starved_agent_does_not_end_its_tolerance() {
+        let (mut now, agent) = (Instant::now(), BankId(1).into());
+        let mut probes = BankProbes::new(1, now);
+        now = probes.record_heartbeat(agent, &build_heartbeat(1500, true), now);
+        for (heartbeat_count, expected_ms) in [(1, 0), (16, 3000)] {
+            for _ in 0..heartbeat_count {
+                now = probes.record_heartbeat(agent, &build_heartbeat(0, true), now);
+            }
+            let delay_ms = probes.get_delay_ms(agent, now + Duration::from_secs(3));
+            assert_eq!(delay_ms, expected_ms);
+        }
     }
 
     #[test]
