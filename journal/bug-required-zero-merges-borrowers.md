@@ -8,6 +8,9 @@
 
 **Fix.** A zero stays if the pattern allows a separator at one fixed offset after it, both with and without the zero. The shorter ID then has other fields.
 
+That first took the optional prefix of `([0-9]{3}-)?[0-9]{4,8}` for such a field, so a second model tester got the debtor `00123450` approved as `123450`.
+A separator that is optional only with its field, or that can move, no longer counts.
+
 **Test.** `zero_of_a_fixed_field_is_required_although_its_separator_is_optional`.
 
 **Cost.** One match for each digit and each kind of separator in the pattern, for a zero that could otherwise be removed.

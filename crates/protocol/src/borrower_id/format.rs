@@ -232,6 +232,8 @@ impl BorrowerIdFormat {
                     && self.can_insert(shorter, offset, separator)
                     && !self.can_insert(shorter, offset - 1, separator)
                     && !self.can_insert(id, offset + 1, separator)
+                    // An ID without the separator of an optional field lacks that field.
+                    && !self.delimits_field(&format!("{}{separator}{}", &id[..offset], &id[offset..]), offset)
             })
         })
     }

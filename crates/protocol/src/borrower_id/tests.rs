@@ -643,6 +643,9 @@ fn zero_of_a_fixed_field_is_required_although_its_separator_is_optional() {
         ("[0-9]+-?[0-9]+", "012"),
         ("[0-9]{1,2}-?[0-9]{3,5}", "0123456"),
         ("B-?[0-9]+", "B01"),
+        ("([0-9]{3}-)?[0-9]{4,8}", "00123450"),
+        ("[0-9]{4,8}|[0-9]{3}-[0-9]{4,8}", "00123450"),
+        ("[0-9]{4,8}(-[0-9]{2,3})?", "0012345"),
     ] {
         assert_formatted(json!({"pattern": pattern}), &[(id, Err(AmbiguousFormat))]);
     }
