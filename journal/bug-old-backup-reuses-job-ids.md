@@ -9,6 +9,9 @@ directory in between derived IDs from keys alone for up to 2 s.
 
 **Fix.** Every recovery that may have lost entries turns on version 5 with its first entry, which precedes every answer to an agent.
 
-**Test.** `a_recovery_that_may_have_lost_jobs_turns_on_unique_ids_without_a_live_job`.
+A second model tester then got 9 of 12 IDs reused by agents whose directory preceded the outage, and all by agents of b509b2b. So after such a recovery the
+leader rejects a job without a unique ID. An agent then reads the directory again, and repeats the submission.
 
-**Cost.** Such a recovery ends the rollback to b509b2b also if it removes no job.
+**Tests.** `a_recovery_that_may_have_lost_jobs_turns_on_unique_ids_without_a_live_job` and `a_restored_shard_admits_no_id_that_a_lost_job_may_have_had`.
+
+**Cost.** Such a recovery ends the rollback to b509b2b also if it removes no job. An agent of b509b2b can submit nothing to that shard until it is upgraded.

@@ -15,3 +15,8 @@ no bank, and dates each new one to the first revision after the logged one. A fo
 
 **Cost.** A field of ledger format 4, and one log entry after each recovery. If several banks really are new at a recovery, all are missing at once, which can
 refuse checks until they run.
+
+**What remains.** A second model tester showed the reverse case: a bank that really was still joining becomes a member if most agents have any revision
+after the backup's. Those that lack its revision then answer 503 until they install it. The log does not say which revision added a bank. Without the
+earlier date, a former member would be missing from every check until most agents had installed an unrelated revision.
+`restore_makes_no_member_of_a_bank_that_was_still_joining` is expected to fail.

@@ -532,6 +532,26 @@ fn a_recovery_that_may_have_lost_jobs_turns_on_unique_ids_without_a_live_job() {
     }
 }
 
+#[test]
+fn a_recovery_that_may_have_lost_a_webhook_forgets_which_agents_had_none() {
+    for (is_lossy, expected) in [(true, &[(1, true)][..]), (false, &[(0, false), (1, true)])] {
+        let mut log = TestLog::default();
+        let commands = [0, 1].map(|agent_index| Command::SetWebhook {
+            bank: BANK,
+            agent_index,
+            has_webhook: agent_index == 1,
+        });
+        log.append_entry(1, &commands);
+        log.recovery = Some(RecoveryMark {
+            id: 1,
+            is_lossy,
+            time_ms: log.now.0 + 1,
+        });
+        log.append_entry(1, &[]);
+        assert_eq!(Vec::from_iter(log.state.get_webhooks(BANK)), expected);
+    }
+}
+
 /// A read of the store can return an entry that is pruned meanwhile.
 #[test]
 fn an_expired_entry_stays_withdrawn_once_it_is_pruned() {

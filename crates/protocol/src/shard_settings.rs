@@ -105,15 +105,30 @@ mod tests {
     use super::*;
     use crate::testing::TestCluster;
 
+    fn build_settings(bank_count: u16, revision: u64) -> ShardSettings {
+        let cluster = TestCluster::new(bank_count, 1, &mut ChaCha8Rng::seed_from_u64(1));
+        ShardSettings::new(&Topology {
+            revision,
+            ..cluster.topology
+        })
+    }
+
+    /// Revision 3 adds the bank. See `journal/bug-restore-omits-member-bank.md`.
+    #[test]
+    #[should_panic(expected = "restore-omits-member-bank: half of the others lack the new member")]
+    fn restore_makes_no_member_of_a_bank_that_was_still_joining() {
+        let restored = build_settings(4, 1);
+        let mut settings = restored.apply_revision(build_settings(5, 3));
+        settings.backdate_joins(&restored);
+        settings.complete_joins(&(0..).map(BankId).zip([3, 3, 2, 2, 3]).collect());
+        assert!(
+            settings.joining_banks.contains_key(&BankId(4)),
+            "restore-omits-member-bank: half of the others lack the new member"
+        );
+    }
+
     #[test]
     fn a_bank_is_joining_until_it_runs_and_most_others_have_its_revision() {
-        let build_settings = |bank_count, revision| {
-            let cluster = TestCluster::new(bank_count, 1, &mut ChaCha8Rng::seed_from_u64(1));
-            ShardSettings::new(&Topology {
-                revision,
-                ..cluster.topology
-            })
-        };
         let settings = build_settings(5, 1).apply_revision(build_settings(6, 2));
         assert_eq!(settings.apply_revision(build_settings(5, 1)), settings);
         for (revisions, is_joining) in [

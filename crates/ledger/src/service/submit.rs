@@ -15,7 +15,7 @@ use futures::future::try_join_all;
 use super::{
     ClusterView, Ledger, RequestError,
     history::Lookup,
-    validation::{check_header, check_inputs, check_ownership},
+    validation::{check_header, check_inputs, check_ownership, require},
 };
 use crate::{
     admission::{AdmissionRequest, Refusal},
@@ -119,6 +119,13 @@ impl Ledger {
         check_inputs(job)?;
         if job.header.has_unique_id() {
             self.require_rules_version(5)?;
+        } else {
+            // The ID derives from the key alone, so a lost job may have had it.
+            let is_lossy = (self.replica.get_recovery_mark()).is_some_and(|mark| mark.is_lossy);
+            require!(
+                !is_lossy || self.get_rules_version() < 5,
+                "the shard has been restored or forced to recover, so a job needs a unique ID; upgrade an agent of release b509b2b"
+            );
         }
         let digest = job.compute_digest();
         let holder_mask = self.wait_for_holders(digest, stored_mask).await;

@@ -37,6 +37,10 @@ impl LedgerState {
         if is_lossy {
             // An earlier version would expire those jobs, and give the retry of a lost job that job's ID.
             self.parameters.version = self.parameters.version.max(5);
+            // An agent may have reported a webhook since, so each must report again that it has none.
+            for bank in self.banks.values_mut() {
+                bank.webhooks.retain(|_, has_webhook| *has_webhook);
+            }
         }
         // A lost leader may have replaced an uncertified entry, and decided its jobs otherwise.
         while let Some(decision) = self.uncertified_decisions.pop_back_if(|_| is_lossy) {

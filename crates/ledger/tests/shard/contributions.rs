@@ -204,16 +204,17 @@ async fn contribution_of_a_lost_job_is_not_admitted_again() {
         })
         .await
     };
+    client.wait_for_newest_rules().await;
     let job = lose_in_forced_recovery(&client, async {
-        let job = client.build_job(0, 60_000).await;
+        let mut job = client.build_job(0, 60_000).await;
+        job.header.assign_unique_id();
         assert!(is_admitted(&job).await);
         job
     })
     .await;
-    assert!(matches!(
-        client.get_job(BANK, 0, 0).await,
-        BankResponse::NotFound
-    ));
+    let request = BankRequest::FindSubmission(job.header.get_submission_id());
+    let response = client.call_as_bank(BANK, request).await;
+    assert!(matches!(response, BankResponse::NotFound));
     assert!(
         !is_admitted(&job).await,
         "LEAK18: one contribution was admitted twice"

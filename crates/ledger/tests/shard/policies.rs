@@ -173,7 +173,7 @@ async fn running_agent_without_a_report_is_awaited() {
     }
 }
 
-async fn restart_shard(client: &Client, is_restore: bool) {
+pub async fn restart_shard(client: &Client, is_restore: bool) {
     for index in REPLICA_INDEXES {
         client
             .shard

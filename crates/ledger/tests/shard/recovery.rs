@@ -13,6 +13,7 @@ use bulwark_protocol::{
 };
 use futures::future::join_all;
 
+use crate::policies::restart_shard;
 use crate::support::{
     REPLICA_INDEXES,
     client::{BANK, Client, expect_variant},
@@ -229,4 +230,15 @@ async fn a_directory_of_another_cluster_is_fenced_without_an_origin() {
     })
     .await;
     assert_eq!(status.fence, Some(Fence::Foreign));
+}
+
+/// An agent can build the job from a directory that it read before the shard had version 5.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_restored_shard_admits_no_id_that_a_lost_job_may_have_had() {
+    let client = Client::create().await;
+    client.shard.wait_for_voters().await;
+    restart_shard(&client, true).await;
+    let job = client.build_job(0, 60_000).await;
+    let cause = client.expect_rejection(job).await;
+    assert!(cause.contains("needs a unique ID"), "{cause}");
 }
