@@ -72,11 +72,27 @@ fn get_decided_at(record: &JobRecord) -> Option<Timestamp> {
 /// Reads up to `limit` jobs after `cursor` that were decided during `period`, and that have any given reference.
 pub async fn read_page(
     agent: &Agent,
-    mut cursor: Cursor,
+    cursor: Cursor,
     period: &Range<Timestamp>,
     reference_digest: Option<Digest>,
     limit: usize,
 ) -> Result<Page, LedgerError> {
+    loop {
+        let read = try_read_page(agent, cursor.clone(), period, reference_digest, limit);
+        if let Some(page) = read.await? {
+            return Ok(page);
+        }
+    }
+}
+
+/// Returns `None` if a shard's recovery ID has changed during the read.
+async fn try_read_page(
+    agent: &Agent,
+    mut cursor: Cursor,
+    period: &Range<Timestamp>,
+    reference_digest: Option<Digest>,
+    limit: usize,
+) -> Result<Option<Page>, LedgerError> {
     let (used_shards, recovery_ids) = agent.shards.fetch_used().await?;
     let shards = Vec::from_iter(agent.shards.values());
     let combine_ids = |shard_count| {
@@ -114,7 +130,8 @@ pub async fn read_page(
             .map(read_batch),
     );
     let batches = try_join_all(reads).await?;
-    Ok(merge_batches(batches, cursor, period.end, limit))
+    let is_confirmed = agent.shards.confirm_recovery_ids(&recovery_ids).await?;
+    Ok(is_confirmed.then(|| merge_batches(batches, cursor, period.end, limit)))
 }
 
 /// Continues `scan` until it has `max_count` jobs, or all that were decided before `decided_before`.

@@ -90,6 +90,17 @@ impl Shards {
         Ok((shards.await?, std::mem::take(&mut recovery_ids.lock())))
     }
 
+    /// Returns whether the shards still have the `recovery_ids` of [`Self::fetch_used`]. If so, every
+    /// read between the two calls is from those histories, although a request is retried across a restore.
+    pub async fn confirm_recovery_ids(
+        &self,
+        recovery_ids: &BTreeMap<ShardId, u64>,
+    ) -> Result<bool, LedgerError> {
+        let reads = Vec::from_iter(recovery_ids.keys().map(|id| self[id].ledger.get_summary()));
+        let summaries = try_join_all(reads).await?;
+        Ok((summaries.iter().map(|summary| &summary.recovery_id)).eq(recovery_ids.values()))
+    }
+
     /// Returns the shards that are used according to `fetch_forwardings`, in ascending order.
     pub async fn collect_used<'a, F>(
         &'a self,

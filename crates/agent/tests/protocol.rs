@@ -11,7 +11,7 @@ use bulwark_protocol::{
     heartbeat::{Credits, HeartbeatResponse},
     ids::{BankId, Digest, GroupId, JobId},
     job::{JobHeader, MAX_SEALED_INPUT_BYTES, SealedInput},
-    ledger_api::{BankRequest, BankResponse, JobRecord, JobState},
+    ledger_api::{BankRequest, BankResponse, JobRecord, JobState, ShardSummary},
     subject::BorrowerSalt,
     testing::BORROWER_ID,
 };
@@ -403,4 +403,44 @@ async fn joined_request_does_not_inherit_a_refusal_whose_read_predates_it() {
     let responses = join_all([first_response, second_response]);
     let results = (world.answer_until_finished(responses, |_| saved_job.clone())).await;
     assert_eq!(results[1].as_ref().unwrap().0, 202);
+}
+
+/// Requests `path` from a shard whose recovery ID changes from 0 to 7 just before its first scan or account read.
+async fn read_across_restore(path: &str) -> (u16, serde_json::Value) {
+    let mut world = TestWorld::start().await;
+    let mut recovery_id = 0;
+    let get_response = |request: &BankRequest| {
+        if matches!(request, BankRequest::ScanJobs(_) | BankRequest::GetAccount) {
+            recovery_id = 7;
+        }
+        match request {
+            BankRequest::GetShardSummary => BankResponse::ShardSummary(ShardSummary {
+                forwardings: Vec::new(),
+                recovery_id,
+            }),
+            BankRequest::ScanJobs(_) => BankResponse::JobBatch(Default::default()),
+            BankRequest::GetAccount => BankResponse::Account(Default::default()),
+            _ => BankResponse::Done,
+        }
+    };
+    let response = world.get_json(path);
+    (world.answer_until_finished(response, get_response).await).expect("a response")
+}
+
+#[tokio::test]
+async fn later_page_that_spans_a_restore_is_409() {
+    let (status, body) = read_across_restore("/v1/checks?cursor=v1-500.0000000000000000").await;
+    assert_eq!(status, 409, "{body}");
+}
+
+#[tokio::test]
+async fn first_page_that_spans_a_restore_has_the_new_recovery_id() {
+    let (_, body) = read_across_restore("/v1/checks").await;
+    assert_eq!(body["next_cursor"], "v1-0.0000000000000007", "{body}");
+}
+
+#[tokio::test]
+async fn account_that_spans_a_restore_has_the_new_recovery_id() {
+    let (_, body) = read_across_restore("/v1/account").await;
+    assert_eq!(body["recovery_id"], "0000000000000007", "{body}");
 }

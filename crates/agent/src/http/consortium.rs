@@ -199,13 +199,20 @@ pub struct AccountDocument {
 pub async fn get_account(
     State(agent): State<Arc<Agent>>,
 ) -> Result<Json<AccountDocument>, Problem> {
-    let (shards, recovery_ids) = agent.shards.fetch_used().await?;
+    let (accounts, recovery_ids) = loop {
+        let (shards, recovery_ids) = agent.shards.fetch_used().await?;
+        let reads = shards.into_iter().map(|shard| shard.ledger.get_account());
+        let accounts = try_join_all(reads).await?;
+        if agent.shards.confirm_recovery_ids(&recovery_ids).await? {
+            break (accounts, recovery_ids);
+        }
+    };
     let recovery_id = recovery_ids.values().fold(0, |sum, id| sum ^ id);
     let mut total = AccountDocument {
         recovery_id: (recovery_id != 0).then(|| format!("{recovery_id:016x}")),
         ..AccountDocument::default()
     };
-    for account in try_join_all(shards.into_iter().map(|shard| shard.ledger.get_account())).await? {
+    for account in accounts {
         total.held_count += account.held_count;
         total.charged_count += account.charged_count;
         total.refunded_count += account.refunded_count;

@@ -30,7 +30,7 @@ use bulwark_protocol::{
 use bulwark_transport::{Channel, Inbox, Incoming, Network, Responder, testing::TestNetwork};
 use bytes::Bytes;
 use http_body_util::{BodyExt, Full};
-use hyper::Request;
+use hyper::{Request, http::request::Builder};
 use hyper_util::{client::legacy::Client, rt::TokioExecutor};
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
@@ -161,13 +161,23 @@ impl TestWorld {
             "timeout_ms": JOB_TIMEOUT_MS,
             "application": {"monthly_income_cents": 3, "requested_amount_cents": 2, "monthly_payment_cents": 1},
         });
-        let request = Request::post(format!("http://{}/v1/checks", self.config.http_address))
+        let request = Request::post(format!("http://{}/v1/checks", self.config.http_address));
+        self.send_request(request.header("idempotency-key", key), body.to_string())
+    }
+
+    /// Returns the status and the body of a `GET` request for `path`.
+    pub fn get_json(&self, path: &str) -> JoinHandle<(u16, Value)> {
+        let url = format!("http://{}{path}", self.config.http_address);
+        self.send_request(Request::get(url), String::new())
+    }
+
+    fn send_request(&self, request: Builder, body: String) -> JoinHandle<(u16, Value)> {
+        let request = request
             .header(
                 "authorization",
                 format!("Bearer {}", self.config.api_token.expose()),
             )
-            .header("idempotency-key", key)
-            .body(Full::<Bytes>::from(body.to_string()))
+            .body(Full::<Bytes>::from(body))
             .unwrap();
         tokio::spawn(async {
             let client = Client::builder(TokioExecutor::new()).build_http();
