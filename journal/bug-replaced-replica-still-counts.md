@@ -42,7 +42,7 @@ returned without a new poll, and replaced the entry with two other peers.
 **Cause.** Incarnations were only in memory.
 
 **Fix.** Each replica writes them to `raft/incarnations.v1` whenever one is superseded. A disk without a snapshot names no origin, so its file is not read: the first attempt
-did, and a foreign disk then superseded all four peers.
+did, and a foreign disk then superseded all four peers. An unreadable file counts as missing (`an_unreadable_file_counts_as_missing`).
 
 **Test.** `a_copy_completes_no_majority_after_all_its_peers_restart`.
 

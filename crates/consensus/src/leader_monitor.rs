@@ -69,10 +69,11 @@ pub(crate) async fn monitor_leadership<R: Send + 'static>(
                 queue.plan_exclusion(ballot, exclusion);
             }
             let successor_mask = find_better_connected(&shared, &absences);
-            if measure_commit_stall(&shared, &mut last_progress)
+            // Without ledger time it appends no entry. A follower that reaches more clocks has one.
+            let is_stalled = measure_commit_stall(&shared, &mut last_progress)
                 >= shared.config.get_stall_timeout()
-                && successor_mask != 0
-            {
+                || shared.ledger_clock.lock().is_ahead_of_all_peers();
+            if is_stalled && successor_mask != 0 {
                 tracing::warn!(
                     "no entry commits, and a follower reaches more replicas; handing leadership over"
                 );

@@ -187,6 +187,11 @@ impl LedgerClock {
         })
     }
 
+    /// See [`Self::is_contradicted_by`].
+    pub fn is_ahead_of_all_peers(&self) -> bool {
+        self.is_ahead_of_all_peers
+    }
+
     /// Returns whether a gap has outlasted the stall timeout, although a majority has answered since.
     pub fn is_gap_disputed(&mut self, reading: ClockReading) -> bool {
         let has_gap = self.detect_gap(reading) && self.is_gap_unconfirmed;
@@ -243,7 +248,7 @@ impl LedgerClock {
     pub fn update_offset(&mut self, reading: ClockReading) -> bool {
         self.detect_gap(reading);
         let now = reading.instant;
-        let peers: Vec<_> = (self.peers.values().copied())
+        let mut peers: Vec<_> = (self.peers.values().copied())
             .filter(|peer| peer.sent_at >= self.gap_ended_at)
             .filter(|peer| now - peer.sent_at <= SAMPLE_LIFETIME)
             .collect();
@@ -260,8 +265,10 @@ impl LedgerClock {
         if agreed.is_some() || confirming_count >= self.config.get_majority() {
             self.is_gap_unconfirmed = false;
         }
+        // A silent peer's sample follows this replica's monotonic clock, and so agrees with it.
+        peers.retain(|peer| now - peer.sent_at <= self.config.get_stall_timeout());
         if 1 + peers.len() >= self.config.get_majority() {
-            self.is_ahead_of_all_peers = agreed.is_none() && self.is_contradicted_by(&peers);
+            self.is_ahead_of_all_peers = self.is_contradicted_by(&peers);
         }
         agreed.is_some()
     }

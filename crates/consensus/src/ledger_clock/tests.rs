@@ -281,6 +281,18 @@ fn a_fast_own_clock_among_three_does_not_advance_ledger_time() {
 }
 
 #[test]
+fn the_samples_of_failed_peers_do_not_confirm_a_fast_own_clock() {
+    let mut fixture = Fixture::new();
+    fixture.sample_clocks(&[0; 5]);
+    for own_error_ms in (0..400).step_by(40) {
+        let error_ms = fixture.sample_clocks(&[own_error_ms, 0, 0]);
+        assert!(error_ms <= Some(100), "error_ms is {error_ms:?}");
+        fixture.advance_time(500);
+        fixture.instant += convert_ms(40);
+    }
+}
+
+#[test]
 fn slow_peers_that_disagree_leave_ledger_time_running() {
     let mut fixture = Fixture::new();
     fixture.sample_clocks(&[0; 3]);

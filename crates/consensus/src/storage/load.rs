@@ -61,7 +61,7 @@ pub(crate) async fn load_storage(disk: &dyn Disk) -> Result<Loaded, LoadError> {
             .ok_or_else(|| LoadError::Corrupt(format!("{SNAPSHOT_FILE} fails its checksum")))?;
         loaded.snapshot = Some(snapshot);
         // Without a snapshot, peers cannot tell another shard's disk, whose incarnations would supersede theirs.
-        loaded.incarnations = load_incarnations(disk, &names).await?;
+        loaded.incarnations = load_incarnations(disk, &names).await;
     }
     let segments = list_segments(&names);
     for segment in &segments {

@@ -61,6 +61,27 @@ fn a_leader_without_ledger_time_hands_over() {
     }
 }
 
+#[test]
+fn a_leader_that_reaches_only_two_slow_clocks_hands_over() {
+    for seed in 0..5 {
+        simulate(seed, |world| async move {
+            let (leader, [first, second, unreached @ ..]) = world.converge_shard().await;
+            world.cut_links(move |from, to| {
+                [from, to].contains(&leader) && unreached.iter().any(|i| [from, to].contains(i))
+            });
+            for index in [first, second] {
+                world.lock_node(index).clock_offset_ms = -5000;
+            }
+            for _ in 0..3 {
+                sleep_ms(7000).await;
+                let write = world.write_to(world.find_leader().expect("a leader"));
+                let result = tokio::time::timeout(Duration::from_secs(5), write).await;
+                assert_eq!(result, Ok(true));
+            }
+        });
+    }
+}
+
 /// An open bug: see `journal/bug-unconfirmed-gap-stops-shard.md`.
 #[test]
 #[should_panic(expected = "no write commits after all clocks have stepped")]
