@@ -12,5 +12,5 @@ the ID shows whether a branch reads it.
 
 **Test.** `test_branch_needs_a_probe_with_debt_in_it` and `test_branch_of_zeros_needs_no_debt`, in `clients/python/tests/test_postgresql_inspection.py`.
 
-**Cost.** The health check of a `UNION` runs each probe once more. The plan without the ID locks every partition. Below a join or a sort, a branch that gives every borrower
-a row of zeros can keep the others from counting as probed; write it with an inner join.
+**Cost.** The health check of a `UNION` runs each probe once more. The plan without the ID locks every partition. The fix caused
+[two](bug-zero-balance-account-causes-outage.md) [outages](bug-locked-partition-causes-outage.md).

@@ -140,6 +140,25 @@ def test_text_of_a_numeric_column_hides_no_debt(
         assert outcomes == ["declined", "approved"]
 
 
+def test_name_of_another_tables_numeric_column_adds_no_spelling(
+    server: Server, source: Source
+) -> None:
+    server.run_sql("""
+        CREATE TABLE clients (client_id, number) AS VALUES (1, '20000000001'), (2, '43069000100');
+        CREATE TABLE client_loans (number, client_id, balance, payment) AS
+        VALUES (1, 1, 5000000, 60000), (2, 2, 40000000, 1)
+    """)
+    tables = "client_loans JOIN clients USING (client_id)"
+    query = QUERY.replace("loans", tables).replace("borrower", "clients.number")
+    with (
+        source.declare_format(pattern="[0-9]{11}|[0-9]{14}"),
+        source.start_agent(server.build_connection(), query, probe_id="20000000001"),
+    ):
+        source.wait_until_ready()
+        outcomes = [source.get_outcome(id) for id in ["43069000100", "00043069000100"]]
+        assert outcomes == ["declined", "approved"]
+
+
 @pytest.fixture
 def ssn_format(server: Server, source: Source) -> Iterator[None]:
     server.run_sql("""
@@ -164,6 +183,8 @@ def ssn_format(server: Server, source: Source) -> Iterator[None]:
         "WHERE holder = replace($1, '-', '')",
         "JOIN ssn_customers ON ssn::int = number WHERE ssn = replace($1, '-', '')",
         "JOIN ssn_customers ON ssn = lpad(number::text, 9, '0') WHERE ssn = replace($1, '-', '')",
+        "JOIN ssn_customers ON ssn = to_char(number, 'FM099999999') "
+        "WHERE ssn = replace($1, '-', '')",
         "JOIN ssn_customers ON ltrim(ssn, '0') = number::text WHERE ssn = replace($1, '-', '')",
     ],
 )

@@ -172,6 +172,10 @@ def test_selection_of_rows_needs_a_declaration(check_query: QueryCheck, query: s
         ),
         filter_history("batch IN (SELECT max(batch) FROM batches WHERE status = 'done')"),
         filter_history("batch = (SELECT batch FROM batches ORDER BY as_of DESC LIMIT 1)"),
+        filter_history(
+            "batch = (SELECT batch FROM batches WHERE as_of < as_of + interval '100 weeks' "
+            "ORDER BY as_of DESC LIMIT 1)"
+        ),
         filter_history("batch = (SELECT max(batch) FROM history JOIN batches USING (batch))"),
         filter_history("as_of = (SELECT max(as_of) FROM history WHERE id = h.id)"),
         filter_history("(id, as_of) IN (SELECT id, max(as_of) FROM history GROUP BY id)"),
@@ -328,3 +332,76 @@ def test_probe_can_have_accounts_that_are_no_loans(
     """)
     assert "UNION branch that reads leases, or" in check_query(query)
     assert USABLE in check_query(query, probes=[PROBE, PROBE | {"borrower_id": "lessee"}])
+
+
+@pytest.mark.parametrize(
+    "query",
+    [build_query("owners JOIN products USING (borrower)"), build_query("products") + " ORDER BY 1"],
+)
+def test_probe_can_have_an_account_without_debt_in_another_branch(
+    server: Server, check_query: QueryCheck, query: str
+) -> None:
+    server.run_sql("""
+        CREATE TABLE IF NOT EXISTS overdrafts (borrower, balance, payment) AS
+            VALUES ('probe'::varchar, 0, 0), ('overdrawn', 5000000, 60000);
+        CREATE TABLE IF NOT EXISTS owners (borrower) AS VALUES ('probe'::varchar), ('overdrawn');
+        CREATE OR REPLACE VIEW products AS
+            SELECT borrower, balance, payment FROM book UNION ALL TABLE overdrafts
+    """)
+    assert "UNION branch that reads overdrafts, or" in check_query(query)
+    assert USABLE in check_query(query, probes=[PROBE, PROBE | {"borrower_id": "overdrawn"}])
+
+
+def test_union_needs_no_lock_on_a_partition_without_a_probe(
+    server: Server, check_query: QueryCheck
+) -> None:
+    server.run_sql("""
+        CREATE TABLE parted (LIKE book) PARTITION BY LIST (borrower);
+        CREATE TABLE parted_probe PARTITION OF parted FOR VALUES IN ('probe');
+        CREATE TABLE parted_other PARTITION OF parted FOR VALUES IN ('indebted');
+        INSERT INTO parted TABLE book
+    """)
+    query = f"{build_query('book')} UNION ALL {build_query('parted')}"
+    with server.hold_transaction("LOCK parted_other"):
+        assert USABLE in check_query(query, lag_query="SELECT 0 FROM batches LIMIT 1")
+
+
+@pytest.mark.parametrize(
+    ("clause", "expression", "is_opaque"),
+    [
+        ("", "extract(year FROM batches) > 2000", False),
+        ("", "batches IS DISTINCT FROM batches + 1", False),
+        ("", "(SELECT true FROM generate_series(1, 1) ORDER BY 1, maturity)", False),
+        ("", "(SELECT extract(year FROM batches) > 2000 FROM archive.maturity)", True),
+        ("SET search_path = archive", "(SELECT true FROM maturity)", True),
+    ],
+)
+def test_parameter_with_the_name_of_a_relation_is_not_opaque(
+    server: Server, check_query: QueryCheck, clause: str, expression: str, is_opaque: bool
+) -> None:
+    server.run_sql(f"""
+        CREATE SCHEMA IF NOT EXISTS archive; GRANT USAGE ON SCHEMA archive TO bulwark;
+        CREATE OR REPLACE VIEW archive.maturity AS SELECT 1;
+        CREATE OR REPLACE FUNCTION is_recent(batches date, maturity date) RETURNS bool
+            IMMUTABLE LANGUAGE sql {clause} AS 'SELECT {expression}'
+    """)
+    query = build_query("book", "borrower = $1 AND is_recent(opened, opened)")
+    assert ("is a function" if is_opaque else USABLE) in check_query(query)
+
+
+@pytest.mark.parametrize(
+    "people", ["people", "parted_people", "(SELECT * FROM people OFFSET 0)", "listed"]
+)
+def test_text_column_can_have_the_name_of_a_numeric_one(
+    server: Server, check_query: QueryCheck, people: str
+) -> None:
+    server.run_sql("""
+        CREATE TABLE IF NOT EXISTS people (id) AS VALUES ('probe'::varchar), ('indebted');
+        DROP TABLE IF EXISTS parted_people;
+        CREATE TABLE parted_people (LIKE people) PARTITION BY LIST (id);
+        CREATE TABLE other_people PARTITION OF parted_people DEFAULT;
+        INSERT INTO parted_people TABLE people
+    """)
+    query = build_query(f"book JOIN {people} p ON p.id = borrower", "p.id = $1")
+    for options in PLANNER_OPTIONS:
+        assert USABLE in check_query(f"WITH listed AS MATERIALIZED (TABLE people) {query}", options)

@@ -304,11 +304,60 @@ impl PlanNode {
         !matches!(&*self.parent_relationship, "SubPlan" | "InitPlan")
     }
 
+    fn find_relation<'a>(&self, relations: &'a [Relation]) -> Option<&'a Relation> {
+        let name = self.source_name.as_ref()?;
+        (relations.iter()).find(|relation| relation.schema == self.schema && relation.name == *name)
+    }
+
+    /// Returns the node of this plan whose rows `scan` reads, if that scans a subquery or a `WITH` query.
+    fn find_producer<'a>(&'a self, scan: &'a Self) -> Option<&'a Self> {
+        match (&*scan.node_type, &scan.source_name) {
+            ("Subquery Scan", _) => scan.plans.iter().find(|child| child.is_input()),
+            ("CTE Scan", Some(name)) => (self.list_nodes().into_iter())
+                .find(|node| node.subplan_name.strip_prefix("CTE ") == Some(name)),
+            _ => None,
+        }
+    }
+
+    /// Returns the scans of this plan that have the alias of `column`, or else read its partitions.
+    fn list_column_scans(&self, column: &str) -> Vec<&Self> {
+        let (mut nodes, alias) = (
+            self.list_nodes(),
+            column.split('.').next().unwrap_or(column),
+        );
+        match nodes.iter().any(|node| node.has_alias(alias)) {
+            true => nodes.retain(|node| node.has_alias(alias)),
+            false => nodes.retain(|node| node.has_parent_alias(alias)),
+        }
+        nodes
+    }
+
+    /// Returns the tables to which `column` can belong, or all `relations` if this plan does not show them.
+    fn list_column_relations<'a>(
+        &self,
+        column: &str,
+        relations: &'a [Relation],
+    ) -> Vec<&'a Relation> {
+        let mut scans = self.list_column_scans(column);
+        if let [scan] = scans[..]
+            && let Some(producer) = self.find_producer(scan)
+        {
+            scans = (producer.list_nodes().into_iter())
+                .flat_map(|node| list_columns(&node.output))
+                .filter(|input| get_column_name(input) == get_column_name(column))
+                .flat_map(|input| self.list_column_scans(input))
+                .collect();
+        }
+        let tables = scans.iter().map(|scan| scan.find_relation(relations));
+        (tables.collect::<Option<Vec<_>>>())
+            .filter(|tables| !tables.is_empty())
+            .unwrap_or_else(|| Vec::from_iter(relations))
+    }
+
     /// Returns the table or function that this node scans. A partition counts as its table.
     fn get_source<'a>(&'a self, relations: &'a [Relation]) -> Option<&'a str> {
         let name = self.source_name.as_ref()?;
-        let relation = (relations.iter())
-            .find(|relation| relation.schema == self.schema && relation.name == *name);
+        let relation = self.find_relation(relations);
         Some(relation.map_or(name, |relation| &relation.root))
     }
 
@@ -385,6 +434,10 @@ fn list_expression_columns(expression: &str) -> impl Iterator<Item = &str> {
     })
 }
 
+fn get_column_name(column: &str) -> &str {
+    column.split_once('.').map_or(column, |(_, name)| name)
+}
+
 fn list_calls(expression: &str) -> impl Iterator<Item = &str> {
     (FUNCTION_CALL.captures_iter(expression)).map(|captures| captures.extract::<1>().1[0])
 }
@@ -438,15 +491,11 @@ async fn fetch_plans(
     transaction: &Transaction,
     query: &ValidatedQuery,
     probes: &Probes<'_>,
+    kind: PlanKind,
 ) -> Result<Vec<PlanNode>> {
     let mut requests = Vec::new();
     for borrower_id in probes.list_ids() {
-        requests.push(fetch_plan(
-            transaction,
-            query,
-            borrower_id,
-            PlanKind::Executed,
-        ));
+        requests.push(fetch_plan(transaction, query, borrower_id, kind));
     }
     try_join_all(requests).await
 }
@@ -458,7 +507,7 @@ pub async fn inspect_query(
     probes: &Probes<'_>,
     config: &PostgresqlConfig,
 ) -> Result<QueryProperties> {
-    let plans = fetch_plans(transaction, query, probes).await?;
+    let plans = fetch_plans(transaction, query, probes, PlanKind::Executed).await?;
     let row = transaction.query_row(RELATIONS_QUERY).await;
     let row = row.context("cannot list the tables of the query")?;
     let relations: Vec<Relation> = serde_json::from_str(row.get(0).unwrap_or("[]"))?;

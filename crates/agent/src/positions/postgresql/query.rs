@@ -28,6 +28,8 @@ pub enum RowError {
 pub enum PlanKind {
     /// Runs the query, and has the row count of each node.
     Executed,
+    /// The same for the rows with a positive balance. The planner moves that filter into each `UNION` branch, if it can.
+    ExecutedForDebt,
     Estimated,
     /// Does not depend on the ID, so the planner removes no `UNION` branch for it.
     Generic,
@@ -38,15 +40,18 @@ pub struct ValidatedQuery {
     template: QueryTemplate,
     /// The select list that gives each amount in cents, as text.
     columns: String,
+    /// The `WHERE` clause of [`PlanKind::ExecutedForDebt`].
+    debt_filter: String,
 }
 
 impl ValidatedQuery {
     pub async fn new(transaction: &Transaction, query: &str, unit: AmountUnit) -> Result<Self> {
-        let columns = AMOUNT_COLUMNS.map(|column| {
-            let (column, factor) = match unit {
-                AmountUnit::Cents => (column.to_owned(), 1),
-                AmountUnit::Dollars => (column.replace("cents", "dollars"), 100),
-            };
+        let (suffix, factor) = match unit {
+            AmountUnit::Cents => ("cents", 1),
+            AmountUnit::Dollars => ("dollars", 100),
+        };
+        let names = AMOUNT_COLUMNS.map(|column| column.replace("cents", suffix));
+        let columns = names.each_ref().map(|column| {
             // A cast through text rounds nothing. A `float8` has 15 significant digits, which its
             // cast keeps: 2100.30 times 100 is 210030.00000000003.
             format!(
@@ -57,8 +62,9 @@ impl ValidatedQuery {
         let query = Self {
             template: QueryTemplate::new(transaction, query).await?,
             columns: columns.join(", "),
+            debt_filter: format!("WHERE {}::text::numeric > 0", names[0]),
         };
-        let rows = query.run_statement(transaction, "", &[&[None]]).await;
+        let rows = query.run_statement(transaction, "", "", &[&[None]]).await;
         let rows = rows.map_err(QueryError::add_message)?;
         match parse_rows(&rows) {
             Ok(loans) if sum_loans(&loans).get_amounts() == [0; VALUE_COUNT] => Ok(query),
@@ -85,7 +91,7 @@ impl ValidatedQuery {
         id_groups: &[&[Option<&str>]],
     ) -> Result<Vec<Vec<Row>>, QueryError> {
         let mut row_sets = vec![Vec::new(); id_groups.iter().map(|ids| ids.len()).sum()];
-        for row in self.run_statement(transaction, "", id_groups).await? {
+        for row in self.run_statement(transaction, "", "", id_groups).await? {
             row_sets[row.try_get::<_, i32>(VALUE_COUNT)? as usize].push(row);
         }
         Ok(row_sets)
@@ -99,14 +105,18 @@ impl ValidatedQuery {
         kind: PlanKind,
     ) -> Result<serde_json::Value> {
         let (options, id_count) = match kind {
-            PlanKind::Executed => ("ANALYZE, TIMING false,", 1),
+            PlanKind::Executed | PlanKind::ExecutedForDebt => ("ANALYZE, TIMING false,", 1),
             PlanKind::Estimated => ("", 1),
             // Several IDs share one plan.
             PlanKind::Generic => ("", 2),
         };
         let prefix = format!("EXPLAIN ({options} VERBOSE, FORMAT JSON) ");
+        let filter = match kind {
+            PlanKind::ExecutedForDebt => &self.debt_filter,
+            _ => "",
+        };
         let ids = [Some(borrower_id); 2];
-        let rows = (self.run_statement(transaction, &prefix, &[&ids[..id_count]])).await?;
+        let rows = (self.run_statement(transaction, &prefix, filter, &[&ids[..id_count]])).await?;
         Ok((rows.first().context("the server returned no plan")?).try_get(0)?)
     }
 
@@ -115,6 +125,7 @@ impl ValidatedQuery {
         &self,
         transaction: &Transaction,
         prefix: &str,
+        filter: &str,
         id_groups: &[&[Option<&str>]],
     ) -> Result<Vec<Row>, QueryError> {
         let (columns, limit) = (&self.columns, ROW_LIMIT);
@@ -126,7 +137,7 @@ impl ValidatedQuery {
                 [borrower_id] => {
                     let subquery = self.template.build_subquery(borrower_id, &mut parameters);
                     branches.push(format!(
-                        "(SELECT {columns}, {first_index} FROM {subquery} LIMIT {limit})"
+                        "(SELECT {columns}, {first_index} FROM {subquery} {filter} LIMIT {limit})"
                     ));
                 }
                 _ => {
@@ -137,7 +148,7 @@ impl ValidatedQuery {
                     let subquery = self.template.build_lateral_subquery("bulwark_ids");
                     branches.push(format!(
                         "(SELECT loans.*, bulwark_ids.column1 FROM (VALUES {}) AS bulwark_ids, \
-                         LATERAL (SELECT {columns} FROM {subquery} LIMIT {limit}) AS loans)",
+                         LATERAL (SELECT {columns} FROM {subquery} {filter} LIMIT {limit}) AS loans)",
                         rows.join(", ")
                     ));
                 }

@@ -167,14 +167,14 @@ fn list_excluding_subplans<'a>(plan: &'a PlanNode, definitions: &Definitions) ->
     names
 }
 
-/// Returns the branches of a `UNION` that returns rows for a probe, of which no plan shows a row with
-/// debt in its result. `debt_flags` has, for each probe, whether each row of its result has debt.
-fn list_unprobed_branches(
+/// Returns the branches of a `UNION` that returns rows for a probe, and whether a plan shows a row with
+/// debt of each in its result. `debt_flags` has, for each probe, whether each row of its result has debt.
+fn classify_branches(
     plans: &[PlanNode],
     debt_flags: &[Vec<bool>],
     relations: &[Relation],
     definitions: &Definitions,
-) -> Vec<String> {
+) -> BTreeMap<String, bool> {
     let mut branches = Branches {
         relations,
         excluding_subplans: BTreeSet::new(),
@@ -197,9 +197,9 @@ fn list_unprobed_branches(
                 .insert(plan.list_sources(relations), true);
         }
     }
-    branches.is_probed.retain(|_, is_probed| !*is_probed);
-    let names = (branches.is_probed.into_keys()).map(|sources| Vec::from_iter(sources).join(", "));
-    names.collect()
+    (branches.is_probed.into_iter())
+        .map(|(sources, is_probed)| (Vec::from_iter(sources).join(", "), is_probed))
+        .collect()
 }
 
 /// Returns the tables that a `UNION` branch below `node` reads, unless they only exclude rows.
@@ -229,7 +229,11 @@ async fn list_removed_branches(
     relations: &[Relation],
     definitions: &Definitions,
 ) -> Result<Vec<String>> {
-    let mut unplanned = BTreeSet::from_iter(relations.iter().map(|relation| &*relation.root));
+    // The transaction also has locks on system catalogs, and on the tables of `lag_query`.
+    let sources = String::from_iter(definitions.list_sources()).to_lowercase();
+    let tables =
+        (relations.iter()).filter(|relation| sources.contains(&relation.name.to_lowercase()));
+    let mut unplanned = BTreeSet::from_iter(tables.map(|relation| &*relation.root));
     for node in plans.iter().flat_map(PlanNode::list_nodes) {
         unplanned.remove(node.get_source(relations).unwrap_or_default());
     }
@@ -272,14 +276,24 @@ pub(super) async fn check_branches(
             debt_flags.push(Vec::from_iter(parse_rows(&rows)?.iter().map(has_debt)));
         }
     }
-    let mut names = list_unprobed_branches(plans, &debt_flags, relations, definitions);
+    let list_unprobed_branches = |plans: &[PlanNode]| {
+        let branches = classify_branches(plans, &debt_flags, relations, definitions).into_iter();
+        Vec::from_iter(branches.filter_map(|(name, is_probed)| (!is_probed).then_some(name)))
+    };
+    let mut names = list_unprobed_branches(plans);
     // The planner reads a small table whole, which must not decide whether a query is accepted.
     for settings in [NESTED_LOOP_SETTINGS, BITMAP_SCAN_SETTINGS] {
         if !names.is_empty() {
             transaction.run_commands(settings).await?;
-            let plans = fetch_plans(transaction, query, probes).await?;
-            names = list_unprobed_branches(&plans, &debt_flags, relations, definitions);
+            let plans = fetch_plans(transaction, query, probes, PlanKind::Executed).await?;
+            names = list_unprobed_branches(&plans);
         }
+    }
+    // Below a join or a sort, row counts do not show which branch has the rows without debt.
+    if !names.is_empty() && debt_flags.iter().any(|flags| flags.contains(&false)) {
+        let plans = fetch_plans(transaction, query, probes, PlanKind::ExecutedForDebt).await?;
+        let branches = classify_branches(&plans, &[], relations, definitions);
+        names.retain(|name| branches.get(name) != Some(&true));
     }
     names.extend(
         list_removed_branches(transaction, query, ids[0], plans, relations, definitions).await?,

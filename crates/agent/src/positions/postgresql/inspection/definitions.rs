@@ -22,6 +22,7 @@ const DEFINITIONS_QUERY: &str = "
                 SELECT FROM pg_proc AS other
                 WHERE other.proname = pg_proc.proname AND other.pronamespace = 'pg_catalog'::regnamespace
             ) AS has_built_in_name,
+            prosecdef OR concat(proconfig, prosrc) ~* 'search_path|set .*schema' AS can_change_search_path,
             CASE WHEN prokind = 'a' THEN 'aggregate' WHEN lanname IN ('c', 'internal') THEN 'compiled'
                 WHEN lanname IN ('sql', 'plpgsql') THEN 'sql' ELSE 'script' END AS kind,
             CASE WHEN lanname NOT IN ('sql', 'plpgsql') THEN ''
@@ -29,7 +30,7 @@ const DEFINITIONS_QUERY: &str = "
         FROM pg_proc JOIN pg_language ON pg_language.oid = prolang
         WHERE proname = ANY($1::name[]) AND (prokind = 'a' OR pronamespace <> 'pg_catalog'::regnamespace)
         UNION ALL
-        SELECT relname, false, false, '', false, false, 'relation',
+        SELECT relname, false, false, relnamespace::regnamespace::text, pg_table_is_visible(oid), false, false, 'relation',
             CASE WHEN relkind = 'v' AND oid IN (SELECT relation FROM pg_locks WHERE pid = pg_backend_pid())
                 THEN pg_get_viewdef(oid) ELSE '' END
         FROM pg_class WHERE relname = ANY($2::name[]) AND relkind IN ('r', 'p', 'm', 'f', 'v')
@@ -40,6 +41,17 @@ const IDENTIFIER: &str = r#"(?:"[^"]+"|[\w$]+)"#;
 
 static CALL: LazyLock<Regex> =
     LazyLock::new(|| Regex::new(&format!(r"({IDENTIFIER})\s*\(")).expect("the pattern is valid"));
+
+/// Matches up to a `FROM` that separates two operands, as in `extract(year FROM maturity)`.
+static OPERAND_FROM: LazyLock<Regex> = LazyLock::new(|| {
+    let pattern = r"(?ix) \b (?: (?:extract|overlay|substring|trim) \s* \( (?:[^()']|'[^']*')*?
+        | is \s+ (?:not\s+)? distinct \s+ ) \bfrom\b";
+    Regex::new(pattern).expect("the pattern is valid")
+});
+
+/// A plan has such a constant in other units than its source, as `'700 days'` for `'100 weeks'`.
+static INTERVAL_CONSTANT: LazyLock<Regex> =
+    LazyLock::new(|| Regex::new(r"'[^']*'::interval\b").expect("the pattern is valid"));
 
 static FROM_CLAUSE: LazyLock<Regex> =
     LazyLock::new(|| Regex::new(r"(?is)\b(?:from|table)\b.*").expect("the pattern is valid"));
@@ -78,9 +90,11 @@ struct Definition {
     /// The server does not enforce it.
     is_immutable: bool,
     schema: String,
-    /// Whether a call without the schema can mean this function.
+    /// Whether the name without the schema can mean this definition.
     is_visible: bool,
     has_built_in_name: bool,
+    /// `SECURITY DEFINER` changes the schema `$user`.
+    can_change_search_path: bool,
     source: String,
 }
 
@@ -97,7 +111,8 @@ impl References {
             Some(quoted) => quoted.trim_end_matches('"').to_owned(),
             None => captures[1].to_ascii_lowercase(),
         };
-        let clause = FROM_CLAUSE.find(source).map_or("", |found| found.as_str());
+        let text = OPERAND_FROM.replace_all(source, " ");
+        let clause = FROM_CLAUSE.find(&text).map_or("", |found| found.as_str());
         Self {
             functions: CALL.captures_iter(source).map(parse_name).collect(),
             relations: (FROM_ITEM_START.find_iter(clause))
@@ -172,18 +187,28 @@ impl Definitions {
     /// Returns whether a plan's `expression` has a constant that no source has. The planner has then
     /// computed it, as from `md5($1)`.
     pub(super) fn has_computed_constant(&self, expression: &str) -> bool {
-        list_constants(expression)
+        list_constants(&INTERVAL_CONSTANT.replace_all(expression, ""))
             .flat_map(|constant| constant.split(|c: char| !c.is_alphanumeric()))
             .map(|word| word.trim_start_matches('0'))
             .any(|word| !self.list_sources().any(|source| source.contains(word)))
     }
 
-    /// Returns whether another source than its own names `function` with its schema.
-    fn has_qualified_call(&self, function: &Definition) -> bool {
-        let normalize = |text: &str| text.replace('"', "").to_lowercase();
-        let name = normalize(&format!("{}.{}", function.schema, function.name));
+    /// Returns whether another source than its own names `definition` with its schema.
+    fn has_qualified_reference(&self, definition: &Definition) -> bool {
+        let normalize = |text: &str| {
+            text.replace(|c: char| c == '"' || c.is_whitespace(), "")
+                .to_lowercase()
+        };
+        let name = normalize(&format!("{}.{}", definition.schema, definition.name));
         (self.list_sources())
-            .any(|source| source != function.source && normalize(source).contains(&name))
+            .any(|source| source != definition.source && normalize(source).contains(&name))
+    }
+
+    /// Returns whether a source's name can mean `relation`, and not only one in another schema.
+    fn can_resolve_to(&self, relation: &Definition) -> bool {
+        relation.is_visible
+            || self.has_qualified_reference(relation)
+            || (self.definitions.iter()).any(|found| found.can_change_search_path)
     }
 
     pub(super) fn is_aggregate(&self, name: &str) -> bool {
@@ -196,7 +221,7 @@ impl Definitions {
         let output_names = BTreeSet::from_iter(nodes.flat_map(PlanNode::list_functions));
         let planned_names = BTreeSet::from_iter(list_planned_calls(plans));
         let is_opaque = |function: &&Definition| {
-            let is_qualified = self.has_qualified_call(function);
+            let is_qualified = self.has_qualified_reference(function);
             if !(is_qualified || function.is_visible) {
                 return false;
             }
@@ -219,7 +244,8 @@ impl Definitions {
     /// `visited` has the indexes of the definitions that need no further search.
     fn can_read_relation(&self, definition: &Definition, visited: &mut BTreeSet<usize>) -> bool {
         let references = References::parse_source(&definition.source);
-        matches!(definition.kind, Kind::Relation | Kind::Script)
+        definition.kind == Kind::Script
+            || (definition.kind == Kind::Relation && self.can_resolve_to(definition))
             || EXECUTE.is_match(&definition.source)
             || self.definitions.iter().enumerate().any(|(index, other)| {
                 references.contains(other)

@@ -12,7 +12,8 @@ use super::{
     },
     PlanNode, Relation, TEXT_CONSTANT,
     definitions::Definitions,
-    fetch_plan, has_id_constant, list_constants, list_expression_columns, split_comparisons,
+    fetch_plan, get_column_name, has_id_constant, list_constants, list_expression_columns,
+    split_comparisons,
 };
 
 const REMEDY: &str = "compare both as numbers, or pad the number with lpad";
@@ -24,10 +25,16 @@ const DERIVED_SCANS: [&str; 4] = ["CTE Scan", "Function Scan", "Subquery Scan", 
 static EQUALITY: LazyLock<Regex> =
     LazyLock::new(|| Regex::new(r" = [^0-9]").expect("the pattern is valid"));
 
-/// The name of a column, or of the array of an `unnest`, that a plan's expression casts to a string type.
+/// A column, or the array of an `unnest`, that a plan's expression casts to a string type.
 static TEXT_CAST: LazyLock<Regex> = LazyLock::new(|| {
-    Regex::new(r#"(?:\.("[^"]*"|\w+)|unnest\(\w+\.("[^"]*"|\w+)\)+)\)::(?:text|character|bpchar)"#)
-        .expect("the pattern is valid")
+    let column = r#"((?:"[^"]*"|\w+)\.(?:"[^"]*"|\w+))"#;
+    let pattern = format!(r"(?:{column}|unnest\({column}\)+)\)::(?:text|character|bpchar)");
+    Regex::new(&pattern).expect("the pattern is valid")
+});
+
+/// A call of `to_char` whose format starts with a zero, which pads all later digits too.
+static PADDING_FORMAT: LazyLock<Regex> = LazyLock::new(|| {
+    Regex::new(r"(?i)\bto_char\([^']*, '(?:FM)?0[^'1-8]*'::text\)").expect("the pattern is valid")
 });
 
 /// The plan for one probe.
@@ -210,7 +217,8 @@ impl<'a> NumberTexts<'a> {
 
     fn has_number_name(&self, column: &str) -> bool {
         let name = get_column_name(column);
-        (self.relations.iter()).any(|relation| relation.number_columns.contains(name))
+        let relations = self.plan.list_column_relations(column, self.relations);
+        (relations.iter()).any(|relation| relation.number_columns.contains(name))
     }
 
     fn casts_number(&self, expression: &str) -> bool {
@@ -229,12 +237,7 @@ impl<'a> NumberTexts<'a> {
         let Some(scan) = nodes.iter().find(|node| node.has_alias(alias)) else {
             return false;
         };
-        let producer = match (&*scan.node_type, &scan.source_name) {
-            ("Subquery Scan", _) => scan.plans.iter().find(|child| child.is_input()),
-            ("CTE Scan", Some(name)) => (nodes.iter().copied())
-                .find(|node| node.subplan_name.strip_prefix("CTE ") == Some(name)),
-            _ => None,
-        };
+        let producer = self.plan.find_producer(scan);
         let outputs = (producer.iter().flat_map(|producer| producer.list_nodes()))
             .flat_map(|node| node.output.iter().chain([&node.function_call]));
         let expressions = Vec::from_iter(outputs.chain([&scan.function_call]));
@@ -258,10 +261,6 @@ impl<'a> NumberTexts<'a> {
     }
 }
 
-fn get_column_name(column: &str) -> &str {
-    column.split_once('.').map_or(column, |(_, name)| name)
-}
-
 /// Splits `id` before its first number, and removes that number's second digit, if the first is not zero.
 fn shorten_number(id: &str) -> Option<(&str, String)> {
     let (prefix, number) = id.split_at(id.find(|c: char| c.is_ascii_digit())?);
@@ -278,9 +277,11 @@ fn list_comparisons(plan: &PlanNode) -> Vec<&str> {
 
 /// Returns whether `comparison` has a constant with which `lpad`, `ltrim` or `to_char` adds or removes zeros.
 fn has_padding(comparison: &str) -> bool {
-    TEXT_CONSTANT.captures_iter(comparison).any(|captures| {
-        captures[1].contains('0') && !captures[1].contains(|c: char| c.is_ascii_digit() && c != '0')
-    })
+    PADDING_FORMAT.is_match(comparison)
+        || TEXT_CONSTANT.captures_iter(comparison).any(|captures| {
+            captures[1].contains('0')
+                && !captures[1].contains(|c: char| c.is_ascii_digit() && c != '0')
+        })
 }
 
 fn list_plain_comparisons(node: &PlanNode) -> impl Iterator<Item = &str> {

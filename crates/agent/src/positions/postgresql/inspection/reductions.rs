@@ -7,7 +7,7 @@ use regex::Regex;
 
 use super::{
     super::query::ROW_LIMIT, COLUMN, PlanNode, Relation, SUM_CALL, definitions::Definitions,
-    has_id_constant, list_calls, list_expression_columns,
+    get_column_name, has_id_constant, list_calls, list_expression_columns,
 };
 use crate::config::PostgresqlConfig;
 
@@ -169,8 +169,9 @@ impl<'a> Reductions<'a> {
             !columns.is_empty() && columns.iter().all(|column| predicate(column))
         };
         let has_only_times = has_only(&|column| {
-            let name = column.split_once('.').map_or(column, |(_, name)| name);
-            (self.relations.iter()).any(|relation| relation.time_columns.contains(name))
+            let relations = self.plan.list_column_relations(column, self.relations);
+            (relations.iter())
+                .any(|relation| relation.time_columns.contains(get_column_name(column)))
         });
         let has_loan_key = self.has_loan_key(node);
         let is_single_row =
