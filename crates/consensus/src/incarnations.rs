@@ -17,6 +17,8 @@ pub(crate) struct Incarnations {
     newest: Vec<u64>,
     /// The peers that have probed this process since it was superseded.
     probers: BTreeSet<ReplicaIndex>,
+    /// Whether this boot found a log. It may then have forgotten a process that still runs.
+    pub is_restart: bool,
 }
 
 fn get_random_bits(boot_id: u64) -> u64 {
@@ -42,6 +44,7 @@ impl Incarnations {
             floor_incarnation: None,
             newest,
             probers: BTreeSet::new(),
+            is_restart: false,
         }
     }
 
@@ -52,11 +55,11 @@ impl Incarnations {
         incarnations
     }
 
-    /// Returns whether any of `incarnations` supersedes a known one.
+    /// Returns whether any of `incarnations` may supersede another.
     pub fn merge_incarnations(&mut self, incarnations: &[u64]) -> bool {
         let mut has_changed = false;
         for (newest, incarnation) in self.newest.iter_mut().zip(incarnations) {
-            has_changed |= *newest != 0 && incarnation > newest;
+            has_changed |= (self.is_restart || *newest != 0) && incarnation > newest;
             *newest = (*newest).max(*incarnation);
         }
         has_changed

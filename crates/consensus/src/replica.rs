@@ -341,8 +341,10 @@ fn start_storage(
     let leadership = Leadership::default();
     let ledger_clock = LedgerClock::new(&config, ClockReading::new(&*clock));
     let boot_id = random.random();
-    let incarnations =
+    let mut incarnations =
         Incarnations::new(&config, clock.get_wall_time(), boot_id, loaded.incarnations);
+    let is_restart = covered.is_some() || !loaded.entries.is_empty();
+    incarnations.is_restart = is_restart;
     let shared = Arc::new(Shared {
         booted_at,
         network,
@@ -384,8 +386,8 @@ fn start_storage(
     });
     let (obsolete_files, mut names) = mpsc::channel(MAX_OBSOLETE_FILES);
     shared.spawn_essential(writer.run(obsolete_files));
-    if covered.is_some() {
-        // This boot supersedes the one that wrote the snapshot.
+    if is_restart {
+        // This boot supersedes the one that wrote the log.
         shared.incarnation_change.notify_one();
     }
     let storing = store_incarnation_changes(shared.clone(), disk.clone());

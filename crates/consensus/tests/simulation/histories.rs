@@ -491,6 +491,24 @@ fn restart_peers_of_paused_copy(seed: u64, snapshot_interval: Duration) {
     });
 }
 
+/// After such a restart, a copy can be the first process of its index that any peer knows.
+#[test]
+fn restarted_replicas_store_the_first_incarnation_of_each_peer() {
+    simulate(0, |world| async move {
+        world.converge_shard().await;
+        (ALL.into_iter()).for_each(|index| world.crash_replica(index));
+        sleep_ms(1000).await;
+        world.converge_shard().await;
+        sleep_ms(100).await;
+        for index in ALL {
+            let data = world.copy_files(index).remove("incarnations.v1");
+            let (incarnations, _): (Vec<u64>, _) =
+                bulwark_consensus::decode_frame(3, &data.unwrap_or_default()).unwrap_or_default();
+            assert_eq!(incarnations.iter().filter(|value| **value > 0).count(), 5);
+        }
+    });
+}
+
 /// A and B once booted with a fast clock, and return with empty disks. Each needs the other's probe.
 #[test]
 fn two_superseded_replicas_reclaim_their_indexes_beside_one_peer() {
