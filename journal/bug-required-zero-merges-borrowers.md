@@ -9,8 +9,13 @@
 **Fix.** A zero stays if the pattern allows a separator at one fixed offset after it, both with and without the zero. The shorter ID then has other fields.
 
 That first took the optional prefix of `([0-9]{3}-)?[0-9]{4,8}` for such a field, so a second model tester got the debtor `00123450` approved as `123450`.
-A separator that is optional only with its field, or that can move, no longer counts.
+A second fix asked the rule for separators, which a third tester passed with `C([0-9]{3}-)?[0-9]{4,8}`. A separator now counts only if the ID matches
+neither without the digits before it, nor without those after it.
 
 **Test.** `zero_of_a_fixed_field_is_required_although_its_separator_is_optional`.
 
 **Cost.** One match for each digit and each kind of separator in the pattern, for a zero that could otherwise be removed.
+
+**What remains.** Under `([0-9]{3}-)?[0-9]{4,8}`, `012-34567` gets 422, which b509b2b served. The pattern also matches it without the hyphen, and then
+without the zero. Keeping that zero would separate `01234567-8` from `012345678` under `[0-9]{8}-[0-9]|[0-9]{8,9}`, and so miss debt; it was not built.
+`zero_of_an_optional_prefix_is_required` is expected to fail.

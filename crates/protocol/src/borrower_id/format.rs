@@ -226,14 +226,23 @@ impl BorrowerIdFormat {
     /// `0551011230` is `055101/1230`, and `551011230` is `551011/230`.
     fn is_in_fixed_field(&self, id: &str, shorter: &str, index: usize) -> bool {
         let digit_count = id[index..].bytes().take_while(u8::is_ascii_digit).count();
+        let prefix = id[..index].trim_end_matches(|c: char| c.is_ascii_digit());
+        // An ID without the separator of an optional field lacks that field.
+        let has_optional_field = |offset| {
+            [
+                [prefix, &id[offset..]],
+                [&id[..offset], &id[index + digit_count..]],
+            ]
+            .iter()
+            .any(|parts| self.pattern.regex.is_match(&parts.concat()))
+        };
         self.pattern.separators.iter().any(|&separator| {
             (index + 1..index + digit_count).any(|offset| {
                 self.can_insert(id, offset, separator)
                     && self.can_insert(shorter, offset, separator)
                     && !self.can_insert(shorter, offset - 1, separator)
                     && !self.can_insert(id, offset + 1, separator)
-                    // An ID without the separator of an optional field lacks that field.
-                    && !self.delimits_field(&format!("{}{separator}{}", &id[..offset], &id[offset..]), offset)
+                    && !has_optional_field(offset)
             })
         })
     }

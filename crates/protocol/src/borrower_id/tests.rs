@@ -646,6 +646,9 @@ fn zero_of_a_fixed_field_is_required_although_its_separator_is_optional() {
         ("([0-9]{3}-)?[0-9]{4,8}", "00123450"),
         ("[0-9]{4,8}|[0-9]{3}-[0-9]{4,8}", "00123450"),
         ("[0-9]{4,8}(-[0-9]{2,3})?", "0012345"),
+        ("C([0-9]{3}-)?[0-9]{4,8}", "C00123450"),
+        ("([0-9]{3}-)?[0-9]{4,8}-?[A-Z]", "00123450-K"),
+        ("B-?([0-9]{3}-)?[0-9]{4,8}", "B-00123450"),
     ] {
         assert_formatted(json!({"pattern": pattern}), &[(id, Err(AmbiguousFormat))]);
     }
@@ -667,4 +670,13 @@ fn optional_hyphen_that_can_move_does_not_change_the_borrower() {
         bare.is_none() || bare == own,
         "separator-sets-split-borrower: the spelling without a hyphen is another borrower"
     );
+}
+
+#[test]
+#[should_panic(expected = "required-zero-merges-borrowers: the ID is refused")]
+fn zero_of_an_optional_prefix_is_required() {
+    let format = serde_json::from_value(json!({"pattern": "([0-9]{3}-)?[0-9]{4,8}"})).unwrap();
+    BorrowerId::parse("112-34567", Some(&format)).unwrap();
+    let result = BorrowerId::parse("012-34567", Some(&format));
+    result.expect("required-zero-merges-borrowers: the ID is refused");
 }
