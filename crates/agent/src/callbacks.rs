@@ -24,7 +24,7 @@ use futures::{
 use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 
 use self::{
-    holds::{forward_pause, send_hold},
+    holds::send_hold,
     lease::Lease,
     schedule::{Callback, Schedule},
 };
@@ -69,7 +69,7 @@ pub async fn deliver_callbacks(agent: &Agent, shard: &Shard, webhook: &Webhook) 
             .wait_for_revocation()
             .then(|()| std::future::pending());
         let prepare_release = async {
-            tokio::join!(forward_pause(agent), dispatcher.reserve_attempts());
+            dispatcher.reserve_attempts().await;
             let duration = match dispatcher.has_reservation {
                 true => Duration::ZERO,
                 false => STOP_TIMEOUT,

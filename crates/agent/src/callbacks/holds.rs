@@ -9,7 +9,6 @@ use bulwark_protocol::{
 };
 use bulwark_transport::Channel;
 use futures::future::join_all;
-use tokio::time::Instant;
 
 use crate::agent::Agent;
 
@@ -20,14 +19,6 @@ pub async fn pause_callbacks(agent: &Agent, duration: Duration) {
     let hold = CallbackHold::new(duration, None);
     agent.callback_holds.record_hold(&hold);
     send_hold(agent, hold).await;
-}
-
-/// Sends the rest of a pause, which a sibling lacks if it was stopped when the endpoint asked for it.
-pub async fn forward_pause(agent: &Agent) {
-    let now = Instant::now();
-    if let Some(end) = agent.callback_holds.get_pause_end(now) {
-        send_hold(agent, CallbackHold::new(end - now, None)).await;
-    }
 }
 
 /// Returns whether any sibling has recorded `hold`.
