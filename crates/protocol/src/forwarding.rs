@@ -47,9 +47,14 @@ pub struct ForwardingRule {
 impl ForwardingRule {
     /// Returns whether the rule covers `job_id`. It is part of the ledger's stored format.
     pub fn matches(&self, job_id: JobId) -> bool {
-        let hash = blake3::hash(&job_id.forward_to(self.target).0);
+        Self::compute_min_share_ppm(self.target, job_id) <= self.share_ppm
+    }
+
+    /// Returns the lowest `share_ppm` of a rule for `target` that covers `job_id`, forwarded or not.
+    pub fn compute_min_share_ppm(target: ShardId, job_id: JobId) -> u32 {
+        let hash = blake3::hash(&job_id.forward_to(target).0);
         let sample = u64::from_le_bytes(std::array::from_fn(|index| hash.as_bytes()[index]));
-        sample % MILLION < self.share_ppm.into()
+        (sample % MILLION) as u32 + 1
     }
 }
 

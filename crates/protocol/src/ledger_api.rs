@@ -53,6 +53,9 @@ pub enum LedgerRequest {
     ReportKeys(Arc<WorkerKeys>),
     /// Answered by any replica with [`LedgerResponse::VoterStatus`]. From [`MONITORING_WIRE_VERSION`].
     GetVoterStatus,
+    /// A request of an earlier shard's leader to the leader: examines a bounded number of terminal entries,
+    /// from this sequence number on. Answered with [`LedgerResponse::KeyShare`], linearizably. From wire version 5.
+    ScanKeyShare(u64),
 }
 
 /// A replica's response.
@@ -87,6 +90,13 @@ pub enum LedgerResponse {
     },
     /// Whether the replica has recovered, and so counts toward the shard's majority.
     VoterStatus(bool),
+    /// The response to [`LedgerRequest::ScanKeyShare`].
+    KeyShare {
+        /// The lowest share of a forwarding rule that covers the examined jobs, or 0 if there are none.
+        share_ppm: u32,
+        /// Where the scan continues. `None` ends it, and the live jobs have then been examined too.
+        next_sequence: Option<u64>,
+    },
 }
 
 /// The leader of one Raft term.

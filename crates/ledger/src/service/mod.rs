@@ -295,6 +295,9 @@ impl Ledger {
             (NodeId::Ledger(replica), LedgerRequest::SyncRuleCopy(copy)) => {
                 (self.sync_rule_copy(replica.shard, copy).await).map(LedgerResponse::RuleCopy)
             }
+            (NodeId::Ledger(_), LedgerRequest::ScanKeyShare(first_sequence)) => {
+                self.scan_key_share(first_sequence).await
+            }
             (NodeId::Worker(worker), LedgerRequest::Group(request)) => {
                 self.handle_group_request(worker, request).await
             }

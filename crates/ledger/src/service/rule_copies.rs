@@ -6,13 +6,14 @@ use std::{convert::Infallible, time::Duration};
 use bulwark_protocol::{
     forwarding::{ForwardingRule, RuleCopy, select_lost_rules},
     ids::ShardId,
+    job::JobHeader,
     ledger_api::{LedgerRequest, LedgerResponse},
 };
 use futures::future::{join_all, try_join_all};
 use tokio::time::sleep;
 
 use super::{Ledger, RequestError, validation::require};
-use crate::command::Command;
+use crate::{command::Command, peer::MAX_FETCH_COUNT, store::EntryKey};
 
 const RESTORE_INTERVAL: Duration = Duration::from_millis(100);
 /// A target lacks the copy of a rule of an earlier release, and can lose one in its own restore.
@@ -39,6 +40,34 @@ impl Ledger {
             .rule_copies
             .get(&source)
             .copied())
+    }
+
+    /// Answers the leader of an earlier shard, for which this one has no copy of a rule.
+    pub(super) async fn scan_key_share(
+        &self,
+        first_sequence: u64,
+    ) -> Result<LedgerResponse, RequestError> {
+        self.get_leader_time()?;
+        self.replica.wait_for_linearizable_read().await?;
+        let compute_share = |header: &JobHeader| {
+            ForwardingRule::compute_min_share_ppm(self.shard, header.get_submission_id())
+        };
+        let (keys, next_sequence, live_share_ppm) = {
+            let state = &self.shared.core.lock().state;
+            let retained = state.get_retained_sequences();
+            let mut sequences = retained.start.max(first_sequence)..retained.end;
+            let keys =
+                Vec::from_iter((sequences.by_ref().take(MAX_FETCH_COUNT)).map(EntryKey::Sequence));
+            let live_shares = (state.jobs.values()).map(|job| compute_share(&job.job.header));
+            let live_share_ppm = sequences.is_empty().then(|| live_shares.max()).flatten();
+            (keys, sequences.next(), live_share_ppm)
+        };
+        let entries = self.read_entries(keys).await?;
+        let shares = (entries.iter()).map(|entry| compute_share(&entry.record.header));
+        Ok(LedgerResponse::KeyShare {
+            share_ppm: shares.chain(live_share_ppm).max().unwrap_or(0),
+            next_sequence,
+        })
     }
 
     /// Logs `rule` in its target, and then here. It does nothing while another rule is being logged.
@@ -111,13 +140,40 @@ impl Ledger {
         let Some(recovery_id) = recovery_id.filter(|_| self.get_rules_version() >= 5) else {
             return Ok(());
         };
-        let reads = (self.list_targets_without_rule().into_iter())
-            .map(|target| self.call_target(target, None));
-        let copies = try_join_all(reads).await?.into_iter().flatten().collect();
+        let targets = self.list_targets_without_rule();
+        let reads = targets.iter().map(|&target| self.call_target(target, None));
+        let copies = try_join_all(reads).await?;
         let rule_count = self.shared.core.lock().state.forwardings.len();
-        let rules = select_lost_rules(copies, rule_count as u32);
+        let stored_copies = copies.iter().flatten().copied().collect();
+        let mut rules = select_lost_rules(stored_copies, rule_count as u32);
+        for (target, copy) in targets.into_iter().zip(copies) {
+            if copy.is_none() {
+                rules.extend(self.infer_rule(target).await?);
+            }
+        }
         (self.propose_command(Command::RestoreForwardingRules { recovery_id, rules })).await?;
         Ok(())
+    }
+
+    /// Returns a rule that covers every job of `target`, if it has any. Release b509b2b logged no copies.
+    async fn infer_rule(&self, target: ShardId) -> Result<Option<ForwardingRule>, RequestError> {
+        let (mut sequence, mut min_share_ppm) = (Some(0), 0);
+        while let Some(first_sequence) = sequence {
+            match (self.call_shard)(target, LedgerRequest::ScanKeyShare(first_sequence)).await {
+                Some(LedgerResponse::KeyShare {
+                    share_ppm,
+                    next_sequence,
+                }) => (sequence, min_share_ppm) = (next_sequence, min_share_ppm.max(share_ppm)),
+                response => {
+                    return Err(RequestError::Rejected(format!(
+                        "the response of shard {target} is {response:?}, expected the share of keys that its jobs need"
+                    )));
+                }
+            }
+        }
+        let mut rule = (self.get_view)().topology.build_forwarding_rule(target);
+        rule.share_ppm = rule.share_ppm.max(min_share_ppm);
+        Ok((min_share_ppm > 0).then_some(rule))
     }
 
     async fn repair_rule_copy(&self, rule: ForwardingRule) -> Result<(), RequestError> {

@@ -3,8 +3,9 @@
 use std::{fs, path::Path, sync::Arc};
 
 use bulwark_consensus::{Fence, Role, decode_frame, encode_frame};
-use bulwark_ledger::state::LedgerState;
+use bulwark_ledger::{state::LedgerState, testing::build_job_id};
 use bulwark_protocol::{
+    forwarding::ForwardingRule,
     ids::{NodeId, ShardId},
     ledger_api::{
         BankRequest, BankResponse, GroupRequest, GroupResponse, LedgerRequest, LedgerResponse,
@@ -145,6 +146,58 @@ async fn a_recovery_under_an_earlier_release_waits_for_no_added_shard() {
     let response = client.call_as_bank(BANK, BankRequest::GetShardSummary);
     let summary = expect_variant!(response.await, BankResponse::ShardSummary);
     assert_eq!(summary.recovery_id, 7);
+}
+
+/// Shard 1 has jobs but no copy of a rule, as under b509b2b. It has no group, so a new rule would cover no key.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_restored_shard_infers_a_rule_without_a_copy_from_the_jobs_of_its_target() {
+    const TARGET: ShardId = ShardId(1);
+    let (source, mut target) = tokio::join!(Client::create(), Client::create());
+    // The live job needs the highest share, so it is omitted if only terminal jobs are examined.
+    let compute_share =
+        |number| ForwardingRule::compute_min_share_ppm(TARGET, build_job_id(number));
+    let terminal_share_ppm = (0..3).map(compute_share).max().expect("three jobs");
+    let live_number = (3..).find(|&number| compute_share(number) > terminal_share_ppm);
+    let live_number = live_number.expect("an unbounded range");
+    target.run_jobs(0..3).await;
+    target.submit_job(live_number, 60_000).await;
+    tokio::join!(
+        source.shard.wait_for_voters(),
+        target.shard.wait_for_voters()
+    );
+    for index in REPLICA_INDEXES {
+        assert_eq!(source.shard.stop_replica(index).await, Ok(()));
+        assert_eq!(target.shard.stop_replica(index).await, Ok(()));
+        bulwark_consensus::record_data_loss(&source.shard.get_directory(index)).expect("a log");
+    }
+    for shard in [&source.shard, &target.shard] {
+        let mut view = shard.view.write();
+        let shards = &mut Arc::make_mut(&mut view.topology).shards;
+        shards.insert(TARGET, shards[&ShardId(0)].clone());
+    }
+    target.shard.id = TARGET;
+    let target = source.shard.later_shard.get_or_init(|| target.shard);
+    for index in REPLICA_INDEXES {
+        source.shard.start_replica(index).await;
+        target.start_replica(index).await;
+    }
+    let locate_job = async |number| {
+        let request = LedgerRequest::Bank(BankRequest::FindSubmission(build_job_id(number)));
+        match (source
+            .shard
+            .send_request(NodeId::Agent(BANK.into()), request))
+        .await
+        {
+            LedgerResponse::Rejected(_) => None,
+            response => Some(expect_variant!(response, LedgerResponse::Bank)),
+        }
+    };
+    for number in [0, 1, 2, live_number] {
+        let response = wait_until(async || locate_job(number).await).await;
+        assert_eq!(expect_variant!(response, BankResponse::Forwarded), TARGET);
+    }
+    let rule = source.get_directory().await.forwardings[0].rule;
+    assert_eq!(rule.share_ppm, compute_share(live_number));
 }
 
 /// A leader without followers logs a job's expiry. Its successor expires the job at a later time, and

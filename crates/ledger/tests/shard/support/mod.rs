@@ -10,7 +10,7 @@ use std::{
     convert::Infallible,
     path::PathBuf,
     sync::{
-        Arc, Weak,
+        Arc, OnceLock, Weak,
         atomic::{AtomicBool, AtomicU8, Ordering},
     },
     time::Duration,
@@ -22,7 +22,7 @@ use bulwark_consensus::{
 use bulwark_ledger::{ClusterView, INPUT_DIRECTORY, Ledger, LedgerOptions, store::DiskStore};
 use bulwark_protocol::{
     REPLICA_COUNT,
-    ids::{BankId, NodeId, ShardId},
+    ids::{BankId, NodeId, ReplicaId, ShardId},
     job::Job,
     ledger_api::{BankRequest, LedgerRequest, LedgerResponse},
     outage::OutageStatement,
@@ -70,6 +70,10 @@ pub struct Shard {
     pub write_lock: Arc<tokio::sync::RwLock<()>>,
     /// Whether each replica's terminal store reports a stalled read.
     pub store_stalls: [Arc<AtomicBool>; REPLICA_COUNT],
+    /// Answers the calls to any later shard.
+    pub later_shard: Arc<OnceLock<Shard>>,
+    /// Applies to the replicas that start afterwards.
+    pub id: ShardId,
     replicas: Arc<Replicas>,
     maintenance_tasks: RwLock<BTreeMap<ReplicaIndex, JoinHandle<Result<(), String>>>>,
     directory: TempDir,
@@ -98,6 +102,8 @@ impl Shard {
             view: Arc::new(view.into()),
             write_lock: Arc::default(),
             store_stalls: Default::default(),
+            later_shard: Arc::default(),
+            id: ShardId(0),
             replicas: Arc::default(),
             maintenance_tasks: RwLock::default(),
             directory: TempDir::new().expect("a temporary directory"),
@@ -126,8 +132,13 @@ impl Shard {
         });
         let input_disk = FileDisk::open_subdirectory(&directory, INPUT_DIRECTORY);
         let network = Arc::new(InProcessNetwork(index, Arc::downgrade(&self.replicas)));
+        let later_shard = self.later_shard.clone();
+        let caller = NodeId::Ledger(ReplicaId {
+            shard: self.id,
+            replica: index,
+        });
         let options = LedgerOptions {
-            shard: ShardId(0),
+            shard: self.id,
             config: Config {
                 snapshot_interval: Duration::from_millis(200),
                 ..Config::new(index, REPLICA_INDEXES.end)
@@ -135,7 +146,20 @@ impl Shard {
             environment,
             network: network.clone(),
             input_network: network,
-            call_shard: Box::new(|_, _| async { None }.boxed()),
+            call_shard: Box::new(move |_, request| {
+                let later_shard = later_shard.clone();
+                async move {
+                    let shard = later_shard.get()?;
+                    for index in REPLICA_INDEXES {
+                        match shard.send_to_replica(index, caller, request.clone()).await {
+                            Some(LedgerResponse::NotLeader(_)) => {}
+                            response => return response,
+                        }
+                    }
+                    None
+                }
+                .boxed()
+            }),
             input_disk: Arc::new(input_disk.expect("a usable directory")),
             store: Arc::new(store::StallableStore {
                 store: Arc::new(DiskStore::open(&directory).expect("a usable store")),
