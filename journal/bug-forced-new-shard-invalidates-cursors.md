@@ -20,5 +20,5 @@ unchanged ID would hide that loss, and `docs/operations.md` promises a new one f
 
 `recovery_of_an_unused_shard_leaves_the_recovery_id_unchanged` shows the change of `recovery_id`, and is expected to fail.
 
-A source could tell its target that no rule exists yet, and the target could then omit its recovery from the ID. That was designed and not built: it contradicts the promise of
-a new ID for every recovery, which `a_recovery_of_an_unused_shard_leaves_cursors_valid` asserts for the same run. No code passes both tests.
+An attempt omitted the recovery of a shard that has admitted no job. It passed that test and failed `a_recovery_of_an_unused_shard_leaves_cursors_valid`, which asserts the
+promised new ID for the same run. No code passes both, so it was undone.

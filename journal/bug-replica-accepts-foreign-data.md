@@ -34,6 +34,7 @@ Its messages then equal those of a replica of b509b2b with this shard's longest 
 
 **No fix possible offline.** What b509b2b stored has bank numbers, group numbers and group keys. The topology has no group key, and two clusters can have the same numbers.
 A sealed input has only MACs for workers, and the IDs and commitments of a job need its bank's secret. A replica's configuration therefore verifies no byte of that data.
-The configured data directory is no reference either: the systemd unit passes another. Refusing every directory without `identity.v1` would refuse each backup of b509b2b.
+The configured data directory is no reference either: the systemd unit passes another. An attempt refused every directory without `identity.v1`.
+It passed the test below, but also refused the cluster's own data of b509b2b (`a_backup_reports_the_time_of_its_contents`), and was undone.
 So `ledger backup` and `restore` cannot tell another cluster's copy of the same shard, and five restores of it agree with each other.
 `ledger_data_of_an_earlier_release_is_refused_in_another_cluster` shows that, and is expected to fail.

@@ -22,6 +22,8 @@ recovery from such disks can still expire a decided job.
 **No fix possible for that.** Take two runs in which A, B and C are forced while D and E are gone. In the first, all five stopped while a job was live. In the second,
 C, D and E then decided it, and C's disk was rolled back. The three disks and the commands are the same in both, so one rolled-back disk suffices. P1 and P2 require the
 job to end in the first run, and P4 forbids that in the second. Removing the live jobs at every forced recovery would lose saved jobs in the far more common first run.
+An attempt that made every forced recovery lossy did not even pass the test below, and was undone. Its two empty replicas start before the command takes effect, so the normal rules
+probably recover that shard, and nothing marks a recovery.
 Recognizing a copy by its inodes does not help: a current disk that was moved to another volume has new ones too, and a rolled-back file system has the former ones.
 
 `forced_recovery_from_rolled_back_disks_expires_no_decided_job` shows the expiry, and is expected to fail.
