@@ -7,9 +7,8 @@
 **Cause.** Its floor was the highest ballot of all answers and of its own disk, so the shard took the ballot of the abandoned history.
 
 **Fix.** Three running peers with one ballot of an earlier history show that the later one never elected a leader. A booting replica then omits that ballot from its floor.
-A replica that was only paused, or a restart of all five, still spreads it. Replicas of b509b2b now [join such a history](bug-mixed-recovery-expires-success.md) unless it removed a job.
+A replica that was only paused, or a restart of all five, still spreads it. Replicas of b509b2b now [join such a history](bug-mixed-recovery-expires-success.md) unless it may have lost entries.
 
-**Tests.** `a_replica_that_returns_from_an_abandoned_force_starts_no_history` in the replication simulator. The last step of
-`a_restore_with_a_replica_of_the_previous_release_gives_no_second_result` has b509b2b join a lossy history.
+**Tests.** `a_replica_that_returns_from_an_abandoned_force_starts_no_history` in the replication simulator.
 
 **Cost.** None. In the two remaining cases `recovery_id` changes, as after any forced recovery.

@@ -7,8 +7,8 @@
 **Cause.** This is [RESULT10](bug-restore-expires-success.md). A replica of b509b2b cannot drop live jobs, and all replicas must apply the same rules. So no
 history was lossy if such a replica took part.
 
-**Fix.** Three upgraded replicas start a lossy history whatever the others run, and give those neither entries nor votes. That ends once the history's first entry has
-removed no job, which the ledger reports by its version. If neither release has three running replicas, the upgraded ones wait, and log which peers to upgrade.
+**Fix.** Three upgraded replicas start a lossy history whatever the others run, and give those neither entries nor votes. That ends once the history's first entry shows
+that nothing was lost, which the ledger reports by its version. If neither release has three running replicas, the upgraded ones wait, and log which peers to upgrade.
 
 **No fix possible.** Three replicas of b509b2b can be forced and elect without any of this build, so they still expire such a job.
 `a_restore_by_three_replicas_of_the_previous_release_expires_no_decided_job` shows that, and is expected to fail. For the same reason, a replica that is rolled back to b509b2b

@@ -404,27 +404,34 @@ async fn a_restore_with_a_replica_of_the_previous_release_gives_no_second_result
     cluster.restart_process(replicas[4]).unwrap();
     cluster.wait_until_ready(TIMEOUT).await.unwrap();
 
-    // A restore that removes no live job needs no upgrade.
+    // This restore removes no live job. The previous release would give a lost job's ID to its retry.
     restore_shard("idle-backup").await;
-    // A worker of the previous release needs a restart after a restore.
-    for node in cluster.list_running_processes() {
-        if matches!(node, NodeId::Worker(_)) {
+    for &replica in &replicas[..4] {
+        (cluster.wait_until_process_ready(replica, TIMEOUT).await).unwrap();
+    }
+    select_binary(Path::new(BINARY));
+    let restart_processes = |is_selected: fn(&NodeId) -> bool| {
+        for node in cluster
+            .list_running_processes()
+            .into_iter()
+            .filter(is_selected)
+        {
             cluster.restart_process(node).unwrap();
         }
-    }
+    };
+    restart_processes(|node| matches!(node, NodeId::Worker(_)));
+    let key = format!("live-{attempt_count}");
+    let request = build_request(&key);
+    wait_until("the agent of the previous release is refused", async || {
+        let response = desk.build_submission(&key, &request).send().await.unwrap();
+        assert_ne!(response.status(), 202, "the lost job's ID is reused");
+        response.text().await.unwrap().contains("needs a unique ID")
+    })
+    .await;
+    restart_processes(|node| matches!(node, NodeId::Agent(_)));
+    cluster.restart_process(replicas[4]).unwrap();
     cluster.wait_until_ready(TIMEOUT).await.unwrap();
-
-    // All five restart. The last has the longest log, and no snapshot of another shows the restore.
-    for replica in replicas {
-        cluster.kill_process(replica).unwrap();
-    }
-    for (index, replica) in replicas.into_iter().enumerate().take(4) {
-        restore_replica(index, "idle-backup").await;
-        let data_directory = cluster.get_process(replica).unwrap().data_directory;
-        fs::remove_file(data_directory.join("raft/restored.v1")).unwrap();
-    }
-    (0..5).for_each(start_replica);
-    cluster.wait_until_ready(TIMEOUT).await.unwrap();
+    assert_ne!(desk.run_check(&key, &request).await.job_id, live_id);
 }
 
 /// See `journal/bug-bank-addition-during-upgrade.md`.
