@@ -44,6 +44,8 @@ returned without a new poll, and replaced the entry with two other peers.
 **Fix.** Each replica writes them to `raft/incarnations.v1` whenever one is superseded, and after a restart at every change: an independent model tester lost a job
 when restarted peers had never known the older process (`restarted_replicas_store_the_first_incarnation_of_each_peer`). A disk without a snapshot names no origin, so its file is not read: the first attempt
 did, and a foreign disk then superseded all four peers. An unreadable file counts as missing (`an_unreadable_file_counts_as_missing`).
+So did a disk from before a restore, as that tester found. A boot now adopts the file just before its floor, and only if no peer is in a later history
+(`a_former_disk_supersedes_no_replica_of_a_restored_shard`).
 
 **Test.** `a_copy_completes_no_majority_after_all_its_peers_restart`.
 

@@ -15,6 +15,8 @@ pub(crate) struct Incarnations {
     floor_incarnation: Option<u64>,
     /// The highest known incarnation of each index.
     newest: Vec<u64>,
+    /// What the previous boot stored, until this one knows that its disk is of the current history.
+    stored: Vec<u64>,
     /// The peers that have probed this process since it was superseded.
     probers: BTreeSet<ReplicaIndex>,
     /// Whether this boot found a log. It may then have forgotten a process that still runs.
@@ -30,19 +32,21 @@ fn compute_successor(incarnation: u64, boot_id: u64) -> u64 {
 }
 
 impl Incarnations {
-    /// `newest` has the incarnations that the previous boot stored, or is empty. In that case,
+    /// `stored` has the incarnations that the previous boot stored, or is empty. In that case,
     /// `wall_time` usually puts the first incarnation above those of earlier boots.
-    pub fn new(config: &Config, wall_time: Duration, boot_id: u64, mut newest: Vec<u64>) -> Self {
+    pub fn new(config: &Config, wall_time: Duration, boot_id: u64, mut stored: Vec<u64>) -> Self {
         let own_index = usize::from(config.replica_index);
-        newest.resize(config.replica_count.into(), 0);
+        let mut newest = vec![0; config.replica_count.into()];
+        stored.resize(newest.len(), 0);
         let own = ((wall_time.as_millis() as u64) << RANDOM_BIT_COUNT | get_random_bits(boot_id))
-            .max(compute_successor(newest[own_index], boot_id));
+            .max(compute_successor(stored[own_index], boot_id));
         newest[own_index] = own;
         Self {
             own_index,
             own,
             floor_incarnation: None,
             newest,
+            stored,
             probers: BTreeSet::new(),
             is_restart: false,
         }
@@ -53,6 +57,19 @@ impl Incarnations {
         let mut incarnations = self.newest.clone();
         incarnations[self.own_index] = self.own;
         incarnations
+    }
+
+    /// Returns what the next boot must know.
+    pub fn list_for_storage(&self) -> Vec<u64> {
+        let pairs = self.list_incarnations().into_iter().zip(&self.stored);
+        pairs.map(|(known, stored)| known.max(*stored)).collect()
+    }
+
+    /// Adopts the stored incarnations, unless a recovery has ended their history. Returns whether they
+    /// supersede a process, which the last poll may have counted.
+    pub fn adopt_stored(&mut self, is_history_current: bool) -> bool {
+        let stored = std::mem::replace(&mut self.stored, vec![0; self.newest.len()]);
+        is_history_current && self.merge_incarnations(&stored)
     }
 
     /// Returns whether any of `incarnations` may supersede another.

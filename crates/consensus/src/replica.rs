@@ -308,7 +308,7 @@ async fn store_incarnation_changes(
 ) -> std::io::Result<()> {
     loop {
         shared.incarnation_change.notified().await;
-        let incarnations = shared.incarnations.lock().list_incarnations();
+        let incarnations = shared.incarnations.lock().list_for_storage();
         store_incarnations(&*disk, incarnations).await?;
     }
 }

@@ -21,7 +21,7 @@ use self::floor::{
 use self::forcing::Forcing;
 use crate::applier::{Applier, Raft};
 use crate::election::raise_ballot;
-use crate::history::{compute_first_term, has_pending_loss};
+use crate::history::{compute_first_term, get_ballot_history, has_pending_loss};
 use crate::log_store::LogStore;
 use crate::peer::{ClientFactory, Report, build_report, probe_peers};
 use crate::shared::Shared;
@@ -156,6 +156,12 @@ impl Recovery {
                 && !is_joining;
             let mut floor = compute_floor(config, &own, &peers, is_forced)
                 .filter(|_| !shared.leadership.lock().is_diverged);
+            if let Some(floor) = floor {
+                let is_current = get_ballot_history(floor.ballot) <= get_ballot_history(own.ballot);
+                if shared.incarnations.lock().adopt_stored(is_current) {
+                    continue;
+                }
+            }
             if is_forced || is_restore {
                 let polled_at = forcing.round_started_at;
                 floor = floor.and_then(|floor| {

@@ -549,6 +549,32 @@ fn a_boot_with_a_fast_clock_supersedes_no_later_boot_on_the_same_disk() {
     });
 }
 
+/// The former disk of C has incarnations of L, A and B that the restore has lost.
+#[test]
+fn a_former_disk_supersedes_no_replica_of_a_restored_shard() {
+    simulate(0, |world| async move {
+        world.config.lock().snapshot_interval = Duration::from_millis(300);
+        let (l, [a, b, c, d]) = world.converge_shard().await;
+        sleep_ms(1000).await;
+        let mut backup = world.copy_files(l);
+        backup.insert(RESTORE_MARKER.into(), Vec::new());
+        for index in [l, a, b] {
+            boot_with_fast_clock(&world, index).await;
+        }
+        let former_files = world.copy_files(c);
+        (ALL.into_iter()).for_each(|index| world.crash_replica(index));
+        world.checker.lock().permit_loss(0);
+        (ALL.into_iter()).for_each(|index| world.restart_with_files(index, backup.clone()));
+        world.converge_shard().await;
+        world.crash_replica(d);
+        world.crash_replica(c);
+        world.write_until_acknowledged().await;
+        world.restart_with_files(c, former_files);
+        sleep_ms(3000).await;
+        assert_eq!([l, a, b].map(|index| world.is_recovered(index)), [true; 3]);
+    });
+}
+
 async fn boot_with_fast_clock(world: &Arc<World>, index: ReplicaIndex) {
     world.lock_node(index).clock_offset_ms = 600_000;
     world.restart_replica(index);
