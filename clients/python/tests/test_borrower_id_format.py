@@ -159,6 +159,32 @@ def test_name_of_another_tables_numeric_column_adds_no_spelling(
         assert outcomes == ["declined", "approved"]
 
 
+class WrongDeclineError(Exception):
+    pass
+
+
+@pytest.mark.xfail(raises=WrongDeclineError, strict=True, reason="column-name-in-with-query")
+def test_numeric_column_of_a_with_query_adds_no_spelling(server: Server, source: Source) -> None:
+    server.run_sql("""
+        CREATE TABLE firms (firm_id, number) AS VALUES (1, '20000000001'), (2, '43069000100');
+        CREATE TABLE firm_loans (number, firm_id, balance, payment) AS
+        VALUES (1, 1, 5000000, 60000), (2, 2, 40000000, 1);
+        CREATE VIEW firm_accounts (loan_number) AS TABLE firm_loans
+    """)
+    rows = "SELECT f.number, a.* FROM firms f JOIN firm_accounts a USING (firm_id)"
+    query = f"WITH loans AS MATERIALIZED ({rows}) " + QUERY.replace("borrower", "number")
+    with (
+        source.declare_format(pattern="[0-9]{11}|[0-9]{14}"),
+        source.start_agent(server.build_connection(), query, probe_id="20000000001"),
+    ):
+        source.wait_until_ready()
+        assert source.get_outcome("43069000100") == "declined"
+        outcome = source.get_outcome("00043069000100")
+    if outcome == "declined":
+        raise WrongDeclineError
+    assert outcome == "approved"
+
+
 @pytest.fixture
 def ssn_format(server: Server, source: Source) -> Iterator[None]:
     server.run_sql("""
@@ -216,6 +242,25 @@ def test_join_of_padded_ids_with_the_text_of_a_number_is_refused(
     with source.start_agent(server.build_connection(), query, probe_id="110-00-0001"):
         wait_until(lambda: "joins a text column" in source.get_readiness(), "the join is refused")
         assert source.get_outcome("000-04-5671") == "refused"
+
+
+@pytest.mark.usefixtures("ssn_format")
+def test_numbered_aliases_hide_no_debt_of_a_partitioned_table(
+    server: Server, source: Source
+) -> None:
+    server.run_sql("""
+        CREATE TABLE ssn_parted (LIKE ssn_loans) PARTITION BY RANGE (payment);
+        CREATE TABLE ssn_parted_low PARTITION OF ssn_parted FOR VALUES FROM (0) TO (100);
+        CREATE TABLE ssn_parted_high PARTITION OF ssn_parted DEFAULT;
+        INSERT INTO ssn_parted TABLE ssn_loans;
+        CREATE TABLE ssn_guarantors (ssn, guaranteed_payment) AS VALUES ('400000001', 60000)
+    """)
+    tables = "ssn_parted t1 LEFT JOIN ssn_guarantors t2 ON guaranteed_payment = payment"
+    condition = "t1.number::text = replace($1, '-', '') OR t2.ssn = replace($1, '-', '')"
+    query = QUERY.replace("loans", tables).replace("borrower = $1", condition)
+    with source.start_agent(server.build_connection(), query, probe_id="110-00-0001"):
+        source.wait_until_ready()
+        assert source.get_outcome("000-04-5671") == "declined"
 
 
 @pytest.mark.parametrize(

@@ -405,3 +405,45 @@ def test_text_column_can_have_the_name_of_a_numeric_one(
     query = build_query(f"book JOIN {people} p ON p.id = borrower", "p.id = $1")
     for options in PLANNER_OPTIONS:
         assert USABLE in check_query(f"WITH listed AS MATERIALIZED (TABLE people) {query}", options)
+
+
+@pytest.mark.parametrize("function", ["pg_table_is_visible", "pg_function_is_visible"])
+def test_concurrent_drop_in_another_schema_causes_no_outage(
+    server: Server, check_query: QueryCheck, function: str
+) -> None:
+    """A mock of `function` returns NULL, as the server does for an object that was just dropped."""
+    schema = f"mock_{function}"
+    server.run_sql(f"""
+        CREATE SCHEMA IF NOT EXISTS dropped; CREATE TABLE IF NOT EXISTS dropped.book ();
+        CREATE OR REPLACE FUNCTION dropped.abs(int) RETURNS int LANGUAGE sql AS 'SELECT 1';
+        CREATE SCHEMA {schema}; GRANT USAGE ON SCHEMA {schema} TO bulwark;
+        CREATE FUNCTION {schema}.{function}(oid) RETURNS bool LANGUAGE sql
+            AS 'SELECT nullif(pg_catalog.{function}($1), false)'
+    """)
+    query = build_query("book", "borrower = $1 AND abs(id) > 0")
+    assert USABLE in check_query(query, f"-c search_path={schema},pg_catalog,public")
+
+
+@pytest.mark.parametrize(
+    ("card_id", "expected"),
+    [("number::text", "joins a text column"), ("lpad(number::text, 9, '0')", USABLE)],
+)
+def test_join_is_checked_for_each_union_branch(
+    server: Server, check_query: QueryCheck, card_id: str, expected: str
+) -> None:
+    server.run_sql(f"""
+        DROP TABLE IF EXISTS mortgages, cards, holders CASCADE;
+        CREATE TABLE mortgages (ssn, balance, payment) AS
+            SELECT (200000000 + n)::text, 5000000, 60000 FROM generate_series(1, 100) n;
+        CREATE TABLE cards (number, balance, payment) AS
+            SELECT 300000000 + n, 5000000, 60000 FROM generate_series(1, 100) n;
+        CREATE INDEX ON mortgages (ssn); CREATE INDEX ON cards (({card_id}));
+        CREATE VIEW credits AS
+            TABLE mortgages UNION ALL SELECT {card_id}, balance, payment FROM cards;
+        CREATE TABLE holders (tax_id) AS
+            SELECT ssn FROM credits UNION ALL SELECT generate_series(400000000, 400020000)::text;
+        ANALYZE mortgages, cards, holders
+    """)
+    query = build_query("credits JOIN holders ON tax_id = ssn", "replace(tax_id, '-', '') = $1")
+    probes = [PROBE | {"borrower_id": borrower_id} for borrower_id in ["200000001", "300000001"]]
+    assert expected in check_query(query, probes=probes)

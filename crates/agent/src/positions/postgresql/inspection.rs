@@ -212,13 +212,8 @@ impl PlanNode {
 
     /// Returns whether this node can scan a partition of the table `alias`.
     fn has_parent_alias(&self, alias: &str) -> bool {
-        let remove_suffix = |alias: &'_ str| {
-            let name = alias
-                .trim_matches('"')
-                .trim_end_matches(|c: char| c.is_ascii_digit());
-            name.trim_end_matches('_').to_owned()
-        };
-        remove_suffix(&self.alias) == remove_suffix(alias)
+        let (base, alias) = (remove_alias_suffix(&self.alias), alias.trim_matches('"'));
+        base == alias || base == remove_alias_suffix(alias)
     }
 
     fn is_with_query(&self) -> bool {
@@ -432,6 +427,13 @@ fn list_expression_columns(expression: &str) -> impl Iterator<Item = &str> {
             .find(token)
             .is_some_and(|column| column.as_str() == *token)
     })
+}
+
+/// Removes the `_N` with which a plan makes an alias unique.
+fn remove_alias_suffix(alias: &str) -> &str {
+    (alias.rsplit_once('_'))
+        .filter(|(_, suffix)| suffix.parse::<u32>().is_ok())
+        .map_or(alias, |(base, _)| base)
 }
 
 fn get_column_name(column: &str) -> &str {

@@ -17,7 +17,9 @@ use super::{
     },
     PlanNode, Relation, SUM_CALL,
     definitions::Definitions,
-    fetch_plan, fetch_plans, list_columns, split_comparisons,
+    fetch_plan, fetch_plans, list_columns,
+    number_text::NumberTexts,
+    split_comparisons,
 };
 use crate::positions::Position;
 
@@ -286,6 +288,16 @@ pub(super) async fn check_branches(
         if !names.is_empty() {
             transaction.run_commands(settings).await?;
             let plans = fetch_plans(transaction, query, probes, PlanKind::Executed).await?;
+            // A join condition above an `Append` node shows only the first branch's expression.
+            for (plan, borrower_id) in plans.iter().zip(&ids) {
+                let number_texts = NumberTexts {
+                    plan,
+                    borrower_id,
+                    relations,
+                    definitions,
+                };
+                number_texts.check_joins()?;
+            }
             names = list_unprobed_branches(&plans);
         }
     }

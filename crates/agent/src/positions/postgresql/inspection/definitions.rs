@@ -13,11 +13,13 @@ use super::{
 };
 
 /// Lists the aggregates and the bank's functions among `$1`, and its relations among `$2`. Only a
-/// locked view has a source, since any other is not the one that the name means.
+/// locked view has a source, since any other is not the one that the name means. The catalog
+/// functions return NULL for an object that was dropped after the statement's snapshot.
 const DEFINITIONS_QUERY: &str = "
     SELECT coalesce(json_agg(definitions), '[]') FROM (
         SELECT proname AS name, proretset AS returns_set, provolatile = 'i' AS is_immutable,
-            pronamespace::regnamespace::text AS schema, pg_function_is_visible(pg_proc.oid) AS is_visible,
+            pronamespace::regnamespace::text AS schema,
+            coalesce(pg_function_is_visible(pg_proc.oid), false) AS is_visible,
             EXISTS (
                 SELECT FROM pg_proc AS other
                 WHERE other.proname = pg_proc.proname AND other.pronamespace = 'pg_catalog'::regnamespace
@@ -26,11 +28,12 @@ const DEFINITIONS_QUERY: &str = "
             CASE WHEN prokind = 'a' THEN 'aggregate' WHEN lanname IN ('c', 'internal') THEN 'compiled'
                 WHEN lanname IN ('sql', 'plpgsql') THEN 'sql' ELSE 'script' END AS kind,
             CASE WHEN lanname NOT IN ('sql', 'plpgsql') THEN ''
-                WHEN prosrc = '' THEN pg_get_functiondef(pg_proc.oid) ELSE prosrc END AS source
+                WHEN prosrc = '' THEN coalesce(pg_get_functiondef(pg_proc.oid), '') ELSE prosrc END AS source
         FROM pg_proc JOIN pg_language ON pg_language.oid = prolang
         WHERE proname = ANY($1::name[]) AND (prokind = 'a' OR pronamespace <> 'pg_catalog'::regnamespace)
         UNION ALL
-        SELECT relname, false, false, relnamespace::regnamespace::text, pg_table_is_visible(oid), false, false, 'relation',
+        SELECT relname, false, false, relnamespace::regnamespace::text,
+            coalesce(pg_table_is_visible(oid), false), false, false, 'relation',
             CASE WHEN relkind = 'v' AND oid IN (SELECT relation FROM pg_locks WHERE pid = pg_backend_pid())
                 THEN pg_get_viewdef(oid) ELSE '' END
         FROM pg_class WHERE relname = ANY($2::name[]) AND relkind IN ('r', 'p', 'm', 'f', 'v')

@@ -137,7 +137,7 @@ impl<'a> NumberTexts<'a> {
 
     /// Fails if one row must have the ID both as text and as the text of a number. No spelling of an
     /// ID with a leading zero finds such a row.
-    fn check_joins(&self) -> Result<()> {
+    pub(super) fn check_joins(&self) -> Result<()> {
         ensure!(
             !(self.plan.list_nodes().into_iter())
                 .any(|node| self.joins_by_constant(node) || self.joins_by_condition(node)),
