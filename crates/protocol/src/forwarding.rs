@@ -72,12 +72,24 @@ pub struct RuleCopy {
 /// Returns the rules from `first_index` on that the source of `copies` may have logged, in order.
 ///
 /// A source can fail between a copy and its own entry, and then give the index to another rule. So of
-/// the copies with one index, only the newest can have been logged.
-pub fn select_lost_rules(mut copies: Vec<RuleCopy>, first_index: u32) -> Vec<ForwardingRule> {
+/// the copies with one index, only the newest can have been logged. `inferred_rules` have no copy,
+/// and take the indexes that no copy has.
+pub fn select_lost_rules(
+    mut copies: Vec<RuleCopy>,
+    inferred_rules: Vec<ForwardingRule>,
+    first_index: u32,
+) -> Vec<ForwardingRule> {
     copies.retain(|copy| copy.index >= first_index);
     copies.sort_unstable_by_key(|copy| (copy.index, Reverse(copy.sent_at)));
     copies.dedup_by_key(|copy| copy.index);
-    copies.iter().map(|copy| copy.rule).collect()
+    let (mut inferred_rules, mut rules) = (inferred_rules.into_iter(), Vec::new());
+    for copy in copies {
+        let gap_count = ((copy.index - first_index) as usize).saturating_sub(rules.len());
+        rules.extend(inferred_rules.by_ref().take(gap_count));
+        rules.push(copy.rule);
+    }
+    rules.extend(inferred_rules);
+    rules
 }
 
 /// A logged rule, as a directory shows it.
@@ -204,10 +216,17 @@ mod tests {
             sent_at: (term, Timestamp(time_ms)),
         };
         let copies = [(1, 2, 2, 30), (2, 1, 1, 25), (3, 1, 2, 20), (4, 0, 1, 10)].map(build_copy);
-        let rules = select_lost_rules(copies.into(), 1);
+        let rules = select_lost_rules(copies.into(), Vec::new(), 1);
         assert_eq!(
             Vec::from_iter(rules.iter().map(|rule| rule.target.0)),
             [3, 1]
+        );
+        let copies = [(2, 2, 1, 10), (4, 4, 1, 20)].map(build_copy);
+        let inferred_rules = [1, 3, 5].map(|target| build_copy((target, 0, 0, 0)).rule);
+        let rules = select_lost_rules(copies.into(), inferred_rules.into(), 1);
+        assert_eq!(
+            Vec::from_iter(rules.iter().map(|rule| rule.target.0)),
+            [1, 2, 3, 4, 5]
         );
     }
 

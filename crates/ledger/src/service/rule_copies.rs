@@ -145,12 +145,13 @@ impl Ledger {
         let copies = try_join_all(reads).await?;
         let rule_count = self.shared.core.lock().state.forwardings.len();
         let stored_copies = copies.iter().flatten().copied().collect();
-        let mut rules = select_lost_rules(stored_copies, rule_count as u32);
+        let mut inferred_rules = Vec::new();
         for (target, copy) in targets.into_iter().zip(copies) {
             if copy.is_none() {
-                rules.extend(self.infer_rule(target).await?);
+                inferred_rules.extend(self.infer_rule(target).await?);
             }
         }
+        let rules = select_lost_rules(stored_copies, inferred_rules, rule_count as u32);
         (self.propose_command(Command::RestoreForwardingRules { recovery_id, rules })).await?;
         Ok(())
     }
