@@ -4,7 +4,7 @@
 #![allow(dead_code, reason = "each test binary uses a part")]
 
 use std::{
-    net::{SocketAddr, TcpListener},
+    net::{Ipv4Addr, SocketAddr, TcpListener},
     sync::{
         Arc,
         atomic::{AtomicBool, Ordering},
@@ -263,8 +263,11 @@ pub fn encode_reply(response: ContributionResponse) -> Bytes {
     wire::encode(&ContributionReply::from(response))
 }
 
+/// The agent binds the address later, and by then any socket of 127.0.0.1 could have taken the port.
 fn find_free_address() -> SocketAddr {
-    (TcpListener::bind("127.0.0.1:0").unwrap().local_addr()).unwrap()
+    let [second, third] = rand::random();
+    let listener = TcpListener::bind((Ipv4Addr::new(127, second, third, 2), 0)).unwrap();
+    listener.local_addr().unwrap()
 }
 
 /// Answers the agent's background requests, and passes the others to the test.
