@@ -28,3 +28,17 @@ The same method, later, on a slower VM:
 
 Capacity is 9% lower. A check of all banks takes 21% more CPU time, and its p99 is half as long again. No admitted job was late. Nearly all of the
 added CPU time is the agents'. The likely cause is the `fsync` of the audit log before each contribution, which was not measured by itself.
+
+The same method after the last fixes:
+
+| Figure | b509b2b | 1c8475b |
+|---|---|---|
+| All banks at 500/s: p99, ms | 92.3, 78.6, 79.3 | 115.7, 120.6, 124.7 |
+| The same: CPU-ms per job | 33.4, 31.3, 31.4 | 43.2, 43.1, 43.3 |
+| The same: the agents' part | 10.8, 10.2, 10.3 | 20.3, 20.1, 20.3 |
+| Small jobs offered at 2,500/s: on time per second | 1,362, 1,390, 1,389 | 1,264, 1,258, 1,220 |
+| The same: p99, ms | 868, 814, 830 | 1,318, 1,328, 1,296 |
+| The same: CPU-ms per job | 19.4, 19.3, 19.0 | 20.8, 20.6, 21.0 |
+
+Capacity is 9% lower. A check of all banks takes 38% more CPU time, and its p99 is half as long again. No admitted job was late, and the checker found no
+violation. The agents' CPU time has doubled, against 1.6 times at 7b75b78. The likely cause of that rise is the budget store's own thread, which was not measured by itself.
