@@ -47,6 +47,11 @@ did, and a foreign disk then superseded all four peers. An unreadable file count
 So did a disk from before a restore, as that tester found. A boot now adopts the file just before its floor, and only if no peer is in a later history
 (`a_former_disk_supersedes_no_replica_of_a_restored_shard`).
 
+The next independent model tester found two outages in that rule, both after earlier boots with fast clocks. The file was not rewritten, so the former disk's
+second boot adopted it under the raised ballot. And in a forced recovery the adoption came after two empty replicas had spent their commands, and superseded both.
+A boot now adopts the file as soon as a majority answers (`stored_incarnations_cancel_no_forced_recovery`), and rewrites it when it discards it. Only a floor
+discards it, because one peer's later ballot can be of an abandoned recovery.
+
 **Test.** `a_copy_completes_no_majority_after_all_its_peers_restart`.
 
 **Cost.** One small write at every replica for each boot of any.

@@ -65,11 +65,9 @@ impl Incarnations {
         pairs.map(|(known, stored)| known.max(*stored)).collect()
     }
 
-    /// Adopts the stored incarnations, unless a recovery has ended their history. Returns whether they
-    /// supersede a process, which the last poll may have counted.
-    pub fn adopt_stored(&mut self, is_history_current: bool) -> bool {
-        let stored = std::mem::replace(&mut self.stored, vec![0; self.newest.len()]);
-        is_history_current && self.merge_incarnations(&stored)
+    /// Removes and returns the incarnations that the previous boot stored.
+    pub fn take_stored(&mut self) -> Vec<u64> {
+        std::mem::replace(&mut self.stored, vec![0; self.newest.len()])
     }
 
     /// Returns whether any of `incarnations` may supersede another.

@@ -139,6 +139,31 @@ impl Recovery {
         Some(Floor { ballot, log_id })
     }
 
+    /// Adopts the stored incarnations once a majority shows no later history. The processes that they
+    /// supersede then reclaim their indexes before a forced floor, which they could not take again.
+    /// A `floor` of a later history discards them. Returns whether `peers` must be polled again.
+    fn adopt_stored_incarnations(
+        &self,
+        own: &Report,
+        peers: &[Report],
+        floor: Option<Floor>,
+    ) -> bool {
+        let is_current = |ballot| get_ballot_history(ballot) <= get_ballot_history(own.ballot);
+        let has_current_majority = 1 + peers.len() >= self.shared.config.get_majority()
+            && peers.iter().all(|peer| is_current(peer.ballot));
+        let mut incarnations = self.shared.incarnations.lock();
+        if floor.map_or(has_current_majority, |floor| is_current(floor.ballot)) {
+            let stored = incarnations.take_stored();
+            return incarnations.merge_incarnations(&stored);
+        }
+        if floor.is_some() {
+            incarnations.take_stored();
+            // The floor raises this disk's ballot, so the next boot would adopt them.
+            self.shared.incarnation_change.notify_one();
+        }
+        false
+    }
+
     async fn wait_for_floor(&self, forcing: &mut Forcing) -> Result<Floor> {
         let (shared, config) = (&self.shared, &self.shared.config);
         loop {
@@ -156,11 +181,8 @@ impl Recovery {
                 && !is_joining;
             let mut floor = compute_floor(config, &own, &peers, is_forced)
                 .filter(|_| !shared.leadership.lock().is_diverged);
-            if let Some(floor) = floor {
-                let is_current = get_ballot_history(floor.ballot) <= get_ballot_history(own.ballot);
-                if shared.incarnations.lock().adopt_stored(is_current) {
-                    continue;
-                }
+            if self.adopt_stored_incarnations(&own, &peers, floor) {
+                continue;
             }
             if is_forced || is_restore {
                 let polled_at = forcing.round_started_at;

@@ -572,7 +572,38 @@ fn a_former_disk_supersedes_no_replica_of_a_restored_shard() {
         world.restart_with_files(c, former_files);
         sleep_ms(3000).await;
         assert_eq!([l, a, b].map(|index| world.is_recovered(index)), [true; 3]);
+        // The first boot has raised the former disk's ballot.
+        world.restart_replica(c);
+        for _ in 0..3000 {
+            sleep_ms(1).await;
+            assert_eq!([l, a, b].map(|index| get_fence(&world, index)), [None; 3]);
+        }
     });
+}
+
+/// Only the disk of L has the incarnations of A and B, which return with empty disks.
+#[test]
+fn stored_incarnations_cancel_no_forced_recovery() {
+    for command_delay_ms in [100, 3000] {
+        simulate(0, move |world| async move {
+            world.config.lock().snapshot_interval = Duration::from_millis(300);
+            let (l, [a, b, ..]) = world.converge_shard().await;
+            sleep_ms(1000).await;
+            for index in [a, b] {
+                boot_with_fast_clock(&world, index).await;
+            }
+            (ALL.into_iter()).for_each(|index| world.crash_replica(index));
+            world.start_replica(l);
+            for index in [a, b] {
+                world.restart_with_files(index, Files::new());
+            }
+            sleep_ms(command_delay_ms).await;
+            force_replicas(&world, &[l, a, b]).await;
+            sleep_ms(15_000).await;
+            assert_eq!([l, a, b].map(|index| world.is_recovered(index)), [true; 3]);
+            world.write_until_acknowledged().await;
+        });
+    }
 }
 
 async fn boot_with_fast_clock(world: &Arc<World>, index: ReplicaIndex) {
