@@ -164,7 +164,7 @@ pub fn run_authority_command(command: AuthorityCommand) -> anyhow::Result<()> {
             if !accept_data_loss {
                 (requests.iter()).try_for_each(|request| check_root_secret(&authority, request))?;
             }
-            authority.replace_processes(&requests)?
+            authority.replace_processes(&requests, accept_data_loss)?
         }
         Configure { plan, .. } => configure_settings(&authority, Plan::load(&plan)?)?,
         RefreshShares { groups, .. } => {

@@ -72,6 +72,7 @@ impl Authority {
             shard_table: Vec::new(),
             rotation: None,
             removed_banks: BTreeMap::new(),
+            removed_entries: BTreeMap::new(),
             retired_keys: BTreeMap::new(),
             revoked_keys: BTreeSet::new(),
             replacement_revisions: BTreeMap::new(),
@@ -173,12 +174,17 @@ impl Authority {
 
     /// Like [`Self::replace_processes`], for one process.
     pub fn replace_process(&self, request: &JoinRequest) -> Result<(), DeployError> {
-        self.replace_processes(std::slice::from_ref(request))
+        self.replace_processes(std::slice::from_ref(request), false)
     }
 
     /// Publishes a revision in which `requests` replace the processes of their names. Every process
     /// that has the revision refuses the former TLS keys, and a worker's group refreshes its key shares.
-    pub fn replace_processes(&self, requests: &[JoinRequest]) -> Result<(), DeployError> {
+    /// `has_lost_secret` records a lost root secret also if an earlier release has replaced it.
+    pub fn replace_processes(
+        &self,
+        requests: &[JoinRequest],
+        has_lost_secret: bool,
+    ) -> Result<(), DeployError> {
         let get_bank = |request: &JoinRequest| match request.name {
             NodeId::Agent(id) => Some(id.bank),
             _ => None,
@@ -193,7 +199,7 @@ impl Authority {
         }
         self.revise_topology(|topology| {
             let former_endpoints = (requests.iter())
-                .map(|request| retire_process(topology, request))
+                .map(|request| retire_process(topology, request, has_lost_secret))
                 .collect::<Result<Vec<_>, _>>()?;
             let certificates = insert_processes(&self.load_issuer(CERTIFICATE_VALIDITY)?, topology, requests)?;
             for (request, endpoint) in requests.iter().zip(former_endpoints) {
@@ -212,9 +218,10 @@ impl Authority {
     pub fn remove_bank(&self, bank: BankId) -> Result<(), DeployError> {
         self.revise_topology(|topology| {
             let verifying_keys = topology.list_verifying_keys(bank).collect();
-            (topology.banks.remove(&bank))
+            let entry = (topology.banks.remove(&bank))
                 .ok_or_else(|| DeployError::Invalid(format!("{bank} is not a member")))?;
             topology.removed_banks.insert(bank, verifying_keys);
+            topology.removed_entries.insert(bank, entry);
             Ok(BTreeMap::new())
         })
     }
@@ -295,7 +302,11 @@ impl Authority {
 }
 
 /// Retires the keys of the process that `request` replaces, and returns its endpoint.
-fn retire_process(topology: &mut Topology, request: &JoinRequest) -> Result<Endpoint, DeployError> {
+fn retire_process(
+    topology: &mut Topology,
+    request: &JoinRequest,
+    has_lost_secret: bool,
+) -> Result<Endpoint, DeployError> {
     let endpoint = (topology.get_endpoint(request.name).cloned())
         .ok_or(DeployError::UnknownProcess(request.name))?;
     (topology.replacement_revisions).insert(request.name, topology.revision);
@@ -322,8 +333,10 @@ fn retire_process(topology: &mut Topology, request: &JoinRequest) -> Result<Endp
     {
         topology.revoked_keys.insert(key);
     }
-    if let Some(bank) = request.find_bank_with_other_secret(topology) {
-        (topology.banks.entry(bank))
+    if let NodeId::Agent(id) = request.name
+        && (has_lost_secret || request.find_bank_with_other_secret(topology).is_some())
+    {
+        (topology.banks.entry(id.bank))
             .and_modify(|entry| entry.secret_lost_at = Some(SystemTime::now().into()));
     }
     Ok(endpoint)

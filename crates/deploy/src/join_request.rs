@@ -206,7 +206,7 @@ impl Membership {
 
     /// Writes the processes into `topology`, and fails if a group or a shard lacks one.
     pub(crate) fn write_into(self, topology: &mut Topology) -> Result<(), DeployError> {
-        let previous_banks = std::mem::take(&mut topology.banks);
+        let mut previous_banks = std::mem::take(&mut topology.banks);
         for (id, (endpoint, verifying_key)) in self.agents {
             let index = topology.get_agent_count(id.bank);
             if index != id.index {
@@ -224,6 +224,7 @@ impl Membership {
                     id.bank
                 )));
             }
+            previous_banks.extend(topology.removed_entries.remove_entry(&id.bank));
             match topology.banks.get_mut(&id.bank) {
                 None => drop(topology.banks.insert(
                     id.bank,
@@ -249,6 +250,11 @@ impl Membership {
         }
         for (bank, previous) in previous_banks {
             let count = previous.list_endpoints().count();
+            if usize::from(topology.get_agent_count(bank)) < count {
+                return Err(DeployError::Invalid(format!(
+                    "{bank} had {count} agents, each with a share of its query budgets; add all of them in one command"
+                )));
+            }
             topology.banks.entry(bank).and_modify(|entry| {
                 let has_grown = entry.list_endpoints().count() > count;
                 entry.secret_lost_at = previous.secret_lost_at;

@@ -144,6 +144,7 @@ impl TestCluster {
             shard_table: vec![ShardId(0)],
             rotation: None,
             removed_banks: Default::default(),
+            removed_entries: Default::default(),
             retired_keys: Default::default(),
             revoked_keys: Default::default(),
             replacement_revisions: Default::default(),

@@ -58,6 +58,9 @@ pub struct Topology {
     /// admitted before the shard had the removal, and keep its number from another bank.
     #[serde(skip)]
     pub removed_banks: BTreeMap<BankId, Vec<PublicKey>>,
+    /// The last entry of each former member, from which it continues if it returns.
+    #[serde(skip)]
+    pub removed_entries: BTreeMap<BankId, BankEntry>,
     /// The verifying keys that each bank has had and no longer has. They only identify an input that was
     /// sealed before the change, so that it does not count as invalid.
     #[serde(skip)]

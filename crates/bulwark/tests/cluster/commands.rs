@@ -85,6 +85,47 @@ async fn bank_with_two_agents_can_replace_a_lost_root_secret() {
         "install --bundle authority/public bank-01 bank-01-1",
     )
     .await;
+
+    run_authority(&cluster, "remove bank-01").await;
+    run_authority(&cluster, &format!("add {requests}")).await;
+    assert_eq!(cluster.get_topology().banks[&BankId(1)], entry);
+}
+
+/// b509b2b did not record the loss when it replaced a root secret.
+#[tokio::test]
+async fn loss_of_a_root_secret_can_be_recorded_after_its_replacement() {
+    let (_workspace, cluster) = create_directories(&build_small_options()).await;
+    let (directory, agent) = (cluster.get_directory(), parse_node("bank:bank-01"));
+    fs::rename(directory.join("bank-01"), directory.join("former")).unwrap();
+    let options = "--root-secret former/identity/root-secret";
+    let request = generate_keys(&cluster, vec![plan_agent(&cluster, agent)], options).await;
+    run_authority(&cluster, &format!("replace {request} --accept-data-loss")).await;
+    assert!(
+        cluster.get_topology().banks[&BankId(1)]
+            .secret_lost_at
+            .is_some()
+    );
+}
+
+#[tokio::test]
+async fn returning_bank_gets_no_new_share_of_its_query_budgets() {
+    let (_workspace, cluster) = create_directories(&build_small_options()).await;
+    let mut requests = Vec::new();
+    for agent in ["bank:bank-20", "bank:bank-20:1"].map(parse_node) {
+        requests.push(generate_keys(&cluster, vec![plan_agent(&cluster, agent)], "").await);
+    }
+    run_authority(&cluster, &format!("add {}", requests[0])).await;
+    for _ in 0..2 {
+        run_authority(&cluster, "remove bank-20").await;
+        run_authority(&cluster, &format!("add {}", requests.concat())).await;
+        assert_eq!(
+            cluster.get_topology().banks[&BankId(20)].first_added_index,
+            Some(1)
+        );
+    }
+    run_authority(&cluster, "remove bank-20").await;
+    let command = format!("authority add {} --directory authority", requests[0]);
+    assert_refused(cluster.get_directory(), &command, &["had 2 agents"]).await;
 }
 
 #[tokio::test]

@@ -9,7 +9,7 @@ use std::{
 
 use serde::{Deserialize, Serialize};
 
-use super::Topology;
+use super::{BankEntry, Topology};
 use crate::{
     ids::{BankId, NodeId, PublicKey},
     time::Timestamp,
@@ -22,6 +22,8 @@ pub const KEY_HISTORY_FILE: &str = "key-history.json";
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct KeyHistory {
     removed_banks: BTreeMap<BankId, Vec<PublicKey>>,
+    #[serde(default)]
+    removed_entries: BTreeMap<BankId, BankEntry>,
     #[serde(default)]
     retired_keys: BTreeMap<BankId, BTreeSet<PublicKey>>,
     revoked_keys: BTreeSet<PublicKey>,
@@ -45,10 +47,11 @@ impl Topology {
     pub fn build_key_history(&self) -> KeyHistory {
         KeyHistory {
             removed_banks: self.removed_banks.clone(),
+            removed_entries: self.removed_entries.clone(),
             retired_keys: self.retired_keys.clone(),
             revoked_keys: self.revoked_keys.clone(),
             replacement_revisions: self.replacement_revisions.clone(),
-            secret_lost_at: (self.banks.iter())
+            secret_lost_at: (self.banks.iter().chain(&self.removed_entries))
                 .filter_map(|(&bank, entry)| Some((bank, entry.secret_lost_at?)))
                 .collect(),
         }
@@ -57,11 +60,15 @@ impl Topology {
     /// Replaces those fields. `history` can be of another revision, so `banks` decides who is a member.
     pub fn with_key_history(mut self, history: KeyHistory) -> Self {
         self.removed_banks = history.removed_banks;
+        self.removed_entries = history.removed_entries;
         self.retired_keys = history.retired_keys;
         self.revoked_keys = history.revoked_keys;
         self.replacement_revisions = history.replacement_revisions;
-        for (bank, entry) in &mut self.banks {
+        for bank in self.banks.keys() {
             self.removed_banks.remove(bank);
+            self.removed_entries.remove(bank);
+        }
+        for (bank, entry) in self.banks.iter_mut().chain(&mut self.removed_entries) {
             entry.secret_lost_at = history.secret_lost_at.get(bank).copied();
         }
         self
