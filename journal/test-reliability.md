@@ -12,3 +12,6 @@ The harness still only sends the signal, since waiting would block its load gene
 
 The cluster tests ran one at a time, in 437 s on 16 busy cores. With one cluster for every 10 cores they take 119 to 194 s on 32. The three Python suites also run side by side.
 `.ci/run` went from 25 to 29 minutes to 19 with a cold build, and 17 with a warm one, both beside other load. The two changes were not measured apart.
+
+`a_local_cluster_renews_expired_certificates` failed 8 of 40 runs on a busy host. Its set-up installed a certificate that expires at the next full second, and
+`install` now refuses an expired one. It copies the file instead; its assertions are unchanged.

@@ -106,7 +106,13 @@ fn a_local_cluster_renews_expired_certificates() {
     let directory = tempfile::tempdir().unwrap();
     let (authority, [agent]) = create_cluster(directory.path());
     authority.renew_certificates(Duration::ZERO).unwrap();
-    authority.bundle.install_into(&agent).unwrap();
+    // `install` refuses the certificate from the next full second on.
+    let certificate_file = authority.bundle.path.join("certificates/bank-01.pem");
+    fs::copy(
+        certificate_file,
+        agent.path.join("identity/certificate.pem"),
+    )
+    .unwrap();
     let expired_certificate = read_identity_file(&agent, "certificate.pem");
     LocalCluster::open(directory.path()).unwrap();
     assert_ne!(
