@@ -201,6 +201,23 @@ def test_query_that_outlasts_its_statement_timeout_is_cancelled(source: Source) 
             source.assert_working()
 
 
+def test_query_within_the_time_limit_passes_the_health_check(
+    server: Server, source: Source
+) -> None:
+    query = QUERY.replace("WHERE", "WHERE (SELECT pg_sleep(0.25))::text = '' AND")
+    lag_query = "SELECT 0 FROM pg_sleep(0.7)"
+    with source.start_agent(server.build_connection(), query, lag_query=lag_query):
+        source.wait_until_ready()
+
+
+def test_statements_are_not_compiled(server: Server, source: Source) -> None:
+    """With 1,100 partitions in the database, the compilation outlasted the health check."""
+    assert server.run_sql("SHOW jit") == "on"
+    lag_query = "SELECT CASE current_setting('jit') WHEN 'off' THEN 0 ELSE 1000000 END"
+    with source.start_agent(server.build_connection(), lag_query=lag_query):
+        source.assert_working()
+
+
 def test_silent_first_host_is_skipped(server: Server, source: Source) -> None:
     with socket.create_server(("127.0.0.1", 0)) as silent_listener:
         connection = server.build_connection(silent_listener.getsockname()[1], server.port)

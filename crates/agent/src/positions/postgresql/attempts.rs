@@ -15,16 +15,20 @@ const MAX_ATTEMPT_COUNT: u32 = 4;
 /// else the first error. Once all started attempts have failed, it continues only if `should_continue`.
 ///
 /// Until an attempt fails, the intervals start after `expected_duration`: repeating an attempt that is
-/// only as slow as all others would multiply the load of a slow server.
+/// only as slow as all others would multiply the load of a slow server. `get_extension` returns the time
+/// by which an attempt's progress has postponed both the intervals and the timeout.
 pub async fn run_attempts<T, F: Future<Output = Result<T>>>(
     attempt: impl Fn(usize) -> F,
     should_continue: impl Fn() -> bool,
     expected_duration: Duration,
+    get_extension: impl Fn() -> Duration,
 ) -> Result<T> {
-    let start = Instant::now();
+    let started_at = Instant::now();
+    let get_start = || started_at + get_extension();
     let mut attempts = FuturesUnordered::from_iter([attempt(0)]);
     let (mut started_count, mut first_error) = (1, None);
     while !attempts.is_empty() || (started_count < MAX_ATTEMPT_COUNT && should_continue()) {
+        let start = get_start();
         let delay = match first_error {
             None => expected_duration,
             Some(_) => Duration::ZERO,
@@ -35,8 +39,10 @@ pub async fn run_attempts<T, F: Future<Output = Result<T>>>(
                 Ok(value) => return Ok(value),
                 Err(error) => first_error = first_error.or(Some(error)),
             },
-            () = sleep_until(start + LOOKUP_TIMEOUT) => break,
-            () = sleep_until(start + delay + ATTEMPT_INTERVAL * started_count), if started_count < MAX_ATTEMPT_COUNT => {
+            () = sleep_until(start + LOOKUP_TIMEOUT) => if start == get_start() {
+                break;
+            },
+            () = sleep_until(start + delay + ATTEMPT_INTERVAL * started_count), if started_count < MAX_ATTEMPT_COUNT => if start == get_start() {
                 attempts.push(attempt(started_count as usize));
                 started_count += 1;
             }

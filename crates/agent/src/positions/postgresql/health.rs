@@ -2,6 +2,7 @@
 
 use std::{
     path::PathBuf,
+    sync::OnceLock,
     time::{Duration, Instant},
 };
 
@@ -24,6 +25,9 @@ use crate::config::PostgresqlConfig;
 /// Returns a standby's WAL position in bytes, or NULL if it is not connected to an upstream server.
 const STREAMED_POSITION_QUERY: &str =
     "SELECT (SELECT pg_last_wal_replay_lsn() - '0/0' FROM pg_stat_wal_receiver)";
+
+/// How often one check can run the query for every probe, with the inspection of a joined `UNION`.
+const MAX_PROBE_ROUND_COUNT: u32 = 6;
 
 /// A host that has passed a health check.
 pub struct HealthyHost {
@@ -83,6 +87,7 @@ impl HealthCheck<'_> {
     async fn check_host(&self, index: usize) -> (Option<ServerState>, Result<HealthyHost>) {
         let (config, probes) = (self.config, &self.probes);
         let last_state = Mutex::new(None);
+        let extension = OnceLock::new();
         let attempt = |_| async {
             let (transaction, server) = self.hosts.begin_transaction(index).await?;
             *last_state.lock() = Some(server);
@@ -92,6 +97,7 @@ impl HealthCheck<'_> {
             let start = Instant::now();
             probes.check_debts(&query, &transaction).await?;
             let lookup_duration = 2 * start.elapsed();
+            extension.get_or_init(|| MAX_PROBE_ROUND_COUNT * start.elapsed());
             // The probes' rows must not depend on the borrower of their statement.
             probes
                 .fetch_verified_rows(&query, &transaction, &[])
@@ -107,7 +113,8 @@ impl HealthCheck<'_> {
         };
         let previous = self.previous_hosts.iter().find(|host| host.index == index);
         let expected_duration = previous.map_or(Duration::ZERO, |host| host.lookup_duration);
-        let result = run_attempts(attempt, || false, expected_duration).await;
+        let get_extension = || extension.get().copied().unwrap_or_default();
+        let result = run_attempts(attempt, || false, expected_duration, get_extension).await;
         let healthy_state = result.as_ref().ok().map(|host| host.server);
         (healthy_state.or(last_state.into_inner()), result)
     }

@@ -96,6 +96,7 @@ impl<'a> Lookup<'a> {
             |index| self.run_attempt(index),
             should_continue,
             expected_duration,
+            || Duration::ZERO,
         )
         .await
         {

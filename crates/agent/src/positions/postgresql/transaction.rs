@@ -100,11 +100,12 @@ impl Transaction {
     ) -> Result<(Self, ServerState)> {
         // With a stricter isolation level, a table that is truncated and refilled while the query
         // waits for its lock appears empty. With `row_security` off, a query that a policy would
-        // filter fails. With `extra_float_digits` below 1, the text of a float is rounded.
+        // filter fails. With `extra_float_digits` below 1, the text of a float is rounded. With
+        // `jit`, a catalog query of a database with many partitions is compiled for about a second.
         let statements = format!(
             "BEGIN ISOLATION LEVEL READ COMMITTED, READ ONLY; SET LOCAL row_security = off; \
              SET LOCAL statement_timeout = {}; SET LOCAL lock_timeout = {}; \
-             SET LOCAL extra_float_digits = 3; {SERVER_STATE_QUERY}",
+             SET LOCAL extra_float_digits = 3; SET LOCAL jit = off; {SERVER_STATE_QUERY}",
             STATEMENT_TIMEOUT.as_millis(),
             LOCK_TIMEOUT.as_millis()
         );
