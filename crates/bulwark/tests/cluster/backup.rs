@@ -27,6 +27,16 @@ async fn fetch_coordinator(desk: &Desk) -> Option<u8> {
 
 #[tokio::test]
 async fn a_restored_shard_has_the_jobs_of_its_backup_and_reports_the_loss_of_the_others() {
+    check_restore(true).await;
+}
+
+#[tokio::test]
+async fn a_group_that_the_backup_lacks_serves_the_restored_shard_without_a_restart() {
+    check_restore(false).await;
+}
+
+/// Restores a backup that lacks group 1, whose workers restart if `restarts_added_group` is set.
+async fn check_restore(restarts_added_group: bool) {
     let workspace = Workspace::acquire().await;
     let webhook = Webhook::start().await;
     let mut options = ClusterOptions {
@@ -131,7 +141,13 @@ async fn a_restored_shard_has_the_jobs_of_its_backup_and_reports_the_loss_of_the
     for index in 0..replicas.len() {
         run_successfully(&workspace, &confirm(build_restore(index, "backup"))).await;
     }
-    // No worker is restarted, so the groups keep their higher terms and their triples.
+    // A group that is not restarted keeps its higher term and its triples.
+    if restarts_added_group {
+        for member in 0..5 {
+            let worker = parse_node(&format!("worker:1:{member}"));
+            cluster.restart_process(worker).unwrap();
+        }
+    }
     for replica in replicas {
         cluster.spawn_process(replica).unwrap();
     }
