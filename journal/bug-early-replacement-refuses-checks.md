@@ -13,6 +13,8 @@ statement for the banks that do reach it, so no submitter has a choice. At least
 **Test.** `checks_go_ahead_while_one_bank_reaches_a_replaced_agent` and `isolation_needs_a_majority_of_more_banks_than_may_collude`.
 
 **Cost.** The banks that do reach such an agent get incomplete verdicts, where they got complete ones.
+The others still get 424 until it is isolated, as after a bank's death. A check that began at the agent's start got it after 2.3 s in 10 of 10 runs with five banks,
+and all later ones got 202. The test waits for that first 202.
 
 **Open.** A minority that lacks the revision, or one bank behind a firewall, still gets 424. To every other process, a submitter that cannot connect looks the same
 as one that drops its own packets to leave a bank out, which the ledger must refuse. Relaying the request would need signed, end-to-end encrypted requests,

@@ -17,4 +17,4 @@ Keeping the unit only at the bank with the row was rejected: its `budget_exhaust
 which contradicted its promise that a bank learns only what its budget's verdicts imply.
 
 Both cannot hold. The check of an unusable row must not yield a verdict, and that of an unknown borrower must, so the submitter can always tell the two apart. If the first
-failure were refunded, it would learn that without a verdict and without a unit.
+failure were refunded, it would learn that without a verdict and without a unit. The lost refund is [an open bug](bug-unusable-row-costs-one-unit.md).

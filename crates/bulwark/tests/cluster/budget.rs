@@ -197,6 +197,39 @@ async fn unusable_amount_costs_one_unit_in_total_and_an_unreadable_book_none() {
     assert_eq!(exhaust_budget(&desk, "new", "b-2").await, expected);
 }
 
+/// See `journal/bug-unusable-row-costs-one-unit.md`.
+#[tokio::test]
+#[should_panic(expected = "S26: a job that failed as input_out_of_range has kept its unit")]
+async fn unusable_amount_costs_no_budget() {
+    const TIMEOUT_MS: u64 = 10_000;
+    let directory = tempfile::tempdir().unwrap();
+    let replace_book = |payment: &str| {
+        let path = directory.path().join("book.new");
+        let rows = format!("b-1,100,0,{payment}\nb-2,1,0,1\nb-3,1,0,1\n");
+        fs::write(&path, format!("{CSV_HEADER}{rows}")).unwrap();
+        fs::rename(path, directory.path().join("bank-01.csv")).unwrap();
+    };
+    replace_book("");
+    let options = ClusterOptions {
+        positions_directory: Some(directory.path().to_owned()),
+        ..build_small_options()
+    };
+    let verdict_count = run_on_cluster(options, async |cluster| {
+        let (desk, mut request) = (connect_desk(cluster), build_request("b-1"));
+        request["timeout_ms"] = json!(TIMEOUT_MS);
+        let document = desk.run_check("unusable", &request).await;
+        assert_eq!(document.error, Some(FailureReason::InputOutOfRange));
+        replace_book("1");
+        tokio::time::sleep(Duration::from_millis(TIMEOUT_MS + 2000)).await;
+        count_verdicts(&desk, "b-1").await
+    })
+    .await;
+    assert_eq!(
+        verdict_count, QUERY_COUNT,
+        "S26: a job that failed as input_out_of_range has kept its unit"
+    );
+}
+
 #[tokio::test]
 async fn all_spellings_share_one_budget_and_one_audit_digest() {
     let workspace = Workspace::acquire().await;

@@ -14,6 +14,16 @@ use crate::support::{
     wait_until,
 };
 
+/// Three times the 5 s for which a leader tolerates a cut of some clients.
+const HANDOVER_TIMEOUT: Duration = Duration::from_secs(15);
+
+/// Connects the first `client_count` of one worker and two agents to replica `index`.
+fn set_client_count(shard: &Shard, index: ReplicaIndex, client_count: usize) {
+    let clients = ["worker:0:0", "bank:bank-00", "bank:bank-01"]
+        .map(|name| name.parse::<NodeId>().expect("a process name"));
+    (shard.get_replica(index)).record_clients(clients.into_iter().take(client_count));
+}
+
 async fn wait_for_leader(shard: &Shard, is_expected: impl Fn(u8) -> bool) -> ReplicaIndex {
     let is_leader = |index| shard.get_replica(index).watch_status().borrow().role == Role::Leader;
     wait_until(async || {
@@ -45,22 +55,40 @@ async fn leadership_moves_to_the_replica_that_agents_and_workers_reach() {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn leadership_moves_to_a_replica_that_every_client_reaches() {
     let shard = Shard::create().await;
-    let clients = ["worker:0:0", "bank:bank-00", "bank:bank-01"]
-        .map(|name| name.parse::<NodeId>().expect("a process name"));
-    let set_client_count = |index, client_count| {
-        (shard.get_replica(index)).record_clients(clients.into_iter().take(client_count));
-    };
     let first_leader = wait_for_leader(&shard, |_| true).await;
     let expected = (first_leader + 1) % REPLICA_INDEXES.end;
-    set_client_count(first_leader, 2);
+    set_client_count(&shard, first_leader, 2);
     // The second round elects `first_leader` again while its cut lasts.
     for round in 0..2 {
-        set_client_count(expected, 0);
+        set_client_count(&shard, expected, 0);
         wait_for_leader(&shard, |index| index == first_leader).await;
-        set_client_count(expected, 3);
+        set_client_count(&shard, expected, 3);
         let handover = wait_for_leader(&shard, |index| index == expected);
-        let result = tokio::time::timeout(Duration::from_secs(15), handover).await;
+        let result = tokio::time::timeout(HANDOVER_TIMEOUT, handover).await;
         assert!(result.is_ok(), "no handover in round {round}");
+    }
+}
+
+/// See `journal/bug-unreachable-leader-keeps-leading.md`.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "HANG8: a leader that one of two agents cannot reach still leads")]
+async fn leadership_moves_after_every_new_cut_of_one_client() {
+    let shard = Shard::create().await;
+    let first_leader = wait_for_leader(&shard, |_| true).await;
+    let expected = (first_leader + 1) % REPLICA_INDEXES.end;
+    // Round 1 fails, unless a busy machine moves leadership by chance.
+    for round in 0..10 {
+        set_client_count(&shard, expected, 0);
+        set_client_count(&shard, first_leader, 3);
+        wait_for_leader(&shard, |index| index == first_leader).await;
+        set_client_count(&shard, expected, 3);
+        set_client_count(&shard, first_leader, 2);
+        let handover = wait_for_leader(&shard, |index| index == expected);
+        let result = tokio::time::timeout(HANDOVER_TIMEOUT, handover).await;
+        assert!(
+            result.is_ok(),
+            "HANG8: a leader that one of two agents cannot reach still leads in round {round}"
+        );
     }
 }
 
