@@ -1,6 +1,6 @@
 # Behind a WITH query, a column's name gives a borrower another's debt
 
-Open. It is what remains of [an earlier bug](bug-column-name-gives-other-borrowers-debt.md), and was found by an independent model tester.
+It is what remained of [an earlier bug](bug-column-name-gives-other-borrowers-debt.md), and was found by an independent model tester.
 
 **Symptom.** A materialized `WITH` query returns `customers.number` (text), and `loans.number` (bigint) under another name. With `WHERE number = $1`, `00043069000100` is declined on the debt of `43069000100`.
 
@@ -10,6 +10,9 @@ Open. It is what remains of [an earlier bug](bug-column-name-gives-other-borrowe
 - To count a column as text if its comparison has no cast would miss `concat(number) AS number` inside the subquery, and approve a debtor.
 - To refuse inputs of one name and both types would stop right queries whose IDs have a fixed length.
 
-**Test.** `test_numeric_column_of_a_with_query_adds_no_spelling`, in `clients/python/tests/test_borrower_id_format.py`, is a strict expected failure.
+**Fix.** A column counts as text if its comparison has no cast and the subquery only copies columns of tables. Any other column that is not read directly
+from a table can be numeric, so the ID is still looked up without its zeros. If that is a valid ID too, its debt fails the check instead of counting.
 
-**Workaround.** Compare `$1` with the table's column inside the `WITH` query.
+**Test.** `test_numeric_column_of_a_with_query_adds_no_spelling`, in `clients/python/tests/test_borrower_id_format.py`.
+
+**Cost.** Under a format with several lengths, a `varchar` or numeric column of a subquery gives no verdict for such an ID. Compare `$1` inside the subquery.

@@ -22,3 +22,11 @@ A unique index is no evidence either: it can be that of the customers, and a tab
 **Cost.** Such a query must be corrected or declared before the upgrade; `bulwark book check-database` shows it.
 
 **Third find.** A `UNION` of balances alone passed, since a single column was taken for a loan's ID. It needs the setting too: `test_union_of_balances_alone_is_refused`.
+
+**Fourth find.** A model tester got debtors approved with three more forms, which now need the setting: `test_constant_row_count_or_recursion_hides_no_merge`.
+
+| Form | Cause | Fix |
+|---|---|---|
+| `SELECT 0, 0, 0 UNION ...` | Above a `UNION`, a plan shows the first branch's output, which had no column. | A merge above or within a branch whose columns are hidden by constants counts. |
+| `GROUP BY` with an unused `count(*)` | Any `count` exempted the group. | Only a `sum` does. A correct `balance * count(*)` is now refused too. |
+| A recursive `UNION` | A plan does not show its `ALL`. | It counts as a merge if it returns amounts and any source has a `UNION` without `ALL`. |

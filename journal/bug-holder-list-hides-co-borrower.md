@@ -45,3 +45,6 @@ borrower 10 refuses a book that has borrower 30: only a list of words in each la
 
 `see 2024` can refer to a year or to a joint holder, and `12-3` to a loan of borrower 12 or to two borrowers. `short_number_within_text_must_be_declared_if_it_is_a_holder` builds both books, and is expected to fail.
 Refusing both would refuse every undeclared address or note under a format of short numbers.
+
+`further_id_that_touches_letters_or_digits_must_be_declared`, `further_id_without_a_digit_must_be_declared`, `installment_count_is_no_further_borrower` and
+`loan_number_is_no_further_borrower` are also expected to fail.

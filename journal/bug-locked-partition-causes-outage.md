@@ -11,3 +11,4 @@ A regression from [requiring debt in each branch](bug-union-branch-without-debt.
 **Test.** `test_union_needs_no_lock_on_a_partition_without_a_probe`, in `clients/python/tests/test_postgresql_inspection.py`.
 
 **Cost.** None. A `UNION` that names a table which no probe's plan reads, as in an unused `LEFT JOIN`, still needs a lock on every partition.
+`test_union_with_an_unused_join_needs_no_lock_on_a_partition_without_a_probe` is expected to fail.

@@ -16,6 +16,17 @@ neither without the digits before it, nor without those after it.
 
 **Cost.** One match for each digit and each kind of separator in the pattern, for a zero that could otherwise be removed.
 
-**What remains.** Under `([0-9]{3}-)?[0-9]{4,8}`, `012-34567` gets 422, which b509b2b served. The pattern also matches it without the hyphen, and then
-without the zero. Keeping that zero would separate `01234567-8` from `012345678` under `[0-9]{8}-[0-9]|[0-9]{8,9}`, and so miss debt; it was not built.
-`zero_of_an_optional_prefix_is_required` is expected to fail.
+## The zero of an optional prefix
+
+**Symptom.** Under `([0-9]{3}-)?[0-9]{4,8}`, `012-34567` got 422. b509b2b served it, as the borrower `1234567`.
+
+**Cause.** The pattern also matches it without the hyphen, and then without the zero.
+
+**Fix.** The request is accepted and keeps its search key, and so its budget. It gets only the debt of rows with its own spelling. Debt under another
+spelling with that key fails the check.
+
+**Rejected.** Keeping the zero in the key would separate `01234567-8` from `012345678` under `[0-9]{8}-[0-9]|[0-9]{8,9}`, and so miss debt.
+
+**Tests.** `zero_of_an_optional_prefix_is_required` and `debt_of_an_ambiguous_id_is_neither_missed_nor_merged`.
+
+**Cost.** A CSV book with `012-34567` now fails the check of `1234567`. PostgreSQL is not asked for the prefixed spelling in that check.

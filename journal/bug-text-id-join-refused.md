@@ -13,3 +13,4 @@ A regression from [checking the text of numbers](bug-numeric-column-as-text-hide
 **Cost.** None.
 
 **What remains.** The tester also saw a refusal of `CASE WHEN balance > 0 THEN customer_id END = $1` beside a join. That was not attempted; write the two conditions with `AND`.
+`test_conditional_id_beside_a_join_is_accepted` is expected to fail.

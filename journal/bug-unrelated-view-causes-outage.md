@@ -14,3 +14,4 @@ A regression from [following calls through functions](bug-function-in-condition-
 
 **What remains.** The tester also saw refusals of a function with a parameter named like a visible table after a comma, or with the word "execute" in a message, and of an `IMMUTABLE`
 function that reads a table for a view's unused column. These were not attempted; `allow_opaque_sources` accepts them.
+`test_function_that_reads_no_table_is_accepted` and `test_function_of_an_unused_column_is_accepted` are expected to fail.

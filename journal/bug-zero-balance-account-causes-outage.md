@@ -13,3 +13,4 @@ A regression from [requiring debt in each branch](bug-union-branch-without-debt.
 **Test.** `test_probe_can_have_an_account_without_debt_in_another_branch`, in `clients/python/tests/test_postgresql_inspection.py`.
 
 **Cost.** The health check of such a query runs each probe once more. Where the planner cannot move the filter, as into a materialized `WITH` query, the branch still needs a probe whose only account is there.
+`test_probe_can_have_an_account_without_debt_in_a_with_query` is expected to fail.

@@ -159,30 +159,78 @@ def test_name_of_another_tables_numeric_column_adds_no_spelling(
         assert outcomes == ["declined", "approved"]
 
 
-class WrongDeclineError(Exception):
-    pass
-
-
-@pytest.mark.xfail(raises=WrongDeclineError, strict=True, reason="column-name-in-with-query")
-def test_numeric_column_of_a_with_query_adds_no_spelling(server: Server, source: Source) -> None:
-    server.run_sql("""
-        CREATE TABLE firms (firm_id, number) AS VALUES (1, '20000000001'), (2, '43069000100');
+@pytest.mark.parametrize(
+    ("id_column", "id_type", "pattern", "expected"),
+    [
+        ("f.number", "text", "[0-9]{11}|[0-9]{14}", "approved"),
+        # These plans do not show the column's source, so the debt can be that of either ID.
+        ("f.number", "varchar", "[0-9]{11}|[0-9]{14}", "input_out_of_range"),
+        ("concat(f.number) number", "bigint", "[0-9]{11}|[0-9]{14}", "input_out_of_range"),
+        ("concat(f.number) number", "bigint", "[0-9]{14}", "declined"),
+    ],
+)
+def test_numeric_column_of_a_with_query_adds_no_spelling(
+    server: Server, source: Source, id_column: str, id_type: str, pattern: str, expected: str
+) -> None:
+    server.run_sql(f"""
+        DROP TABLE IF EXISTS firms, firm_loans CASCADE;
+        CREATE TABLE firms (firm_id int, number {id_type});
+        INSERT INTO firms VALUES (1, '20000000000001'), (2, '43069000100');
         CREATE TABLE firm_loans (number, firm_id, balance, payment) AS
         VALUES (1, 1, 5000000, 60000), (2, 2, 40000000, 1);
         CREATE VIEW firm_accounts (loan_number) AS TABLE firm_loans
     """)
-    rows = "SELECT f.number, a.* FROM firms f JOIN firm_accounts a USING (firm_id)"
-    query = f"WITH loans AS MATERIALIZED ({rows}) " + QUERY.replace("borrower", "number")
+    rows = f"SELECT {id_column}, a.* FROM firms f JOIN firm_accounts a USING (firm_id)"
+    query = f"WITH loans AS MATERIALIZED ({rows}) " + QUERY.replace("borrower", "number::text")
+    with (
+        source.declare_format(pattern=pattern),
+        source.start_agent(server.build_connection(), query, probe_id="20000000000001"),
+    ):
+        source.wait_until_ready()
+        if "{11}" in pattern:
+            assert source.get_outcome("43069000100") == "declined"
+        assert source.get_outcome("00043069000100") == expected
+
+
+def test_numeric_column_of_a_table_has_ids_of_both_lengths(server: Server, source: Source) -> None:
+    server.run_sql("""
+        CREATE TABLE taxpayers (number, balance, payment) AS
+        VALUES (20000000001, 5000000, 60000), (43069000100, 40000000, 1)
+    """)
+    query = QUERY.replace("loans", "taxpayers").replace("borrower", "number::text")
     with (
         source.declare_format(pattern="[0-9]{11}|[0-9]{14}"),
         source.start_agent(server.build_connection(), query, probe_id="20000000001"),
     ):
         source.wait_until_ready()
-        assert source.get_outcome("43069000100") == "declined"
-        outcome = source.get_outcome("00043069000100")
-    if outcome == "declined":
-        raise WrongDeclineError
-    assert outcome == "approved"
+        assert source.get_outcome("00043069000100") == "declined"
+
+
+def test_debt_of_an_ambiguous_id_is_neither_missed_nor_merged(
+    server: Server, source: Source
+) -> None:
+    server.run_sql("""
+        INSERT INTO loans VALUES ('X-90-0001', 5000000, 60000);
+        INSERT INTO loans SELECT unnest(ARRAY['X-123456', 'X-22.3456', '012-34567', '2234567']),
+            40000000, 1
+    """)
+    expected = {
+        "X-12-3456": "input_out_of_range",
+        "X-22-3456": "input_out_of_range",
+        "X-22.3456": "declined",
+        "X-223.456": "approved",
+        "012-34567": "declined",
+        "1234567": "approved",
+        "022-34567": "input_out_of_range",
+        "032-34567": "approved",
+    }
+    with (
+        source.declare_format(pattern="X-[0-9]{2,3}[-.]?[0-9]{3,4}|([0-9]{3}-)?[0-9]{4,8}"),
+        source.start_agent(server.build_connection(), probe_id="X-90-0001"),
+    ):
+        source.wait_until_ready()
+        for borrower_id, outcome in expected.items():
+            assert source.get_outcome(borrower_id) == outcome, borrower_id
 
 
 @pytest.fixture

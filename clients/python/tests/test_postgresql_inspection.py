@@ -447,3 +447,153 @@ def test_join_is_checked_for_each_union_branch(
     query = build_query("credits JOIN holders ON tax_id = ssn", "replace(tax_id, '-', '') = $1")
     probes = [PROBE | {"borrower_id": borrower_id} for borrower_id in ["200000001", "300000001"]]
     assert expected in check_query(query, probes=probes)
+
+
+ZERO_ROW = "SELECT 0 balance_cents, 0 variable_rate_balance_cents, 0 monthly_payment_cents"
+GROUPING = "borrower = $1 GROUP BY balance, payment"
+RECURSIVE_QUERY = f"""
+    WITH RECURSIVE linked AS (
+        SELECT customer_id, balance, payment FROM book WHERE borrower = $1 UNION
+        SELECT b.customer_id, b.balance, b.payment FROM book b, linked l WHERE id = -l.customer_id
+    ) SELECT {COLUMNS} FROM linked"""
+
+
+@pytest.mark.parametrize(
+    "query",
+    [
+        f"{ZERO_ROW} UNION {build_query('book')}",
+        f"{ZERO_ROW.replace('0', '0.0')} UNION {build_query('book')}",
+        f"{ZERO_ROW} FROM customers WHERE ssn = $1 UNION ALL "
+        + build_query("book", columns=f"DISTINCT {COLUMNS}"),
+        "SELECT balance_cents * rate balance_cents, 0 variable_rate_balance_cents, "
+        f"monthly_payment_cents FROM ({ZERO_ROW} UNION {build_query('book')}) debts, batches "
+        "WHERE batch = 1",
+        f"WITH g AS MATERIALIZED ({build_query('book', GROUPING, 'balance, payment, count(*)')})"
+        + build_query("g", "true"),
+        build_query("book", f"{GROUPING} ORDER BY count(*)"),
+        RECURSIVE_QUERY,
+    ],
+)
+def test_constant_row_count_or_recursion_hides_no_merge(
+    check_query: QueryCheck, query: str
+) -> None:
+    for options in PLANNER_OPTIONS:
+        assert "two loans" in check_query(query, options)
+
+
+@pytest.mark.parametrize(
+    ("query", "has_loan_id"),
+    [
+        (f"{ZERO_ROW} UNION ALL {build_query('book')}", False),
+        (
+            f"{ZERO_ROW} UNION ALL "
+            + build_query("book", "customer_id IN (SELECT id FROM customers WHERE ssn = $1)"),
+            False,
+        ),
+        (RECURSIVE_QUERY.replace("UNION", "UNION ALL"), False),
+        (RECURSIVE_QUERY, True),
+        (build_query("book", f"{GROUPING}, id ORDER BY count(*)"), True),
+        (
+            "WITH RECURSIVE ids AS (SELECT id, ssn FROM customers WHERE ssn = $1 UNION TABLE ids) "
+            + build_query("book, ids", "customer_id = ids.id"),
+            False,
+        ),
+    ],
+)
+def test_constant_row_count_or_recursion_without_a_merge_is_accepted(
+    check_query: QueryCheck, query: str, has_loan_id: bool
+) -> None:
+    for options in PLANNER_OPTIONS:
+        assert USABLE in check_query(query, options, allow_distinct_by_loan=has_loan_id)
+
+
+def test_union_branches_can_share_a_with_query(server: Server, check_query: QueryCheck) -> None:
+    server.run_sql("""
+        CREATE TABLE persons (customer_id, ssn) AS VALUES (1, 'probe'), (3, 'cardholder');
+        CREATE TABLE holder_cards (customer_id, balance, payment) AS VALUES (3, 5000000, 60000)
+    """)
+    branches = [
+        build_query(f"{table} JOIN holder USING (customer_id)", "true")
+        for table in ["book", "holder_cards"]
+    ]
+    query = f"WITH holder AS (SELECT * FROM persons WHERE ssn = $1) {' UNION ALL '.join(branches)}"
+    probes = [PROBE, PROBE | {"borrower_id": "cardholder"}]
+    for options in PLANNER_OPTIONS:
+        assert USABLE in check_query(query, options, probes=probes)
+        assert "UNION branch that reads holder, holder_cards, or" in check_query(query, options)
+
+
+class KnownBugError(Exception):
+    pass
+
+
+def assert_usable(output: str, known_cause: str) -> None:
+    """Raises `KnownBugError` if `output` refuses the query with `known_cause`."""
+    if known_cause in output:
+        raise KnownBugError(output)
+    assert USABLE in output
+
+
+@pytest.mark.xfail(raises=KnownBugError, strict=True, reason="text-id-join-refused")
+def test_conditional_id_beside_a_join_is_accepted(check_query: QueryCheck) -> None:
+    tables = "book JOIN customers ON ssn = $1"
+    assert USABLE in check_query(build_query(tables, "balance > 0 AND borrower = $1"))
+    query = build_query(tables, "CASE WHEN balance > 0 THEN borrower END = $1")
+    assert_usable(check_query(query), "joins a text column")
+
+
+@pytest.mark.xfail(raises=KnownBugError, strict=True, reason="unrelated-view-causes-outage")
+@pytest.mark.parametrize(
+    "statement",
+    ["PERFORM FROM generate_series(1, batches)", "RAISE DEBUG ''cannot execute the check''"],
+)
+def test_function_that_reads_no_table_is_accepted(
+    server: Server, check_query: QueryCheck, statement: str
+) -> None:
+    server.run_sql(f"""
+        CREATE OR REPLACE FUNCTION is_booked(batches int) RETURNS bool IMMUTABLE LANGUAGE plpgsql
+            AS 'BEGIN {statement}; RETURN true; END'
+    """)
+    query = build_query("book", "borrower = $1 AND is_booked(id)")
+    assert_usable(check_query(query), "is_booked is a function")
+
+
+@pytest.mark.xfail(raises=KnownBugError, strict=True, reason="unrelated-view-causes-outage")
+def test_function_of_an_unused_column_is_accepted(server: Server, check_query: QueryCheck) -> None:
+    server.run_sql("CREATE VIEW summed_book AS SELECT *, sum_debt(borrower) FROM book")
+    assert_usable(check_query(build_query("summed_book")), "sum_debt is a function")
+
+
+@pytest.mark.xfail(raises=KnownBugError, strict=True, reason="zero-balance-account-causes-outage")
+def test_probe_can_have_an_account_without_debt_in_a_with_query(
+    server: Server, check_query: QueryCheck
+) -> None:
+    server.run_sql("""
+        CREATE TABLE credit_lines (borrower, balance, payment) AS
+            VALUES ('overdrawn'::varchar, 5000000, 60000)
+    """)
+    rows = "SELECT borrower, balance, payment FROM book UNION ALL TABLE credit_lines"
+    rows = f"SELECT * FROM ({rows}) all_rows WHERE borrower = $1"
+    query = f"WITH own_rows AS MATERIALIZED ({rows}) {build_query('own_rows', 'true')}"
+    probes = [PROBE, PROBE | {"borrower_id": "overdrawn"}]
+    assert USABLE in check_query(query, probes=probes)
+    server.run_sql("INSERT INTO credit_lines VALUES ('probe', 0, 0)")
+    assert_usable(check_query(query, probes=probes), "UNION branch that reads")
+
+
+@pytest.mark.xfail(raises=KnownBugError, strict=True, reason="locked-partition-causes-outage")
+def test_union_with_an_unused_join_needs_no_lock_on_a_partition_without_a_probe(
+    server: Server, check_query: QueryCheck
+) -> None:
+    server.run_sql("""
+        CREATE TABLE regional (LIKE book) PARTITION BY LIST (borrower);
+        CREATE TABLE regional_probe PARTITION OF regional FOR VALUES IN ('probe');
+        CREATE TABLE regional_other PARTITION OF regional FOR VALUES IN ('indebted');
+        CREATE TABLE remarks (loan_id int PRIMARY KEY);
+        INSERT INTO regional TABLE book
+    """)
+    branch = build_query("book LEFT JOIN remarks ON loan_id = id")
+    query = f"{branch} UNION ALL {build_query('regional')}"
+    assert USABLE in check_query(query)
+    with server.hold_transaction("LOCK regional_other"):
+        assert_usable(check_query(query), "a table is locked")

@@ -26,6 +26,7 @@ pub const AMOUNT_COLUMNS: [&str; VALUE_COUNT] = [
     "monthly_payment_cents",
 ];
 
+const AMBIGUOUS_ID_CAUSE: &str = "the source has debt under an ID that can be another spelling or another borrower; have borrower_id_format.pattern allow only one spelling of each ID";
 const HEALTH_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
 /// The sums of a borrower's rows.

@@ -48,6 +48,23 @@ pub enum BorrowerIdError {
         "several spellings of the ID match borrower_id_format.pattern; omit its leading zeros, or have the format fix the case and the number of digits"
     )]
     AmbiguousFormat,
+    #[error(
+        "the ID is ambiguous, since it omits a separator that borrower_id_format.pattern allows at several offsets; add the separator, or remove it from the pattern"
+    )]
+    OmittedSeparator,
+    #[error(
+        "the ID is ambiguous, since borrower_id_format.pattern allows it with over {0} other sets of separators; have the pattern require one separator at each offset"
+    )]
+    TooManySpellings(usize),
+}
+
+/// A text under which a table can store a borrower's ID.
+#[derive(Clone)]
+pub struct Spelling {
+    /// The value for a database query.
+    pub text: Zeroizing<String>,
+    /// Whether `text` can also be the ID of another borrower.
+    pub is_ambiguous: bool,
 }
 
 /// The borrower of a request. `Debug` does not reveal it, and it is zeroized on drop.
@@ -56,6 +73,7 @@ pub struct BorrowerId {
     submitted: String,
     formatted: String,
     reduced: String,
+    ambiguous_ids: Vec<Zeroizing<String>>,
     key: IdKey<'static>,
 }
 
@@ -82,10 +100,12 @@ impl BorrowerId {
             Some(format) => format.format_request(submitted, &canonical)?,
             None => (submitted.to_owned(), submitted.to_owned()),
         };
+        let ambiguous_ids = format.map(|format| format.list_ambiguous_ids(submitted));
         Ok(Self {
             submitted: submitted.to_owned(),
             formatted,
             reduced,
+            ambiguous_ids: ambiguous_ids.transpose()?.unwrap_or_default(),
             key,
         })
     }
@@ -106,39 +126,51 @@ impl BorrowerId {
     }
 
     /// Returns the distinct spellings under which a table can store the ID: [`Self::as_reduced`] first,
-    /// that with any number of the zeros that `format` makes optional, and [`Self::as_formatted`].
-    pub fn list_spellings(&self, format: &BorrowerIdFormat) -> Vec<Zeroizing<String>> {
-        let has_same_key = |text: &str| {
-            IdKey::parse(text, Some(format)).is_ok_and(|key| {
-                key.build_search_key(&mut Vec::new()) == self.key.build_search_key(&mut Vec::new())
-            })
-        };
-        let mut spellings = vec![Zeroizing::new(self.reduced.clone())];
-        let (prefix, number) = canonical::split_at_number(&self.reduced);
-        let max_zero_count = MAX_BORROWER_ID_LENGTH.saturating_sub(self.reduced.chars().count());
-        let mut is_spelling = false;
-        for zero_count in 1..=max_zero_count {
-            let padded = Zeroizing::new([prefix, &"0".repeat(zero_count), number].concat());
-            if canonical::find_leading_zeros(&padded).is_empty() {
-                break;
-            }
-            // A valid ID with one zero more than a spelling has the same key.
-            is_spelling = format.is_valid_id(&padded) && (is_spelling || has_same_key(&padded));
-            spellings.extend(is_spelling.then_some(padded));
+    /// that with any number of the zeros that `format` makes optional, [`Self::as_formatted`], and
+    /// the [ambiguous IDs](BorrowerIdFormat::list_ambiguous_ids) with their optional zeros.
+    pub fn list_spellings(&self, format: &BorrowerIdFormat) -> Vec<Spelling> {
+        let mut texts = list_paddings(&self.reduced, format);
+        if texts.iter().all(|text| **text != self.formatted) {
+            texts.push(self.formatted.clone().into());
         }
-        if spellings
-            .iter()
-            .all(|spelling| **spelling != self.formatted)
-        {
-            spellings.push(self.formatted.clone().into());
-        }
-        spellings
+        let own_count = texts.len();
+        texts.extend((self.ambiguous_ids.iter()).flat_map(|id| list_paddings(id, format)));
+        Vec::from_iter(texts.into_iter().enumerate().map(|(index, text)| Spelling {
+            is_ambiguous: index >= own_count
+                || (self.key.prefixed.is_some() && *text != self.formatted),
+            text,
+        }))
     }
 
     /// Returns what all spellings of the ID share.
     pub fn get_key(&self) -> &IdKey<'static> {
         &self.key
     }
+}
+
+/// Returns the reduced ID `id`, and that with each number of the zeros that `format` makes optional.
+fn list_paddings(id: &str, format: &BorrowerIdFormat) -> Vec<Zeroizing<String>> {
+    let build_search_key = |text: &str| {
+        let key = IdKey::parse(text, Some(format)).ok()?;
+        Some(Zeroizing::new(
+            key.build_search_key(&mut Vec::new()).to_vec(),
+        ))
+    };
+    let mut spellings = vec![Zeroizing::new(id.to_owned())];
+    let (prefix, number) = canonical::split_at_number(id);
+    let max_zero_count = MAX_BORROWER_ID_LENGTH.saturating_sub(id.chars().count());
+    let mut is_spelling = false;
+    for zero_count in 1..=max_zero_count {
+        let padded = Zeroizing::new([prefix, &"0".repeat(zero_count), number].concat());
+        if canonical::find_leading_zeros(&padded).is_empty() {
+            break;
+        }
+        // A valid ID with one zero more than a spelling has the same key.
+        is_spelling = format.is_valid_id(&padded)
+            && (is_spelling || build_search_key(&padded) == build_search_key(id));
+        spellings.extend(is_spelling.then_some(padded));
+    }
+    spellings
 }
 
 impl fmt::Debug for BorrowerId {

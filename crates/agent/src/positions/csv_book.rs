@@ -22,7 +22,10 @@ use std::{
     thread,
 };
 
-use bulwark_protocol::borrower_id::{BorrowerId, BorrowerIdFormat, IdKey};
+use bulwark_protocol::{
+    borrower_id::{BorrowerId, BorrowerIdFormat, IdKey},
+    sealing::VALUE_COUNT,
+};
 use encoding_rs_io::DecodeReaderBytesBuilder;
 use parking_lot::Mutex;
 
@@ -39,8 +42,11 @@ pub use self::{
     profile::{BookProfile, MIN_COMPARED_ROW_COUNT},
     summary::Control,
 };
-use super::Position;
-use crate::config::{CsvConfig, CsvEncoding};
+use super::{AMBIGUOUS_ID_CAUSE, Position};
+use crate::{
+    config::{CsvConfig, CsvEncoding},
+    log_limit::LogLimit,
+};
 
 const MAX_THREAD_COUNT: usize = 8;
 const MAX_LISTED_CONFLICT_COUNT: usize = 1000;
@@ -106,6 +112,7 @@ pub struct Book {
     id_format: Option<BorrowerIdFormat>,
     /// Whether the IDs look as if a spreadsheet had rounded them.
     has_rounded_ids: bool,
+    ambiguity_log: LogLimit,
 }
 
 impl Book {
@@ -161,6 +168,15 @@ impl Book {
         let Ok(id) = IdKey::parse(borrower_id.as_submitted(), format) else {
             return Position::UNUSABLE;
         };
+        if format.is_some_and(|format| self.has_ambiguous_debt(borrower_id, format)) {
+            if self.ambiguity_log.try_acquire() {
+                tracing::warn!(
+                    cause = AMBIGUOUS_ID_CAUSE,
+                    "a borrower's position in the CSV book is unusable"
+                );
+            }
+            return Position::UNUSABLE;
+        }
         let is_in_book = |number: String| {
             IdKey::parse(&number, format).is_ok_and(|id| self.index.find_position(&id).is_some())
         };
@@ -172,6 +188,19 @@ impl Book {
             }
             position => position.unwrap_or_default(),
         }
+    }
+
+    /// Returns whether an ID with debt can be either a spelling of `borrower_id` or another borrower.
+    fn has_ambiguous_debt(&self, borrower_id: &BorrowerId, format: &BorrowerIdFormat) -> bool {
+        let Ok(ids) = format.list_ambiguous_ids(borrower_id.as_submitted()) else {
+            return true;
+        };
+        (ids.iter())
+            .filter_map(|id| {
+                self.index
+                    .find_position(&IdKey::parse(id, Some(format)).ok()?)
+            })
+            .any(|position| position.get_amounts() != [0; VALUE_COUNT])
     }
 
     /// Checks that the book, which was read from `path`, has the controls that `config` requires.
@@ -346,6 +375,7 @@ impl Book {
             statistics,
             profile,
             trailers: summary.list_trailers(),
+            ambiguity_log: LogLimit::default(),
             id_format: format.cloned(),
             has_rounded_ids: summary.has_rounded_ids(),
         })

@@ -213,7 +213,7 @@ pub(super) fn split_at_number(id: &str) -> (&str, &str) {
     id.split_at(id.find(|c: char| c.is_ascii_digit()).unwrap_or(id.len()))
 }
 
-/// Returns the offsets of the leading zeros of the number in `id`, as in `b-007` and `01234567-K`.
+/// Returns the offsets of the leading zeros of the number in `id`, as in `b-007` and `01.234.567-K`.
 /// The range is empty if more than a check character follows the number, as in a hexadecimal ID.
 pub(super) fn find_leading_zeros(id: &str) -> Range<usize> {
     let start = id.bytes().position(|byte| byte.is_ascii_digit());
@@ -222,9 +222,12 @@ pub(super) fn find_leading_zeros(id: &str) -> Range<usize> {
     };
     let suffix = id[start..].trim_start_matches(|c: char| c.is_ascii_digit());
     let end = id.len() - suffix.len();
-    match suffix.matches(char::is_alphanumeric).count() {
-        0 | 1 => start..end - trim_leading_zeros(&id[start..end]).len(),
-        _ => 0..0,
+    // A single separator, as in `01.2345`, more likely delimits two fields.
+    let is_grouped = suffix.bytes().filter(u8::is_ascii_punctuation).count() > 1
+        && remove_grouping(&id[start..]).is_some();
+    match is_grouped || suffix.matches(char::is_alphanumeric).count() <= 1 {
+        true => start..end - trim_leading_zeros(&id[start..end]).len(),
+        false => 0..0,
     }
 }
 

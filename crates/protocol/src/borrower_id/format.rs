@@ -1,5 +1,7 @@
 //! The form in which a consortium's banks store borrower IDs.
 
+mod ambiguity;
+
 use std::{borrow::Cow, collections::BTreeSet, iter::successors, ops::Range};
 
 use regex::Regex;
@@ -10,7 +12,7 @@ use super::{
     BorrowerIdError, CheckDigit, MAX_BORROWER_ID_LENGTH,
     canonical::{
         canonicalize_spelling, clean_text, find_leading_zeros, is_digits, is_grouped_by_thousands,
-        remove_grouping, remove_zero_fraction,
+        remove_grouping, remove_zero_fraction, split_at_number,
     },
 };
 
@@ -55,6 +57,8 @@ pub struct IdPattern {
     optional_part: Regex,
     /// The separators that the pattern has as literals, or in classes without a digit.
     separators: BTreeSet<char>,
+    /// The punctuation of the classes that also have a letter or a digit.
+    field_punctuation: BTreeSet<char>,
     /// A lower bound on the bytes of a match.
     min_length: usize,
 }
@@ -63,19 +67,21 @@ fn is_separator(character: char) -> bool {
     character.is_ascii_punctuation() || character == ' '
 }
 
-fn list_separators(pattern: &Hir) -> BTreeSet<char> {
+/// Returns whether `pattern` is a class that has `character`.
+fn is_in_class(pattern: &Hir, character: char) -> bool {
+    matches!(pattern.kind(), HirKind::Class(Class::Unicode(class))
+        if class.iter().any(|range| (range.start()..=range.end()).contains(&character)))
+}
+
+/// Returns the separators of those literals and classes of `pattern` for which `is_included` holds.
+fn list_separators(pattern: &Hir, is_included: fn(&Hir) -> bool) -> BTreeSet<char> {
     let has_character = |character: char| match pattern.kind() {
         HirKind::Literal(literal) => literal.0.contains(&(character as u8)),
-        HirKind::Class(Class::Unicode(class)) => {
-            let contains =
-                |c| (class.iter()).any(|range| (range.start()..=range.end()).contains(&c));
-            contains(character) && !contains('0')
-        }
-        _ => false,
+        _ => is_in_class(pattern, character),
     };
     (' '..='~')
-        .filter(|&character| is_separator(character) && has_character(character))
-        .chain(pattern.kind().subs().iter().flat_map(list_separators))
+        .filter(|&c| is_separator(c) && has_character(c) && is_included(pattern))
+        .chain((pattern.kind().subs().iter()).flat_map(|part| list_separators(part, is_included)))
         .collect()
 }
 
@@ -104,7 +110,10 @@ impl TryFrom<String> for IdPattern {
             source,
             regex,
             optional_part,
-            separators: list_separators(&syntax_tree),
+            separators: list_separators(&syntax_tree, |part| !is_in_class(part, '0')),
+            field_punctuation: list_separators(&syntax_tree, |part| {
+                "0aA".chars().any(|character| is_in_class(part, character))
+            }),
             min_length: syntax_tree.properties().minimum_len().unwrap_or(0),
         })
     }
@@ -127,20 +136,22 @@ impl Eq for IdPattern {}
 impl BorrowerIdFormat {
     /// Returns `text` in this format and in lowercase. Zeros and punctuation that `pattern` does not
     /// require are removed, so that they neither hide debt nor give a new budget.
+    /// Also returns the ID with them, if it [has a prefix](Self::loses_zero_of_prefix) that needs a zero.
     pub(super) fn build_search_key<'a>(
         &self,
         text: &'a str,
         canonical: &str,
-    ) -> Result<Cow<'a, str>, BorrowerIdError> {
+    ) -> Result<(Cow<'a, str>, Option<String>), BorrowerIdError> {
         // A class such as `\d` or `.` also matches characters that must be converted or removed first.
         let mut id = clean_text(text);
         if !(id.is_ascii() && self.is_valid_id(&id)) {
             id = self.format_id(text, canonical)?.into();
         }
-        let id = self.reduce_id(id, canonical);
-        Ok(match id.contains(char::is_uppercase) {
-            true => id.to_lowercase().into(),
-            false => id,
+        let reduced = self.reduce_id(id.clone(), canonical);
+        let prefixed = (self.loses_zero_of_prefix(&id, &reduced)).then(|| id.to_lowercase());
+        Ok(match reduced.contains(char::is_uppercase) {
+            true => (reduced.to_lowercase().into(), prefixed),
+            false => (reduced, prefixed),
         })
     }
 
@@ -164,9 +175,8 @@ impl BorrowerIdFormat {
         let reduced = self.reduce_id(id.as_str().into(), canonical);
         if self.width.is_none() {
             // A database may store the ID with or without an optional zero.
-            let comparable = id.replace(|c: char| !c.is_alphanumeric() && !reduced.contains(c), "");
-            let has_optional_zero = reduced.matches('0').count() < id.matches('0').count()
-                && find_leading_zeros(&reduced).len() < find_leading_zeros(&comparable).len();
+            let has_optional_zero =
+                loses_leading_zero(&id, &reduced) && !self.loses_zero_of_prefix(&id, &reduced);
             let is_between_lengths = is_digits(&id)
                 && digits.len() > id.len()
                 && (digits.len()..=MAX_BORROWER_ID_LENGTH)
@@ -175,12 +185,35 @@ impl BorrowerIdFormat {
                 return Err(BorrowerIdError::AmbiguousFormat);
             }
         }
-        let reduced = match self.case {
-            _ if !self.is_valid_id(&reduced) => id.clone(),
+        let reduced = self.format_reduced_id(&id, reduced);
+        Ok((id, reduced))
+    }
+
+    /// Returns `reduced` in this format's case, or `id` if `reduced` is not valid.
+    fn format_reduced_id(&self, id: &str, reduced: Cow<str>) -> String {
+        match self.case {
+            _ if !self.is_valid_id(&reduced) => id.to_owned(),
             Some(LetterCase::Upper) => reduced.to_uppercase(),
             _ => reduced.into_owned(),
-        };
-        Ok((id, reduced))
+        }
+    }
+
+    /// Returns whether `reduced` lacks a zero that the optional first field of `id` requires. Under
+    /// `([0-9]{3}-)?[0-9]{4,8}`, `012-34567` has the search key of `1234567`, who can be another borrower.
+    fn loses_zero_of_prefix(&self, id: &str, reduced: &str) -> bool {
+        if id.len() == reduced.len() || self.width.is_some() {
+            return false;
+        }
+        let (start, number) = split_at_number(id);
+        let after_field = number.trim_start_matches(|c: char| c.is_ascii_digit());
+        let end = after_field.trim_start_matches(is_separator);
+        let is_match = |parts: [&str; 2]| self.pattern.regex.is_match(&parts.concat());
+        number.starts_with('0')
+            && end.len() < after_field.len()
+            && is_match([start.trim_end_matches('('), end])
+            && !is_match([start, &number[1..]])
+            && !(end.contains(is_separator) && remove_grouping(number).is_some())
+            && loses_leading_zero(id, reduced)
     }
 
     /// Removes the zeros and the punctuation that `pattern` does not require from `id`, which has
@@ -321,8 +354,12 @@ impl BorrowerIdFormat {
         let can_move_to = |offset| self.can_insert(&shorter, offset, id.as_bytes()[index].into());
         (id[..index].ends_with(char::is_alphanumeric) && can_move_to(index - 1))
             || (id[index + 1..].starts_with(char::is_alphanumeric) && can_move_to(index + 1))
-            || (!self.pattern.optional_part.is_match(&id[index..=index])
-                && self.delimits_optional_field(id, index..index + 1))
+            || self.belongs_to_optional_field(id, index)
+    }
+
+    fn belongs_to_optional_field(&self, id: &str, index: usize) -> bool {
+        !self.pattern.optional_part.is_match(&id[index..=index])
+            && self.delimits_optional_field(id, index..index + 1)
     }
 
     /// Returns whether `span`, which starts and ends with a separator, is optional only with the field beside it.
@@ -409,6 +446,13 @@ impl BorrowerIdFormat {
             _ => Ok(()),
         }
     }
+}
+
+/// Returns whether `reduced` lacks a leading zero of `id`.
+fn loses_leading_zero(id: &str, reduced: &str) -> bool {
+    let comparable = id.replace(|c: char| !c.is_alphanumeric() && !reduced.contains(c), "");
+    reduced.matches('0').count() < id.matches('0').count()
+        && find_leading_zeros(reduced).len() < find_leading_zeros(&comparable).len()
 }
 
 /// Returns `canonical`, with the leading zeros of `text` if it is a number.

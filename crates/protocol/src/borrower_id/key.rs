@@ -11,13 +11,15 @@ use super::{
 };
 
 /// Two IDs with different search keys are two borrowers. With the same search key and the same
-/// canonical form they are one, and with only the same search key they may be either.
+/// [distinct form](Self::get_distinct_form) they are one, and with only the same search key they may be either.
 #[derive(Clone)]
 pub struct IdKey<'a> {
     /// The form that all spellings of the ID share. A format only removes optional zeros from it.
     pub canonical: Cow<'a, str>,
     /// The search key under a declared format.
     declared: Option<Cow<'a, str>>,
+    /// The ID in that format, if the search key lacks a zero that the ID's optional prefix requires.
+    pub(super) prefixed: Option<String>,
 }
 
 impl<'a> IdKey<'a> {
@@ -32,7 +34,7 @@ impl<'a> IdKey<'a> {
             return Err(BorrowerIdError::Placeholder);
         }
         let declared = format.map(|format| format.build_search_key(text, &canonical));
-        let declared = declared.transpose()?;
+        let (declared, prefixed) = declared.transpose()?.unzip();
         if let Some(key) = &declared
             && let zeros = find_leading_zeros(&canonical)
             && !zeros.is_empty()
@@ -44,6 +46,7 @@ impl<'a> IdKey<'a> {
         Ok(Self {
             canonical,
             declared,
+            prefixed: prefixed.flatten(),
         })
     }
 
@@ -51,7 +54,13 @@ impl<'a> IdKey<'a> {
         IdKey {
             canonical: self.canonical.into_owned().into(),
             declared: self.declared.map(|key| key.into_owned().into()),
+            prefixed: self.prefixed,
         }
+    }
+
+    /// Returns the form that tells apart two IDs with one search key, if they can be two borrowers.
+    pub fn get_distinct_form(&self) -> &str {
+        self.prefixed.as_deref().unwrap_or(&self.canonical)
     }
 
     /// Returns the search key, of which query budgets store a hash.
@@ -90,6 +99,7 @@ impl<'a> IdKey<'a> {
 
 impl Zeroize for IdKey<'static> {
     fn zeroize(&mut self) {
+        self.prefixed.zeroize();
         for text in self.declared.iter_mut().chain([&mut self.canonical]) {
             text.to_mut().zeroize();
         }

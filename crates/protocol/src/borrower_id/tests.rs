@@ -214,6 +214,16 @@ fn request_with_an_optional_leading_zero_is_refused() {
         ("[0-9]{4,9}", "0012", Ok("0012")),
         ("[0-9]{7,8}-[0-9K]", "01234567-4", Err(AmbiguousFormat)),
         ("[0-9]{7,8}-[0-9K]", "01234567-K", Err(AmbiguousFormat)),
+        (
+            r"[0-9]{1,2}(\.[0-9]{3}){2}-[0-9K]",
+            "07.654.321-6",
+            Err(AmbiguousFormat),
+        ),
+        (
+            r"[0-9]{2}(\.[0-9]{3}){2}-[0-9K]",
+            "07.654.321-6",
+            Ok("07.654.321-6"),
+        ),
         ("[A-Z0-9-]+", "AB-01-23", Err(AmbiguousFormat)),
         ("[0-9]+-[0-9]+", "01-23", Ok("01-23")),
         ("[0-9a-f]+", "a01b23", Ok("a01b23")),
@@ -331,6 +341,18 @@ fn format_decides_which_ids_are_one_borrower() {
             build_format("[0-9]{6}-?[0-9]{4}"),
             "050314-2388",
             "0503142388",
+            true,
+        ),
+        (
+            build_format(r"[0-9]{1,2}(\.[0-9]{3}){2}-[0-9K]"),
+            "07.654.321-6",
+            "7.654.321-6",
+            true,
+        ),
+        (
+            build_format(r"[0-9]{1,2}(\.[0-9]{3}){2}-[0-9K]"),
+            "09.123.456-K",
+            "9.123.456-K",
             true,
         ),
         (build_format("[0-9]+"), "0012", "12", true),
@@ -506,12 +528,17 @@ fn spellings_have_each_optional_number_of_zeros() {
         ("[0-9]{2}|[0-9]{4,5}", "12", &["12"]),
         ("A-[0-9]-?[0-9]", "A-1-2", &["A-12", "A-1-2"]),
         ("[a-z0-9]+", "ab", &["ab"]),
+        (
+            r"[0-9]{1,2}\.[0-9]{3}-[0-9K]",
+            "7.654-K",
+            &["7.654-K", "07.654-K"],
+        ),
     ] {
         let format = serde_json::from_value(json!({"pattern": pattern})).unwrap();
         let id = BorrowerId::parse(id, Some(&format)).unwrap();
         let spellings = id.list_spellings(&format);
         assert_eq!(
-            Vec::from_iter(spellings.iter().map(|id| id.as_str())),
+            Vec::from_iter(spellings.iter().map(|id| id.text.as_str())),
             expected
         );
     }
@@ -656,9 +683,6 @@ fn zero_of_a_fixed_field_is_required_although_its_separator_is_optional() {
 
 /// In another consortium with this pattern, `X-123456` is the borrower `X-123-456`.
 #[test]
-#[should_panic(
-    expected = "separator-sets-split-borrower: the spelling without a hyphen is another borrower"
-)]
 fn optional_hyphen_that_can_move_does_not_change_the_borrower() {
     let format = serde_json::from_value(json!({"pattern": "X-[0-9]{2,3}-?[0-9]{3,4}"})).unwrap();
     let [own, other, bare] = ["X-12-3456", "X-123-456", "X-123456"].map(|id| {
@@ -673,10 +697,142 @@ fn optional_hyphen_that_can_move_does_not_change_the_borrower() {
 }
 
 #[test]
-#[should_panic(expected = "required-zero-merges-borrowers: the ID is refused")]
 fn zero_of_an_optional_prefix_is_required() {
     let format = serde_json::from_value(json!({"pattern": "([0-9]{3}-)?[0-9]{4,8}"})).unwrap();
     BorrowerId::parse("112-34567", Some(&format)).unwrap();
     let result = BorrowerId::parse("012-34567", Some(&format));
     result.expect("required-zero-merges-borrowers: the ID is refused");
+}
+
+#[test]
+fn spellings_that_can_be_another_borrower_are_ambiguous() {
+    for (pattern, id, expected) in [
+        (
+            "X-[0-9]{2,3}-?[0-9]{3,4}",
+            "x-12-3456",
+            &["X-123456", "X-0123456"][..],
+        ),
+        (
+            "X-[0-9]{2,3}-[0-9]{3,4}|X-[0-9]{5,7}",
+            "X-123-456",
+            &["X-123456", "X-0123456", "X-1230456"],
+        ),
+        ("B-[1-9]+-?[1-9]*", "B-123", &["B-1-23", "B-12-3", "B-123-"]),
+        ("[0-9]{2,3}[-.][0-9K]/", "12.4/", &["12-4/", "012-4/"]),
+        (r"A-[0-9]-[0-9]|A\.[0-9]\.[0-9]", "A-1-2", &["A.1.2"]),
+        ("[0-9]{2}[-. ][0-9]{2}", "12 34", &["12.34"]),
+        (
+            "([0-9]{3}-)?[0-9]{4,8}",
+            "012-34567",
+            &["1234567", "01234567"],
+        ),
+        (
+            "[0-9]{1,2}-[0-9]{2,3}",
+            "1-23",
+            &["1-023", "01-23", "01-023"],
+        ),
+        ("[0-9]+-[0-9]+", "01-023", &["01-23", "1-023", "1-23"]),
+        ("[0-9]{2}-[0-9]{2}|[0-9]{4}-[0-9]{2}", "01-02", &[]),
+        ("B-[0-9]{1,9}", "B-12", &[]),
+        ("[0-9]{6}[-+][0-9]{4}", "190702-4415", &[]),
+        ("B-[0-9]{4,6}(-[0-9]{2})?", "B-123456", &[]),
+        ("b-[1-9]+(-[1-9]+)?", "b-123", &[]),
+        ("b-[1-9]+(-[1-9]+)?", "b-1-23", &[]),
+        ("A-[0-9]{3}-?[0-9]{3}", "A-123-456", &[]),
+        (r"[a-z.-]+@[a-z.-]+\.[a-z]+", "a.b@c-d.example", &[]),
+    ] {
+        let format = serde_json::from_value(json!({"pattern": pattern})).unwrap();
+        let spellings = BorrowerId::parse(id, Some(&format))
+            .expect(id)
+            .list_spellings(&format);
+        let ambiguous = spellings.iter().filter(|spelling| spelling.is_ambiguous);
+        let texts = Vec::from_iter(ambiguous.map(|spelling| spelling.text.as_str()));
+        assert_eq!(texts, expected, "{pattern}");
+    }
+}
+
+#[test]
+fn request_that_abbreviates_several_ids_is_refused() {
+    for (pattern, id, expected) in [
+        (
+            "X-[0-9]{2,3}-?[0-9]{3,4}",
+            "X-123456",
+            Err(OmittedSeparator),
+        ),
+        ("X-[0-9]{2,3}[-.]?[0-9]{3,4}", "X-12345", Ok("X-12345")),
+        (
+            "X-([0-9] ?){11}[0-9]",
+            "X-123456789012",
+            Err(TooManySpellings(128)),
+        ),
+    ] {
+        assert_formatted(json!({"pattern": pattern}), &[(id, expected)]);
+    }
+}
+
+/// Builds each ID of three fields with every combination of the separators that its pattern allows.
+#[test]
+fn each_spelling_has_the_key_of_the_request_or_of_an_ambiguous_id() {
+    const SEPARATORS: [(&str, &[&str]); 5] = [
+        ("-", &["-"]),
+        ("-?", &["-", ""]),
+        (" ?", &[" ", ""]),
+        ("[-/]", &["-", "/"]),
+        ("[-.]?", &["-", ".", ""]),
+    ];
+    for (first, second) in SEPARATORS.iter().flat_map(|a| SEPARATORS.map(|b| (a, b))) {
+        let pattern = ["X-", first.0, second.0, ""].join("[0-9]{1,3}");
+        let format = serde_json::from_value(json!({"pattern": pattern})).unwrap();
+        let build_key = |text: &str| {
+            let key = IdKey::parse(text, Some(&format)).unwrap();
+            key.build_search_key(&mut vec![]).to_vec()
+        };
+        for index in 0..64 {
+            let [a, b, c] = [0, 2, 4].map(|shift| ["1", "02", "34", "567"][index >> shift & 3]);
+            let spellings = Vec::from_iter(
+                (first.1.iter())
+                    .flat_map(|x| second.1.iter().map(move |y| format!("X-{a}{x}{b}{y}{c}"))),
+            );
+            for request in &spellings {
+                let Ok(id) = BorrowerId::parse(request, Some(&format)) else {
+                    assert!(a == "02" || request.split(['-', '.', '/', ' ']).count() < 4);
+                    continue;
+                };
+                let keys = Vec::from_iter(
+                    id.list_spellings(&format)
+                        .iter()
+                        .map(|spelling| build_key(&spelling.text)),
+                );
+                for stored in &spellings {
+                    assert!(
+                        keys.contains(&build_key(stored)),
+                        "{pattern}: {request} misses {stored}"
+                    );
+                }
+            }
+        }
+    }
+}
+
+#[test]
+#[should_panic(expected = "separator-sets-split-borrower: the other spelling is not looked up")]
+fn set_of_separators_that_can_move_hides_no_spelling() {
+    let pattern = "X-([1-9]{2,3}-[1-9]{2,3}-[1-9]{2}|[1-9]{6,8})";
+    let format = serde_json::from_value(json!({"pattern": pattern})).unwrap();
+    let id = BorrowerId::parse("X-12-345-67", Some(&format)).unwrap();
+    assert!(
+        (id.list_spellings(&format).iter()).any(|spelling| *spelling.text == "X-1234567"),
+        "separator-sets-split-borrower: the other spelling is not looked up"
+    );
+}
+
+#[test]
+#[should_panic(expected = "padded-field-splits-borrower: the padded spelling is not looked up")]
+fn field_without_a_maximum_length_hides_no_padded_spelling() {
+    let format = serde_json::from_value(json!({"pattern": "[0-9]+-[0-9]+"})).unwrap();
+    let id = BorrowerId::parse("1-23", Some(&format)).unwrap();
+    assert!(
+        (id.list_spellings(&format).iter()).any(|spelling| *spelling.text == "01-23"),
+        "padded-field-splits-borrower: the padded spelling is not looked up"
+    );
 }

@@ -21,7 +21,7 @@ const _: () = assert!(MAX_AMOUNT_CENTS + 1 < 1 << AMOUNT_BITS);
 struct Entry {
     /// With the partition, 72 bits of the hash of the ID's search key.
     key: u64,
-    canonical_hash: u32,
+    distinct_form_hash: u32,
     spelling_hash: u32,
     /// The amounts, and in the top byte the assumptions under which they were parsed. After the merge
     /// that byte is 1 if the ID has several spellings.
@@ -83,7 +83,7 @@ impl RowBatch {
         let (partition, key) = self.hasher.hash_search_key(id, &mut self.key_buffer);
         let mut entry = Entry {
             key,
-            canonical_hash: self.hasher.hash_text(&id.canonical),
+            distinct_form_hash: self.hasher.hash_text(id.get_distinct_form()),
             spelling_hash: self.hasher.hash_text(spelling),
             packed: 0,
         };
@@ -198,7 +198,7 @@ impl Index {
     pub fn find_position(&self, id: &IdKey) -> Option<Position> {
         let entry = self.find_entry(id)?;
         Some(
-            match entry.canonical_hash == self.hasher.hash_text(&id.canonical) {
+            match entry.distinct_form_hash == self.hasher.hash_text(id.get_distinct_form()) {
                 true => entry.get_position(),
                 // The ID is probably a spelling of the row's, but may be another borrower's.
                 false => Position::UNUSABLE,

@@ -998,10 +998,6 @@ fn short_number_within_text_must_be_declared_if_it_is_a_holder() {
 
 #[test]
 fn further_id_that_is_attached_to_a_word_must_be_declared() {
-    let parse_note = |pattern: &str, own_id: &str, cell: &str| {
-        let text = format!("{HEADER},note\n{own_id},{DEBT_CELLS},{cell}\n");
-        parse_with_settings(text.as_bytes(), "", &format!("pattern = '{pattern}'"))
-    };
     for (pattern, own_id, further_id) in [
         ("[0-9]{9}", "100000001", "200000001"),
         ("b-[0-9]+", "b-1", "b-2"),
@@ -1038,4 +1034,97 @@ fn further_id_that_is_attached_to_a_word_must_be_declared() {
     ] {
         parse_note("[0-9]{9,12}", "100000001", cell).expect(cell);
     }
+}
+
+#[test]
+fn debt_of_an_ambiguous_id_is_neither_missed_nor_merged() {
+    const MOVABLE: &str = "X-[0-9]{2,3}-?[0-9]{3,4}";
+    const CHOICE: &str = "X-[0-9]{2}[-.+][0-9]{4}";
+    const PREFIX: &str = "([0-9]{3}-)?[0-9]{4,8}";
+    const NO_DEBT: Option<[u64; 3]> = Some([0; 3]);
+    for (pattern, debtor_ids, request_id, expected) in [
+        (MOVABLE, &["X-123456"][..], "X-12-3456", None),
+        (MOVABLE, &["X-123456", "X-123-456"], "X-123-456", None),
+        (MOVABLE, &["X-012345"], "X-01-2345", None),
+        (MOVABLE, &["X-12-3456", "X-123-456"], "X-12-3456", DEBT),
+        (MOVABLE, &["X-123-456"], "X-12-3456", NO_DEBT),
+        (CHOICE, &["X-12.3456"], "x-12-3456", None),
+        (CHOICE, &["x-12-3456"], "X-12.3456", None),
+        (CHOICE, &["X-12.3456"], "X-12.3456", DEBT),
+        (CHOICE, &["X-12+3456"], "X-12-3456", NO_DEBT),
+        (PREFIX, &["012-34567"], "012-34567", DEBT),
+        (PREFIX, &["012-34567"], "1234567", None),
+        (PREFIX, &["1234567"], "012-34567", None),
+        (PREFIX, &["01234567"], "012-34567", None),
+        (PREFIX, &["01234567"], "1234567", DEBT),
+    ] {
+        let rows = String::from_iter(debtor_ids.iter().map(|id| format!("{id},{DEBT_CELLS}\n")));
+        let (text, format) = (
+            format!("{HEADER}\n{rows}"),
+            format!("pattern = '{pattern}'"),
+        );
+        let book = parse_with_settings(text.as_bytes(), "", &format).unwrap();
+        assert_eq!(
+            get_amounts(&book, request_id),
+            expected,
+            "{request_id} in {debtor_ids:?}"
+        );
+    }
+}
+
+/// Parses a book whose one row has `note` in an undeclared column.
+fn parse_note(pattern: &str, own_id: &str, note: &str) -> Result<Book, String> {
+    let text = format!("{HEADER},note\n{own_id},{DEBT_CELLS},{note}\n");
+    parse_with_settings(text.as_bytes(), "", &format!("pattern = '{pattern}'"))
+}
+
+#[test]
+#[should_panic(expected = "holder-list-hides-co-borrower: a joint debtor is hidden")]
+fn further_id_that_touches_letters_or_digits_must_be_declared() {
+    let results =
+        ["joint200000001", "2024-200000001"].map(|note| parse_note("[0-9]{9}", "100000001", note));
+    assert!(
+        results.iter().all(Result::is_err),
+        "holder-list-hides-co-borrower: a joint debtor is hidden"
+    );
+}
+
+#[test]
+#[should_panic(expected = "holder-list-hides-co-borrower: a joint debtor is hidden")]
+fn further_id_without_a_digit_must_be_declared() {
+    let result = parse_note("[A-Z]{6}", "ABCDEF", "jointly with GHIJKL");
+    assert!(
+        result.is_err(),
+        "holder-list-hides-co-borrower: a joint debtor is hidden"
+    );
+}
+
+#[test]
+#[should_panic(expected = "holder-list-hides-co-borrower: a correct book is refused")]
+fn installment_count_is_no_further_borrower() {
+    parse_note("[0-9]+", "11", "10 of 30").unwrap();
+    parse_note("[0-9]+", "10", "10 of 30")
+        .expect("holder-list-hides-co-borrower: a correct book is refused");
+}
+
+#[test]
+#[should_panic(expected = "holder-list-hides-co-borrower: a correct book is refused")]
+fn loan_number_is_no_further_borrower() {
+    parse_note("[0-9]{9}", "200000001", "LN-200000001").unwrap();
+    parse_note("[0-9]{9}", "100000001", "LN-200000001")
+        .expect("holder-list-hides-co-borrower: a correct book is refused");
+}
+
+/// The truncated book equals the whole book of a bank without the second borrower.
+#[test]
+#[should_panic(expected = "csv-losses-approve: the truncated book hides a debtor")]
+fn book_without_totals_is_refused_when_truncated_at_a_line_end() {
+    let text = format!("{HEADER}\nb-1,{DEBT_CELLS}\nb-2,{DEBT_CELLS}\n");
+    let result = parse_bytes(&text.as_bytes()[..text.find("b-2").unwrap()]);
+    let amounts = result.ok().and_then(|book| get_amounts(&book, "b-2"));
+    assert_ne!(
+        amounts,
+        Some([0; 3]),
+        "csv-losses-approve: the truncated book hides a debtor"
+    );
 }

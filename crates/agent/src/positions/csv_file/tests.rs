@@ -1022,3 +1022,19 @@ fn copy_of_the_former_book_does_not_supersede_an_unfinished_successor() {
         exchange_stamps();
     }
 }
+
+#[test]
+#[should_panic(expected = "BOOK2: a replaced export of under 100 rows is in force")]
+fn small_replaced_export_with_a_new_modification_time_is_refused() {
+    let fixture = Fixture::new();
+    for row_count in [97, 98, 99] {
+        fixture.start_with_rows(row_count);
+        wait_for_timer_tick();
+    }
+    fixture.replace_book(&build_rows(97));
+    let balance = get_balance(&mut fixture.start_loader());
+    assert!(
+        balance.is_err(),
+        "BOOK2: a replaced export of under 100 rows is in force"
+    );
+}

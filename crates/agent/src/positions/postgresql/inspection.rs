@@ -12,6 +12,7 @@ use futures::future::try_join_all;
 use regex::Regex;
 use serde::Deserialize;
 
+pub use self::number_text::NumberAsText;
 use self::{
     branches::check_branches, definitions::Definitions, number_text::NumberTexts,
     reductions::Reductions,
@@ -59,6 +60,10 @@ static FUNCTION_CALL: LazyLock<Regex> =
 
 static SUM_CALL: LazyLock<Regex> =
     LazyLock::new(|| Regex::new(r"\bsum\(").expect("the pattern is valid"));
+
+/// In the text of a query, a `UNION` and its `ALL`, if any.
+static UNION: LazyLock<Regex> =
+    LazyLock::new(|| Regex::new(r"(?i)\bunion\b(\s+all\b)?").expect("the pattern is valid"));
 
 /// A column in a plan's expression, and the constant that it must equal, if any.
 static COLUMN: LazyLock<Regex> = LazyLock::new(|| {
@@ -147,6 +152,9 @@ struct PlanNode {
     #[serde(rename = "Relations")]
     remote_relations: String,
     plans: Vec<PlanNode>,
+    /// Whether it scans a recursive `WITH` query that can remove equal rows.
+    #[serde(skip)]
+    scans_distinct_rows: bool,
 }
 
 impl PlanNode {
@@ -235,6 +243,60 @@ impl PlanNode {
             .collect()
     }
 
+    /// Sets `scans_distinct_rows` in each scan of the `WITH` queries `subplan_names`.
+    fn mark_distinct_scans(&mut self, subplan_names: &[String]) {
+        self.scans_distinct_rows = self.node_type == "CTE Scan"
+            && (self.source_name.iter()).any(|name| subplan_names.contains(&format!("CTE {name}")));
+        for child in &mut self.plans {
+            child.mark_distinct_scans(subplan_names);
+        }
+    }
+
+    /// Returns whether this node returns equal rows once. If `has_loan_id`, that excludes a group
+    /// whose count can restore them, and a recursive query, whose scan need not show all its columns.
+    fn merges_rows(&self, has_loan_id: bool) -> bool {
+        let is_total = |output: &String| {
+            SUM_CALL.is_match(output) || (has_loan_id && output.contains("count("))
+        };
+        self.node_type == "Unique"
+            || matches!(&*self.operation, "Except" | "Intersect")
+            || (self.scans_distinct_rows && !has_loan_id)
+            || (!self.group_key.is_empty() && !self.output.iter().any(is_total))
+    }
+
+    /// Returns the `UNION` branches among this node's inputs that have at least `min_column_count`
+    /// columns where the first branch has constants. Above the `UNION`, a plan shows only the constants.
+    fn list_hidden_branches(&self, min_column_count: usize) -> Vec<&Self> {
+        let is_constant = |output: &str| list_expression_columns(output).next().is_none();
+        let mut branches = Vec::new();
+        for input in self.plans.iter().filter(|node| node.is_input()) {
+            let hidden_columns = (self.get_output().iter().zip(input.get_output()))
+                .filter(|(shown, own)| is_constant(shown) && !is_constant(own));
+            if input.parent_relationship == "Member" && hidden_columns.count() >= min_column_count {
+                branches.push(input);
+            }
+            branches.extend(input.list_hidden_branches(min_column_count));
+        }
+        branches
+    }
+
+    /// Returns whether this subtree can merge rows that have any of its output columns.
+    fn merges_output(&self, id_columns: &BTreeSet<&str>) -> bool {
+        let columns = list_columns(self.get_output());
+        // Beside other amounts, one hidden column is a key, as in `id IN (SELECT $1 UNION ...)`.
+        let min_column_count = if columns.is_empty() { 1 } else { 2 };
+        self.merges_equal_loans(&columns, id_columns, false)
+            || self.merges_hidden_branch(min_column_count)
+            || (self.list_hidden_branches(min_column_count).iter())
+                .any(|branch| branch.merges_output(id_columns))
+    }
+
+    fn merges_hidden_branch(&self, min_column_count: usize) -> bool {
+        (self.merges_rows(false) && !self.list_hidden_branches(min_column_count).is_empty())
+            || (self.plans.iter())
+                .any(|node| node.is_input() && node.merges_hidden_branch(min_column_count))
+    }
+
     /// Returns whether this subtree merges rows that have `amount_columns`. If `has_loan_id`, any
     /// further column but `id_columns` keeps loans apart.
     fn merges_equal_loans(
@@ -244,18 +306,13 @@ impl PlanNode {
         has_loan_id: bool,
     ) -> bool {
         let columns = &(&list_columns(&self.output) | &list_columns(&self.group_key)) - id_columns;
-        let is_merging = self.node_type == "Unique"
-            || matches!(&*self.operation, "Except" | "Intersect")
-            || (!self.group_key.is_empty()
-                && !(self.output.iter())
-                    .any(|output| SUM_CALL.is_match(output) || output.contains("count(")));
         let count_outputs = |node: &Self| {
             (node.get_output().iter())
                 .filter(|output| !id_columns.contains(output.as_str()))
                 .count()
         };
         // A single output can be a loan's ID, from which functions compute the amounts.
-        if is_merging
+        if self.merges_rows(has_loan_id)
             && (!has_loan_id || count_outputs(self) > 1)
             && !columns.is_disjoint(amount_columns)
             && (!has_loan_id || columns.is_subset(amount_columns))
@@ -453,8 +510,7 @@ fn list_columns(expressions: &[String]) -> BTreeSet<&str> {
 /// What lookups must know about an accepted query.
 pub struct QueryProperties {
     pub reads_foreign_table: bool,
-    /// Whether `$1` can be compared with the text of a number, which has no leading zeros.
-    pub compares_number_as_text: bool,
+    pub number_as_text: NumberAsText,
     /// Of the tables that have partitions or child tables.
     parent_oids: Vec<u32>,
 }
@@ -509,12 +565,26 @@ pub async fn inspect_query(
     probes: &Probes<'_>,
     config: &PostgresqlConfig,
 ) -> Result<QueryProperties> {
-    let plans = fetch_plans(transaction, query, probes, PlanKind::Executed).await?;
+    let mut plans = fetch_plans(transaction, query, probes, PlanKind::Executed).await?;
     let row = transaction.query_row(RELATIONS_QUERY).await;
     let row = row.context("cannot list the tables of the query")?;
     let relations: Vec<Relation> = serde_json::from_str(row.get(0).unwrap_or("[]"))?;
 
     let definitions = Definitions::fetch(transaction, &config.query, &plans).await?;
+
+    // A plan does not show whether a recursive `UNION` has `ALL`.
+    if (definitions
+        .list_sources()
+        .flat_map(|source| UNION.captures_iter(source)))
+    .any(|captures| captures.get(1).is_none())
+    {
+        for plan in &mut plans {
+            let unions =
+                (plan.list_nodes().into_iter()).filter(|node| node.node_type == "Recursive Union");
+            let subplan_names = Vec::from_iter(unions.map(|node| node.subplan_name.clone()));
+            plan.mark_distinct_scans(&subplan_names);
+        }
+    }
 
     let has_sum = (plans.iter().flat_map(PlanNode::list_nodes))
         .flat_map(|node| node.output.iter().chain([&node.filter]))
@@ -523,15 +593,13 @@ pub async fn inspect_query(
         config.allow_sum_within_loan || !has_sum,
         "the query has a SUM, which lets a credit balance offset debt and skips NULL amounts; return one row for each loan, and if a SUM only adds up the entries of one loan, set allow_sum_within_loan = true"
     );
-    let mut compares_number_as_text = false;
+    let mut number_as_text = NumberAsText::Absent;
     for (plan, borrower_id) in plans.iter().zip(probes.list_ids()) {
         let id_columns = plan.list_id_columns(borrower_id);
         let mut roots = plan.list_nodes();
         roots.retain(|node| node.is_with_query());
         roots.push(plan);
-        let has_merge = (roots.iter()).any(|root| {
-            root.merges_equal_loans(&list_columns(root.get_output()), &id_columns, false)
-        });
+        let has_merge = roots.iter().any(|root| root.merges_output(&id_columns));
         ensure!(
             !plan.merges_equal_loans(&list_columns(&plan.output), &id_columns, true),
             "the query counts two loans with equal amounts as one; remove its DISTINCT or GROUP BY and write UNION ALL, or add the loan's ID to their columns"
@@ -555,7 +623,7 @@ pub async fn inspect_query(
             relations,
             definitions,
         };
-        compares_number_as_text |= number_texts.check_plan(transaction, query).await?;
+        number_as_text = number_as_text.max(number_texts.check_plan(transaction, query).await?);
     }
     check_branches(transaction, query, probes, &plans, &relations, &definitions).await?;
     let planned = BTreeSet::from_iter(
@@ -585,7 +653,7 @@ pub async fn inspect_query(
     }
     Ok(QueryProperties {
         reads_foreign_table: relations.iter().any(|relation| relation.is_foreign),
-        compares_number_as_text,
+        number_as_text,
         parent_oids: Vec::from_iter(relations.iter().filter_map(|relation| relation.parent_oid)),
     })
 }

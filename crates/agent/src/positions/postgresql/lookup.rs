@@ -3,7 +3,10 @@
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use bulwark_protocol::sealing::VALUE_COUNT;
+use bulwark_protocol::{
+    borrower_id::{BorrowerId, Spelling},
+    sealing::VALUE_COUNT,
+};
 use parking_lot::Mutex;
 use tokio::time::{Instant, timeout};
 use tokio_postgres::Row;
@@ -14,11 +17,15 @@ use super::{
     error::QueryError,
     health::HealthyHost,
     hosts::Hosts,
+    inspection::NumberAsText,
     probe::{PROBE_TIMEOUT, Probes},
     query::{parse_rows, sum_loans},
     transaction::Transaction,
 };
-use crate::positions::Position;
+use crate::positions::{AMBIGUOUS_ID_CAUSE, Position};
+
+/// The rows that the query returns for each spelling.
+type RowSets = Vec<(Spelling, Vec<Row>)>;
 
 pub enum LookupError {
     /// Only this borrower's position cannot be read.
@@ -69,7 +76,7 @@ pub struct Lookup<'a> {
     hosts: &'a Hosts,
     healthy_hosts: &'a [HealthyHost],
     probes: &'a Probes<'a>,
-    spellings: &'a [Zeroizing<String>],
+    spellings: &'a [Spelling],
     observations: Mutex<Observations>,
 }
 
@@ -78,7 +85,7 @@ impl<'a> Lookup<'a> {
         hosts: &'a Hosts,
         healthy_hosts: &'a [HealthyHost],
         probes: &'a Probes<'a>,
-        spellings: &'a [Zeroizing<String>],
+        spellings: &'a [Spelling],
     ) -> Self {
         Self {
             hosts,
@@ -108,16 +115,19 @@ impl<'a> Lookup<'a> {
         }
     }
 
-    /// Returns the one debt that any of the spellings has.
-    fn sum_rows(&self, row_sets: &[Vec<Row>]) -> Result<Position> {
-        let mut debts = Vec::new();
-        for rows in row_sets {
+    /// Returns the one debt that any of the spellings has. One that is not ambiguous must have it.
+    fn sum_rows(&self, row_sets: &RowSets) -> Result<Position> {
+        let (mut debts, mut is_confirmed) = (Vec::new(), false);
+        for (spelling, rows) in row_sets {
             let loans = parse_rows(rows)?;
             self.probes.check_variable_rate_unit(&loans)?;
-            debts.extend(
-                Some(sum_loans(&loans)).filter(|debt| debt.get_amounts() != [0; VALUE_COUNT]),
-            );
+            let debt = sum_loans(&loans);
+            if debt.get_amounts() != [0; VALUE_COUNT] {
+                debts.push(debt);
+                is_confirmed |= !spelling.is_ambiguous;
+            }
         }
+        ensure!(debts.is_empty() || is_confirmed, AMBIGUOUS_ID_CAUSE);
         debts.dedup_by_key(|debt| debt.get_amounts());
         ensure!(
             debts.len() <= 1,
@@ -127,7 +137,7 @@ impl<'a> Lookup<'a> {
     }
 
     /// Each attempt starts at the next host.
-    async fn run_attempt(&self, attempt_index: usize) -> Result<Vec<Vec<Row>>> {
+    async fn run_attempt(&self, attempt_index: usize) -> Result<RowSets> {
         let mut hosts = Vec::from_iter(self.healthy_hosts);
         hosts.rotate_left(attempt_index % self.healthy_hosts.len());
         let candidates =
@@ -167,19 +177,37 @@ impl<'a> Lookup<'a> {
             .context("the second transaction on a foreign table timed out")?
     }
 
+    /// Adds the spellings without leading zeros, if `host` can compare `$1` with the text of a number.
+    fn list_spellings(&self, host: &HealthyHost) -> Vec<Spelling> {
+        let (number_as_text, mut spellings) =
+            (host.properties.number_as_text, self.spellings.to_vec());
+        if number_as_text == NumberAsText::Absent {
+            return spellings;
+        }
+        let ambiguous_spellings = self
+            .spellings
+            .iter()
+            .filter(|spelling| spelling.is_ambiguous);
+        for spelling in self.spellings[..1].iter().chain(ambiguous_spellings) {
+            if let Some(text) = remove_leading_zeros(&spelling.text)
+                && spellings.iter().all(|other| other.text != text)
+            {
+                // In a text column, an ID that is valid without the zeros is another borrower.
+                let is_ambiguous = spelling.is_ambiguous
+                    || (number_as_text == NumberAsText::Possible
+                        && BorrowerId::parse(&text, Some(self.probes.id_format)).is_ok());
+                spellings.push(Spelling { text, is_ambiguous });
+            }
+        }
+        spellings
+    }
+
     /// Runs the statement twice, in one round trip. A table looks empty to a snapshot that precedes its
     /// reload by `TRUNCATE`, so the first run only takes the locks that keep the second from seeing that.
     /// A `VOLATILE` function takes a snapshot for each call, and is probed just before and after.
     /// `ATTACH PARTITION` waits for no reader's lock, so the snapshot can be newer than the plan.
-    async fn fetch_rows(
-        &self,
-        host: &HealthyHost,
-        transaction: &Transaction,
-    ) -> Result<Vec<Vec<Row>>> {
-        let (query, mut spellings) = (&host.query, self.spellings.to_vec());
-        if host.properties.compares_number_as_text {
-            spellings.extend(remove_leading_zeros(&self.spellings[0]));
-        }
+    async fn fetch_rows(&self, host: &HealthyHost, transaction: &Transaction) -> Result<RowSets> {
+        let (query, spellings) = (&host.query, self.list_spellings(host));
         let fetch_version = || host.properties.fetch_partition_version(transaction);
         let run_statement = || (self.probes).fetch_verified_rows(query, transaction, &spellings);
         let take_locks = async {
@@ -197,6 +225,6 @@ impl<'a> Lookup<'a> {
             planned_version? == final_version?,
             "a partition was attached during the lookup"
         );
-        Ok(rows)
+        Ok(spellings.into_iter().zip(rows).collect())
     }
 }

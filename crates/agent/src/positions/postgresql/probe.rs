@@ -4,12 +4,11 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use bulwark_protocol::{
-    borrower_id::{BorrowerId, BorrowerIdFormat},
+    borrower_id::{BorrowerId, BorrowerIdFormat, Spelling},
     sealing::VALUE_COUNT,
 };
 use tokio::time::timeout;
 use tokio_postgres::Row;
-use zeroize::Zeroizing;
 
 use super::{
     query::{ValidatedQuery, parse_rows, sum_loans},
@@ -57,7 +56,7 @@ impl Probe {
 
 pub struct Probes<'a> {
     probes: Vec<Probe>,
-    id_format: &'a BorrowerIdFormat,
+    pub id_format: &'a BorrowerIdFormat,
 }
 
 impl<'a> Probes<'a> {
@@ -94,10 +93,10 @@ impl<'a> Probes<'a> {
         &self,
         query: &ValidatedQuery,
         transaction: &Transaction,
-        spellings: &[Zeroizing<String>],
+        spellings: &[Spelling],
     ) -> Result<Vec<Vec<Row>>> {
         let spelling_count = query.count_distinct_ids(spellings).max(1);
-        let ids = (0..spelling_count).map(|index| spellings.get(index).map(|id| id.as_str()));
+        let ids = (0..spelling_count).map(|index| spellings.get(index).map(|id| id.text.as_str()));
         let ids = Vec::from_iter(ids.chain(self.list_ids().into_iter().map(Some)));
         // Planning takes longer than an indexed lookup, so the further spellings share one plan.
         let mut id_groups = vec![&ids[..1], &ids[1..spelling_count]];
@@ -111,7 +110,7 @@ impl<'a> Probes<'a> {
     }
 
     /// Returns the spellings of the borrower of [`Self::check_debts`].
-    pub fn list_control_spellings(&self) -> Vec<Zeroizing<String>> {
+    pub fn list_control_spellings(&self) -> Vec<Spelling> {
         self.probes[0].borrower_id.list_spellings(self.id_format)
     }
 

@@ -1,9 +1,8 @@
 //! Validates the bank's query, runs it, and converts its rows.
 
 use anyhow::{Context, Result, bail};
-use bulwark_protocol::sealing::VALUE_COUNT;
+use bulwark_protocol::{borrower_id::Spelling, sealing::VALUE_COUNT};
 use tokio_postgres::Row;
-use zeroize::Zeroizing;
 
 use super::{error::QueryError, parameters::QueryTemplate, transaction::Transaction};
 use crate::config::AmountUnit;
@@ -76,7 +75,7 @@ impl ValidatedQuery {
     }
 
     /// Returns how many of one ID's `spellings` can find different rows. As numbers, all are equal.
-    pub fn count_distinct_ids(&self, spellings: &[Zeroizing<String>]) -> usize {
+    pub fn count_distinct_ids(&self, spellings: &[Spelling]) -> usize {
         match self.template.has_only_numeric_parameters() {
             true => 1,
             false => spellings.len(),

@@ -15,7 +15,7 @@ use super::{
         query::{PlanKind, ValidatedQuery, parse_rows},
         transaction::Transaction,
     },
-    PlanNode, Relation, SUM_CALL,
+    PlanNode, Relation, SUM_CALL, UNION,
     definitions::Definitions,
     fetch_plan, fetch_plans, list_columns,
     number_text::NumberTexts,
@@ -30,9 +30,6 @@ const NESTED_LOOP_SETTINGS: &str = "
 
 /// Only a bitmap scan shows whether any of its runs has found a row.
 const BITMAP_SCAN_SETTINGS: &str = "SET LOCAL enable_indexscan = off; SET LOCAL enable_indexonlyscan = off; SET LOCAL enable_bitmapscan = on";
-
-static UNION: LazyLock<Regex> =
-    LazyLock::new(|| Regex::new(r"(?i)\bunion\b").expect("the pattern is valid"));
 
 /// In the text of a query, the equivalent of `NOT IN` with a subquery.
 static UNEQUAL_TO_ALL: LazyLock<Regex> = LazyLock::new(|| {
@@ -107,7 +104,7 @@ impl<'a> Branches<'a> {
             }
             if child.parent_relationship == "Member" && (flow.is_required || node.row_count > 0.0) {
                 let others = (children.iter())
-                    .filter(|(_, other_sources)| other_sources != sources)
+                    .filter(|(other, other_sources)| other.is_input() && other_sources != sources)
                     .map(|(other, _)| other);
                 // A join can discard all rows of this branch, if the others have enough for the result.
                 let other_row_count: f64 = others.clone().map(|other| other.row_count).sum();

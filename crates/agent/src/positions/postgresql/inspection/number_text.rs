@@ -37,6 +37,15 @@ static PADDING_FORMAT: LazyLock<Regex> = LazyLock::new(|| {
     Regex::new(r"(?i)\bto_char\([^']*, '(?:FM)?0[^'1-8]*'::text\)").expect("the pattern is valid")
 });
 
+/// Whether a query compares `$1` with the text of a number, which has no leading zeros.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum NumberAsText {
+    Absent,
+    Certain,
+    /// The plan does not show whether some compared column is numeric. This overrides `Certain`.
+    Possible,
+}
+
 /// The plan for one probe.
 pub(super) struct NumberTexts<'a> {
     pub(super) plan: &'a PlanNode,
@@ -52,7 +61,7 @@ impl<'a> NumberTexts<'a> {
         &self,
         transaction: &Transaction,
         query: &ValidatedQuery,
-    ) -> Result<bool> {
+    ) -> Result<NumberAsText> {
         self.check_joins()?;
         let comparisons = self.list_id_comparisons();
         ensure!(
@@ -64,12 +73,46 @@ impl<'a> NumberTexts<'a> {
             "the query searches the text of a number for the ID, but that text has no leading zeros; {REMEDY}"
         );
         let mut equalities = comparisons;
-        equalities.retain(|comparison| EQUALITY.is_match(comparison));
-        let mut has_lost_zeros = false;
+        equalities.retain(|comparison| {
+            EQUALITY.is_match(comparison) && !self.compares_stored_text(comparison)
+        });
+        let mut result = NumberAsText::Absent;
         for equality in equalities {
-            has_lost_zeros |= !self.removes_zeros(transaction, query, equality).await?;
+            if !self.removes_zeros(transaction, query, equality).await? {
+                let is_certain =
+                    list_expression_columns(equality).any(|column| self.is_certain_number(column));
+                result = result.max(match is_certain {
+                    true => NumberAsText::Certain,
+                    false => NumberAsText::Possible,
+                });
+            }
         }
-        Ok(has_lost_zeros)
+        Ok(result)
+    }
+
+    /// Returns whether `comparison` equates a text constant with a column that a subquery copies from a
+    /// table. Without a cast, that column is text whatever its name.
+    fn compares_stored_text(&self, comparison: &str) -> bool {
+        let is_column = |text: &str| list_expression_columns(text).next() == Some(text);
+        let is_constant = |text: &str| {
+            TEXT_CONSTANT
+                .find(text)
+                .is_some_and(|found| found.as_str() == text)
+        };
+        let column = match comparison.split_once(" = ") {
+            Some((left, right)) if is_column(left) && is_constant(right) => left,
+            Some((left, right)) if is_constant(left) && is_column(right) => right,
+            _ => return false,
+        };
+        let only_copies_columns = |node: &&PlanNode| {
+            let relation = node.find_relation(self.relations);
+            (node.alias.is_empty() || relation.is_some_and(|relation| !relation.is_opaque))
+                && node.remote_sql.is_empty()
+                && node.output.iter().all(|output| is_column(output))
+        };
+        matches!(self.plan.list_column_scans(column)[..], [scan]
+            if (self.plan.find_producer(scan))
+                .is_some_and(|producer| producer.list_nodes().iter().all(only_copies_columns)))
     }
 
     /// Returns whether the query itself removes the leading zeros of the ID in `equality`. Fails if it
@@ -219,6 +262,15 @@ impl<'a> NumberTexts<'a> {
         let name = get_column_name(column);
         let relations = self.plan.list_column_relations(column, self.relations);
         (relations.iter()).any(|relation| relation.number_columns.contains(name))
+    }
+
+    /// Returns whether the plan reads `column` directly from a table in which it is numeric.
+    fn is_certain_number(&self, column: &str) -> bool {
+        let scans = self.plan.list_column_scans(column);
+        let is_numeric =
+            |relation: &Relation| relation.number_columns.contains(get_column_name(column));
+        !scans.is_empty()
+            && (scans.iter()).all(|scan| scan.find_relation(self.relations).is_some_and(is_numeric))
     }
 
     fn casts_number(&self, expression: &str) -> bool {
