@@ -102,7 +102,7 @@ pub struct Query {
     pub inherited_keys: Vec<BucketKey>,
     /// The keys of other spellings, under which a store of version 1 may have counted queries.
     pub spelled_keys: Vec<BucketKey>,
-    /// The keys under which release b509b2b may have counted queries, if it had another ID format.
+    /// The keys under which release b509b2b may have counted queries, with leading zeros or another ID format.
     pub former_keys: Vec<BucketKey>,
     /// Derived from the search key without what an ID format can add to it or remove from it.
     pub reduced_key: BucketKey,

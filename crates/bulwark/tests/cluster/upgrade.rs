@@ -1,5 +1,6 @@
 //! A rolling upgrade from the previous release to this build, which `scripts/test-upgrade` runs.
 
+mod budget;
 mod replicas;
 
 use std::{
