@@ -12,9 +12,9 @@ for 10 s before it had the file. Version 2 came into force, and that bank's chec
 That left a policy's first rollout after a recovery. Each agent now reports its policies once to every leader. If, since the recovery, most banks have reported the
 version in force and no later one, no rollout was lost, and the leader logs that version again. The rule then no longer applies.
 
-**Limit.** It still applies if half of the banks have the later file at their first report after the recovery, or within 55 s of the previous rollout. In the first case the
-leader has the same state, files and reports as after a lost rollout, so no rule can tell the two apart.
+That still left a rollout that spans a recovery, where the leader had the same state, files and reports as after a lost one. The rule now needs
+[an agent that has seen the version in force](bug-restore-lowers-policy-version.md), and the conditions above only limit a dishonest one.
 
-**Test.** `rollout_that_no_recovery_has_lost_awaits_a_bank_that_is_down` and `first_rollout_after_a_restore_awaits_a_bank_that_is_down_throughout` in `crates/ledger/tests/shard/policies.rs`.
+**Tests.** `rollout_that_spans_a_restore_awaits_a_bank_that_is_down_throughout`, `rollout_that_no_recovery_has_lost_awaits_a_bank_that_is_down` and `first_rollout_after_a_restore_awaits_a_bank_that_is_down_throughout` in `crates/ledger/tests/shard/policies.rs`.
 
 **Cost.** One request from each agent after an election. After a recovery that only b509b2b ran, which has no recorded time, a lost version waits for every bank.

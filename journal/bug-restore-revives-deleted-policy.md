@@ -17,4 +17,5 @@ So if every process has kept the former file, it decides until all banks have re
 
 **Test.** `restore_from_before_a_rollout_serves_checks_while_a_bank_is_down` in `crates/bulwark/tests/cluster/policies.rs`.
 
-**Cost.** A [rollout that spans a recovery](bug-old-recovery-skips-policy-approval.md) can omit the wait for a bank that is down.
+**Cost.** A [rollout that spanned a recovery](bug-old-recovery-skips-policy-approval.md) could omit the wait for a bank that was down. So
+[the agents' record of the version in force](bug-restore-lowers-policy-version.md) has replaced the evidence of a deleted file.

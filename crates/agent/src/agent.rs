@@ -30,6 +30,7 @@ use crate::{
     readers::Readers,
     shard::{Shard, ShardView},
     shards::Shards,
+    version_file::VersionFile,
 };
 
 /// Concurrent exports and statements.
@@ -40,6 +41,7 @@ pub struct Agent {
     pub bank: BankId,
     pub network: Network,
     pub shards: Shards,
+    pub policy_versions: VersionFile,
     pub contributor: Contributor,
     pub reachability: Reachability,
     pub pending_submissions: PendingSubmissions,
@@ -69,6 +71,7 @@ impl Agent {
             secret: context.root_secret.clone(),
             network: context.network.clone(),
             shards: Shards::new(&topology, &context.network),
+            policy_versions: VersionFile::open(&context.config.data_directory),
             contributor,
             reachability: Reachability::default(),
             pending_submissions: PendingSubmissions::default(),

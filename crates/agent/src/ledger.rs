@@ -273,6 +273,21 @@ impl Ledger {
             .map(drop)
     }
 
+    /// Sends `report`, unless the leader has wire version 4.
+    async fn send_optional_report(&self, report: BankRequest) -> Result<(), LedgerError> {
+        if self.0.get_leader_wire_version() >= SETTINGS_WIRE_VERSION {
+            self.send_request(report, DIRECTORY_TIMEOUT).await?;
+        }
+        Ok(())
+    }
+
+    pub async fn report_versions_in_force(
+        &self,
+        versions: BTreeMap<String, u32>,
+    ) -> Result<(), LedgerError> {
+        (self.send_optional_report(BankRequest::ReportVersionsInForce(versions))).await
+    }
+
     /// Reports `stamp`, and returns the bank's newest. A shard before version 5 knows of no other.
     pub async fn exchange_book_stamps(
         &self,

@@ -1,7 +1,7 @@
 //! A bank's agent: the HTTP API, position sources, contributions and webhooks.
 //!
 //! It is the only process that handles the bank's plaintext. It keeps no job state, so it can
-//! restart at any time; its data directory holds only the query budget and the audit log.
+//! restart at any time; its data directory holds the query budget, the audit log and a few small records.
 
 mod agent;
 mod agent_metrics;
@@ -36,6 +36,7 @@ mod submission;
 mod submit_error;
 mod tls;
 mod validation;
+mod version_file;
 
 use bulwark_node::agent_config as config;
 pub use credentials::is_valid_token;

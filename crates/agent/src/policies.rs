@@ -30,11 +30,22 @@ impl Agent {
         views.await.iter().any(Option::is_some)
     }
 
-    /// Returns the highest version of the policy `name` that any used shard has put in force.
+    /// Returns the highest version of the policy `name` that any used shard has put in force, even if a
+    /// recovery has lost that entry.
     pub fn get_version_in_force(&self, name: &str) -> Option<u32> {
         (self.shards.list_used())
             .filter_map(|shard| shard.get_policy_version(name))
+            .chain(self.policy_versions.get_version(name))
             .max()
+    }
+
+    /// Records the versions in the newest directories of the used shards.
+    pub fn record_versions_in_force(&self) {
+        for view in self.shards.list_used().filter_map(Shard::get_newest_view) {
+            for (name, status) in &view.policies {
+                self.policy_versions.record_version(name, status.version);
+            }
+        }
     }
 
     /// Returns the version of the policy `name` that new checks use, and never an older one. Until a
@@ -62,6 +73,21 @@ pub fn update_policy_fault(agent: &Agent, readiness: &Readiness) {
     readiness.set_fault("policies", cause);
 }
 
+/// Reports each version that has been in force and exceeds that of `shard`. Returns whether there is one.
+async fn report_higher_versions(agent: &Agent, shard: &Shard) -> bool {
+    let mut versions = agent.policy_versions.list_versions();
+    versions.retain(|name, version| {
+        (shard.get_policy_version(name)).is_some_and(|shard_version| shard_version < *version)
+    });
+    if versions.is_empty() {
+        return false;
+    }
+    if let Err(error) = shard.ledger.report_versions_in_force(versions).await {
+        tracing::debug!(%error, "cannot report the policy versions in force");
+    }
+    true
+}
+
 /// Reports the approved policies to each shard in which a version may await approval. Each leader also
 /// gets one report, which shows whether a recovery has lost a rollout.
 pub async fn report_policies_forever(agent: Arc<Agent>) {
@@ -76,7 +102,9 @@ pub async fn report_policies_forever(agent: Arc<Agent>) {
                 (shard.get_policy_version(&policy.name))
                     .is_some_and(|version| version < policy.version)
             };
-            let is_rollout = shard.is_awaiting_approval() || policies.iter().any(is_pending);
+            let is_rollout = report_higher_versions(&agent, shard).await
+                || shard.is_awaiting_approval()
+                || policies.iter().any(is_pending);
             let is_new_term = reported_terms.lock().get(&shard.id) != Some(&term);
             if is_rollout || is_new_term {
                 match shard.ledger.report_policies(&policies).await {

@@ -7,13 +7,13 @@
 
 use std::time::Duration;
 
-use bulwark_protocol::{heartbeat::HEARTBEAT_INTERVAL_MS, outage::MIN_DOWN_DELAY};
+use bulwark_protocol::{
+    MAX_COLLUDING_COUNT, heartbeat::HEARTBEAT_INTERVAL_MS, outage::MIN_DOWN_DELAY,
+};
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
 const MAX_SILENCE: Duration = Duration::from_millis(HEARTBEAT_INTERVAL_MS);
-/// The most banks that may collude.
-pub const MAX_COLLUDING_COUNT: usize = 2;
 /// The banks that get a repeated request.
 const RETRY_BANK_COUNT: usize = MAX_COLLUDING_COUNT + 1;
 

@@ -4,6 +4,7 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use bulwark_node::Readiness;
 use bulwark_protocol::{
+    MAX_COLLUDING_COUNT,
     heartbeat::HEARTBEAT_INTERVAL_MS,
     ids::{BankId, NodeId},
     outage::MIN_DOWN_DELAY,
@@ -14,7 +15,6 @@ use tokio::time::{Instant, sleep};
 use crate::{
     agent::Agent,
     candidates::is_operated_by,
-    reachability::MAX_COLLUDING_COUNT,
     shard::{Shard, ShardView},
 };
 

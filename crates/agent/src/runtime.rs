@@ -96,6 +96,7 @@ pub async fn run(mut context: NodeContext) -> anyhow::Result<()> {
         agent.clone(),
         context.readiness.clone(),
     ));
+    background_tasks.spawn(agent.policy_versions.save_changes());
     background_tasks.spawn(report_policies_forever(agent.clone()));
     background_tasks.spawn(report_disconnected_banks_forever(
         agent.clone(),
@@ -105,6 +106,7 @@ pub async fn run(mut context: NodeContext) -> anyhow::Result<()> {
     let update_readiness = {
         let (agent, is_connected) = (agent.clone(), is_connected.clone());
         move || {
+            agent.record_versions_in_force();
             update_policy_fault(&agent, &context.readiness);
             update_topology_fault(&agent, &context.readiness);
             let is_ready = |id| agent.shards.get(id).is_ok_and(Shard::is_ready);

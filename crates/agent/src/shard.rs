@@ -53,7 +53,7 @@ pub struct ShardView {
     pub leader_term: u64,
     /// `None` if the leader has wire version 4.
     pub configuration: Option<Arc<ShardConfiguration>>,
-    policies: BTreeMap<String, PolicyStatus>,
+    pub policies: BTreeMap<String, PolicyStatus>,
     /// When the request for the directory was sent.
     requested_at: Instant,
     /// The wall clock at `requested_at`.

@@ -198,6 +198,9 @@ pub enum BankRequest {
     HeartbeatWithFault(Heartbeat),
     /// Answered with `DirectoryWithReports`. From [`MONITORING_WIRE_VERSION`].
     GetDirectoryWithReports,
+    /// Reports, by policy name, versions that the caller has seen in force and that exceed this shard's.
+    /// Answered with `Done`. From wire version 5.
+    ReportVersionsInForce(BTreeMap<String, u32>),
 }
 
 /// Selects terminal jobs of the caller's bank, as [`BankRequest::ListJobs`] does.

@@ -270,10 +270,8 @@ async fn leader_without_any_file_of_a_policy_hands_over() {
     wait_for_missing_banks(&desk, &[]).await;
 }
 
-#[tokio::test]
-async fn restore_from_before_a_rollout_serves_checks_while_a_bank_is_down() {
-    let workspace = Workspace::acquire().await;
-    let cluster = &workspace.start_cluster(build_small_options()).await;
+/// Backs up the shard, puts version 3 in force, and restores the backup while bank-02 is down.
+async fn restore_from_before_a_rollout(cluster: &LocalCluster, deletes_former_file: bool) {
     let (desk, directory) = (connect_desk(cluster), cluster.get_directory());
     let replicas = [0, 1, 2, 3, 4].map(|index| parse_node(&format!("ledger:0:{index}")));
     // With two replicas down, the third has every committed entry.
@@ -296,7 +294,13 @@ async fn restore_from_before_a_rollout_serves_checks_while_a_bank_is_down() {
     })
     .await;
     cluster.wait_until_ready(TIMEOUT).await.unwrap();
-    for node in nodes {
+    let agent = cluster.get_process(parse_node("bank:bank-00")).unwrap();
+    wait_until("the agent has saved version 3", async || {
+        let text = fs::read_to_string(agent.data_directory.join("policy-versions.json"));
+        text.is_ok_and(|text| text.contains(r#""default":3"#))
+    })
+    .await;
+    for node in nodes.into_iter().filter(|_| deletes_former_file) {
         let path = cluster.get_process_directory(node).path;
         fs::remove_file(path.join("policies/default.json")).unwrap();
     }
@@ -314,6 +318,33 @@ async fn restore_from_before_a_rollout_serves_checks_while_a_bank_is_down() {
             cluster.spawn_process(node).unwrap();
         }
     }
+}
+
+#[tokio::test]
+async fn restore_from_before_a_rollout_decides_no_check_by_the_former_version() {
+    let workspace = Workspace::acquire().await;
+    let cluster = &workspace.start_cluster(build_small_options()).await;
+    restore_from_before_a_rollout(cluster, false).await;
+    let agent = parse_node("bank:bank-00");
+    (cluster.wait_until_process_ready(agent, TIMEOUT).await).unwrap();
+    let (desk, mut request) = (connect_desk(cluster), build_request("b-2"));
+    request["contributors"] = json!(["bank-01"]);
+    let document = desk.run_check("second", &request).await;
+    assert_eq!(document.policy.unwrap().version, NEW_VERSION);
+    wait_until("the shard has version 3 in force", async || {
+        let status: Value = desk.fetch_json("/v1/cluster").await;
+        status["shards"]["0"]["policies"]["default"]["version"] == NEW_VERSION
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn restore_from_before_a_rollout_serves_checks_while_a_bank_is_down() {
+    let workspace = Workspace::acquire().await;
+    let cluster = &workspace.start_cluster(build_small_options()).await;
+    let desk = connect_desk(cluster);
+    let replicas = [0, 1, 2, 3, 4].map(|index| parse_node(&format!("ledger:0:{index}")));
+    restore_from_before_a_rollout(cluster, true).await;
     let mut request = build_request("b-2");
     request["contributors"] = json!(["bank-01"]);
     let mut answer = (0, String::new());

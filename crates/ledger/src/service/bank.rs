@@ -92,6 +92,10 @@ impl Ledger {
                 self.handle_policy_report(agent, policies.collect()).await?;
                 BankResponse::Done
             }
+            BankRequest::ReportVersionsInForce(versions) => {
+                self.handle_version_report(agent, versions).await?;
+                BankResponse::Done
+            }
             BankRequest::GetConfiguration {
                 revision,
                 known_digest,

@@ -1,9 +1,9 @@
 //! Decides which version of each policy is in force. `docs/policies.md` has the rules.
 
-use std::{collections::BTreeMap, convert::Infallible, time::Duration};
+use std::{cmp::Reverse, collections::BTreeMap, convert::Infallible, time::Duration};
 
 use bulwark_protocol::{
-    TIMEOUT_RANGE_MS,
+    MAX_COLLUDING_COUNT, TIMEOUT_RANGE_MS,
     ids::{AgentId, BankId, Digest},
     job::JobHeader,
     ledger_api::{LedgerRequest, LedgerResponse, MAX_BATCH_COUNT, PolicyStatus},
@@ -33,9 +33,13 @@ fn compute_earliest_start(now: Timestamp) -> Timestamp {
     now.subtract_ms(compute_collection_time_ms((*TIMEOUT_RANGE_MS.end()).into()))
 }
 
-/// The newest report of each agent. Only the leader has them, in memory.
+/// The newest reports of each agent. Only the leader has them, in memory.
 #[derive(Default)]
-pub(super) struct Approvals(BTreeMap<AgentId, Report>);
+pub(super) struct Approvals {
+    reports: BTreeMap<AgentId, Report>,
+    /// The versions that each agent has seen in force, by policy name.
+    seen_versions: BTreeMap<AgentId, BTreeMap<String, u32>>,
+}
 
 struct Report {
     received_at: Timestamp,
@@ -47,7 +51,7 @@ struct Report {
 
 impl Approvals {
     fn get_report(&self, agent: AgentId, now: Timestamp) -> Option<&Report> {
-        (self.0.get(&agent))
+        (self.reports.get(&agent))
             .filter(|report| now.get_ms_since(report.received_at) <= REPORT_LIFETIME_MS)
     }
 
@@ -64,7 +68,7 @@ impl Approvals {
         let approved_at = (digests.into_iter())
             .map(|digest| (digest, get_time(digest).unwrap_or(now)))
             .collect();
-        self.0.insert(
+        self.reports.insert(
             agent,
             Report {
                 received_at: now,
@@ -135,14 +139,50 @@ impl Ledger {
         let (banks, approvals) = (self.get_settings().banks, self.approvals.lock());
         let confirming_banks = banks.iter().filter(|&&bank| {
             (view.topology.list_bank_agents(bank))
-                .any(|agent| approvals.0.get(&agent).is_some_and(is_confirmation))
+                .any(|agent| approvals.reports.get(&agent).is_some_and(is_confirmation))
         });
         2 * confirming_banks.count() > banks.len()
     }
 
-    /// Returns the version that a restore or a forced recovery has taken out of force, if the files show
-    /// one: the leader or an agent has deleted the version of `name` that is `in_force`, and the running banks are a
-    /// majority and all approve a later one. The lost entries had the approvals of the banks that are down.
+    /// Returns the versions of `name` above `version` that banks have seen in force: each bank's
+    /// highest, in descending order.
+    fn list_seen_versions(&self, view: &ClusterView, name: &str, version: u32) -> Vec<u32> {
+        let approvals = self.approvals.lock();
+        let mut versions = Vec::from_iter(view.topology.banks.keys().filter_map(|&bank| {
+            (view.topology.list_bank_agents(bank))
+                .filter_map(|agent| approvals.seen_versions.get(&agent)?.get(name).copied())
+                .filter(|&seen_version| seen_version > version)
+                .max()
+        }));
+        versions.sort_unstable_by_key(|&version| Reverse(version));
+        versions
+    }
+
+    /// Returns whether the running banks are a majority and all approve `policy`, and no other bank's
+    /// last report lacks it.
+    fn is_approved_by_running_banks(
+        &self,
+        view: &ClusterView,
+        policy: &Policy,
+        now: Timestamp,
+    ) -> bool {
+        let awaited_banks = self.list_awaited_banks(view, policy, now);
+        let is_minority = 2 * awaited_banks.len() < self.get_settings().banks.len();
+        let approvals = self.approvals.lock();
+        is_minority
+            && (awaited_banks.iter())
+                .flat_map(|&bank| view.topology.list_bank_agents(bank))
+                .all(|agent| {
+                    approvals.get_report(agent, now).is_none()
+                        && (approvals.reports.get(&agent))
+                            .is_none_or(|report| report.approved_at.contains_key(&policy.digest))
+                        && self.lock_probes().is_down(agent, Instant::now())
+                })
+    }
+
+    /// Returns the highest version of `name` that a restore or a forced recovery has taken out of force.
+    /// Fewer witnesses than a majority, and than three banks, may be dishonest. Their version also needs
+    /// the approval of the running banks, and `in_force` must precede the recovery.
     fn find_lost_version(
         &self,
         view: &ClusterView,
@@ -150,34 +190,56 @@ impl Ledger {
         in_force: &PolicyInForce,
         now: Timestamp,
     ) -> Option<u32> {
-        let version = in_force.version;
-        let list_versions = || view.policies.iter().filter(|policy| policy.name == name);
-        let current = list_versions().find(|policy| policy.version == version);
-        let banks = self.get_settings().banks;
-        let is_lost = |policy: &Policy| {
-            let awaited_banks = self.list_awaited_banks(view, policy, now);
-            let approvals = self.approvals.lock();
-            let are_down = (awaited_banks.iter())
-                .flat_map(|&bank| view.topology.list_bank_agents(bank))
-                .all(|agent| {
-                    // An expired report without `policy` shows that the agent had not approved it.
-                    approvals.get_report(agent, now).is_none()
-                        && (approvals.0.get(&agent))
-                            .is_none_or(|report| report.approved_at.contains_key(&policy.digest))
-                        && self.lock_probes().is_down(agent, Instant::now())
-                });
-            let is_deleted = current.is_none_or(|current| {
-                approvals.0.values().any(|report| {
-                    report.approved_at.contains_key(&policy.digest)
-                        && !report.approved_at.contains_key(&current.digest)
-                })
-            });
-            is_deleted && are_down && 2 * awaited_banks.len() < banks.len()
-        };
-        list_versions()
-            .filter(|policy| policy.version > version && is_lost(policy))
+        let seen_versions = self.list_seen_versions(view, name, in_force.version);
+        let max_dishonest_count = MAX_COLLUDING_COUNT.min(view.topology.banks.len() / 2);
+        let precedes_recovery = self.find_later_recovery(in_force).is_some();
+        (view.policies.iter())
+            .filter(|policy| policy.name == name && seen_versions.contains(&policy.version))
+            .filter(|policy| {
+                precedes_recovery && self.is_approved_by_running_banks(view, policy, now)
+            })
             .map(|policy| policy.version)
-            .min()
+            .chain(seen_versions.get(max_dishonest_count).copied())
+            .max()
+    }
+
+    /// Puts each lost version in force again. The version that it replaces has had its grace period.
+    async fn restore_lost_versions(
+        &self,
+        view: &ClusterView,
+        now: Timestamp,
+    ) -> Result<(), RequestError> {
+        let in_force = self.shared.core.lock().state.get_policies().clone();
+        for (name, current) in in_force {
+            if let Some(version) = self.find_lost_version(view, &name, &current, now) {
+                tracing::info!(
+                    name,
+                    version,
+                    "putting a lost policy version in force again"
+                );
+                let command = Command::SetPolicy {
+                    name,
+                    previous_version: Some(current.version),
+                    policy: PolicyInForce {
+                        version,
+                        grace_version: version,
+                        grace_end: now.add_ms(GRACE_PERIOD_MS),
+                    },
+                };
+                self.propose_command(command).await?;
+            }
+        }
+        Ok(())
+    }
+
+    pub(super) async fn handle_version_report(
+        &self,
+        agent: AgentId,
+        versions: BTreeMap<String, u32>,
+    ) -> Result<(), RequestError> {
+        check_count("ReportVersionsInForce", versions.len(), MAX_BATCH_COUNT)?;
+        self.approvals.lock().seen_versions.insert(agent, versions);
+        self.update_policies().await
     }
 
     pub(super) fn find_policy_name(&self, digest: Digest) -> Option<String> {
@@ -202,6 +264,10 @@ impl Ledger {
     /// recovery it starts at the lowest, since the lost entries may have awaited approval of any other.
     pub(super) async fn update_policies(&self) -> Result<(), RequestError> {
         let (view, now) = ((self.get_view)(), self.get_leader_time()?);
+        let is_recovered = self.replica.get_recovery_mark().is_some();
+        if is_recovered {
+            self.restore_lost_versions(&view, now).await?;
+        }
         let in_force = self.shared.core.lock().state.get_policies().clone();
         let is_initial_shard = view.topology.shard_table.contains(&self.shard);
         let mut new_versions = BTreeMap::<&str, u32>::new();
@@ -210,16 +276,12 @@ impl Ledger {
                 continue;
             };
             // A confirmed version is logged again, once that prolongs no grace period.
-            let is_confirmed = current.get_min_version(compute_earliest_start(now))
-                == current.version
-                && self.is_version_confirmed(&view, name, current.version, recovered_at);
-            let version = match is_confirmed {
-                true => Some(current.version),
-                false => self.find_lost_version(&view, name, current, now),
-            };
-            new_versions.extend(version.map(|version| (name.as_str(), version)));
+            if current.get_min_version(compute_earliest_start(now)) == current.version
+                && self.is_version_confirmed(&view, name, current.version, recovered_at)
+            {
+                new_versions.insert(name, current.version);
+            }
         }
-        let is_recovered = self.replica.get_recovery_mark().is_some();
         for policy in view.policies.iter() {
             let current = in_force.get(&policy.name);
             if current.map_or(is_initial_shard, |current| {

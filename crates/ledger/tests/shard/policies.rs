@@ -188,6 +188,13 @@ pub async fn restart_shard(client: &Client, is_restore: bool) {
     join_all(REPLICA_INDEXES.map(|index| client.shard.start_replica(index))).await;
 }
 
+/// Has `bank` report that it has seen `version` in force, and returns the version in force afterwards.
+async fn report_seen_version(client: &Client, bank: u16, version: u32) -> u32 {
+    let report = BankRequest::ReportVersionsInForce([(DEFAULT_POLICY_NAME.into(), version)].into());
+    client.call_as_bank(BankId(bank), report).await;
+    client.get_directory().await.policies[DEFAULT_POLICY_NAME].version
+}
+
 /// Has all banks but bank 1 report only `version`, and returns the version in force afterwards.
 async fn roll_out_version(client: &Client, version: u32, duration_seconds: u64) -> u32 {
     let deadline = Instant::now() + Duration::from_secs(duration_seconds);
@@ -201,7 +208,8 @@ async fn roll_out_version(client: &Client, version: u32, duration_seconds: u64) 
     client.get_directory().await.policies[DEFAULT_POLICY_NAME].version
 }
 
-/// Bank 1 is down during two rollouts, in which the other banks lack the version in force.
+/// Bank 1 is down during two rollouts, in which the other banks lack the version in force. Bank 0
+/// falsely reports each new version as lost.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn rollout_that_no_recovery_has_lost_awaits_a_bank_that_is_down() {
     let client = Client::create().await;
@@ -218,6 +226,7 @@ async fn rollout_that_no_recovery_has_lost_awaits_a_bank_that_is_down() {
     };
     let term = read_term();
     report_versions(&client, |_| vec![2]).await;
+    report_seen_version(&client, 0, 3).await;
     let version = roll_out_version(&client, 3, 7).await;
     // On a loaded host, an election can discard that report.
     assert!(version == 2 || read_term() != term);
@@ -227,6 +236,7 @@ async fn rollout_that_no_recovery_has_lost_awaits_a_bank_that_is_down() {
     // A new leader has no report, but version 3 came into force after the restore.
     restart_shard(&client, false).await;
     client.get_directory().await;
+    report_seen_version(&client, 0, 4).await;
     assert_eq!(roll_out_version(&client, 4, 4).await, 3);
 }
 
@@ -243,6 +253,7 @@ async fn first_rollout_after_a_restore_awaits_a_bank_that_is_down_throughout() {
     restart_shard(&client, false).await;
     install_versions(&client, &[2, 3]);
     client.get_directory().await;
+    report_seen_version(&client, 0, 3).await;
     assert_eq!(roll_out_version(&client, 3, 4).await, 2);
 }
 
@@ -257,4 +268,63 @@ async fn restore_from_before_a_policy_puts_no_unapproved_version_in_force() {
         (report_versions(&client, |_| vec![2, 3]).await.version == 3).then_some(())
     })
     .await;
+}
+
+/// Returns a shard that was restored with version 2 in force, and that has the files of `versions`.
+async fn create_restored_shard(versions: &[u32]) -> Client {
+    let client = Client::create().await;
+    client.shard.wait_for_voters().await;
+    assert_eq!(report_versions(&client, |_| vec![2]).await.version, 2);
+    install_versions(&client, versions);
+    restart_shard(&client, true).await;
+    client.shard.wait_for_voters().await;
+    client
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn rollout_that_spans_a_restore_awaits_a_bank_that_is_down_throughout() {
+    let client = create_restored_shard(&[2, 3]).await;
+    assert_eq!(roll_out_version(&client, 3, 4).await, 2);
+
+    // Beside those approvals, one witness shows that the rollout had ended.
+    wait_until(async || {
+        report_seen_version(&client, 0, 3).await;
+        (roll_out_version(&client, 3, 1).await == 3).then_some(())
+    })
+    .await;
+}
+
+/// Neither the replicas nor the running agents have version 4, as after their replacement.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn three_witnesses_restore_a_lost_version_without_a_grace_period() {
+    let client = create_restored_shard(&[2]).await;
+    report_versions(&client, |_| vec![2]).await;
+    assert_eq!(report_seen_version(&client, 0, 9).await, 2);
+    assert_eq!(report_seen_version(&client, 1, 9).await, 2);
+    // An election discards the reports.
+    let version = wait_until(async || {
+        report_seen_version(&client, 0, 9).await;
+        report_seen_version(&client, 1, 9).await;
+        Some(report_seen_version(&client, 2, 4).await).filter(|&version| version != 2)
+    })
+    .await;
+    assert_eq!(version, 4);
+    assert!(is_replaced_in_scope(&client, 2, true).await);
+}
+
+/// See `journal/bug-restore-lowers-policy-version.md`.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "restore-lowers-policy-version: the replaced version is admitted")]
+async fn restored_shard_admits_no_replaced_version_before_the_first_reports() {
+    let client = create_restored_shard(&[2, 3]).await;
+    let is_rejected = is_replaced(&client, 2).await;
+    wait_until(async || {
+        let versions = join_all((1..4).map(|bank| report_seen_version(&client, bank, 3))).await;
+        versions.contains(&3).then_some(())
+    })
+    .await;
+    assert!(
+        is_rejected,
+        "restore-lowers-policy-version: the replaced version is admitted"
+    );
 }
