@@ -8,15 +8,14 @@ approved a debtor of the second bank, which was in neither list of the receipt.
 **Cause.** The restored settings lacked both banks, so both were new again. [Banks join one at a time](bug-joining-banks-refuse-all-checks.md), and the first
 waited for most agents to install the newest revision, although an earlier one had added it.
 
-**Fix.** The state records the recovery ID under which its settings were logged. If that is outdated, the leader asks its peers for their revisions, defers
-no bank, and dates each new one to the first revision after the logged one. A former member then joins with the agents' next reports.
+**Fix.** The state records the recovery ID under which its settings were logged. If that is outdated, the leader asks its peers for their revisions, and defers
+no bank. An agent whose earlier revision lists a joining bank too says so. A former member then joins with the agents' next reports.
 
-**Test.** `restore_omits_no_bank_that_has_joined_since_the_backup`.
+**Failed attempt.** The first fix dated each new bank to the first revision after the logged one. A second model tester showed the reverse case: a bank that really was
+still joining became a member if most agents had any revision after the backup's, and those that lacked it answered 503.
 
-**Cost.** A field of ledger format 4, and one log entry after each recovery. If several banks really are new at a recovery, all are missing at once, which can
+**Tests.** `restore_omits_no_bank_that_has_joined_since_the_backup`, `restore_makes_no_member_of_a_bank_that_was_still_joining`, and on real processes
+`a_restore_keeps_a_member_bank_a_member_and_a_joining_bank_joining`.
+
+**Cost.** A field of ledger format 4, one log entry after each recovery, and one request of wire version 5. If several banks really are new at a recovery, all are missing at once, which can
 refuse checks until they run.
-
-**What remains.** A second model tester showed the reverse case: a bank that really was still joining becomes a member if most agents have any revision
-after the backup's. Those that lack its revision then answer 503 until they install it. The log does not say which revision added a bank. Without the
-earlier date, a former member would be missing from every check until most agents had installed an unrelated revision.
-`restore_makes_no_member_of_a_bank_that_was_still_joining` is expected to fail.

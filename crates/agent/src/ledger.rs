@@ -288,6 +288,10 @@ impl Ledger {
         (self.send_optional_report(BankRequest::ReportVersionsInForce(versions))).await
     }
 
+    pub async fn report_known_banks(&self, banks: Vec<BankId>) -> Result<(), LedgerError> {
+        (self.send_optional_report(BankRequest::ReportKnownBanks(banks))).await
+    }
+
     /// Reports `stamp`, and returns the bank's newest. A shard before version 5 knows of no other.
     pub async fn exchange_book_stamps(
         &self,

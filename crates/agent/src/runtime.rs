@@ -163,9 +163,8 @@ async fn run_shard_tasks(
             background_tasks.spawn(report_ready_shards_forever(agent.clone(), id));
             let (poller, on_directory) = (agent.clone(), on_directory.clone());
             background_tasks.spawn(async move {
-                let get_revision = || poller.get_topology().revision;
                 poller.shards[&id]
-                    .poll_directory(get_revision, on_directory)
+                    .poll_directory(|| poller.get_topology(), on_directory)
                     .await
             });
             background_tasks.spawn(report_webhook_forever(agent.clone(), id, webhook_setting));

@@ -111,10 +111,14 @@ impl Shard {
     }
 
     /// Refreshes the directory forever, and calls `on_refresh` after each attempt.
-    pub async fn poll_directory(&self, get_revision: impl Fn() -> u64, on_refresh: impl Fn()) {
+    pub async fn poll_directory(
+        &self,
+        get_topology: impl Fn() -> Arc<Topology>,
+        on_refresh: impl Fn(),
+    ) {
         loop {
             let is_ready = self
-                .refresh_directory(get_revision())
+                .refresh_directory(&get_topology())
                 .await
                 .unwrap_or_else(|error| {
                     tracing::debug!(%error, "cannot read the directory");
@@ -152,17 +156,36 @@ impl Shard {
         }
     }
 
+    /// Returns the shard's configuration, once its leader knows which joining banks `topology` lists.
+    async fn fetch_configuration(
+        &self,
+        topology: &Topology,
+    ) -> Result<Option<Arc<ShardConfiguration>>, LedgerError> {
+        let known = (self.get_newest_view()).and_then(|view| view.configuration.clone());
+        let configuration = (self.ledger.get_configuration(topology.revision, known)).await?;
+        let banks = (configuration.as_ref())
+            .map(|configuration| configuration.settings.list_known_banks(topology))
+            .unwrap_or_default();
+        if banks.is_empty() {
+            return Ok(configuration);
+        }
+        if let Err(error) = self.ledger.report_known_banks(banks).await {
+            tracing::debug!(%error, "cannot report the known banks");
+        }
+        (self
+            .ledger
+            .get_configuration(topology.revision, configuration))
+        .await
+    }
+
     /// Returns whether the shard has an available group with stock.
-    async fn refresh_directory(&self, revision: u64) -> Result<bool, LedgerError> {
+    async fn refresh_directory(&self, topology: &Topology) -> Result<bool, LedgerError> {
         let (sent_at, request_wall_time) = (Instant::now(), SystemTime::now());
         let ((directory, clock), has_unique_ids) = tokio::try_join!(
             self.fetch_directory(),
             self.ledger.fetch_unique_id_support()
         )?;
-        let known = self
-            .get_newest_view()
-            .and_then(|view| view.configuration.clone());
-        let configuration = self.ledger.get_configuration(revision, known).await?;
+        let configuration = self.fetch_configuration(topology).await?;
         let groups = directory.groups;
         let is_ready =
             (groups.iter()).any(|group| group.is_available && group.stock_block_count > 0);

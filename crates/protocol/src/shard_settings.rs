@@ -63,26 +63,34 @@ impl ShardSettings {
         next
     }
 
-    /// Dates each bank that `logged` lacks to the first revision that can have added it. After a recovery,
-    /// it may have joined long before this revision, which most banks may not have yet.
-    pub fn backdate_joins(&mut self, logged: &Self) {
-        for (bank, revision) in &mut self.joining_banks {
-            if !logged.banks.contains(bank) {
-                *revision = logged.revision.saturating_add(1).min(*revision);
-            }
-        }
-    }
-
     /// Ends the joining of each bank that runs, and that most other banks have in their topologies.
-    /// `bank_revisions` has the revision of each bank that has reported one.
-    pub fn complete_joins(&mut self, bank_revisions: &BTreeMap<BankId, u64>) {
+    /// `bank_revisions` has the revision of each bank that has reported one. `known_banks` has the joining
+    /// banks that each one's earlier revision lists too, as when a recovery has lost their addition.
+    pub fn complete_joins(
+        &mut self,
+        bank_revisions: &BTreeMap<BankId, u64>,
+        known_banks: &BTreeMap<BankId, BTreeSet<BankId>>,
+    ) {
         self.joining_banks.retain(|joining_bank, revision| {
             let other_banks = self.banks.iter().filter(|&bank| bank != joining_bank);
             let (current_banks, outdated_banks): (Vec<&BankId>, Vec<_>) =
-                other_banks.partition(|&bank| bank_revisions.get(bank) >= Some(revision));
+                other_banks.partition(|&bank| {
+                    bank_revisions.get(bank) >= Some(revision)
+                        || (known_banks.get(bank)).is_some_and(|banks| banks.contains(joining_bank))
+                });
             !bank_revisions.contains_key(joining_bank)
                 || current_banks.len() <= outdated_banks.len()
         });
+    }
+
+    /// Returns the joining banks that `topology` lists, although its revision precedes theirs.
+    pub fn list_known_banks(&self, topology: &Topology) -> Vec<BankId> {
+        (self.joining_banks.iter())
+            .filter(|&(bank, &revision)| {
+                topology.revision < revision && topology.banks.contains_key(bank)
+            })
+            .map(|(&bank, _)| bank)
+            .collect()
     }
 
     /// Removes each joining bank that `logged` lacks while another one joins, since a check may lack only
@@ -105,26 +113,29 @@ mod tests {
     use super::*;
     use crate::testing::TestCluster;
 
-    fn build_settings(bank_count: u16, revision: u64) -> ShardSettings {
+    fn build_topology(bank_count: u16, revision: u64) -> Topology {
         let cluster = TestCluster::new(bank_count, 1, &mut ChaCha8Rng::seed_from_u64(1));
-        ShardSettings::new(&Topology {
+        Topology {
             revision,
             ..cluster.topology
-        })
+        }
     }
 
-    /// Revision 3 adds the bank. See `journal/bug-restore-omits-member-bank.md`.
+    fn build_settings(bank_count: u16, revision: u64) -> ShardSettings {
+        ShardSettings::new(&build_topology(bank_count, revision))
+    }
+
+    /// Half of the other banks have revision 2, and the new bank is from that one or from revision 3.
     #[test]
-    #[should_panic(expected = "restore-omits-member-bank: half of the others lack the new member")]
     fn restore_makes_no_member_of_a_bank_that_was_still_joining() {
-        let restored = build_settings(4, 1);
-        let mut settings = restored.apply_revision(build_settings(5, 3));
-        settings.backdate_joins(&restored);
-        settings.complete_joins(&(0..).map(BankId).zip([3, 3, 2, 2, 3]).collect());
-        assert!(
-            settings.joining_banks.contains_key(&BankId(4)),
-            "restore-omits-member-bank: half of the others lack the new member"
-        );
+        for (bank_count, is_joining) in [(4, true), (5, false)] {
+            let mut settings = build_settings(4, 1).apply_revision(build_settings(5, 3));
+            let report = settings.list_known_banks(&build_topology(bank_count, 2));
+            let known_banks = [2, 3].map(|bank| (BankId(bank), report.iter().copied().collect()));
+            let revisions = (0..).map(BankId).zip([3, 3, 2, 2, 3]).collect();
+            settings.complete_joins(&revisions, &known_banks.into());
+            assert_eq!(settings.joining_banks.contains_key(&BankId(4)), is_joining);
+        }
     }
 
     #[test]
@@ -137,7 +148,8 @@ mod tests {
             (&[3, 2, 2, 1, 1, 2], false),
         ] {
             let mut settings = settings.apply_revision(build_settings(6, 3));
-            settings.complete_joins(&(0..).map(BankId).zip(revisions.iter().copied()).collect());
+            let revisions = (0..).map(BankId).zip(revisions.iter().copied()).collect();
+            settings.complete_joins(&revisions, &BTreeMap::new());
             assert_eq!(settings.joining_banks.contains_key(&BankId(5)), is_joining);
         }
     }

@@ -166,6 +166,72 @@ async fn neither_the_submitter_nor_its_candidates_decide_whether_a_new_bank_is_m
     }
 }
 
+/// Revision 2 adds bank 3, and revision 3 adds bank 4. The backup has neither, and two agents lack the latter.
+#[tokio::test]
+async fn a_restore_keeps_a_member_bank_a_member_and_a_joining_bank_joining() {
+    let (workspace, options) = (Workspace::acquire().await, build_small_options());
+    let cluster = workspace.start_cluster(options.clone()).await;
+    let (desk, directory) = (connect_desk(&cluster), cluster.get_directory());
+    let replicas = [0, 1, 2, 3, 4].map(|index| parse_node(&format!("ledger:0:{index}")));
+    wait_until("the shard logs its settings", async || {
+        replicas.iter().any(|&replica| {
+            let log = fs::read_to_string(cluster.get_process(replica).unwrap().log_file);
+            log.unwrap().contains("logging the shard's settings")
+        })
+    })
+    .await;
+    // With two replicas down, the third has every committed entry.
+    for &replica in &replicas[..2] {
+        cluster.stop_process(replica).await;
+    }
+    wait_for_missing_banks(&desk, &[]).await;
+    cluster.stop_process(replicas[2]).await;
+    let backup = "ledger backup --config ledger-0-2/node.toml --output backup";
+    run_successfully(directory, backup).await;
+    for &replica in &replicas[..3] {
+        cluster.spawn_process(replica).unwrap();
+    }
+    cluster.wait_until_ready(TIMEOUT).await.unwrap();
+
+    let late_agents = ["bank:bank-00", "bank:bank-01"].map(parse_node);
+    for (name, late_agents, missing_banks) in [
+        ("bank:bank-03", &[][..], &[][..]),
+        ("bank:bank-04", &late_agents, &[BankId(4)]),
+    ] {
+        publish_new_bank(&cluster, parse_node(name)).await;
+        install_selectively(&cluster, |node| !late_agents.contains(node)).await;
+        cluster.configure_agents(&options).unwrap();
+        start_process(&cluster, parse_node(name)).await;
+        wait_for_missing_banks(&desk, missing_banks).await;
+    }
+
+    for (index, replica) in replicas.into_iter().enumerate() {
+        cluster.kill_process(replica).unwrap();
+        fs::remove_dir_all(cluster.get_process(replica).unwrap().data_directory).unwrap();
+        let restore = format!(
+            "ledger restore --config ledger-0-{index}/node.toml --backup backup --accept-data-loss"
+        );
+        run_successfully(directory, &restore).await;
+    }
+    cluster.stop_process(parse_node("bank:bank-04")).await;
+    for replica in replicas {
+        cluster.spawn_process(replica).unwrap();
+    }
+    // A restarted agent is ready only with a directory of the restored shard.
+    start_process(&cluster, parse_node("bank:bank-04")).await;
+    for name in [
+        "bank:bank-03",
+        "bank:bank-02",
+        "bank:bank-01",
+        "bank:bank-04",
+        "bank:bank-00",
+    ] {
+        cluster.stop_process(parse_node(name)).await;
+        start_process(&cluster, parse_node(name)).await;
+    }
+    wait_for_missing_banks(&desk, &[BankId(4)]).await;
+}
+
 #[tokio::test]
 async fn a_bank_with_a_new_root_secret_is_missing_until_the_workers_have_its_key() {
     let workspace = Workspace::acquire().await;

@@ -96,6 +96,11 @@ impl Ledger {
                 self.handle_version_report(agent, versions).await?;
                 BankResponse::Done
             }
+            BankRequest::ReportKnownBanks(banks) => {
+                check_count("ReportKnownBanks", banks.len(), MAX_BATCH_COUNT)?;
+                self.record_known_banks(bank, banks);
+                BankResponse::Done
+            }
             BankRequest::GetConfiguration {
                 revision,
                 known_digest,

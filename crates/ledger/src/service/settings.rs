@@ -2,7 +2,11 @@
 //!
 //! The leader logs that revision's settings before it uses them, so no later leader goes back.
 
-use std::{collections::BTreeMap, convert::Infallible, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    convert::Infallible,
+    time::Duration,
+};
 
 use bulwark_consensus::ReplicaIndex;
 use bulwark_protocol::{
@@ -30,6 +34,8 @@ pub(super) struct RevisionReports {
     peer_settings: Option<ShardSettings>,
     /// The newest revision of any agent of each bank.
     bank_revisions: BTreeMap<BankId, u64>,
+    /// The joining banks that any agent of each bank has in an earlier revision than theirs.
+    known_banks: BTreeMap<BankId, BTreeSet<BankId>>,
 }
 
 /// Returns the mask of the peers that should lead instead of the replica with `own` files. A leader
@@ -90,11 +96,8 @@ impl Ledger {
         let state = &self.shared.core.lock().state;
         if let Some(logged) = &state.settings {
             settings = logged.apply_revision(settings);
-            if state.has_recovered_settings() {
-                settings.backdate_joins(logged);
-            }
         }
-        settings.complete_joins(&reports.bank_revisions);
+        settings.complete_joins(&reports.bank_revisions, &reports.known_banks);
         settings
     }
 
@@ -124,6 +127,11 @@ impl Ledger {
         let mut reports = self.revision_reports.lock();
         let newest_revision = reports.bank_revisions.entry(bank).or_default();
         *newest_revision = revision.max(*newest_revision);
+    }
+
+    pub(super) fn record_known_banks(&self, bank: BankId, known_banks: Vec<BankId>) {
+        let mut reports = self.revision_reports.lock();
+        (reports.known_banks.entry(bank).or_default()).extend(known_banks);
     }
 
     /// Returns why this replica cannot admit jobs under a policy of which it has other versions.

@@ -79,8 +79,17 @@ async fn restore_omits_no_bank_that_has_joined_since_the_backup() {
     install_revision(5, 9);
     join_all(REPLICA_INDEXES.map(|index| client.shard.start_replica(index))).await;
     assert_eq!(fetch_settings(0, 4).await.banks.len(), 9);
+    // The number of revision 4 does not show that it lists the two banks.
+    join_all((0..9).map(|bank| fetch_settings(bank, 4))).await;
+    assert_eq!(fetch_settings(0, 4).await.joining_banks.len(), 2);
+    let mut topology = (*client.shard.view.read().topology).clone();
+    topology.revision = 4;
+    let report_known_banks = async |bank| {
+        let banks = fetch_settings(bank, 4).await.list_known_banks(&topology);
+        (client.call_as_bank(BankId(bank), BankRequest::ReportKnownBanks(banks))).await
+    };
     wait_until(async || {
-        join_all((0..9).map(|bank| fetch_settings(bank, 4))).await;
+        join_all((0..9).map(|bank| report_known_banks(bank))).await;
         (fetch_settings(0, 4).await.joining_banks.is_empty()).then_some(())
     })
     .await;
