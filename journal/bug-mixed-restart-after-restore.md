@@ -9,7 +9,8 @@ and applies nothing without a leader. So it refused its vote to the replica with
 
 **Fix.** Until it has applied that entry, it accepts a peer whose log already has an entry of the history.
 
-**Test.** None now. A step of `a_restore_with_a_replica_of_the_previous_release_gives_no_second_result` showed it, until
-[b509b2b could no longer join after a restore](bug-old-backup-reuses-job-ids.md). The rule still applies to the history of an abandoned forced recovery.
+**Test.** A step of `a_restore_with_a_replica_of_the_previous_release_gives_no_second_result` showed it, until
+[b509b2b could no longer join after a restore](bug-old-backup-reuses-job-ids.md). That test now restarts the mixed shard twice, and requires that the upgraded
+replicas serve the same job and account without the fifth. The rule still applies to the history of an abandoned forced recovery, where it has no test.
 
 **Cost.** None.

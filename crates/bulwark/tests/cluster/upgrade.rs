@@ -31,7 +31,7 @@ use crate::revisions::{generate_check, install_selectively, publish_new_bank, st
 use crate::support::{
     BINARY, TIMEOUT, Workspace, build_client, connect_desk,
     desk::{assert_approved, build_request},
-    fetch_metric, parse_node, run_successfully, wait_until,
+    fetch_metric, fetch_readiness, parse_node, run_successfully, wait_until,
 };
 
 const CLIENTS_PER_BANK: usize = 2;
@@ -407,10 +407,22 @@ async fn a_restore_with_a_replica_of_the_previous_release_gives_no_second_result
 
     // This restore removes no live job. The previous release would give a lost job's ID to its retry.
     restore_shard("idle-backup").await;
-    for &replica in &replicas[..4] {
-        (cluster.wait_until_process_ready(replica, TIMEOUT).await).unwrap();
-    }
-    select_binary(Path::new(BINARY));
+    let wait_for_upgraded_replicas = async || {
+        for &replica in &replicas[..4] {
+            (cluster.wait_until_process_ready(replica, TIMEOUT).await).unwrap();
+        }
+    };
+    let restart_mixed_shard = async || {
+        for replica in replicas {
+            cluster.kill_process(replica).unwrap();
+        }
+        // The replica of the previous release starts first, so it can campaign first.
+        (0..5).rev().for_each(start_replica);
+        wait_for_upgraded_replicas().await;
+    };
+    wait_for_upgraded_replicas().await;
+    // Usually no snapshot shows the restore yet.
+    restart_mixed_shard().await;
     let restart_processes = |is_selected: fn(&NodeId) -> bool| {
         for node in cluster
             .list_running_processes()
@@ -430,9 +442,27 @@ async fn a_restore_with_a_replica_of_the_previous_release_gives_no_second_result
     })
     .await;
     restart_processes(|node| matches!(node, NodeId::Agent(_)));
+    for node in cluster.list_running_processes() {
+        if node != replicas[4] {
+            (cluster.wait_until_process_ready(node, TIMEOUT).await).unwrap();
+        }
+    }
+    let retried = desk.run_check(&key, &request).await;
+    assert_ne!(retried.job_id, live_id);
+    let account: serde_json::Value = desk.fetch_json("/v1/account").await;
+
+    // A restart keeps the new history's job and recovery ID, and the previous release stays outside.
+    restart_mixed_shard().await;
+    assert_eq!(desk.run_check(&key, &request).await, retried);
+    let admin_url = cluster.get_process(replicas[4]).unwrap().admin_url;
+    assert_ne!(fetch_readiness(&admin_url).await, Some(true));
     cluster.restart_process(replicas[4]).unwrap();
     cluster.wait_until_ready(TIMEOUT).await.unwrap();
-    assert_ne!(desk.run_check(&key, &request).await.job_id, live_id);
+    assert_eq!(desk.run_check(&key, &request).await, retried);
+    assert_eq!(
+        desk.fetch_json::<serde_json::Value>("/v1/account").await,
+        account
+    );
 }
 
 /// See `journal/bug-bank-addition-during-upgrade.md`.
