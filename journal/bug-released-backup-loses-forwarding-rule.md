@@ -21,3 +21,4 @@ At first they followed all copied ones, which reversed two rules: a second model
 
 **Limits.** The jobs do not show the order of two rules without a copy, so a key can get a second job if they were not logged in the order of their targets. If the source had no job from before the rule,
 agents do not ask it, and can submit under the lost share until they read its directory again. A key above the inferred share then has its job in the target, where a retry does not look.
+`inferred_rules_keep_the_order_in_which_they_were_logged` shows the first limit, and is expected to fail.

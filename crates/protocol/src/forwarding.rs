@@ -230,6 +230,26 @@ mod tests {
         );
     }
 
+    /// See `journal/bug-released-backup-loses-forwarding-rule.md`.
+    #[test]
+    #[should_panic(expected = "released-backup-loses-forwarding-rule: a key has another target")]
+    fn inferred_rules_keep_the_order_in_which_they_were_logged() {
+        let rng = &mut ChaCha8Rng::seed_from_u64(1);
+        let topology = build_grown_topology(rng);
+        let build_rule = |target| topology.build_forwarding_rule(target);
+        let logged_rules = [2, 1].map(ShardId).map(build_rule);
+        let inferred_rules = topology.list_later_shards(ShardId(0)).map(build_rule);
+        let restored_rules = select_lost_rules(Vec::new(), inferred_rules.collect(), 0);
+        for _ in 0..100 {
+            let job_id = JobId(rng.random());
+            assert_eq!(
+                restored_rules.iter().find(|rule| rule.matches(job_id)),
+                logged_rules.iter().find(|rule| rule.matches(job_id)),
+                "released-backup-loses-forwarding-rule: a key has another target"
+            );
+        }
+    }
+
     /// Stored jobs and logged rules depend on both.
     #[test]
     fn forwarded_id_and_rule_matching_never_change() {
