@@ -3,7 +3,12 @@
 use std::{ops::Range, sync::Arc, time::Duration};
 
 use bulwark_consensus::{Network, ReplicaIndex};
-use bulwark_protocol::{ids::Digest, job::Job, shard_settings::ShardSettings, wire};
+use bulwark_protocol::{
+    ids::{Digest, ShardId},
+    job::Job,
+    shard_settings::ShardSettings,
+    wire,
+};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
@@ -35,6 +40,8 @@ pub(crate) enum PeerRequest {
     GetInstallation,
     /// Asks how well the replica could serve clients. Answered with `ServiceHealth`. From wire version 5.
     GetServiceHealth,
+    /// Asks for the later shards in the replica's topology. Answered with `LaterShards`. From wire version 5.
+    GetLaterShards,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -50,6 +57,7 @@ pub(crate) enum PeerResponse {
     Inputs(Option<Box<Job>>),
     Installation(Installation),
     ServiceHealth(ServiceHealth),
+    LaterShards(Vec<ShardId>),
 }
 
 /// What a replica needs besides its log to serve as the leader.

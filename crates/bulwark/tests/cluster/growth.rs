@@ -177,6 +177,28 @@ async fn two_shards_join_under_load_and_faults_and_every_key_keeps_its_job() {
 
 #[tokio::test]
 async fn a_shard_that_is_restored_without_its_forwarding_rule_gives_no_key_a_second_job() {
+    assert_eq!(restore_without_forwarding_rule(0).await, 503);
+}
+
+#[tokio::test]
+async fn a_restored_leader_whose_topology_lacks_the_added_shard_gives_no_key_a_second_job() {
+    assert_eq!(restore_without_forwarding_rule(4).await, 503);
+}
+
+#[tokio::test]
+#[should_panic(expected = "outdated-leader-loses-forwarding-rule: the key counts as free")]
+async fn a_restored_shard_whose_topologies_all_lack_the_added_shard_takes_no_key_for_free() {
+    let status = restore_without_forwarding_rule(5).await;
+    assert_eq!(
+        status, 503,
+        "outdated-leader-loses-forwarding-rule: the key counts as free"
+    );
+}
+
+/// The first `outdated_count` replicas are restored with the backup's revision of the topology.
+/// Returns the status of a lookup of a forwarded key while its shard is down. After a 503, it starts
+/// that shard and checks that the key has its job.
+async fn restore_without_forwarding_rule(outdated_count: usize) -> u16 {
     let workspace = Workspace::acquire().await;
     let options = ClusterOptions {
         group_count: 1,
@@ -193,6 +215,8 @@ async fn a_shard_that_is_restored_without_its_forwarding_rule_gives_no_key_a_sec
     )
     .await;
     cluster.spawn_process(list_replicas(0)[4]).unwrap();
+    let get_topology_path = |node| (cluster.get_process_directory(node).path).join("topology.json");
+    let first_revision = std::fs::read(get_topology_path(list_replicas(0)[0])).unwrap();
 
     let plans = plan_shard(&cluster, 1);
     let new_nodes = Vec::from_iter(plans.iter().map(|plan| plan.name));
@@ -220,6 +244,9 @@ async fn a_shard_that_is_restored_without_its_forwarding_rule_gives_no_key_a_sec
             format!("ledger restore --config {name}/node.toml --backup backup --accept-data-loss");
         run_successfully(directory, &arguments).await;
     }
+    for &replica in &list_replicas(0)[..outdated_count] {
+        std::fs::write(get_topology_path(replica), &first_revision).unwrap();
+    }
     for replica in list_replicas(0) {
         cluster.spawn_process(replica).unwrap();
     }
@@ -228,12 +255,27 @@ async fn a_shard_that_is_restored_without_its_forwarding_rule_gives_no_key_a_sec
         .await)
         .unwrap();
     // The added shard is down, so the restored one cannot know that the key is free.
-    let lookup = desk.build_read(&format!("/v1/checks?idempotency_key={key}"));
-    assert_eq!(lookup.send().await.unwrap().status(), 503);
+    let mut status = 503;
+    wait_until("the restored shard answers a lookup", async || {
+        let lookup = desk.build_read(&format!("/v1/checks?idempotency_key={key}"));
+        let response = lookup.send().await.unwrap();
+        status = response.status().as_u16();
+        status != 503
+            || response
+                .text()
+                .await
+                .unwrap()
+                .contains("waits for its forwarding rules")
+    })
+    .await;
+    if status != 503 {
+        return status;
+    }
     for replica in list_replicas(1) {
         cluster.spawn_process(replica).unwrap();
     }
     assert_eq!(desk.run_check(&key, &build_request(&key)).await, job);
+    status
 }
 
 #[tokio::test]

@@ -40,7 +40,7 @@ impl Ledger {
                 | BankRequest::ReportReadyShards(_)
                 | BankRequest::GetShardSummary
         ) {
-            self.check_forwarding_rules()?;
+            self.check_forwarding_rules().await?;
         }
         let wrap_job = |record: Option<_>| record.map_or(BankResponse::NotFound, BankResponse::Job);
         Ok(match request {

@@ -364,6 +364,10 @@ impl Ledger {
                 Ok(PeerRequest::GetServiceHealth) => {
                     PeerResponse::ServiceHealth(ledger.measure_health())
                 }
+                Ok(PeerRequest::GetLaterShards) => {
+                    let topology = (ledger.get_view)().topology;
+                    PeerResponse::LaterShards(topology.list_later_shards(ledger.shard).collect())
+                }
                 Ok(PeerRequest::GetVersion) => PeerResponse::Version(wire::WIRE_VERSION),
                 Ok(PeerRequest::FetchEntries(sequences)) => ledger.serve_fetch(sequences).await,
                 Ok(PeerRequest::AnnounceInputs(digests)) => {

@@ -8,12 +8,17 @@ use bulwark_protocol::{
     ids::ShardId,
     job::JobHeader,
     ledger_api::{LedgerRequest, LedgerResponse},
+    topology::Topology,
 };
 use futures::future::{join_all, try_join_all};
 use tokio::time::sleep;
 
-use super::{Ledger, RequestError, validation::require};
-use crate::{command::Command, peer::MAX_FETCH_COUNT, store::EntryKey};
+use super::{Ledger, RequestError, settings::PEER_TIMEOUT, validation::require};
+use crate::{
+    command::Command,
+    peer::{MAX_FETCH_COUNT, PeerRequest, PeerResponse, call_peer},
+    store::EntryKey,
+};
 
 const RESTORE_INTERVAL: Duration = Duration::from_millis(100);
 /// A target lacks the copy of a rule of an earlier release, and can lose one in its own restore.
@@ -91,10 +96,11 @@ impl Ledger {
     }
 
     /// Fails while this shard may lack a rule that it has had.
-    pub(super) fn check_forwarding_rules(&self) -> Result<(), RequestError> {
+    pub(super) async fn check_forwarding_rules(&self) -> Result<(), RequestError> {
         if self.get_unrestored_recovery_id().is_none() {
             return Ok(());
         }
+        let topology = (self.get_view)().topology;
         let targets = self.list_targets_without_rule();
         require!(
             targets.is_empty(),
@@ -102,7 +108,39 @@ impl Ledger {
             self.shard,
             Vec::from_iter(targets.iter().map(|target| target.0))
         );
+        // Before version 5, `restore_rules` would never end this wait.
+        require!(
+            self.get_rules_version() < 5
+                || self.select_peers_with_further_shards(&topology).await == 0,
+            "shard {} has been restored or forcibly recovered, and its leader's revision {} lacks a later shard; install the newest revision",
+            self.shard,
+            topology.revision
+        );
         Ok(())
+    }
+
+    /// Returns the mask of the peers that have a later shard that `topology` lacks.
+    async fn select_peers_with_further_shards(&self, topology: &Topology) -> u8 {
+        let fetch_bit = async |index| {
+            let response = call_peer(
+                &*self.network,
+                index,
+                PeerRequest::GetLaterShards,
+                PEER_TIMEOUT,
+            );
+            let PeerResponse::LaterShards(shards) = response.await else {
+                return 0;
+            };
+            u8::from(
+                shards
+                    .iter()
+                    .any(|shard| !topology.shards.contains_key(shard)),
+            ) << index
+        };
+        join_all(self.list_peers().map(fetch_bit))
+            .await
+            .into_iter()
+            .sum()
     }
 
     /// A recovery by an earlier release does not count: it has served since without any copy.
@@ -140,6 +178,16 @@ impl Ledger {
         let Some(recovery_id) = recovery_id.filter(|_| self.get_rules_version() >= 5) else {
             return Ok(());
         };
+        // A replica cannot read the copy of a shard that its topology lacks.
+        let topology = (self.get_view)().topology;
+        let successor_mask = self.select_peers_with_further_shards(&topology).await;
+        if successor_mask != 0 {
+            self.replica.hand_over_leadership(successor_mask).await;
+            return Err(RequestError::Rejected(format!(
+                "revision {} lacks a later shard that another replica has",
+                topology.revision
+            )));
+        }
         let targets = self.list_targets_without_rule();
         let reads = targets.iter().map(|&target| self.call_target(target, None));
         let copies = try_join_all(reads).await?;

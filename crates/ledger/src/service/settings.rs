@@ -23,7 +23,7 @@ use crate::{
 };
 
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
-const PEER_TIMEOUT: Duration = Duration::from_secs(1);
+pub(super) const PEER_TIMEOUT: Duration = Duration::from_secs(1);
 /// A leader hands over after this many polls in a row, which outlast its own reload of the same files.
 const HANDOVER_POLL_COUNT: u32 = 8;
 

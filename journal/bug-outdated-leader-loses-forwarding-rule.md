@@ -1,0 +1,18 @@
+# A restored leader with an old topology did not read its forwarding rule back
+
+**Found by** a model's review of how two copies of rules can get one index, and reproduced on real processes.
+
+**How it showed.** Shard 0 was restored from a backup older than shard 1, and four replicas had the backup's `topology.json`. A lookup of a key whose job
+is in shard 1 was answered by shard 0 alone, so the key counted as free.
+
+**Cause.** The leader asks the later shards of its own topology for [their copies](bug-restore-loses-forwarding-rule.md). It had none, and logged that no rule was lost.
+
+**Fix.** Until that entry, the leader asks its peers for their later shards. If one has a shard that it lacks, it serves no check, and hands over to that peer.
+
+**Test.** `a_restored_leader_whose_topology_lacks_the_added_shard_gives_no_key_a_second_job` in `crates/bulwark/tests/cluster/growth.rs`.
+
+**Cost.** One request between replicas in wire version 5. A silent replica can delay the first check after a recovery by 1 s.
+
+**What remains.** If no running replica has the revision, nothing in the shard shows that a later one exists.
+`a_restored_shard_whose_topologies_all_lack_the_added_shard_takes_no_key_for_free` is expected to fail. The review found no other way for two logged rules to get
+one index: a lock covers each copy and its entry, and a new leader answers no request before its first commit.
