@@ -41,8 +41,6 @@ pub const GROUP_QUORUM: usize = shamir::QUORUM_SIZE;
 pub const REPLICA_COUNT: usize = 5;
 /// The replicas that have a job's inputs on disk when it is admitted.
 pub const INPUT_COPY_COUNT: u32 = REPLICA_COUNT as u32 / 2 + 1;
-/// The most banks that may collude.
-pub const MAX_COLLUDING_COUNT: usize = 2;
 /// The most agents of one bank.
 pub const MAX_AGENT_COUNT: u8 = 8;
 /// Most contributors that one job names.
@@ -51,6 +49,8 @@ pub const MAX_CONTRIBUTOR_COUNT: usize = loan::MAX_CONTRIBUTOR_COUNT;
 pub const MAX_CANDIDATE_COUNT: usize = 2;
 /// Most leases of one job to one candidate group. Each lease has its own verdict mask.
 pub const MAX_ATTEMPT_COUNT: usize = 3;
+/// The most banks that may collude.
+pub const MAX_COLLUDING_COUNT: usize = 2;
 /// Largest amount of money, in cents.
 pub const MAX_AMOUNT_CENTS: u64 = loan::MAX_AMOUNT;
 /// Valid values of a job's `timeout_ms`.

@@ -89,7 +89,7 @@ async fn restore_omits_no_bank_that_has_joined_since_the_backup() {
         (client.call_as_bank(BankId(bank), BankRequest::ReportKnownBanks(banks))).await
     };
     wait_until(async || {
-        join_all((0..9).map(|bank| report_known_banks(bank))).await;
+        join_all((0..9).map(&report_known_banks)).await;
         (fetch_settings(0, 4).await.joining_banks.is_empty()).then_some(())
     })
     .await;
