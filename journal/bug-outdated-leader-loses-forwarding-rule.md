@@ -1,6 +1,6 @@
 # A restored leader with an old topology did not read its forwarding rule back
 
-**Found by** a model's review of how two copies of rules can get one index, and reproduced on real processes.
+**Found by** a model's review of how two copies of rules can get one index, and by an independent model tester, who got two jobs and two fees for every forwarded key, also after a forced recovery.
 
 **How it showed.** Shard 0 was restored from a backup older than shard 1, and four replicas had the backup's `topology.json`. A lookup of a key whose job
 is in shard 1 was answered by shard 0 alone, so the key counted as free.

@@ -148,19 +148,10 @@ async fn a_recovery_under_an_earlier_release_waits_for_no_added_shard() {
     assert_eq!(summary.recovery_id, 7);
 }
 
-/// Shard 1 has jobs but no copy of a rule, as under b509b2b. It has no group, so a new rule would cover no key.
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn a_restored_shard_infers_a_rule_without_a_copy_from_the_jobs_of_its_target() {
-    const TARGET: ShardId = ShardId(1);
-    let (source, mut target) = tokio::join!(Client::create(), Client::create());
-    // The live job needs the highest share, so it is omitted if only terminal jobs are examined.
-    let compute_share =
-        |number| ForwardingRule::compute_min_share_ppm(TARGET, build_job_id(number));
-    let terminal_share_ppm = (0..3).map(compute_share).max().expect("three jobs");
-    let live_number = (3..).find(|&number| compute_share(number) > terminal_share_ppm);
-    let live_number = live_number.expect("an unbounded range");
-    target.run_jobs(0..3).await;
-    target.submit_job(live_number, 60_000).await;
+const TARGET: ShardId = ShardId(1);
+
+/// Restarts `target` as a later shard of `source`, and `source` as after a restore.
+async fn restore_with_later_shard(source: &Client, mut target: Client) {
     tokio::join!(
         source.shard.wait_for_voters(),
         target.shard.wait_for_voters()
@@ -181,9 +172,13 @@ async fn a_restored_shard_infers_a_rule_without_a_copy_from_the_jobs_of_its_targ
         source.shard.start_replica(index).await;
         target.start_replica(index).await;
     }
-    let locate_job = async |number| {
+}
+
+/// Returns the first response to `FindSubmission` that is no rejection.
+async fn locate_job(client: &Client, number: u64) -> BankResponse {
+    wait_until(async || {
         let request = LedgerRequest::Bank(BankRequest::FindSubmission(build_job_id(number)));
-        match (source
+        match (client
             .shard
             .send_request(NodeId::Agent(BANK.into()), request))
         .await
@@ -191,9 +186,42 @@ async fn a_restored_shard_infers_a_rule_without_a_copy_from_the_jobs_of_its_targ
             LedgerResponse::Rejected(_) => None,
             response => Some(expect_variant!(response, LedgerResponse::Bank)),
         }
-    };
+    })
+    .await
+}
+
+/// The backup has a job whose key got a second job in shard 1 after retention had deleted the first.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "restore-hides-forwarded-job: the key has its earlier job")]
+async fn a_restored_job_does_not_hide_the_later_job_of_its_key() {
+    let (source, target) = tokio::join!(Client::create(), Client::create());
+    source.run_jobs(0..1).await;
+    target.run_jobs(0..1).await;
+    restore_with_later_shard(&source, target).await;
+    assert!(
+        matches!(
+            locate_job(&source, 0).await,
+            BankResponse::Forwarded(TARGET)
+        ),
+        "restore-hides-forwarded-job: the key has its earlier job"
+    );
+}
+
+/// Shard 1 has jobs but no copy of a rule, as under b509b2b. It has no group, so a new rule would cover no key.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_restored_shard_infers_a_rule_without_a_copy_from_the_jobs_of_its_target() {
+    let (source, target) = tokio::join!(Client::create(), Client::create());
+    // The live job needs the highest share, so it is omitted if only terminal jobs are examined.
+    let compute_share =
+        |number| ForwardingRule::compute_min_share_ppm(TARGET, build_job_id(number));
+    let terminal_share_ppm = (0..3).map(compute_share).max().expect("three jobs");
+    let live_number = (3..).find(|&number| compute_share(number) > terminal_share_ppm);
+    let live_number = live_number.expect("an unbounded range");
+    target.run_jobs(0..3).await;
+    target.submit_job(live_number, 60_000).await;
+    restore_with_later_shard(&source, target).await;
     for number in [0, 1, 2, live_number] {
-        let response = wait_until(async || locate_job(number).await).await;
+        let response = locate_job(&source, number).await;
         assert_eq!(expect_variant!(response, BankResponse::Forwarded), TARGET);
     }
     let rule = source.get_directory().await.forwardings[0].rule;
