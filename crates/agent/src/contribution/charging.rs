@@ -89,7 +89,8 @@ impl<'a> BudgetRequest<'a> {
                     // Under one format, that release also counted each padded spelling separately.
                     let padded_keys = (format.iter())
                         .flat_map(|format| borrower_id.list_spellings(format))
-                        .map(|spelling| Zeroizing::new(spelling.to_lowercase().into_bytes()))
+                        .filter(|spelling| !spelling.is_ambiguous)
+                        .map(|spelling| Zeroizing::new(spelling.text.to_lowercase().into_bytes()))
                         .filter(|key| **key != search_key);
                     padded_keys.chain(former.list_search_keys(&reduced_key, format))
                 })
