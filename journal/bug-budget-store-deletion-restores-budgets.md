@@ -32,3 +32,6 @@ hides those queries from a rebuild.
 
 Such a watermark would detect the loss, but cannot recover a count: the ledger must not be able to link two jobs of one borrower, so histories that differ only in their borrowers
 look the same. The agent could only exhaust every budget, and then no consortium-wide check would be approved for 10 days after one bank's disk failure.
+
+The loss of a root secret restores the budgets too, as an independent model tester found. The store and the audit log have only digests under that secret, so no count
+can be recovered, and the same choice remains. `loss_of_the_root_secret_restores_no_query` is expected to fail.

@@ -310,9 +310,13 @@ impl Shard {
         topology: &Topology,
     ) -> Result<Vec<(GroupId, PublicKey)>, LedgerError> {
         {
-            let cache = self.key_cache.lock();
-            let has_key = |(group, _)| cache.keys.iter().any(|&(other, _)| other == group);
-            let is_complete = topology.list_shard_groups(self.id).all(has_key);
+            let (view, cache) = (self.get_newest_view(), self.key_cache.lock());
+            let has_key = |group| cache.keys.iter().any(|&(other, _)| other == group);
+            // The directory also has the groups of a revision that this agent lacks.
+            let is_complete = topology
+                .list_shard_groups(self.id)
+                .all(|(group, _)| has_key(group))
+                && (view.iter().flat_map(|view| &view.groups)).all(|status| has_key(status.group));
             let is_usable =
                 |read_at: Instant| is_complete || read_at.elapsed() < KEY_REFRESH_INTERVAL;
             if cache.read_at.is_some_and(is_usable) {

@@ -14,6 +14,7 @@ use tokio::task::JoinSet;
 
 use crate::{
     known_bugs::run_on_cluster,
+    membership::{generate_keys, plan_agent, revise_topology},
     revisions::install_selectively,
     support::{
         BINARY, CSV_HEADER, QUERY_COUNT, TIMEOUT, Workspace, build_client, build_small_options,
@@ -342,6 +343,33 @@ async fn loss_of_the_data_directory_restores_no_query() {
     assert_eq!(
         verdict_count, 0,
         "LEAK20: an empty data directory has restored the budget"
+    );
+}
+
+/// See `journal/bug-budget-store-deletion-restores-budgets.md`.
+#[tokio::test]
+#[should_panic(expected = "LEAK20: a new root secret has restored the budget")]
+async fn loss_of_the_root_secret_restores_no_query() {
+    let verdict_count = run_on_cluster(build_small_options(), async |cluster| {
+        let (desk, agent) = (connect_desk(cluster), parse_node("bank:bank-01"));
+        assert_eq!(count_verdicts(&desk, "b-1").await, QUERY_COUNT);
+        cluster.stop_process(agent).await;
+        let directory = cluster.get_directory();
+        fs::rename(directory.join("bank-01"), directory.join("former")).unwrap();
+        let request = generate_keys(cluster, vec![plan_agent(cluster, agent)], "").await;
+        revise_topology(cluster, &format!("replace {request} --accept-data-loss")).await;
+        fs::rename(
+            directory.join("former/data"),
+            directory.join("bank-01/data"),
+        )
+        .unwrap();
+        start_agent(cluster, agent).await;
+        count_verdicts(&desk, "b-1").await
+    })
+    .await;
+    assert_eq!(
+        verdict_count, 0,
+        "LEAK20: a new root secret has restored the budget"
     );
 }
 

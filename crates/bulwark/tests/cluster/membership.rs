@@ -138,6 +138,19 @@ async fn replace_process(
 
 /// Adds `group` to shard 0, with new operators, and starts its members.
 pub async fn add_group(cluster: &LocalCluster, group: GroupId, operators: [u16; 5]) {
+    let (members, requests) = generate_group(cluster, group, operators).await;
+    revise_topology(cluster, &format!("add {requests}")).await;
+    for node in members {
+        cluster.spawn_process(node).unwrap();
+    }
+}
+
+/// Returns the members of a new `group`, and the paths of their requests.
+async fn generate_group(
+    cluster: &LocalCluster,
+    group: GroupId,
+    operators: [u16; 5],
+) -> ([NodeId; 5], String) {
     let members: [NodeId; 5] =
         std::array::from_fn(|member| parse_node(&format!("worker:{group}:{member}")));
     let plans = operators
@@ -147,11 +160,31 @@ pub async fn add_group(cluster: &LocalCluster, group: GroupId, operators: [u16; 
             operator: Some(BankId(operator)),
             ..cluster.plan_process(node).unwrap()
         });
-    let requests = generate_keys(cluster, plans.collect(), "").await;
-    revise_topology(cluster, &format!("add {requests}")).await;
+    (members, generate_keys(cluster, plans.collect(), "").await)
+}
+
+#[tokio::test]
+async fn an_agent_without_the_revision_publishes_the_key_of_a_new_group() {
+    let workspace = Workspace::acquire().await;
+    let cluster = workspace.start_cluster(build_small_options()).await;
+    let desk = connect_desk(&cluster);
+    wait_until("both groups have a key", async || {
+        desk.fetch_jwks().await.keys.len() == 2
+    })
+    .await;
+    let (members, requests) = generate_group(&cluster, GroupId(2), [20, 21, 22, 23, 24]).await;
+    run_authority(&cluster, &format!("add {requests}")).await;
+    let mut nodes = cluster.list_running_processes();
+    nodes.retain(|&node| node != parse_node("bank:bank-00"));
+    nodes.extend(members);
+    install_revision(&cluster, &nodes).await;
     for node in members {
         cluster.spawn_process(node).unwrap();
     }
+    wait_until("the key set has group 2", async || {
+        desk.fetch_jwks().await.keys.len() == 3
+    })
+    .await;
 }
 
 /// Only the reloaded topology tells the running workers that the guest exists and who operates it.
