@@ -523,6 +523,33 @@ def test_union_branches_can_share_a_with_query(server: Server, check_query: Quer
         assert "UNION branch that reads holder, holder_cards, or" in check_query(query, options)
 
 
+@pytest.mark.parametrize(
+    ("table", "text", "is_refused"),
+    [
+        ("shares", "array_to_string(numbers, ',')", True),
+        ("shares", "concat_ws(',', number, label)", True),
+        ("shares", "to_char(number, 'FM999999999')", True),
+        ("shares", "coalesce(number, balance)::text", True),
+        ("open_shares", "renamed::text", True),
+        ("shares", "to_char(number, 'FM000000000')", False),
+        ("shares", "concat_ws(',', label, label)", False),
+        ("shares", "CASE WHEN balance > 0 THEN label END", False),
+    ],
+)
+def test_search_in_any_text_of_a_number_is_refused(
+    server: Server, check_query: QueryCheck, table: str, text: str, is_refused: bool
+) -> None:
+    server.run_sql("""
+        CREATE TABLE IF NOT EXISTS shares (number, numbers, label, balance, payment) AS
+            VALUES (110000001, ARRAY[110000001], '110000001'::varchar, 5000000, 60000);
+        CREATE OR REPLACE VIEW open_shares WITH (security_barrier) AS
+            SELECT number renamed, balance, payment FROM shares WHERE balance > 0
+    """)
+    query = build_query(table, f"{text} LIKE '%' || $1 || '%'")
+    expected = "searches the text of a number" if is_refused else USABLE
+    assert expected in check_query(query, probe_id="110000001")
+
+
 class KnownBugError(Exception):
     pass
 

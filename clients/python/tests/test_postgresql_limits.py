@@ -107,3 +107,19 @@ def test_immutable_function_of_the_id_alone_is_opaque(server: Server, source: So
     query = QUERY.replace("WHERE", "WHERE is_small($1) AND")
     with source.start_agent(server.build_connection(), query):
         source.assert_unavailable("is_small is a function")
+
+
+@pytest.mark.xfail(raises=DebtorApprovedError, strict=True, reason="number-text-search-hides-debt")
+def test_number_in_the_json_of_a_row_hides_no_debt(server: Server, source: Source) -> None:
+    server.run_sql("""
+        CREATE TABLE numbered (ssn, balance, payment) AS
+        VALUES (110000001, 5000000, 60000), (12345678, 40000000, 1)
+    """)
+    query = QUERY.replace("loans", "numbered").replace("borrower", "to_jsonb(numbered) ->> 'ssn'")
+    with (
+        source.declare_format(pattern="[0-9]{9}"),
+        source.start_agent(server.build_connection(), query, probe_id="110000001"),
+    ):
+        source.wait_until_ready()
+        if source.get_outcome("012345678") == "approved":
+            raise DebtorApprovedError

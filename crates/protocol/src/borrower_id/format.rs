@@ -424,7 +424,12 @@ impl BorrowerIdFormat {
             return !text.contains(' ') || !text.split(' ').any(is_id);
         }
         let number = text.strip_prefix('+').unwrap_or(text).replace(' ', "'");
-        let number = remove_zero_fraction(number.strip_suffix('.').unwrap_or(&number));
+        let decimal = number.strip_suffix('.').unwrap_or(&number);
+        let number = remove_zero_fraction(decimal);
+        // The last zeros of `529.982.247.00` are digits, which `joined` has lost as a fraction.
+        if decimal[number.len()..].starts_with(|separator| number.contains(separator)) {
+            return false;
+        }
         let is_group = |part: &str| part.is_empty() || (is_digits(part) && !is_id(part));
         // Only a number loses its leading zeros, so no other text is padded.
         let is_short = (self.width).is_some_and(|width| joined.len() < width.get().into());

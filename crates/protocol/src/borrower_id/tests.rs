@@ -265,6 +265,7 @@ fn lists_masks_and_suffixes_are_not_joined_into_an_id() {
             "400***789***123",
             "1234567-1",
             "-12345678",
+            "529.982.247.00",
         ] {
             assert!(IdKey::parse(text, Some(&format)).is_err(), "{text}");
         }

@@ -10,7 +10,7 @@ use super::{
         query::{PlanKind, ValidatedQuery},
         transaction::Transaction,
     },
-    PlanNode, Relation, TEXT_CONSTANT,
+    EXPRESSION_TOKEN, PlanNode, Relation, TEXT_CONSTANT,
     definitions::Definitions,
     fetch_plan, get_column_name, has_id_constant, list_constants, list_expression_columns,
     split_comparisons,
@@ -30,6 +30,17 @@ static TEXT_CAST: LazyLock<Regex> = LazyLock::new(|| {
     let column = r#"((?:"[^"]*"|\w+)\.(?:"[^"]*"|\w+))"#;
     let pattern = format!(r"(?:{column}|unnest\({column}\)+)\)::(?:text|character|bpchar)");
     Regex::new(&pattern).expect("the pattern is valid")
+});
+
+/// Ends in the name of a built-in function that converts its arguments to text without a cast.
+static TEXT_FUNCTION: LazyLock<Regex> = LazyLock::new(|| {
+    Regex::new(r"\b(?:array_to_string|concat|concat_ws|format|to_char)$")
+        .expect("the pattern is valid")
+});
+
+/// In the text of a query, a comparison of `$1` with each row of a subquery.
+static ID_IN_SUBQUERY: LazyLock<Regex> = LazyLock::new(|| {
+    Regex::new(r"(?i)\$1(?:::\w+)?\s*(?:in|=\s*any)[\s(]+select\b").expect("the pattern is valid")
 });
 
 /// A call of `to_char` whose format starts with a zero, which pads all later digits too.
@@ -69,14 +80,18 @@ impl<'a> NumberTexts<'a> {
                 .iter()
                 .all(|comparison| EQUALITY.is_match(comparison)
                     || has_padding(comparison)
-                    || !self.casts_number(comparison)),
+                    || !(self.casts_number(comparison)
+                        || (self.has_id_text(comparison) && self.converts_number(comparison)))),
             "the query searches the text of a number for the ID, but that text has no leading zeros; {REMEDY}"
         );
         let mut equalities = comparisons;
         equalities.retain(|comparison| {
             EQUALITY.is_match(comparison) && !self.compares_stored_text(comparison)
         });
-        let mut result = NumberAsText::Absent;
+        let mut result = match self.has_number_subquery() {
+            true => NumberAsText::Possible,
+            false => NumberAsText::Absent,
+        };
         for equality in equalities {
             if !self.removes_zeros(transaction, query, equality).await? {
                 let is_certain =
@@ -271,6 +286,54 @@ impl<'a> NumberTexts<'a> {
             |relation: &Relation| relation.number_columns.contains(get_column_name(column));
         !scans.is_empty()
             && (scans.iter()).all(|scan| scan.find_relation(self.relations).is_some_and(is_numeric))
+    }
+
+    /// Returns whether `$1` can be compared with the text of a subquery's numbers. Before PostgreSQL 17,
+    /// a plan has only the subquery's name for such a comparison.
+    fn has_number_subquery(&self) -> bool {
+        let comparisons = list_comparisons(self.plan);
+        (self.definitions.list_sources()).any(|source| ID_IN_SUBQUERY.is_match(source))
+            && self.plan.list_nodes().iter().any(|node| {
+                (comparisons.iter())
+                    .any(|text| text.trim_start_matches("hashed ") == node.subplan_name)
+                    && !node.is_input()
+                    && (node.get_output().iter())
+                        .any(|output| self.converts_number(output) && !has_padding(output))
+            })
+    }
+
+    /// Returns whether a numeric column of `expression` is within a conversion to text, at any depth.
+    fn converts_number(&self, expression: &str) -> bool {
+        let (mut open_offsets, mut is_quoted, mut conversions) = (Vec::new(), false, Vec::new());
+        for (offset, character) in expression.char_indices() {
+            match character {
+                '\'' => is_quoted = !is_quoted,
+                '(' if !is_quoted => open_offsets.push(offset),
+                ')' if !is_quoted => {
+                    let start = open_offsets.pop().unwrap_or(0);
+                    let is_cast = [")::text", ")::character", ")::bpchar"]
+                        .iter()
+                        .any(|cast| expression[offset..].starts_with(cast));
+                    if is_cast || TEXT_FUNCTION.is_match(&expression[..start]) {
+                        conversions.push(start..offset);
+                    }
+                }
+                _ => {}
+            }
+        }
+        let columns = Vec::from_iter(list_expression_columns(expression));
+        EXPRESSION_TOKEN.find_iter(expression).any(|token| {
+            // The operand of a comparison, as in `CASE WHEN balance > 0`, is not part of the text.
+            let is_compared = [" = ", " <", " >", " IS "]
+                .iter()
+                .any(|operator| expression[token.end()..].starts_with(operator));
+            columns.contains(&token.as_str())
+                && !is_compared
+                && conversions
+                    .iter()
+                    .any(|range| range.contains(&token.start()))
+                && self.is_number(token.as_str(), expression)
+        })
     }
 
     fn casts_number(&self, expression: &str) -> bool {
