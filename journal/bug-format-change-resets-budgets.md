@@ -28,3 +28,4 @@ A format that was replaced before the agent's upgrade is recorded nowhere.
 
 **Failed attempt.** A model tester found that the first version took up to 4 ms for a check, since it built the automaton's states each time and searched without a former
 format too, and that a damaged file stopped the agent. Another found that an added agent's copy of the store lacked the file while it was beside the store.
+`upgraded_budget_store_contains_its_id_format` checks its location.

@@ -300,6 +300,25 @@ async fn change_of_the_id_format_restores_no_query() {
     assert_eq!(result, (0, "budget_exhausted".into()));
 }
 
+/// An added agent gets a copy of `query-budget/` alone.
+#[tokio::test]
+async fn upgraded_budget_store_contains_its_id_format() {
+    let (workspace, mut options) = (Workspace::acquire().await, build_small_options());
+    options.settings.borrower_id_format =
+        serde_json::from_value(json!({"pattern": "[0-9]{3}-[0-9]{2}-[0-9]{4}"})).unwrap();
+    let cluster = workspace.start_cluster(options.clone()).await;
+    let agent = parse_node("bank:bank-01");
+    cluster.stop_process(agent).await;
+    // Release b509b2b wrote no watermark.
+    let data_directory = cluster.get_process(agent).unwrap().data_directory;
+    std::fs::remove_file(data_directory.join("query-budget.watermark")).unwrap();
+    let format_path = data_directory.join("query-budget/former-format");
+    assert!(!format_path.exists());
+    start_agent(&cluster, agent).await;
+    let saved_format = serde_json::from_slice(&std::fs::read(format_path).unwrap()).ok();
+    assert_eq!(saved_format, options.settings.borrower_id_format);
+}
+
 #[tokio::test]
 async fn idempotency_conflict_costs_no_budget() {
     const TIMEOUT_MS: u64 = 10_000;
