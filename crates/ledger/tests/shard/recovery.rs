@@ -207,6 +207,22 @@ async fn a_restored_job_does_not_hide_the_later_job_of_its_key() {
     );
 }
 
+/// A first restore lost the key's job, and its retry went to shard 1. A newer backup has the lost job.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "second-restore-duplicates-keys: one key has two fees")]
+async fn a_second_restore_gives_no_key_a_second_fee() {
+    let (source, target) = tokio::join!(Client::create(), Client::create());
+    source.run_jobs(0..1).await;
+    target.run_jobs(0..1).await;
+    let target_count = target.get_account().await.charged_count;
+    restore_with_later_shard(&source, target).await;
+    locate_job(&source, 0).await;
+    assert!(
+        source.get_account().await.charged_count + target_count <= 1,
+        "second-restore-duplicates-keys: one key has two fees"
+    );
+}
+
 /// Shard 1 has jobs but no copy of a rule, as under b509b2b. It has no group, so a new rule would cover no key.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_restored_shard_infers_a_rule_without_a_copy_from_the_jobs_of_its_target() {
