@@ -10,3 +10,6 @@
 
 `each_lease_answers_one_of_the_waiting_polls` failed once on an oversubscribed host. Its client renews no lease, so after a stall of 800 ms an earlier job's
 second lease answers the poll. A sleep of 1.1 s between its jobs gives the same failure. The ledger is right there, and the test is unchanged.
+
+An independent model tester read two more leads, and neither was run. A leader that lacks the revision with a bank's added agent might discard that bank's callbacks
+after a restore, if only that agent has a URL. A failed snapshot transfer, a partial replay and another snapshot might leave outdated index rows.

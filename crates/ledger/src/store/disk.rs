@@ -93,17 +93,7 @@ impl DiskStore {
 
     /// Reads every block, and fails unless each of `sequences` is stored and indexed.
     pub(crate) fn verify_entries(&self, sequences: Range<u64>) -> Result<(), StoreError> {
-        let trees = self.get_trees()?;
-        trees.scan_rows()?;
-        let get_entry = |key| {
-            (trees.get_entry(key)?)
-                .ok_or_else(|| StoreError::Corrupt(format!("entry {key:?} is missing")))
-        };
-        for sequence in sequences {
-            (get_entry(EntryKey::Sequence(sequence))?.list_keys())
-                .try_for_each(|key| get_entry(key).map(drop))?;
-        }
-        Ok(())
+        self.get_trees()?.verify_entries(sequences)
     }
 
     fn get_trees(&self) -> Result<Arc<Trees>, StoreError> {

@@ -134,6 +134,28 @@ impl Trees {
             .try_for_each(|row| read_row(row).map(drop))
     }
 
+    /// Reads every row, and fails unless each of `sequences` is stored and indexed.
+    pub fn verify_entries(&self, sequences: Range<u64>) -> Result<(), StoreError> {
+        self.scan_rows()?;
+        let get_entry = |key| {
+            (self.get_entry(key)?)
+                .ok_or_else(|| StoreError::Corrupt(format!("entry {key:?} is missing")))
+        };
+        let end = read_end(&self.entries)?;
+        for sequence in sequences {
+            for key in get_entry(EntryKey::Sequence(sequence))?.list_keys() {
+                // After a crash between two ingestions, a reused key names an entry that only the log has.
+                if let Err(error) = get_entry(key)
+                    && read_value(self.select_tree(key), &encode_key(key))?
+                        .is_none_or(|value| (&value[..]).get_u64() < end)
+                {
+                    return Err(error);
+                }
+            }
+        }
+        Ok(())
+    }
+
     fn select_tree(&self, key: EntryKey) -> &Keyspace {
         match key {
             EntryKey::Sequence(_) => &self.entries,
@@ -256,5 +278,33 @@ impl Trees {
                 .map_err(fjall::Error::from)?;
         }
         Ok(new_start)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{store::memory::index_entry, testing::build_terminal_entry};
+
+    #[test]
+    fn index_row_may_name_an_unwritten_entry_but_no_missing_one() {
+        let directory = tempfile::tempdir().unwrap();
+        let (trees, mut index) = (
+            Trees::open(directory.path()).unwrap(),
+            EntryIndex::default(),
+        );
+        let entry = Arc::new(build_terminal_entry(1));
+        index_entry(&mut index, &entry);
+        trees.write_entries(&index).unwrap();
+        let key = EntryKey::Job((&entry.record.header).into());
+        for (sequence, is_intact) in [(Some(2_u64), true), (Some(0), false), (None, false)] {
+            let value = sequence.map(|sequence| sequence.to_be_bytes().into());
+            trees.ingest_changes(&[(key, value)], 0).unwrap();
+            assert_eq!(
+                trees.verify_entries(1..2).is_ok(),
+                is_intact,
+                "{sequence:?}"
+            );
+        }
     }
 }
