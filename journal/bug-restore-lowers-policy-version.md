@@ -20,3 +20,5 @@ two that collude can raise the version of a recovered shard.
 **What remains.** An agent that is new, or was down when the version came into force, uses the former one until the others have reported. To prevent that, a restored
 shard would have to refuse all checks until most banks run. `restored_shard_admits_no_replaced_version_before_the_first_reports` is expected to fail.
 If no agent has a record, as when all ran b509b2b until the restore, the version awaits every bank again, and checks get 422 meanwhile if the former file is deleted.
+`restore_from_before_a_rollout_needs_no_record_of_an_agent` shows that, and is expected to fail.
+Counting a deleted file as evidence again would end that, but a new agent's files look the same, so a rollout could skip a bank's approval.

@@ -16,3 +16,4 @@ those of a bank whose secret b509b2b had replaced. A bank that returned with ano
 `returning_bank_gets_no_new_share_of_its_query_budgets` in `crates/bulwark/tests/cluster/commands.rs`.
 
 **Cost.** One more member in `key-history.json`, and an upgrade step for a bank that has lost a secret. A bank that b509b2b removed has no record of its agents.
+Recording a loss later also makes the failed jobs without a reference since that loss `unreadable`, as the next tester found: nothing in them identifies their secret.

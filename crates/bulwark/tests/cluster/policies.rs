@@ -14,6 +14,7 @@ use bulwark_protocol::{
 use serde_json::{Value, json};
 use tokio::time::timeout;
 
+use crate::known_bugs::run_on_cluster;
 use crate::revisions::{find_leader, wait_for_missing_banks};
 use crate::support::{
     TIMEOUT, Workspace, build_client, build_small_options, connect_desk,
@@ -270,7 +271,7 @@ async fn leader_without_any_file_of_a_policy_hands_over() {
     wait_for_missing_banks(&desk, &[]).await;
 }
 
-/// Backs up the shard, puts version 3 in force, and restores the backup while bank-02 is down.
+/// Backs up the shard, puts version 3 in force, stops the cluster and restores the backup.
 async fn restore_from_before_a_rollout(cluster: &LocalCluster, deletes_former_file: bool) {
     let (desk, directory) = (connect_desk(cluster), cluster.get_directory());
     let replicas = [0, 1, 2, 3, 4].map(|index| parse_node(&format!("ledger:0:{index}")));
@@ -313,6 +314,9 @@ async fn restore_from_before_a_rollout(cluster: &LocalCluster, deletes_former_fi
         );
         run_successfully(directory, &restore).await;
     }
+}
+
+fn spawn_all_but_one_bank(cluster: &LocalCluster) {
     for (node, _) in cluster.get_topology().list_endpoints() {
         if node != parse_node("bank:bank-02") {
             cluster.spawn_process(node).unwrap();
@@ -325,6 +329,7 @@ async fn restore_from_before_a_rollout_decides_no_check_by_the_former_version() 
     let workspace = Workspace::acquire().await;
     let cluster = &workspace.start_cluster(build_small_options()).await;
     restore_from_before_a_rollout(cluster, false).await;
+    spawn_all_but_one_bank(cluster);
     let agent = parse_node("bank:bank-00");
     (cluster.wait_until_process_ready(agent, TIMEOUT).await).unwrap();
     let (desk, mut request) = (connect_desk(cluster), build_request("b-2"));
@@ -338,6 +343,33 @@ async fn restore_from_before_a_rollout_decides_no_check_by_the_former_version() 
     .await;
 }
 
+/// Agents of b509b2b kept no record. See `journal/bug-restore-lowers-policy-version.md`.
+#[tokio::test]
+#[should_panic(expected = "LOSS24: the restored shard requires the deleted version")]
+async fn restore_from_before_a_rollout_needs_no_record_of_an_agent() {
+    let version = run_on_cluster(build_small_options(), async |cluster| {
+        restore_from_before_a_rollout(cluster, true).await;
+        for agent in cluster.get_topology().list_agents() {
+            let process = cluster.get_process(NodeId::Agent(agent)).unwrap();
+            fs::write(process.data_directory.join("policy-versions.json"), "").unwrap();
+        }
+        spawn_all_but_one_bank(cluster);
+        let agent = cluster.get_process(parse_node("bank:bank-00")).unwrap();
+        wait_for_fault(&agent.admin_url, "policies").await;
+        tokio::time::sleep(Duration::from_secs(8)).await;
+        let status: Value = connect_desk(cluster).fetch_json("/v1/cluster").await;
+        status["shards"]["0"]["policies"]["default"]["version"]
+            .as_u64()
+            .unwrap()
+    })
+    .await;
+    assert_eq!(
+        version,
+        u64::from(NEW_VERSION),
+        "LOSS24: the restored shard requires the deleted version"
+    );
+}
+
 #[tokio::test]
 async fn restore_from_before_a_rollout_serves_checks_while_a_bank_is_down() {
     let workspace = Workspace::acquire().await;
@@ -345,6 +377,7 @@ async fn restore_from_before_a_rollout_serves_checks_while_a_bank_is_down() {
     let desk = connect_desk(cluster);
     let replicas = [0, 1, 2, 3, 4].map(|index| parse_node(&format!("ledger:0:{index}")));
     restore_from_before_a_rollout(cluster, true).await;
+    spawn_all_but_one_bank(cluster);
     let mut request = build_request("b-2");
     request["contributors"] = json!(["bank-01"]);
     let mut answer = (0, String::new());
