@@ -30,3 +30,5 @@ A unique index is no evidence either: it can be that of the customers, and a tab
 | `SELECT 0, 0, 0 UNION ...` | Above a `UNION`, a plan shows the first branch's output, which had no column. | A merge above or within a branch whose columns are hidden by constants counts. |
 | `GROUP BY` with an unused `count(*)` | Any `count` exempted the group. | Only a `sum` does. A correct `balance * count(*)` is now refused too. |
 | A recursive `UNION` | A plan does not show its `ALL`. | It counts as a merge if it returns amounts and any source has a `UNION` without `ALL`. |
+
+**Fifth find.** An independent model tester got a debtor approved with `GROUP BY ROLLUP`, for which a plan has `Grouping Sets` and no `Group Key`. Such a node needs the setting too: `test_grouping_sets_need_a_declaration`.

@@ -472,6 +472,14 @@ RECURSIVE_QUERY = f"""
         + build_query("g", "true"),
         build_query("book", f"{GROUPING} ORDER BY count(*)"),
         RECURSIVE_QUERY,
+        RECURSIVE_QUERY.replace("WHERE", "WHERE $$'$$ <> $$$$ AND"),
+        RECURSIVE_QUERY.replace("WHERE", r"WHERE E'\'' <> '' AND"),
+        build_query(
+            "(SELECT $1::text, 0 balance UNION SELECT borrower, balance FROM book "
+            "WHERE borrower = $1) debts, batches",
+            "batch = 1",
+            COLUMNS.replace("payment ", "balance * rate / 50 ", 1),
+        ),
     ],
 )
 def test_constant_row_count_or_recursion_hides_no_merge(
@@ -505,6 +513,91 @@ def test_constant_row_count_or_recursion_without_a_merge_is_accepted(
 ) -> None:
     for options in PLANNER_OPTIONS:
         assert USABLE in check_query(query, options, allow_distinct_by_loan=has_loan_id)
+
+
+@pytest.mark.parametrize(
+    "grouping", ["ROLLUP ((balance, payment))", "GROUPING SETS ((balance, payment), (opened))"]
+)
+def test_grouping_sets_need_a_declaration(check_query: QueryCheck, grouping: str) -> None:
+    query = f"{build_query('book')} GROUP BY {grouping} HAVING balance IS NOT NULL"
+    query_by_loan = query.replace("GROUP BY", "GROUP BY id,")
+    for options in PLANNER_OPTIONS:
+        assert "two loans" in check_query(query, options)
+        assert USABLE in check_query(query_by_loan, options, allow_distinct_by_loan=True)
+
+
+ID_LIST = "SELECT $1::text ssn UNION ALL SELECT ssn FROM customers WHERE ssn <> $1"
+
+
+@pytest.mark.parametrize(
+    "query",
+    [
+        build_query(
+            "large_book",
+            "(borrower, customer_id) IN "
+            "(SELECT $1::text, 1 UNION ALL SELECT ssn, id FROM customers WHERE ssn <> $1)",
+        ),
+        f"{ZERO_ROW} UNION ALL " + build_query("large_book", f"borrower IN ({ID_LIST})"),
+        f"WITH ids AS MATERIALIZED ({ID_LIST.replace('UNION ALL', 'UNION')}) "
+        + build_query("large_book, ids", "borrower = ssn"),
+        RECURSIVE_QUERY.replace("UNION", "AND borrower <> 'credit union' UNION ALL"),
+    ],
+)
+def test_list_of_ids_or_keyword_in_a_string_is_no_merge(
+    server: Server, check_query: QueryCheck, query: str
+) -> None:
+    """For an indexed table of this size, the planner deduplicates the subquery of an `IN`."""
+    server.run_sql("""
+        CREATE TABLE IF NOT EXISTS large_book AS
+            SELECT borrower::text, customer_id, balance, payment FROM book
+            UNION ALL SELECT 'other' || n, n, 1, 1 FROM generate_series(1, 100000) n;
+        CREATE INDEX IF NOT EXISTS large_book_index ON large_book (borrower); ANALYZE large_book
+    """)
+    for options in PLANNER_OPTIONS:
+        assert USABLE in check_query(query, options)
+
+
+HOLDER = "SELECT * FROM clients WHERE ssn = $1"
+
+
+@pytest.fixture(scope="module")
+def client_tables(server: Server) -> None:
+    server.run_sql("""
+        CREATE TABLE clients (code, ssn, tax_number) AS VALUES ('7', '110000001', 110000001);
+        CREATE TABLE client_cards (client_id, number, label, balance, payment) AS
+            VALUES (7, 110000001, '110000001', 5000000, 60000)
+    """)
+
+
+@pytest.mark.usefixtures("client_tables")
+@pytest.mark.parametrize(
+    ("holder", "condition", "is_refused"),
+    [
+        (HOLDER, "number::text = ssn", True),
+        (HOLDER.replace("*", "code, ssn renamed"), "number::text = renamed", True),
+        (f"WITH nested AS MATERIALIZED ({HOLDER}) TABLE nested", "number::text = ssn", True),
+        (
+            "SELECT tax_number::text digits FROM clients WHERE tax_number = $1",
+            "label = digits",
+            True,
+        ),
+        (HOLDER.replace("*", "tax_number, ssn::varchar tin"), "number::text = tin", True),
+        (HOLDER.replace("*", "tax_number, ssn::varchar tin"), "label = tin", False),
+        (HOLDER, "number = ssn::int", False),
+        (HOLDER, "lpad(number::text, 9, '0') = ssn", False),
+        (HOLDER, "client_id::text = code", False),
+        (HOLDER.replace("*", "ltrim(ssn, '0') ssn"), "number::text = ssn", False),
+    ],
+)
+def test_join_is_checked_through_a_with_query(
+    check_query: QueryCheck, holder: str, condition: str, is_refused: bool
+) -> None:
+    query = f"WITH holder AS MATERIALIZED ({holder}) " + build_query(
+        "client_cards, holder", condition
+    )
+    expected = "joins a text column" if is_refused else USABLE
+    for options in PLANNER_OPTIONS:
+        assert expected in check_query(query, options, probe_id="110000001")
 
 
 def test_union_branches_can_share_a_with_query(server: Server, check_query: QueryCheck) -> None:
@@ -559,6 +652,28 @@ def assert_usable(output: str, known_cause: str) -> None:
     if known_cause in output:
         raise KnownBugError(output)
     assert USABLE in output
+
+
+@pytest.mark.xfail(raises=KnownBugError, strict=True, reason="id-list-taken-for-merge")
+def test_with_query_can_return_the_key_of_a_recursive_union(check_query: QueryCheck) -> None:
+    query = f"""
+        WITH RECURSIVE ids AS (SELECT id FROM customers WHERE ssn = $1 UNION TABLE ids),
+            owed AS MATERIALIZED (
+                SELECT ids.id, balance, payment FROM book JOIN ids ON customer_id = ids.id
+            ) SELECT {COLUMNS} FROM owed"""
+    assert USABLE in check_query(query.replace("SELECT ids.id,", "SELECT"))
+    assert_usable(check_query(query), "can count two loans as one")
+
+
+@pytest.mark.usefixtures("client_tables")
+@pytest.mark.xfail(raises=KnownBugError, strict=True, reason="with-query-join-hides-debt")
+def test_join_of_an_id_with_the_name_of_another_column_is_refused(check_query: QueryCheck) -> None:
+    holder = HOLDER.replace("*", "code client_code, ssn code")
+    query = build_query("client_cards, holder", "number::text = code")
+    output = check_query(f"WITH holder AS MATERIALIZED ({holder}) {query}", probe_id="110000001")
+    if USABLE in output:
+        raise KnownBugError(output)
+    assert "joins a text column" in output
 
 
 @pytest.mark.xfail(raises=KnownBugError, strict=True, reason="text-id-join-refused")

@@ -10,7 +10,7 @@ use std::{collections::BTreeSet, sync::LazyLock};
 use anyhow::{Context, Result, bail, ensure};
 use futures::future::try_join_all;
 use regex::Regex;
-use serde::Deserialize;
+use serde::{Deserialize, de::IgnoredAny};
 
 pub use self::number_text::NumberAsText;
 use self::{
@@ -138,6 +138,9 @@ struct PlanNode {
     output: Vec<String>,
     #[serde(rename = "Group Key")]
     group_key: Vec<String>,
+    /// Replaces `group_key` for `ROLLUP`, `CUBE` and `GROUPING SETS`.
+    #[serde(rename = "Grouping Sets")]
+    grouping_sets: Vec<IgnoredAny>,
     filter: String,
     #[serde(rename = "Join Filter")]
     join_filter: String,
@@ -253,48 +256,70 @@ impl PlanNode {
     }
 
     /// Returns whether this node returns equal rows once. If `has_loan_id`, that excludes a group
-    /// whose count can restore them, and a recursive query, whose scan need not show all its columns.
+    /// whose count can restore them, and a recursive query or grouping sets, whose keys are unknown.
     fn merges_rows(&self, has_loan_id: bool) -> bool {
         let is_total = |output: &String| {
             SUM_CALL.is_match(output) || (has_loan_id && output.contains("count("))
         };
+        let is_grouped =
+            !self.group_key.is_empty() || (!self.grouping_sets.is_empty() && !has_loan_id);
         self.node_type == "Unique"
             || matches!(&*self.operation, "Except" | "Intersect")
             || (self.scans_distinct_rows && !has_loan_id)
-            || (!self.group_key.is_empty() && !self.output.iter().any(is_total))
+            || (is_grouped && !self.output.iter().any(is_total))
     }
 
     /// Returns the `UNION` branches among this node's inputs that have at least `min_column_count`
     /// columns where the first branch has constants. Above the `UNION`, a plan shows only the constants.
-    fn list_hidden_branches(&self, min_column_count: usize) -> Vec<&Self> {
+    /// A branch that hides only a column of IDs is omitted.
+    fn list_hidden_branches(&self, min_column_count: usize, borrower_id: &str) -> Vec<&Self> {
+        let id_constant = format!("'{borrower_id}'::");
+        let is_id = |output: &str| {
+            borrower_id != "0" && output.trim_start_matches('(').starts_with(&id_constant)
+        };
         let is_constant = |output: &str| list_expression_columns(output).next().is_none();
         let mut branches = Vec::new();
         for input in self.plans.iter().filter(|node| node.is_input()) {
-            let hidden_columns = (self.get_output().iter().zip(input.get_output()))
+            let mut hidden_columns = (self.get_output().iter().zip(input.get_output()))
                 .filter(|(shown, own)| is_constant(shown) && !is_constant(own));
-            if input.parent_relationship == "Member" && hidden_columns.count() >= min_column_count {
+            if input.parent_relationship == "Member"
+                && hidden_columns.clone().count() >= min_column_count
+                && !hidden_columns.all(|(shown, _)| is_id(shown))
+            {
                 branches.push(input);
             }
-            branches.extend(input.list_hidden_branches(min_column_count));
+            branches.extend(input.list_hidden_branches(min_column_count, borrower_id));
         }
         branches
     }
 
-    /// Returns whether this subtree can merge rows that have any of its output columns.
-    fn merges_output(&self, id_columns: &BTreeSet<&str>) -> bool {
+    /// Returns whether this subtree can merge rows that have any of its output columns. Unless
+    /// `has_merging_clause`, the planner has added each merge for a semi-join, whose result it preserves.
+    fn merges_output(
+        &self,
+        id_columns: &BTreeSet<&str>,
+        borrower_id: &str,
+        has_merging_clause: bool,
+    ) -> bool {
         let columns = list_columns(self.get_output());
         // Beside other amounts, one hidden column is a key, as in `id IN (SELECT $1 UNION ...)`.
         let min_column_count = if columns.is_empty() { 1 } else { 2 };
         self.merges_equal_loans(&columns, id_columns, false)
-            || self.merges_hidden_branch(min_column_count)
-            || (self.list_hidden_branches(min_column_count).iter())
-                .any(|branch| branch.merges_output(id_columns))
+            || (has_merging_clause && self.merges_hidden_branch(min_column_count, borrower_id))
+            || (self
+                .list_hidden_branches(min_column_count, borrower_id)
+                .iter())
+            .any(|branch| branch.merges_output(id_columns, borrower_id, has_merging_clause))
     }
 
-    fn merges_hidden_branch(&self, min_column_count: usize) -> bool {
-        (self.merges_rows(false) && !self.list_hidden_branches(min_column_count).is_empty())
-            || (self.plans.iter())
-                .any(|node| node.is_input() && node.merges_hidden_branch(min_column_count))
+    fn merges_hidden_branch(&self, min_column_count: usize, borrower_id: &str) -> bool {
+        (self.merges_rows(false)
+            && !self
+                .list_hidden_branches(min_column_count, borrower_id)
+                .is_empty())
+            || (self.plans.iter()).any(|node| {
+                node.is_input() && node.merges_hidden_branch(min_column_count, borrower_id)
+            })
     }
 
     /// Returns whether this subtree merges rows that have `amount_columns`. If `has_loan_id`, any
@@ -573,11 +598,7 @@ pub async fn inspect_query(
     let definitions = Definitions::fetch(transaction, &config.query, &plans).await?;
 
     // A plan does not show whether a recursive `UNION` has `ALL`.
-    if (definitions
-        .list_sources()
-        .flat_map(|source| UNION.captures_iter(source)))
-    .any(|captures| captures.get(1).is_none())
-    {
+    if definitions.has_distinct_union() {
         for plan in &mut plans {
             let unions =
                 (plan.list_nodes().into_iter()).filter(|node| node.node_type == "Recursive Union");
@@ -593,13 +614,16 @@ pub async fn inspect_query(
         config.allow_sum_within_loan || !has_sum,
         "the query has a SUM, which lets a credit balance offset debt and skips NULL amounts; return one row for each loan, and if a SUM only adds up the entries of one loan, set allow_sum_within_loan = true"
     );
+    let has_merging_clause = definitions.has_merging_clause();
     let mut number_as_text = NumberAsText::Absent;
     for (plan, borrower_id) in plans.iter().zip(probes.list_ids()) {
         let id_columns = plan.list_id_columns(borrower_id);
         let mut roots = plan.list_nodes();
         roots.retain(|node| node.is_with_query());
         roots.push(plan);
-        let has_merge = roots.iter().any(|root| root.merges_output(&id_columns));
+        let has_merge = roots
+            .iter()
+            .any(|root| root.merges_output(&id_columns, borrower_id, has_merging_clause));
         ensure!(
             !plan.merges_equal_loans(&list_columns(&plan.output), &id_columns, true),
             "the query counts two loans with equal amounts as one; remove its DISTINCT or GROUP BY and write UNION ALL, or add the loan's ID to their columns"

@@ -1,6 +1,6 @@
 //! Reads the functions and views that the query names, since a plan omits the calls that the planner evaluates.
 
-use std::{collections::BTreeSet, sync::LazyLock};
+use std::{borrow::Cow, collections::BTreeSet, sync::LazyLock};
 
 use anyhow::{Context, Result};
 use regex::Regex;
@@ -9,7 +9,7 @@ use tokio_postgres::types::Type;
 
 use super::{
     super::{parameters::remove_comments, transaction::Transaction},
-    PlanNode, list_constants,
+    PlanNode, UNION, list_constants,
 };
 
 /// Lists the aggregates and the bank's functions among `$1`, and its relations among `$2`. Only a
@@ -71,6 +71,18 @@ static QUALIFIED_NAME: LazyLock<Regex> = LazyLock::new(|| {
 /// PL/pgSQL's keyword for a statement that is built at run time.
 static EXECUTE: LazyLock<Regex> =
     LazyLock::new(|| Regex::new(r"(?i)\bexecute\b").expect("the pattern is valid"));
+
+/// The keywords other than `UNION` with which a query returns equal rows once.
+static MERGING_KEYWORD: LazyLock<Regex> = LazyLock::new(|| {
+    Regex::new(r"(?i)\b(?:distinct|except|group|intersect)\b").expect("the pattern is valid")
+});
+
+static QUOTED_TEXT: LazyLock<Regex> =
+    LazyLock::new(|| Regex::new(r#"'[^']*'|"[^"]*""#).expect("the pattern is valid"));
+
+/// A backslash or a dollar quote, after which a quote need not delimit a string.
+static QUOTE_ESCAPE: LazyLock<Regex> =
+    LazyLock::new(|| Regex::new(r"\\|\$\w*\$").expect("the pattern is valid"));
 
 #[derive(Clone, Copy, PartialEq, Eq, Deserialize)]
 #[serde(rename_all = "lowercase")]
@@ -185,6 +197,26 @@ impl Definitions {
     pub(super) fn list_sources(&self) -> impl Iterator<Item = &str> {
         let sources = self.definitions.iter().map(|found| found.source.as_str());
         sources.chain([self.query.as_str()])
+    }
+
+    /// Returns the sources with empty strings and quoted names. One with a [`QUOTE_ESCAPE`] is unchanged.
+    fn list_unquoted_sources(&self) -> impl Iterator<Item = Cow<'_, str>> {
+        (self.list_sources()).map(|source| match QUOTE_ESCAPE.is_match(source) {
+            true => Cow::Borrowed(source),
+            false => QUOTED_TEXT.replace_all(source, "''"),
+        })
+    }
+
+    /// Returns whether a source has a `UNION` without `ALL`.
+    pub(super) fn has_distinct_union(&self) -> bool {
+        (self.list_unquoted_sources())
+            .any(|source| (UNION.captures_iter(&source)).any(|captures| captures.get(1).is_none()))
+    }
+
+    /// Returns whether a source can have a clause that returns equal rows once.
+    pub(super) fn has_merging_clause(&self) -> bool {
+        self.has_distinct_union()
+            || (self.list_unquoted_sources()).any(|source| MERGING_KEYWORD.is_match(&source))
     }
 
     /// Returns whether a plan's `expression` has a constant that no source has. The planner has then

@@ -244,9 +244,20 @@ impl<'a> NumberTexts<'a> {
                         .flat_map(|output| list_expression_columns(output)),
                 );
             }
-            let is_number = |column: &&str| self.is_number(column, comparison);
+            let has_id = |expression: &&str| {
+                list_expression_columns(expression).any(|column| id_columns.contains(&column))
+            };
+            let mut id_expressions = self.list_origins(&columns);
+            id_expressions.retain(has_id);
+            // An ID that a subquery returns is a number only if its origin is.
+            let is_number =
+                |column: &&'a str| match self.list_origins(&[column]).into_iter().find(has_id) {
+                    Some(origin) if !columns.iter().any(has_id) => self.has_number(origin),
+                    _ => self.is_number(column, comparison),
+                };
             // `ssn::bigint = number` compares numbers.
             let converts_number = self.casts_number(comparison)
+                || id_expressions.iter().any(|text| self.casts_number(text))
                 || comparison.contains("concat(")
                 || (comparison.contains("::text")
                     && columns
@@ -256,8 +267,42 @@ impl<'a> NumberTexts<'a> {
                 && !self.has_id_text(comparison)
                 && columns.iter().any(is_number)
                 && !columns.iter().all(is_number)
-                && columns.iter().any(|column| id_columns.contains(column))
+                && !id_expressions.is_empty()
         })
+    }
+
+    /// Returns `columns`, and the expressions without padding from which subqueries can compute them.
+    fn list_origins(&self, columns: &[&'a str]) -> Vec<&'a str> {
+        let (mut origins, mut pending) = (Vec::new(), columns.to_vec());
+        while let Some(expression) = pending.pop() {
+            if !origins.contains(&expression) && !has_padding(expression) {
+                origins.push(expression);
+                let columns = list_expression_columns(expression);
+                pending.extend(columns.flat_map(|column| self.list_producer_outputs(column)));
+            }
+        }
+        origins
+    }
+
+    /// Returns the outputs of a subquery or a `WITH` query that can be its `column`: those that have a
+    /// column of that name, or else all.
+    fn list_producer_outputs(&self, column: &str) -> Vec<&'a str> {
+        let mut outputs = Vec::new();
+        for scan in self.plan.list_column_scans(column) {
+            let producer = self.plan.find_producer(scan);
+            let members = (producer.into_iter().flat_map(PlanNode::list_nodes))
+                .filter(|node| node.parent_relationship == "Member");
+            let nodes = members.chain(producer);
+            outputs.extend(nodes.flat_map(PlanNode::get_output).map(String::as_str));
+        }
+        let has_name = |output: &&str| {
+            list_expression_columns(output)
+                .any(|input| get_column_name(input) == get_column_name(column))
+        };
+        if outputs.iter().any(has_name) {
+            outputs.retain(has_name);
+        }
+        outputs
     }
 
     fn has_id_text(&self, expression: &str) -> bool {

@@ -1,0 +1,15 @@
+# A join with the ID of a `WITH` query hid debt
+
+Found by an independent model tester.
+
+**Symptom.** `WITH holder AS MATERIALIZED (... WHERE ssn = $1) ... JOIN holder ON cards.tax_number::text = holder.ssn` was accepted, and approved the debtor `012345678`. So did a `WITH` query that two branches share.
+
+**Cause.** The check of joins knew `customers.ssn` as a column of IDs, but not `holder.ssn`.
+
+**Fix.** It follows a subquery's column to the outputs that have a column of that name, or to all outputs if none has.
+
+**Test.** `test_join_is_checked_through_a_with_query`, in `clients/python/tests/test_postgresql_inspection.py`.
+
+**Cost.** If a subquery returns the ID and a renamed key, a text comparison of that key can be taken for one of the ID, and refused. Keep the key's name.
+
+**Open.** A plan omits the names of a subquery's outputs, so in `SELECT code AS client_code, ssn AS code` the wrong one is followed, and the join is accepted: `test_join_of_an_id_with_the_name_of_another_column_is_refused`, an expected failure. Following all outputs would refuse correct joins by a customer number, and was not tried.
