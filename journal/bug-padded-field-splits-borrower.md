@@ -17,5 +17,25 @@ In any other ID with several fields, the other paddings are [ambiguous IDs](../d
 
 **Cost.** The second budget, that of `07.654.321-6`, is dropped. PostgreSQL runs the query for up to 128 more IDs if several fields have a variable length.
 
-**What remains.** A field without a maximum length is not padded, since two such fields have thousands of paddings. Nor are more than 128 IDs looked up.
+**What remains.** A field without a maximum length is not padded, since two such fields have thousands of paddings.
 `field_without_a_maximum_length_hides_no_padded_spelling` is expected to fail.
+
+## Fields without a required separator
+
+**Found by** a second independent model tester.
+
+**Symptom.** `123456TW` was approved beside the debtor `0123456TW` under `[0-9]{6,7}[A-Z]{1,2}`, `1-234K` beside `1-0234K`, and `112-4567` beside `112-04567`
+under `([0-9]{3}-)?[0-9]{4,8}`. So was an ID whose debtor was not among its first 128 paddings.
+
+**Cause.** Fields were found by splitting the reduced ID at its separators, and the list was truncated.
+
+**Fix.** Each run of digits is padded, in the ID as formatted and as reduced, unless it is a part of an alphanumeric field. Over 128 IDs give 422.
+
+**Tests.** `ids_that_differ_only_in_leading_zeros_of_fields_are_looked_up_or_refused`, `request_with_too_many_paddings_is_refused` and
+`ordinary_format_has_no_ambiguous_ids`.
+
+**Cost.** A short ID under a pattern with several long variable fields cannot be checked, such as `1-2-345` under `[0-9]{1,6}-[0-9]{1,6}-[0-9]{1,8}`.
+Under `[0-9]{6}/?[0-9]{3,4}`, the debt of `051011/0230` fails the check of `051011/230`.
+
+**What remains.** A request without its optional separator is padded only at its start. Padding at each offset that allows a separator would make
+`1124567` ambiguous with the plain number `11204567`. `request_without_its_optional_separator_hides_no_padded_spelling` is expected to fail.

@@ -53,7 +53,7 @@ pub enum BorrowerIdError {
     )]
     OmittedSeparator,
     #[error(
-        "the ID is ambiguous, since borrower_id_format.pattern allows it with over {0} other sets of separators; have the pattern require one separator at each offset"
+        "the ID is ambiguous, since borrower_id_format.pattern allows it with over {0} other combinations of separators and leading zeros; have the pattern require one separator at each offset, and fix the length of each field"
     )]
     TooManySpellings(usize),
 }
@@ -142,20 +142,38 @@ impl BorrowerId {
         }))
     }
 
+    /// Returns the distinct search keys of the ambiguous IDs, other than this ID's own.
+    pub fn list_ambiguous_keys(
+        &self,
+        format: Option<&BorrowerIdFormat>,
+    ) -> Vec<Zeroizing<Vec<u8>>> {
+        let (mut keys, mut buffer) = (Vec::new(), Zeroizing::new(Vec::new()));
+        for key in (self.ambiguous_ids.iter()).filter_map(|id| parse_search_key(id, format)) {
+            if *key != self.key.build_search_key(&mut buffer) && !keys.contains(&key) {
+                keys.push(key);
+            }
+        }
+        keys
+    }
+
     /// Returns what all spellings of the ID share.
     pub fn get_key(&self) -> &IdKey<'static> {
         &self.key
     }
 }
 
+/// Returns the search key of `text`, or `None` if no book can contain `text`.
+pub fn parse_search_key(
+    text: &str,
+    format: Option<&BorrowerIdFormat>,
+) -> Option<Zeroizing<Vec<u8>>> {
+    let (key, mut buffer) = (IdKey::parse(text, format).ok()?, Zeroizing::new(Vec::new()));
+    Some(key.build_search_key(&mut buffer).to_vec().into())
+}
+
 /// Returns the reduced ID `id`, and that with each number of the zeros that `format` makes optional.
 fn list_paddings(id: &str, format: &BorrowerIdFormat) -> Vec<Zeroizing<String>> {
-    let build_search_key = |text: &str| {
-        let key = IdKey::parse(text, Some(format)).ok()?;
-        Some(Zeroizing::new(
-            key.build_search_key(&mut Vec::new()).to_vec(),
-        ))
-    };
+    let build_search_key = |text: &str| parse_search_key(text, Some(format));
     let mut spellings = vec![Zeroizing::new(id.to_owned())];
     let (prefix, number) = canonical::split_at_number(id);
     let max_zero_count = MAX_BORROWER_ID_LENGTH.saturating_sub(id.chars().count());

@@ -85,16 +85,11 @@ impl<'a> BudgetRequest<'a> {
                 .map(build_key)
                 .collect(),
             former_keys: (agent.contributor.former_format.iter())
-                .flat_map(|former| {
-                    // Under one format, that release also counted each padded spelling separately.
-                    let padded_keys = (format.iter())
-                        .flat_map(|format| borrower_id.list_spellings(format))
-                        .filter(|spelling| !spelling.is_ambiguous)
-                        .map(|spelling| Zeroizing::new(spelling.text.to_lowercase().into_bytes()))
-                        .filter(|key| **key != search_key);
-                    padded_keys.chain(former.list_search_keys(&reduced_key, format))
-                })
+                .flat_map(|former| former.list_former_keys(borrower_id, &reduced_key, format))
                 .map(|key| build_key(&key))
+                .collect(),
+            ambiguous_keys: (borrower_id.list_ambiguous_keys(format).iter())
+                .map(|key| build_key(key))
                 .collect(),
             reduced_key: build_key(&reduced_key),
             format_hash: format.map(hash_format),

@@ -1,7 +1,7 @@
 //! The keyed hashes under which the audit log records a borrower ID.
 
 use bulwark_protocol::{
-    borrower_id::{BorrowerIdFormat, IdKey, canonicalize_id},
+    borrower_id::{BorrowerId, BorrowerIdFormat, IdKey, canonicalize_id},
     ids::Digest,
 };
 use xxhash_rust::xxh3::xxh3_64;
@@ -40,7 +40,7 @@ impl BorrowerDigests {
     }
 
     /// Lists the distinct digests that the records of `borrower_id` can have, from the canonical one.
-    /// The last finds those from before a format was declared.
+    /// They also find those from before a format was declared, and those of its ambiguous IDs.
     pub fn list_distinct(agent: &Agent, borrower_id: &str) -> Vec<Digest> {
         let Self {
             canonical,
@@ -50,7 +50,16 @@ impl BorrowerDigests {
         } = Self::derive(agent, borrower_id);
         let undeclared = derive_key_digests(agent, borrower_id, None).map(|(search, _)| search);
         let mut digests = vec![canonical];
-        for digest in [spelling, Some(search), undeclared].into_iter().flatten() {
+        let topology = agent.get_topology();
+        let format = topology.settings.borrower_id_format.as_ref();
+        let ambiguous = (BorrowerId::parse(borrower_id, format).into_iter())
+            .flat_map(|id| id.list_ambiguous_keys(format))
+            .map(|key| derive_key_digest(agent, &key));
+        for digest in [spelling, Some(search), undeclared]
+            .into_iter()
+            .flatten()
+            .chain(ambiguous)
+        {
             if !digests.contains(&digest) {
                 digests.push(digest);
             }

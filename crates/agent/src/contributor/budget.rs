@@ -104,6 +104,8 @@ pub struct Query {
     pub spelled_keys: Vec<BucketKey>,
     /// The keys under which release b509b2b may have counted queries, with leading zeros or another ID format.
     pub former_keys: Vec<BucketKey>,
+    /// The keys of the ambiguous IDs, whose positions the lookup also reads. Their queries count too.
+    pub ambiguous_keys: Vec<BucketKey>,
     /// Derived from the search key without what an ID format can add to it or remove from it.
     pub reduced_key: BucketKey,
     /// Identifies the ID format under which `key` was derived.

@@ -6,7 +6,7 @@
 use std::{collections::VecDeque, fs, path::Path};
 
 use anyhow::anyhow;
-use bulwark_protocol::borrower_id::BorrowerIdFormat;
+use bulwark_protocol::borrower_id::{BorrowerId, BorrowerIdFormat, parse_search_key};
 use parking_lot::Mutex;
 use regex_automata::{
     Anchored, Input,
@@ -63,16 +63,38 @@ impl FormerFormat {
         })
     }
 
-    /// Lists the former search keys that differ from `reduced_key` only in separators and leading zeros.
-    /// Lists none if `current_format` is the former one.
-    pub fn list_search_keys(
+    /// Lists the keys under which b509b2b may have counted `borrower_id`. Under an unchanged format,
+    /// these are its other spellings, such as the padded ones.
+    pub fn list_former_keys(
         &self,
+        borrower_id: &BorrowerId,
         reduced_key: &[u8],
         current_format: Option<&BorrowerIdFormat>,
     ) -> Vec<Zeroizing<Vec<u8>>> {
+        let mut buffer = Zeroizing::new(Vec::new());
+        let search_key = borrower_id.get_key().build_search_key(&mut buffer);
+        let is_other_spelling = |key: &[u8]| {
+            key != search_key
+                && (str::from_utf8(key).ok())
+                    .and_then(|text| parse_search_key(text, current_format))
+                    .is_some_and(|key| *key == search_key)
+        };
+        let mut keys = self.list_search_keys(reduced_key);
         if current_format == Some(&self.format) {
-            return Vec::new();
+            keys.retain(|key| is_other_spelling(key));
         }
+        // A pattern can allow more than `MAX_KEY_COUNT` paddings.
+        (current_format.iter())
+            .flat_map(|format| borrower_id.list_spellings(format))
+            .filter(|spelling| !spelling.is_ambiguous)
+            .map(|spelling| Zeroizing::new(spelling.text.to_lowercase().into_bytes()))
+            .filter(|key| **key != search_key)
+            .chain(keys)
+            .collect()
+    }
+
+    /// Lists the former search keys that differ from `reduced_key` only in separators and leading zeros.
+    fn list_search_keys(&self, reduced_key: &[u8]) -> Vec<Zeroizing<Vec<u8>>> {
         let mut bytes = Zeroizing::new(reduced_key.to_vec());
         bytes.retain(|&byte| byte != b' ');
         // A key has no optional separator, so those without any must not be crowded out.
@@ -141,10 +163,8 @@ mod tests {
     }
 
     fn list_keys(pattern: &str, reduced_key: &str) -> Vec<String> {
-        let (format, bytes) = (build_format(pattern), reduced_key.as_bytes());
-        let former = FormerFormat::new(format.clone()).unwrap();
-        assert!(former.list_search_keys(bytes, Some(&format)).is_empty());
-        let keys = former.list_search_keys(bytes, None);
+        let former = FormerFormat::new(build_format(pattern)).unwrap();
+        let keys = former.list_search_keys(reduced_key.as_bytes());
         Vec::from_iter(keys.iter().map(|key| str::from_utf8(key).unwrap().into()))
     }
 
@@ -170,6 +190,36 @@ mod tests {
             ("[0-9]{2}", "123", &[]),
         ] {
             assert_eq!(list_keys(pattern, reduced_key), expected_keys);
+        }
+    }
+
+    #[test]
+    fn former_keys_under_an_unchanged_format_are_the_other_spellings_of_the_borrower() {
+        for (pattern, id, reduced_key, expected_keys) in [
+            (
+                "B([0-9]{3}-)?[0-9]{4,8}",
+                "B012-34567",
+                "b1234567",
+                &["b012-34567", "b01234567", "b123-4567"][..],
+            ),
+            (
+                r"[0-9]{1,2}\.?[0-9]{3}-[0-9K]",
+                "7.654-K",
+                "7654k",
+                &["07.654-k", "07654-k", "7.654-k"],
+            ),
+            ("[0-9]{2}|[0-9]{4}", "12", "12", &[]),
+            ("[0-9]{1,2}-[0-9]{1,2}", "1-23", "123", &[]),
+            ("[0-9]{9}", "012345678", "12345678", &[]),
+        ] {
+            let format = build_format(pattern);
+            let id = BorrowerId::parse(id, Some(&format)).unwrap();
+            let former = FormerFormat::new(format.clone()).unwrap();
+            let keys = former.list_former_keys(&id, reduced_key.as_bytes(), Some(&format));
+            let mut keys = Vec::from_iter(keys.iter().map(|key| str::from_utf8(key).unwrap()));
+            keys.sort_unstable();
+            keys.dedup();
+            assert_eq!(keys, expected_keys, "{pattern}");
         }
     }
 

@@ -59,6 +59,8 @@ pub struct IdPattern {
     separators: BTreeSet<char>,
     /// The punctuation of the classes that also have a letter or a digit.
     field_punctuation: BTreeSet<char>,
+    /// One letter of each class that also has a digit.
+    field_letters: BTreeSet<char>,
     /// A lower bound on the bytes of a match.
     min_length: usize,
 }
@@ -82,6 +84,15 @@ fn list_separators(pattern: &Hir, is_included: fn(&Hir) -> bool) -> BTreeSet<cha
     (' '..='~')
         .filter(|&c| is_separator(c) && has_character(c) && is_included(pattern))
         .chain((pattern.kind().subs().iter()).flat_map(|part| list_separators(part, is_included)))
+        .collect()
+}
+
+fn list_field_letters(pattern: &Hir) -> BTreeSet<char> {
+    let letter = (('a'..='z').chain('A'..='Z'))
+        .find(|&letter| is_in_class(pattern, '0') && is_in_class(pattern, letter));
+    (pattern.kind().subs().iter())
+        .flat_map(list_field_letters)
+        .chain(letter)
         .collect()
 }
 
@@ -114,6 +125,7 @@ impl TryFrom<String> for IdPattern {
             field_punctuation: list_separators(&syntax_tree, |part| {
                 "0aA".chars().any(|character| is_in_class(part, character))
             }),
+            field_letters: list_field_letters(&syntax_tree),
             min_length: syntax_tree.properties().minimum_len().unwrap_or(0),
         })
     }

@@ -725,7 +725,14 @@ fn spellings_that_can_be_another_borrower_are_ambiguous() {
         (
             "([0-9]{3}-)?[0-9]{4,8}",
             "012-34567",
-            &["1234567", "01234567"],
+            &[
+                "1234567",
+                "01234567",
+                "12034567",
+                "012-034567",
+                "012-0034567",
+                "012-00034567",
+            ],
         ),
         (
             "[0-9]{1,2}-[0-9]{2,3}",
@@ -795,9 +802,23 @@ fn each_spelling_has_the_key_of_the_request_or_of_an_ambiguous_id() {
                     .flat_map(|x| second.1.iter().map(move |y| format!("X-{a}{x}{b}{y}{c}"))),
             );
             for request in &spellings {
-                let Ok(id) = BorrowerId::parse(request, Some(&format)) else {
-                    assert!(a == "02" || request.split(['-', '.', '/', ' ']).count() < 4);
-                    continue;
+                let id = match BorrowerId::parse(request, Some(&format)) {
+                    Ok(id) => id,
+                    Err(TooManySpellings(_)) => {
+                        let padding_count: usize = [a, b, c]
+                            .map(|field| 4 - field.trim_start_matches('0').len())
+                            .iter()
+                            .product();
+                        assert!(
+                            padding_count * spellings.len() > 128,
+                            "{pattern}: {request}"
+                        );
+                        continue;
+                    }
+                    Err(_) => {
+                        assert!(a == "02" || request.split(['-', '.', '/', ' ']).count() < 4);
+                        continue;
+                    }
                 };
                 let keys = Vec::from_iter(
                     id.list_spellings(&format)
@@ -835,5 +856,134 @@ fn field_without_a_maximum_length_hides_no_padded_spelling() {
     assert!(
         (id.list_spellings(&format).iter()).any(|spelling| *spelling.text == "01-23"),
         "padded-field-splits-borrower: the padded spelling is not looked up"
+    );
+}
+
+/// Returns whether a check of `request` looks up the search key of `stored`.
+fn is_looked_up(
+    format: &BorrowerIdFormat,
+    request: &str,
+    stored: &str,
+) -> Result<bool, BorrowerIdError> {
+    let spellings = BorrowerId::parse(request, Some(format))?.list_spellings(format);
+    let key = parse_search_key(stored, Some(format));
+    Ok((spellings.iter()).any(|spelling| parse_search_key(&spelling.text, Some(format)) == key))
+}
+
+/// Each `_` of a template stands for 0 to 4 zeros.
+#[test]
+fn ids_that_differ_only_in_leading_zeros_of_fields_are_looked_up_or_refused() {
+    let mut cases = Vec::from(
+        [
+            ("([0-9]{3}-)?[0-9]{4,8}", "012-_34567"),
+            ("([0-9]{3}-)?[0-9]{4,8}", "112-_4567"),
+            ("[0-9]{1,2}-?[A-Z]{2}-?[0-9]{1,4}", "_1-AB-_234"),
+            ("[0-9]{6,7}[A-Z]{1,2}", "_123456TW"),
+            ("[A-Z]{1,2}[0-9]{1,2}[A-Z]{2,3}", "A_1BC"),
+            ("[0-9]{1,2}-[0-9]{3,5}[0-9A-Z]", "_1-_234K"),
+            ("[0-9A-Z]{1,3}-[0-9A-Z]{1,4}", "_1-B_2"),
+        ]
+        .map(|(pattern, template)| (pattern.to_owned(), template.to_owned())),
+    );
+    for prefix in ["", "B", "B-"] {
+        for (separator_pattern, separator) in [
+            ("-", "-"),
+            ("-?", "-"),
+            ("[-/]", "/"),
+            (" ?", " "),
+            ("X", "X"),
+            ("-?X", "-X"),
+            ("-?X", "X"),
+        ] {
+            for suffix in ["", "K", "-K", "TW"] {
+                for (length, number) in [("{1,3}", "_1"), ("{2}", "01"), ("{2}", "10")] {
+                    cases.push((
+                        format!("{prefix}[0-9]{length}{separator_pattern}[0-9]{{2,4}}{suffix}"),
+                        format!("{prefix}{number}{separator}_20{suffix}"),
+                    ));
+                }
+            }
+        }
+    }
+    for (pattern, template) in cases {
+        let format: BorrowerIdFormat = serde_json::from_value(json!({"pattern": pattern})).unwrap();
+        let mut ids = vec![template];
+        while ids[0].contains('_') {
+            ids = Vec::from_iter(
+                ids.iter()
+                    .flat_map(|id| (0..5).map(|count| id.replacen('_', &"0".repeat(count), 1))),
+            );
+        }
+        ids.retain(|id| format.is_valid_id(id));
+        assert!(ids.len() > 1, "{pattern}");
+        for request in &ids {
+            for stored in &ids {
+                let result = is_looked_up(&format, request, stored);
+                assert!(
+                    matches!(result, Ok(true) | Err(AmbiguousFormat)),
+                    "{pattern}: {request} and {stored}: {result:?}"
+                );
+            }
+        }
+    }
+}
+
+#[test]
+fn request_with_too_many_paddings_is_refused() {
+    assert_formatted(
+        json!({"pattern": "[0-9]{1,6}-[0-9]{1,6}-[0-9]{1,8}"}),
+        &[
+            ("1-2-345", Err(TooManySpellings(128))),
+            ("123-234-345", Ok("123-234-345")),
+        ],
+    );
+}
+
+#[test]
+fn ordinary_format_has_no_ambiguous_ids() {
+    for (pattern, id) in [
+        ("[0-9a-f]{1,32}", "a01b2c3d4"),
+        ("[0-9B-Z]{6,20}", "B1C2D3F4"),
+        ("[A-Z0-9-]{1,40}", "A1-B2-C3"),
+        (".{1,64}", "6f1c2a9e-3b4d-4e5f-8a7b-0c1d2e3f4a5b"),
+        ("c-[0-9a-f]{1,32}", "c-1a2b3c4"),
+        ("[A-Z]{1,2}[0-9]{1,9}", "B12"),
+        ("[0-9]{7,8}[A-Z]", "1234567L"),
+        (r"[0-9]{1,2}\.?[0-9]{3}\.?[0-9]{3}-?[0-9K]", "7.654.321-6"),
+        ("[0-9]{3}-?[0-9]{2}-?[0-9]{4}", "012-03-0045"),
+    ] {
+        let case = if id == id.to_lowercase() {
+            "lower"
+        } else {
+            "upper"
+        };
+        let format: BorrowerIdFormat =
+            serde_json::from_value(json!({"pattern": pattern, "case": case})).unwrap();
+        assert_eq!(format.list_ambiguous_ids(id), Ok(Vec::new()), "{pattern}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "padded-field-splits-borrower: the padded spelling is not looked up")]
+fn request_without_its_optional_separator_hides_no_padded_spelling() {
+    let format = serde_json::from_value(json!({"pattern": "[0-9]{3}-?[0-9]{4,5}"})).unwrap();
+    assert!(
+        is_looked_up(&format, "1124567", "112-04567").unwrap(),
+        "padded-field-splits-borrower: the padded spelling is not looked up"
+    );
+}
+
+#[test]
+#[should_panic(expected = "ambiguous-id-shows-customer: two budgets cover one position")]
+fn ids_that_look_up_one_position_count_each_others_queries() {
+    let format = serde_json::from_value(json!({"pattern": "[0-9]+-[0-9]+"})).unwrap();
+    for request in ["01-23", "1-023"] {
+        assert_eq!(is_looked_up(&format, request, "1-23"), Ok(true));
+    }
+    let id = BorrowerId::parse("01-23", Some(&format)).unwrap();
+    let other_key = parse_search_key("1-023", Some(&format)).unwrap();
+    assert!(
+        id.list_ambiguous_keys(Some(&format)).contains(&other_key),
+        "ambiguous-id-shows-customer: two budgets cover one position"
     );
 }

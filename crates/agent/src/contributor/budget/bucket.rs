@@ -184,10 +184,12 @@ impl Bucket {
     }
 
     /// Counts the job of `request` unless it is a free retry, and returns the queries that count then.
-    /// `floor` is the current lower bound on every bucket's level.
+    /// `floor` is the current lower bound on every bucket's level. `ambiguous_count` queries of other
+    /// buckets count towards `max_query_count`, but not towards this bucket's level.
     pub fn charge_job(
         &mut self,
         request: &JobRequest,
+        ambiguous_count: f64,
         floor: Level,
         config: QueryBudgetConfig,
     ) -> Result<f64, Denial> {
@@ -209,7 +211,7 @@ impl Bucket {
                 return Ok(query_count);
             }
         }
-        if query_count + 1.0 > f64::from(config.max_query_count) {
+        if query_count + ambiguous_count + 1.0 > f64::from(config.max_query_count) {
             return Err(match own_count == 0.0 {
                 true => Denial::NoShare,
                 false => Denial::Exhausted(self.list_refundable_charges()),

@@ -159,8 +159,15 @@ impl Store {
         let inherited = (peak.get_inherited_level(&query.key)).drain_until(floor.time, self.config);
         let query_count = floor.query_count.max(inherited.query_count);
         let has_share = floor.query_count + 1.0 <= f64::from(self.config.max_query_count);
+        let mut ambiguous_count = 0.0;
+        for key in &query.ambiguous_keys {
+            if let Some(other) = self.buckets.read_bucket(key)? {
+                ambiguous_count += other.count_queries(floor.time, self.config);
+            }
+        }
         let result = match bucket.charge_job(
             &query.request,
+            ambiguous_count,
             Level {
                 query_count,
                 ..floor

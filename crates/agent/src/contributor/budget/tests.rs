@@ -54,6 +54,7 @@ fn build_query(borrower: u32, job: u32) -> Query {
         inherited_keys: Vec::new(),
         spelled_keys: Vec::new(),
         former_keys: Vec::new(),
+        ambiguous_keys: Vec::new(),
         reduced_key: build_key(borrower),
         format_hash: None,
         request: build_request(job),
@@ -396,7 +397,9 @@ fn stored_formats_keep_their_bytes() {
         query_count: 1.0,
         time: Timestamp(300),
     };
-    bucket.charge_job(&build_request(7), floor, CONFIG).unwrap();
+    bucket
+        .charge_job(&build_request(7), 0.0, floor, CONFIG)
+        .unwrap();
     let bytes = stored::encode_bucket(&bucket);
     assert_eq!(
         hex::encode(&bytes),

@@ -2,7 +2,7 @@
 //!
 //! One key for them could merge two borrowers, so a lookup fails instead if the other ID has debt.
 
-use std::{collections::BTreeSet, iter::successors, mem::replace};
+use std::{collections::BTreeSet, iter::successors, mem::replace, ops::Range};
 
 use zeroize::Zeroizing;
 
@@ -13,6 +13,8 @@ use super::{
 
 /// Each ambiguous ID costs one more lookup.
 const MAX_AMBIGUOUS_ID_COUNT: usize = 128;
+/// Bounds the paddings of one ID, including those that share a search key or fail the check digit.
+const MAX_PADDING_COUNT: usize = 4096;
 /// Separators that are optional at fixed offsets have exponentially many combinations. Beyond this many
 /// texts, the search follows only the first of a text's edits that keep its search key.
 const MAX_EXHAUSTIVE_TEXT_COUNT: usize = 8;
@@ -28,23 +30,54 @@ struct Variants {
 
 impl BorrowerIdFormat {
     /// Returns the IDs that differ from `text` only in the choice of separators, in omitting optional
-    /// ones that can move, or in the optional zeros of a field. Fails if the separators give too many,
+    /// ones that can move, or in the optional zeros of a field. Fails if there are too many,
     /// or if `text` abbreviates several IDs.
     pub fn list_ambiguous_ids(
         &self,
         text: &str,
     ) -> Result<Vec<Zeroizing<String>>, BorrowerIdError> {
-        if self.pattern.separators.is_empty() {
+        if self.pattern.separators.is_empty() && is_digits(text) {
             return Ok(Vec::new());
         }
         let id = self.format_id(text, &canonicalize_spelling(text)?)?;
         let reduced = self.reduce_text(&id)?;
-        // All spellings of an ID that needs no separator have one search key.
-        if reduced.chars().all(char::is_alphanumeric) {
-            return Ok(Vec::new());
+        let mut ids = self.list_separator_variants(&id, reduced)?;
+        let mut unpadded_ids = ids.clone();
+        // Its reduced form can lack the separators that delimit the fields of `id`.
+        if ids.iter().all(|other| **other != id) {
+            unpadded_ids.push(id.into());
+        }
+        for id in unpadded_ids {
+            for text in self.list_field_paddings(&id)? {
+                let Ok(reduced) = self.reduce_text(&text) else {
+                    continue;
+                };
+                let prefixed = (self.loses_zero_of_prefix(&text, &reduced)).then(|| text.into());
+                for padded_id in [reduced].into_iter().chain(prefixed) {
+                    if !ids.contains(&padded_id) {
+                        ids.push(padded_id);
+                    }
+                }
+                if ids.len() > 1 + MAX_AMBIGUOUS_ID_COUNT {
+                    return Err(BorrowerIdError::TooManySpellings(MAX_AMBIGUOUS_ID_COUNT));
+                }
+            }
+        }
+        Ok(ids.split_off(1))
+    }
+
+    /// Returns `reduced`, the reduced form of `id`, and then those of `id` with other separators.
+    fn list_separator_variants(
+        &self,
+        id: &str,
+        reduced: Zeroizing<String>,
+    ) -> Result<Vec<Zeroizing<String>>, BorrowerIdError> {
+        // An ID that needs no separator has one search key with any separators.
+        if self.pattern.separators.is_empty() || reduced.chars().all(char::is_alphanumeric) {
+            return Ok(vec![reduced]);
         }
         let mut variants = Variants {
-            texts: vec![(id.clone(), 0)],
+            texts: vec![(id.to_owned(), 0)],
             reduced_ids: vec![reduced],
         };
         // No insertion follows a removal, which would lead from `b-1-23` to `b-12-3`.
@@ -52,56 +85,76 @@ impl BorrowerIdFormat {
         let field_lists = BTreeSet::from_iter(complete_ids.iter().map(|id| list_fields(id)));
         if variants.reduced_ids.len() > 1
             && field_lists.len() > 1
-            && !field_lists.contains(&list_fields(&id))
+            && !field_lists.contains(&list_fields(id))
         {
             return Err(BorrowerIdError::OmittedSeparator);
         }
         self.extend_variants(&mut variants, Self::list_replacements)?;
         self.extend_variants(&mut variants, Self::list_removals)?;
-        let mut ids = variants.reduced_ids;
-        for id in ids.clone() {
-            for text in self.list_field_paddings(&id) {
-                if ids.len() <= MAX_AMBIGUOUS_ID_COUNT
-                    && let Ok(reduced) = self.reduce_text(&text)
-                    && !ids.contains(&reduced)
-                {
-                    ids.push(reduced);
-                }
-            }
-        }
-        Ok(ids.split_off(1))
+        Ok(variants.reduced_ids)
     }
 
     /// Returns `id` with other numbers of optional zeros in its numeric fields. A field without a
     /// maximum length gets no further zeros.
-    fn list_field_paddings(&self, id: &str) -> Vec<String> {
-        let (mut texts, mut field_end) = (vec![id.to_owned()], id.len());
-        for field in id.rsplit(is_separator) {
-            let number = field.trim_start_matches(char::is_alphabetic);
-            let offset = field_end - number.len();
-            field_end = field_end.saturating_sub(field.len() + 1);
-            if !is_digits(number) {
-                continue;
-            }
+    fn list_field_paddings(&self, id: &str) -> Result<Vec<String>, BorrowerIdError> {
+        let is_match = |text: &str| self.pattern.regex.is_match(text);
+        let (mut texts, mut offset) = (vec![id.to_owned()], id.len());
+        while let Some(last_index) = id[..offset].rfind(|c: char| c.is_ascii_digit()) {
+            offset = (id[..last_index].trim_end_matches(|c: char| c.is_ascii_digit())).len();
             let add_zeros = |text: &str, zero_count: usize| {
-                let longer = [&text[..offset], &"0".repeat(zero_count), &text[offset..]].concat();
-                self.is_valid_id(&longer).then_some(longer)
+                [&text[..offset], &"0".repeat(zero_count), &text[offset..]].concat()
+            };
+            let add_zero = |text: &String| {
+                let longer = add_zeros(text, 1);
+                (is_match(&longer) && self.is_padding(&longer, text, offset)).then_some(longer)
             };
             let remove_zero = |text: &String| {
                 let rest = text[offset..].strip_prefix('0')?;
                 let shorter = [&text[..offset], rest].concat();
-                (rest.starts_with(|c: char| c.is_ascii_digit()) && self.is_valid_id(&shorter))
-                    .then_some(shorter)
+                (rest.starts_with(|c: char| c.is_ascii_digit())
+                    && is_match(&shorter)
+                    && self.is_padding(text, &shorter, offset))
+                .then_some(shorter)
             };
             for text in texts.clone() {
                 texts.extend(successors(remove_zero(&text), remove_zero));
-                if add_zeros(&text, MAX_BORROWER_ID_LENGTH).is_none() {
-                    texts.extend((1..).map_while(|zero_count| add_zeros(&text, zero_count)));
+                if !is_match(&add_zeros(&text, MAX_BORROWER_ID_LENGTH)) {
+                    texts.extend(successors(add_zero(&text), add_zero));
+                }
+                if texts.len() > MAX_PADDING_COUNT {
+                    return Err(BorrowerIdError::TooManySpellings(MAX_AMBIGUOUS_ID_COUNT));
                 }
             }
-            texts.truncate(1 + MAX_AMBIGUOUS_ID_COUNT);
         }
-        texts.split_off(1)
+        Ok(Vec::from_iter(
+            texts
+                .into_iter()
+                .skip(1)
+                .filter(|text| self.is_valid_id(text)),
+        ))
+    }
+
+    /// Returns whether the zero at `index`, which `shorter` lacks, pads a numeric field of `id`.
+    fn is_padding(&self, id: &str, shorter: &str, index: usize) -> bool {
+        let digit_count = id[index..].bytes().take_while(u8::is_ascii_digit).count();
+        !self.is_in_alphanumeric_field(id, index..index + digit_count)
+            && !self.is_in_fixed_field(id, shorter, index)
+    }
+
+    /// Returns whether `digits` are only some characters of a field that allows letters in their
+    /// positions, as in the hexadecimal `a01b23`. A field's only number, at its end, is numeric.
+    fn is_in_alphanumeric_field(&self, id: &str, mut digits: Range<usize>) -> bool {
+        let start = id[..digits.start].trim_end_matches(char::is_alphabetic);
+        let is_delimited = id.contains(|c| self.pattern.separators.contains(&c))
+            && !start.ends_with(char::is_alphanumeric)
+            && !id[digits.end..].starts_with(char::is_alphanumeric);
+        !is_delimited
+            && digits.all(|index| {
+                (self.pattern.field_letters.iter()).any(|letter| {
+                    let text = format!("{}{letter}{}", &id[..index], &id[index + 1..]);
+                    self.pattern.regex.is_match(&text)
+                })
+            })
     }
 
     /// Reduces `id`, which has this format, unless the result would have another search key.

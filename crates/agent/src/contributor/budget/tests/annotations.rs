@@ -96,3 +96,27 @@ async fn charge_covers_no_deadline_between_those_of_its_contributions() {
         );
     }
 }
+
+#[tokio::test]
+async fn ambiguous_ids_share_one_budget_and_retries_stay_free() {
+    let directory = tempdir().unwrap();
+    let budget = QueryBudget::open(directory.path(), CONFIG, START).await;
+    let charge_id = async |borrower, job, now| {
+        let others = (0..4).filter(|&other| other != borrower);
+        let query = Query {
+            ambiguous_keys: others.map(build_key).collect(),
+            ..build_query(borrower, job)
+        };
+        budget.charge_query(&query, now).await.unwrap()
+    };
+    for job in 0..CONFIG.max_query_count {
+        charge_id(job % 3, job, START).await.unwrap();
+    }
+    for borrower in 0..4 {
+        let result = charge_id(borrower, 100, START).await;
+        assert!(matches!(result, Err(Denial::Exhausted(_))), "{result:?}");
+    }
+    charge_id(0, 0, START).await.unwrap();
+    let later = START.add_ms(QUERY_LIFETIME_MS);
+    charge_id(3, 100, later).await.unwrap();
+}

@@ -33,7 +33,10 @@ fn answer_about_a_later_first_deadline_refunds_nothing() {
         ..first
     };
     for request in [first, retry] {
-        assert_eq!(bucket.charge_job(&request, build_floor(0), CONFIG), Ok(1.0));
+        assert_eq!(
+            bucket.charge_job(&request, 0.0, build_floor(0), CONFIG),
+            Ok(1.0)
+        );
     }
     let mut charge = build_span(&first);
     assert!(!bucket.settle_charge(charge, true));
@@ -61,13 +64,16 @@ fn retry_is_free_only_while_the_ledger_remembers_every_job_with_its_id() {
         (3001, Some(recovered), Ok(2.0)),
     ] {
         let mut bucket = Bucket::default();
-        assert_eq!(bucket.charge_job(&first, build_floor(0), CONFIG), Ok(1.0));
+        assert_eq!(
+            bucket.charge_job(&first, 0.0, build_floor(0), CONFIG),
+            Ok(1.0)
+        );
         let retry = JobRequest {
             deadline: LEDGER_TIME.add_ms(deadline_offset_ms),
             history,
             ..first
         };
-        let result = bucket.charge_job(&retry, build_floor(0), CONFIG);
+        let result = bucket.charge_job(&retry, 0.0, build_floor(0), CONFIG);
         assert_eq!(result, expected, "{retry:?}");
     }
 }
@@ -81,14 +87,20 @@ fn answer_about_an_earlier_deadline_refunds_nothing() {
         ..first
     };
     for request in [first, retry] {
-        assert_eq!(bucket.charge_job(&request, build_floor(0), CONFIG), Ok(1.0));
+        assert_eq!(
+            bucket.charge_job(&request, 0.0, build_floor(0), CONFIG),
+            Ok(1.0)
+        );
     }
     assert!(!bucket.settle_charge(build_span(&first), true));
     assert!(bucket.settle_charge(build_span(&retry), true));
     assert!(!bucket.settle_charge(build_span(&retry), true));
     // The refunded ID is no longer paid for.
     assert_eq!(bucket.count_queries(Timestamp(0), CONFIG), 0.0);
-    assert_eq!(bucket.charge_job(&retry, build_floor(0), CONFIG), Ok(1.0));
+    assert_eq!(
+        bucket.charge_job(&retry, 0.0, build_floor(0), CONFIG),
+        Ok(1.0)
+    );
 }
 
 /// The model is a bucket that is charged only for the jobs that were leased.
@@ -102,7 +114,7 @@ fn refunds_leave_the_level_of_the_leased_jobs_alone() {
             let time = model.time.add_ms(rng.random_range(0..QUERY_LIFETIME_MS));
             model = model.drain_until(time, CONFIG);
             let request = build_request(job);
-            if (bucket.charge_job(&request, build_floor(time.0), CONFIG)).is_ok() {
+            if (bucket.charge_job(&request, 0.0, build_floor(time.0), CONFIG)).is_ok() {
                 match rng.random() {
                     true => model.query_count += 1.0,
                     false => unused_spans.push(build_span(&request)),
@@ -128,7 +140,7 @@ fn bucket_has_a_bounded_size_and_counts_the_jobs_that_it_drops() {
     };
     let mut bucket = Bucket::default();
     for job in 1..=1000 {
-        let result = bucket.charge_job(&build_request(job), build_floor(0), config);
+        let result = bucket.charge_job(&build_request(job), 0.0, build_floor(0), config);
         assert_eq!(result, Ok(job.into()));
     }
     assert_eq!(bucket.charges.len(), MAX_CHARGE_COUNT);

@@ -77,7 +77,7 @@ fn charge_is_adopted_only_for_the_same_job_and_within_the_share() {
     let (mut bucket, request, floor) = (Bucket::default(), build_request(1), Level::default());
     for job in 1..=3 {
         bucket
-            .charge_job(&build_request(job), floor, CONFIG)
+            .charge_job(&build_request(job), 0.0, floor, CONFIG)
             .unwrap();
     }
     let own_span = ContributionSpan {
