@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use bulwark_protocol::{
     book_stamp::BookStamp,
     heartbeat::{AgentReport, Heartbeat, HeartbeatResponse},
-    ids::{AgentId, BankId, GroupId, JobId, PublicKey, ShardId},
+    ids::{AgentId, BankId, Digest, GroupId, JobId, PublicKey, ShardId},
     job::Job,
     ledger_api::{
         Account, BankRequest, BankResponse, CallbackClaim, CallbackId, CallbackPage, CallbackPoll,
@@ -288,7 +288,10 @@ impl Ledger {
         (self.send_optional_report(BankRequest::ReportVersionsInForce(versions))).await
     }
 
-    pub async fn report_known_banks(&self, banks: Vec<BankId>) -> Result<(), LedgerError> {
+    pub async fn report_known_banks(
+        &self,
+        banks: Vec<(BankId, Vec<Digest>)>,
+    ) -> Result<(), LedgerError> {
         (self.send_optional_report(BankRequest::ReportKnownBanks(banks))).await
     }
 

@@ -201,9 +201,9 @@ pub enum BankRequest {
     /// Reports, by policy name, versions that the caller has seen in force and that exceed this shard's.
     /// Answered with `Done`. From wire version 5.
     ReportVersionsInForce(BTreeMap<String, u32>),
-    /// Names the joining banks that the caller's topology lists, although its revision precedes theirs.
-    /// Answered with `Done`. From wire version 5.
-    ReportKnownBanks(Vec<BankId>),
+    /// Names the joining banks that the caller's topology lists, although its revision precedes theirs, each
+    /// with its agents' TLS key digests. Answered with `Done`. From wire version 5.
+    ReportKnownBanks(Vec<(BankId, Vec<Digest>)>),
 }
 
 /// Selects terminal jobs of the caller's bank, as [`BankRequest::ListJobs`] does.

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    ids::{BankId, GroupId},
+    ids::{BankId, Digest, GroupId, NodeId},
     topology::Topology,
 };
 
@@ -65,31 +65,34 @@ impl ShardSettings {
 
     /// Ends the joining of each bank that runs, and that most other banks have in their topologies.
     /// `bank_revisions` has the revision of each bank that has reported one. `known_banks` has the joining
-    /// banks that each one's earlier revision lists too, as when a recovery has lost their addition.
+    /// banks that each one's earlier revision lists too, as when a recovery has lost their addition, with
+    /// their values in `joining_banks` at the time of the report.
     pub fn complete_joins(
         &mut self,
         bank_revisions: &BTreeMap<BankId, u64>,
-        known_banks: &BTreeMap<BankId, BTreeSet<BankId>>,
+        known_banks: &BTreeMap<BankId, BTreeMap<BankId, u64>>,
     ) {
         self.joining_banks.retain(|joining_bank, revision| {
             let other_banks = self.banks.iter().filter(|&bank| bank != joining_bank);
             let (current_banks, outdated_banks): (Vec<&BankId>, Vec<_>) =
                 other_banks.partition(|&bank| {
                     bank_revisions.get(bank) >= Some(revision)
-                        || (known_banks.get(bank)).is_some_and(|banks| banks.contains(joining_bank))
+                        || (known_banks.get(bank))
+                            .is_some_and(|banks| banks.get(joining_bank) == Some(revision))
                 });
             !bank_revisions.contains_key(joining_bank)
                 || current_banks.len() <= outdated_banks.len()
         });
     }
 
-    /// Returns the joining banks that `topology` lists, although its revision precedes theirs.
-    pub fn list_known_banks(&self, topology: &Topology) -> Vec<BankId> {
+    /// Returns the joining banks that `topology` lists, although its revision precedes theirs, each with
+    /// its agents' TLS key digests.
+    pub fn list_known_banks(&self, topology: &Topology) -> Vec<(BankId, Vec<Digest>)> {
         (self.joining_banks.iter())
             .filter(|&(bank, &revision)| {
                 topology.revision < revision && topology.banks.contains_key(bank)
             })
-            .map(|(&bank, _)| bank)
+            .map(|(&bank, _)| (bank, topology.list_bank_key_digests(bank).collect()))
             .collect()
     }
 
@@ -102,6 +105,20 @@ impl ShardSettings {
             self.joining_banks.remove(bank);
             self.banks.remove(bank);
         }
+    }
+}
+
+impl Topology {
+    fn list_bank_key_digests(&self, bank: BankId) -> impl Iterator<Item = Digest> {
+        (self.list_bank_agents(bank))
+            .flat_map(|agent| self.list_tls_key_digests(NodeId::Agent(agent)))
+    }
+
+    /// Returns whether the entry of `bank` with `key_digests` in `revision` is from the same membership as this
+    /// topology's. A rotation keeps a key, and a replacement is recorded. A bank that returns has only new keys.
+    pub fn is_same_membership(&self, bank: BankId, revision: u64, key_digests: &[Digest]) -> bool {
+        (self.list_bank_key_digests(bank)).any(|digest| key_digests.contains(&digest))
+            || self.find_agent_replacement_revision(bank) > Some(revision)
     }
 }
 
@@ -131,7 +148,8 @@ mod tests {
         for (bank_count, is_joining) in [(4, true), (5, false)] {
             let mut settings = build_settings(4, 1).apply_revision(build_settings(5, 3));
             let report = settings.list_known_banks(&build_topology(bank_count, 2));
-            let known_banks = [2, 3].map(|bank| (BankId(bank), report.iter().copied().collect()));
+            let report = BTreeMap::from_iter(report.iter().map(|&(bank, _)| (bank, 3)));
+            let known_banks = [2, 3].map(|bank| (BankId(bank), report.clone()));
             let revisions = (0..).map(BankId).zip([3, 3, 2, 2, 3]).collect();
             settings.complete_joins(&revisions, &known_banks.into());
             assert_eq!(settings.joining_banks.contains_key(&BankId(4)), is_joining);

@@ -2,15 +2,11 @@
 //!
 //! The leader logs that revision's settings before it uses them, so no later leader goes back.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    convert::Infallible,
-    time::Duration,
-};
+use std::{collections::BTreeMap, convert::Infallible, time::Duration};
 
 use bulwark_consensus::ReplicaIndex;
 use bulwark_protocol::{
-    ids::BankId,
+    ids::{BankId, Digest},
     shard_settings::{SETTINGS_WIRE_VERSION, ShardSettings},
 };
 use futures::future::join_all;
@@ -34,8 +30,9 @@ pub(super) struct RevisionReports {
     peer_settings: Option<ShardSettings>,
     /// The newest revision of any agent of each bank.
     bank_revisions: BTreeMap<BankId, u64>,
-    /// The joining banks that any agent of each bank has in an earlier revision than theirs.
-    known_banks: BTreeMap<BankId, BTreeSet<BankId>>,
+    /// The joining banks that any agent of each bank has in an earlier revision than theirs. Each has its
+    /// joining revision, so that a report does not count for a later return.
+    known_banks: BTreeMap<BankId, BTreeMap<BankId, u64>>,
 }
 
 /// Returns the mask of the peers that should lead instead of the replica with `own` files. A leader
@@ -129,8 +126,16 @@ impl Ledger {
         *newest_revision = revision.max(*newest_revision);
     }
 
-    pub(super) fn record_known_banks(&self, bank: BankId, known_banks: Vec<BankId>) {
+    pub(super) fn record_known_banks(&self, bank: BankId, known_banks: Vec<(BankId, Vec<Digest>)>) {
+        let topology = (self.get_view)().topology;
+        let joining_banks = self.get_newest_settings().joining_banks;
         let mut reports = self.revision_reports.lock();
+        let Some(&revision) = reports.bank_revisions.get(&bank) else {
+            return;
+        };
+        let known_banks = (known_banks.into_iter())
+            .filter(|(bank, key_digests)| topology.is_same_membership(*bank, revision, key_digests))
+            .filter_map(|(bank, _)| Some((bank, *joining_banks.get(&bank)?)));
         (reports.known_banks.entry(bank).or_default()).extend(known_banks);
     }
 
