@@ -212,6 +212,14 @@ impl Ledger {
         let in_force = self.shared.core.lock().state.get_policies().clone();
         for (name, current) in in_force {
             if let Some(version) = self.find_lost_version(view, &name, &current, now) {
+                // `current` follows the recovery, so another shard has completed this rollout first.
+                if self.find_later_recovery(&current).is_none()
+                    && (view.policies.iter())
+                        .any(|policy| policy.name == name && policy.version == version)
+                {
+                    (self.log_policy_version(&name, version, Some(&current))).await?;
+                    continue;
+                }
                 tracing::info!(
                     name,
                     version,

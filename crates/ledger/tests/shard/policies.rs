@@ -312,6 +312,20 @@ async fn three_witnesses_restore_a_lost_version_without_a_grace_period() {
     assert!(is_replaced_in_scope(&client, 2, true).await);
 }
 
+/// The witnesses have seen version 3 in another shard.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn rollout_after_a_restore_has_a_grace_period_if_another_shard_completes_it_first() {
+    let client = create_restored_shard(&[2]).await;
+    assert_eq!(roll_out_version(&client, 2, 2).await, 2);
+    install_versions(&client, &[2, 3]);
+    wait_until(async || {
+        let versions = join_all((1..4).map(|bank| report_seen_version(&client, bank, 3))).await;
+        versions.contains(&3).then_some(())
+    })
+    .await;
+    assert!(!is_replaced_in_scope(&client, 2, true).await);
+}
+
 /// See `journal/bug-restore-lowers-policy-version.md`.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 #[should_panic(expected = "restore-lowers-policy-version: the replaced version is admitted")]
