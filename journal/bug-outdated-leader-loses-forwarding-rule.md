@@ -13,6 +13,11 @@ is in shard 1 was answered by shard 0 alone, so the key counted as free.
 
 **Cost.** One request between replicas in wire version 5. A silent replica can delay the first check after a recovery by 1 s.
 
-**What remains.** If no running replica has the revision, nothing in the shard shows that a later one exists.
+**A silent peer.** A model tester paused the only replica with the revision, and the entry was logged without it. A leader that has no shard to ask now serves
+without logging the entry, and keeps polling until all peers answer (`a_late_replica_with_the_added_shard_restores_the_forwarding_rule`). A shard that is added
+meanwhile may be a lost target, so checks get 503 until it runs.
+
+**What remains.** While no replica that answers has the revision, nothing in the shard shows that a later one exists, and a retried key gets a second job.
+Waiting for every peer would stop a recovery by three replicas. A leader that asks one later shard still logs the entry if only a silent peer has another.
 `a_restored_shard_whose_topologies_all_lack_the_added_shard_takes_no_key_for_free` is expected to fail. The review found no other way for two logged rules to get
 one index: a lock covers each copy and its entry, and a new leader answers no request before its first commit.

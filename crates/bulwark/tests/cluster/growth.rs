@@ -177,28 +177,47 @@ async fn two_shards_join_under_load_and_faults_and_every_key_keeps_its_job() {
 
 #[tokio::test]
 async fn a_shard_that_is_restored_without_its_forwarding_rule_gives_no_key_a_second_job() {
-    assert_eq!(restore_without_forwarding_rule(0).await, 503);
+    restore_without_forwarding_rule(0, false).await;
 }
 
 #[tokio::test]
 async fn a_restored_leader_whose_topology_lacks_the_added_shard_gives_no_key_a_second_job() {
-    assert_eq!(restore_without_forwarding_rule(4).await, 503);
+    restore_without_forwarding_rule(4, false).await;
 }
 
 #[tokio::test]
 #[should_panic(expected = "outdated-leader-loses-forwarding-rule: the key counts as free")]
 async fn a_restored_shard_whose_topologies_all_lack_the_added_shard_takes_no_key_for_free() {
-    let status = restore_without_forwarding_rule(5).await;
-    assert_eq!(
-        status, 503,
-        "outdated-leader-loses-forwarding-rule: the key counts as free"
-    );
+    restore_without_forwarding_rule(5, false).await;
 }
 
-/// The first `outdated_count` replicas are restored with the backup's revision of the topology.
-/// Returns the status of a lookup of a forwarded key while its shard is down. After a 503, it starts
-/// that shard and checks that the key has its job.
-async fn restore_without_forwarding_rule(outdated_count: usize) -> u16 {
+#[tokio::test]
+async fn a_late_replica_with_the_added_shard_restores_the_forwarding_rule() {
+    restore_without_forwarding_rule(4, true).await;
+}
+
+/// Waits until the lookup of `key` finds no job, or is refused for lack of forwarding rules. Returns whether it finds none.
+async fn is_key_free(desk: &Desk, key: &str) -> bool {
+    let (mut status, mut body) = (503, String::new());
+    wait_until("the restored shard answers a lookup", async || {
+        let lookup = desk.build_read(&format!("/v1/checks?idempotency_key={key}"));
+        let response = lookup.send().await.unwrap();
+        (status, body) = (response.status().as_u16(), response.text().await.unwrap());
+        status != 503 || body.contains("waits for its forwarding rules")
+    })
+    .await;
+    if status != 503 {
+        assert_eq!(status, 200, "{body}");
+        let page: Value = serde_json::from_str(&body).unwrap();
+        assert_eq!(page["jobs"], Value::Array(Vec::new()));
+    }
+    status != 503
+}
+
+/// The first `outdated_count` replicas are restored with the backup's revision of the topology. With
+/// `has_late_replica`, the last replica starts only once the others serve. Checks that a forwarded key
+/// is then not free while its shard is down, and that it has its job afterwards.
+async fn restore_without_forwarding_rule(outdated_count: usize, has_late_replica: bool) {
     let workspace = Workspace::acquire().await;
     let options = ClusterOptions {
         group_count: 1,
@@ -247,35 +266,37 @@ async fn restore_without_forwarding_rule(outdated_count: usize) -> u16 {
     for &replica in &list_replicas(0)[..outdated_count] {
         std::fs::write(get_topology_path(replica), &first_revision).unwrap();
     }
-    for replica in list_replicas(0) {
+    for (index, replica) in list_replicas(0).into_iter().enumerate() {
+        if has_late_replica && index == 4 {
+            assert!(is_key_free(&desk, "unused").await);
+            let job = desk.run_check("unused", &build_request("unused")).await;
+            assert!(job.verdict.is_some(), "{job:?}");
+        }
         cluster.spawn_process(replica).unwrap();
+        if has_late_replica && index < 4 {
+            let arguments = format!("--config ledger-0-{index}/node.toml --accept-data-loss");
+            run_successfully(directory, &format!("ledger force-recovery {arguments}")).await;
+        }
     }
     (cluster
         .wait_until_process_ready(list_replicas(0)[0], TIMEOUT)
         .await)
         .unwrap();
-    // The added shard is down, so the restored one cannot know that the key is free.
-    let mut status = 503;
-    wait_until("the restored shard answers a lookup", async || {
-        let lookup = desk.build_read(&format!("/v1/checks?idempotency_key={key}"));
-        let response = lookup.send().await.unwrap();
-        status = response.status().as_u16();
-        status != 503
-            || response
-                .text()
-                .await
-                .unwrap()
-                .contains("waits for its forwarding rules")
-    })
-    .await;
-    if status != 503 {
-        return status;
+    if has_late_replica {
+        wait_until("the late replica reports the added shard", async || {
+            !is_key_free(&desk, &key).await
+        })
+        .await;
     }
+    // The added shard is down, so the restored one cannot know that the key is free.
+    assert!(
+        !is_key_free(&desk, &key).await,
+        "outdated-leader-loses-forwarding-rule: the key counts as free"
+    );
     for replica in list_replicas(1) {
         cluster.spawn_process(replica).unwrap();
     }
     assert_eq!(desk.run_check(&key, &build_request(&key)).await, job);
-    status
 }
 
 #[tokio::test]

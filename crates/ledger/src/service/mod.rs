@@ -109,6 +109,8 @@ pub struct Ledger {
     call_shard: ShardCaller,
     /// Held while a forwarding rule is being logged.
     forwarding_lock: tokio::sync::Mutex<()>,
+    /// The term of the last poll of the peers' later shards, if none had one that this replica lacks.
+    shard_poll_term: parking_lot::Mutex<Option<u64>>,
     inputs: Arc<InputStore>,
     has_repaired_inputs: watch::Sender<bool>,
     announcements: Arc<Announcements>,
@@ -208,6 +210,7 @@ impl Ledger {
             input_network: options.input_network,
             call_shard: options.call_shard,
             forwarding_lock: Default::default(),
+            shard_poll_term: Default::default(),
             inputs: inputs.into(),
             has_repaired_inputs: watch::Sender::default(),
             announcements: Arc::default(),

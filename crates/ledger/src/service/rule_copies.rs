@@ -108,10 +108,13 @@ impl Ledger {
             self.shard,
             Vec::from_iter(targets.iter().map(|target| target.0))
         );
+        let term = self.status.borrow().term;
+        let is_polled = *self.shard_poll_term.lock() == Some(term);
         // Before version 5, `restore_rules` would never end this wait.
         require!(
             self.get_rules_version() < 5
-                || self.select_peers_with_further_shards(&topology).await == 0,
+                || is_polled
+                || self.select_peers_with_further_shards(&topology).await.0 == 0,
             "shard {} has been restored or forcibly recovered, and its leader's revision {} lacks a later shard; install the newest revision",
             self.shard,
             topology.revision
@@ -119,8 +122,8 @@ impl Ledger {
         Ok(())
     }
 
-    /// Returns the mask of the peers that have a later shard that `topology` lacks.
-    async fn select_peers_with_further_shards(&self, topology: &Topology) -> u8 {
+    /// Returns the mask of the peers that have a later shard that `topology` lacks, and whether all answered.
+    async fn select_peers_with_further_shards(&self, topology: &Topology) -> (u8, bool) {
         let fetch_bit = async |index| {
             let response = call_peer(
                 &*self.network,
@@ -129,18 +132,14 @@ impl Ledger {
                 PEER_TIMEOUT,
             );
             let PeerResponse::LaterShards(shards) = response.await else {
-                return 0;
+                return None;
             };
-            u8::from(
-                shards
-                    .iter()
-                    .any(|shard| !topology.shards.contains_key(shard)),
-            ) << index
+            let has_further_shard =
+                (shards.iter()).any(|shard| !topology.shards.contains_key(shard));
+            Some(u8::from(has_further_shard) << index)
         };
-        join_all(self.list_peers().map(fetch_bit))
-            .await
-            .into_iter()
-            .sum()
+        let bits = join_all(self.list_peers().map(fetch_bit)).await;
+        (bits.iter().flatten().sum(), !bits.contains(&None))
     }
 
     /// A recovery by an earlier release does not count: it has served since without any copy.
@@ -180,7 +179,10 @@ impl Ledger {
         };
         // A replica cannot read the copy of a shard that its topology lacks.
         let topology = (self.get_view)().topology;
-        let successor_mask = self.select_peers_with_further_shards(&topology).await;
+        let term = self.status.borrow().term;
+        let (successor_mask, has_all_responses) =
+            self.select_peers_with_further_shards(&topology).await;
+        *self.shard_poll_term.lock() = (successor_mask == 0).then_some(term);
         if successor_mask != 0 {
             self.replica.hand_over_leadership(successor_mask).await;
             return Err(RequestError::Rejected(format!(
@@ -189,6 +191,10 @@ impl Ledger {
             )));
         }
         let targets = self.list_targets_without_rule();
+        // The shard serves meanwhile. The entry would be final, and a silent peer may have a later shard.
+        if targets.is_empty() && !has_all_responses {
+            return Ok(());
+        }
         let reads = targets.iter().map(|&target| self.call_target(target, None));
         let copies = try_join_all(reads).await?;
         let rule_count = self.shared.core.lock().state.forwardings.len();
