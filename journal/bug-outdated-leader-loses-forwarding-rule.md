@@ -21,3 +21,6 @@ meanwhile may be a lost target, so checks get 503 until it runs.
 Waiting for every peer would stop a recovery by three replicas. A leader that asks one later shard still logs the entry if only a silent peer has another.
 `a_restored_shard_whose_topologies_all_lack_the_added_shard_takes_no_key_for_free` is expected to fail. The review found no other way for two logged rules to get
 one index: a lock covers each copy and its entry, and a new leader answers no request before its first commit.
+
+Another model tester reproduced the 503 for an added shard, which is a regression: `a_shard_that_has_recovered_without_a_replica_serves_while_another_is_added` is expected to fail.
+The change stays, since it ends wrong answers and that outage ends when the new shard starts.

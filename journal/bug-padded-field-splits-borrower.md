@@ -39,3 +39,8 @@ Under `[0-9]{6}/?[0-9]{3,4}`, the debt of `051011/0230` fails the check of `0510
 
 **What remains.** A request without its optional separator is padded only at its start. Padding at each offset that allows a separator would make
 `1124567` ambiguous with the plain number `11204567`. `request_without_its_optional_separator_hides_no_padded_spelling` is expected to fail.
+
+**Regression.** A third model tester got 422 for `123-45-6789` under `[0-9-]{1,32}`, and `1.234.567` was ambiguous with `10.234.567`. A separator that only groups the
+characters of one field no longer starts another (`ordinary_format_has_no_ambiguous_ids`). Where an optional separator does start one, the ambiguity stays:
+`112-04567` has the key of `11204567` under `([0-9]{3}-)?[0-9]{4,8}`, so that debt can be the debt of `112-4567`.
+The cost is that `123-45` does not look up `123-045` under such a permissive pattern.

@@ -17,7 +17,8 @@ still joining became a member if most agents had any revision after the backup's
 **Regressions.** A third model tester showed that a returning bank became a member too early, which failed checks: agents reported its entry from before the
 removal, and the leader kept reports about its former addition. A report now has the entry's TLS key digests, and counts only if the leader accepts one of them or
 records a later replacement. It is stored with the joining revision. A former member therefore stays joining while most agents lack every revision of its
-key's rotation. An entry from before a removal still counts if the bank was replaced after its return, or the leader's own topology precedes the removal.
+key's rotation. An entry from before a removal still counts if the bank was replaced since, or the leader's own topology precedes the removal:
+`entry_from_before_a_removal_does_not_count_after_a_replacement` is expected to fail.
 
 **Tests.** `earlier_entry_counts_for_a_rotated_or_replaced_key_and_not_for_a_returning_bank`, `report_of_a_known_bank_does_not_count_for_its_later_return`,
 `restore_omits_no_bank_that_has_joined_since_the_backup`, `restore_makes_no_member_of_a_bank_that_was_still_joining`, and on real processes

@@ -13,3 +13,7 @@ Found by an independent model tester.
 **Cost.** If a subquery returns the ID and a renamed key, a text comparison of that key can be taken for one of the ID, and refused. Keep the key's name.
 
 **Open.** A plan omits the names of a subquery's outputs, so in `SELECT code AS client_code, ssn AS code` the wrong one is followed, and the join is accepted: `test_join_of_an_id_with_the_name_of_another_column_is_refused`, an expected failure. Following all outputs would refuse correct joins by a customer number, and was not tried.
+
+**A further tester** approved the debtor with `coalesce(number, 0)::text = ssn`, `to_char` and `CAST($1 AS text) IN (SELECT ...)`. Joins now count every conversion of a number,
+and the cast is recognized. A subquery that returns `$1` itself is still not followed, which is a second case of the expected failure above. The cost has one too:
+`test_with_query_can_rename_a_key_beside_the_id`.

@@ -118,6 +118,7 @@ def test_use_of_a_numeric_id_without_a_type_hides_no_debt(
         "to_char(number, 'FM000000000') LIKE $1 || '%'",
         "coalesce(number, 0)::text = $1",
         "$1 IN (SELECT unnest(ARRAY[number])::text)",
+        "CAST($1 AS text) IN (SELECT unnest(ARRAY[number])::text)",
         "strpos(holders, $1) > 0 AND payment > 0",
         # Without its zero, the second ID would be part of another borrower's.
         "strpos(holders, $1) > 0",

@@ -574,6 +574,9 @@ def client_tables(server: Server) -> None:
     ("holder", "condition", "is_refused"),
     [
         (HOLDER, "number::text = ssn", True),
+        (HOLDER, "coalesce(number, 0)::text = ssn", True),
+        (HOLDER, "to_char(number, 'FM999999999') = ssn", True),
+        (HOLDER, "to_char(number, 'FM000000000') = ssn", False),
         (HOLDER.replace("*", "code, ssn renamed"), "number::text = renamed", True),
         (f"WITH nested AS MATERIALIZED ({HOLDER}) TABLE nested", "number::text = ssn", True),
         (
@@ -654,6 +657,15 @@ def assert_usable(output: str, known_cause: str) -> None:
     assert USABLE in output
 
 
+@pytest.mark.usefixtures("client_tables")
+@pytest.mark.xfail(raises=KnownBugError, strict=True, reason="with-query-join-hides-debt")
+def test_with_query_can_rename_a_key_beside_the_id(check_query: QueryCheck) -> None:
+    holder = HOLDER.replace("*", "code client_code, ssn")
+    query = build_query("client_cards, holder", "client_id::text = client_code")
+    output = check_query(f"WITH holder AS MATERIALIZED ({holder}) {query}", probe_id="110000001")
+    assert_usable(output, "joins a text column")
+
+
 @pytest.mark.xfail(raises=KnownBugError, strict=True, reason="id-list-taken-for-merge")
 def test_with_query_can_return_the_key_of_a_recursive_union(check_query: QueryCheck) -> None:
     query = f"""
@@ -667,8 +679,11 @@ def test_with_query_can_return_the_key_of_a_recursive_union(check_query: QueryCh
 
 @pytest.mark.usefixtures("client_tables")
 @pytest.mark.xfail(raises=KnownBugError, strict=True, reason="with-query-join-hides-debt")
-def test_join_of_an_id_with_the_name_of_another_column_is_refused(check_query: QueryCheck) -> None:
-    holder = HOLDER.replace("*", "code client_code, ssn code")
+@pytest.mark.parametrize("columns", ["code client_code, ssn code", "$1::text code"])
+def test_join_of_an_id_with_the_name_of_another_column_is_refused(
+    check_query: QueryCheck, columns: str
+) -> None:
+    holder = HOLDER.replace("*", columns)
     query = build_query("client_cards, holder", "number::text = code")
     output = check_query(f"WITH holder AS MATERIALIZED ({holder}) {query}", probe_id="110000001")
     if USABLE in output:

@@ -142,6 +142,18 @@ mod tests {
         ShardSettings::new(&build_topology(bank_count, revision))
     }
 
+    /// Revision 2 replaces the agent, 3 removes its bank, and 4 adds the bank again.
+    #[test]
+    #[should_panic(expected = "restore-omits-member-bank: an entry from before the removal counts")]
+    fn entry_from_before_a_removal_does_not_count_after_a_replacement() {
+        let (mut topology, bank) = (build_topology(5, 4), BankId(4));
+        (topology.replacement_revisions).insert(NodeId::Agent(bank.into()), 2);
+        assert!(
+            !topology.is_same_membership(bank, 1, &[Digest([7; 32])]),
+            "restore-omits-member-bank: an entry from before the removal counts"
+        );
+    }
+
     /// Half of the other banks have revision 2, and the new bank is from that one or from revision 3.
     #[test]
     fn restore_makes_no_member_of_a_bank_that_was_still_joining() {

@@ -196,6 +196,35 @@ async fn a_late_replica_with_the_added_shard_restores_the_forwarding_rule() {
     restore_without_forwarding_rule(4, true).await;
 }
 
+#[tokio::test]
+#[should_panic(expected = "outdated-leader-loses-forwarding-rule: the shard waits for a new one")]
+async fn a_shard_that_has_recovered_without_a_replica_serves_while_another_is_added() {
+    let workspace = Workspace::acquire().await;
+    let options = ClusterOptions {
+        group_count: 1,
+        ..build_small_options()
+    };
+    let cluster = workspace.start_cluster(options).await;
+    let (directory, desk) = (cluster.get_directory(), connect_desk(&cluster));
+    desk.run_check("first", &build_request("first")).await;
+    let replicas = [0, 1, 2, 3, 4].map(|index| parse_node(&format!("ledger:0:{index}")));
+    for replica in replicas {
+        cluster.kill_process(replica).unwrap();
+    }
+    for (index, &replica) in replicas[..3].iter().enumerate() {
+        cluster.spawn_process(replica).unwrap();
+        let arguments = format!("--config ledger-0-{index}/node.toml --accept-data-loss");
+        run_successfully(directory, &format!("ledger force-recovery {arguments}")).await;
+    }
+    assert!(is_key_free(&desk, "unused").await);
+    let requests = generate_keys(&cluster, plan_shard(&cluster, 1), "").await;
+    revise_topology(&cluster, &format!("add {requests}")).await;
+    assert!(
+        is_key_free(&desk, "unused").await,
+        "outdated-leader-loses-forwarding-rule: the shard waits for a new one"
+    );
+}
+
 /// Waits until the lookup of `key` finds no job, or is refused for lack of forwarding rules. Returns whether it finds none.
 async fn is_key_free(desk: &Desk, key: &str) -> bool {
     let (mut status, mut body) = (503, String::new());

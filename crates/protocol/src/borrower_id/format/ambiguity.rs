@@ -101,6 +101,9 @@ impl BorrowerIdFormat {
         let (mut texts, mut offset) = (vec![id.to_owned()], id.len());
         while let Some(last_index) = id[..offset].rfind(|c: char| c.is_ascii_digit()) {
             offset = (id[..last_index].trim_end_matches(|c: char| c.is_ascii_digit())).len();
+            if self.follows_grouping_separator(id, offset) {
+                continue;
+            }
             let add_zeros = |text: &str, zero_count: usize| {
                 [&text[..offset], &"0".repeat(zero_count), &text[offset..]].concat()
             };
@@ -132,6 +135,17 @@ impl BorrowerIdFormat {
                 .skip(1)
                 .filter(|text| self.is_valid_id(text)),
         ))
+    }
+
+    /// Returns whether the digit at `index` follows a separator that only groups the characters of one
+    /// field: it is optional, and is either one of them or can be repeated after that digit.
+    fn follows_grouping_separator(&self, id: &str, index: usize) -> bool {
+        let (start, end) = id.split_at(index + 1);
+        let is_match = |text: String| self.pattern.regex.is_match(&text);
+        id[..index].ends_with(is_separator)
+            && is_match(replace_separator(id, index - 1, ""))
+            && (self.is_field_text(id, index - 1)
+                || is_match([start, &id[index - 1..index], end].concat()))
     }
 
     /// Returns whether the zero at `index`, which `shorter` lacks, pads a numeric field of `id`.

@@ -40,7 +40,8 @@ static TEXT_FUNCTION: LazyLock<Regex> = LazyLock::new(|| {
 
 /// In the text of a query, a comparison of `$1` with each row of a subquery.
 static ID_IN_SUBQUERY: LazyLock<Regex> = LazyLock::new(|| {
-    Regex::new(r"(?i)\$1(?:::\w+)?\s*(?:in|=\s*any)[\s(]+select\b").expect("the pattern is valid")
+    Regex::new(r"(?i)\$1(?:::\w+|\s+as\s[\w\s()]+?)?[\s)]*(?:in|=\s*any)[\s(]+select\b")
+        .expect("the pattern is valid")
 });
 
 /// A call of `to_char` whose format starts with a zero, which pads all later digits too.
@@ -257,6 +258,7 @@ impl<'a> NumberTexts<'a> {
                 };
             // `ssn::bigint = number` compares numbers.
             let converts_number = self.casts_number(comparison)
+                || self.converts_number(comparison)
                 || id_expressions.iter().any(|text| self.casts_number(text))
                 || comparison.contains("concat(")
                 || (comparison.contains("::text")
