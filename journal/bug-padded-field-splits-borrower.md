@@ -44,3 +44,5 @@ Under `[0-9]{6}/?[0-9]{3,4}`, the debt of `051011/0230` fails the check of `0510
 characters of one field no longer starts another (`ordinary_format_has_no_ambiguous_ids`). Where an optional separator does start one, the ambiguity stays:
 `112-04567` has the key of `11204567` under `([0-9]{3}-)?[0-9]{4,8}`, so that debt can be the debt of `112-4567`.
 The cost is that `123-45` does not look up `123-045` under such a permissive pattern.
+A fourth tester approved `112-345` beside `112-000345`, since an optional last field let the separator fit after one digit. It must now fit between all of them
+(`optional_field_hides_no_padding_of_the_previous_one`), which a run of two digits still does.

@@ -17,3 +17,7 @@ Found by an independent model tester.
 **A further tester** approved the debtor with `coalesce(number, 0)::text = ssn`, `to_char` and `CAST($1 AS text) IN (SELECT ...)`. Joins now count every conversion of a number,
 and the cast is recognized. A subquery that returns `$1` itself is still not followed, which is a second case of the expected failure above. The cost has one too:
 `test_with_query_can_rename_a_key_beside_the_id`.
+
+**The next tester** found that this refuses a correct key such as `concat_ws('-', branch, ssn)`, which b509b2b served: `test_join_key_can_combine_a_number_with_the_id` is expected to fail.
+The change stays, since it ends approvals of debtors. Still accepted, with no fix tried: `coalesce(number::text, '0') = ssn`, whose constant counts as padding
+(`test_default_of_zero_is_no_padding`), and without a test, `$1::varchar(9) IN (SELECT unnest(numbers)::text)`.

@@ -666,6 +666,24 @@ def test_with_query_can_rename_a_key_beside_the_id(check_query: QueryCheck) -> N
     assert_usable(output, "joins a text column")
 
 
+@pytest.mark.usefixtures("client_tables")
+@pytest.mark.xfail(raises=KnownBugError, strict=True, reason="with-query-join-hides-debt")
+def test_join_key_can_combine_a_number_with_the_id(check_query: QueryCheck) -> None:
+    condition = "concat_ws('-', client_id, ssn) = code || '-' || label AND ssn = $1"
+    output = check_query(build_query("client_cards, clients", condition), probe_id="110000001")
+    assert_usable(output, "joins a text column")
+
+
+@pytest.mark.usefixtures("client_tables")
+@pytest.mark.xfail(raises=KnownBugError, strict=True, reason="with-query-join-hides-debt")
+def test_default_of_zero_is_no_padding(check_query: QueryCheck) -> None:
+    condition = "coalesce(number::text, '0') = ssn AND ssn = $1"
+    output = check_query(build_query("client_cards, clients", condition), probe_id="110000001")
+    if USABLE in output:
+        raise KnownBugError(output)
+    assert "joins a text column" in output
+
+
 @pytest.mark.xfail(raises=KnownBugError, strict=True, reason="id-list-taken-for-merge")
 def test_with_query_can_return_the_key_of_a_recursive_union(check_query: QueryCheck) -> None:
     query = f"""

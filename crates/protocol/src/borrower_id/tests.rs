@@ -993,3 +993,18 @@ fn ids_that_look_up_one_position_count_each_others_queries() {
         "ambiguous-id-shows-customer: two budgets cover one position"
     );
 }
+
+#[test]
+fn optional_field_hides_no_padding_of_the_previous_one() {
+    for pattern in [
+        "[0-9]{3}-?[0-9]{1,6}(-[0-9]{1,2})?",
+        "[0-9]{1,8}(-[0-9]{1,6}){0,2}",
+    ] {
+        let format = serde_json::from_value(json!({"pattern": pattern})).unwrap();
+        assert_eq!(
+            is_looked_up(&format, "112-345", "112-000345"),
+            Ok(true),
+            "{pattern}"
+        );
+    }
+}

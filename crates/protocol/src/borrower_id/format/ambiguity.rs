@@ -138,14 +138,21 @@ impl BorrowerIdFormat {
     }
 
     /// Returns whether the digit at `index` follows a separator that only groups the characters of one
-    /// field: it is optional, and is either one of them or can be repeated after that digit.
+    /// field: it is optional, and is either one of them or can be repeated after that digit and between
+    /// all digits of its run.
     fn follows_grouping_separator(&self, id: &str, index: usize) -> bool {
         let (start, end) = id.split_at(index + 1);
         let is_match = |text: String| self.pattern.regex.is_match(&text);
+        let fits_between_digits = |separator: &str| {
+            let rest = end.trim_start_matches(|c: char| c.is_ascii_digit());
+            let digits = end[..end.len() - rest.len()].chars();
+            let separated = String::from_iter(digits.map(|digit| format!("{separator}{digit}")));
+            is_match([start, separator, end].concat())
+                && is_match([start, &separated, rest].concat())
+        };
         id[..index].ends_with(is_separator)
             && is_match(replace_separator(id, index - 1, ""))
-            && (self.is_field_text(id, index - 1)
-                || is_match([start, &id[index - 1..index], end].concat()))
+            && (self.is_field_text(id, index - 1) || fits_between_digits(&id[index - 1..index]))
     }
 
     /// Returns whether the zero at `index`, which `shorter` lacks, pads a numeric field of `id`.
