@@ -1,0 +1,15 @@
+//! The primitives of every file that must survive a power loss: atomic replacement, checksummed frames,
+//! and a file with one versioned value. None of them returns damaged data as intact.
+
+mod frame;
+mod replacement;
+mod versioned_file;
+
+pub use frame::{
+    FRAME_HEADER_BYTES, FrameError, decode_frame, encode_frame, read_frame_length, split_frame,
+    write_frame_header,
+};
+pub use replacement::{
+    create_directory, replace_file, replace_private_file, replace_shared_file, sync_directory,
+};
+pub use versioned_file::{FileFormat, ReadError};
