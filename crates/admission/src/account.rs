@@ -6,7 +6,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use bulwark_protocol::heartbeat::{Credits, Demand, HEARTBEAT_INTERVAL_MS};
+use bulwark_messages::heartbeat::{Credits, Demand, HEARTBEAT_INTERVAL_MS};
 
 use crate::{
     DEFAULT_JOB_COST, MARGIN_FACTOR, SMOOTHING_MS, TARGET_DELAY_MS,

@@ -2,8 +2,8 @@
 
 use std::{collections::BTreeMap, iter};
 
-use bulwark_protocol::{
-    heartbeat::{Credits, Demand, HEARTBEAT_INTERVAL_MS},
+use bulwark_messages::heartbeat::{Credits, Demand, HEARTBEAT_INTERVAL_MS};
+use bulwark_types::{
     ids::{AgentId, BankId},
     time::Timestamp,
 };

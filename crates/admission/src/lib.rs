@@ -15,7 +15,7 @@ mod window;
 
 use std::{iter, time::Duration};
 
-use bulwark_protocol::heartbeat::HEARTBEAT_INTERVAL_MS;
+use bulwark_messages::heartbeat::HEARTBEAT_INTERVAL_MS;
 
 pub use account::{CreditAccount, Decision, Ticket};
 pub use allocator::{Allocator, EndedJob, ShardLoad, Supply};

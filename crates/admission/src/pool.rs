@@ -1,6 +1,6 @@
 //! Lets a submission wait for one of a shard's credits, and returns the credit when it ends.
 
-use bulwark_protocol::heartbeat::{Credits, Demand};
+use bulwark_messages::heartbeat::{Credits, Demand};
 use parking_lot::Mutex;
 use tokio::{
     sync::{Semaphore, SemaphorePermit, oneshot},

@@ -1,6 +1,6 @@
 //! The rate at which a shard finishes work while it has some.
 
-use bulwark_protocol::time::Timestamp;
+use bulwark_types::time::Timestamp;
 
 use crate::{SMOOTHING_MS, average::compute_decay};
 

@@ -4,7 +4,7 @@
 //! throughput times the target delay. A headroom on top lets it start from zero and grow. The longer
 //! an unloaded job takes, the slower the window grows, so the headroom is proportional to that delay.
 
-use bulwark_protocol::heartbeat::HEARTBEAT_INTERVAL_MS;
+use bulwark_messages::heartbeat::HEARTBEAT_INTERVAL_MS;
 
 use crate::{MEMORY_MS, SMOOTHING_MS, TARGET_DELAY_MS, average::compute_decay};
 

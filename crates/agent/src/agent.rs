@@ -2,19 +2,21 @@
 
 use std::sync::{Arc, atomic::AtomicBool};
 
-use bulwark_node::{NodeContext, Readiness};
-use bulwark_protocol::{
+use bulwark_messages::{
     document::{Application, JobDocument},
+    ledger_api::JobRecord,
+};
+use bulwark_node::{NodeContext, Readiness};
+use bulwark_sealing::{SealError, Sealer, VALUE_COUNT};
+use bulwark_transport::Network;
+use bulwark_types::{
     ids::{AgentId, BankId, Digest, JobId},
     job::{JobHeader, SealedInput},
     keys::RootSecret,
-    ledger_api::JobRecord,
     policy::PolicySet,
-    sealing::{SealError, Sealer, VALUE_COUNT},
     topology::Topology,
     verdict::UnmaskError,
 };
-use bulwark_transport::Network;
 use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
 use tokio::sync::{Semaphore, watch};
 use tokio_util::sync::CancellationToken;

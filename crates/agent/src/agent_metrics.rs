@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use bulwark_protocol::{agent_api::ContributionFailureReason, ledger_api::JobRecord};
+use bulwark_messages::{agent_api::ContributionFailureReason, ledger_api::JobRecord};
 use metrics::{Counter, Histogram, counter, histogram};
 
 use crate::{

@@ -9,7 +9,7 @@ use std::{
     time::{Duration, SystemTime, UNIX_EPOCH},
 };
 
-use bulwark_protocol::job::JobHeader;
+use bulwark_types::job::JobHeader;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
@@ -63,10 +63,10 @@ impl BatchSchedule {
 
 #[cfg(test)]
 mod tests {
-    use bulwark_protocol::{
+    use bulwark_sealing::testing::TestCluster;
+    use bulwark_types::{
         ids::JobId,
         policy::{Policy, PolicyFile},
-        testing::TestCluster,
         time::Timestamp,
     };
     use rand::SeedableRng;

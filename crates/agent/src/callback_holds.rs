@@ -2,7 +2,8 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use bulwark_protocol::{agent_api::CallbackHold, ids::ShardId, ledger_api::CallbackId};
+use bulwark_messages::{agent_api::CallbackHold, ledger_api::CallbackId};
+use bulwark_types::ids::ShardId;
 use parking_lot::Mutex;
 use tokio::{sync::watch, time::Instant};
 

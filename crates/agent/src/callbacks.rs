@@ -12,7 +12,7 @@ mod webhook;
 
 use std::{collections::BTreeSet, time::Duration};
 
-use bulwark_protocol::{
+use bulwark_messages::{
     agent_api::CallbackHold,
     ledger_api::{CallbackId, CallbackPage, CallbackPoll, JobRecord},
 };

@@ -3,7 +3,7 @@
 //! A submitter that operates a member of the leasing group sees the masked verdict there, even if the
 //! job then expires. It could ask a second candidate a second question for the same unit of budget.
 
-use bulwark_protocol::{
+use bulwark_types::{
     MAX_CANDIDATE_COUNT,
     ids::{BankId, Digest, GroupId, ShardId},
     job::JobHeader,
@@ -174,14 +174,16 @@ fn list_choices(query: &CandidateQuery) -> Vec<Choice> {
 
 #[cfg(test)]
 mod tests {
-    use bulwark_protocol::{
-        ids::JobId,
+    use bulwark_messages::{
         ledger_api::GroupStatus,
+        worker_keys::{ShardConfiguration, WorkerKeys},
+    };
+    use bulwark_sealing::testing::TestCluster;
+    use bulwark_types::{
+        ids::JobId,
         policy::{Policy, PolicyFile},
         shard_settings::ShardSettings,
-        testing::TestCluster,
         time::Timestamp,
-        worker_keys::{ShardConfiguration, WorkerKeys},
     };
     use rand::SeedableRng;
     use rand_chacha::ChaCha8Rng;

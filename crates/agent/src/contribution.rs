@@ -10,14 +10,13 @@ mod uses;
 
 use std::{pin::pin, sync::Arc, time::Duration};
 
-use bulwark_node::Readiness;
-use bulwark_protocol::{
-    MAX_CONTRIBUTOR_COUNT, TIMEOUT_RANGE_MS,
+use bulwark_messages::{
     agent_api::{ContributionRequest, ContributionResponse},
-    borrower_id::BorrowerId,
-    ids::BankId,
-    job::JobHeader,
     ledger_api::GroupStatus,
+};
+use bulwark_node::Readiness;
+use bulwark_types::{
+    MAX_CONTRIBUTOR_COUNT, TIMEOUT_RANGE_MS, borrower_id::BorrowerId, ids::BankId, job::JobHeader,
     time::Timestamp,
 };
 use tokio::time::Instant;

@@ -11,7 +11,7 @@ mod refusal;
 use std::{path::Path, sync::Arc, time::Duration};
 
 use bulwark_node::Readiness;
-use bulwark_protocol::{borrower_id::BorrowerIdFormat, outage::MIN_DOWN_DELAY};
+use bulwark_types::{borrower_id::BorrowerIdFormat, outage::MIN_DOWN_DELAY};
 use parking_lot::Mutex;
 use tokio::time::{Instant, timeout};
 

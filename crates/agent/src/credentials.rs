@@ -6,7 +6,7 @@ use anyhow::{Context, ensure};
 use aws_lc_rs::{constant_time::verify_slices_are_equal, hmac};
 use base64::{Engine, engine::general_purpose::STANDARD as BASE64};
 use bulwark_node::{AgentTable, convert_toml};
-use bulwark_protocol::ids::{Digest, compute_sha256};
+use bulwark_types::ids::{Digest, compute_sha256};
 use parking_lot::RwLock;
 use tokio::sync::watch;
 use zeroize::Zeroizing;

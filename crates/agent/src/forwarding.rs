@@ -2,10 +2,10 @@
 
 use std::sync::Arc;
 
-use bulwark_protocol::{
+use bulwark_messages::ledger_api::JobRecord;
+use bulwark_types::{
     forwarding::follow_forwarding,
     ids::{JobId, ShardId},
-    ledger_api::JobRecord,
 };
 
 use crate::{agent::Agent, ledger::LedgerError, shard::Shard};

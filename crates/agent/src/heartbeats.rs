@@ -3,8 +3,8 @@
 
 use std::{mem::take, pin::pin, sync::Arc, time::Duration};
 
-use bulwark_protocol::{
-    heartbeat::{HEARTBEAT_INTERVAL_MS, Heartbeat},
+use bulwark_messages::heartbeat::{HEARTBEAT_INTERVAL_MS, Heartbeat};
+use bulwark_types::{
     ids::ShardId,
     outage::{MIN_OUTAGE_DELAY_MS, MIN_SATURATED_OUTAGE_DELAY_MS},
 };

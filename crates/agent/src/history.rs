@@ -2,11 +2,8 @@
 
 use std::{collections::VecDeque, fmt, ops::Range, str::FromStr};
 
-use bulwark_protocol::{
-    ids::Digest,
-    ledger_api::{JobBatch, JobRecord, JobScan, JobState},
-    time::Timestamp,
-};
+use bulwark_messages::ledger_api::{JobBatch, JobRecord, JobScan, JobState};
+use bulwark_types::{ids::Digest, time::Timestamp};
 use futures::future::try_join_all;
 
 use crate::{agent::Agent, ledger::LedgerError, shard::Shard};

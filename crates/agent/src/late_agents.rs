@@ -2,8 +2,8 @@
 
 use std::{collections::BTreeMap, ops::Range, time::Duration};
 
-use bulwark_protocol::{
-    heartbeat::HEARTBEAT_INTERVAL_MS,
+use bulwark_messages::heartbeat::HEARTBEAT_INTERVAL_MS;
+use bulwark_types::{
     ids::{AgentId, BankId},
     topology::Topology,
 };
@@ -107,7 +107,7 @@ impl LateAgents {
 
 #[cfg(test)]
 mod tests {
-    use bulwark_protocol::testing::TestCluster;
+    use bulwark_sealing::testing::TestCluster;
     use rand::SeedableRng;
     use rand_chacha::ChaCha8Rng;
     use tokio::time::sleep;

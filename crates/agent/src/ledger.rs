@@ -2,23 +2,25 @@
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-use bulwark_protocol::{
-    book_stamp::BookStamp,
+use bulwark_messages::{
     heartbeat::{AgentReport, Heartbeat, HeartbeatResponse},
-    ids::{AgentId, BankId, Digest, GroupId, JobId, PublicKey, ShardId},
-    job::Job,
     ledger_api::{
         Account, BankRequest, BankResponse, CallbackClaim, CallbackId, CallbackPage, CallbackPoll,
         CallbackRole, ContributionSpan, ContributionUse, Directory, HistoryBounds, JobBatch,
         JobRecord, JobScan, LedgerRequest, LedgerResponse, MONITORING_WIRE_VERSION, ShardSummary,
         WebhookSetting,
     },
-    outage::OutageStatement,
-    policy::PolicySet,
-    shard_settings::SETTINGS_WIRE_VERSION,
     worker_keys::ShardConfiguration,
 };
 use bulwark_transport::LedgerClient;
+use bulwark_types::{
+    book_stamp::BookStamp,
+    ids::{AgentId, BankId, Digest, GroupId, JobId, PublicKey, ShardId},
+    job::Job,
+    outage::OutageStatement,
+    policy::PolicySet,
+    shard_settings::SETTINGS_WIRE_VERSION,
+};
 
 /// Covers a change of leader several times over. A long poll gets its wait on top.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(3);

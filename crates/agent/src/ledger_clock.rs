@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use bulwark_protocol::time::Timestamp;
+use bulwark_types::time::Timestamp;
 use tokio::time::Instant;
 
 /// A lower bound on ledger time, so that a deadline derived from it is never too late.

@@ -2,7 +2,8 @@
 
 use std::collections::HashMap;
 
-use bulwark_protocol::{ids::Digest, ledger_api::JobRecord};
+use bulwark_messages::ledger_api::JobRecord;
+use bulwark_types::ids::Digest;
 use futures::future::{BoxFuture, Shared};
 use parking_lot::Mutex;
 

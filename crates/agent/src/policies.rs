@@ -7,7 +7,7 @@ use std::{
 };
 
 use bulwark_node::Readiness;
-use bulwark_protocol::policy::Policy;
+use bulwark_types::policy::Policy;
 use futures::future::join_all;
 use parking_lot::Mutex;
 use tokio::time::Instant;

@@ -8,7 +8,8 @@ mod postgresql;
 use std::{sync::Arc, time::Duration};
 
 use bulwark_node::{NodeContext, Readiness};
-use bulwark_protocol::{MAX_AMOUNT_CENTS, borrower_id::BorrowerId, sealing::VALUE_COUNT};
+use bulwark_sealing::VALUE_COUNT;
+use bulwark_types::{MAX_AMOUNT_CENTS, borrower_id::BorrowerId};
 use zeroize::ZeroizeOnDrop;
 
 pub(crate) use self::csv_file::CsvFile;

@@ -1,12 +1,12 @@
 //! Exchanges the messages by which an agent learns whether other banks reach it.
 
-use bulwark_protocol::{
-    agent_api::{AgentRequest, PROBE_WIRE_VERSION},
+use bulwark_messages::agent_api::{AgentRequest, PROBE_WIRE_VERSION};
+use bulwark_transport::Channel;
+use bulwark_types::{
     ids::{AgentId, NodeId},
     outage::MIN_DOWN_DELAY,
     wire,
 };
-use bulwark_transport::Channel;
 use rand::seq::IndexedRandom;
 
 use crate::{agent::Agent, late_agents::LateAgents};

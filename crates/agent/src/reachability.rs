@@ -7,9 +7,8 @@
 
 use std::time::Duration;
 
-use bulwark_protocol::{
-    MAX_COLLUDING_COUNT, heartbeat::HEARTBEAT_INTERVAL_MS, outage::MIN_DOWN_DELAY,
-};
+use bulwark_messages::heartbeat::HEARTBEAT_INTERVAL_MS;
+use bulwark_types::{MAX_COLLUDING_COUNT, outage::MIN_DOWN_DELAY};
 use parking_lot::Mutex;
 use tokio::time::Instant;
 

@@ -5,12 +5,14 @@
 
 use std::sync::Arc;
 
-use bulwark_protocol::{
+use bulwark_messages::{
+    ledger_api::GroupStatus,
+    worker_keys::{MemberKeys, ShardConfiguration},
+};
+use bulwark_types::{
     GROUP_QUORUM, GROUP_SIZE,
     ids::{Digest, GroupId, PublicKey},
-    ledger_api::GroupStatus,
     topology::Topology,
-    worker_keys::{MemberKeys, ShardConfiguration},
 };
 
 pub const ALL_MEMBERS_MASK: u8 = (1 << GROUP_SIZE) - 1;

@@ -2,14 +2,14 @@
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
+use bulwark_messages::heartbeat::HEARTBEAT_INTERVAL_MS;
 use bulwark_node::Readiness;
-use bulwark_protocol::{
+use bulwark_transport::Channel;
+use bulwark_types::{
     MAX_COLLUDING_COUNT,
-    heartbeat::HEARTBEAT_INTERVAL_MS,
     ids::{BankId, NodeId},
     outage::MIN_DOWN_DELAY,
 };
-use bulwark_transport::Channel;
 use tokio::time::{Instant, sleep};
 
 use crate::{

@@ -5,7 +5,7 @@
 
 use std::{collections::HashMap, time::Duration};
 
-use bulwark_protocol::ids::{AgentId, BankId};
+use bulwark_types::ids::{AgentId, BankId};
 use parking_lot::Mutex;
 use tokio::time::Instant;
 

@@ -10,9 +10,10 @@ use std::{
 };
 
 use anyhow::bail;
+use bulwark_messages::ledger_api::WebhookSetting;
 use bulwark_node::NodeContext;
-use bulwark_protocol::{ids::NodeId, ledger_api::WebhookSetting, topology::Topology};
 use bulwark_transport::Channel;
+use bulwark_types::{ids::NodeId, topology::Topology};
 use tokio::{sync::watch, task::JoinSet, time::timeout};
 use tokio_util::sync::CancellationToken;
 

@@ -10,14 +10,16 @@ use std::{
 };
 
 use bulwark_admission::CreditPool;
-use bulwark_protocol::{
-    forwarding::ForwardingStatus,
+use bulwark_messages::{
     heartbeat::{Credits, SubmissionCounts},
-    ids::{BankId, GroupId, PublicKey, SeedTableId, ShardId},
     ledger_api::{Directory, GroupStatus, PolicyStatus},
+    worker_keys::ShardConfiguration,
+};
+use bulwark_types::{
+    forwarding::ForwardingStatus,
+    ids::{BankId, GroupId, PublicKey, SeedTableId, ShardId},
     time::Timestamp,
     topology::Topology,
-    worker_keys::ShardConfiguration,
 };
 use parking_lot::Mutex;
 use tokio::{

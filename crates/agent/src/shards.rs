@@ -6,13 +6,13 @@ use std::{
     sync::OnceLock,
 };
 
-use bulwark_protocol::{
+use bulwark_transport::{LedgerClient, Network};
+use bulwark_types::{
     forwarding::{ForwardingStatus, find_forwarding},
     ids::MAX_ADDED_SHARD,
     ids::{JobId, ShardId},
     topology::Topology,
 };
-use bulwark_transport::{LedgerClient, Network};
 use futures::future::try_join_all;
 
 use crate::{

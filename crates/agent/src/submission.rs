@@ -17,16 +17,16 @@ use std::{
 use bulwark_admission::{
     BACKLOG_RETRY_DELAY, Credit, NoCredit, compute_job_cost, compute_max_wait,
 };
-use bulwark_protocol::{
+use bulwark_messages::agent_api::ContributionFailureReason;
+use bulwark_transport::Channel;
+use bulwark_types::{
     MAX_CANDIDATE_COUNT,
-    agent_api::ContributionFailureReason,
-    document::DOCUMENT_REVISION,
     ids::{BankId, Digest, GroupId, JobId, NodeId},
+    job::DOCUMENT_REVISION,
     job::{Job, JobHeader},
     outage::{compute_collection_time_ms, get_max_missing_count},
     policy::Policy,
 };
-use bulwark_transport::Channel;
 use futures::FutureExt;
 use tokio::time::{Instant, sleep, timeout_at};
 

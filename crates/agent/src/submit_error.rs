@@ -1,10 +1,8 @@
 //! Why a valid request is not saved.
 
 use bulwark_admission::{NoCredit, RETRY_AFTER_MS};
-use bulwark_protocol::{
-    agent_api::ContributionFailureReason,
-    ids::{BankId, GroupId, ShardId},
-};
+use bulwark_messages::agent_api::ContributionFailureReason;
+use bulwark_types::ids::{BankId, GroupId, ShardId};
 
 use crate::ledger::LedgerError;
 

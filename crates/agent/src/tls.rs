@@ -103,8 +103,8 @@ pub fn build_server_config(
 mod tests {
     use std::{fs, time::Duration};
 
-    use bulwark_protocol::{config::get_tls_name, ids::NodeId};
     use bulwark_transport::certificates::{Authority, generate_key_and_request};
+    use bulwark_types::{config::get_tls_name, ids::NodeId};
     use tokio_rustls::{TlsAcceptor, TlsConnector};
 
     use super::*;

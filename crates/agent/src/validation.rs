@@ -1,14 +1,9 @@
 //! Checks a loan desk's request.
 
-use bulwark_protocol::{
-    MAX_CONTRIBUTOR_COUNT, TIMEOUT_RANGE_MS,
-    borrower_id::BorrowerId,
-    document::{Application, CheckRequest, DEFAULT_TIMEOUT_MS},
-    ids::BankId,
-    policy::DEFAULT_POLICY_NAME,
-    reference::MAX_REFERENCE_LENGTH,
-    topology::Topology,
-    wire,
+use bulwark_messages::document::{Application, CheckRequest, DEFAULT_TIMEOUT_MS};
+use bulwark_types::{
+    MAX_CONTRIBUTOR_COUNT, TIMEOUT_RANGE_MS, borrower_id::BorrowerId, ids::BankId,
+    policy::DEFAULT_POLICY_NAME, reference::MAX_REFERENCE_LENGTH, topology::Topology, wire,
 };
 use zeroize::Zeroizing;
 

@@ -6,14 +6,16 @@ mod support;
 
 use std::{sync::atomic::Ordering, time::Duration};
 
-use bulwark_protocol::{
+use bulwark_messages::{
     agent_api::{
         ContributionFailureReason::{self, *},
         ContributionRequest, ContributionResponse,
     },
+    ledger_api::{BankRequest, BankResponse, ContributionUse, HistoryBounds},
+};
+use bulwark_types::{
     ids::{BankId, GroupId, JobId},
     job::JobHeader,
-    ledger_api::{BankRequest, BankResponse, ContributionUse, HistoryBounds},
     subject::BorrowerSalt,
     testing::BORROWER_ID,
     time::Timestamp,

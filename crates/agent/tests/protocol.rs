@@ -4,14 +4,16 @@ mod support;
 
 use std::{sync::atomic::Ordering, time::Duration};
 
-use bulwark_protocol::{
+use bulwark_messages::{
     agent_api::{
         ContributionFailure, ContributionFailureReason, ContributionRequest, ContributionResponse,
     },
     heartbeat::{Credits, HeartbeatResponse},
+    ledger_api::{BankRequest, BankResponse, JobRecord, JobState, ShardSummary},
+};
+use bulwark_types::{
     ids::{BankId, Digest, GroupId, JobId},
     job::{JobHeader, MAX_SEALED_INPUT_BYTES, SealedInput},
-    ledger_api::{BankRequest, BankResponse, JobRecord, JobState, ShardSummary},
     subject::BorrowerSalt,
     testing::BORROWER_ID,
 };

@@ -13,17 +13,19 @@ use std::{
 
 use anyhow::{Context, Result, bail, ensure};
 use bulwark_deploy::{ClusterOptions, Launcher, LocalCluster};
-use bulwark_node::{ConfigFile, NodeContext};
-use bulwark_protocol::{
+use bulwark_messages::{
     agent_api::{AgentRequest, ContributionReply, ContributionRequest, ContributionResponse},
     document::Application,
+};
+use bulwark_node::{ConfigFile, NodeContext};
+use bulwark_transport::Channel;
+use bulwark_types::{
     ids::{BankId, GroupId, JobId, NodeId},
     job::JobHeader,
     policy::{Policy, PolicyFile},
     time::Timestamp,
     wire,
 };
-use bulwark_transport::Channel;
 use clap::Parser;
 use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 use tokio::{
@@ -75,7 +77,7 @@ impl Submitters {
         };
         let groups = topology.groups.keys().copied();
         let mut header = JobHeader {
-            document_revision: bulwark_protocol::document::DOCUMENT_REVISION,
+            document_revision: bulwark_types::job::DOCUMENT_REVISION,
             reference: None,
             job_id: JobId(rand::random()),
             submitter: *bank,

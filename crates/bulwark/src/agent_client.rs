@@ -9,11 +9,9 @@ use std::{
 use anyhow::{Context, anyhow, bail, ensure};
 use bulwark_agent::is_valid_token;
 use bulwark_deploy::{BankManifest, ClusterManifest, MANIFEST_FILE, build_http_client, files};
+use bulwark_messages::document::{DEFAULT_TIMEOUT_MS, JobDocument};
 use bulwark_node::agent_config::SecretString;
-use bulwark_protocol::{
-    document::{DEFAULT_TIMEOUT_MS, JobDocument},
-    ids::{BankId, JobId},
-};
+use bulwark_types::ids::{BankId, JobId};
 use futures::{StreamExt, stream::FuturesUnordered};
 use reqwest::{Certificate, RequestBuilder, Response, StatusCode, Url, header::HeaderValue};
 use serde::{Serialize, de::DeserializeOwned};

@@ -4,7 +4,7 @@ use std::{fs::File, path::PathBuf, time::Duration};
 
 use anyhow::Context;
 use bulwark_deploy::{Authority, DeployError, JoinRequest, Plan, PublicBundle, RotationRequest};
-use bulwark_protocol::ids::{BankId, GroupId, NodeId};
+use bulwark_types::ids::{BankId, GroupId, NodeId};
 
 use bulwark_transport::certificates::CERTIFICATE_VALIDITY;
 

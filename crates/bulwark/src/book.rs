@@ -12,7 +12,7 @@ use bulwark_node::{
     agent_config::{AgentConfig, CsvConfig, PositionSourceConfig},
     convert_toml,
 };
-use bulwark_protocol::{ids::NodeId, topology::Topology};
+use bulwark_types::{ids::NodeId, topology::Topology};
 
 use crate::node::NodeArguments;
 

@@ -9,8 +9,8 @@ use std::{
 
 use anyhow::{Context, ensure};
 use bulwark_deploy::files;
-use bulwark_protocol::{
-    document::{DocumentState, FeeState, JobDocument},
+use bulwark_messages::document::{DocumentState, FeeState, JobDocument};
+use bulwark_types::{
     ids::{BankId, JobId},
     receipt::{Jwks, ReceiptPayload},
     verdict::Verdict,

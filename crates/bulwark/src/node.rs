@@ -8,7 +8,7 @@ use std::{
 use anyhow::{Context, bail, ensure};
 use bulwark_deploy::PARENT_PID_VARIABLE;
 use bulwark_node::ConfigFile;
-use bulwark_protocol::{
+use bulwark_types::{
     ids::{NodeId, ShardId},
     time::Timestamp,
 };

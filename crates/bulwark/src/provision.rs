@@ -6,7 +6,7 @@ use anyhow::ensure;
 use bulwark_deploy::{
     MANIFEST_FILE, Plan, ProcessDirectory, ProcessPlan, PublicBundle, files, initialize_cluster,
 };
-use bulwark_protocol::ids::{BankId, NodeId};
+use bulwark_types::ids::{BankId, NodeId};
 
 use crate::authority::print_revision;
 

@@ -44,7 +44,7 @@ pub async fn start_cluster(cluster: &LocalCluster) -> anyhow::Result<()> {
 }
 
 /// Returns a line such as "10 agents, 2 groups of 5 workers, 1 ledger shard of 5 replicas".
-pub fn describe_topology(topology: &bulwark_protocol::topology::Topology) -> String {
+pub fn describe_topology(topology: &bulwark_types::topology::Topology) -> String {
     let format_count =
         |count: usize, noun: &str| format!("{count} {noun}{}", if count == 1 { "" } else { "s" });
     let spares = match topology.list_spares().count() {
@@ -55,8 +55,8 @@ pub fn describe_topology(topology: &bulwark_protocol::topology::Topology) -> Str
         "{}, {} of {} workers, {spares}{} of {} replicas",
         format_count(topology.list_agents().count(), "agent"),
         format_count(topology.groups.len(), "group"),
-        bulwark_protocol::GROUP_SIZE,
+        bulwark_types::GROUP_SIZE,
         format_count(topology.shards.len(), "ledger shard"),
-        bulwark_protocol::REPLICA_COUNT,
+        bulwark_types::REPLICA_COUNT,
     )
 }

@@ -10,7 +10,7 @@ use std::{
 };
 
 use bulwark_deploy::{ClusterOptions, Launcher, LocalCluster};
-use bulwark_protocol::ids::BankId;
+use bulwark_types::ids::BankId;
 use serde_json::{Value, json};
 use tokio::sync::Mutex;
 

@@ -9,13 +9,13 @@ use std::{
     time::{Duration, SystemTime},
 };
 
-use bulwark_protocol::{
+use bulwark_transport::certificates::{self, CERTIFICATE_VALIDITY, compute_key_digest};
+use bulwark_types::{
     MAX_CONTRIBUTOR_COUNT,
     config::CA_CERTIFICATE_FILE,
     ids::{BankId, GroupId, NodeId, compute_sha256},
     topology::{ClusterSettings, Endpoint, GroupEntry, TOPOLOGY_FORMAT_VERSION, Topology},
 };
-use bulwark_transport::certificates::{self, CERTIFICATE_VALIDITY, compute_key_digest};
 use rcgen::PublicKeyData;
 
 use self::retired_keys::{check_new_keys, record_retired_keys};

@@ -2,7 +2,8 @@
 
 use std::{collections::BTreeMap, path::PathBuf};
 
-use bulwark_protocol::{
+use bulwark_transport::Identity;
+use bulwark_types::{
     config::{CA_CERTIFICATE_FILE, CERTIFICATE_FILE, NodeConfig, ROOT_SECRET_FILE, TLS_KEY_FILE},
     ids::compute_sha256,
     ids::{Digest, NodeId},
@@ -10,7 +11,6 @@ use bulwark_protocol::{
     policy::PolicyFile,
     topology::{KEY_HISTORY_FILE, Topology},
 };
-use bulwark_transport::Identity;
 use rayon::prelude::*;
 use rcgen::{KeyPair, PublicKeyData};
 use zeroize::{Zeroize, Zeroizing};

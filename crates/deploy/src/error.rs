@@ -6,7 +6,7 @@ use std::{
     process::ExitStatus,
 };
 
-use bulwark_protocol::{ids::NodeId, topology::TopologyError};
+use bulwark_types::{ids::NodeId, topology::TopologyError};
 
 /// A cluster cannot be created, changed or run.
 #[derive(Debug, thiserror::Error)]

@@ -7,8 +7,8 @@ use std::{
     path::Path,
 };
 
-use bulwark_protocol::ids::NodeId;
-use bulwark_protocol::{
+use bulwark_types::ids::NodeId;
+use bulwark_types::{
     keys::RootSecret,
     topology::{KeyHistory, Topology},
 };

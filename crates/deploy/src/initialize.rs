@@ -5,7 +5,7 @@ use std::{
     path::{self, Path},
 };
 
-use bulwark_protocol::{
+use bulwark_types::{
     ids::NodeId,
     topology::{Topology, split_address},
 };

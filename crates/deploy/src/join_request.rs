@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, path::Path};
 
-use bulwark_protocol::{
+use bulwark_types::{
     ids::{AgentId, BankId, GroupId, NodeId, PublicKey, ReplicaId, ShardId, WorkerId},
     topology::{BankEntry, Endpoint, GroupEntry, Topology, WorkerEntry},
 };

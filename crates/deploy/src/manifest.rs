@@ -6,7 +6,7 @@ use std::{
 };
 
 use bulwark_node::agent_config::SecretString;
-use bulwark_protocol::ids::{BankId, NodeId};
+use bulwark_types::ids::{BankId, NodeId};
 use serde::{Deserialize, Serialize};
 
 use crate::{

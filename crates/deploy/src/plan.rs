@@ -8,7 +8,7 @@ use std::{
 
 use bulwark_node::agent_config::{AgentConfig, PositionSourceConfig};
 use bulwark_node::{convert_toml, parse_toml};
-use bulwark_protocol::{
+use bulwark_types::{
     ids::{BankId, NodeId, ShardId},
     policy::{Policy, PolicyFile},
     topology::{ClusterSettings, TopologyError, split_address},

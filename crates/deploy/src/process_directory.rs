@@ -4,13 +4,13 @@ use std::path::{Path, PathBuf};
 
 use bulwark_node::agent_config::AgentConfig;
 use bulwark_node::{convert_toml, parse_toml};
-use bulwark_protocol::{
+use bulwark_transport::certificates::generate_key_and_request;
+use bulwark_types::{
     MAX_AGENT_COUNT,
     config::{CONFIG_FORMAT_VERSION, NodeConfig, ROOT_SECRET_FILE, TLS_KEY_FILE},
     ids::{AgentId, NodeId},
     keys::RootSecret,
 };
-use bulwark_transport::certificates::generate_key_and_request;
 use serde::Serialize;
 
 use crate::{

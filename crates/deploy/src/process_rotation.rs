@@ -3,12 +3,12 @@
 use std::path::{Path, PathBuf};
 
 use bulwark_node::parse_toml;
-use bulwark_protocol::{
+use bulwark_transport::certificates::build_request;
+use bulwark_types::{
     config::{ROOT_SECRET_FILE, TLS_KEY_FILE},
     ids::{NodeId, PublicKey},
     topology::Topology,
 };
-use bulwark_transport::certificates::build_request;
 use rcgen::{KeyPair, PKCS_ED25519};
 use serde::{Deserialize, Serialize};
 use toml::Spanned;

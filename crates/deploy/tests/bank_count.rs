@@ -1,7 +1,7 @@
 //! A consortium has no more banks than one check can ask.
 
 use bulwark_deploy::{Authority, ClusterOptions, LocalCluster, ProcessDirectory, ProcessPlan};
-use bulwark_protocol::MAX_CONTRIBUTOR_COUNT;
+use bulwark_types::MAX_CONTRIBUTOR_COUNT;
 
 #[test]
 fn authority_refuses_a_bank_beyond_the_contributor_limit() {

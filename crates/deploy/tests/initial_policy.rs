@@ -4,7 +4,7 @@
 use std::{fs, path::Path};
 
 use bulwark_deploy::{Authority, Plan, ProcessDirectory, files, initialize_cluster};
-use bulwark_protocol::policy::PolicyFile;
+use bulwark_types::policy::PolicyFile;
 
 const DEPLOY_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../deploy");
 

@@ -14,11 +14,11 @@ use bulwark_deploy::{
     files::{self, Access},
 };
 use bulwark_node::load_topology;
-use bulwark_protocol::{
+use bulwark_transport::Identity;
+use bulwark_types::{
     ids::{BankId, NodeId, PublicKey},
     topology::Rotation,
 };
-use bulwark_transport::Identity;
 use serde_json::Value;
 
 const BANK: BankId = BankId(1);

@@ -3,7 +3,7 @@
 use std::{ops::RangeInclusive, path::PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
-use bulwark_protocol::{MAX_AGENT_COUNT, TIMEOUT_RANGE_MS, ids::BankId};
+use bulwark_types::{MAX_AGENT_COUNT, TIMEOUT_RANGE_MS, ids::BankId};
 use clap::{ArgGroup, Args, Subcommand, value_parser};
 
 use crate::{

@@ -4,7 +4,8 @@
 use std::{collections::BTreeMap, io::Write};
 
 use anyhow::Result;
-use bulwark_protocol::{ids::BankId, ledger_api::Account, time::Timestamp};
+use bulwark_messages::ledger_api::Account;
+use bulwark_types::{ids::BankId, time::Timestamp};
 use bytes::Bytes;
 use serde::Serialize;
 use serde_json::{Value, json};

@@ -3,7 +3,7 @@
 use std::{collections::BTreeSet, time::Duration};
 
 use anyhow::{Result, ensure};
-use bulwark_protocol::{ids::GroupId, receipt::Jwks};
+use bulwark_types::{ids::GroupId, receipt::Jwks};
 use tokio::time::{Instant, sleep};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
@@ -50,7 +50,7 @@ mod tests {
     use std::cell::Cell;
 
     use anyhow::Context;
-    use bulwark_protocol::ids::PublicKey;
+    use bulwark_types::ids::PublicKey;
 
     use super::*;
 

@@ -2,7 +2,8 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use bulwark_protocol::{document::ClusterStatus, ids::ShardId};
+use bulwark_messages::document::ClusterStatus;
+use bulwark_types::ids::ShardId;
 use serde::{Deserialize, Serialize};
 use tokio::time::sleep;
 

@@ -1,6 +1,6 @@
 //! What the check concludes about one job, and the report counts.
 
-use bulwark_protocol::ids::BankId;
+use bulwark_types::ids::BankId;
 use serde::{Deserialize, Serialize};
 
 /// What became of one offered job.

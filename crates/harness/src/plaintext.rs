@@ -1,6 +1,6 @@
 //! The loan check on plaintext, in 128-bit integers. It shares no code with the circuit.
 
-use bulwark_protocol::{ids::BankId, verdict::Verdict};
+use bulwark_types::{ids::BankId, verdict::Verdict};
 use serde::{Deserialize, Serialize};
 
 use crate::trace::{Position, TraceEntry};

@@ -9,7 +9,7 @@ use std::{
 
 use anyhow::{Context, Result};
 use bulwark_deploy::{BankManifest, ClusterManifest};
-use bulwark_protocol::{
+use bulwark_types::{
     ids::{GroupId, NodeId},
     time::Timestamp,
 };

@@ -11,7 +11,7 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use bulwark_deploy::{ClusterManifest, ClusterOptions, Launcher, LocalCluster};
-use bulwark_protocol::{
+use bulwark_types::{
     ids::{BankId, NodeId},
     time::Timestamp,
 };

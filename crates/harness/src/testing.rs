@@ -1,6 +1,7 @@
 //! Fixtures of the unit tests.
 
-use bulwark_protocol::{document::Application, ids::BankId};
+use bulwark_messages::document::Application;
+use bulwark_types::ids::BankId;
 
 use crate::{
     plaintext::{PolicyLimits, ScenarioLimits},

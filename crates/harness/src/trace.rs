@@ -3,11 +3,8 @@
 use std::{collections::BTreeMap, fs, path::Path};
 
 use anyhow::{Context, Result, ensure};
-use bulwark_protocol::{
-    MAX_AMOUNT_CENTS, MAX_CONTRIBUTOR_COUNT, TIMEOUT_RANGE_MS,
-    document::{Application, CheckRequest, DEFAULT_TIMEOUT_MS},
-    ids::BankId,
-};
+use bulwark_messages::document::{Application, CheckRequest, DEFAULT_TIMEOUT_MS};
+use bulwark_types::{MAX_AMOUNT_CENTS, MAX_CONTRIBUTOR_COUNT, TIMEOUT_RANGE_MS, ids::BankId};
 use serde::{Deserialize, Serialize};
 
 use crate::json_lines::{TimedRecord, read_records};

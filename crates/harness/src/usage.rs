@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use anyhow::Result;
 use bulwark_deploy::{LocalCluster, ProcessManifest, build_http_client};
-use bulwark_protocol::{ids::NodeId, topology::split_address};
+use bulwark_types::{ids::NodeId, topology::split_address};
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};

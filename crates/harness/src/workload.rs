@@ -2,7 +2,8 @@
 
 use std::{collections::BTreeMap, ops::RangeInclusive, sync::LazyLock};
 
-use bulwark_protocol::{document::Application, ids::BankId, policy::PolicyFile};
+use bulwark_messages::document::Application;
+use bulwark_types::{ids::BankId, policy::PolicyFile};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use rand_distr::{Distribution, Exp1, Zipf};

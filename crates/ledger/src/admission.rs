@@ -2,7 +2,7 @@
 //! a bank that ignores its credits. Nothing here affects the replicated state.
 
 use bulwark_admission::{Allocator, ShardLoad, Supply};
-use bulwark_protocol::{
+use bulwark_types::{
     ids::{BankId, GroupId},
     job::JobHeader,
     time::Timestamp,

@@ -13,7 +13,7 @@ use anyhow::{Context, Result, ensure};
 use bulwark_consensus::{
     SET_ASIDE_PREFIX, STORAGE_DIRECTORY, lock_intact_storage, record_data_loss,
 };
-use bulwark_protocol::{
+use bulwark_types::{
     ids::{Digest, ShardId},
     time::Timestamp,
 };

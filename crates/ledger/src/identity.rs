@@ -11,7 +11,7 @@ use std::{
 
 use anyhow::{Context, Result, bail, ensure};
 use bulwark_consensus::{STORAGE_DIRECTORY, decode_frame, encode_frame, read_snapshot};
-use bulwark_protocol::{ids::ShardId, topology::Topology};
+use bulwark_types::{ids::ShardId, topology::Topology};
 use serde::{Deserialize, Serialize};
 
 use crate::state::LedgerState;

@@ -17,7 +17,7 @@ use bulwark_consensus::{
     AppliedEntry, Network, ReplicaIndex, RestoreSource, SnapshotFuture, StateMachine,
     StateMachineError, StateSummary,
 };
-use bulwark_protocol::{
+use bulwark_types::{
     ids::{BankId, GroupId},
     job::InputLocation,
 };

@@ -3,7 +3,7 @@
 use std::{ops::Range, sync::Arc, time::Duration};
 
 use bulwark_consensus::{Network, ReplicaIndex};
-use bulwark_protocol::{
+use bulwark_types::{
     ids::{Digest, ShardId},
     job::Job,
     shard_settings::ShardSettings,

@@ -6,7 +6,7 @@ use anyhow::{Context, Result, ensure};
 use bulwark_consensus::{
     INTACT_MARKER, STORAGE_DIRECTORY, is_intact, lock_storage, reinstate_storage,
 };
-use bulwark_protocol::time::Timestamp;
+use bulwark_types::time::Timestamp;
 
 use crate::{
     backup::{STAGING_DIRECTORY, copy_directories, sync_path},

@@ -7,19 +7,21 @@ use bulwark_admission::RETRY_AFTER_MS;
 use bulwark_consensus::{
     Config, Environment, FileDisk, Membership, NetworkError, ReplicaIndex, SegmentCounts,
 };
-use bulwark_node::{NodeContext, Readiness};
-use bulwark_protocol::{
-    REPLICA_COUNT,
+use bulwark_messages::{
     heartbeat::HEARTBEAT_INTERVAL_MS,
-    ids::{NodeId, ReplicaId, ShardId},
     ledger_api::{
         BACKLOG_WIRE_VERSION, BankResponse, CALLBACK_FALLBACK_WIRE_VERSION, ContributionUse,
         GroupRequest, LedgerRequest, LedgerResponse, OUT_OF_RANGE_WIRE_VERSION,
     },
+};
+use bulwark_node::{NodeContext, Readiness};
+use bulwark_transport::{Channel, Inbox, Incoming, LedgerClient, Network};
+use bulwark_types::{
+    REPLICA_COUNT,
+    ids::{NodeId, ReplicaId, ShardId},
     topology::Topology,
     wire,
 };
-use bulwark_transport::{Channel, Inbox, Incoming, LedgerClient, Network};
 use bytes::Bytes;
 use futures::{FutureExt, TryFutureExt, future::BoxFuture};
 use tokio::{

@@ -3,11 +3,13 @@
 use std::sync::LazyLock;
 
 use bulwark_consensus::{AppliedEntry, Certification, RecoveryMark};
-use bulwark_protocol::{
+use bulwark_messages::ledger_api::{
+    BankRequest, CallbackPoll, GroupHealth, GroupReport, JobRecord, JobState, Offer,
+};
+use bulwark_types::{
     GROUP_SIZE,
     ids::{BankId, Digest, EpochId, FencingToken, GroupId, JobId, WorkerId},
     job::{BlockRange, InputLocation, Job, JobHeader, Lease, Outcome, SealedInput, SignedResult},
-    ledger_api::{BankRequest, CallbackPoll, GroupHealth, GroupReport, JobRecord, JobState, Offer},
     policy::{DEFAULT_POLICY_NAME, Policy, PolicyFile, PolicyId},
     subject::JobSubject,
     time::Timestamp,
@@ -45,7 +47,7 @@ pub fn build_job(
     let input = SealedInput(vec![number as u8; input_bytes].into());
     Job {
         header: JobHeader {
-            document_revision: bulwark_protocol::document::DOCUMENT_REVISION,
+            document_revision: bulwark_types::job::DOCUMENT_REVISION,
             reference: None,
             job_id: build_job_id(number),
             submitter,

@@ -4,7 +4,7 @@ use std::path::Path;
 
 use anyhow::Result;
 use bulwark_consensus::read_stored_log;
-use bulwark_protocol::time::Timestamp;
+use bulwark_types::time::Timestamp;
 use tokio::runtime::Builder;
 
 use crate::{

@@ -6,7 +6,7 @@ use bulwark_ledger::{
     store::{DiskStore, EntryKey, StoreError, TerminalEntry, TerminalStore},
     testing::build_terminal_entry,
 };
-use bulwark_protocol::{
+use bulwark_types::{
     ids::{BankId, Digest},
     reference::SealedReference,
 };

@@ -8,11 +8,11 @@ use bulwark_ledger::{
     store::TerminalEntry,
     testing::{FEE_CENTS, TestLog, build_job, build_report, build_result, wrap_report},
 };
-use bulwark_protocol::{
+use bulwark_messages::ledger_api::{Account, JobState, ReleaseReason};
+use bulwark_types::{
     MAX_ATTEMPT_COUNT,
     ids::{BankId, EpochId, FencingToken, GroupId},
     job::{BlockRange, FailureReason, Outcome, SignedResult},
-    ledger_api::{Account, JobState, ReleaseReason},
     time::Timestamp,
 };
 use rand::{Rng, SeedableRng, seq::IndexedRandom};

@@ -8,12 +8,12 @@ use bulwark_ledger::{
         JOB_BLOCK_COUNT, TestLog, build_job, build_job_id, build_report, build_result, wrap_report,
     },
 };
-use bulwark_protocol::{
+use bulwark_messages::ledger_api::{GroupReport, JobState, ReleaseReason};
+use bulwark_types::{
     MAX_ATTEMPT_COUNT,
     forwarding::ForwardingRule,
     ids::{BankId, FencingToken, GroupId, ShardId},
     job::{FailureReason, Outcome},
-    ledger_api::{GroupReport, JobState, ReleaseReason},
 };
 
 const BANK: BankId = BankId(0);

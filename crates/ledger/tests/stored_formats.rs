@@ -11,7 +11,7 @@ use bulwark_ledger::{
     store::TerminalEntry,
     testing::{TestLog, build_job, build_terminal_entry},
 };
-use bulwark_protocol::{
+use bulwark_types::{
     forwarding::ForwardingRule,
     ids::{BankId, GroupId, ShardId},
     wire,

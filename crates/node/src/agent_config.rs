@@ -9,7 +9,7 @@ use std::{
 
 use anyhow::{Context, bail, ensure};
 use base64::{Engine, engine::general_purpose::STANDARD as BASE64};
-use bulwark_protocol::ledger_api::WebhookSetting;
+use bulwark_messages::ledger_api::WebhookSetting;
 use hyper::Uri;
 use rand::CryptoRng;
 use serde::{Deserialize, Serialize};

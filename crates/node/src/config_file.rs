@@ -6,7 +6,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
-use bulwark_protocol::{
+use bulwark_types::{
     config::{CONFIG_FORMAT_VERSION, NodeConfig},
     ids::NodeId,
 };

@@ -3,10 +3,8 @@
 use std::{net::SocketAddr, path::PathBuf, sync::Arc};
 
 use anyhow::{Context, Result};
-use bulwark_protocol::{
-    config::NodeConfig, keys::RootSecret, policy::PolicySet, topology::Topology,
-};
 use bulwark_transport::{Inbox, Network};
+use bulwark_types::{config::NodeConfig, keys::RootSecret, policy::PolicySet, topology::Topology};
 use tokio::{
     net::{TcpListener, TcpSocket},
     sync::watch,

@@ -4,13 +4,13 @@
 use std::{fs, path::Path, sync::Arc};
 
 use anyhow::{Context, Result, ensure};
-use bulwark_protocol::{
+use bulwark_transport::Identity;
+use bulwark_types::{
     config::{CA_CERTIFICATE_FILE, CERTIFICATE_FILE, NodeConfig, ROOT_SECRET_FILE, TLS_KEY_FILE},
     ids::NodeId,
     keys::RootSecret,
     topology::Topology,
 };
-use bulwark_transport::Identity;
 use tokio::sync::watch;
 use x509_parser::pem::Pem;
 use zeroize::Zeroizing;

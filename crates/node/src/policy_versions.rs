@@ -2,14 +2,14 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use bulwark_protocol::{
+use bulwark_messages::ledger_api::{LedgerRequest, LedgerResponse};
+use bulwark_transport::Channel;
+use bulwark_types::{
     REPLICA_COUNT,
     ids::{NodeId, ReplicaId, ShardId},
-    ledger_api::{LedgerRequest, LedgerResponse},
     policy::raise_versions,
     wire,
 };
-use bulwark_transport::Channel;
 use futures::future::join_all;
 
 use crate::NodeContext;

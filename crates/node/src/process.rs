@@ -3,7 +3,7 @@
 use std::{num::NonZeroUsize, time::Duration};
 
 use anyhow::{Context, Result, anyhow};
-use bulwark_protocol::{ids::NodeId, wire::WIRE_VERSION};
+use bulwark_types::{ids::NodeId, wire::WIRE_VERSION};
 use tokio::{
     runtime::{Builder, Runtime},
     signal::unix::{SignalKind, signal},

@@ -12,7 +12,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
-use bulwark_protocol::{
+use bulwark_types::{
     policy::PolicySet,
     topology::{KeyHistory, Topology},
 };

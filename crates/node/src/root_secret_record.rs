@@ -6,7 +6,7 @@
 use std::{fs, path::Path};
 
 use anyhow::{Result, ensure};
-use bulwark_protocol::{
+use bulwark_types::{
     config::ROOT_SECRET_FILE,
     ids::{Digest, compute_sha256},
     keys::RootSecret,

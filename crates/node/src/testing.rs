@@ -2,13 +2,13 @@
 
 use std::{net::SocketAddr, path::Path, sync::Arc};
 
-use bulwark_protocol::{
+use bulwark_transport::testing::TestNetwork;
+use bulwark_types::{
     config::{CONFIG_FORMAT_VERSION, NodeConfig},
     ids::NodeId,
     keys::RootSecret,
     policy::PolicySet,
 };
-use bulwark_transport::testing::TestNetwork;
 use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
 

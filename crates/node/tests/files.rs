@@ -7,17 +7,17 @@ use std::{
 };
 
 use bulwark_node::{ConfigFile, NodeContext, convert_toml, parse_toml};
-use bulwark_protocol::{
+use bulwark_sealing::testing::TestCluster;
+use bulwark_transport::{
+    certificates::{Authority, compute_key_digest, generate_key_and_request},
+    testing::TestNetwork,
+};
+use bulwark_types::{
     config::{CA_CERTIFICATE_FILE, CERTIFICATE_FILE, ROOT_SECRET_FILE, TLS_KEY_FILE},
     ids::{AgentId, BankId, Digest, NodeId},
     keys::RootSecret,
     policy::PolicyFile,
-    testing::TestCluster,
     topology::Topology,
-};
-use bulwark_transport::{
-    certificates::{Authority, compute_key_digest, generate_key_and_request},
-    testing::TestNetwork,
 };
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;

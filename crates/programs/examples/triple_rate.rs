@@ -18,10 +18,10 @@ use bulwark_mpc::testing::{finish_evaluation, start_evaluators};
 use bulwark_mpc::{BLOCK_TRIPLE_COUNT, Outcome};
 use bulwark_programs::loan;
 use bulwark_programs::testing::share_loan_inputs;
-use bulwark_protocol::ids::{GroupId, NodeId, WorkerId};
-use bulwark_protocol::testing::TestCluster;
+use bulwark_sealing::testing::TestCluster;
 use bulwark_transport::Channel;
 use bulwark_transport::testing::TestNetwork;
+use bulwark_types::ids::{GroupId, NodeId, WorkerId};
 use tokio::sync::Barrier;
 
 #[global_allocator]

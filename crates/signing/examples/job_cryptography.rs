@@ -2,18 +2,17 @@
 
 use std::{error::Error, hint::black_box, time::Instant};
 
-use bulwark_protocol::{
+use bulwark_sealing::{Unsealer, testing::TestCluster};
+use bulwark_signing::{SigningSession, testing::generate_key_shares};
+use bulwark_types::{
     ids::{Digest, GroupId, JobId, NodeId, WorkerId},
     job::{Job, JobHeader, Outcome},
     keys::is_valid_signature,
     policy::{Policy, PolicyFile},
     receipt::build_signing_input,
-    sealing::Unsealer,
-    testing::TestCluster,
     time::Timestamp,
     wire,
 };
-use bulwark_signing::{SigningSession, testing::generate_key_shares};
 
 const BATCH_COUNT: usize = 20;
 const BATCH_LENGTH: usize = 50;

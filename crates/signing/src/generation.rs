@@ -6,7 +6,7 @@
 
 use std::collections::{BTreeMap, btree_map::Entry};
 
-use bulwark_protocol::{GROUP_QUORUM, GROUP_SIZE, ids::Digest, ids::compute_sha256};
+use bulwark_types::{GROUP_QUORUM, GROUP_SIZE, ids::Digest, ids::compute_sha256};
 use frost_ed25519::{
     Identifier,
     keys::{

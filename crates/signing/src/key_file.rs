@@ -1,7 +1,7 @@
 //! The format of the key file: a version byte, the encoded shares, and the BLAKE3 hash of both.
 //! Every version ends with that hash, which tells a newer file from a damaged one.
 
-use bulwark_protocol::wire;
+use bulwark_types::wire;
 use frost_ed25519::keys::{KeyPackage, PublicKeyPackage};
 use zeroize::Zeroizing;
 

@@ -2,7 +2,8 @@
 
 use std::{collections::BTreeSet, fmt, iter, mem};
 
-use bulwark_protocol::{ids::PublicKey, ledger_api::GroupKey};
+use bulwark_messages::ledger_api::GroupKey;
+use bulwark_types::ids::PublicKey;
 use curve25519_dalek::Scalar;
 use frost_ed25519::{
     Identifier,

@@ -12,7 +12,7 @@ mod signer;
 pub mod testing;
 mod versions;
 
-use bulwark_protocol::GROUP_SIZE;
+use bulwark_types::GROUP_SIZE;
 use frost_ed25519::{Identifier, rand_core};
 use rand::CryptoRng;
 
@@ -35,7 +35,7 @@ pub enum SigningError {
     InvalidMember(u8),
     /// A stored key share or a message is malformed.
     #[error(transparent)]
-    Decode(#[from] bulwark_protocol::wire::DecodeError),
+    Decode(#[from] bulwark_types::wire::DecodeError),
     /// The key file's checksum is wrong.
     #[error("the key file is corrupt")]
     CorruptKeyFile,

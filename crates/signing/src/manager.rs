@@ -16,7 +16,8 @@ use std::{
     fmt,
 };
 
-use bulwark_protocol::{GROUP_SIZE, ledger_api::GroupKey};
+use bulwark_messages::ledger_api::GroupKey;
+use bulwark_types::GROUP_SIZE;
 use bytes::Bytes;
 use rand::{CryptoRng, Rng};
 use serde::{Deserialize, Serialize};

@@ -2,7 +2,8 @@
 
 use std::collections::BTreeMap;
 
-use bulwark_protocol::{GROUP_QUORUM, ledger_api::GroupKey};
+use bulwark_messages::ledger_api::GroupKey;
+use bulwark_types::GROUP_QUORUM;
 use bytes::Bytes;
 use frost_ed25519::{
     Ed25519Sha512,

@@ -7,7 +7,7 @@
 
 use std::collections::BTreeMap;
 
-use bulwark_protocol::keys::is_valid_signature;
+use bulwark_types::keys::is_valid_signature;
 use bytes::Bytes;
 use curve25519_dalek::{EdwardsPoint, Scalar, traits::VartimeMultiscalarMul};
 use frost_ed25519::{

@@ -1,6 +1,6 @@
 //! Key generation in memory, for tests, simulators and benchmarks.
 
-use bulwark_protocol::GROUP_SIZE;
+use bulwark_types::GROUP_SIZE;
 use rand::CryptoRng;
 
 use crate::{KeyShare, SigningError, generation::Generation, list_peers};

@@ -6,7 +6,7 @@
 
 use std::collections::BTreeMap;
 
-use bulwark_protocol::{GROUP_QUORUM, GROUP_SIZE};
+use bulwark_types::{GROUP_QUORUM, GROUP_SIZE};
 use serde::{Deserialize, Serialize};
 
 use crate::{KeyShare, key_share::ShareVersion};

@@ -1,8 +1,9 @@
 //! Five key managers over a lossy in-memory network.
 #![allow(clippy::unwrap_used)]
 
-use bulwark_protocol::{keys::is_valid_signature, ledger_api::GroupKey, wire};
+use bulwark_messages::ledger_api::GroupKey;
 use bulwark_signing::{KeyAction, KeyManager, KeyMessage, Nonces, SigningError, SigningSession};
+use bulwark_types::{keys::is_valid_signature, wire};
 use frost_ed25519::{
     VerifyingKey,
     keys::{KeyPackage, reconstruct},

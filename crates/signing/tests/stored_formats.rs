@@ -1,15 +1,15 @@
 //! Files that release 0.1.0 wrote, for a test key: three key files, the registered key and a receipt.
 #![allow(clippy::unwrap_used)]
 
-use bulwark_protocol::{
+use bulwark_messages::ledger_api::GroupKey;
+use bulwark_signing::{KeyManager, SigningSession};
+use bulwark_types::{
     ids::{BankId, Digest, GroupId, JobId},
     job::{JobHeader, Outcome, SignedResult},
-    ledger_api::GroupKey,
     receipt::{Jwks, build_signing_input, verify_receipt},
     time::Timestamp,
     wire,
 };
-use bulwark_signing::{KeyManager, SigningSession};
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 

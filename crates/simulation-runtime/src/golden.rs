@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeSet, env, fs, path::Path};
 
-use bulwark_protocol::wire::{MIN_WIRE_VERSION, WIRE_VERSION};
+use bulwark_types::wire::{MIN_WIRE_VERSION, WIRE_VERSION};
 use rand::Rng;
 use serde::{Serialize, de::DeserializeOwned};
 use serde_json::Value;

@@ -3,16 +3,16 @@
 use std::{sync::Arc, time::Duration};
 
 use bulwark_ledger::testing::build_submit_request;
-use bulwark_protocol::{
-    REPLICA_COUNT,
-    ids::{BankId, GroupId, JobId, NodeId},
-    job::Job,
-    ledger_api::{
-        BankRequest, BankResponse, CallbackPage, JobRecord, JobState, LedgerRequest, LedgerResponse,
-    },
+use bulwark_messages::ledger_api::{
+    BankRequest, BankResponse, CallbackPage, JobRecord, JobState, LedgerRequest, LedgerResponse,
 };
 use bulwark_simulation_runtime::{is_on_majority, sleep_ms};
 use bulwark_transport::HolderSelector;
+use bulwark_types::{
+    REPLICA_COUNT,
+    ids::{BankId, GroupId, JobId, NodeId},
+    job::Job,
+};
 
 use crate::{world::World, world::ledger_client::LedgerClient, world::workload::TestJob};
 

@@ -5,12 +5,12 @@
 
 use std::sync::Arc;
 
-use bulwark_protocol::{
+use bulwark_messages::ledger_api::{BankRequest, CallbackId, LedgerRequest};
+use bulwark_simulation_runtime::{corrupt_bytes, run_in_virtual_time, sleep_ms};
+use bulwark_types::{
     ids::{BankId, NodeId},
-    ledger_api::{BankRequest, CallbackId, LedgerRequest},
     time::Timestamp,
 };
-use bulwark_simulation_runtime::{corrupt_bytes, run_in_virtual_time, sleep_ms};
 use serde::de::DeserializeOwned;
 
 use crate::{world::World, world::ledger_client::LedgerClient};
@@ -22,7 +22,7 @@ impl World {
     /// While fuzzing, sometimes returns a corrupted copy of the message `bytes` that still decodes.
     pub fn corrupt_message<T: DeserializeOwned>(&self, bytes: &[u8]) -> Option<T> {
         (self.is_fuzzing && self.random.draw_bool(CORRUPTION_PROBABILITY)).then_some(())?;
-        let message = bulwark_protocol::wire::decode(&corrupt_bytes(&self.random, bytes)).ok()?;
+        let message = bulwark_types::wire::decode(&corrupt_bytes(&self.random, bytes)).ok()?;
         self.conditions.lock().corrupted_count += 1;
         Some(message)
     }

@@ -3,13 +3,9 @@
 
 use std::{sync::Arc, time::Duration};
 
-use bulwark_protocol::{
-    REPLICA_COUNT,
-    ids::ShardId,
-    ledger_api::{BankRequest, BankResponse, JobState},
-    time::Timestamp,
-};
+use bulwark_messages::ledger_api::{BankRequest, BankResponse, JobState};
 use bulwark_simulation_runtime::{run_in_virtual_time, sleep_ms};
+use bulwark_types::{REPLICA_COUNT, ids::ShardId, time::Timestamp};
 use futures::future::{join, join_all};
 use rand::{Rng, seq::IteratorRandom};
 use tokio::time::sleep;

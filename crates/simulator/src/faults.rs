@@ -2,8 +2,8 @@
 
 use std::{collections::BTreeSet, sync::Arc};
 
-use bulwark_protocol::{GROUP_QUORUM, GROUP_SIZE, REPLICA_COUNT, ids::GroupId};
 use bulwark_simulation_runtime::{ProcessIndex, sleep_ms};
+use bulwark_types::{GROUP_QUORUM, GROUP_SIZE, REPLICA_COUNT, ids::GroupId};
 use futures::future::join_all;
 use parking_lot::Mutex;
 

@@ -5,16 +5,18 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use bulwark_ledger::ShardCaller;
-use bulwark_protocol::{
-    forwarding::{ForwardingStatus, find_forwarding, follow_forwarding},
+use bulwark_messages::{
     heartbeat::Heartbeat,
+    ledger_api::{BankRequest, BankResponse, ContributionSpan, ContributionUse},
+};
+use bulwark_simulation_runtime::{Random, run_in_virtual_time, sleep_ms};
+use bulwark_types::{
+    forwarding::{ForwardingStatus, find_forwarding, follow_forwarding},
     ids::{BankId, GroupId, JobId, NodeId, ReplicaId, ShardId},
     job::Job,
-    ledger_api::{BankRequest, BankResponse, ContributionSpan, ContributionUse},
     time::Timestamp,
     topology::{GroupEntry, Topology},
 };
-use bulwark_simulation_runtime::{Random, run_in_virtual_time, sleep_ms};
 use futures::future::{join, join_all, join3, select};
 use parking_lot::Mutex;
 use rand::Rng;

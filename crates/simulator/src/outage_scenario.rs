@@ -2,15 +2,14 @@
 
 use std::sync::Arc;
 
-use bulwark_protocol::{
-    heartbeat::Heartbeat,
+use bulwark_messages::{heartbeat::Heartbeat, ledger_api::BankRequest};
+use bulwark_simulation_runtime::{run_in_virtual_time, sleep_ms};
+use bulwark_types::{
     ids::{BankId, JobId, NodeId},
     job::Job,
-    ledger_api::BankRequest,
     testing::{BORROWER_ID, build_application},
     verdict::Verdict,
 };
-use bulwark_simulation_runtime::{run_in_virtual_time, sleep_ms};
 use futures::future::{join, join_all};
 use rand::Rng;
 

@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use bulwark_admission::{CreditPool, compute_job_cost};
-use bulwark_protocol::{
+use bulwark_messages::{
     heartbeat::Heartbeat,
     ledger_api::{BankRequest, BankResponse, JobState},
 };

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use bulwark_protocol::ledger_api::{BankRequest, BankResponse};
+use bulwark_messages::ledger_api::{BankRequest, BankResponse};
 use bulwark_simulation_runtime::{run_in_virtual_time, sleep_ms};
 use futures::future::{join_all, join3};
 

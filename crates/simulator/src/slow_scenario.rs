@@ -8,11 +8,11 @@ use std::{
     time::Duration,
 };
 
-use bulwark_protocol::{
+use bulwark_simulation_runtime::{ProcessIndex, run_in_virtual_time, sleep_ms};
+use bulwark_types::{
     GROUP_SIZE,
     policy::{Policy, PolicyFile},
 };
-use bulwark_simulation_runtime::{ProcessIndex, run_in_virtual_time, sleep_ms};
 use bulwark_worker::{WorkerConfig, WorkerStatus};
 use futures::future::join;
 

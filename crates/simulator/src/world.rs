@@ -16,15 +16,15 @@ use std::{
 };
 
 use bulwark_ledger::ShardCaller;
-use bulwark_protocol::{
+use bulwark_sealing::testing::TestCluster;
+use bulwark_simulation_runtime::{ProcessIndex, Random, Scheduler, SimulatedDisk, sleep_ms};
+use bulwark_types::{
     GROUP_SIZE, REPLICA_COUNT,
     ids::{GroupId, ShardId, WorkerId},
     policy::{Policy, PolicySet},
-    testing::TestCluster,
     time::Timestamp,
     topology::Topology,
 };
-use bulwark_simulation_runtime::{ProcessIndex, Random, Scheduler, SimulatedDisk, sleep_ms};
 use bulwark_worker::WorkerConfig;
 use parking_lot::Mutex;
 use tokio::time::Instant;

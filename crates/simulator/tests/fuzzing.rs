@@ -4,16 +4,18 @@ use bulwark_ledger::{
     command::Command,
     testing::{build_job, build_submit_request},
 };
-use bulwark_protocol::{
+use bulwark_messages::{
     agent_api::{AgentRequest, ContributionReply},
-    ids::{BankId, GroupId},
     ledger_api::{LedgerRequest, LedgerResponse},
-    time::Timestamp,
-    wire,
 };
 use bulwark_simulation_runtime::{Random, corrupt_bytes};
 use bulwark_simulator::fuzz_seed;
 use bulwark_transport::frame::{Frame, FrameKind};
+use bulwark_types::{
+    ids::{BankId, GroupId},
+    time::Timestamp,
+    wire,
+};
 use bulwark_worker::Message;
 use futures::FutureExt;
 

@@ -1,6 +1,6 @@
 //! Golden files of the messages of agents, workers and the ledger's clients. See `docs/formats.md`.
 
-use bulwark_protocol::{
+use bulwark_messages::{
     agent_api::{AgentRequest, ContributionReply},
     ledger_api::{LedgerRequest, LedgerResponse},
 };

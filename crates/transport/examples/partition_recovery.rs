@@ -5,7 +5,7 @@
 
 use std::{process::Command, time::Duration};
 
-use bulwark_protocol::testing::TestCluster;
+use bulwark_sealing::testing::TestCluster;
 use bulwark_transport::{Channel, testing::TestNetwork};
 use bytes::Bytes;
 use tokio::time::{Instant, sleep};

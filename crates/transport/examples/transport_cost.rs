@@ -4,8 +4,9 @@
 
 use std::time::Duration;
 
-use bulwark_protocol::{ids::NodeId, testing::TestCluster};
+use bulwark_sealing::testing::TestCluster;
 use bulwark_transport::{Channel, Inbox, Network, testing::TestNetwork};
+use bulwark_types::ids::NodeId;
 use bytes::Bytes;
 use cpu_time::ProcessTime;
 

@@ -2,7 +2,7 @@
 
 use std::io;
 
-use bulwark_protocol::wire::{MIN_WIRE_VERSION, WIRE_VERSION};
+use bulwark_types::wire::{MIN_WIRE_VERSION, WIRE_VERSION};
 use rustls::{AlertDescription, Error};
 
 use crate::Channel;
@@ -43,7 +43,8 @@ pub(crate) fn explain_error(error: io::Error) -> io::Error {
 
 #[cfg(test)]
 mod tests {
-    use bulwark_protocol::{ids::NodeId, testing::TestCluster};
+    use bulwark_sealing::testing::TestCluster;
+    use bulwark_types::ids::NodeId;
     use rand::SeedableRng;
     use rand_chacha::ChaCha8Rng;
 

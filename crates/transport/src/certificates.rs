@@ -2,7 +2,7 @@
 
 use std::time::{Duration, SystemTime};
 
-use bulwark_protocol::{
+use bulwark_types::{
     config::get_tls_name,
     ids::compute_sha256,
     ids::{Digest, NodeId},

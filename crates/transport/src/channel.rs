@@ -1,6 +1,6 @@
 //! The channels, their size limits and the roles that may use them.
 
-use bulwark_protocol::{ids::NodeId, topology::Topology};
+use bulwark_types::{ids::NodeId, topology::Topology};
 
 const MIB: usize = 1 << 20;
 

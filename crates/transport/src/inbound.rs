@@ -2,7 +2,7 @@
 
 use std::{collections::HashMap, convert::Infallible, io, sync::Arc};
 
-use bulwark_protocol::{ids::NodeId, topology::Topology, wire::MIN_WIRE_VERSION};
+use bulwark_types::{ids::NodeId, topology::Topology, wire::MIN_WIRE_VERSION};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio::{

@@ -8,10 +8,8 @@ use std::{
     time::Duration,
 };
 
-use bulwark_protocol::{
-    INPUT_COPY_COUNT, REPLICA_COUNT,
-    ledger_api::{BankResponse, LedgerResponse},
-};
+use bulwark_messages::ledger_api::{BankResponse, LedgerResponse};
+use bulwark_types::{INPUT_COPY_COUNT, REPLICA_COUNT};
 use futures::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, sleep_until};

@@ -9,11 +9,13 @@ use std::{
     time::Duration,
 };
 
-use bulwark_protocol::{
+use bulwark_messages::ledger_api::{
+    BankRequest, GroupRequest, LeaderHint, LedgerRequest, LedgerResponse,
+};
+use bulwark_types::{
     REPLICA_COUNT,
     ids::{BankId, NodeId, ReplicaId, ShardId},
     job::{InputLocation, Job},
-    ledger_api::{BankRequest, GroupRequest, LeaderHint, LedgerRequest, LedgerResponse},
     outage::OutageStatement,
     wire,
 };

@@ -9,7 +9,7 @@ use std::{
     time::Duration,
 };
 
-use bulwark_protocol::wire::MIN_WIRE_VERSION;
+use bulwark_types::wire::MIN_WIRE_VERSION;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio::{

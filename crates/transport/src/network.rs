@@ -6,7 +6,7 @@ use std::{
     time::Duration,
 };
 
-use bulwark_protocol::{ids::NodeId, topology::Topology, wire::MIN_WIRE_VERSION};
+use bulwark_types::{ids::NodeId, topology::Topology, wire::MIN_WIRE_VERSION};
 use bytes::Bytes;
 use parking_lot::RwLock;
 use tokio::{net::TcpListener, runtime::Handle, sync::watch, task::AbortHandle, time::Instant};

@@ -2,7 +2,7 @@
 
 use std::{io, sync::Arc, time::Duration};
 
-use bulwark_protocol::ids::NodeId;
+use bulwark_types::ids::NodeId;
 use tokio::time::{Instant, sleep_until};
 
 use crate::{

@@ -1,9 +1,7 @@
 //! The server against clients that skip the checks of [`crate::Network`].
 
-use bulwark_protocol::{
-    ids::{GroupId, NodeId, ShardId},
-    testing::TestCluster,
-};
+use bulwark_sealing::testing::TestCluster;
+use bulwark_types::ids::{GroupId, NodeId, ShardId};
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};

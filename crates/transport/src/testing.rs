@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, net::TcpListener, sync::Arc};
 
-use bulwark_protocol::{ids::NodeId, topology::Topology};
+use bulwark_types::{ids::NodeId, topology::Topology};
 use tokio::sync::watch;
 
 use crate::{
@@ -26,7 +26,7 @@ pub struct TestNetwork {
 }
 
 impl TestNetwork {
-    /// Replaces every endpoint of `topology`, such as that of [`bulwark_protocol::testing::TestCluster`].
+    /// Replaces every endpoint of `topology`, such as that of [`bulwark_sealing::testing::TestCluster`].
     pub fn new(mut topology: Topology) -> Self {
         let authority = Authority::create().expect("a CA can be created");
         let mut identities = BTreeMap::new();

@@ -11,7 +11,7 @@ use std::{
     time::Duration,
 };
 
-use bulwark_protocol::{
+use bulwark_types::{
     config::{CA_CERTIFICATE_FILE, CERTIFICATE_FILE, TLS_KEY_FILE, get_tls_name},
     ids::{Digest, NodeId},
     topology::Topology,

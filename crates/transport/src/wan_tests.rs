@@ -2,7 +2,8 @@
 
 use std::{collections::BTreeSet, os::fd::RawFd, sync::Arc, time::Duration};
 
-use bulwark_protocol::{ids::NodeId, testing::TestCluster};
+use bulwark_sealing::testing::TestCluster;
+use bulwark_types::ids::NodeId;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use rand::SeedableRng;

@@ -8,12 +8,12 @@ use std::{
     time::{Duration, SystemTime},
 };
 
-use bulwark_protocol::{ids::NodeId, topology::Topology};
 use bulwark_transport::{
     CallError, Channel, Identity, IdentityError, Network, SendError,
     certificates::{Authority, generate_key_and_request},
     testing::{TestNetwork, issue_identity},
 };
+use bulwark_types::{ids::NodeId, topology::Topology};
 use support::{TIMEOUT, build_network, call_peer, parse_node, spawn_name_server};
 use tokio::{sync::watch, time::sleep};
 

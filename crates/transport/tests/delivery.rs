@@ -4,8 +4,8 @@ mod support;
 
 use std::time::Duration;
 
-use bulwark_protocol::ids::NodeId;
 use bulwark_transport::{CallError, Channel, Inbox, Network, SendError};
+use bulwark_types::ids::NodeId;
 use bytes::Bytes;
 use support::{TIMEOUT, build_network, call_peer, parse_node, spawn_name_server};
 use tokio::time::timeout;

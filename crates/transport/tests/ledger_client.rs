@@ -5,12 +5,11 @@ mod support;
 
 use std::time::Duration;
 
-use bulwark_protocol::{
-    ids::ShardId,
-    ledger_api::{BankRequest, BankResponse, LeaderHint, LedgerRequest, LedgerResponse},
-    wire,
+use bulwark_messages::ledger_api::{
+    BankRequest, BankResponse, LeaderHint, LedgerRequest, LedgerResponse,
 };
 use bulwark_transport::{LedgerClient, LedgerError, LedgerReply, Responder, testing::TestNetwork};
+use bulwark_types::{ids::ShardId, wire};
 use support::{TIMEOUT, build_network, parse_node};
 use tokio::{
     sync::{mpsc, watch},

@@ -8,7 +8,7 @@ mod support;
 
 use std::time::Duration;
 
-use bulwark_protocol::policy::{Policy, PolicyError, PolicyFile};
+use bulwark_types::policy::{Policy, PolicyError, PolicyFile};
 use bulwark_worker::{Counters, WorkerConfig};
 use clap::Parser;
 use rand::Rng;

@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use bulwark_mpc::preprocessing::{self, BlockBatch};
-use bulwark_protocol::{ids::EpochId, job::BlockRange};
+use bulwark_types::{ids::EpochId, job::BlockRange};
 
 use crate::message::{EpochPlan, Holding};
 

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use bulwark_mpc::preprocessing::DEFAULT_BATCH_BLOCK_COUNT;
-use bulwark_protocol::topology::MAX_GUEST_SEAT_COUNT;
+use bulwark_types::topology::MAX_GUEST_SEAT_COUNT;
 
 /// The tunable parameters of a worker. The members of a group need not agree on them.
 #[derive(Debug, Clone)]

@@ -2,9 +2,8 @@
 
 use std::{collections::VecDeque, sync::Arc, time::Duration};
 
-use bulwark_protocol::{
-    ids::WorkerId, ledger_api::GroupRequest, time::Timestamp, topology::Topology,
-};
+use bulwark_messages::ledger_api::GroupRequest;
+use bulwark_types::{ids::WorkerId, time::Timestamp, topology::Topology};
 use rand_chacha::ChaCha20Rng;
 
 use crate::{Counters, LedgerCall, Message, Output, WorkerConfig, clock::RunningClock};

@@ -2,7 +2,8 @@
 
 use std::time::Duration;
 
-use bulwark_protocol::{GROUP_SIZE, ledger_api::GroupRequest};
+use bulwark_messages::ledger_api::GroupRequest;
+use bulwark_types::GROUP_SIZE;
 
 use crate::{context::Context, liveness::Liveness, message::Leadership};
 

@@ -2,13 +2,9 @@
 
 use std::{sync::Arc, time::Duration};
 
-use bulwark_protocol::{
-    ids::WorkerId,
-    keys::RootSecret,
-    ledger_api::{GroupKey, GroupRequest},
-    policy::PolicySet,
-    time::Timestamp,
-    topology::Topology,
+use bulwark_messages::ledger_api::{GroupKey, GroupRequest};
+use bulwark_types::{
+    ids::WorkerId, keys::RootSecret, policy::PolicySet, time::Timestamp, topology::Topology,
 };
 use zeroize::Zeroizing;
 

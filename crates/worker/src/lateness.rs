@@ -5,7 +5,7 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use bulwark_mpc::preprocessing::{Generator, LEVEL_COUNT};
-use bulwark_protocol::{GROUP_QUORUM, GROUP_SIZE};
+use bulwark_types::{GROUP_QUORUM, GROUP_SIZE};
 
 use crate::MemberSet;
 

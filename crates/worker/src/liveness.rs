@@ -2,7 +2,7 @@
 
 use std::{cmp::Reverse, time::Duration};
 
-use bulwark_protocol::{GROUP_QUORUM, GROUP_SIZE, ids::EpochId};
+use bulwark_types::{GROUP_QUORUM, GROUP_SIZE, ids::EpochId};
 
 use crate::{
     MemberSet, Message,

@@ -5,7 +5,7 @@ use std::{
     ops::{BitAnd, BitOr, Sub},
 };
 
-use bulwark_protocol::{GROUP_QUORUM, GROUP_SIZE};
+use bulwark_types::{GROUP_QUORUM, GROUP_SIZE};
 use serde::{Deserialize, Serialize};
 
 /// A subset of a group's members.

@@ -2,16 +2,16 @@
 
 use std::{fmt, sync::Arc};
 
+use bulwark_messages::ledger_api::ADMISSION_TIME_WIRE_VERSION;
 use bulwark_mpc::{field::Fp, shamir::Polynomial};
-use bulwark_protocol::{
+use bulwark_sealing::SeedMessage;
+use bulwark_signing::{Commitment, KeyMessage, SignatureShare};
+use bulwark_types::{
     GROUP_SIZE,
     ids::{EpochId, FencingToken, GroupId, SeedTableId, WorkerId},
     job::{BlockRange, InputLocation, Lease, Outcome},
-    ledger_api::ADMISSION_TIME_WIRE_VERSION,
-    sealing::SeedMessage,
     time::Timestamp,
 };
-use bulwark_signing::{Commitment, KeyMessage, SignatureShare};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 

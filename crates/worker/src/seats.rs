@@ -11,7 +11,7 @@ use bulwark_mpc::{
     field::Fp,
     preprocessing::{Generator, GeneratorConfig, GeneratorError},
 };
-use bulwark_protocol::{
+use bulwark_types::{
     GROUP_QUORUM, GROUP_SIZE,
     ids::{EpochId, GroupId, WorkerId},
     topology::Topology,

@@ -2,16 +2,10 @@
 
 use std::{collections::VecDeque, sync::Arc, time::Duration};
 
-use bulwark_protocol::{
-    GROUP_SIZE,
-    ids::WorkerId,
-    job::Lease,
-    ledger_api::{GroupRecord, GroupRequest, GroupResponse},
-    policy::PolicySet,
-    sealing::{SeedExchange, Unsealer, trim_job},
-    topology::Topology,
-};
+use bulwark_messages::ledger_api::{GroupRecord, GroupRequest, GroupResponse};
+use bulwark_sealing::{SeedExchange, Unsealer, trim_job};
 use bulwark_signing::{KeyAction, KeyManager, KeyShare};
+use bulwark_types::{GROUP_SIZE, ids::WorkerId, job::Lease, policy::PolicySet, topology::Topology};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha20Rng;
 

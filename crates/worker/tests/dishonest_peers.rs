@@ -5,10 +5,10 @@ mod support;
 
 use std::{cell::RefCell, rc::Rc, sync::Arc};
 
-use bulwark_protocol::{
+use bulwark_sealing::trim_job;
+use bulwark_types::{
     ids::{EpochId, GroupId, WorkerId},
     job::{FailureReason, Job, Outcome},
-    sealing::trim_job,
 };
 use bulwark_worker::{
     Message,

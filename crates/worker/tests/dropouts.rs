@@ -4,10 +4,10 @@ mod support;
 
 use std::{cell::Cell, rc::Rc};
 
-use bulwark_protocol::{
+use bulwark_messages::ledger_api::ReleaseReason;
+use bulwark_types::{
     ids::{GroupId, NodeId, WorkerId},
     job::Outcome,
-    ledger_api::ReleaseReason,
 };
 use bulwark_worker::{Message, Worker, message::Answer};
 use rand::{Rng, SeedableRng};

@@ -2,7 +2,8 @@
 
 mod support;
 
-use bulwark_protocol::{ids::GroupId, ledger_api::GroupKey};
+use bulwark_messages::ledger_api::GroupKey;
+use bulwark_types::ids::GroupId;
 use support::{World, get_member, ledger::Ledger, to_duration};
 
 fn get_key(world: &World) -> GroupKey {

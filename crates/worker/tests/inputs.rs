@@ -2,13 +2,13 @@
 
 mod support;
 
+use bulwark_messages::ledger_api::ReleaseReason;
 use bulwark_mpc::field::Fp;
-use bulwark_protocol::{
+use bulwark_types::{
     GROUP_SIZE,
     ids::{BankId, Digest, GroupId},
     job::{FailureReason, Job, Outcome},
     keys::RootSecret,
-    ledger_api::ReleaseReason,
 };
 use support::{World, get_member, has_round, to_duration};
 

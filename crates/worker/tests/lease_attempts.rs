@@ -3,7 +3,7 @@
 mod support;
 
 use bulwark_ledger::{command::Command, state::Parameters};
-use bulwark_protocol::ids::BankId;
+use bulwark_types::ids::BankId;
 use support::{World, to_duration};
 
 #[test]

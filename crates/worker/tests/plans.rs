@@ -5,7 +5,7 @@ mod support;
 use std::{cell::RefCell, rc::Rc, time::Duration};
 
 use bulwark_mpc::field::Fp;
-use bulwark_protocol::job::{FailureReason, Outcome};
+use bulwark_types::job::{FailureReason, Outcome};
 use bulwark_worker::{MemberSet, Message, message::Plan};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;

@@ -2,7 +2,7 @@
 
 mod support;
 
-use bulwark_protocol::ids::GroupId;
+use bulwark_types::ids::GroupId;
 use bulwark_worker::{Counters, Message};
 use support::{World, get_member, to_duration};
 

@@ -4,9 +4,8 @@ mod support;
 
 use std::sync::Arc;
 
-use bulwark_protocol::{
-    ids::BankId, job::Outcome, keys::RootSecret, ledger_api::ReleaseReason, topology::Topology,
-};
+use bulwark_messages::ledger_api::ReleaseReason;
+use bulwark_types::{ids::BankId, job::Outcome, keys::RootSecret, topology::Topology};
 use support::{World, to_duration};
 
 const CONTRIBUTOR: BankId = BankId(1);

@@ -5,10 +5,10 @@ mod support;
 
 use std::sync::Arc;
 
-use bulwark_protocol::{
+use bulwark_sealing::compute_table_id;
+use bulwark_types::{
     ids::{BankId, GroupId, NodeId},
     keys::RootSecret,
-    sealing::compute_table_id,
 };
 use bulwark_worker::Message;
 use support::{World, get_member, to_duration};

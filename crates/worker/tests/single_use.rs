@@ -5,12 +5,12 @@ mod support;
 use std::{cell::RefCell, collections::BTreeMap, rc::Rc, sync::Arc};
 
 use bulwark_mpc::field::{self, Fp};
-use bulwark_protocol::{
+use bulwark_signing::{KeyManager, SigningSession};
+use bulwark_types::{
     ids::{FencingToken, GroupId, WorkerId},
     job::Lease,
     receipt::build_signing_input,
 };
-use bulwark_signing::{KeyManager, SigningSession};
 use bulwark_worker::{
     MemberSet, Message,
     message::{Abstention, Answer, PeerShares, Plan, PlanId},

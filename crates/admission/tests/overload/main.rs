@@ -4,7 +4,7 @@ mod known_bugs;
 mod model;
 
 use bulwark_admission::{Allocator, EndedJob};
-use bulwark_protocol::{ids::BankId, time::Timestamp};
+use bulwark_types::{ids::BankId, time::Timestamp};
 
 use self::model::{BANK_COUNT, Bottleneck, Job, Load, Outcome, Scenario, run_scenario};
 

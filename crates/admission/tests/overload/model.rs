@@ -13,8 +13,8 @@ use bulwark_admission::{
     Allocator, BACKLOG_RETRY_DELAY, CreditAccount, Decision, EndedJob, ShardLoad, Supply, Ticket,
     compute_job_cost, compute_max_wait, list_backlog_waits,
 };
-use bulwark_protocol::{
-    heartbeat::HEARTBEAT_INTERVAL_MS,
+use bulwark_messages::heartbeat::HEARTBEAT_INTERVAL_MS;
+use bulwark_types::{
     ids::{AgentId, BankId},
     outage::compute_collection_time_ms,
     time::Timestamp,

@@ -2,7 +2,8 @@
 
 use std::{collections::BTreeSet, ops::Range};
 
-use bulwark_protocol::{ledger_api::CallbackPoll, time::Timestamp};
+use bulwark_messages::ledger_api::CallbackPoll;
+use bulwark_types::time::Timestamp;
 
 /// Callbacks in one read of the outbox.
 pub const PAGE_SIZE: usize = 256;

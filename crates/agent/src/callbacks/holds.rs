@@ -2,12 +2,9 @@
 
 use std::time::Duration;
 
-use bulwark_protocol::{
-    agent_api::{AgentRequest, CALLBACK_HOLD_WIRE_VERSION, CallbackHold},
-    ids::NodeId,
-    wire,
-};
+use bulwark_messages::agent_api::{AgentRequest, CALLBACK_HOLD_WIRE_VERSION, CallbackHold};
 use bulwark_transport::Channel;
+use bulwark_types::{ids::NodeId, wire};
 use futures::future::join_all;
 
 use crate::agent::Agent;

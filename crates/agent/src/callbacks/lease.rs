@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use bulwark_protocol::ledger_api::{CALLBACK_LEASE_MS, CallbackClaim, CallbackRole};
+use bulwark_messages::ledger_api::{CALLBACK_LEASE_MS, CallbackClaim, CallbackRole};
 use tokio::{
     sync::watch,
     time::{sleep, timeout},

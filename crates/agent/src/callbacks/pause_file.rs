@@ -6,7 +6,8 @@ use std::{
     time::{Duration, SystemTime},
 };
 
-use bulwark_protocol::{agent_api::CallbackHold, time::Timestamp};
+use bulwark_messages::agent_api::CallbackHold;
+use bulwark_types::time::Timestamp;
 use serde::{Deserialize, Serialize};
 use tokio::{task::spawn_blocking, time::Instant};
 use xxhash_rust::xxh3::xxh3_64;

@@ -12,10 +12,8 @@ use std::{
     time::Duration,
 };
 
-use bulwark_protocol::{
-    ledger_api::{CallbackId, CallbackPage, CallbackPoll},
-    time::Timestamp,
-};
+use bulwark_messages::ledger_api::{CallbackId, CallbackPage, CallbackPoll};
+use bulwark_types::time::Timestamp;
 use tokio::time::Instant;
 
 use super::{

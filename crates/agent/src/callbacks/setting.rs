@@ -6,7 +6,8 @@ use std::{
     time::Duration,
 };
 
-use bulwark_protocol::{ids::ShardId, ledger_api::WebhookSetting};
+use bulwark_messages::ledger_api::WebhookSetting;
+use bulwark_types::ids::ShardId;
 use tokio::time::sleep;
 
 use crate::agent::Agent;

@@ -7,7 +7,8 @@ use std::{
 };
 
 use anyhow::{Context, ensure};
-use bulwark_protocol::{document::JobDocument, time::Timestamp};
+use bulwark_messages::document::JobDocument;
+use bulwark_types::time::Timestamp;
 use bytes::Bytes;
 use http_body_util::{BodyExt, Full, Limited};
 use hyper::{Request, Response, StatusCode, Uri, header};

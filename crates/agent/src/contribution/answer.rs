@@ -6,12 +6,9 @@ use std::{
     time::{Duration, SystemTime},
 };
 
-use bulwark_protocol::{
-    agent_api::{ContributionReply, ContributionRequest, ContributionResponse},
-    ids::BankId,
-    outage::OutageStatement,
-    sealing::SealError,
-};
+use bulwark_messages::agent_api::{ContributionReply, ContributionRequest, ContributionResponse};
+use bulwark_sealing::SealError;
+use bulwark_types::{ids::BankId, outage::OutageStatement};
 use tokio::time::Instant;
 
 use super::{BorrowerDigests, build_contribution};

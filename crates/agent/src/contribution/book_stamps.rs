@@ -6,8 +6,9 @@ use std::{
     time::{Duration, SystemTime},
 };
 
-use bulwark_protocol::{agent_api::AgentRequest, book_stamp::BookStamp, ids::NodeId, wire};
+use bulwark_messages::agent_api::AgentRequest;
 use bulwark_transport::Channel;
+use bulwark_types::{book_stamp::BookStamp, ids::NodeId, wire};
 use futures::future::join_all;
 use parking_lot::Mutex;
 use tokio::{

@@ -2,10 +2,10 @@
 
 use std::time::Duration;
 
-use bulwark_protocol::{
+use bulwark_messages::ledger_api::ContributionUse;
+use bulwark_types::{
     borrower_id::{BorrowerId, BorrowerIdFormat, IdKey, canonicalize_id},
     job::JobHeader,
-    ledger_api::ContributionUse,
     time::Timestamp,
 };
 use zeroize::Zeroizing;

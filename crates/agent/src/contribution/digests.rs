@@ -1,6 +1,6 @@
 //! The keyed hashes under which the audit log records a borrower ID.
 
-use bulwark_protocol::{
+use bulwark_types::{
     borrower_id::{BorrowerId, BorrowerIdFormat, IdKey, canonicalize_id},
     ids::Digest,
 };

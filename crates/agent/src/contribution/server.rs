@@ -5,13 +5,9 @@
 
 use std::{iter, pin::pin, sync::Arc, time::Duration};
 
-use bulwark_protocol::{
-    agent_api::{AgentRequest, ContributionReply, ContributionResponse},
-    ids::NodeId,
-    shard_settings::SETTINGS_WIRE_VERSION,
-    wire,
-};
+use bulwark_messages::agent_api::{AgentRequest, ContributionReply, ContributionResponse};
 use bulwark_transport::{Inbox, Incoming, Responder};
+use bulwark_types::{ids::NodeId, shard_settings::SETTINGS_WIRE_VERSION, wire};
 use futures::{StreamExt, stream::FuturesUnordered};
 use tokio::{
     task::{coop::unconstrained, yield_now},

@@ -6,13 +6,15 @@ use std::{
     time::Duration,
 };
 
-use bulwark_protocol::{
+use bulwark_messages::{
     agent_api::{AgentRequest, ChargeAdoption},
-    ids::{AgentId, NodeId},
     ledger_api::{ContributionSpan, ContributionUse},
-    wire,
 };
 use bulwark_transport::Channel;
+use bulwark_types::{
+    ids::{AgentId, NodeId},
+    wire,
+};
 use futures::future::join_all;
 
 use super::uses::fetch_uses;

@@ -2,10 +2,8 @@
 
 use std::collections::BTreeMap;
 
-use bulwark_protocol::{
-    ids::BankId,
-    ledger_api::{ContributionSpan, ContributionUse},
-};
+use bulwark_messages::ledger_api::{ContributionSpan, ContributionUse};
+use bulwark_types::ids::BankId;
 use futures::future::join_all;
 
 use crate::{

@@ -17,7 +17,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use bulwark_protocol::{
+use bulwark_types::{
     ids::{BankId, Digest, JobId},
     time::Timestamp,
 };

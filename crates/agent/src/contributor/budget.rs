@@ -24,9 +24,9 @@ use std::{
     time::{Duration, Instant},
 };
 
-use bulwark_protocol::{
+use bulwark_messages::ledger_api::{ContributionSpan, HistoryBounds};
+use bulwark_types::{
     ids::{BankId, Digest},
-    ledger_api::{ContributionSpan, HistoryBounds},
     wire::DecodeError,
 };
 

@@ -4,7 +4,7 @@
 
 use std::{collections::BTreeSet, time::Duration};
 
-use bulwark_protocol::outage::MIN_OUTAGE_DELAY_MS;
+use bulwark_types::outage::MIN_OUTAGE_DELAY_MS;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 

@@ -6,7 +6,7 @@
 use std::{collections::VecDeque, fs, path::Path};
 
 use anyhow::anyhow;
-use bulwark_protocol::borrower_id::{BorrowerId, BorrowerIdFormat, parse_search_key};
+use bulwark_types::borrower_id::{BorrowerId, BorrowerIdFormat, parse_search_key};
 use parking_lot::Mutex;
 use regex_automata::{
     Anchored, Input,

@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-use bulwark_protocol::ids::BankId;
+use bulwark_types::ids::BankId;
 use parking_lot::Mutex;
 use tokio::{
     sync::Semaphore,

@@ -1,11 +1,11 @@
 //! Why this bank does not contribute.
 
-use bulwark_protocol::{
-    agent_api::{ContributionFailure, ContributionFailureReason},
+use bulwark_messages::agent_api::{ContributionFailure, ContributionFailureReason};
+use bulwark_sealing::SealError;
+use bulwark_types::{
     borrower_id::BorrowerIdError,
     ids::{Digest, GroupId, ShardId},
     policy::PolicyId,
-    sealing::SealError,
     subject::SubjectError,
 };
 

@@ -9,11 +9,13 @@ use axum::{
     http::{HeaderMap, StatusCode, header},
     response::IntoResponse,
 };
-use bulwark_protocol::{
-    TIMEOUT_RANGE_MS,
+use bulwark_messages::{
     document::{CheckRequest, JobDocument},
-    ids::{Digest, JobId},
     ledger_api::JobRecord,
+};
+use bulwark_types::{
+    TIMEOUT_RANGE_MS,
+    ids::{Digest, JobId},
 };
 use serde::Deserialize;
 use tokio::time::Instant;

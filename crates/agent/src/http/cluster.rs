@@ -3,18 +3,20 @@
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use axum::{Json, extract::State};
-use bulwark_mpc::BLOCK_TRIPLE_COUNT;
-use bulwark_protocol::{
-    REPLICA_COUNT,
+use bulwark_messages::{
     document::{AgentView, ClusterStatus, GroupPlacement},
     heartbeat::AgentReport,
-    ids::{NodeId, ReplicaId, ShardId},
     ledger_api::{Directory, LedgerRequest, LedgerResponse, MONITORING_WIRE_VERSION},
+};
+use bulwark_mpc::BLOCK_TRIPLE_COUNT;
+use bulwark_transport::Channel;
+use bulwark_types::{
+    REPLICA_COUNT,
+    ids::{NodeId, ReplicaId, ShardId},
     outage::get_max_missing_count,
     policy::DEFAULT_POLICY_NAME,
     wire,
 };
-use bulwark_transport::Channel;
 use futures::future::join_all;
 
 use crate::agent::Agent;

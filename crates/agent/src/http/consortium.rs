@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use axum::{Json, body::Body, extract::State};
 use bulwark_mpc::BLOCK_TRIPLE_COUNT;
-use bulwark_protocol::{
+use bulwark_types::{
     ids::{BankId, Digest},
     policy::Policy,
     receipt::Jwks,

@@ -9,10 +9,8 @@ use axum::{
     http::{Uri, Version, header},
     response::IntoResponse,
 };
-use bulwark_protocol::{
-    document::{FeeState, JobDocument},
-    time::{Timestamp, deserialize_bound},
-};
+use bulwark_messages::document::{FeeState, JobDocument};
+use bulwark_types::time::{Timestamp, deserialize_bound};
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};

@@ -4,7 +4,8 @@ use axum::{
     http::{HeaderValue, StatusCode, header},
     response::{IntoResponse, Response},
 };
-use bulwark_protocol::{agent_api::ContributionFailureReason, ids::BankId};
+use bulwark_messages::agent_api::ContributionFailureReason;
+use bulwark_types::ids::BankId;
 use serde::Serialize;
 use utoipa::ToSchema;
 

@@ -9,7 +9,7 @@ pub enum AmountError {
     Empty,
     #[error(
         "the amount exceeds the maximum of {} cents",
-        bulwark_protocol::MAX_AMOUNT_CENTS
+        bulwark_types::MAX_AMOUNT_CENTS
     )]
     TooLarge,
     #[error("the amount has decimals, so its unit is ambiguous; write integer cents")]

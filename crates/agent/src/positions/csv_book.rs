@@ -22,10 +22,8 @@ use std::{
     thread,
 };
 
-use bulwark_protocol::{
-    borrower_id::{BorrowerId, BorrowerIdFormat, IdKey},
-    sealing::VALUE_COUNT,
-};
+use bulwark_sealing::VALUE_COUNT;
+use bulwark_types::borrower_id::{BorrowerId, BorrowerIdFormat, IdKey};
 use encoding_rs_io::DecodeReaderBytesBuilder;
 use parking_lot::Mutex;
 

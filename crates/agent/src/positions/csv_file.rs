@@ -18,7 +18,7 @@ use std::{
     time::{Duration, Instant, SystemTime},
 };
 
-use bulwark_protocol::{book_stamp::BookStamp, borrower_id::BorrowerIdFormat, topology::Topology};
+use bulwark_types::{book_stamp::BookStamp, borrower_id::BorrowerIdFormat, topology::Topology};
 use metrics::{Gauge, gauge};
 use parking_lot::{Mutex, RwLock};
 use tokio::{

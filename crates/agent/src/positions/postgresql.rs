@@ -20,7 +20,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, anyhow};
-use bulwark_protocol::{
+use bulwark_types::{
     borrower_id::{BorrowerId, BorrowerIdFormat},
     topology::Topology,
 };

@@ -9,17 +9,19 @@ use std::{
 };
 
 use bulwark_admission::{Credit, NoCredit};
-use bulwark_protocol::{
-    MAX_CANDIDATE_COUNT,
+use bulwark_messages::{
     agent_api::{
         ContributionFailure, ContributionFailureReason, ContributionRequest, ContributionResponse,
     },
     heartbeat::HEARTBEAT_INTERVAL_MS,
+};
+use bulwark_transport::Channel;
+use bulwark_types::{
+    MAX_CANDIDATE_COUNT,
     ids::{BankId, GroupId, NodeId},
     job::{JobHeader, SealedInput},
     outage::{OutageStatement, get_max_missing_count},
 };
-use bulwark_transport::Channel;
 use futures::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered};
 use tokio::time::{Instant, sleep_until};
 

@@ -6,16 +6,16 @@ use std::{
     time::Duration,
 };
 
-use bulwark_protocol::{
-    agent_api::{
-        AgentRequest, ContributionFailure, ContributionFailureReason, ContributionReply,
-        ContributionRequest, ContributionResponse,
-    },
+use bulwark_messages::agent_api::{
+    AgentRequest, ContributionFailure, ContributionFailureReason, ContributionReply,
+    ContributionRequest, ContributionResponse,
+};
+use bulwark_transport::Channel;
+use bulwark_types::{
     ids::{AgentId, BankId, NodeId},
     job::MAX_SEALED_INPUT_BYTES,
     wire,
 };
-use bulwark_transport::Channel;
 use bytes::Bytes;
 use futures::{StreamExt, stream::FuturesUnordered};
 use tokio::time::{Instant, sleep, sleep_until};

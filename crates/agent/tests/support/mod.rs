@@ -12,22 +12,24 @@ use std::{
     time::Duration,
 };
 
-use bulwark_node::NodeContext;
-use bulwark_node::agent_config::{AgentConfig, PositionSourceConfig};
-use bulwark_protocol::{
+use bulwark_messages::{
     agent_api::{AgentRequest, ContributionReply, ContributionRequest, ContributionResponse},
     heartbeat::{Heartbeat, HeartbeatResponse},
-    ids::{BankId, GroupId, NodeId, ReplicaId, ShardId},
     ledger_api::{
         BankRequest, BankResponse, Directory, GroupStatus, LeaderHint, LedgerRequest,
         LedgerResponse,
     },
+};
+use bulwark_node::NodeContext;
+use bulwark_node::agent_config::{AgentConfig, PositionSourceConfig};
+use bulwark_sealing::testing::TestCluster;
+use bulwark_transport::{Channel, Inbox, Incoming, Network, Responder, testing::TestNetwork};
+use bulwark_types::{
+    ids::{BankId, GroupId, NodeId, ReplicaId, ShardId},
     policy::{Policy, PolicyFile, PolicySet},
-    testing::TestCluster,
     time::Timestamp,
     wire,
 };
-use bulwark_transport::{Channel, Inbox, Incoming, Network, Responder, testing::TestNetwork};
 use bytes::Bytes;
 use http_body_util::{BodyExt, Full};
 use hyper::{Request, http::request::Builder};

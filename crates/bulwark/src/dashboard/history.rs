@@ -2,12 +2,8 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use bulwark_protocol::{
-    document::ClusterStatus,
-    heartbeat::AgentReport,
-    ids::{GroupId, NodeId, ShardId},
-    ledger_api::Directory,
-};
+use bulwark_messages::{document::ClusterStatus, heartbeat::AgentReport, ledger_api::Directory};
+use bulwark_types::ids::{GroupId, NodeId, ShardId};
 use serde::Serialize;
 
 use super::reports::ReportProgress;
@@ -164,11 +160,11 @@ impl History {
 
 #[cfg(test)]
 mod tests {
-    use bulwark_protocol::{
+    use bulwark_messages::{
         heartbeat::SubmissionCounts,
         ledger_api::{LeaderHint, ShardTotals},
-        time::Timestamp,
     };
+    use bulwark_types::time::Timestamp;
 
     use super::*;
 

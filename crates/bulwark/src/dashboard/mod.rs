@@ -14,7 +14,7 @@ use axum::{
     response::{IntoResponse, Response},
     routing::{MethodRouter, get},
 };
-use bulwark_protocol::document::ClusterStatus;
+use bulwark_messages::document::ClusterStatus;
 use parking_lot::Mutex;
 use serde_json::{Value, json};
 use tokio::{

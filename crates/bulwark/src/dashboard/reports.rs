@@ -2,7 +2,8 @@
 
 use std::collections::BTreeMap;
 
-use bulwark_protocol::{heartbeat::AgentReport, ids::NodeId};
+use bulwark_messages::heartbeat::AgentReport;
+use bulwark_types::ids::NodeId;
 use serde::Serialize;
 
 #[derive(Default, Serialize)]

@@ -5,10 +5,8 @@ use std::{net::Ipv4Addr, time::Duration};
 use anyhow::{Context, ensure};
 use axum::{Router, body::Bytes, http::HeaderMap, routing::post};
 use bulwark_deploy::BankManifest;
-use bulwark_protocol::{
-    document::JobDocument,
-    receipt::{Jwks, ReceiptPayload},
-};
+use bulwark_messages::document::JobDocument;
+use bulwark_types::receipt::{Jwks, ReceiptPayload};
 use standardwebhooks::Webhook;
 use tokio::{net::TcpListener, sync::mpsc, time::Instant};
 

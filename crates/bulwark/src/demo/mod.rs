@@ -7,7 +7,7 @@ use std::time::Instant;
 
 use anyhow::{Context, anyhow};
 use bulwark_deploy::{ClusterOptions, LocalCluster};
-use bulwark_protocol::{
+use bulwark_types::{
     ids::{BankId, NodeId, WorkerId},
     receipt::ReceiptState,
     topology::Topology,

@@ -3,11 +3,8 @@
 use std::{fmt::Write, path::Path};
 
 use bulwark_deploy::files::{self, Access};
-use bulwark_protocol::{
-    document::{Application, CheckRequest},
-    ids::BankId,
-    verdict::Verdict,
-};
+use bulwark_messages::document::{Application, CheckRequest};
+use bulwark_types::{ids::BankId, verdict::Verdict};
 
 const CSV_HEADER: &str =
     "borrower_id,balance_cents,variable_rate_balance_cents,monthly_payment_cents";

@@ -3,7 +3,7 @@
 use std::{fs, time::Duration};
 
 use bulwark_deploy::{ClusterOptions, LocalCluster, Signal};
-use bulwark_protocol::ids::{BankId, NodeId};
+use bulwark_types::ids::{BankId, NodeId};
 use serde_json::{Value, json};
 
 use crate::{

@@ -3,10 +3,8 @@
 use std::fs;
 
 use bulwark_deploy::ClusterOptions;
-use bulwark_protocol::{
-    document::{ClusterStatus, FeeState, JobDocument},
-    ids::{GroupId, ShardId},
-};
+use bulwark_messages::document::{ClusterStatus, FeeState, JobDocument};
+use bulwark_types::ids::{GroupId, ShardId};
 use serde_json::Value;
 
 use crate::{

@@ -8,8 +8,8 @@ use std::{
 };
 
 use bulwark_deploy::{Authority, ClusterOptions, LocalCluster, Signal};
+use bulwark_messages::document::JobDocument;
 use bulwark_node::agent_config::PositionSourceConfig;
-use bulwark_protocol::document::JobDocument;
 use serde_json::{Value, json};
 
 use crate::agents::start_agent;

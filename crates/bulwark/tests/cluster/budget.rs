@@ -4,7 +4,7 @@ use std::{fs, time::Duration};
 
 use bulwark_deploy::{Authority, ClusterOptions, Launcher, LocalCluster};
 use bulwark_harness::shim::{ShimControl, ShimState, install_library};
-use bulwark_protocol::{
+use bulwark_types::{
     ids::{GroupId, NodeId},
     job::FailureReason,
 };

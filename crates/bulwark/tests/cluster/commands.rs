@@ -6,7 +6,7 @@ use std::{
 };
 
 use bulwark_deploy::{ClusterOptions, LocalCluster};
-use bulwark_protocol::ids::BankId;
+use bulwark_types::ids::BankId;
 use serde_json::Value;
 use tokio::process::Command;
 

@@ -3,8 +3,8 @@
 use std::{fs, path::Path, time::Duration};
 
 use bulwark_deploy::{ClusterOptions, LocalCluster, Signal};
-use bulwark_protocol::{
-    document::JobDocument,
+use bulwark_messages::document::JobDocument;
+use bulwark_types::{
     ids::{BankId, NodeId},
     verdict::Verdict,
 };

@@ -7,7 +7,7 @@ use std::{
 };
 
 use bulwark_deploy::{ClusterOptions, Launcher, LocalCluster};
-use bulwark_protocol::ids::NodeId;
+use bulwark_types::ids::NodeId;
 
 use crate::support::{
     BINARY, TIMEOUT, Workspace, assert_refused, build_small_options, connect_desk,

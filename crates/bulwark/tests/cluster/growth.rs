@@ -3,10 +3,8 @@
 use std::collections::BTreeSet;
 
 use bulwark_deploy::{ClusterOptions, LocalCluster, ProcessPlan};
-use bulwark_protocol::{
-    document::{ClusterStatus, JobDocument},
-    ids::{BankId, GroupId, NodeId, ReplicaId, ShardId},
-};
+use bulwark_messages::document::{ClusterStatus, JobDocument};
+use bulwark_types::ids::{BankId, GroupId, NodeId, ReplicaId, ShardId};
 use futures::future::join_all;
 use serde_json::Value;
 

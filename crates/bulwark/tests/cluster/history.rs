@@ -3,7 +3,7 @@
 use std::fs;
 
 use bulwark_deploy::ClusterOptions;
-use bulwark_protocol::document::{DocumentState, JobDocument};
+use bulwark_messages::document::{DocumentState, JobDocument};
 use futures::{StreamExt, stream};
 use serde_json::{Value, json};
 

@@ -3,7 +3,8 @@
 use std::fs;
 
 use bulwark_deploy::{LocalCluster, Signal};
-use bulwark_protocol::{document::JobDocument, ids::NodeId};
+use bulwark_messages::document::JobDocument;
+use bulwark_types::ids::NodeId;
 use serde_json::json;
 
 use crate::support::{

@@ -3,7 +3,7 @@
 use std::fs;
 
 use bulwark_deploy::{ClusterOptions, LocalCluster, Plan, ProcessPlan, Signal};
-use bulwark_protocol::{
+use bulwark_types::{
     ids::{BankId, GroupId, NodeId},
     topology::Topology,
 };

@@ -8,10 +8,8 @@ use std::{
 
 use aho_corasick::AhoCorasick;
 use bulwark_deploy::{ClusterOptions, ProcessManifest};
-use bulwark_protocol::{
-    document::{DocumentState, JobDocument},
-    ids::NodeId,
-};
+use bulwark_messages::document::{DocumentState, JobDocument};
+use bulwark_types::ids::NodeId;
 use serde_json::json;
 
 use crate::support::{
@@ -40,7 +38,7 @@ fn encode_amount(amount: u64) -> [Vec<u8>; 5] {
         format!("{amount:x}").into_bytes(),
         amount.to_le_bytes().to_vec(),
         amount.to_be_bytes().to_vec(),
-        bulwark_protocol::wire::encode(&amount).to_vec(),
+        bulwark_types::wire::encode(&amount).to_vec(),
     ]
 }
 

@@ -3,10 +3,8 @@
 use std::{fs, path::Path};
 
 use bulwark_deploy::{ClusterOptions, LocalCluster, PARENT_PID_VARIABLE, Plan, ProcessPlan};
-use bulwark_protocol::{
-    document::ClusterStatus,
-    ids::{BankId, GroupId, NodeId},
-};
+use bulwark_messages::document::ClusterStatus;
+use bulwark_types::ids::{BankId, GroupId, NodeId};
 
 use crate::budget::exhaust_budget_of_one_bank;
 use crate::support::{

@@ -6,8 +6,8 @@ use bulwark_deploy::{
     ClusterOptions, LocalCluster,
     files::{self, Access},
 };
-use bulwark_protocol::{
-    document::JobDocument,
+use bulwark_messages::document::JobDocument;
+use bulwark_types::{
     ids::{BankId, NodeId},
     policy::PolicyFile,
 };

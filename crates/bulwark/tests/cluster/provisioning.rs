@@ -5,7 +5,7 @@ use std::{fs, path::Path};
 use bulwark_deploy::{
     Authority, BankManifest, LocalCluster, PARENT_PID_VARIABLE, Plan, ProcessDirectory,
 };
-use bulwark_protocol::ids::{BankId, NodeId};
+use bulwark_types::ids::{BankId, NodeId};
 use tokio::process::Child;
 
 use crate::support::{

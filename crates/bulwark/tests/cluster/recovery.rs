@@ -3,10 +3,8 @@
 use std::time::Duration;
 
 use bulwark_deploy::Signal;
-use bulwark_protocol::{
-    document::{DocumentState, FeeState, JobDocument},
-    ids::NodeId,
-};
+use bulwark_messages::document::{DocumentState, FeeState, JobDocument};
+use bulwark_types::ids::NodeId;
 use tokio::task::JoinSet;
 
 use crate::support::{

@@ -9,8 +9,8 @@ use std::{
 };
 
 use bulwark_deploy::{ClusterManifest, LocalCluster, Signal};
-use bulwark_protocol::{
-    document::{DocumentState, JobDocument},
+use bulwark_messages::document::{DocumentState, JobDocument};
+use bulwark_types::{
     ids::{BankId, JobId},
     receipt::Jwks,
     time::Timestamp,

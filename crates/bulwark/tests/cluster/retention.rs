@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use bulwark_protocol::ids::{BankId, NodeId};
+use bulwark_types::ids::{BankId, NodeId};
 use serde_json::{Value, json};
 
 use crate::membership::revise_topology;

@@ -3,10 +3,8 @@
 use std::{collections::BTreeSet, fs, time::Instant};
 
 use bulwark_deploy::{ClusterOptions, LocalCluster, ProcessPlan};
-use bulwark_protocol::{
-    document::{ClusterStatus, DocumentState, JobDocument},
-    ids::{BankId, GroupId, NodeId},
-};
+use bulwark_messages::document::{ClusterStatus, DocumentState, JobDocument};
+use bulwark_types::ids::{BankId, GroupId, NodeId};
 use rand::{SeedableRng, rngs::StdRng, seq::SliceRandom};
 use serde_json::Value;
 

@@ -4,10 +4,8 @@
 use std::{cell::Cell, env, fs, ops::Range, time::Duration};
 
 use bulwark_deploy::{ClusterOptions, LocalCluster, ProcessPlan};
-use bulwark_protocol::{
-    document::{ClusterStatus, DocumentState, JobDocument},
-    ids::{AgentId, BankId, JobId, NodeId},
-};
+use bulwark_messages::document::{ClusterStatus, DocumentState, JobDocument};
+use bulwark_types::ids::{AgentId, BankId, JobId, NodeId};
 use futures::{StreamExt, stream};
 use rand::{Rng, SeedableRng, rngs::StdRng, seq::SliceRandom};
 use serde_json::Value;

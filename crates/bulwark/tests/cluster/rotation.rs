@@ -8,10 +8,8 @@ use std::{
 
 use axum::{Router, http::HeaderMap, routing::post};
 use bulwark_deploy::{BankManifest, ClusterOptions, LocalCluster};
-use bulwark_protocol::{
-    document::JobDocument,
-    ids::{BankId, NodeId},
-};
+use bulwark_messages::document::JobDocument;
+use bulwark_types::ids::{BankId, NodeId};
 use serde_json::{Value, json};
 use standardwebhooks::Webhook;
 use tokio::net::TcpListener;

@@ -3,7 +3,7 @@
 use std::{fs, io::Write, process::Stdio};
 
 use bulwark_deploy::Signal;
-use bulwark_protocol::document::JobDocument;
+use bulwark_messages::document::JobDocument;
 use serde_json::json;
 
 use crate::support::{

@@ -3,7 +3,7 @@
 use std::{fs, net::TcpListener};
 
 use bulwark_deploy::{PARENT_PID_VARIABLE, Signal};
-use bulwark_protocol::topology::split_address;
+use bulwark_types::topology::split_address;
 use tokio::process::Command;
 
 use crate::support::{

@@ -20,9 +20,8 @@ use bulwark_deploy::{
     BankManifest, Launcher, LocalCluster,
     files::{self, Access},
 };
-use bulwark_protocol::{
-    document::JobDocument, ids::NodeId, policy::PolicyFile, wire::WIRE_VERSION,
-};
+use bulwark_messages::document::JobDocument;
+use bulwark_types::{ids::NodeId, policy::PolicyFile, wire::WIRE_VERSION};
 use reqwest::{Client, RequestBuilder};
 use rustix::process::{Pid, Signal, kill_process};
 use tokio::task::JoinSet;

@@ -5,7 +5,7 @@ use std::{
     path::Path,
 };
 
-use bulwark_protocol::{ids::NodeId, topology::Topology};
+use bulwark_types::{ids::NodeId, topology::Topology};
 
 use crate::{
     DeployError,

@@ -10,12 +10,12 @@ use std::{
     time::{Duration, SystemTime},
 };
 
-use bulwark_protocol::{
+use bulwark_transport::certificates::{self, CERTIFICATE_VALIDITY, compute_key_digest};
+use bulwark_types::{
     config::CA_CERTIFICATE_FILE,
     ids::NodeId,
     topology::{Rotation, Topology},
 };
-use bulwark_transport::certificates::{self, CERTIFICATE_VALIDITY, compute_key_digest};
 use rcgen::SubjectPublicKeyInfo;
 
 use super::{Authority, CA_KEY_FILE, retired_keys::check_new_keys};

@@ -12,7 +12,7 @@ use std::{
     thread,
 };
 
-use bulwark_protocol::ids::NodeId;
+use bulwark_types::ids::NodeId;
 
 use super::scheduling::Scheduling;
 use crate::{DeployError, ProcessManifest, error::WithPath};

@@ -18,8 +18,8 @@ use std::{
     time::SystemTime,
 };
 
-use bulwark_protocol::{ids::NodeId, topology::Topology};
 use bulwark_transport::certificates::CERTIFICATE_VALIDITY;
+use bulwark_types::{ids::NodeId, topology::Topology};
 use parking_lot::Mutex;
 pub use rustix::process::Signal;
 

@@ -8,7 +8,7 @@ use std::{
 use bulwark_node::agent_config::{
     AgentConfig, CsvConfig, PositionSourceConfig, parse_callback_url,
 };
-use bulwark_protocol::{
+use bulwark_types::{
     GROUP_SIZE, MAX_AGENT_COUNT, REPLICA_COUNT,
     ids::{AgentId, BankId, GroupId, NodeId, ReplicaId, ShardId, WorkerId},
     topology::ClusterSettings,

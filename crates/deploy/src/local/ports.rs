@@ -10,7 +10,7 @@ use std::{
     path::Path,
 };
 
-use bulwark_protocol::ids::NodeId;
+use bulwark_types::ids::NodeId;
 use rand::seq::SliceRandom;
 
 use crate::{DeployError, ProcessPlan, error::WithPath, files};
@@ -112,7 +112,7 @@ impl PortReservation {
 
 #[cfg(test)]
 mod tests {
-    use bulwark_protocol::{ids::BankId, topology::split_address};
+    use bulwark_types::{ids::BankId, topology::split_address};
 
     use super::*;
 

@@ -5,7 +5,7 @@ use std::{
     path::{self, Path, PathBuf},
 };
 
-use bulwark_protocol::ids::BankId;
+use bulwark_types::ids::BankId;
 
 use crate::{DeployError, error::WithPath};
 

@@ -8,7 +8,7 @@ use std::{
     time::Duration,
 };
 
-use bulwark_protocol::ids::NodeId;
+use bulwark_types::ids::NodeId;
 use rustix::process::{Pid, WaitId, WaitIdOptions, kill_process, waitid};
 use tokio::time::{Instant, sleep};
 

@@ -2,7 +2,8 @@
 
 use std::time::Duration;
 
-use bulwark_protocol::{document::ClusterStatus, ids::NodeId};
+use bulwark_messages::document::ClusterStatus;
+use bulwark_types::ids::NodeId;
 use tokio::time::{Instant, sleep};
 
 use super::LocalCluster;

@@ -4,7 +4,7 @@
 use std::{io, process::Command};
 
 use bulwark_node::AGENT_THREAD_COUNT_VARIABLE;
-use bulwark_protocol::{GROUP_SIZE, ids::NodeId};
+use bulwark_types::{GROUP_SIZE, ids::NodeId};
 use rustix::{
     process::{Pid, getpriority_process, setpriority_process},
     thread::{CpuSet, sched_getaffinity, sched_setaffinity},

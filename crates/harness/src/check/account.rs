@@ -2,7 +2,8 @@
 
 use std::collections::BTreeMap;
 
-use bulwark_protocol::{document::FeeState, ids::BankId, ledger_api::Account};
+use bulwark_messages::{document::FeeState, ledger_api::Account};
+use bulwark_types::ids::BankId;
 
 use super::{Rule, Violations, job::CheckedJob};
 use crate::history::count_jobs;

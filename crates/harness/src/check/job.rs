@@ -1,7 +1,7 @@
 //! The rules that concern one job.
 
-use bulwark_protocol::{
-    document::{DocumentState, FeeState, JobDocument},
+use bulwark_messages::document::{DocumentState, FeeState, JobDocument};
+use bulwark_types::{
     ids::{BankId, JobId},
     time::Timestamp,
     topology::ClusterSettings,

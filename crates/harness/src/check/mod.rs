@@ -9,7 +9,8 @@ use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 
 use aws_lc_rs::hmac;
 use base64::{Engine, engine::general_purpose::STANDARD as BASE64};
-use bulwark_protocol::{document::JobDocument, ids::BankId, receipt::Jwks};
+use bulwark_messages::document::JobDocument;
+use bulwark_types::{ids::BankId, receipt::Jwks};
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 

@@ -1,17 +1,18 @@
 //! Each rule fires on a history that breaks it, and on no correct one.
 
 use aws_lc_rs::signature::{Ed25519KeyPair, KeyPair};
+use bulwark_messages::{
+    document::{DocumentState, FeeState},
+    ledger_api::{Account, JobRecord, JobState},
+};
 use bulwark_mpc::{field::Fp, shamir::Polynomial};
 use bulwark_programs::loan::VERDICT_MASK_INDEX;
-use bulwark_protocol::{
-    document::{DocumentState, FeeState},
+use bulwark_sealing::{Unsealer, testing::TestCluster};
+use bulwark_types::{
     ids::{GroupId, JobId, NodeId, PublicKey, WorkerId},
     job::{FailureReason, Outcome, SignedResult},
-    ledger_api::{Account, JobRecord, JobState},
     policy::{Policy, PolicyFile},
     receipt::build_signing_input,
-    sealing::Unsealer,
-    testing::TestCluster,
     time::Timestamp,
 };
 use rand::SeedableRng;

@@ -16,7 +16,7 @@ use std::{
 
 use anyhow::{Context, Result};
 use bulwark_deploy::{DeployError, Launcher, LocalCluster};
-use bulwark_protocol::{
+use bulwark_types::{
     REPLICA_COUNT,
     ids::{NodeId, ReplicaId, ShardId},
 };

@@ -5,7 +5,7 @@ use std::{
 };
 
 use anyhow::{Result, ensure};
-use bulwark_protocol::{
+use bulwark_types::{
     REPLICA_COUNT,
     ids::{AgentId, NodeId, ParseIdError, ReplicaId, ShardId},
 };

@@ -9,7 +9,7 @@ use std::{
 
 use anyhow::Result;
 use bulwark_deploy::{LocalCluster, ProcessManifest, Signal};
-use bulwark_protocol::ids::{AgentId, NodeId};
+use bulwark_types::ids::{AgentId, NodeId};
 use tokio::task::block_in_place;
 
 use super::{

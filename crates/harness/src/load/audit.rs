@@ -4,7 +4,8 @@
 use std::{collections::BTreeMap, sync::atomic::Ordering, time::Duration};
 
 use anyhow::{Result, anyhow};
-use bulwark_protocol::{TIMEOUT_RANGE_MS, ids::BankId, ledger_api::Account};
+use bulwark_messages::ledger_api::Account;
+use bulwark_types::{TIMEOUT_RANGE_MS, ids::BankId};
 use futures::{StreamExt, future::join_all, stream};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 

@@ -8,10 +8,8 @@ use std::{
 
 use anyhow::{Context, Result};
 use bulwark_deploy::{BankManifest, build_http_client};
-use bulwark_protocol::{
-    document::ClusterStatus,
-    ids::{BankId, JobId},
-};
+use bulwark_messages::document::ClusterStatus;
+use bulwark_types::ids::{BankId, JobId};
 use bytes::Bytes;
 use futures::FutureExt;
 use reqwest::{

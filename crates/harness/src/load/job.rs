@@ -5,9 +5,8 @@ use std::{
     time::Duration,
 };
 
-use bulwark_protocol::{
-    document::DocumentState, ids::JobId, time::Timestamp, topology::ClusterSettings,
-};
+use bulwark_messages::document::DocumentState;
+use bulwark_types::{ids::JobId, time::Timestamp, topology::ClusterSettings};
 use bytes::Bytes;
 use futures::future::join_all;
 use parking_lot::Mutex;

@@ -15,7 +15,8 @@ use std::{
     time::{Duration, SystemTime},
 };
 
-use bulwark_protocol::{ids::BankId, ledger_api::Account, time::Timestamp};
+use bulwark_messages::ledger_api::Account;
+use bulwark_types::{ids::BankId, time::Timestamp};
 use parking_lot::Mutex;
 use tokio::{
     runtime::Handle,

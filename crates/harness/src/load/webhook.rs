@@ -13,7 +13,7 @@ use axum::{
     routing::post,
     serve::ListenerExt,
 };
-use bulwark_protocol::ids::{BankId, JobId};
+use bulwark_types::ids::{BankId, JobId};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio::{net::TcpListener, sync::watch};

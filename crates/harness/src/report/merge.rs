@@ -98,7 +98,7 @@ fn check_totals(jobs: &[&JobSummary], totals: Option<LedgerTotals>, violations: 
 
 #[cfg(test)]
 mod tests {
-    use bulwark_protocol::{ids::BankId, time::Timestamp};
+    use bulwark_types::{ids::BankId, time::Timestamp};
 
     use super::*;
     use crate::report::{GeneratorStatistics, JobOutcome, RunDescription};

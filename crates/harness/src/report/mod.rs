@@ -6,7 +6,7 @@ mod statistics;
 
 use std::{collections::BTreeMap, fmt};
 
-use bulwark_protocol::ids::{BankId, NodeId};
+use bulwark_types::ids::{BankId, NodeId};
 use serde::Serialize;
 
 use self::statistics::{Counts, JobStatistics, find_longest_write_outage_us};

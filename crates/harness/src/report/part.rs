@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, fs, path::Path};
 
 use anyhow::{Context, Result, ensure};
-use bulwark_protocol::{
+use bulwark_types::{
     ids::{BankId, NodeId},
     receipt::Jwks,
     time::Timestamp,

@@ -14,18 +14,18 @@ use bulwark_deploy::LocalCluster;
 use bulwark_ledger::testing::{
     apply_default_policy, build_callback_poll, build_job, build_job_id, build_report,
 };
+use bulwark_messages::ledger_api::{
+    BankRequest, BankResponse, CallbackId, GroupRequest, GroupResponse, JobRecord, JobState,
+    LedgerRequest, LedgerResponse, MAX_BATCH_COUNT, REPORT_INTERVAL_MS,
+};
 use bulwark_node::{ConfigFile, NodeContext};
-use bulwark_protocol::{
+use bulwark_transport::LedgerClient;
+use bulwark_types::{
     REPLICA_COUNT,
     ids::{BankId, FencingToken, GroupId, JobId, NodeId, ShardId, WorkerId},
     job::Job,
-    ledger_api::{
-        BankRequest, BankResponse, CallbackId, GroupRequest, GroupResponse, JobRecord, JobState,
-        LedgerRequest, LedgerResponse, MAX_BATCH_COUNT, REPORT_INTERVAL_MS,
-    },
     time::Timestamp,
 };
-use bulwark_transport::LedgerClient;
 use futures::future::try_join_all;
 use parking_lot::Mutex;
 use tokio::{

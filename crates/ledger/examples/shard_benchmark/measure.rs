@@ -7,7 +7,7 @@ use std::{
 
 use anyhow::{Context, Result};
 use bulwark_deploy::LocalCluster;
-use bulwark_protocol::{
+use bulwark_types::{
     REPLICA_COUNT,
     ids::{NodeId, ReplicaId, ShardId},
 };

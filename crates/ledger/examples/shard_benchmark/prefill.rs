@@ -18,7 +18,7 @@ use bulwark_ledger::{
     store::{DiskStore, TerminalEntry, TerminalStore},
     testing::{TestLog, build_terminal_entry},
 };
-use bulwark_protocol::time::Timestamp;
+use bulwark_types::time::Timestamp;
 use bytes::Bytes;
 use futures::future::{BoxFuture, ready};
 

@@ -5,7 +5,7 @@ use std::{
     sync::Arc,
 };
 
-use bulwark_protocol::{
+use bulwark_types::{
     ids::{BankId, Digest, FencingToken, GroupId, JobId, PublicKey, SeedTableId, ShardId},
     job::SealedInput,
     time::Timestamp,

@@ -11,7 +11,7 @@ mod v3;
 mod v4;
 
 use bulwark_consensus::AppliedEntry;
-use bulwark_protocol::{
+use bulwark_types::{
     job::Job,
     wire::{self, WIRE_VERSION},
 };

@@ -2,7 +2,8 @@
 //!
 //! When a domain type gains a field, add to `defaults` the value that it has in released data.
 
-use bulwark_protocol::{ids, job, ledger_api};
+use bulwark_messages::ledger_api;
+use bulwark_types::{ids, job};
 use bytes::Bytes;
 
 use super::convert::{FromStored, define_stored_types};

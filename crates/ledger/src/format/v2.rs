@@ -1,6 +1,7 @@
 //! Format version 2, which commit 1cbca2c released. **The stored fields are frozen.**
 
-use bulwark_protocol::{ids, job, ledger_api, policy, subject};
+use bulwark_messages::ledger_api;
+use bulwark_types::{ids, job, policy, subject};
 use bytes::Bytes;
 
 use super::convert::{FromStored, define_stored_types};

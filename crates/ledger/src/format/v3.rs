@@ -1,6 +1,7 @@
 //! Format version 3, which commit b509b2b released. **The stored fields are frozen.**
 
-use bulwark_protocol::{forwarding, ids, job, ledger_api, policy, reference, subject};
+use bulwark_messages::ledger_api;
+use bulwark_types::{forwarding, ids, job, policy, reference, subject};
 use bytes::Bytes;
 
 use super::convert::{FromStored, ToStored, define_stored_types};

@@ -1,8 +1,7 @@
 //! Format version 4, the newest. It can change until a release has written it.
 
-use bulwark_protocol::{
-    book_stamp, forwarding, ids, job, ledger_api, policy, reference, shard_settings, subject,
-};
+use bulwark_messages::ledger_api;
+use bulwark_types::{book_stamp, forwarding, ids, job, policy, reference, shard_settings, subject};
 use bytes::Bytes;
 
 use super::convert::{FromStored, ToStored, define_stored_types};

@@ -2,7 +2,7 @@
 
 use std::collections::{HashMap, VecDeque};
 
-use bulwark_protocol::ids::Digest;
+use bulwark_types::ids::Digest;
 use parking_lot::Mutex;
 use tokio::sync::watch;
 

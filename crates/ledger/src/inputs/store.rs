@@ -10,7 +10,7 @@ mod tests;
 use std::{convert::Infallible, io, ops::Range, sync::Arc, time::Duration};
 
 use bulwark_consensus::{Clock, Disk, decode_frame, encode_frame};
-use bulwark_protocol::{
+use bulwark_types::{
     ids::{BankId, Digest},
     job::Job,
     time::Timestamp,

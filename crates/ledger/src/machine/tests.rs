@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use bulwark_consensus::{NetworkError, RecoveryMark};
-use bulwark_protocol::{ids::PublicKey, ledger_api::GroupKey, wire};
+use bulwark_messages::ledger_api::GroupKey;
+use bulwark_types::{ids::PublicKey, wire};
 use bytes::Bytes;
 use futures::future::BoxFuture;
 use rand::{Rng, SeedableRng, seq::IndexedRandom};

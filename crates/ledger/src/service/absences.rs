@@ -5,11 +5,13 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use bulwark_protocol::{
+use bulwark_messages::{
     heartbeat::{HEARTBEAT_INTERVAL_MS, Heartbeat},
+    ledger_api::BankResponse,
+};
+use bulwark_types::{
     ids::{AgentId, BankId},
     job::JobManifest,
-    ledger_api::BankResponse,
     outage::{
         MIN_DOWN_DELAY, MIN_OUTAGE_DELAY_MS, MIN_SATURATED_OUTAGE_DELAY_MS, OutageStatement,
         compute_collection_time_ms,

@@ -5,14 +5,16 @@ use std::{
     time::{Duration, UNIX_EPOCH},
 };
 
-use bulwark_protocol::{
-    book_stamp::BookStamp,
+use bulwark_messages::{
     heartbeat::SubmissionCounts,
-    ids::{AgentId, BankId},
     ledger_api::{
         BankRequest, BankResponse, CallbackRole, Directory, JobScan, LeaderHint, MAX_BATCH_COUNT,
         ShardTotals,
     },
+};
+use bulwark_types::{
+    book_stamp::BookStamp,
+    ids::{AgentId, BankId},
 };
 
 use super::{

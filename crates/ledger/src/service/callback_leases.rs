@@ -3,10 +3,8 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use bulwark_protocol::{
-    ids::{AgentId, BankId},
-    ledger_api::{CALLBACK_LEASE_MS, CallbackClaim, CallbackRole},
-};
+use bulwark_messages::ledger_api::{CALLBACK_LEASE_MS, CallbackClaim, CallbackRole};
+use bulwark_types::ids::{AgentId, BankId};
 use parking_lot::Mutex;
 use tokio::{sync::watch, time::Instant};
 

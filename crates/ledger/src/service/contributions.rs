@@ -7,14 +7,11 @@
 use std::{convert::Infallible, time::Duration};
 
 use bulwark_consensus::Role;
-use bulwark_protocol::{
-    ids::BankId,
-    job::JobHeader,
-    ledger_api::{
-        ContributionSpan, ContributionUse, HistoryBounds, JobState, MAX_CONTRIBUTION_SPAN_COUNT,
-        ShardSummary,
-    },
+use bulwark_messages::ledger_api::{
+    ContributionSpan, ContributionUse, HistoryBounds, JobState, MAX_CONTRIBUTION_SPAN_COUNT,
+    ShardSummary,
 };
+use bulwark_types::{ids::BankId, job::JobHeader};
 use futures::future::try_join_all;
 use tokio::time::sleep;
 

@@ -2,10 +2,8 @@
 
 use std::collections::BTreeMap;
 
-use bulwark_protocol::{
-    ids::{AgentId, ShardId},
-    ledger_api::{BankResponse, MAX_BATCH_COUNT},
-};
+use bulwark_messages::ledger_api::{BankResponse, MAX_BATCH_COUNT};
+use bulwark_types::ids::{AgentId, ShardId};
 use tokio::time::Instant;
 
 use super::{Ledger, RequestError, history::Lookup, validation::check_count};

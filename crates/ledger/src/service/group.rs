@@ -1,9 +1,9 @@
 //! The requests of workers. Each acts for the caller's own group.
 
-use bulwark_protocol::{
+use bulwark_messages::ledger_api::{GroupRequest, GroupResponse, LedgerResponse};
+use bulwark_types::{
     ids::{FencingToken, GroupId, PublicKey, WorkerId},
     job::SignedResult,
-    ledger_api::{GroupRequest, GroupResponse, LedgerResponse},
 };
 
 use super::{

@@ -3,7 +3,7 @@
 use std::{convert::Infallible, time::Duration};
 
 use bulwark_consensus::Lag;
-use bulwark_protocol::ids::NodeId;
+use bulwark_types::ids::NodeId;
 use futures::future::join_all;
 use tokio::time::{Instant, sleep, sleep_until};
 

@@ -1,10 +1,7 @@
 //! Answers an agent's heartbeat with the late agents and its credits.
 
-use bulwark_protocol::{
-    MAX_AGENT_COUNT,
-    heartbeat::{Heartbeat, HeartbeatResponse},
-    ids::AgentId,
-};
+use bulwark_messages::heartbeat::{Heartbeat, HeartbeatResponse};
+use bulwark_types::{MAX_AGENT_COUNT, ids::AgentId};
 use tokio::time::{Instant, sleep_until};
 
 use super::{Ledger, RequestError};

@@ -2,11 +2,8 @@
 
 use std::{ops::Range, sync::Arc, time::Duration};
 
-use bulwark_protocol::{
-    ids::BankId,
-    ledger_api::{Account, JobBatch, JobRecord, JobScan, MAX_BATCH_COUNT},
-    time::Timestamp,
-};
+use bulwark_messages::ledger_api::{Account, JobBatch, JobRecord, JobScan, MAX_BATCH_COUNT};
+use bulwark_types::{ids::BankId, time::Timestamp};
 use tokio::time::Instant;
 
 use super::{Ledger, RequestError, compute_wait_deadline};

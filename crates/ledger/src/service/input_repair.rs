@@ -3,7 +3,7 @@
 use std::{convert::Infallible, sync::atomic::Ordering, time::Duration};
 
 use bulwark_consensus::ReplicaIndex;
-use bulwark_protocol::ids::Digest;
+use bulwark_types::ids::Digest;
 use futures::{StreamExt, TryStreamExt, stream};
 use tokio::{sync::watch, time::sleep};
 

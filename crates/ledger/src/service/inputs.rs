@@ -2,11 +2,11 @@
 
 use std::{sync::Arc, time::Duration};
 
-use bulwark_protocol::{
+use bulwark_messages::ledger_api::{GroupResponse, LedgerResponse};
+use bulwark_types::{
     INPUT_COPY_COUNT, TIMEOUT_RANGE_MS,
     ids::{BankId, Digest, GroupId},
     job::Job,
-    ledger_api::{GroupResponse, LedgerResponse},
     time::Timestamp,
 };
 use futures::{FutureExt, future::join_all};

@@ -1,9 +1,7 @@
 //! A coordinator's long polls for leases.
 
-use bulwark_protocol::{
-    ids::{FencingToken, GroupId},
-    ledger_api::GroupResponse,
-};
+use bulwark_messages::ledger_api::GroupResponse;
+use bulwark_types::ids::{FencingToken, GroupId};
 use tokio::time::Instant;
 
 use super::{Ledger, RequestError, compute_wait_deadline};

@@ -3,7 +3,7 @@
 use std::{convert::Infallible, time::Duration};
 
 use bulwark_consensus::Role;
-use bulwark_protocol::time::Timestamp;
+use bulwark_types::time::Timestamp;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::{Ledger, RequestError};

@@ -33,9 +33,9 @@ use bulwark_consensus::{
     Clock, Config, Disk, Environment, Executor, Network, NotLeader, ProposeError, Replica,
     ReplicaIndex, Role, StartError, Status, Urgency,
 };
-use bulwark_protocol::{
+use bulwark_messages::ledger_api::{GroupRequest, LeaderHint, LedgerRequest, LedgerResponse};
+use bulwark_types::{
     ids::{NodeId, ShardId},
-    ledger_api::{GroupRequest, LeaderHint, LedgerRequest, LedgerResponse},
     policy::PolicySet,
     subject::SubjectError,
     time::Timestamp,

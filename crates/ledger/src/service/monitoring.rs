@@ -3,8 +3,8 @@
 use std::{collections::BTreeMap, convert::Infallible, sync::atomic::Ordering, time::Duration};
 
 use bulwark_consensus::Role;
-use bulwark_protocol::{
-    heartbeat::{AgentReport, SubmissionCounts},
+use bulwark_messages::heartbeat::{AgentReport, SubmissionCounts};
+use bulwark_types::{
     ids::{AgentId, WorkerId},
     topology::Topology,
 };

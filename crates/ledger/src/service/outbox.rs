@@ -1,9 +1,9 @@
 //! Reads, redeliveries, acknowledgements and the discarding of a bank's outbox.
 
-use bulwark_protocol::{
-    ids::{AgentId, BankId},
-    ledger_api::{CallbackId, CallbackPage, CallbackPoll, JobRecord, JobState, WebhookSetting},
+use bulwark_messages::ledger_api::{
+    CallbackId, CallbackPage, CallbackPoll, JobRecord, JobState, WebhookSetting,
 };
+use bulwark_types::ids::{AgentId, BankId};
 use tokio::time::Instant;
 
 use super::{Ledger, RequestError, compute_wait_deadline, history::limit_count};

@@ -2,11 +2,8 @@
 
 use std::{collections::VecDeque, convert::Infallible, time::Duration};
 
-use bulwark_protocol::{
-    MAX_ATTEMPT_COUNT,
-    ledger_api::{LEASE_DURATION_MS, TOKENS_PER_MS},
-    wire::WIRE_VERSION,
-};
+use bulwark_messages::ledger_api::{LEASE_DURATION_MS, TOKENS_PER_MS};
+use bulwark_types::{MAX_ATTEMPT_COUNT, wire::WIRE_VERSION};
 use futures::future::join_all;
 use tokio::time::{Instant, sleep};
 

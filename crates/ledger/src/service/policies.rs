@@ -2,11 +2,11 @@
 
 use std::{cmp::Reverse, collections::BTreeMap, convert::Infallible, time::Duration};
 
-use bulwark_protocol::{
+use bulwark_messages::ledger_api::{LedgerRequest, LedgerResponse, MAX_BATCH_COUNT, PolicyStatus};
+use bulwark_types::{
     MAX_COLLUDING_COUNT, TIMEOUT_RANGE_MS,
     ids::{AgentId, BankId, Digest},
     job::JobHeader,
-    ledger_api::{LedgerRequest, LedgerResponse, MAX_BATCH_COUNT, PolicyStatus},
     outage::compute_collection_time_ms,
     policy::Policy,
     time::Timestamp,

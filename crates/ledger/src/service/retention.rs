@@ -5,7 +5,7 @@
 
 use std::ops::Range;
 
-use bulwark_protocol::{ids::BankId, time::Timestamp};
+use bulwark_types::{ids::BankId, time::Timestamp};
 use tokio::time::Instant;
 
 use super::{Ledger, RequestError};

@@ -3,11 +3,11 @@
 
 use std::{convert::Infallible, time::Duration};
 
-use bulwark_protocol::{
+use bulwark_messages::ledger_api::{LedgerRequest, LedgerResponse};
+use bulwark_types::{
     forwarding::{ForwardingRule, RuleCopy, select_lost_rules},
     ids::ShardId,
     job::JobHeader,
-    ledger_api::{LedgerRequest, LedgerResponse},
     topology::Topology,
 };
 use futures::future::{join_all, try_join_all};

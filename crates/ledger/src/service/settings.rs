@@ -5,7 +5,7 @@
 use std::{collections::BTreeMap, convert::Infallible, time::Duration};
 
 use bulwark_consensus::ReplicaIndex;
-use bulwark_protocol::{
+use bulwark_types::{
     ids::{BankId, Digest},
     shard_settings::{SETTINGS_WIRE_VERSION, ShardSettings},
 };

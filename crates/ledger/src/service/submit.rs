@@ -3,11 +3,11 @@
 use std::time::Duration;
 
 use bulwark_admission::{RETRY_AFTER_MS, list_backlog_waits};
-use bulwark_protocol::{
+use bulwark_messages::ledger_api::{BankResponse, JobRecord, JobState};
+use bulwark_types::{
     INPUT_COPY_COUNT,
     ids::BankId,
     job::{InputLocation, JobHeader, JobManifest},
-    ledger_api::{BankResponse, JobRecord, JobState},
     time::Timestamp,
 };
 use futures::future::try_join_all;

@@ -1,10 +1,10 @@
 //! Checks of what agents and workers send, before any of it reaches the log.
 
-use bulwark_protocol::{
+use bulwark_messages::ledger_api::{GroupKey, GroupReport, MAX_BATCH_COUNT, MAX_OFFER_RANGE_COUNT};
+use bulwark_types::{
     GROUP_SIZE, MAX_CANDIDATE_COUNT, MAX_CONTRIBUTOR_COUNT, TIMEOUT_RANGE_MS,
     ids::{BankId, ShardId},
     job::{JobHeader, JobManifest, MAX_SEALED_INPUT_BYTES},
-    ledger_api::{GroupKey, GroupReport, MAX_BATCH_COUNT, MAX_OFFER_RANGE_COUNT},
     reference::MAX_CIPHERTEXT_BYTES,
     shard_settings::ShardSettings,
     time::Timestamp,

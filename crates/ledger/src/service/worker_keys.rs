@@ -2,11 +2,13 @@
 
 use std::{array, collections::BTreeMap, sync::Arc, time::Duration};
 
-use bulwark_protocol::{
-    ids::{BankId, PublicKey, WorkerId},
+use bulwark_messages::{
     ledger_api::MAX_BATCH_COUNT,
-    shard_settings::ShardSettings,
     worker_keys::{MemberKeys, ShardConfiguration, WorkerKeys},
+};
+use bulwark_types::{
+    ids::{BankId, PublicKey, WorkerId},
+    shard_settings::ShardSettings,
 };
 use tokio::time::Instant;
 

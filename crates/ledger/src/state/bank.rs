@@ -2,7 +2,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use bulwark_protocol::{book_stamp::BookStamp, ledger_api::Account};
+use bulwark_messages::ledger_api::Account;
+use bulwark_types::book_stamp::BookStamp;
 
 use super::{Parameters, range_set::RangeSet, recovery::Decision};
 

@@ -5,11 +5,11 @@
 
 use std::sync::Arc;
 
-use bulwark_protocol::{
+use bulwark_messages::ledger_api::{GroupKey, GroupRecord, GroupReport, JobRecord};
+use bulwark_types::{
     book_stamp::BookStamp,
     forwarding::{ForwardingRule, RuleCopy},
     ids::{BankId, FencingToken, GroupId, ShardId, WorkerId},
-    ledger_api::{GroupKey, GroupRecord, GroupReport, JobRecord},
     shard_settings::ShardSettings,
     time::Timestamp,
 };

@@ -1,6 +1,6 @@
 //! The rules by which new idempotency keys go to later shards.
 
-use bulwark_protocol::{
+use bulwark_types::{
     forwarding::{ForwardingRule, ForwardingStatus, RuleCopy},
     ids::{JobId, ShardId},
     time::Timestamp,

@@ -2,11 +2,11 @@
 
 use std::collections::BTreeMap;
 
-use bulwark_protocol::{
+use bulwark_messages::ledger_api::{GroupHealth, GroupKey, Offer};
+use bulwark_types::{
     GROUP_QUORUM, MAX_CANDIDATE_COUNT,
     ids::{Digest, EpochId, FencingToken},
     job::BlockRange,
-    ledger_api::{GroupHealth, GroupKey, Offer},
     time::Timestamp,
 };
 

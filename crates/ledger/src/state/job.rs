@@ -2,11 +2,11 @@
 
 use std::sync::Arc;
 
-use bulwark_protocol::{
+use bulwark_messages::ledger_api::{JobRecord, JobState};
+use bulwark_types::{
     MAX_CANDIDATE_COUNT,
     ids::{BankId, FencingToken, GroupId, JobId},
     job::{FailureReason, InputLocation, JobHeader, JobManifest, Lease, Outcome, SignedResult},
-    ledger_api::{JobRecord, JobState},
     time::Timestamp,
 };
 

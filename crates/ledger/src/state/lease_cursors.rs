@@ -2,10 +2,8 @@
 
 use std::collections::BTreeMap;
 
-use bulwark_protocol::{
-    ids::{FencingToken, GroupId},
-    ledger_api::PolledLeases,
-};
+use bulwark_messages::ledger_api::PolledLeases;
+use bulwark_types::ids::{FencingToken, GroupId};
 
 use super::LedgerState;
 

@@ -1,10 +1,10 @@
 //! Queues, grants, renewals, releases, completions and the expiry of leases.
 
-use bulwark_protocol::{
+use bulwark_messages::ledger_api::{GroupReport, ReleaseReason};
+use bulwark_types::{
     MAX_CANDIDATE_COUNT,
     ids::{Digest, FencingToken, GroupId, WorkerId},
     job::{BlockRange, SignedResult},
-    ledger_api::{GroupReport, ReleaseReason},
     time::Timestamp,
 };
 

@@ -3,10 +3,8 @@
 use std::sync::Arc;
 
 use bulwark_admission::EndedJob;
-use bulwark_protocol::{
-    job::Outcome,
-    ledger_api::{JobRecord, JobState},
-};
+use bulwark_messages::ledger_api::{JobRecord, JobState};
+use bulwark_types::job::Outcome;
 
 use super::{Event, JobKey, LedgerState, job::LiveJob, recovery::Decision};
 use crate::{

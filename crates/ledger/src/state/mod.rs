@@ -26,10 +26,10 @@ use std::{
 
 use bulwark_admission::EndedJob;
 use bulwark_consensus::AppliedEntry;
-use bulwark_protocol::{
+use bulwark_messages::ledger_api::ShardTotals;
+use bulwark_types::{
     forwarding::RuleCopy,
     ids::{BankId, FencingToken, GroupId, ShardId},
-    ledger_api::ShardTotals,
     shard_settings::ShardSettings,
     time::Timestamp,
 };

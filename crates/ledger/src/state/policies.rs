@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use bulwark_protocol::time::Timestamp;
+use bulwark_types::time::Timestamp;
 
 use super::LedgerState;
 

@@ -6,11 +6,11 @@ use std::{
     sync::Arc,
 };
 
-use bulwark_protocol::{
+use bulwark_messages::ledger_api::{Account, GroupRecord, GroupStatus, JobRecord, ShardTotals};
+use bulwark_types::{
     book_stamp::BookStamp,
     ids::{BankId, Digest, FencingToken, GroupId, JobId, PublicKey},
     job::{Lease, SignedResult},
-    ledger_api::{Account, GroupRecord, GroupStatus, JobRecord, ShardTotals},
     time::Timestamp,
 };
 

@@ -1,7 +1,7 @@
 //! The first entry after a restore or a forced recovery.
 
 use bulwark_consensus::RecoveryMark;
-use bulwark_protocol::{ids::BankId, time::Timestamp};
+use bulwark_types::{ids::BankId, time::Timestamp};
 
 use super::{LedgerState, TerminalEntry, job::LiveJob};
 

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use bulwark_protocol::ids::BankId;
+use bulwark_types::ids::BankId;
 
 use super::{Event, LedgerState, TerminalEntry};
 

@@ -1,6 +1,7 @@
 //! What the state emits for each terminal job.
 
-use bulwark_protocol::{ledger_api::JobRecord, time::Timestamp};
+use bulwark_messages::ledger_api::JobRecord;
+use bulwark_types::time::Timestamp;
 
 /// A terminal job, or a repeat of one for redelivery. All replicas number entries alike.
 #[derive(Debug, Clone, PartialEq, Eq)]

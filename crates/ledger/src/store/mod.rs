@@ -9,7 +9,7 @@ mod trees;
 
 use std::{ops::Range, sync::Arc, time::Duration};
 
-use bulwark_protocol::ids::{BankId, Digest};
+use bulwark_types::ids::{BankId, Digest};
 use futures::future::BoxFuture;
 
 pub(crate) use self::disk::{CORRUPT_MARKER, DAMAGED_DIRECTORY, STORE_DIRECTORY, remove_directory};

@@ -3,13 +3,15 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use bulwark_ledger::testing::apply_default_policy;
-use bulwark_protocol::{
+use bulwark_messages::{
     heartbeat::Heartbeat,
+    ledger_api::{BankRequest, BankResponse, LedgerResponse},
+};
+use bulwark_sealing::testing::TestCluster;
+use bulwark_types::{
     ids::{AgentId, BankId, NodeId},
     job::Job,
-    ledger_api::{BankRequest, BankResponse, LedgerResponse},
     outage::OutageStatement,
-    testing::TestCluster,
 };
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;

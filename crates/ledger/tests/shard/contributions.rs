@@ -3,16 +3,12 @@
 use std::{fs, sync::Arc};
 
 use bulwark_ledger::testing::{build_job_id, build_report};
-use bulwark_protocol::{
-    ids::BankId,
-    job::Job,
-    ledger_api::{
-        BankRequest, BankResponse, ContributionSpan,
-        ContributionUse::{self, *},
-        GroupRequest, HistoryBounds,
-    },
-    time::Timestamp,
+use bulwark_messages::ledger_api::{
+    BankRequest, BankResponse, ContributionSpan,
+    ContributionUse::{self, *},
+    GroupRequest, HistoryBounds,
 };
+use bulwark_types::{ids::BankId, job::Job, time::Timestamp};
 
 use crate::support::{
     REPLICA_INDEXES,

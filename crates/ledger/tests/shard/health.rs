@@ -3,10 +3,8 @@
 use std::{sync::atomic::Ordering, time::Duration};
 
 use bulwark_consensus::{ReplicaIndex, Role};
-use bulwark_protocol::{
-    ids::{BankId, GroupId, NodeId, WorkerId},
-    ledger_api::{BankRequest, LedgerRequest, LedgerResponse},
-};
+use bulwark_messages::ledger_api::{BankRequest, LedgerRequest, LedgerResponse};
+use bulwark_types::ids::{BankId, GroupId, NodeId, WorkerId};
 
 use crate::support::{
     REPLICA_INDEXES, Shard,

@@ -3,10 +3,12 @@
 use std::{fs, slice};
 
 use bulwark_ledger::{INPUT_DIRECTORY, testing::build_submit_request};
-use bulwark_protocol::{
+use bulwark_messages::ledger_api::{
+    BankRequest, BankResponse, GroupRequest, LedgerRequest, LedgerResponse,
+};
+use bulwark_types::{
     ids::{BankId, GroupId, NodeId, WorkerId},
     job::{Job, MAX_SEALED_INPUT_BYTES, SealedInput},
-    ledger_api::{BankRequest, BankResponse, GroupRequest, LedgerRequest, LedgerResponse},
 };
 use futures::future::join_all;
 

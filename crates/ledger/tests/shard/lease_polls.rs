@@ -1,9 +1,7 @@
 //! A coordinator's polls: several wait at once.
 
-use bulwark_protocol::{
-    ids::FencingToken,
-    ledger_api::{GroupRequest, GroupResponse, PolledLeases},
-};
+use bulwark_messages::ledger_api::{GroupRequest, GroupResponse, PolledLeases};
+use bulwark_types::ids::FencingToken;
 use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
 
 use crate::support::client::{Client, expect_variant};

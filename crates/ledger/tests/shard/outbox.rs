@@ -3,12 +3,12 @@
 use std::sync::Arc;
 
 use bulwark_ledger::testing::{build_callback_poll, build_job_id};
-use bulwark_protocol::{
+use bulwark_messages::ledger_api::{
+    BankRequest, BankResponse, CallbackId, CallbackPoll, LedgerRequest, LedgerResponse,
+    WebhookSetting,
+};
+use bulwark_types::{
     ids::{AgentId, BankId, NodeId},
-    ledger_api::{
-        BankRequest, BankResponse, CallbackId, CallbackPoll, LedgerRequest, LedgerResponse,
-        WebhookSetting,
-    },
     time::Timestamp,
 };
 use futures::{StreamExt, stream};

@@ -2,10 +2,12 @@
 
 use std::{sync::Arc, time::Duration};
 
-use bulwark_protocol::{
+use bulwark_messages::{
     heartbeat::Heartbeat,
-    ids::{AgentId, BankId, NodeId},
     ledger_api::{BankRequest, LedgerRequest, PolicyStatus},
+};
+use bulwark_types::{
+    ids::{AgentId, BankId, NodeId},
     policy::{DEFAULT_POLICY_NAME, Policy, PolicyFile, PolicySet},
 };
 use futures::future::join_all;

@@ -4,12 +4,12 @@ use std::{fs, path::Path, sync::Arc};
 
 use bulwark_consensus::{Fence, Role, decode_frame, encode_frame};
 use bulwark_ledger::{state::LedgerState, testing::build_job_id};
-use bulwark_protocol::{
+use bulwark_messages::ledger_api::{
+    BankRequest, BankResponse, GroupRequest, GroupResponse, LedgerRequest, LedgerResponse,
+};
+use bulwark_types::{
     forwarding::ForwardingRule,
     ids::{NodeId, ShardId},
-    ledger_api::{
-        BankRequest, BankResponse, GroupRequest, GroupResponse, LedgerRequest, LedgerResponse,
-    },
     time::Timestamp,
 };
 use futures::future::join_all;

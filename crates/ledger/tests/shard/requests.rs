@@ -3,12 +3,12 @@
 use std::sync::Arc;
 
 use bulwark_ledger::testing::{build_job_id, build_report};
-use bulwark_protocol::{
+use bulwark_messages::ledger_api::{
+    BankRequest, BankResponse, GroupRequest, JobState, LedgerRequest, LedgerResponse,
+};
+use bulwark_types::{
     ids::{BankId, Digest, GroupId, NodeId, ReplicaId, ShardId, WorkerId},
     job::{Job, MAX_SEALED_INPUT_BYTES, SealedInput},
-    ledger_api::{
-        BankRequest, BankResponse, GroupRequest, JobState, LedgerRequest, LedgerResponse,
-    },
     time::Timestamp,
 };
 

@@ -2,9 +2,9 @@
 
 use std::{sync::Arc, time::Duration};
 
-use bulwark_protocol::{
+use bulwark_messages::ledger_api::{BankRequest, BankResponse};
+use bulwark_types::{
     ids::{AgentId, BankId, Digest, NodeId},
-    ledger_api::{BankRequest, BankResponse},
     shard_settings::ShardSettings,
     topology::{Rotation, Topology},
 };

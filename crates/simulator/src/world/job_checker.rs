@@ -2,10 +2,10 @@
 
 use std::collections::BTreeMap;
 
-use bulwark_protocol::{
+use bulwark_messages::ledger_api::{Account, JobRecord, JobState};
+use bulwark_types::{
     ids::{BankId, GroupId, JobId, PublicKey},
     job::{FailureReason, Outcome, SignedResult},
-    ledger_api::{Account, JobRecord, JobState},
     time::Timestamp,
     topology::ClusterSettings,
 };

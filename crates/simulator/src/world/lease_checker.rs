@@ -6,15 +6,15 @@ use std::{
     sync::Arc,
 };
 
+use bulwark_messages::ledger_api::{GroupRequest, GroupResponse};
 use bulwark_mpc::{
     field::{self, Fp},
     shamir::{self, Polynomial},
 };
-use bulwark_protocol::{
+use bulwark_sealing::trim_job;
+use bulwark_types::{
     ids::{Digest, FencingToken, JobId, WorkerId},
     job::{Job, Lease, SignedResult},
-    ledger_api::{GroupRequest, GroupResponse},
-    sealing::trim_job,
     wire,
 };
 use bulwark_worker::message::{Answer, Message, PeerShares};

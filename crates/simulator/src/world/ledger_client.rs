@@ -9,15 +9,10 @@ use std::{
 };
 
 use bulwark_consensus::ReplicaIndex;
-use bulwark_protocol::{
-    REPLICA_COUNT,
-    ids::NodeId,
-    job::Job,
-    ledger_api::{BankRequest, GroupRequest, LedgerRequest, LedgerResponse},
-    wire,
-};
+use bulwark_messages::ledger_api::{BankRequest, GroupRequest, LedgerRequest, LedgerResponse};
 use bulwark_simulation_runtime::{ProcessIndex, sleep_ms};
 use bulwark_transport::HolderSelector;
+use bulwark_types::{REPLICA_COUNT, ids::NodeId, job::Job, wire};
 use bytes::Bytes;
 use futures::FutureExt;
 use tokio::time::{Instant, timeout_at};

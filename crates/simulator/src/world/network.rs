@@ -2,8 +2,8 @@
 
 use std::collections::BTreeMap;
 
-use bulwark_protocol::{REPLICA_COUNT, time::Timestamp};
 use bulwark_simulation_runtime::{ProcessIndex, Random, sleep_ms};
+use bulwark_types::{REPLICA_COUNT, time::Timestamp};
 
 use crate::{
     world::World,

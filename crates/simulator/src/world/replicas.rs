@@ -6,8 +6,8 @@ use bulwark_consensus::{
     Clock, Config, Environment, Network, NetworkError, ReplicaIndex, Role, Status,
 };
 use bulwark_ledger::{ClusterView, Ledger, LedgerOptions, store::MemoryStore};
-use bulwark_protocol::REPLICA_COUNT;
 use bulwark_simulation_runtime::{Files, ProcessExecutor, ProcessIndex, SimulatedDisk};
+use bulwark_types::REPLICA_COUNT;
 use bytes::Bytes;
 use futures::future::BoxFuture;
 use rand::Rng;

@@ -2,13 +2,15 @@
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-use bulwark_protocol::{
-    ids::{GroupId, NodeId, SeedTableId, WorkerId},
-    ledger_api::{GroupKey, GroupRequest, GroupResponse, LedgerRequest, LedgerResponse},
-    wire,
+use bulwark_messages::ledger_api::{
+    GroupKey, GroupRequest, GroupResponse, LedgerRequest, LedgerResponse,
 };
 use bulwark_simulation_runtime::{ProcessIndex, sleep_ms};
 use bulwark_transport::HolderSelector;
+use bulwark_types::{
+    ids::{GroupId, NodeId, SeedTableId, WorkerId},
+    wire,
+};
 use bulwark_worker::{
     LedgerCall, Message, Now, Output, Worker, WorkerConfig, WorkerSetup, WorkerStatus,
 };

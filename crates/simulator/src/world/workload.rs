@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use bulwark_mpc::field::Fp;
 use bulwark_programs::loan::{LoanPolicy, Scenario};
-use bulwark_protocol::{
+use bulwark_types::{
     GROUP_SIZE, MAX_AMOUNT_CENTS,
     ids::{BankId, GroupId, JobId, NodeId},
     job::{Job, JobHeader},
@@ -112,7 +112,7 @@ impl World {
         let candidate_count = random.pick_from(&[1, 2, 2, 2]);
         let (rng, mut cluster) = (&mut *random.lock_rng(), self.cluster.lock());
         let header = JobHeader {
-            document_revision: bulwark_protocol::document::DOCUMENT_REVISION,
+            document_revision: bulwark_types::job::DOCUMENT_REVISION,
             reference: None,
             submitter,
             candidates: candidates.unwrap_or_else(|| {

@@ -2,7 +2,7 @@
 
 use std::{convert::Infallible, future::pending};
 
-use bulwark_protocol::ledger_api::GroupResponse;
+use bulwark_messages::ledger_api::GroupResponse;
 use futures::future::join_all;
 
 use super::*;

@@ -3,11 +3,9 @@
 
 use std::time::Duration;
 
-use bulwark_protocol::{
-    ids::{GroupId, NodeId, ShardId},
-    testing::TestCluster,
-};
+use bulwark_sealing::testing::TestCluster;
 use bulwark_transport::{CallError, Channel, Inbox, Network, testing::TestNetwork};
+use bulwark_types::ids::{GroupId, NodeId, ShardId};
 use bytes::Bytes;
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;

@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use bulwark_protocol::{
+use bulwark_types::{
     GROUP_SIZE,
     ids::{EpochId, WorkerId},
 };

@@ -2,7 +2,7 @@
 
 use std::{collections::VecDeque, sync::Arc, time::Duration};
 
-use bulwark_protocol::GROUP_SIZE;
+use bulwark_types::GROUP_SIZE;
 use bytes::Bytes;
 
 use super::guests::Guests;
@@ -186,7 +186,7 @@ impl RunningEpoch {
 
 #[cfg(test)]
 mod tests {
-    use bulwark_protocol::ids::{EpochId, GroupId, WorkerId};
+    use bulwark_types::ids::{EpochId, GroupId, WorkerId};
 
     use super::*;
     use crate::message::Seat;

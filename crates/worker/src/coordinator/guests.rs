@@ -5,7 +5,7 @@ use std::{
     time::Duration,
 };
 
-use bulwark_protocol::ids::{BankId, WorkerId};
+use bulwark_types::ids::{BankId, WorkerId};
 use rand::seq::IteratorRandom;
 
 use super::slow_members::PENALTY_DURATION;

@@ -2,10 +2,10 @@
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-use bulwark_protocol::{
+use bulwark_messages::ledger_api::{GroupRequest, MAX_BATCH_COUNT};
+use bulwark_types::{
     ids::{Digest, FencingToken},
     job::{BlockRange, InputLocation, Job, Lease},
-    ledger_api::{GroupRequest, MAX_BATCH_COUNT},
 };
 
 use crate::context::Context;

@@ -4,13 +4,13 @@
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-use bulwark_protocol::{
+use bulwark_messages::ledger_api::ReleaseReason;
+use bulwark_signing::{KeyShare, SigningSession};
+use bulwark_types::{
     GROUP_QUORUM, GROUP_SIZE, MAX_ATTEMPT_COUNT,
     job::{Lease, SignedResult},
-    ledger_api::ReleaseReason,
     receipt::build_signing_input,
 };
-use bulwark_signing::{KeyShare, SigningSession};
 
 use super::planner::Planner;
 use crate::{

@@ -2,12 +2,12 @@
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-use bulwark_protocol::{
+use bulwark_messages::ledger_api::{GroupReport, ReleaseReason};
+use bulwark_signing::KeyShare;
+use bulwark_types::{
     ids::{EpochId, FencingToken},
     job::{BlockRange, Lease, SignedResult},
-    ledger_api::{GroupReport, ReleaseReason},
 };
-use bulwark_signing::KeyShare;
 
 use super::{
     lease_run::{LeaseRun, ROUND_TRIPS_PER_PLAN},

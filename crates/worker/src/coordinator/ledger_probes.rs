@@ -5,7 +5,8 @@
 
 use std::{collections::VecDeque, time::Duration};
 
-use bulwark_protocol::{job::InputLocation, ledger_api::GroupRequest};
+use bulwark_messages::ledger_api::GroupRequest;
+use bulwark_types::job::InputLocation;
 
 use crate::{
     LedgerCall, MemberSet, Message, context::Context, lateness::is_late, liveness::Liveness,

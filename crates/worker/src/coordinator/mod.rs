@@ -15,12 +15,14 @@ mod stock;
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
-use bulwark_protocol::{
-    ids::{Digest, EpochId, FencingToken, WorkerId},
-    job::{BlockRange, InputLocation, Job},
-    ledger_api::{GroupHealth, GroupRecord, GroupReport, GroupRequest, Offer, PolledLeases},
+use bulwark_messages::ledger_api::{
+    GroupHealth, GroupRecord, GroupReport, GroupRequest, Offer, PolledLeases,
 };
 use bulwark_signing::KeyShare;
+use bulwark_types::{
+    ids::{Digest, EpochId, FencingToken, WorkerId},
+    job::{BlockRange, InputLocation, Job},
+};
 
 pub(crate) use self::ledger_probes::build_probe_read;
 use self::{

@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use bulwark_protocol::job::BlockRange;
+use bulwark_types::job::BlockRange;
 
 use crate::context::Context;
 

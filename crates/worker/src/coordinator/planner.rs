@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use bulwark_protocol::{GROUP_QUORUM, GROUP_SIZE, job::BlockRange};
+use bulwark_types::{GROUP_QUORUM, GROUP_SIZE, job::BlockRange};
 
 use crate::{context::Context, liveness::Liveness, member_set::MemberSet};
 

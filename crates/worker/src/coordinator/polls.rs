@@ -6,10 +6,10 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use bulwark_protocol::{
+use bulwark_messages::ledger_api::{GroupRequest, PolledLeases};
+use bulwark_types::{
     ids::FencingToken,
     job::{InputLocation, Lease},
-    ledger_api::{GroupRequest, PolledLeases},
 };
 
 use crate::{LedgerCall, context::Context};

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use bulwark_protocol::GROUP_SIZE;
+use bulwark_types::GROUP_SIZE;
 
 use crate::{MemberSet, context::Context, liveness::Liveness};
 

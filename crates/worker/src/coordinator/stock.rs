@@ -2,12 +2,8 @@
 
 use std::{cmp::Reverse, collections::BTreeMap, time::Duration};
 
-use bulwark_protocol::{
-    GROUP_QUORUM, GROUP_SIZE,
-    ids::EpochId,
-    job::BlockRange,
-    ledger_api::{GroupRecord, MAX_OFFER_RANGE_COUNT},
-};
+use bulwark_messages::ledger_api::{GroupRecord, MAX_OFFER_RANGE_COUNT};
+use bulwark_types::{GROUP_QUORUM, GROUP_SIZE, ids::EpochId, job::BlockRange};
 
 use super::committee::Committee;
 use crate::{MemberSet, context::Context, liveness::Liveness, message::Holding};

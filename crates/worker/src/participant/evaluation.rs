@@ -11,7 +11,7 @@ use bulwark_mpc::{
     field::Fp,
     shamir::{self, Polynomial},
 };
-use bulwark_protocol::{
+use bulwark_types::{
     ids::Digest,
     job::{FailureReason, Outcome},
 };

@@ -9,19 +9,19 @@ mod session;
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
+use bulwark_messages::ledger_api::TOKENS_PER_MS;
 use bulwark_mpc::{Evaluator, circuit::Circuit};
 use bulwark_programs::loan;
-use bulwark_protocol::{
+use bulwark_sealing::{InputShares, UnsealError, Unsealer};
+use bulwark_signing::KeyShare;
+use bulwark_types::{
     MAX_CONTRIBUTOR_COUNT,
     ids::{Digest, FencingToken},
     job::Lease,
-    ledger_api::TOKENS_PER_MS,
     policy::PolicySet,
-    sealing::{InputShares, UnsealError, Unsealer},
     time::Timestamp,
     topology::Topology,
 };
-use bulwark_signing::KeyShare;
 
 pub(crate) use self::seeds::Seeds;
 pub(crate) use self::session::send_answer;

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use bulwark_protocol::sealing::{SeedExchange, SeedMessage, compute_table_id};
+use bulwark_sealing::{SeedExchange, SeedMessage, compute_table_id};
 
 use crate::{MemberSet, Message, Output, context::Context, liveness::Liveness};
 

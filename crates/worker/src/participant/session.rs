@@ -2,13 +2,13 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use bulwark_protocol::{
+use bulwark_signing::{Commitment, KeyShare, Nonces, SigningSession};
+use bulwark_types::{
     GROUP_QUORUM,
     ids::FencingToken,
     job::{FailureReason, Lease, Outcome},
     receipt::build_signing_input,
 };
-use bulwark_signing::{Commitment, KeyShare, Nonces, SigningSession};
 
 use super::evaluation::{Evaluation, Inbox};
 use crate::{

@@ -1,8 +1,8 @@
 //! The frames of worker messages. A generator's payload follows its header raw, so that neither
 //! the sender nor the recipient copies it.
 
-use bulwark_protocol::wire::{self, DecodeError};
 use bulwark_transport::Channel;
+use bulwark_types::wire::{self, DecodeError};
 use bytes::Bytes;
 
 use crate::{Message, message::Generation};

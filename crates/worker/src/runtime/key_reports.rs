@@ -2,16 +2,18 @@
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-use bulwark_protocol::{
-    REPLICA_COUNT,
-    ids::{NodeId, ReplicaId, ShardId},
+use bulwark_messages::{
     ledger_api::{LedgerRequest, LedgerResponse},
-    policy::raise_versions,
-    shard_settings::SETTINGS_WIRE_VERSION,
-    wire,
     worker_keys::WorkerKeys,
 };
 use bulwark_transport::{Channel, Network};
+use bulwark_types::{
+    REPLICA_COUNT,
+    ids::{NodeId, ReplicaId, ShardId},
+    policy::raise_versions,
+    shard_settings::SETTINGS_WIRE_VERSION,
+    wire,
+};
 use tokio::{sync::watch, task::JoinSet, time::sleep};
 
 const REPORT_INTERVAL_MS: u32 = 10_000;

@@ -13,13 +13,13 @@ use std::{
 };
 
 use anyhow::{Context, Result, bail};
-use bulwark_node::NodeContext;
-use bulwark_protocol::{
-    ids::{NodeId, WorkerId},
+use bulwark_messages::{
     ledger_api::{GroupRequest, GroupResponse, LedgerRequest, LedgerResponse},
     worker_keys::WorkerKeys,
 };
+use bulwark_node::NodeContext;
 use bulwark_transport::{Channel, Incoming, LedgerClient};
+use bulwark_types::ids::{NodeId, WorkerId};
 use bytes::Bytes;
 use futures::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered};
 use tokio::{

@@ -9,9 +9,9 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
-use bulwark_protocol::{
+use bulwark_messages::ledger_api::GroupKey;
+use bulwark_types::{
     ids::{Digest, GroupId, NodeId, PublicKey, WorkerId, compute_sha256},
-    ledger_api::GroupKey,
     wire,
 };
 use bytes::Bytes;

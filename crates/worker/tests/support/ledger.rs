@@ -7,10 +7,12 @@ use bulwark_ledger::{
     state::{Event, LeaseCursors, LoggedJob, Parameters},
     testing::TestLog,
 };
-use bulwark_protocol::{
+use bulwark_messages::ledger_api::{
+    GroupRecord, GroupRequest, GroupResponse, JobState, PolledLeases, ReleaseReason,
+};
+use bulwark_types::{
     ids::{Digest, GroupId, JobId, SeedTableId, WorkerId},
     job::{InputLocation, Job, SignedResult},
-    ledger_api::{GroupRecord, GroupRequest, GroupResponse, JobState, PolledLeases, ReleaseReason},
     wire::WIRE_VERSION,
 };
 use bulwark_worker::LedgerCall;

@@ -12,13 +12,13 @@ use std::{
     time::Duration,
 };
 
+use bulwark_messages::ledger_api::GroupKey;
 use bulwark_mpc::{field::Fp, shamir::Polynomial};
-use bulwark_protocol::{
+use bulwark_sealing::testing::TestCluster;
+use bulwark_types::{
     ids::{BankId, FencingToken, GroupId, JobId, NodeId, WorkerId},
     job::{Job, JobHeader, Outcome},
-    ledger_api::GroupKey,
     policy::{Policy, PolicyFile, PolicySet},
-    testing::TestCluster,
     time::Timestamp,
     wire::WIRE_VERSION,
 };

@@ -2,11 +2,8 @@
 
 use std::{collections::BTreeSet, time::Duration};
 
-use bulwark_protocol::{
-    ids::WorkerId,
-    ledger_api::{GroupRequest, GroupResponse},
-    wire,
-};
+use bulwark_messages::ledger_api::{GroupRequest, GroupResponse};
+use bulwark_types::{ids::WorkerId, wire};
 use bulwark_worker::{LedgerCall, Message, Now, Output, Worker};
 use bytes::Bytes;
 use rand::Rng;

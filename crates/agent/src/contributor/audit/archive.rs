@@ -15,7 +15,7 @@ use std::{
     path::Path,
 };
 
-use bulwark_protocol::time::Timestamp;
+use bulwark_types::time::Timestamp;
 
 use super::format_date;
 

@@ -10,7 +10,7 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use bulwark_protocol::time::Timestamp;
+use bulwark_types::time::Timestamp;
 
 use super::reader::{list_record_paths, read_records};
 use crate::durable_file::replace_file;

@@ -9,7 +9,7 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use bulwark_protocol::time::Timestamp;
+use bulwark_types::time::Timestamp;
 
 use super::{archive::close_file, list_record_paths};
 

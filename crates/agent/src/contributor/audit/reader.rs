@@ -7,7 +7,7 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use bulwark_protocol::{
+use bulwark_types::{
     ids::{BankId, Digest},
     time::Timestamp,
 };

@@ -9,7 +9,7 @@ use std::{
     sync::Arc,
 };
 
-use bulwark_protocol::time::Timestamp;
+use bulwark_types::time::Timestamp;
 use tokio::sync::Notify;
 
 use super::{

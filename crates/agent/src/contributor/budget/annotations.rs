@@ -1,7 +1,7 @@
 //! Records beside the buckets. They have keys of their own, which release b509b2b never reads, so an
 //! agent can still go back to it. They are stored as postcard, so field order is the format.
 
-use bulwark_protocol::{ids::JobId, time::Timestamp};
+use bulwark_types::{ids::JobId, time::Timestamp};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use xxhash_rust::xxh3::xxh3_64;
 

@@ -1,10 +1,7 @@
 //! The rules of one budget: a leaky bucket that remembers its newest jobs. No I/O and no clock.
 
-use bulwark_protocol::{
-    ids::JobId,
-    ledger_api::{ContributionSpan, HistoryBounds, MAX_CONTRIBUTION_SPAN_COUNT},
-    time::Timestamp,
-};
+use bulwark_messages::ledger_api::{ContributionSpan, HistoryBounds, MAX_CONTRIBUTION_SPAN_COUNT};
+use bulwark_types::{ids::JobId, time::Timestamp};
 use serde::{Deserialize, Serialize};
 
 use crate::config::QueryBudgetConfig;

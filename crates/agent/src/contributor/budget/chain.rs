@@ -14,7 +14,7 @@ use std::{
 };
 
 use bulwark_node::check_database_files;
-use bulwark_protocol::{time::Timestamp, wire};
+use bulwark_types::{time::Timestamp, wire};
 use bytes::Bytes;
 use fjall::{
     Database, Keyspace, KeyspaceCreateOptions, PersistMode,

@@ -6,7 +6,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use bulwark_protocol::time::Timestamp;
+use bulwark_types::time::Timestamp;
 use rustix::time::{ClockId, clock_gettime};
 use xxhash_rust::xxh3::xxh3_128;
 

@@ -7,7 +7,7 @@ use std::{
     thread::{self, JoinHandle},
 };
 
-use bulwark_protocol::ids::Digest;
+use bulwark_types::ids::Digest;
 
 use super::{
     BudgetError,

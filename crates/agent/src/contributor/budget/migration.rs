@@ -7,7 +7,7 @@ use std::{
     time::SystemTime,
 };
 
-use bulwark_protocol::time::Timestamp;
+use bulwark_types::time::Timestamp;
 use fjall::Database;
 
 use super::{

@@ -2,10 +2,8 @@
 
 use std::path::Path;
 
-use bulwark_protocol::{
-    ledger_api::{ContributionSpan, HistoryBounds},
-    time::Timestamp,
-};
+use bulwark_messages::ledger_api::{ContributionSpan, HistoryBounds};
+use bulwark_types::time::Timestamp;
 
 use super::{
     BucketKey, BudgetError, Charge, Query,

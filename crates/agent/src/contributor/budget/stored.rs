@@ -1,7 +1,7 @@
 //! The store's formats on disk: postcard, so field order and variant order are the format. A released
 //! variant never changes; a new format is a new variant.
 
-use bulwark_protocol::{
+use bulwark_types::{
     TIMEOUT_RANGE_MS,
     ids::JobId,
     time::Timestamp,

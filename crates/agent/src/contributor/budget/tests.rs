@@ -1,6 +1,7 @@
 use std::{fs, process::Command, sync::Arc, time::SystemTime};
 
-use bulwark_protocol::{ids::JobId, ledger_api::HistoryBounds, time::Timestamp, wire};
+use bulwark_messages::ledger_api::HistoryBounds;
+use bulwark_types::{ids::JobId, time::Timestamp, wire};
 use futures::future::join_all;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;

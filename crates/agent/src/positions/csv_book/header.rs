@@ -1,6 +1,6 @@
 //! Finds the header, and checks that a record has its columns.
 
-use bulwark_protocol::sealing::VALUE_COUNT;
+use bulwark_sealing::VALUE_COUNT;
 
 use super::{
     chunks::{Chunk, RowError},

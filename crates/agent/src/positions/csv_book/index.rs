@@ -5,7 +5,8 @@
 
 use std::collections::TryReserveError;
 
-use bulwark_protocol::{MAX_AMOUNT_CENTS, borrower_id::IdKey, sealing::VALUE_COUNT};
+use bulwark_sealing::VALUE_COUNT;
+use bulwark_types::{MAX_AMOUNT_CENTS, borrower_id::IdKey};
 use parking_lot::Mutex;
 use xxhash_rust::xxh3::{xxh3_64_with_seed, xxh3_128_with_seed};
 use zeroize::DefaultIsZeroes;

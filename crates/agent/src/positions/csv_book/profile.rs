@@ -1,6 +1,6 @@
 //! Describes a book without its rows, and compares it with its predecessor.
 
-use bulwark_protocol::sealing::VALUE_COUNT;
+use bulwark_sealing::VALUE_COUNT;
 use serde::{Deserialize, Serialize, Serializer};
 use xxhash_rust::xxh3::xxh3_64;
 

@@ -1,6 +1,6 @@
 //! Recognizes a line that states the number of rows.
 
-use bulwark_protocol::sealing::VALUE_COUNT;
+use bulwark_sealing::VALUE_COUNT;
 
 use super::id_cell::is_totals_label;
 use crate::positions::amount::parse_cell;

@@ -1,9 +1,9 @@
 //! Interprets the records after the header. Each must be of a known kind, or the book is refused.
 
-use bulwark_protocol::{
+use bulwark_sealing::VALUE_COUNT;
+use bulwark_types::{
     MAX_AMOUNT_CENTS,
     borrower_id::{BorrowerIdError, BorrowerIdFormat, IdKey, is_invisible},
-    sealing::VALUE_COUNT,
 };
 use memchr::memmem;
 

@@ -1,7 +1,8 @@
 //! The checks that need every row of a file.
 
 use aws_lc_rs::digest::{SHA256, digest};
-use bulwark_protocol::{borrower_id::BorrowerIdFormat, sealing::VALUE_COUNT};
+use bulwark_sealing::VALUE_COUNT;
+use bulwark_types::borrower_id::BorrowerIdFormat;
 use xxhash_rust::xxh3::xxh3_128;
 
 use super::{

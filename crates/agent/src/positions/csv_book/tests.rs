@@ -1,4 +1,4 @@
-use bulwark_protocol::MAX_AMOUNT_CENTS;
+use bulwark_types::MAX_AMOUNT_CENTS;
 
 use super::*;
 

@@ -2,7 +2,7 @@
 
 use std::sync::LazyLock;
 
-use bulwark_protocol::borrower_id::IdKey;
+use bulwark_types::borrower_id::IdKey;
 use regex::Regex;
 
 /// Years, house numbers and postal codes have up to this many digits.

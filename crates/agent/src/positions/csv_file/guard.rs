@@ -6,7 +6,7 @@ use std::{
     time::SystemTime,
 };
 
-use bulwark_protocol::book_stamp::BookStamp;
+use bulwark_types::book_stamp::BookStamp;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use super::version::{FileVersion, check_not_mounted, get_directory};

@@ -6,7 +6,7 @@ use std::{
     sync::{Arc, Weak},
 };
 
-use bulwark_protocol::{book_stamp::BookStamp, borrower_id::BorrowerIdFormat};
+use bulwark_types::{book_stamp::BookStamp, borrower_id::BorrowerIdFormat};
 
 use super::{BookGuard, version::FileVersion};
 use crate::positions::Book;

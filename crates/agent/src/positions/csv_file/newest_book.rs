@@ -5,7 +5,7 @@ use std::{
     time::{Duration, SystemTime},
 };
 
-use bulwark_protocol::book_stamp::BookStamp;
+use bulwark_types::book_stamp::BookStamp;
 use parking_lot::Mutex;
 use tokio::{
     sync::watch,

@@ -4,7 +4,8 @@ use std::{
     time::SystemTime,
 };
 
-use bulwark_protocol::{borrower_id::BorrowerId, testing::TestCluster};
+use bulwark_sealing::testing::TestCluster;
+use bulwark_types::borrower_id::BorrowerId;
 use rand::{Rng, SeedableRng, seq::SliceRandom};
 use rand_chacha::ChaCha8Rng;
 use rustix::fs::{AtFlags, CWD, Mode, Timespec, Timestamps, UTIME_NOW};

@@ -8,7 +8,7 @@ use std::{
     time::{Duration, SystemTime, UNIX_EPOCH},
 };
 
-use bulwark_protocol::book_stamp::BookStamp;
+use bulwark_types::book_stamp::BookStamp;
 use rustix::fs::{AtFlags, CWD, StatxAttributes, StatxFlags, statx};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::Xxh3;

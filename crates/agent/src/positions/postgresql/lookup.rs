@@ -3,10 +3,8 @@
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use bulwark_protocol::{
-    borrower_id::{BorrowerId, Spelling},
-    sealing::VALUE_COUNT,
-};
+use bulwark_sealing::VALUE_COUNT;
+use bulwark_types::borrower_id::{BorrowerId, Spelling};
 use parking_lot::Mutex;
 use tokio::time::{Instant, timeout};
 use tokio_postgres::Row;

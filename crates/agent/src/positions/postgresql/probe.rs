@@ -3,10 +3,8 @@
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
-use bulwark_protocol::{
-    borrower_id::{BorrowerId, BorrowerIdFormat, Spelling},
-    sealing::VALUE_COUNT,
-};
+use bulwark_sealing::VALUE_COUNT;
+use bulwark_types::borrower_id::{BorrowerId, BorrowerIdFormat, Spelling};
 use tokio::time::timeout;
 use tokio_postgres::Row;
 

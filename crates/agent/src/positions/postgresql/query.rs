@@ -1,7 +1,8 @@
 //! Validates the bank's query, runs it, and converts its rows.
 
 use anyhow::{Context, Result, bail};
-use bulwark_protocol::{borrower_id::Spelling, sealing::VALUE_COUNT};
+use bulwark_sealing::VALUE_COUNT;
+use bulwark_types::borrower_id::Spelling;
 use tokio_postgres::Row;
 
 use super::{error::QueryError, parameters::QueryTemplate, transaction::Transaction};

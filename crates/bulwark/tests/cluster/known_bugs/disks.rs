@@ -3,7 +3,7 @@
 use std::{fs, process::Command, time::Duration};
 
 use bulwark_deploy::{LocalCluster, Signal};
-use bulwark_protocol::document::DocumentState;
+use bulwark_messages::document::DocumentState;
 use tokio::time::sleep;
 
 use super::run_on_cluster;

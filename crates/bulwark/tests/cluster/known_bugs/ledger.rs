@@ -1,7 +1,7 @@
 //! Restores, settings, retention and listings.
 
 use bulwark_deploy::ClusterOptions;
-use bulwark_protocol::ids::NodeId;
+use bulwark_types::ids::NodeId;
 use serde_json::Value;
 
 use super::{poll_until, run_on_cluster};

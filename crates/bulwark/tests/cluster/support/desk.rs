@@ -3,8 +3,8 @@
 use std::time::{Duration, Instant};
 
 use bulwark_deploy::BankManifest;
-use bulwark_protocol::{
-    document::{DocumentState, JobDocument},
+use bulwark_messages::document::{DocumentState, JobDocument};
+use bulwark_types::{
     ids::{GroupId, JobId},
     receipt::Jwks,
 };

@@ -8,7 +8,8 @@ use std::{
     time::Duration,
 };
 
-use bulwark_protocol::{document::JobDocument, ids::GroupId};
+use bulwark_messages::document::JobDocument;
+use bulwark_types::ids::GroupId;
 use futures::future::join_all;
 use tokio::task::JoinSet;
 

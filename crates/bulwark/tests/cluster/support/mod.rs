@@ -15,7 +15,7 @@ use std::{
 };
 
 use bulwark_deploy::{ClusterOptions, Launcher, LocalCluster, build_http_client};
-use bulwark_protocol::ids::NodeId;
+use bulwark_types::ids::NodeId;
 use tempfile::TempDir;
 use tokio::{
     process::Command,

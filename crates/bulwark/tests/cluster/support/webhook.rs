@@ -3,7 +3,7 @@
 use std::sync::{Arc, Mutex};
 
 use axum::{Router, extract::Path, routing::post};
-use bulwark_protocol::ids::{BankId, JobId};
+use bulwark_types::ids::{BankId, JobId};
 use tokio::net::TcpListener;
 
 pub struct Webhook {

@@ -8,7 +8,8 @@ use std::{
 
 use bulwark_deploy::{Launcher, LocalCluster, Signal};
 use bulwark_ledger::state::LedgerState;
-use bulwark_protocol::{document::DocumentState, ids::NodeId};
+use bulwark_messages::document::DocumentState;
+use bulwark_types::ids::NodeId;
 
 use super::create_cluster;
 use crate::inputs::submit_to_paused_workers;

@@ -6,7 +6,7 @@ use std::{
     ops::Range,
 };
 
-use bulwark_protocol::{
+use bulwark_types::{
     ids::{BankId, Digest},
     time::Timestamp,
 };

@@ -1,7 +1,7 @@
 use std::fs;
 
 use bulwark_consensus::FileDisk;
-use bulwark_protocol::ids::GroupId;
+use bulwark_types::ids::GroupId;
 use tempfile::TempDir;
 
 use super::{index::MAX_BANK_BYTES, *};

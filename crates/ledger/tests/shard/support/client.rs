@@ -13,16 +13,16 @@ use std::{
 use bulwark_ledger::testing::{
     apply_default_policy, build_callback_poll, build_job, build_job_id, build_report,
 };
-use bulwark_protocol::{
-    ids::{BankId, FencingToken, GroupId, NodeId, WorkerId},
-    job::{InputLocation, Job, Lease, SignedResult},
-    ledger_api::{
-        Account, BankRequest, BankResponse, CallbackId, CallbackPage, Directory, GroupRequest,
-        GroupResponse, JobRecord, JobState, LedgerRequest, LedgerResponse, REPORT_INTERVAL_MS,
-    },
-    time::Timestamp,
+use bulwark_messages::ledger_api::{
+    Account, BankRequest, BankResponse, CallbackId, CallbackPage, Directory, GroupRequest,
+    GroupResponse, JobRecord, JobState, LedgerRequest, LedgerResponse, REPORT_INTERVAL_MS,
 };
 use bulwark_transport::HolderSelector;
+use bulwark_types::{
+    ids::{BankId, FencingToken, GroupId, NodeId, WorkerId},
+    job::{InputLocation, Job, Lease, SignedResult},
+    time::Timestamp,
+};
 use futures::{FutureExt, future::join_all};
 
 use super::{Shard, signer::Signer, wait_until};

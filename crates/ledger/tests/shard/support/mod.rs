@@ -20,16 +20,16 @@ use bulwark_consensus::{
     Config, Environment, FileDisk, Network, NetworkError, ReplicaIndex, StartError,
 };
 use bulwark_ledger::{ClusterView, INPUT_DIRECTORY, Ledger, LedgerOptions, store::DiskStore};
-use bulwark_protocol::{
+use bulwark_messages::ledger_api::{BankRequest, LedgerRequest, LedgerResponse};
+use bulwark_sealing::testing::TestCluster;
+use bulwark_transport::HolderSelector;
+use bulwark_types::{
     REPLICA_COUNT,
     ids::{BankId, NodeId, ReplicaId, ShardId},
     job::Job,
-    ledger_api::{BankRequest, LedgerRequest, LedgerResponse},
     outage::OutageStatement,
     policy::{Policy, PolicyFile, PolicySet},
-    testing::TestCluster,
 };
-use bulwark_transport::HolderSelector;
 use bytes::Bytes;
 use futures::{FutureExt, future::BoxFuture};
 use parking_lot::RwLock;

@@ -2,10 +2,10 @@
 
 use aws_lc_rs::signature::{Ed25519KeyPair, KeyPair};
 use bulwark_ledger::testing::build_result;
-use bulwark_protocol::{
+use bulwark_messages::ledger_api::GroupKey;
+use bulwark_types::{
     ids::{FencingToken, PublicKey},
     job::{Lease, SignedResult},
-    ledger_api::GroupKey,
     receipt::build_signing_input,
 };
 

@@ -6,7 +6,7 @@ use std::{
 };
 
 use anyhow::{Result, ensure};
-use bulwark_protocol::sealing::VALUE_COUNT;
+use bulwark_sealing::VALUE_COUNT;
 use regex::Regex;
 
 use super::{

@@ -1,0 +1,206 @@
+//! Messages between agents.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use crate::ledger_api::{CallbackId, ContributionSpan};
+use bulwark_types::{
+    book_stamp::BookStamp,
+    ids::{GroupId, ShardId},
+    job::{JobHeader, SealedInput},
+    outage::OutageStatement,
+    subject::BorrowerSalt,
+};
+
+/// The first wire version with [`AgentRequest::RequestProbe`].
+pub const PROBE_WIRE_VERSION: u8 = 5;
+/// The first wire version with [`AgentRequest::HoldCallbacks`].
+pub const CALLBACK_HOLD_WIRE_VERSION: u8 = 5;
+
+/// What one agent asks another.
+#[derive(Clone, Serialize, Deserialize)]
+pub enum AgentRequest {
+    /// Answered with a [`ContributionReply`].
+    Contribute(ContributionRequest),
+    /// Between the agents of one bank. Answered with the adopted `Vec<ContributionSpan>`.
+    AdoptCharges(ChargeAdoption),
+    /// Between the agents of one bank, from wire version 5: the newest CSV book that the sender knows
+    /// of. Answered with the receiver's `Option<BookStamp>`.
+    ExchangeBookStamps(Option<BookStamp>),
+    /// A message that asks for a `Probe`. From [`PROBE_WIRE_VERSION`].
+    RequestProbe,
+    /// A message that shows that the sender can connect to the receiver, which has asked for it.
+    Probe,
+    /// Between the agents of one bank. Answered with `()`.
+    HoldCallbacks(CallbackHold),
+}
+
+/// Asks an agent to start no attempt of some callbacks for a while.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct CallbackHold {
+    /// The time from the request's arrival to the end of the hold. Zero cancels a hold of `callbacks`.
+    pub duration_ms: u32,
+    /// The callbacks that the stopping sender still delivers, or `None` if the endpoint has paused all.
+    pub callbacks: Option<(ShardId, Vec<CallbackId>)>,
+}
+
+impl CallbackHold {
+    /// Rounds `duration` up to milliseconds.
+    pub fn new(duration: Duration, callbacks: Option<(ShardId, Vec<CallbackId>)>) -> Self {
+        Self {
+            duration_ms: duration
+                .as_micros()
+                .div_ceil(1000)
+                .try_into()
+                .unwrap_or(u32::MAX),
+            callbacks,
+        }
+    }
+}
+
+/// Asks an agent to answer for the jobs that it has charged too, so that the sender can refund them.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct ChargeAdoption {
+    /// Identifies the submitter and the borrower in the bank's query budget.
+    pub bucket_key: [u8; 18],
+    /// The sender's charges.
+    pub spans: Vec<ContributionSpan>,
+}
+
+/// Asks a bank for its sealed position. The sender must be `header.submitter`.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct ContributionRequest {
+    /// The job to which the contribution is bound.
+    pub header: JobHeader,
+    /// The borrower whose position is requested.
+    pub borrower_id: String,
+    /// With `borrower_id`, opens the header's `borrower_commitment`.
+    pub borrower_salt: BorrowerSalt,
+}
+
+/// The message that answers a [`ContributionRequest`].
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct ContributionReply {
+    /// The agent's answer.
+    pub response: ContributionResponse,
+    /// Whether the agent gets so many requests that submitters should send theirs in batches.
+    pub is_busy: bool,
+}
+
+impl From<ContributionResponse> for ContributionReply {
+    fn from(response: ContributionResponse) -> Self {
+        Self {
+            response,
+            is_busy: false,
+        }
+    }
+}
+
+/// The answer to a [`ContributionRequest`].
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub enum ContributionResponse {
+    /// The bank's position.
+    Sealed(SealedInput),
+    /// The bank refuses, for a reason that does not depend on whether it knows the borrower.
+    Refused(ContributionFailure),
+    /// The agent has an outage. A consortium-wide job goes ahead unless another one of the bank can answer.
+    Unavailable(ContributionFailure, OutageStatement),
+    /// The bank's position, which some members cannot unseal. For each candidate, bit `i` is set if
+    /// member `i` can. From wire version 5.
+    PartlyReadable(SealedInput, Vec<u8>),
+    /// This candidate cannot read the bank's input, and another group can. From wire version 5.
+    RefusedCandidate(ContributionFailure, GroupId),
+}
+
+impl ContributionResponse {
+    /// Returns why there is no contribution, or `None` if there is one.
+    pub fn get_failure_reason(&self) -> Option<ContributionFailureReason> {
+        match self {
+            Self::Sealed(_) | Self::PartlyReadable(..) => None,
+            Self::Refused(failure)
+            | Self::Unavailable(failure, _)
+            | Self::RefusedCandidate(failure, _) => Some(failure.reason),
+        }
+    }
+}
+
+/// Why a submitter has no contribution from a bank.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ContributionFailure {
+    /// What a program branches on.
+    pub reason: ContributionFailureReason,
+    /// The cause, for a person.
+    pub detail: String,
+}
+
+/// The kind of a contributor's failure. Later versions may add values.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+#[serde(rename_all = "snake_case")]
+pub enum ContributionFailureReason {
+    /// The submitter has no query left for this borrower.
+    BudgetExhausted,
+    /// The bank has not approved the policy.
+    PolicyNotApproved,
+    /// The bank cannot read its positions.
+    SourceUnavailable,
+    /// The bank cannot write its query budget or its audit log.
+    StorageFailed,
+    /// The bank needs an answer of the ledger, and has none.
+    LedgerUnavailable,
+    /// The request arrived after the job's deadline.
+    DeadlinePassed,
+    /// The bank's topology does not have the candidate groups.
+    InvalidCandidates,
+    /// The submitter operates a member of a candidate group that it could have avoided.
+    OperatedCandidate,
+    /// The request is malformed, or contradicts itself or the bank's settings.
+    InvalidRequest,
+    /// The bank did not answer in time. The submitter reports this.
+    NoAnswer,
+    /// The bank's answer is malformed. The submitter reports this.
+    InvalidResponse,
+}
+
+impl ContributionFailureReason {
+    /// The reasons that a contributor itself gives.
+    pub const REFUSALS: [Self; 9] = [
+        Self::BudgetExhausted,
+        Self::PolicyNotApproved,
+        Self::SourceUnavailable,
+        Self::StorageFailed,
+        Self::LedgerUnavailable,
+        Self::DeadlinePassed,
+        Self::InvalidCandidates,
+        Self::OperatedCandidate,
+        Self::InvalidRequest,
+    ];
+
+    /// Returns whether the bank itself has failed, whoever asks and whatever the job is.
+    pub fn is_outage(self) -> bool {
+        matches!(self, Self::SourceUnavailable | Self::StorageFailed)
+    }
+
+    /// Returns whether the agent may be late or cut off, which the ledger must confirm.
+    pub fn may_be_lateness(self) -> bool {
+        matches!(self, Self::DeadlinePassed | Self::LedgerUnavailable)
+    }
+
+    /// Returns the name in problem documents, audit records and metrics.
+    pub fn as_str(self) -> &'static str {
+        match self {
+            Self::BudgetExhausted => "budget_exhausted",
+            Self::PolicyNotApproved => "policy_not_approved",
+            Self::SourceUnavailable => "source_unavailable",
+            Self::StorageFailed => "storage_failed",
+            Self::LedgerUnavailable => "ledger_unavailable",
+            Self::DeadlinePassed => "deadline_passed",
+            Self::InvalidCandidates => "invalid_candidates",
+            Self::OperatedCandidate => "operated_candidate",
+            Self::InvalidRequest => "invalid_request",
+            Self::NoAnswer => "no_answer",
+            Self::InvalidResponse => "invalid_response",
+        }
+    }
+}

@@ -1,0 +1,106 @@
+//! The exchange that each agent keeps open with each shard's leader. It shows which agents answer,
+//! and carries the credits of admission control.
+
+use std::ops::AddAssign;
+
+use serde::{Deserialize, Serialize};
+
+use bulwark_types::ids::AgentId;
+
+/// How long the leader holds a heartbeat. The agent sends the next one as soon as it has the response.
+pub const HEARTBEAT_INTERVAL_MS: u64 = 250;
+
+/// An agent's state.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Heartbeat {
+    /// How long the agent currently takes to contribute, whoever the borrower is.
+    pub contribution_delay_ms: u32,
+    /// Whether the agent is short of CPU time, so that its delay is a queue and no outage.
+    pub is_saturated: bool,
+    /// The agent's own submissions.
+    pub demand: Demand,
+    /// The agent's answers since its last heartbeat that had a response. Only monitoring uses them.
+    pub submissions: SubmissionCounts,
+}
+
+/// The answers to submissions that the ledger's totals do not show.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SubmissionCounts {
+    /// The first status 202 of a check with missing contributors.
+    pub incomplete_count: u64,
+    /// Status 422, since the agent lacks the policy version in force.
+    pub policy_unavailable_count: u64,
+    /// Status 424.
+    pub contributor_failed_count: u64,
+    /// Status 429.
+    pub overloaded_count: u64,
+    /// Status 503.
+    pub unknown_count: u64,
+}
+
+impl AddAssign for SubmissionCounts {
+    /// Saturates, since `other` can come from any bank.
+    fn add_assign(&mut self, other: Self) {
+        for (count, increase) in [
+            (&mut self.incomplete_count, other.incomplete_count),
+            (
+                &mut self.policy_unavailable_count,
+                other.policy_unavailable_count,
+            ),
+            (
+                &mut self.contributor_failed_count,
+                other.contributor_failed_count,
+            ),
+            (&mut self.overloaded_count, other.overloaded_count),
+            (&mut self.unknown_count, other.unknown_count),
+        ] {
+            *count = count.saturating_add(increase);
+        }
+    }
+}
+
+/// An agent's submissions that the ledger has not saved. Counts are since the previous heartbeat.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Demand {
+    /// The cost of the jobs that hold a credit.
+    pub held_cost: u32,
+    /// The cost of the jobs that wait for a credit.
+    pub queued_cost: u32,
+    /// The recent rate of requests for a credit, whatever their answer.
+    pub offered_cost_per_second: u32,
+    /// The jobs that have released their credit.
+    pub released_count: u32,
+    /// The mean time for which those held it.
+    pub mean_hold_ms: u32,
+}
+
+/// The leader's response to a [`Heartbeat`].
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct HeartbeatResponse {
+    /// The agents that are silent or slow, each with a lower bound on its delay in milliseconds.
+    pub late_agents: Vec<(AgentId, u32)>,
+    /// The agent's credits, which replace its earlier ones.
+    pub credits: Credits,
+}
+
+/// What a leader has received from one agent in its term. Only monitoring uses it.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AgentReport {
+    /// The heartbeats whose [`SubmissionCounts`] the leader has added.
+    pub heartbeat_count: u64,
+    /// Whether the agent's `/readyz` named a fault at the newest of them.
+    pub has_fault: bool,
+}
+
+/// How much work an agent may start.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Credits {
+    /// Limits the cost of the jobs that hold a credit, plus those that are saved after this response.
+    pub available_cost: u32,
+    /// The agent's part of its bank's limit, which the bank's live jobs also count against.
+    pub limit_cost: u32,
+    /// The shard's mean time from a job's credit to its result.
+    pub delay_ms: u32,
+    /// While the shard is overloaded, the time that a job must have left after a wait for its credit.
+    pub reserved_time_ms: Option<u32>,
+}

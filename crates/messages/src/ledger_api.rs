@@ -1,0 +1,739 @@
+//! Requests to a ledger shard, and its responses.
+//!
+//! The caller's bank or group is never a field: the ledger takes it from the TLS identity. Every
+//! request is idempotent, so a client repeats it until it has a response.
+
+use std::{collections::BTreeMap, ops::Range, sync::Arc};
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    heartbeat::{AgentReport, Heartbeat, HeartbeatResponse, SubmissionCounts},
+    worker_keys::{ShardConfiguration, WorkerKeys},
+};
+use bulwark_types::{
+    GROUP_SIZE,
+    book_stamp::BookStamp,
+    forwarding::{ForwardingStatus, RuleCopy},
+    ids::{
+        AgentId, BankId, Digest, EpochId, FencingToken, GroupId, JobId, PublicKey, SeedTableId,
+        ShardId, WorkerId,
+    },
+    job::{BlockRange, InputLocation, Job, JobHeader, JobManifest, Lease, SignedResult},
+    outage::OutageStatement,
+    time::Timestamp,
+};
+
+/// The first wire version with the requests that show agents' faults and recovering replicas.
+pub const MONITORING_WIRE_VERSION: u8 = 5;
+
+/// A request to one replica.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub enum LedgerRequest {
+    /// Answered by any replica with [`LedgerResponse::Leader`], once it knows the leader of a term
+    /// above `known_term` or after `wait_ms`.
+    WatchLeader {
+        /// The newest Raft term whose leader the caller knows.
+        known_term: u64,
+        /// The longest wait.
+        wait_ms: u32,
+    },
+    /// A request of an agent to the leader.
+    Bank(BankRequest),
+    /// A request of a worker to the leader.
+    Group(GroupRequest),
+    /// An agent's copy of a job that it submits. Answered by any replica with
+    /// [`LedgerResponse::InputsStored`] once the copy is on its disk, or with [`LedgerResponse::NoCopy`].
+    StoreInputs(Arc<Job>),
+    /// Answered by any replica with [`LedgerResponse::PolicyVersions`], from the state that it has applied.
+    GetPolicyVersions,
+    /// A request of an earlier shard's leader to the leader: logs the copy, if there is one, of the
+    /// caller's rule for this shard. Answered with [`LedgerResponse::RuleCopy`], linearizably.
+    SyncRuleCopy(Option<RuleCopy>),
+    /// A worker's keys and policies. Answered with [`LedgerResponse::KeysRecorded`]. From wire version 5.
+    ReportKeys(Arc<WorkerKeys>),
+    /// Answered by any replica with [`LedgerResponse::VoterStatus`]. From [`MONITORING_WIRE_VERSION`].
+    GetVoterStatus,
+    /// A request of an earlier shard's leader to the leader: examines a bounded number of terminal entries,
+    /// from this sequence number on. Answered with [`LedgerResponse::KeyShare`], linearizably. From wire version 5.
+    ScanKeyShare(u64),
+}
+
+/// A replica's response.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub enum LedgerResponse {
+    /// The leader that the replica knows.
+    Leader(Option<LeaderHint>),
+    /// The replica does not lead, and the request had no effect.
+    NotLeader(Option<LeaderHint>),
+    /// The replica lost its leadership during the request, which may still take effect.
+    OutcomeUnknown,
+    /// The request is malformed or not authorized, and had no effect.
+    Rejected(String),
+    /// The response to a [`BankRequest`].
+    Bank(BankResponse),
+    /// The response to a [`GroupRequest`].
+    Group(GroupResponse),
+    /// The response to [`LedgerRequest::StoreInputs`].
+    InputsStored,
+    /// The version in force of each policy, by name.
+    PolicyVersions(BTreeMap<String, u32>),
+    /// The replica has no copy of the inputs: it never had one, or their bank's disk quota is full.
+    NoCopy,
+    /// The newest copy of the rule by which the caller's shard forwards to this one.
+    RuleCopy(Option<RuleCopy>),
+    /// The response to [`LedgerRequest::ReportKeys`].
+    KeysRecorded {
+        /// The version in force of each policy, by name.
+        policy_versions: BTreeMap<String, u32>,
+        /// The newest wire version that all replicas of the shard have supported.
+        rules_version: u8,
+    },
+    /// Whether the replica has recovered, and so counts toward the shard's majority.
+    VoterStatus(bool),
+    /// The response to [`LedgerRequest::ScanKeyShare`].
+    KeyShare {
+        /// The lowest share of a forwarding rule that covers the examined jobs, or 0 if there are none.
+        share_ppm: u32,
+        /// Where the scan continues. `None` ends it, and the live jobs have then been examined too.
+        next_sequence: Option<u64>,
+    },
+}
+
+/// The leader of one Raft term.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LeaderHint {
+    /// The Raft term.
+    pub term: u64,
+    /// The leader's index in the shard.
+    pub replica: u8,
+}
+
+/// What an agent asks of the leader.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub enum BankRequest {
+    /// Saves a job once a majority has its inputs on disk. Answered with `Job`, `MissingCopies`, `Conflict`,
+    /// `Forwarded`, `Overloaded` or `Backlogged`; the last three only after a linearizable check that no job has this ID.
+    /// A job with missing contributors can also get `UnconfirmedAbsences`.
+    Submit {
+        /// The job.
+        job: Arc<JobManifest>,
+        /// Bit `i` is set if replica `i` has confirmed its copy to the caller.
+        stored_mask: u8,
+        /// The statements of those missing contributors that have reported an outage.
+        statements: BTreeMap<BankId, OutageStatement>,
+    },
+    /// Reads the job with this submission ID, linearizably. Answered with `Job`, `NotFound` or `Forwarded`.
+    FindSubmission(JobId),
+    /// Reads a job, linearizably. Answered with `Job` or `NotFound`.
+    GetJob {
+        /// The job's ID.
+        job_id: JobId,
+        /// How long to wait for the terminal state.
+        wait_ms: u32,
+    },
+    /// Answered with `Directory`.
+    GetDirectory,
+    /// Reports the digests of the policies that the bank has approved. Answered with `Done`.
+    ReportPolicies(Vec<Digest>),
+    /// Answered with `GroupKeys`.
+    GetGroupKeys,
+    /// Reads the bank's outbox. Answered with `Callbacks`.
+    PollCallbacks(CallbackPoll),
+    /// Takes, renews or releases the lease on the bank's callbacks. Answered with `CallbackGrant` or `CallbackFallback`.
+    ClaimCallbacks(CallbackClaim),
+    /// Removes delivered callbacks from the outbox. Answered with `Done`.
+    AcknowledgeCallbacks(Vec<CallbackId>),
+    /// Enqueues a terminal job's callback again. Answered with `Job` or `NotFound`.
+    Redeliver(JobId),
+    /// Reads the bank's fee totals, linearizably. Answered with `Account`.
+    GetAccount,
+    /// Lists the bank's terminal jobs in the order of their decision. Answered with `Jobs`.
+    ListJobs {
+        /// Only jobs with a higher sequence number are returned.
+        after_sequence: u64,
+        /// Only jobs decided at or after this time are returned.
+        decided_from: Timestamp,
+        /// Only jobs whose reference has this digest are returned.
+        reference_digest: Option<Digest>,
+        /// The most jobs to return.
+        max_count: u32,
+    },
+    /// Reads how far back the absence of a job is proof, linearizably. Answered with `HistoryBounds`.
+    GetHistoryBounds,
+    /// Asks, linearizably, whether the caller's contributions to another bank's jobs can have been
+    /// evaluated. Answered with `ContributionUses`, in the order of `spans`.
+    CheckContributions {
+        /// The jobs' submitter.
+        submitter: BankId,
+        /// At most [`MAX_CONTRIBUTION_SPAN_COUNT`] jobs.
+        spans: Vec<ContributionSpan>,
+    },
+    /// Answered with `Heartbeat`, on which the agent sends the next one at once.
+    Heartbeat(Heartbeat),
+    /// Names the later shards that the caller can use. Answered with `Done`.
+    ReportReadyShards(Vec<ShardId>),
+    /// Answered with `ShardSummary`, linearizably.
+    GetShardSummary,
+    /// Reports the caller's setting. The ledger discards the outbox of a bank whose agents all poll.
+    /// Answered with `HasWebhook`, and rejected until the shard has turned on version 5.
+    ReportWebhook(WebhookSetting),
+    /// Answered with `RulesVersion`. A leader of wire version 4 rejects it.
+    GetRulesVersion,
+    /// Answered with `Configuration`, or with `Done` if that would have `known_digest`. From wire version 5.
+    GetConfiguration {
+        /// The revision of the caller's topology.
+        revision: u64,
+        /// The digest of the configuration that the caller has.
+        known_digest: Option<Digest>,
+    },
+    /// Like `ReportPolicies`, with each policy's name. From wire version 5.
+    ReportNamedPolicies(Vec<(Digest, String)>),
+    /// Like `ListJobs`, but examines a bounded number of entries. Answered with `JobBatch`. A leader of
+    /// wire version 4 rejects it.
+    ScanJobs(JobScan),
+    /// Records the newest CSV book that the caller knows of, with a masked digest. Answered with
+    /// `BookStamp`, linearizably, and rejected until the shard has turned on version 5.
+    ExchangeBookStamps(Option<BookStamp>),
+    /// Like `Heartbeat`, from an agent whose `/readyz` names a fault. From [`MONITORING_WIRE_VERSION`].
+    HeartbeatWithFault(Heartbeat),
+    /// Answered with `DirectoryWithReports`. From [`MONITORING_WIRE_VERSION`].
+    GetDirectoryWithReports,
+    /// Reports, by policy name, versions that the caller has seen in force and that exceed this shard's.
+    /// Answered with `Done`. From wire version 5.
+    ReportVersionsInForce(BTreeMap<String, u32>),
+    /// Names the joining banks that the caller's topology lists, although its revision precedes theirs, each
+    /// with its agents' TLS key digests. Answered with `Done`. From wire version 5.
+    ReportKnownBanks(Vec<(BankId, Vec<Digest>)>),
+}
+
+/// Selects terminal jobs of the caller's bank, as [`BankRequest::ListJobs`] does.
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub struct JobScan {
+    /// Only jobs with a higher sequence number are returned.
+    pub after_sequence: u64,
+    /// Only jobs decided at or after this time are returned.
+    pub decided_from: Timestamp,
+    /// Only jobs whose reference has this digest are returned.
+    pub reference_digest: Option<Digest>,
+    /// The most jobs to return.
+    pub max_count: u32,
+}
+
+/// The result of a [`JobScan`]. Redeliveries have sequence numbers too, so it can have no job.
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+pub struct JobBatch {
+    /// Terminal jobs with their sequence numbers.
+    pub jobs: Vec<(u64, JobRecord)>,
+    /// `jobs` has every selected job up to this sequence number.
+    pub scanned_sequence: u64,
+    /// A lower bound on the decision time of any further job, or `None` if there is none.
+    pub next_time: Option<Timestamp>,
+}
+
+/// Most spans in one [`BankRequest::CheckContributions`].
+pub const MAX_CONTRIBUTION_SPAN_COUNT: usize = 32;
+
+/// All contributions of one bank that one unit of its query budget paid for.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ContributionSpan {
+    /// The job's ID.
+    pub job_id: JobId,
+    /// No contribution existed before this ledger time, and none has an earlier deadline.
+    pub since: Timestamp,
+    /// No contribution has a later deadline.
+    pub last_deadline: Timestamp,
+}
+
+/// All that a contributor learns about a [`ContributionSpan`].
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ContributionUse {
+    /// `last_deadline` has not passed. The answer depends on no job, unless the ID's key is forwarded.
+    Pending,
+    /// No job with one of the contributions was leased, and none ever will be.
+    Unused,
+    /// Such a job was leased, or the shard's history since the span's start is incomplete.
+    PossiblyUsed,
+    /// The job's only lease ended in `input_out_of_range`, so it opened no verdict.
+    OutOfRange,
+}
+
+/// A caller with an earlier wire version gets `Unused` for [`ContributionUse::OutOfRange`].
+pub const OUT_OF_RANGE_WIRE_VERSION: u8 = 5;
+
+/// The period for which a shard knows every job.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct HistoryBounds {
+    /// Retention and forced recoveries have removed no job that was admitted from this time on.
+    pub complete_since: Timestamp,
+    /// How long a terminal job is retained. `None` is forever.
+    pub retention_ms: Option<u64>,
+}
+
+/// What a reader of a bank's whole history must know of each shard.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct ShardSummary {
+    /// The forwarding rules, in log order.
+    pub forwardings: Vec<ForwardingStatus>,
+    /// Changes with every forced recovery and restore, and is 0 before the first.
+    pub recovery_id: u64,
+}
+
+/// The leader's response to an agent.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+#[expect(clippy::large_enum_variant, reason = "most responses are a `Job`")]
+pub enum BankResponse {
+    /// The saved job. After the job's cut-off it is always terminal.
+    Job(JobRecord),
+    /// This request did not save the job, since no majority has told the leader that it holds the inputs.
+    MissingCopies {
+        /// Bit `i` is set if replica `i` has.
+        holder_mask: u8,
+    },
+    /// The bank has no job with this ID.
+    NotFound,
+    /// A job with this ID has another `request_digest`.
+    Conflict,
+    /// The job was not saved, because it could not finish in time.
+    Overloaded {
+        /// When a retry is likely to be admitted.
+        retry_after_ms: u32,
+    },
+    /// The shard's groups.
+    Directory(Box<Directory>),
+    /// The public key of every group that the shard has ever had.
+    GroupKeys(Vec<(GroupId, PublicKey)>),
+    /// Undelivered callbacks.
+    Callbacks(CallbackPage),
+    /// Whether the caller is to deliver callbacks, since no other agent of its bank holds the lease.
+    CallbackGrant(bool),
+    /// The bank's fee totals in this shard.
+    Account(Account),
+    /// Terminal jobs with their sequence numbers.
+    Jobs(Vec<(u64, JobRecord)>),
+    /// The period for which the shard knows every job.
+    HistoryBounds(HistoryBounds),
+    /// What became of each span.
+    ContributionUses(Vec<ContributionUse>),
+    /// The request took effect.
+    Done,
+    /// This request did not save the job, since these missing contributors are not known to be down.
+    UnconfirmedAbsences(Vec<BankId>),
+    /// The late agents, and the caller's credits.
+    Heartbeat(HeartbeatResponse),
+    /// The shard has no job with this ID and never will. The ID's key belongs to this later shard.
+    Forwarded(ShardId),
+    /// The response to `GetShardSummary`.
+    ShardSummary(ShardSummary),
+    /// Whether an agent of the bank has had a webhook that it has not disabled.
+    HasWebhook(bool),
+    /// The version whose rules the shard has turned on.
+    RulesVersion(u8),
+    /// The shard's settings, and its members' keys for the caller's bank.
+    Configuration(Arc<ShardConfiguration>),
+    /// The response to `ScanJobs`.
+    JobBatch(JobBatch),
+    /// Like `Overloaded`, but only the live jobs are too many, so the agent may submit the job again
+    /// with a new credit. From [`BACKLOG_WIRE_VERSION`].
+    Backlogged,
+    /// The newest CSV book that any agent of the caller's bank has reported.
+    BookStamp(Option<BookStamp>),
+    /// The directory, and the agents' reports that its `submissions` include.
+    DirectoryWithReports(Box<Directory>, Vec<(AgentId, AgentReport)>),
+    /// Like `CallbackGrant(true)`, but another agent, whose attempts fail too, tries each callback first.
+    /// From [`CALLBACK_FALLBACK_WIRE_VERSION`].
+    CallbackFallback,
+}
+
+/// The first wire version with [`BankResponse::CallbackFallback`].
+pub const CALLBACK_FALLBACK_WIRE_VERSION: u8 = 5;
+
+/// The first wire version with [`BankResponse::Backlogged`].
+pub const BACKLOG_WIRE_VERSION: u8 = 5;
+
+/// Identifies a callback of one bank, even after a forced recovery has reused its sequence number.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct CallbackId {
+    /// The index among the bank's callbacks, from 1.
+    pub sequence: u64,
+    /// The ledger time at which it entered the outbox.
+    pub enqueued_at: Timestamp,
+}
+
+/// What an agent's configuration says about callbacks.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum WebhookSetting {
+    /// It has a `callback_url`.
+    Present,
+    /// It has none, which is an omission if the agent has had one.
+    Absent,
+    /// It has none, and sets `discard_callbacks`.
+    Disabled,
+}
+
+/// How long an agent holds the lease on its bank's callbacks after each claim.
+pub const CALLBACK_LEASE_MS: u32 = 500;
+
+/// The state of one agent of a bank that has several.
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub struct CallbackClaim {
+    /// Whether the agent is delivering callbacks now.
+    pub is_delivering: bool,
+    /// False releases the lease: the agent shuts down, or its attempts fail.
+    pub is_able: bool,
+    /// How long to wait for the end of another agent's lease.
+    pub wait_ms: u32,
+}
+
+/// What a [`CallbackClaim`] lets an agent do.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum CallbackRole {
+    /// It delivers.
+    Holder,
+    /// It delivers what the holder, whose attempts fail too, leaves in the outbox.
+    Fallback,
+    /// It leaves the callbacks to the holder.
+    Standby,
+}
+
+/// Asks for the newest undelivered callbacks in a range.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct CallbackPoll {
+    /// The epoch of the caller's previous page. The poll does not wait in another epoch.
+    pub epoch: Option<Timestamp>,
+    /// The sequence numbers to read.
+    pub sequences: Range<u64>,
+    /// The most callbacks to return.
+    pub max_count: u32,
+    /// How long to wait for the first callback.
+    pub wait_ms: u32,
+}
+
+/// A part of an outbox.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct CallbackPage<T = JobRecord> {
+    /// Changes with the leader and after an outage. Within one epoch no sequence number is reused.
+    pub epoch: Timestamp,
+    /// The assigned sequence numbers of which the page has every undelivered callback.
+    pub sequences: Range<u64>,
+    /// The callbacks, in ascending order.
+    pub callbacks: Vec<(CallbackId, T)>,
+}
+
+/// A job without its sealed inputs.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct JobRecord {
+    /// The job's header.
+    pub header: JobHeader,
+    /// The fee: held while the job is live, charged for a success and refunded otherwise.
+    pub fee_cents: u64,
+    /// The job's state.
+    pub state: JobState,
+}
+
+/// The state of a job. A result that is not yet certified shows as `Leased`.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum JobState {
+    /// Waits for a group.
+    Queued,
+    /// A group evaluates it.
+    Leased,
+    /// Ended with a signed success or failure.
+    Completed {
+        /// The ledger time at which a majority was known to hold the result.
+        decided_at: Timestamp,
+        /// The result.
+        result: SignedResult,
+    },
+    /// Ended without a result.
+    Expired {
+        /// The ledger time of the expiry.
+        decided_at: Timestamp,
+    },
+}
+
+/// A bank's fee totals.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Account {
+    /// Live jobs.
+    pub held_count: u64,
+    /// Succeeded jobs.
+    pub charged_count: u64,
+    /// Failed and expired jobs.
+    pub refunded_count: u64,
+    /// Fees of live jobs.
+    pub held_cents: u64,
+    /// Fees of succeeded jobs.
+    pub charged_cents: u64,
+    /// Fees of failed and expired jobs.
+    pub refunded_cents: u64,
+}
+
+/// The leader's view of its shard, from which agents pick candidates. Not linearizable.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Directory {
+    /// Ledger time when the response was built. Agents derive deadlines from it.
+    pub ledger_time: Timestamp,
+    /// The leader.
+    pub leader: LeaderHint,
+    /// Bit `i` is set if replica `i` is a caught-up voter. 0 until a new leader has asked its peers.
+    pub voter_mask: u8,
+    /// The sum of what all agents have reported in the leader's term.
+    #[serde(default)]
+    pub submissions: SubmissionCounts,
+    /// The shard's members and spares that have stopped polling the leader.
+    #[serde(default)]
+    pub silent_workers: Vec<WorkerId>,
+    /// The shard's totals.
+    pub totals: ShardTotals,
+    /// Every group that has registered its key.
+    pub groups: Vec<GroupStatus>,
+    /// Every policy of which a version is in force, by name.
+    pub policies: BTreeMap<String, PolicyStatus>,
+    /// The forwarding rules, in log order.
+    #[serde(default)]
+    pub forwardings: Vec<ForwardingStatus>,
+}
+
+/// One policy as the leader sees it.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PolicyStatus {
+    /// The version in force. It never decreases.
+    pub version: u32,
+    /// For each higher version that the leader has, the banks that have not reported its approval.
+    pub awaited_banks: BTreeMap<u32, Vec<BankId>>,
+}
+
+/// Counters over the life of a shard.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ShardTotals {
+    /// Admitted jobs.
+    pub admitted_count: u64,
+    /// Succeeded jobs.
+    pub succeeded_count: u64,
+    /// Failed jobs.
+    pub failed_count: u64,
+    /// Expired jobs.
+    pub expired_count: u64,
+    /// In a [`Directory`], the `overloaded_count` of its `submissions`. 0 in the replicated state.
+    pub refused_count: u64,
+    /// Granted leases.
+    pub lease_count: u64,
+    /// Blocks in all granted leases.
+    pub leased_block_count: u64,
+    /// Blocks that the jobs with a signed result needed.
+    pub completed_block_count: u64,
+    /// Element `i` counts the successes decided less than `2^i` ms after admission, and in no earlier element.
+    pub latency_histogram: [u64; 17],
+}
+
+/// One group as the leader sees it.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct GroupStatus {
+    /// The group.
+    pub group: GroupId,
+    /// Whether the group's coordinator reports regularly, with a quorum of members.
+    pub is_available: bool,
+    /// The coordinator's index in the group.
+    pub coordinator: u8,
+    /// Offered blocks that no lease has taken.
+    pub stock_block_count: u64,
+    /// Jobs that the group is evaluating.
+    pub leased_count: u32,
+    /// Queued jobs that have the group as a candidate.
+    pub queued_count: u32,
+    /// The coordinator's newest report.
+    pub health: GroupHealth,
+}
+
+/// What a coordinator reports about its group.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct GroupHealth {
+    /// Which members are live.
+    pub live_members: [bool; GROUP_SIZE],
+    /// The guests of the current committee.
+    pub guests: Vec<WorkerId>,
+    /// Blocks per second that the committee generates while its pool is not full.
+    pub production_blocks_per_second: u64,
+    /// Blocks that this coordinator dropped unused. In a [`GroupStatus`], the sum over all coordinators.
+    pub discarded_block_count: u64,
+    /// The seed table that every live member has stored.
+    pub seed_table_id: Option<SeedTableId>,
+}
+
+/// What a worker asks of the ledger.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub enum GroupRequest {
+    /// Reads the group's key and coordinator, linearizably. Answered with `Group`.
+    GetGroup,
+    /// Records the group's key unless it has one. Answered with `Group`.
+    RegisterKey(GroupKey),
+    /// Makes the caller the coordinator under term `previous_term + 1`, if the group's term is
+    /// `previous_term`. Withdraws the offer and extends the live leases. Answered with `Group`.
+    ClaimCoordinator {
+        /// The term to replace.
+        previous_term: u64,
+        /// The caller's random boot ID, by which it recognizes its own claim.
+        incarnation: u64,
+    },
+    /// The coordinator's offer, renewals and results. Answered with `Reported`, or with `Group`
+    /// if `term` is not the group's term (the completions still count).
+    Report(GroupReport),
+    /// Waits for live leases with a token above `after_token`. Answered with `Leases`, with
+    /// `UpcomingJobs`, or with `Group` if `term` is not the group's term.
+    PollLeases {
+        /// The coordinator's term.
+        term: u64,
+        /// The highest token that the coordinator has received in this term, or 0.
+        after_token: FencingToken,
+        /// The longest wait.
+        wait_ms: u32,
+    },
+    /// Reads a leased job. Answered by any replica with `Inputs`, or with [`LedgerResponse::NoCopy`].
+    FetchInputs(InputLocation),
+}
+
+/// The ledger's response to a worker.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub enum GroupResponse {
+    /// The group's replicated state.
+    Group(GroupRecord),
+    /// The report is committed.
+    Reported {
+        /// The renewed tokens that are no longer live.
+        lost_tokens: Vec<FencingToken>,
+    },
+    /// Committed leases.
+    Leases(PolledLeases),
+    /// Jobs that the leader is committing and expects to lease to the group, so that their inputs can be
+    /// fetched meanwhile. A poll gets this response only while another one waits.
+    UpcomingJobs(Vec<InputLocation>),
+    /// The job whose inputs have this digest. Up to wire version 4 it has only the caller's group's part
+    /// of each position, and so another digest.
+    Inputs(Digest, Arc<Job>),
+    /// The wire form of `Leases` from [`ADMISSION_TIME_WIRE_VERSION`], with each lease's `admitted_at`.
+    LeasesWithAdmissionTimes(PolledLeases, Vec<Option<Timestamp>>),
+}
+
+/// The first wire version whose messages carry [`Lease::admitted_at`].
+pub const ADMISSION_TIME_WIRE_VERSION: u8 = 5;
+
+impl GroupResponse {
+    /// Returns the form to encode for a worker with `wire_version`.
+    pub fn into_wire_form(self, wire_version: u8) -> Self {
+        match self {
+            Self::Leases(polled) if wire_version >= ADMISSION_TIME_WIRE_VERSION => {
+                let times = polled
+                    .leases
+                    .iter()
+                    .map(|lease| lease.admitted_at)
+                    .collect();
+                Self::LeasesWithAdmissionTimes(polled, times)
+            }
+            response => response,
+        }
+    }
+
+    /// Reverses [`Self::into_wire_form`] after decoding.
+    pub fn into_memory_form(self) -> Self {
+        let Self::LeasesWithAdmissionTimes(mut polled, times) = self else {
+            return self;
+        };
+        for (lease, admitted_at) in polled.leases.iter_mut().zip(times) {
+            lease.admitted_at = admitted_at;
+        }
+        Self::Leases(polled)
+    }
+}
+
+/// The response to one of several polls. A coordinator that lacks the previous one polls with a `wait_ms` of 0.
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+pub struct PolledLeases {
+    /// As in [`GroupRecord`].
+    pub recovery_id: u64,
+    /// The last token of the previous response, and at least the poll's `after_token`.
+    pub previous_token: FencingToken,
+    /// The live leases above `previous_token`, in token order.
+    pub leases: Vec<Lease<InputLocation>>,
+}
+
+/// A group's threshold public key.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct GroupKey {
+    /// The Ed25519 key that verifies the group's receipts.
+    pub public_key: PublicKey,
+    /// The serialized FROST public key package, with each member's verifying share.
+    pub public_key_package: Bytes,
+}
+
+/// The replicated state of one group.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct GroupRecord {
+    /// Changes with each forced recovery or restore, which can lose leases.
+    pub recovery_id: u64,
+    /// The group's key, once registered. It never changes.
+    pub key: Option<GroupKey>,
+    /// The coordinator's term; 0 before the first claim.
+    pub term: u64,
+    /// The coordinator's index in the group.
+    pub coordinator: u8,
+    /// The `incarnation` of the coordinator's claim.
+    pub incarnation: u64,
+    /// For each recent epoch, the index after its last leased block.
+    pub leased_ends: Vec<(EpochId, u64)>,
+    /// No block of an epoch older than this one is ever leased again.
+    pub oldest_epoch: EpochId,
+    /// The live leases. `PollLeases` returns their jobs.
+    pub live_leases: Vec<(FencingToken, BlockRange)>,
+}
+
+/// One message of a coordinator to the ledger. The ledger applies the completions first and the offer last.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct GroupReport {
+    /// The coordinator's term.
+    pub term: u64,
+    /// Increases within a term. An offer and health replace only those of a lower sequence number.
+    pub sequence: u64,
+    /// Signed results.
+    pub completions: Vec<(FencingToken, SignedResult)>,
+    /// Leases that the group cannot finish. Their jobs are queued again.
+    pub releases: Vec<(FencingToken, ReleaseReason)>,
+    /// Leases to extend.
+    pub renewals: Vec<FencingToken>,
+    /// The standing offer.
+    pub offer: Offer,
+    /// The group's health.
+    pub health: GroupHealth,
+}
+
+/// Why a group gives up a lease.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ReleaseReason {
+    /// Fewer than three live members hold the range. The group can take the job again.
+    TriplesLost,
+    /// The group cannot evaluate this job at all, so it does not get the job again.
+    Unsupported,
+}
+
+/// Stock against which the ledger grants leases as jobs arrive, until it is replaced or becomes stale.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Offer {
+    /// At most [`MAX_OFFER_RANGE_COUNT`] ranges, the preferred one first. A lease takes the lowest
+    /// blocks above the epoch's leased end from the first range that has enough.
+    pub ranges: Vec<BlockRange>,
+    /// The most live leases that the group accepts.
+    pub max_lease_count: u32,
+}
+
+/// Most ranges in one [`Offer`].
+pub const MAX_OFFER_RANGE_COUNT: usize = 8;
+/// How long a lease lasts after its grant or renewal, at least. The leader adds the network's delay.
+pub const LEASE_DURATION_MS: u64 = 800;
+/// A fencing token is at least this multiple of the ledger time of its grant.
+/// It is far above the leases that a shard can grant in one millisecond.
+pub const TOKENS_PER_MS: u32 = 1024;
+/// The longest interval between the reports of a coordinator.
+pub const REPORT_INTERVAL_MS: u64 = 200;
+/// The most elements of a list in a request or a response, and the highest `max_lease_count`.
+pub const MAX_BATCH_COUNT: usize = 4096;

@@ -1,0 +1,8 @@
+//! The messages of the agent's and the ledger's services, and the documents of the HTTP API.
+//! [`bulwark_types::wire`] has the encoding. Nothing here opens a socket or reads a clock.
+
+pub mod agent_api;
+pub mod document;
+pub mod heartbeat;
+pub mod ledger_api;
+pub mod worker_keys;

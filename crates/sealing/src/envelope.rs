@@ -1,0 +1,60 @@
+//! What an application and a position have in common: a preamble, and digests that bind them to a job.
+
+use aws_lc_rs::digest::{Context, SHA256};
+
+use bulwark_types::{ids::Digest, job::JobHeader, wire};
+
+const ENVELOPE_VERSION: u8 = 4;
+/// The version and the nonce.
+pub(crate) const PREAMBLE_LENGTH: usize = 1 + size_of::<Nonce>();
+
+/// Random. It separates the answers to repeated requests, which have the same header.
+pub(crate) type Nonce = [u8; 16];
+
+pub(crate) fn append_preamble(envelope: &mut Vec<u8>, nonce: &Nonce) {
+    envelope.push(ENVELOPE_VERSION);
+    envelope.extend_from_slice(nonce);
+}
+
+/// Returns the nonce and the bytes after it, or `None` for another version.
+pub(crate) fn parse_preamble(bytes: &[u8]) -> Option<(&Nonce, &[u8])> {
+    bytes.strip_prefix(&[ENVELOPE_VERSION])?.split_first_chunk()
+}
+
+/// Binds every pad, seed and MAC to the job and the kind of input. Their keys bind them to the bank.
+#[derive(Clone, Copy)]
+pub(crate) struct Binding(pub(crate) [u8; 32]);
+
+impl Binding {
+    pub(crate) fn for_application(header: &JobHeader) -> Self {
+        let fields = wire::encode(header);
+        Self(blake3::derive_key(
+            "bulwark v4 application binding",
+            &fields,
+        ))
+    }
+
+    /// No range proof of an application can pass as the submitter's position.
+    pub(crate) fn for_range_proof(header: &JobHeader) -> Self {
+        let fields = wire::encode(header);
+        Self(blake3::derive_key(
+            "bulwark v4 range proof binding",
+            &fields,
+        ))
+    }
+
+    /// A position is sealed before the missing contributors are known.
+    pub(crate) fn for_position(header: &JobHeader) -> Self {
+        let fields = wire::encode(&header.get_requested_header());
+        Self(blake3::derive_key("bulwark v4 position binding", &fields))
+    }
+
+    /// Returns the SHA-256 of the binding and `bytes`.
+    pub(crate) fn compute_digest(&self, bytes: &[u8]) -> Digest {
+        let mut context = Context::new(&SHA256);
+        context.update(&self.0);
+        context.update(bytes);
+        let digest = context.finish();
+        Digest(std::array::from_fn(|index| digest.as_ref()[index]))
+    }
+}

@@ -1,0 +1,32 @@
+//! Sealed inputs: a bank's values, shared for each candidate and encrypted to each worker.
+//!
+//! A bank's key and a worker's sealing key, both in the topology, agree on the symmetric keys of that
+//! pair. Both sides cache them, so an input costs no public-key operation. Each input has a random
+//! nonce, and a MAC for each member that covers all that its group reads.
+//!
+//! An operator holds its own worker's keys, and could replace that worker's shares. That breaks
+//! every other member's MAC, and any three members include one whose keys two operators lack.
+
+mod application;
+mod envelope;
+mod position;
+mod sealer;
+mod seed_exchange;
+mod seed_table;
+mod share_keys;
+#[cfg(feature = "testing")]
+pub mod testing;
+#[cfg(test)]
+mod tests;
+mod unsealer;
+
+pub use self::{
+    position::trim_job,
+    sealer::{SealError, Sealer},
+    seed_exchange::{SeedExchange, SeedMessage},
+    seed_table::{SeedTables, compute_table_id},
+    unsealer::{InputShares, UnsealError, Unsealer},
+};
+
+/// Amounts in a position.
+pub const VALUE_COUNT: usize = bulwark_mpc::range_proof::VALUE_COUNT;

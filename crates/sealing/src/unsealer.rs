@@ -1,0 +1,271 @@
+//! The worker's side of sealing.
+
+use std::collections::HashMap;
+
+use bulwark_mpc::{field::Fp, range_proof};
+use bulwark_programs::loan;
+use zeroize::Zeroizing;
+
+use super::{
+    application::ApplicationView,
+    envelope::Binding,
+    position::Section,
+    seed_table::SeedTables,
+    share_keys::{KeyContext, ShareKeys},
+};
+use bulwark_types::{
+    ids::{BankId, Digest, PublicKey, WorkerId},
+    job::Job,
+    keys::{AgreementKey, RootSecret},
+    salted_shares::combine_digests,
+    time::Timestamp,
+    topology::Topology,
+    verdict::INCOMPLETE_OFFSET,
+};
+
+/// Why a worker has no shares of a job's inputs.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
+pub enum UnsealError {
+    /// The input is malformed, its MAC is wrong, or a share of the application
+    /// or of a mask contradicts its commitment or proof.
+    #[error("the input of {0} is invalid")]
+    Invalid(BankId),
+    /// This worker cannot read the input, though other members may: it was sealed to the key of a
+    /// replaced worker, or under a key that is not the bank's in this worker's topology.
+    #[error("the input of {0} is not readable by this worker")]
+    Unreadable(BankId),
+    /// The topology lacks the bank, or has retired the key that authenticates the input. That says
+    /// nothing against the input.
+    #[error("the input of {0} needs a key that is not in this worker's topology")]
+    MissingKey(BankId),
+    /// The input is authentic, and sealed for a seed table that this worker has lost.
+    #[error("the input of {0} needs a seed table that this worker lacks")]
+    MissingTable(BankId),
+}
+
+/// One member's shares of a job's inputs.
+pub struct InputShares {
+    /// In the input order of the loan circuit.
+    pub shares: Zeroizing<Vec<Fp>>,
+    /// The digest of every input's body, which determines the shares of all members.
+    pub input_digest: Digest,
+    /// The receipt's commitment to the lease's verdict mask.
+    pub mask_commitment: Digest,
+    /// Whether all members that can unseal the job hold shares of the same amounts, digits and proofs,
+    /// because every position uses a seed table. The application has its degree proof.
+    pub is_consistent: bool,
+}
+
+/// Authenticates and decrypts the inputs that are sealed to one worker.
+pub struct Unsealer {
+    worker: WorkerId,
+    sealing_key: AgreementKey,
+    /// By bank and index of its verifying key, which a topology change can replace. `None` if that is invalid.
+    share_keys: HashMap<(BankId, usize), (PublicKey, Option<ShareKeys>)>,
+    /// By bank and verifying key, the keys that revisions have retired. Live jobs can still have them.
+    retired_keys: HashMap<BankId, HashMap<PublicKey, RetiredKey>>,
+}
+
+struct RetiredKey {
+    share_keys: Option<ShareKeys>,
+    /// A job that was admitted before this time was not sealed after the retirement.
+    retired_at: Timestamp,
+}
+
+impl Unsealer {
+    /// Creates the unsealer of `worker`.
+    pub fn new(worker: WorkerId, secret: &RootSecret) -> Self {
+        Self {
+            worker,
+            sealing_key: secret.derive_agreement_key(),
+            share_keys: HashMap::new(),
+            retired_keys: HashMap::new(),
+        }
+    }
+
+    /// Remembers the keys that `next` lists as retired, and refuses them for jobs admitted from `now` on.
+    /// A revision of release b509b2b lists none, so those that `previous` has and `next` lacks count too.
+    pub fn record_retired_keys(&mut self, previous: &Topology, next: &Topology, now: Timestamp) {
+        let listed_keys = (next.retired_keys.iter())
+            .flat_map(|(&bank, keys)| keys.iter().map(move |&key| (bank, key)));
+        for (bank, key) in listed_keys.chain(next.list_dropped_keys(previous)) {
+            let context = self.build_key_context(bank, key);
+            let was_accepted = previous.list_unsealing_keys(bank).any(|other| other == key);
+            (self.retired_keys.entry(bank).or_default().entry(key)).or_insert_with(|| RetiredKey {
+                share_keys: context.agree_as_worker(&self.sealing_key),
+                retired_at: match was_accepted {
+                    true => now,
+                    false => Timestamp(0),
+                },
+            });
+        }
+        // A removed bank can return with its keys.
+        for (&bank, keys) in &mut self.retired_keys {
+            keys.retain(|&key, _| next.list_unsealing_keys(bank).all(|other| other != key));
+        }
+    }
+
+    fn build_key_context(&self, bank: BankId, verifying_key: PublicKey) -> KeyContext {
+        KeyContext {
+            bank,
+            verifying_key,
+            worker: self.worker,
+            sealing_key: self.sealing_key.public_key,
+        }
+    }
+
+    /// Returns this worker's shares of all inputs of `job`, with the verdict mask of `attempt`.
+    pub fn unseal_job(
+        &mut self,
+        topology: &Topology,
+        tables: &SeedTables,
+        job: &Job,
+        attempt: u8,
+    ) -> Result<InputShares, UnsealError> {
+        self.unseal_leased_job(topology, tables, job, attempt, Timestamp(u64::MAX))
+    }
+
+    /// Like [`Self::unseal_job`], and accepts the keys that were retired after `admitted_at`.
+    pub fn unseal_leased_job(
+        &mut self,
+        topology: &Topology,
+        tables: &SeedTables,
+        job: &Job,
+        attempt: u8,
+        admitted_at: Timestamp,
+    ) -> Result<InputShares, UnsealError> {
+        let header = &job.header;
+        let invalid = UnsealError::Invalid(header.submitter);
+        if job.contributions.len() != header.contributors.len() {
+            return Err(invalid);
+        }
+        let member = usize::from(self.worker.member);
+        let candidate_index = (header.candidates.iter())
+            .position(|&group| group == self.worker.group)
+            .ok_or(invalid)?;
+        let candidate_count = header.candidates.len();
+
+        let view =
+            ApplicationView::parse(&job.application.0, candidate_count, candidate_index, member)
+                .ok_or(invalid)?;
+        let binding = Binding::for_application(header);
+        let body_digest = binding.compute_digest(view.body);
+        let keys = self.select_share_keys(
+            topology,
+            header.submitter,
+            &body_digest,
+            view.mac,
+            admitted_at,
+        )?;
+        // Decryption comes first: once it proves the keys right, a wrong MAC proves an alteration.
+        let plaintext = (view.decrypt_shares(keys, &binding))
+            .ok_or(UnsealError::Unreadable(header.submitter))?;
+        if !keys.is_valid_mac(&body_digest, view.mac) {
+            return Err(invalid);
+        }
+        let mut digests = vec![body_digest];
+        let subject = header.get_valid_subject().map_err(|_| invalid)?;
+        if view.compute_application_commitment() != subject.application_commitment {
+            return Err(invalid);
+        }
+        let amounts = view.read_amounts(&plaintext, &binding).ok_or(invalid)?;
+        let (mask, mask_commitment) = view.read_mask(&plaintext, attempt.into()).ok_or(invalid)?;
+        let mut shares = Zeroizing::new(Vec::with_capacity(loan::count_inputs(
+            header.contributors.len(),
+        )));
+        shares.extend(*amounts);
+        // Adding a constant to every share adds it to the masked verdict.
+        let offset = Fp::new(u64::from(!subject.is_complete()) * INCOMPLETE_OFFSET);
+        shares.push(mask + offset);
+
+        let bindings = [
+            Binding::for_range_proof(header),
+            Binding::for_position(header),
+        ];
+        let range_proofs = (view.range_proofs).map(|proof| (header.submitter, proof, bindings[0]));
+        let positions = (header.contributors.iter().zip(&job.contributions))
+            .map(|(&bank, input)| (bank, &input.0[..], bindings[1]));
+        let mut is_consistent = true;
+        for (bank, envelope, binding) in range_proofs.into_iter().chain(positions) {
+            let invalid = UnsealError::Invalid(bank);
+            let section = Section::find(envelope, candidate_index).ok_or(invalid)?;
+            let body_digest = binding.compute_digest(section.get_body());
+            let keys = self.select_share_keys(
+                topology,
+                bank,
+                &body_digest,
+                section.get_mac(member),
+                admitted_at,
+            )?;
+            let context = binding.compute_digest(section.get_prefix());
+            let seeds = match section.table_id {
+                Some(id) => tables.derive_seeds(id, bank, &context),
+                None => section.decrypt_seeds(member, keys, &binding),
+            };
+            let is_authentic = keys.is_valid_mac(&body_digest, section.get_mac(member));
+            let seeds = match (seeds, is_authentic) {
+                (Some(seeds), true) => seeds,
+                (Some(_), false) => return Err(invalid),
+                (None, true) if section.table_id.is_some() => {
+                    return Err(UnsealError::MissingTable(bank));
+                }
+                (None, _) => return Err(UnsealError::Unreadable(bank)),
+            };
+            is_consistent &= section.table_id.is_some();
+            digests.push(body_digest);
+            let corrections = section.read_corrections().ok_or(invalid)?;
+            shares.extend(*range_proof::derive_inputs(
+                member,
+                &seeds,
+                &context.0,
+                &corrections,
+            ));
+        }
+        Ok(InputShares {
+            shares,
+            input_digest: combine_digests(digests),
+            mask_commitment,
+            is_consistent,
+        })
+    }
+
+    /// Returns the keys of the bank's entry, unless `mac` is from its other key in a rotation or a retired one.
+    fn select_share_keys(
+        &mut self,
+        topology: &Topology,
+        bank: BankId,
+        body_digest: &Digest,
+        mac: &[u8],
+        admitted_at: Timestamp,
+    ) -> Result<&ShareKeys, UnsealError> {
+        let retired_key = (self.retired_keys.get(&bank).into_iter().flatten()).find(|(_, key)| {
+            (key.share_keys.as_ref()).is_some_and(|keys| keys.is_valid_mac(body_digest, mac))
+        });
+        if let Some((&verifying_key, _)) = retired_key {
+            let key = &self.retired_keys[&bank][&verifying_key];
+            return (key.share_keys.as_ref())
+                .filter(|_| admitted_at < key.retired_at)
+                .ok_or(UnsealError::MissingKey(bank));
+        }
+        let is_other_key = (self.get_share_keys(topology, bank, 1))
+            .is_ok_and(|keys| keys.is_valid_mac(body_digest, mac));
+        self.get_share_keys(topology, bank, is_other_key.into())
+    }
+
+    pub(crate) fn get_share_keys(
+        &mut self,
+        topology: &Topology,
+        bank: BankId,
+        key_index: usize,
+    ) -> Result<&ShareKeys, UnsealError> {
+        let verifying_key = (topology.list_unsealing_keys(bank).nth(key_index))
+            .ok_or(UnsealError::MissingKey(bank))?;
+        let context = self.build_key_context(bank, verifying_key);
+        let (verifying_key, keys) = self.share_keys.entry((bank, key_index)).or_default();
+        if *verifying_key != context.verifying_key {
+            *verifying_key = context.verifying_key;
+            *keys = context.agree_as_worker(&self.sealing_key);
+        }
+        keys.as_ref().ok_or(UnsealError::Invalid(bank))
+    }
+}

@@ -1,0 +1,161 @@
+//! What a job is about: its policy, and hiding commitments to its borrower and its application.
+
+use std::fmt;
+
+use aws_lc_rs::hmac;
+use bulwark_mpc::field::Fp;
+use bulwark_programs::loan::APPLICATION_AMOUNT_COUNT;
+use serde::{Deserialize, Serialize};
+use zeroize::{ZeroizeOnDrop, Zeroizing};
+
+use crate::{
+    application::Application,
+    ids::compute_sha256,
+    ids::{BankId, Digest, GroupId},
+    salted_shares::{
+        SaltedShares, SaltedSharing, combine_digests, read_elements, share_with_salts,
+    },
+};
+
+const BORROWER_LABEL: &[u8] = b"bulwark v2 borrower salt";
+const APPLICATION_LABEL: &[u8] = b"bulwark v2 application";
+/// The block with the coefficients of the first amount. Blocks 1 to 5 are the members' salts.
+const FIRST_COEFFICIENT_BLOCK: u8 = 6;
+
+/// Names one version of a policy.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PolicyId {
+    /// The name that requests use.
+    pub name: String,
+    /// The version.
+    pub version: u32,
+}
+
+/// Returns how many of `asked_count` banks may be missing: a tenth, rounded up, and never all.
+pub fn get_max_missing_count(asked_count: usize) -> usize {
+    asked_count.div_ceil(10).min(asked_count.saturating_sub(1))
+}
+
+/// The part of a job's header that ties its receipt to one loan.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct JobSubject {
+    /// The policy whose digest is the header's `policy_digest`.
+    pub policy: PolicyId,
+    /// Commits to the borrower ID as submitted. Each contributor checks the ID that it receives.
+    pub borrower_commitment: Digest,
+    /// Commits to every candidate member's shares of the application. Each member checks its own.
+    pub application_commitment: Digest,
+    /// Whether every member bank was asked. The ledger checks that.
+    pub consortium_wide: bool,
+    /// The banks that were asked and whose positions do not count, in ascending order.
+    pub missing_contributors: Vec<BankId>,
+}
+
+impl JobSubject {
+    /// Returns whether every bank that was asked contributed.
+    pub fn is_complete(&self) -> bool {
+        self.missing_contributors.is_empty()
+    }
+}
+
+/// A header's subject is not one under which a job may be evaluated.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
+pub enum SubjectError {
+    /// The header has no subject.
+    #[error("the header has no policy name and no commitments to the borrower and the application")]
+    Absent,
+    /// The check would be incomplete, and may not be.
+    #[error("missing_contributors has {count} banks, and the limit for this job is {max_count}")]
+    TooManyMissing {
+        /// The length of `missing_contributors`.
+        count: usize,
+        /// 0 unless the check is consortium-wide.
+        max_count: usize,
+    },
+    /// The list has no canonical form.
+    #[error("missing_contributors must be in ascending order, without repeats or contributors")]
+    InvalidMissingContributors,
+}
+
+/// The per-job key that opens the commitments of a [`JobSubject`]. Whoever has it and the receipt
+/// can test a guess of the borrower or the application. It does not reveal the verdict.
+#[derive(Clone, PartialEq, Eq, ZeroizeOnDrop, Serialize, Deserialize)]
+#[serde(transparent)]
+pub struct RequestKey(#[serde(with = "hex")] pub [u8; 32]);
+
+impl fmt::Debug for RequestKey {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str("RequestKey(..)")
+    }
+}
+
+/// Opens a `borrower_commitment`, and nothing else. Contributors receive it with the ID.
+#[derive(Clone, Default, ZeroizeOnDrop, Serialize, Deserialize)]
+pub struct BorrowerSalt([u8; 32]);
+
+impl BorrowerSalt {
+    /// Returns the SHA-256 of the salt and `borrower_id`, exactly as it was submitted: banks may
+    /// look up that spelling, so all of them must get the same one.
+    pub fn commit_to_borrower(&self, borrower_id: &str) -> Digest {
+        compute_sha256(&Zeroizing::new([&self.0, borrower_id.as_bytes()].concat()))
+    }
+}
+
+impl RequestKey {
+    /// Returns the subject of a check with named contributors whose job has `candidates`.
+    pub fn build_subject(
+        &self,
+        policy: PolicyId,
+        borrower_id: &str,
+        application: &Application,
+        candidates: &[GroupId],
+    ) -> Box<JobSubject> {
+        Box::new(JobSubject {
+            policy,
+            borrower_commitment: self.derive_borrower_salt().commit_to_borrower(borrower_id),
+            application_commitment: self.commit_to_application(application, candidates),
+            consortium_wide: false,
+            missing_contributors: Vec::new(),
+        })
+    }
+
+    /// Returns the salt of the job's `borrower_commitment`.
+    pub fn derive_borrower_salt(&self) -> BorrowerSalt {
+        let block = hmac::sign(&hmac::Key::new(hmac::HMAC_SHA256, &self.0), BORROWER_LABEL);
+        BorrowerSalt(std::array::from_fn(|index| block.as_ref()[index]))
+    }
+
+    /// Returns the SHA-256 of the digests of each member's shares, for each of `candidates`.
+    pub fn commit_to_application(
+        &self,
+        application: &Application,
+        candidates: &[GroupId],
+    ) -> Digest {
+        combine_digests(candidates.iter().flat_map(|&group| {
+            (self.share_application(application, group).each_ref())
+                .map(SaltedShares::compute_digest)
+        }))
+    }
+
+    /// Block `i` is HMAC-SHA256(key, label || group as u16 big-endian || i).
+    pub fn share_application(
+        &self,
+        application: &Application,
+        group: GroupId,
+    ) -> SaltedSharing<APPLICATION_AMOUNT_COUNT> {
+        let key = hmac::Key::new(hmac::HMAC_SHA256, &self.0);
+        let derive_block = |index: u8| {
+            hmac::sign(
+                &key,
+                &[APPLICATION_LABEL, &group.0.to_be_bytes(), &[index]].concat(),
+            )
+        };
+        let amounts = application.list_amounts();
+        let polynomials = Zeroizing::new(std::array::from_fn(|index| {
+            let block = derive_block(FIRST_COEFFICIENT_BLOCK + index as u8);
+            let [linear, quadratic] = read_elements(block.as_ref());
+            [Fp::new(amounts[index]), linear, quadratic]
+        }));
+        share_with_salts(&polynomials, derive_block)
+    }
+}

@@ -1,0 +1,122 @@
+//! A cluster description with all of its secrets, for tests and simulators.
+
+use std::collections::BTreeMap;
+
+use rand::CryptoRng;
+
+use crate::{
+    GROUP_SIZE,
+    application::Application,
+    ids::{BankId, Digest, GroupId, NodeId, ShardId, WorkerId},
+    keys::RootSecret,
+    policy::Policy,
+    subject::{BorrowerSalt, JobSubject},
+    topology::{
+        BankEntry, ClusterSettings, Endpoint, GroupEntry, TOPOLOGY_FORMAT_VERSION, Topology,
+        WorkerEntry,
+    },
+};
+
+/// The borrower of every test job.
+pub const BORROWER_ID: &str = "b-1";
+
+fn build_endpoint() -> Endpoint {
+    Endpoint {
+        address: "127.0.0.1:1".to_owned(),
+        tls_key_digest: Digest::default(),
+    }
+}
+
+/// Returns a subject under `policy` that commits to [`BORROWER_ID`] with the default salt, and to
+/// no application.
+pub fn build_subject(policy: &Policy) -> JobSubject {
+    JobSubject {
+        policy: policy.get_id(),
+        borrower_commitment: BorrowerSalt::default().commit_to_borrower(BORROWER_ID),
+        application_commitment: Digest::default(),
+        consortium_wide: false,
+        missing_contributors: Vec::new(),
+    }
+}
+
+/// Returns the application with `amounts` in circuit order. An omitted amount is 0.
+pub fn build_application(amounts: &[u64]) -> Application {
+    let get_amount = |index| amounts.get(index).copied().unwrap_or_default();
+    Application {
+        monthly_income_cents: get_amount(0),
+        requested_amount_cents: get_amount(1),
+        monthly_payment_cents: get_amount(2),
+        variable_rate_amount_cents: get_amount(3),
+    }
+}
+
+/// Returns a topology of one shard with placeholder endpoints, and the root secret of every agent and worker.
+/// Its `bank_count` banks (at least 5) operate the workers of `group_count` groups in turn.
+pub fn generate_topology(
+    bank_count: u16,
+    group_count: u16,
+    rng: &mut impl CryptoRng,
+) -> (Topology, BTreeMap<NodeId, RootSecret>) {
+    let mut secrets = BTreeMap::new();
+    let mut banks = BTreeMap::new();
+    for bank in (0..bank_count).map(BankId) {
+        let secret = RootSecret::generate(rng);
+        banks.insert(
+            bank,
+            BankEntry {
+                endpoint: build_endpoint(),
+                further_endpoints: Vec::new(),
+                first_added_index: None,
+                secret_lost_at: None,
+                verifying_key: secret.derive_verifying_key(),
+            },
+        );
+        secrets.insert(NodeId::Agent(bank.into()), secret);
+    }
+    let mut groups = BTreeMap::new();
+    for group in (0..group_count).map(GroupId) {
+        let members = std::array::from_fn(|member| {
+            let secret = RootSecret::generate(rng);
+            let sealing_key = secret.derive_sealing_key();
+            secrets.insert(
+                NodeId::Worker(WorkerId {
+                    group,
+                    member: member as u8,
+                }),
+                secret,
+            );
+            let operator = BankId((group.0 * GROUP_SIZE as u16 + member as u16) % bank_count);
+            WorkerEntry {
+                endpoint: build_endpoint(),
+                operator,
+                sealing_key,
+            }
+        });
+        groups.insert(
+            group,
+            GroupEntry {
+                shard: ShardId(0),
+                is_draining: false,
+                key_generation: 0,
+                members,
+            },
+        );
+    }
+    let topology = Topology {
+        format_version: TOPOLOGY_FORMAT_VERSION,
+        revision: 1,
+        settings: ClusterSettings::default(),
+        banks,
+        shards: BTreeMap::from([(ShardId(0), std::array::from_fn(|_| build_endpoint()))]),
+        groups,
+        spares: BTreeMap::new(),
+        shard_table: vec![ShardId(0)],
+        rotation: None,
+        removed_banks: Default::default(),
+        removed_entries: Default::default(),
+        retired_keys: Default::default(),
+        revoked_keys: Default::default(),
+        replacement_revisions: Default::default(),
+    };
+    (topology, secrets)
+}
