@@ -1,20 +1,33 @@
 //! The one definition of when two texts name the same borrower.
 
+mod borrower_key;
 mod canonical;
 mod check_digit;
+mod conversion;
 mod format;
+mod free_form;
 mod key;
+mod matcher;
 mod placeholder;
+mod repair;
+mod schemes;
+mod template;
 
 use std::fmt;
 
 use zeroize::{ZeroizeOnDrop, Zeroizing};
 
 pub use self::{
+    borrower_key::BorrowerKey,
     canonical::{canonicalize_id, is_invisible},
     check_digit::CheckDigit,
+    conversion::ConversionError,
     format::{BorrowerIdFormat, IdPattern, LetterCase},
+    free_form::build_free_form_key_text,
     key::IdKey,
+    matcher::{SchemeDeclaration, SchemeError},
+    schemes::IdSchemes,
+    template::TemplateError,
 };
 
 /// Most characters of an ID.
@@ -38,6 +51,14 @@ pub enum BorrowerIdError {
     ScientificNotation,
     #[error("the ID is a number that ends in a decimal point; omit the point")]
     DecimalPoint,
+    #[error(
+        "the ID matches no template of the consortium's borrower_id_schemes or borrower_id_format"
+    )]
+    NoTemplate,
+    #[error(
+        "the ID can name two borrowers, as 12.000 can be 12 or 12000; write it as a template of the consortium does"
+    )]
+    TwoReadings,
     #[error("the ID does not match borrower_id_format.pattern")]
     Pattern,
     #[error("the ID does not have the {0} characters of borrower_id_format.width")]
@@ -75,9 +96,33 @@ pub struct BorrowerId {
     reduced: String,
     ambiguous_ids: Vec<Zeroizing<String>>,
     key: IdKey<'static>,
+    borrower_key: BorrowerKey,
+    key_text: String,
 }
 
 impl BorrowerId {
+    fn new(submitted: &str, borrower_key: BorrowerKey, key_text: &str) -> Self {
+        Self {
+            submitted: submitted.to_owned(),
+            formatted: submitted.to_owned(),
+            reduced: submitted.to_owned(),
+            ambiguous_ids: Vec::new(),
+            key: IdKey::from_key_text(key_text),
+            borrower_key,
+            key_text: key_text.to_owned(),
+        }
+    }
+
+    /// Returns what an index of positions compares.
+    pub fn get_borrower_key(&self) -> BorrowerKey {
+        self.borrower_key
+    }
+
+    /// Returns the borrower's shortest spelling in lowercase, of which budgets and audit logs store a hash.
+    pub fn as_key_text(&self) -> &str {
+        &self.key_text
+    }
+
     /// Validates the ID of a request. It must be one that a book may contain.
     pub fn parse(
         submitted: &str,
@@ -101,7 +146,12 @@ impl BorrowerId {
             None => (submitted.to_owned(), submitted.to_owned()),
         };
         let ambiguous_ids = format.map(|format| format.list_ambiguous_ids(submitted));
+        let schemes = format.and_then(|format| format.get_schemes().ok().cloned());
+        let (borrower_key, key_text) = (schemes.unwrap_or_default())
+            .parse_cell_with(submitted, |key, text| (key, text.to_owned()))?;
         Ok(Self {
+            borrower_key,
+            key_text,
             submitted: submitted.to_owned(),
             formatted,
             reduced,
@@ -197,5 +247,7 @@ impl fmt::Debug for BorrowerId {
     }
 }
 
+#[cfg(test)]
+mod scheme_tests;
 #[cfg(test)]
 mod tests;

@@ -2,6 +2,7 @@
 //! and receipts. Nothing here opens a socket or reads a clock.
 
 pub mod application;
+pub mod book;
 pub mod book_stamp;
 pub mod borrower_id;
 pub mod config;

@@ -20,7 +20,7 @@ pub use self::{
 };
 use crate::{
     GROUP_SIZE, REPLICA_COUNT,
-    borrower_id::BorrowerIdFormat,
+    borrower_id::{BorrowerIdFormat, ConversionError, IdSchemes},
     ids::{
         AgentId, BankId, Digest, GroupId, JobId, NodeId, PublicKey, ReplicaId, ShardId, WorkerId,
     },
@@ -83,16 +83,34 @@ pub struct ClusterSettings {
     pub fee_cents: u64,
     /// How long terminal jobs are kept. `None` keeps them indefinitely.
     pub retention_seconds: Option<u64>,
-    /// The form of borrower IDs. Requests must have it, and database queries get IDs in it.
+    /// The kinds of borrower IDs and their spellings. Read them with [`Self::get_id_schemes`].
+    #[serde(skip_serializing_if = "IdSchemes::is_free_form")]
+    pub borrower_id_schemes: IdSchemes,
+    /// The former declaration of borrower IDs, which stands for `borrower_id_schemes` if that is absent.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub borrower_id_format: Option<BorrowerIdFormat>,
+    /// The most balance that one book may have in loans whose holder's ID is unreadable. No check counts it.
+    #[serde(skip_serializing_if = "is_zero_amount")]
+    pub max_unattributed_balance_cents: u64,
     /// Whether every check must ask all banks, so that a submitter cannot choose its contributors.
     /// A plan without it creates a cluster with `true`, and changes nothing in an existing one.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub require_consortium_wide: Option<bool>,
 }
 
+fn is_zero_amount(cents: &u64) -> bool {
+    *cents == 0
+}
+
 impl ClusterSettings {
+    /// Returns the schemes of borrower IDs. Fails if they are declared by a pattern that has no exact conversion.
+    pub fn get_id_schemes(&self) -> Result<&IdSchemes, &ConversionError> {
+        match &self.borrower_id_format {
+            Some(format) if self.borrower_id_schemes.is_free_form() => format.get_schemes(),
+            _ => Ok(&self.borrower_id_schemes),
+        }
+    }
+
     /// Returns whether a check must not name its contributors.
     pub fn requires_consortium_wide(&self) -> bool {
         self.require_consortium_wide == Some(true)
@@ -105,7 +123,9 @@ impl Default for ClusterSettings {
             clock_skew_bound_ms: 100,
             fee_cents: 25,
             retention_seconds: None,
+            borrower_id_schemes: IdSchemes::default(),
             borrower_id_format: None,
+            max_unattributed_balance_cents: 0,
             require_consortium_wide: None,
         }
     }

@@ -2,18 +2,19 @@
 
 mod ambiguity;
 
-use std::{borrow::Cow, collections::BTreeSet, iter::successors, ops::Range};
+use std::{borrow::Cow, collections::BTreeSet, iter::successors, ops::Range, sync::OnceLock};
 
 use regex::Regex;
 use regex_syntax::hir::{Class, Hir, HirKind};
 use serde::{Deserialize, Serialize};
 
 use super::{
-    BorrowerIdError, CheckDigit, MAX_BORROWER_ID_LENGTH,
+    BorrowerIdError, CheckDigit, ConversionError, IdSchemes, MAX_BORROWER_ID_LENGTH,
     canonical::{
         canonicalize_spelling, clean_text, find_leading_zeros, is_digits, is_grouped_by_thousands,
         remove_grouping, remove_zero_fraction, split_at_number,
     },
+    conversion::convert_pattern,
 };
 
 const DIGIT_GROUP_SEPARATORS: [char; 7] = ['-', '.', ',', '\'', '/', '(', ')'];
@@ -21,7 +22,7 @@ const DIGIT_GROUP_SEPARATORS: [char; 7] = ['-', '.', ',', '\'', '/', '(', ')'];
 const MAX_SEPARATOR_SET_SIZE: usize = 10;
 
 /// The `borrower_id_format` of the cluster's settings.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct BorrowerIdFormat {
     /// Matches the whole ID, after `case` and `width` are applied.
@@ -35,7 +36,27 @@ pub struct BorrowerIdFormat {
     /// The scheme that detects a mistyped ID.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub check_digit: Option<CheckDigit>,
+    #[serde(skip)]
+    schemes: OnceLock<Result<IdSchemes, ConversionError>>,
 }
+
+impl BorrowerIdFormat {
+    /// Returns the equivalent schemes.
+    pub fn get_schemes(&self) -> Result<&IdSchemes, &ConversionError> {
+        let width = self.width.map(|width| width.get().into());
+        let convert = || convert_pattern(&self.pattern.source, width, self.check_digit);
+        self.schemes.get_or_init(convert).as_ref()
+    }
+}
+
+impl PartialEq for BorrowerIdFormat {
+    fn eq(&self, other: &Self) -> bool {
+        (&self.pattern, self.case, self.width, self.check_digit)
+            == (&other.pattern, other.case, other.width, other.check_digit)
+    }
+}
+
+impl Eq for BorrowerIdFormat {}
 
 /// The case of an ID's letters.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]

@@ -50,6 +50,14 @@ impl<'a> IdKey<'a> {
         })
     }
 
+    pub(super) fn from_key_text(text: &str) -> Self {
+        Self {
+            canonical: text.to_owned().into(),
+            declared: Some(text.to_owned().into()),
+            prefixed: None,
+        }
+    }
+
     pub(super) fn into_owned(self) -> IdKey<'static> {
         IdKey {
             canonical: self.canonical.into_owned().into(),

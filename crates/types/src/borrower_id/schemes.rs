@@ -1,0 +1,176 @@
+//! The one function from a spelling to a borrower, for books, requests, budgets and audit searches.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use serde::{Deserialize, Serialize};
+use zeroize::Zeroizing;
+
+use super::{
+    BorrowerId, BorrowerIdError, BorrowerKey,
+    canonical::{canonicalize_id, canonicalize_spelling, is_digits, is_invisible},
+    free_form::{build_free_form_key, canonicalize_free_form},
+    matcher::{IdText, Matcher, SchemeDeclaration, SchemeError},
+    repair::{Origin, read_id},
+    template::CharacterSet,
+};
+
+type Declarations = BTreeMap<String, SchemeDeclaration>;
+
+/// The `borrower_id_schemes` of the cluster's settings. Without any scheme, IDs are free-form.
+#[derive(Clone, Default, Serialize, Deserialize)]
+#[serde(try_from = "Declarations", into = "Declarations")]
+pub struct IdSchemes(Option<Arc<(Declarations, Matcher)>>);
+
+impl TryFrom<Declarations> for IdSchemes {
+    type Error = SchemeError;
+
+    fn try_from(declarations: Declarations) -> Result<Self, SchemeError> {
+        if declarations.is_empty() {
+            return Ok(Self(None));
+        }
+        let matcher = Matcher::compile(&declarations)?;
+        Ok(Self(Some(Arc::new((declarations, matcher)))))
+    }
+}
+
+impl From<IdSchemes> for Declarations {
+    fn from(schemes: IdSchemes) -> Self {
+        schemes.get_declarations().cloned().unwrap_or_default()
+    }
+}
+
+impl PartialEq for IdSchemes {
+    fn eq(&self, other: &Self) -> bool {
+        self.get_declarations() == other.get_declarations()
+    }
+}
+
+impl Eq for IdSchemes {}
+
+impl std::fmt::Debug for IdSchemes {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        self.get_declarations().fmt(formatter)
+    }
+}
+
+impl IdSchemes {
+    /// Declares one scheme, without a check digit.
+    pub fn from_templates(templates: &[&str]) -> Result<Self, SchemeError> {
+        let declaration = SchemeDeclaration {
+            templates: templates.iter().map(|&text| text.to_owned()).collect(),
+            check_digit: None,
+        };
+        Declarations::from([("id".to_owned(), declaration)]).try_into()
+    }
+
+    /// Returns false for free-form IDs.
+    pub fn is_declared(&self) -> bool {
+        self.0.is_some()
+    }
+
+    /// Returns whether no scheme is declared.
+    pub fn is_free_form(&self) -> bool {
+        self.0.is_none()
+    }
+
+    fn get_declarations(&self) -> Option<&Declarations> {
+        self.0.as_deref().map(|(declarations, _)| declarations)
+    }
+
+    fn get_matcher(&self) -> Option<&Matcher> {
+        self.0.as_deref().map(|(_, matcher)| matcher)
+    }
+
+    /// Returns the borrower that a book's `cell` names.
+    pub fn parse_cell(&self, cell: &str) -> Result<BorrowerKey, BorrowerIdError> {
+        self.parse_cell_with(cell, |key, _| key)
+    }
+
+    /// Calls `build_result` with the key and the key text of the borrower that `cell` names.
+    pub fn parse_cell_with<T>(
+        &self,
+        cell: &str,
+        build_result: impl FnOnce(BorrowerKey, &str) -> T,
+    ) -> Result<T, BorrowerIdError> {
+        self.parse_text(cell, Origin::Cell, build_result)
+    }
+
+    /// Returns the borrower of a request. Whatever it accepts, [`Self::parse_cell`] gives the same key.
+    pub fn parse_request(&self, submitted: &str) -> Result<BorrowerId, BorrowerIdError> {
+        if submitted.trim() != submitted || submitted.contains(char::is_control) {
+            return Err(BorrowerIdError::ControlCharacter);
+        }
+        if submitted.contains(is_invisible) {
+            return Err(BorrowerIdError::InvisibleCharacter);
+        }
+        // The audit digest of `1002.` is not that of `1002`.
+        if is_digits(&canonicalize_spelling(submitted)?)
+            && canonicalize_id(submitted)?.ends_with('.')
+        {
+            return Err(BorrowerIdError::DecimalPoint);
+        }
+        self.parse_text(submitted, Origin::Request, |key, key_text| {
+            BorrowerId::new(submitted, key, key_text)
+        })
+    }
+
+    fn parse_text<T>(
+        &self,
+        text: &str,
+        origin: Origin,
+        build_result: impl FnOnce(BorrowerKey, &str) -> T,
+    ) -> Result<T, BorrowerIdError> {
+        let mut key_text = IdText::new();
+        let key = match self.get_matcher() {
+            Some(matcher) => {
+                read_id(matcher, text, origin, &mut key_text)?;
+                BorrowerKey::new(&key_text, &key_text)
+            }
+            None => {
+                let canonical = canonicalize_free_form(text)?;
+                build_free_form_key(&canonical, &mut key_text)?;
+                BorrowerKey::new(&key_text, &canonical)
+            }
+        };
+        Ok(build_result(key, &key_text))
+    }
+
+    /// Lists the spelling of `id` in each template of its scheme, from the key text. A free-form ID
+    /// has only the submitted one.
+    pub fn list_spellings(&self, id: &BorrowerId) -> Vec<Zeroizing<String>> {
+        let spellings = match self.get_matcher() {
+            Some(matcher) => matcher.list_spellings(id.as_key_text()),
+            None => vec![id.as_submitted().to_owned()],
+        };
+        spellings.into_iter().map(Zeroizing::new).collect()
+    }
+
+    /// Lists the matching texts that are the lowercase `reduced_key` with punctuation, and with zeros
+    /// before its first digit.
+    pub fn list_expansions(&self, reduced_key: &str) -> Vec<Zeroizing<String>> {
+        let characters = Zeroizing::new(reduced_key.replace(' ', ""));
+        let number_offset = characters.find(|character: char| character.is_ascii_digit());
+        let (prefix, number) = characters.split_at(number_offset.unwrap_or(characters.len()));
+        let find_separator = |set: &CharacterSet| {
+            let has_field = set.find_common(&CharacterSet::ALPHANUMERIC).is_some();
+            (!has_field).then(|| set.iter().find(|character| !character.is_alphanumeric()))?
+        };
+        let expand = |sets: Vec<CharacterSet>| {
+            let field_count = sets
+                .iter()
+                .filter(|set| find_separator(set).is_none())
+                .count();
+            let zeros =
+                std::iter::repeat_n('0', field_count.checked_sub(characters.chars().count())?);
+            let mut fields = prefix.chars().chain(zeros).chain(number.chars());
+            let text = sets.iter().map(|set| {
+                find_separator(set).or_else(|| fields.next().filter(|&field| set.contains(field)))
+            });
+            text.collect::<Option<String>>().map(Zeroizing::new)
+        };
+        (self.get_matcher().into_iter())
+            .flat_map(Matcher::list_mask_sets)
+            .filter_map(expand)
+            .collect()
+    }
+}
