@@ -12,7 +12,6 @@ mod candidates;
 mod contribution;
 mod contributor;
 mod credentials;
-mod durable_file;
 mod forwarding;
 mod heartbeats;
 mod history;
@@ -20,10 +19,8 @@ mod http;
 mod late_agents;
 mod ledger;
 mod ledger_clock;
-mod log_limit;
 mod pending_submissions;
 mod policies;
-mod positions;
 mod probes;
 mod reachability;
 mod readers;
@@ -38,11 +35,8 @@ mod tls;
 mod validation;
 mod version_file;
 
-use bulwark_node::agent_config as config;
+use bulwark_node::{agent_config as config, durable_file, log_limit};
+use bulwark_positions as positions;
 pub use credentials::is_valid_token;
 pub use http::build_openapi;
-pub use positions::{
-    BOOK_STAMP_LEASE, Book, BookGuard, BookStatistics, CsvError, Position, PostgresqlSource,
-    get_staged_path,
-};
 pub use runtime::run;

@@ -3,47 +3,19 @@
 use std::{path::Path, sync::Arc};
 
 use anyhow::Context;
-use bulwark_node::{export_certificate_expiry, reload_on_change};
-use bulwark_transport::PemError;
+use bulwark_node::{
+    export_certificate_expiry, read_certificates, read_private_key, read_trusted_certificates,
+    reload_on_change,
+};
 use parking_lot::RwLock;
 use rustls::{
     ClientConfig, RootCertStore, ServerConfig,
     crypto::aws_lc_rs::default_provider,
-    pki_types::{CertificateDer, PrivateKeyDer, pem::PemObject},
     server::{ClientHello, ResolvesServerCert},
     sign::CertifiedKey,
 };
 
 use crate::config::TlsConfig;
-
-pub fn read_certificates(path: &Path) -> anyhow::Result<Vec<CertificateDer<'static>>> {
-    let certificates: Vec<_> = CertificateDer::pem_file_iter(path)
-        .and_then(Iterator::collect)
-        .map_err(PemError::from)
-        .with_context(|| format!("cannot read certificates from {}", path.display()))?;
-    anyhow::ensure!(
-        !certificates.is_empty(),
-        "{} has no PEM certificate",
-        path.display()
-    );
-    Ok(certificates)
-}
-
-/// Returns the certificates in `ca_file`, or else the system's.
-pub fn read_trusted_certificates(
-    ca_file: Option<&Path>,
-) -> anyhow::Result<Vec<CertificateDer<'static>>> {
-    match ca_file {
-        Some(path) => read_certificates(path),
-        None => Ok(rustls_native_certs::load_native_certs().certs),
-    }
-}
-
-pub fn read_private_key(path: &Path) -> anyhow::Result<PrivateKeyDer<'static>> {
-    PrivateKeyDer::from_pem_file(path)
-        .map_err(PemError::from)
-        .with_context(|| format!("cannot read a private key from {}", path.display()))
-}
 
 /// Builds a client that trusts `roots`.
 pub fn build_client_config_with_roots(roots: RootCertStore) -> anyhow::Result<ClientConfig> {

@@ -6,12 +6,12 @@ use std::{
 };
 
 use anyhow::{Context, bail, ensure};
-use bulwark_agent::{BOOK_STAMP_LEASE, Book, BookGuard, PostgresqlSource, get_staged_path};
 use bulwark_node::{
     ConfigFile,
     agent_config::{AgentConfig, CsvConfig, PositionSourceConfig},
     convert_toml,
 };
+use bulwark_positions::{BOOK_STAMP_LEASE, Book, BookGuard, PostgresqlSource, get_staged_path};
 use bulwark_types::{ids::NodeId, topology::Topology};
 
 use crate::node::NodeArguments;

@@ -6,7 +6,7 @@ use anyhow::{Result, ensure};
 use serde::{Deserialize, Serialize};
 
 use super::transaction::{DatabaseId, ServerState};
-use crate::durable_file::replace_file;
+use bulwark_node::durable_file::replace_file;
 
 /// In the agent's data directory.
 pub const FILE_NAME: &str = "postgresql-timelines.json";

@@ -9,7 +9,7 @@ use std::{
 use bulwark_types::{book_stamp::BookStamp, borrower_id::BorrowerIdFormat};
 
 use super::{BookGuard, version::FileVersion};
-use crate::positions::Book;
+use crate::Book;
 
 /// The `statfs` types of ext4, XFS, Btrfs, ZFS, tmpfs and OverlayFS.
 const LOCAL_FILE_SYSTEM_TYPES: [u32; 6] = [

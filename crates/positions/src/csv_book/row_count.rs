@@ -3,7 +3,7 @@
 use bulwark_sealing::VALUE_COUNT;
 
 use super::id_cell::is_totals_label;
-use crate::positions::amount::parse_cell;
+use crate::amount::parse_cell;
 
 /// These are compared with their case, since a loan can be for a trailer.
 const TRAILER_IDS: [&str; 2] = ["TRL", "TRAILER"];

@@ -12,7 +12,7 @@ use xxhash_rust::xxh3::{xxh3_64_with_seed, xxh3_128_with_seed};
 use zeroize::DefaultIsZeroes;
 
 use super::profile::Contents;
-use crate::positions::Position;
+use crate::Position;
 
 const PARTITION_COUNT: usize = 256;
 const AMOUNT_BITS: usize = 40;

@@ -6,10 +6,7 @@ use super::{
     chunks::{Chunk, RowError},
     records::{Field, RecordReader},
 };
-use crate::{
-    config::CsvConfig,
-    positions::{AMOUNT_COLUMNS, amount::is_amount},
-};
+use crate::{AMOUNT_COLUMNS, amount::is_amount, config::CsvConfig};
 
 pub const BORROWER_COLUMN: &str = "borrower_id";
 const DELIMITERS: [u8; 4] = *b",;\t|";

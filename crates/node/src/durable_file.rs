@@ -6,6 +6,7 @@ use std::{
     path::Path,
 };
 
+/// Durably replaces the content of the file at `path` with `bytes`.
 pub fn replace_file(path: &Path, bytes: &[u8]) -> io::Result<()> {
     let temporary_path = path.with_added_extension("new");
     let mut file = File::create(&temporary_path)?;

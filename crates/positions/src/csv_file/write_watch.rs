@@ -17,7 +17,7 @@ use std::{
 use rustix::fs::inotify::{self, CreateFlags, ReadFlags, WatchFlags};
 
 use super::version::{FileVersion, get_directory, wait_for_rename};
-use crate::positions::CsvError;
+use crate::CsvError;
 
 /// Returns whether `path` is a symbolic link whose target was written after the link's last change.
 fn is_written_after_link(path: &Path) -> bool {

@@ -6,6 +6,7 @@ use parking_lot::Mutex;
 
 const INTERVAL: Duration = Duration::from_secs(5);
 
+/// The time at which a warning was last logged.
 #[derive(Default)]
 pub struct LogLimit(Mutex<Option<Instant>>);
 

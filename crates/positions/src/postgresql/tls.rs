@@ -28,7 +28,7 @@ use x509_parser::{certificate::X509Certificate, extensions::GeneralName, time::A
 
 use super::connection_string::{ConnectionOptions, HostAddress};
 use crate::config::is_loopback_host;
-use crate::tls::{read_certificates, read_private_key, read_trusted_certificates};
+use bulwark_node::{read_certificates, read_private_key, read_trusted_certificates};
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 enum TlsMode {

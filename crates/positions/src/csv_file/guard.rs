@@ -11,11 +11,9 @@ use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use super::version::{FileVersion, check_not_mounted, get_directory};
 use crate::{
+    Book, CsvError,
     config::CsvConfig,
-    positions::{
-        Book, CsvError,
-        csv_book::{BookProfile, MIN_COMPARED_ROW_COUNT},
-    },
+    csv_book::{BookProfile, MIN_COMPARED_ROW_COUNT},
 };
 
 /// Of every file that describes a book. Version 1 of the baseline lacks `contents`.
@@ -321,7 +319,7 @@ pub fn write_json_file(path: &Path, value: &impl Serialize) -> Result<(), CsvErr
         if fs::read(path).is_ok_and(|stored| stored == bytes) {
             return Ok(());
         }
-        crate::durable_file::replace_file(path, &bytes)
+        bulwark_node::durable_file::replace_file(path, &bytes)
     };
     write_file().map_err(|error| CsvError::new(path, format!("cannot write the file: {error}")))
 }

@@ -13,7 +13,7 @@ use tokio::{
 };
 
 use super::guard::{Announcement, BookGuard, BookHistory, read_json_file, write_json_file};
-use crate::positions::CsvError;
+use crate::CsvError;
 
 /// How long after asking the ledger, or all other agents, an agent relies on its stamp of the newest book.
 pub const BOOK_STAMP_LEASE: Duration = Duration::from_secs(4);

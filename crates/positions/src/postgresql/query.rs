@@ -7,7 +7,7 @@ use tokio_postgres::Row;
 
 use super::{error::QueryError, parameters::QueryTemplate, transaction::Transaction};
 use crate::config::AmountUnit;
-use crate::positions::{AMOUNT_COLUMNS, Position};
+use crate::{AMOUNT_COLUMNS, Position};
 
 const MAX_ROW_COUNT: usize = 10_000;
 /// The `LIMIT` that the agent puts around the query.

@@ -21,7 +21,7 @@ use super::{
     number_text::NumberTexts,
     split_comparisons,
 };
-use crate::positions::Position;
+use crate::Position;
 
 /// Makes the planner filter each branch of a join's input, wherever an index allows it.
 const NESTED_LOOP_SETTINGS: &str = "

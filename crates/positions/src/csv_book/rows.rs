@@ -18,13 +18,9 @@ use super::{
     undeclared_cell::has_further_borrower,
 };
 use crate::{
+    AMOUNT_COLUMNS, Position,
+    amount::{ASSUMPTION_ERRORS, AmountError, ParsedAmount, has_fraction, is_amount, parse_cell},
     config::CsvConfig,
-    positions::{
-        AMOUNT_COLUMNS, Position,
-        amount::{
-            ASSUMPTION_ERRORS, AmountError, ParsedAmount, has_fraction, is_amount, parse_cell,
-        },
-    },
 };
 
 type Amounts = [Result<ParsedAmount, AmountError>; VALUE_COUNT];

@@ -416,6 +416,7 @@ fn is_finished_before_start(
             .is_ok_and(|own| !own.is_older_than(version))
 }
 
+/// A CSV file whose current book is kept in memory.
 pub struct CsvFile {
     source: Arc<Source>,
     requests: mpsc::Sender<oneshot::Sender<LoadResult>>,
@@ -464,6 +465,7 @@ impl CsvFile {
         }
     }
 
+    /// Returns what the agent knows of the newest book of its bank.
     pub fn get_newest_book(&self) -> &NewestBook {
         &self.source.newest
     }

@@ -12,10 +12,7 @@ use super::{
     query::{ValidatedQuery, parse_rows, sum_loans},
     transaction::{STATEMENT_TIMEOUT, Transaction},
 };
-use crate::{
-    config::ProbeConfig,
-    positions::{AMOUNT_COLUMNS, Position},
-};
+use crate::{AMOUNT_COLUMNS, Position, config::ProbeConfig};
 
 /// A lookup has two statements, so a query that is too slow for everyone fails here.
 pub const PROBE_TIMEOUT: Duration = STATEMENT_TIMEOUT.checked_div(2).unwrap();

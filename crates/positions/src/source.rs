@@ -1,74 +1,15 @@
-//! The bank's own positions. A source that fails is an error, never zero debt.
-
-mod amount;
-mod csv_book;
-mod csv_file;
-mod postgresql;
+//! Selects the configured source. A source that fails is an error, never zero debt.
 
 use std::{sync::Arc, time::Duration};
 
 use bulwark_node::{NodeContext, Readiness};
-use bulwark_sealing::VALUE_COUNT;
-use bulwark_types::{MAX_AMOUNT_CENTS, borrower_id::BorrowerId};
-use zeroize::ZeroizeOnDrop;
+use bulwark_types::borrower_id::BorrowerId;
 
-pub(crate) use self::csv_file::CsvFile;
-pub use self::{
-    csv_book::{Book, BookStatistics, CsvError},
-    csv_file::{Announcement, BOOK_STAMP_LEASE, BookGuard, get_staged_path},
-    postgresql::{PostgresqlError, PostgresqlSource},
+use crate::{
+    CsvError, CsvFile, Position, PostgresqlError, PostgresqlSource, config::PositionSourceConfig,
 };
-use crate::config::PositionSourceConfig;
 
-/// The names of a position's amounts, in the order in which they are sealed.
-pub const AMOUNT_COLUMNS: [&str; VALUE_COUNT] = [
-    "balance_cents",
-    "variable_rate_balance_cents",
-    "monthly_payment_cents",
-];
-
-const AMBIGUOUS_ID_CAUSE: &str = "the source has debt under an ID that can be another spelling or another borrower; have borrower_id_format.pattern allow only one spelling of each ID";
 const HEALTH_CHECK_INTERVAL: Duration = Duration::from_secs(1);
-
-/// The sums of a borrower's rows.
-#[derive(Clone, Default, ZeroizeOnDrop)]
-pub struct Position([u64; VALUE_COUNT]);
-
-impl Position {
-    /// The position of a borrower whose rows cannot be used, such as one with a malformed amount.
-    /// It is sealed and charged like any other, so only the signed failure `input_out_of_range`
-    /// shows it, and that names no bank.
-    pub const UNUSABLE: Self = Self([MAX_AMOUNT_CENTS + 1; VALUE_COUNT]);
-
-    /// Returns whether the circuit accepts the amounts.
-    pub fn is_usable(&self) -> bool {
-        self.0.iter().all(|&cents| cents <= MAX_AMOUNT_CENTS)
-    }
-
-    /// Returns the position of one row. A credit balance is zero debt, so that it offsets no other
-    /// row. A negative payment has no such meaning, nor has a negative amount beside a positive one,
-    /// which may be debt with a reversed sign. Both are unusable.
-    fn from_row(amounts: [i64; VALUE_COUNT]) -> Self {
-        let has_sign = |sign| amounts.iter().any(|cents| cents.signum() == sign);
-        match amounts {
-            [_, _, payment] if payment < 0 || (has_sign(-1) && has_sign(1)) => Self::UNUSABLE,
-            _ => Self(amounts.map(|cents| (cents.max(0) as u64).min(MAX_AMOUNT_CENTS + 1))),
-        }
-    }
-
-    /// Adds `other`. A sum above the maximum stays one cent above it, so that it cannot wrap around
-    /// the field and the circuit reports `input_out_of_range`.
-    fn add_position(&mut self, other: &Self) {
-        for (sum, amount) in self.0.iter_mut().zip(other.0) {
-            *sum = sum.saturating_add(amount).min(MAX_AMOUNT_CENTS + 1);
-        }
-    }
-
-    /// Returns the sums, in the order of [`AMOUNT_COLUMNS`].
-    pub fn get_amounts(&self) -> [u64; VALUE_COUNT] {
-        self.0
-    }
-}
 
 /// A position source cannot be read, whoever the borrower is: the submitter learns of this error at
 /// no cost. The message has no amount and no borrower ID.
@@ -138,7 +79,7 @@ impl PositionSource {
     }
 
     /// Returns the source if it is a CSV file.
-    pub(crate) fn get_csv_file(&self) -> Option<&Arc<CsvFile>> {
+    pub fn get_csv_file(&self) -> Option<&Arc<CsvFile>> {
         match &self.0 {
             Backend::Csv(file) => Some(file),
             _ => None,

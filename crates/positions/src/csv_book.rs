@@ -22,6 +22,7 @@ use std::{
     thread,
 };
 
+use bulwark_node::log_limit::LogLimit;
 use bulwark_sealing::VALUE_COUNT;
 use bulwark_types::borrower_id::{BorrowerId, BorrowerIdFormat, IdKey};
 use encoding_rs_io::DecodeReaderBytesBuilder;
@@ -41,10 +42,7 @@ pub use self::{
     summary::Control,
 };
 use super::{AMBIGUOUS_ID_CAUSE, Position};
-use crate::{
-    config::{CsvConfig, CsvEncoding},
-    log_limit::LogLimit,
-};
+use crate::config::{CsvConfig, CsvEncoding};
 
 const MAX_THREAD_COUNT: usize = 8;
 const MAX_LISTED_CONFLICT_COUNT: usize = 1000;

@@ -13,11 +13,9 @@ use super::{
     row_count::RowCount,
 };
 use crate::{
+    AMOUNT_COLUMNS,
+    amount::{ASSUMPTION_ERRORS, AmountError, FLOAT_ASSUMPTION},
     config::CsvConfig,
-    positions::{
-        AMOUNT_COLUMNS,
-        amount::{ASSUMPTION_ERRORS, AmountError, FLOAT_ASSUMPTION},
-    },
 };
 
 /// From this many rows on, an anomaly can show the format of a whole column.

@@ -20,6 +20,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, anyhow};
+use bulwark_node::log_limit::LogLimit;
 use bulwark_types::{
     borrower_id::{BorrowerId, BorrowerIdFormat},
     topology::Topology,
@@ -34,7 +35,7 @@ use self::{
     probe::Probes,
 };
 use super::Position;
-use crate::{config::PostgresqlConfig, log_limit::LogLimit};
+use crate::config::PostgresqlConfig;
 
 /// A PostgreSQL source is misconfigured or unavailable.
 #[derive(Debug, Clone, thiserror::Error)]

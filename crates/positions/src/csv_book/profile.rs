@@ -4,7 +4,7 @@ use bulwark_sealing::VALUE_COUNT;
 use serde::{Deserialize, Serialize, Serializer};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::positions::AMOUNT_COLUMNS;
+use crate::AMOUNT_COLUMNS;
 
 /// In a smaller book, any change can be one ordinary edit, and the sums would disclose positions.
 pub const MIN_COMPARED_ROW_COUNT: usize = 100;

@@ -20,7 +20,7 @@ use super::{
     query::{parse_rows, sum_loans},
     transaction::Transaction,
 };
-use crate::positions::{AMBIGUOUS_ID_CAUSE, Position};
+use crate::{AMBIGUOUS_ID_CAUSE, Position};
 
 /// The rows that the query returns for each spelling.
 type RowSets = Vec<(Spelling, Vec<Row>)>;

@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::Xxh3;
 use zeroize::Zeroizing;
 
-use crate::positions::{CsvError, csv_book::BookProfile};
+use crate::{CsvError, csv_book::BookProfile};
 
 /// Each reading of an unlinked file takes a concurrent rename, unless a mount keeps the file.
 const MAX_UNLINKED_READ_COUNT: usize = 100;
