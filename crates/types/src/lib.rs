@@ -18,6 +18,7 @@ pub mod salted_shares;
 #[cfg(feature = "openapi")]
 mod schemas;
 pub mod shard_settings;
+pub mod slot_table;
 pub mod subject;
 mod submission_id;
 #[cfg(feature = "testing")]
