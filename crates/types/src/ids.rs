@@ -87,6 +87,10 @@ define_byte_string!(
     JobId, 16, "job ID (32 hexadecimal digits)"
 );
 define_byte_string!(
+    /// The random, permanent name of a cluster.
+    ClusterId, 16, "cluster ID (32 hexadecimal digits)"
+);
+define_byte_string!(
     /// A 256-bit hash or keyed hash.
     Digest, 32, "digest (64 hexadecimal digits)"
 );

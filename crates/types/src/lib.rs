@@ -13,6 +13,7 @@ pub mod keys;
 pub mod outage;
 pub mod policy;
 pub mod receipt;
+pub mod record;
 pub mod reference;
 pub mod salted_shares;
 #[cfg(feature = "openapi")]

@@ -7,9 +7,10 @@ use rand::CryptoRng;
 use crate::{
     GROUP_SIZE,
     application::Application,
-    ids::{BankId, Digest, GroupId, NodeId, ShardId, WorkerId},
+    ids::{BankId, ClusterId, Digest, GroupId, NodeId, ShardId, WorkerId},
     keys::RootSecret,
-    policy::Policy,
+    policy::{Policy, PolicyFile},
+    record::{ActivePolicy, AuthorityKey, ClusterRecord, SignedRecord},
     subject::{BorrowerSalt, JobSubject},
     topology::{
         BankEntry, ClusterSettings, Endpoint, GroupEntry, TOPOLOGY_FORMAT_VERSION, Topology,
@@ -119,4 +120,32 @@ pub fn generate_topology(
         replacement_revisions: Default::default(),
     };
     (topology, secrets)
+}
+
+fn derive_authority_key() -> AuthorityKey {
+    AuthorityKey::derive(b"test authority")
+}
+
+/// Signs `record` with the key of every test record.
+pub fn sign_record(record: ClusterRecord) -> SignedRecord {
+    (derive_authority_key().sign_record(record)).expect("the record is valid")
+}
+
+/// Returns the first record of `topology`, with the default policy in force.
+pub fn build_first_record(topology: &Topology) -> SignedRecord {
+    let key = derive_authority_key().get_public_key();
+    let mut record = ClusterRecord::new(ClusterId([1; 16]), topology, key);
+    let (PolicyFile { name, version, .. }, revision) = (PolicyFile::default(), record.revision);
+    record.policies = [(name, ActivePolicy { version, revision })].into();
+    sign_record(record)
+}
+
+/// Returns the next revision of `record`, with `change`. It does not check the histories.
+pub fn revise_record(
+    record: &SignedRecord,
+    change: impl FnOnce(&mut ClusterRecord),
+) -> SignedRecord {
+    let mut next = record.build_successor(record.revision + 1);
+    change(&mut next);
+    sign_record(next)
 }

@@ -1,0 +1,115 @@
+use rand::SeedableRng;
+use rand_chacha::ChaCha8Rng;
+
+use super::*;
+use crate::{
+    ids::NodeId,
+    keys::RootSecret,
+    testing::{build_first_record, generate_topology, revise_record},
+};
+
+const BANK: BankId = BankId(4);
+
+fn create_cluster() -> (Topology, RootSecret, SignedRecord) {
+    let (topology, secrets) = generate_topology(5, 1, &mut ChaCha8Rng::seed_from_u64(1));
+    let record = build_first_record(&topology);
+    let secret = secrets[&NodeId::Agent(BANK.into())].clone();
+    (topology, secret, record)
+}
+
+fn change_fee(record: &SignedRecord, fee_cents: u64) -> SignedRecord {
+    revise_record(record, |next| next.settings.fee_cents = fee_cents)
+}
+
+#[test]
+fn file_survives_an_editor_and_no_change_of_content() {
+    let (_, _, record) = create_cluster();
+    let text = record.to_json();
+    let saved_text = format!("\u{feff}{}", text.replace('\n', "\r\n"));
+    assert_eq!(SignedRecord::from_json(&saved_text), Ok(record));
+    assert_eq!(
+        SignedRecord::from_json(&text.replace("\"fee_cents\": 25", "\"fee_cents\": 26")),
+        Err(RecordError::InvalidSignature)
+    );
+    let truncated = SignedRecord::from_json(&text[..text.len() / 2]);
+    assert!(matches!(truncated, Err(RecordError::Malformed(_))));
+}
+
+#[test]
+fn successor_may_skip_revisions_and_never_changes_branch() {
+    let (_, _, first) = create_cluster();
+    let (left, right) = (change_fee(&first, 1), change_fee(&first, 2));
+    let later = change_fee(&left, 3);
+    assert_eq!(first.select_newer(&later), Ok(&later));
+    assert_eq!(later.select_newer(&first), Ok(&later));
+    for (held, other) in [(&left, &right), (&right, &later), (&later, &right)] {
+        let result = held.select_newer(other);
+        assert!(matches!(result, Err(RecordError::Fork { .. })));
+    }
+    let merged = revise_record(&later, |next| {
+        next.abandoned_records.insert(right.get_id().digest);
+    });
+    assert_eq!(right.select_newer(&merged), Ok(&merged));
+    assert!(!merged.includes_record(right.get_id()));
+}
+
+#[test]
+fn record_of_another_cluster_or_key_is_refused() {
+    let (_, _, first) = create_cluster();
+    let foreign = revise_record(&first, |next| next.cluster_id = ClusterId([9; 16]));
+    let result = foreign.check_successor(&first);
+    assert!(matches!(result, Err(RecordError::OtherCluster { .. })));
+    let (key, mut next) = (AuthorityKey::derive(b"other"), first.build_successor(2));
+    next.authority_keys.insert(key.get_public_key());
+    assert_eq!(
+        key.sign_record(next).unwrap().check_key(&first),
+        Err(RecordError::UnknownKey(key.get_public_key()))
+    );
+}
+
+#[test]
+fn successor_rewrites_no_history() {
+    let (_, _, first) = create_cluster();
+    let held = revise_record(&first, |next| {
+        next.group_keys.insert(GroupId(0), PublicKey([1; 32]));
+    });
+    let changes: [fn(&mut ClusterRecord); 5] = [
+        |next| next.group_keys = [(GroupId(0), PublicKey([2; 32]))].into(),
+        |next| next.members.retain(|&bank, _| bank != BANK),
+        |next| next.members.get_mut(&BANK).unwrap().role = Role::Inactive,
+        |next| next.policies.get_mut("default").unwrap().version -= 1,
+        |next| next.is_adopted = true,
+    ];
+    for change in changes {
+        let result = revise_record(&held, change).check_successor(&held);
+        assert!(matches!(result, Err(RecordError::RewrittenHistory(_))));
+    }
+}
+
+#[test]
+fn former_lender_is_asked_until_the_operators_approve() {
+    let (topology, _, first) = create_cluster();
+    let record = revise_record(&first, |next| next.set_role(BANK, Role::Inactive));
+    assert!(record.list_asked_banks(1, &topology).contains(&BANK));
+    assert!(!record.list_asked_banks(2, &topology).contains(&BANK));
+}
+
+#[test]
+fn only_the_banks_own_current_statement_takes_it_out_of_checks() {
+    let (topology, secret, first) = create_cluster();
+    let declare = |record: &SignedRecord, statement: &NoBookStatement| {
+        revise_record(record, |next| {
+            next.set_role(BANK, Role::InquiryOnly(statement.clone()))
+        })
+    };
+    let is_asked = |record: &SignedRecord| record.list_asked_banks(1, &topology).contains(&BANK);
+    let other_secret = RootSecret::generate(&mut ChaCha8Rng::seed_from_u64(2));
+    let forged = NoBookStatement::sign(&first, BANK, &other_secret);
+    assert!(is_asked(&declare(&first, &forged)));
+
+    let statement = NoBookStatement::sign(&first, BANK, &secret);
+    let inquiry_only = declare(&first, &statement);
+    assert!(!is_asked(&inquiry_only));
+    let lender = revise_record(&inquiry_only, |next| next.set_role(BANK, Role::Lender));
+    assert!(is_asked(&declare(&lender, &statement)));
+}
