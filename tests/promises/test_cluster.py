@@ -57,9 +57,6 @@ def test_shard_recovery_keeps_promises(
     record_short_run(tmp_path, scenario, duration=8)
 
 
-@pytest.mark.xfail(
-    raises=KnownBugError, strict=False, reason="journal/bug-frozen-leader-extends-deadlines.md"
-)
 def test_leader_whose_clocks_stopped_extends_no_deadline(tmp_path: Path) -> None:
     async def pause_leader(run: Run) -> None:
         controls = await soak.load_shim(run)
@@ -79,16 +76,12 @@ def test_leader_whose_clocks_stopped_extends_no_deadline(tmp_path: Path) -> None
     binary = Path(os.environ["BULWARK_BINARY"])
     options = Options(binary, tmp_path, 1, 4, 5, timeout_ms=TIMEOUT_MS, max_audit_round_count=1)
     history = History(asyncio.run(record_run(options, pause_leader)))
-    violations = find_violations(history)
-    assert violations.keys() <= {"P3"}
+    assert not find_violations(history)
     lag_seconds = max(
         job.submitted_at - parse_time(result.document["decided_at"])
         for job, result in history.list_results()
     )
     assert lag_seconds < soak.CLOCK_PAUSE_MS / 2000
-    # On a busy host, the followers' own stalls during the pause remain as an error of ledger time.
-    if violations:
-        raise KnownBugError(str(violations))
 
 
 @pytest.mark.parametrize(

@@ -21,16 +21,25 @@ impl Shared {
         clock.read_time_ms(reading)
     }
 
-    /// See [`LedgerClock::detect_gap`].
-    pub fn has_clock_gap(&self) -> bool {
+    /// Returns whether this replica has had ledger time, and has none now.
+    pub fn has_lost_ledger_time(&self) -> bool {
         let (mut clock, reading) = self.lock_ledger_clock();
-        clock.detect_gap(reading)
+        clock.measure_outage(reading).is_some()
     }
 
-    /// See [`LedgerClock::is_gap_disputed`].
-    pub fn is_clock_gap_disputed(&self) -> bool {
+    /// Returns a bit for each peer with ledger time, if this replica has had none for the stall timeout.
+    pub fn find_successors_with_time(&self) -> u8 {
         let (mut clock, reading) = self.lock_ledger_clock();
-        clock.is_gap_disputed(reading)
+        if clock.measure_outage(reading) > Some(self.config.get_stall_timeout()) {
+            clock.find_peers_with_time(reading)
+        } else {
+            0
+        }
+    }
+
+    fn poll_clock_probes(&self) -> bool {
+        let (mut clock, reading) = self.lock_ledger_clock();
+        clock.poll_probes(reading)
     }
 }
 
@@ -38,7 +47,7 @@ impl Shared {
 pub(crate) async fn monitor_clocks(shared: Arc<Shared>) {
     loop {
         sleep(MAX_READING_INTERVAL / 3).await;
-        if shared.has_clock_gap() {
+        if shared.poll_clock_probes() {
             for index in shared.config.list_peers() {
                 // A round trip that starts right after each pause would hide a lack of CPU time.
                 spawn_probe(&shared, index, None, false);

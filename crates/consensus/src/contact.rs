@@ -24,6 +24,8 @@ const OBSERVATION_DURATION: Duration = Duration::from_secs(1);
 pub(crate) struct Contacts {
     /// For each peer, the time of the first call since its last response.
     unanswered_since: BTreeMap<ReplicaIndex, Instant>,
+    /// A bit for each peer that could vote when it last answered a probe.
+    voter_mask: u8,
     /// When this leader was last known to be running.
     running_at: Option<Instant>,
     /// Since when this leader has been running without a lease.
@@ -44,6 +46,15 @@ impl Contacts {
 
     pub fn record_response(&mut self, index: ReplicaIndex) {
         self.unanswered_since.remove(&index);
+    }
+
+    /// Records whether peer `index` has its floor, without which it refuses to vote.
+    pub fn record_voter(&mut self, index: ReplicaIndex, has_floor: bool) {
+        self.voter_mask = self.voter_mask & !(1 << index) | u8::from(has_floor) << index;
+    }
+
+    pub fn get_voter_mask(&self) -> u8 {
+        self.voter_mask
     }
 
     /// A leader calls this more often than every half `election_timeout`. A longer gap is a stall of

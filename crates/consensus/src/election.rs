@@ -84,7 +84,8 @@ pub(crate) async fn run_elections(shared: Arc<Shared>, raft: Raft) -> Result<(),
             // Opening the storage takes longer with more history, and overlaps this wait.
             silence = shared.booted_at.elapsed();
         }
-        let factor = backoff.compute_factor(vote, shared.epochs.lock().own);
+        let voter_mask = shared.contacts.lock().get_voter_mask();
+        let factor = backoff.compute_factor(vote, (shared.epochs.lock().own, voter_mask));
         let mut limit = compute_follower_timeout(&shared, vote, factor);
         let is_leader = vote.committed && vote.leader_id.node_id == config.replica_index;
         if is_leader {
@@ -176,23 +177,26 @@ fn can_campaign(shared: &Shared) -> bool {
         && !shared.competitors.lock().has_competitor(base_timeout)
 }
 
+/// The epoch, which a peer's boot changes, and the mask of the peers that can vote.
+type Electorate = (Epoch, u8);
+
 #[derive(Default)]
 struct Backoff {
-    /// The last term without a winner, the number of such terms before it, and their epoch.
-    failed: Option<(u64, u32, Epoch)>,
+    /// The last term without a winner, the number of such terms before it, and their electorate.
+    failed: Option<(u64, u32, Electorate)>,
 }
 
 impl Backoff {
-    /// A new epoch means that a peer has booted, for whose absence the elections may have failed.
-    fn compute_factor(&mut self, vote: Vote, epoch: Epoch) -> u32 {
+    /// A new `electorate` resets the backoff, since the elections may have failed for lack of a voter.
+    fn compute_factor(&mut self, vote: Vote, electorate: Electorate) -> u32 {
         let term = vote.leader_id.term;
         let exponent = match self.failed {
-            Some((previous_term, exponent, previous_epoch)) if previous_epoch == epoch => {
+            Some((previous_term, exponent, previous)) if previous == electorate => {
                 MAX_BACKOFF_EXPONENT.min(exponent + u32::from(previous_term != term))
             }
             _ => 0,
         };
-        self.failed = (!vote.committed).then_some((term, exponent, epoch));
+        self.failed = (!vote.committed).then_some((term, exponent, electorate));
         self.failed.map_or(1, |_| 1 << exponent)
     }
 }

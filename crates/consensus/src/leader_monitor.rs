@@ -69,10 +69,8 @@ pub(crate) async fn monitor_leadership<R: Send + 'static>(
                 queue.plan_exclusion(ballot, exclusion);
             }
             let successor_mask = find_better_connected(&shared, &absences);
-            // Without ledger time it appends no entry. A follower that reaches more clocks has one.
             let is_stalled = measure_commit_stall(&shared, &mut last_progress)
-                >= shared.config.get_stall_timeout()
-                || shared.ledger_clock.lock().is_ahead_of_all_peers();
+                >= shared.config.get_stall_timeout();
             if is_stalled && successor_mask != 0 {
                 tracing::warn!(
                     "no entry commits, and a follower reaches more replicas; handing leadership over"
@@ -80,10 +78,11 @@ pub(crate) async fn monitor_leadership<R: Send + 'static>(
                 hand_over_leadership(&shared, &queue, &raft, successor_mask).await;
                 break;
             }
-            if shared.is_clock_gap_disputed() {
-                tracing::warn!("no majority confirms this leader's clock; handing leadership over");
+            let successor_mask = shared.find_successors_with_time() & absences.get_present_mask();
+            if successor_mask != 0 {
+                tracing::warn!("only a follower has ledger time; handing leadership over");
                 shared.latencies.lock().record_demotion(Duration::ZERO);
-                hand_over_leadership(&shared, &queue, &raft, absences.get_present_mask()).await;
+                hand_over_leadership(&shared, &queue, &raft, successor_mask).await;
                 break;
             }
             if is_leader_slow(&shared, &mut detector) {

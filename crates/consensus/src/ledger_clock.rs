@@ -1,4 +1,13 @@
-//! Ledger time: the local monotonic clock, plus an offset on which a majority's wall clocks agree.
+//! Ledger time, against which deadlines are decided.
+//!
+//! Any two replicas' clocks may be wrong, this replica's included. Three running replicas with one
+//! wrong clock look like three with two, so no rule can both serve and be right while they disagree.
+//!
+//! **Invariant:** a replica has ledger time only while a majority of recently sampled wall clocks
+//! agree. Every majority has a correct clock, so ledger time lags by at most `clock_skew_bound`.
+//!
+//! A sample is an offset from the local monotonic clock, and is only as good as that clock has been
+//! since. So samples expire, and any sign of a pause or a step suspends all of them at once.
 //! `docs/replication.md` has the error bounds.
 
 use std::collections::BTreeMap;
@@ -10,11 +19,13 @@ use tokio::time::Instant;
 use crate::recent_peak::RecentPeak;
 use crate::{Clock, Config, ReplicaIndex};
 
-/// The age at which the samples of a silent replica stop counting.
-const SAMPLE_LIFETIME: Duration = Duration::from_secs(5);
+/// How long a peer counts as running after its answer to a probe.
+const SAMPLE_LIFETIME: Duration = Duration::from_millis(1250);
+/// Additional probes start this long before the samples of an agreement expire.
+const REFRESH_MARGIN: Duration = Duration::from_millis(500);
 /// A longer time between two readings is a gap: a pause or a step, which only peers can tell apart.
 pub(crate) const MAX_READING_INTERVAL: Duration = Duration::from_millis(50);
-/// How often a task that needs ledger time checks whether a gap is still unconfirmed.
+/// How often a task that waits for ledger time checks for it.
 pub(crate) const GAP_POLL_INTERVAL: Duration = Duration::from_millis(2);
 /// An interval wider than half the skew bound counts after this many sequential samples, which show that
 /// the width is the link's round trip and not the delay of one message.
@@ -37,20 +48,13 @@ impl ClockReading {
             wall_time: clock.get_wall_time(),
         }
     }
-
-    /// Returns the larger advance, since the monotonic clock stops while the host is suspended.
-    fn measure_since(&self, previous: Self) -> Duration {
-        (self.instant - previous.instant).max(self.wall_time.saturating_sub(previous.wall_time))
-    }
 }
 
-/// The time at which a peer sent a message.
+/// The state of a peer's clocks when it sent a message.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(crate) struct MessageTime {
-    /// The earlier of the sender's wall clock and its anchored time, if it has one.
-    time_ms: u64,
-    /// The part of `time_ms` that may be steps of the sender's clocks: all of it without an anchor.
-    unconfirmed_ms: u64,
+    wall_time_ms: u64,
+    has_ledger_time: bool,
 }
 
 /// Bounds on what a replica's wall clock showed at `LedgerClock::origin`.
@@ -60,12 +64,12 @@ struct OffsetInterval {
     upper: Duration,
     /// The start of the newest sample's exchange.
     sent_at: Instant,
+    /// The end of the newest sample's exchange.
+    received_at: Instant,
     /// The number of intersected samples that do not overlap in time. One pause delays all that do.
     sample_count: u32,
     /// The end of the exchange of the last sample in `sample_count`.
     counted_at: Instant,
-    /// The clock advanced as far as the local monotonic clock during the last gap.
-    confirms_gap: bool,
 }
 
 impl OffsetInterval {
@@ -74,45 +78,49 @@ impl OffsetInterval {
     }
 
     /// Returns the offsets that also fit `previous`, if there are any.
-    fn intersect_with(self, previous: &Self, now: Instant) -> Option<Self> {
-        let drift = (now - previous.sent_at) / DRIFT_DIVISOR;
+    fn intersect_with(self, previous: &Self) -> Option<Self> {
+        let drift = (self.received_at - previous.sent_at) / DRIFT_DIVISOR;
         let lower = self.lower.max(previous.lower.saturating_sub(drift));
         let upper = self.upper.min(previous.upper.saturating_add(drift));
-        let (sample_count, counted_at) = match self.sent_at >= previous.counted_at {
-            true => (previous.sample_count.saturating_add(1), now),
-            false => (previous.sample_count, previous.counted_at),
+        let (sample_count, counted_at) = if self.sent_at >= previous.counted_at {
+            (previous.sample_count.saturating_add(1), self.received_at)
+        } else {
+            (previous.sample_count, previous.counted_at)
         };
         (lower <= upper).then_some(Self {
             lower,
             upper,
             sent_at: self.sent_at.max(previous.sent_at),
+            received_at: self.received_at,
             sample_count,
             counted_at,
-            confirms_gap: previous.confirms_gap,
         })
     }
+}
+
+/// What a peer's messages have shown of its clocks.
+#[derive(Default)]
+struct PeerMessages {
+    /// A lower bound on the offset of the peer's wall clock.
+    offset: RecentPeak<1>,
+    /// The arrival of the last message, if its sender had ledger time.
+    had_ledger_time_at: Option<Instant>,
 }
 
 pub(crate) struct LedgerClock {
     config: Config,
     origin: Instant,
     last_reading: ClockReading,
-    peers: BTreeMap<ReplicaIndex, OffsetInterval>,
-    offset: Option<Duration>,
-    /// The offsets from each peer's messages. Only they show at once that both of this replica's
-    /// clocks have stopped, as in a paused virtual machine.
-    message_offsets: BTreeMap<ReplicaIndex, RecentPeak<1>>,
-    /// The same for all peers, less each message's [`MessageTime::unconfirmed_ms`].
-    confirmed_message_offset: RecentPeak<1>,
-    /// When a peer's message time jumped ahead of ledger time, until a majority has answered later probes.
-    peer_jumped_at: Option<Instant>,
+    samples: BTreeMap<ReplicaIndex, OffsetInterval>,
+    messages: BTreeMap<ReplicaIndex, PeerMessages>,
     /// Only exchanges that began at or after this time count.
     gap_ended_at: Instant,
-    is_gap_unconfirmed: bool,
-    /// See [`Self::is_contradicted_by`].
-    is_ahead_of_all_peers: bool,
-    /// The total advance of the clocks in unconfirmed gaps, all of which may have been steps.
-    gap_duration: Duration,
+    /// The offset on which a majority agreed at `last_reading`.
+    offset: Option<Duration>,
+    /// The last reading at which a majority agreed.
+    agreed_at: Option<Instant>,
+    /// When [`Self::poll_probes`] last returned `true`.
+    probed_at: Instant,
     /// The time of the last applied entry.
     applied_ms: u64,
 }
@@ -123,82 +131,57 @@ impl LedgerClock {
             config: config.clone(),
             origin: reading.instant,
             last_reading: reading,
-            peers: BTreeMap::new(),
-            offset: None,
-            message_offsets: BTreeMap::new(),
-            confirmed_message_offset: RecentPeak::default(),
-            peer_jumped_at: None,
+            samples: BTreeMap::new(),
+            messages: BTreeMap::new(),
             gap_ended_at: reading.instant,
-            is_gap_unconfirmed: false,
-            is_ahead_of_all_peers: false,
-            gap_duration: Duration::ZERO,
+            offset: None,
+            agreed_at: None,
+            probed_at: reading.instant,
             applied_ms: 0,
         }
     }
 
-    /// Returns `gap_duration` as of `reading`.
-    fn measure_gaps(&self, reading: ClockReading) -> Duration {
-        let elapsed = reading.measure_since(self.last_reading);
-        self.gap_duration * u32::from(self.is_gap_unconfirmed)
-            + elapsed * u32::from(elapsed > MAX_READING_INTERVAL)
+    /// Returns `None` unless a majority of clocks agree at `reading`.
+    pub fn read_time_ms(&mut self, reading: ClockReading) -> Option<u64> {
+        self.update_offset(reading);
+        let estimate = self.offset?.saturating_add(reading.instant - self.origin);
+        Some(self.applied_ms.max(estimate.as_millis() as u64))
     }
 
-    /// Returns whether `reading` follows a gap, here or in a peer's messages, that is yet to be confirmed or corrected,
-    /// or whether all running peers contradict the offset.
-    pub fn detect_gap(&mut self, reading: ClockReading) -> bool {
-        self.gap_duration = self.measure_gaps(reading);
-        let previous = std::mem::replace(&mut self.last_reading, reading);
-        // Otherwise a process that is throttled during every probe would never have a time.
-        let limit = match self.is_gap_unconfirmed || self.offset.is_none() {
-            true => self.config.get_stall_timeout(),
-            false => MAX_READING_INTERVAL,
-        };
-        if reading.measure_since(previous) > limit {
-            if self.is_gap_unconfirmed {
-                // These intervals may include a step, which the next samples would then confirm.
-                (self.peers)
-                    .retain(|_, peer| peer.sent_at < self.gap_ended_at || peer.confirms_gap);
-            }
-            self.gap_ended_at = reading.instant;
-            self.message_offsets.clear();
-            self.confirmed_message_offset = RecentPeak::default();
-            self.is_gap_unconfirmed = self.offset.is_some();
+    /// Keeps later readings at or above the time of an applied entry.
+    pub fn observe_time(&mut self, time_ms: u64) {
+        self.applied_ms = self.applied_ms.max(time_ms);
+    }
+
+    /// Returns how long ago ledger time ceased. It is `None` while there is one, and before the first.
+    pub fn measure_outage(&mut self, reading: ClockReading) -> Option<Duration> {
+        self.update_offset(reading);
+        let agreed_at = self.agreed_at.filter(|_| self.offset.is_none())?;
+        Some(reading.instant - agreed_at.max(self.gap_ended_at))
+    }
+
+    /// Returns whether to probe all peers now, because ledger time has ceased or is about to.
+    pub fn poll_probes(&mut self, reading: ClockReading) -> bool {
+        self.update_offset(reading);
+        let is_due = self.agreed_at.is_some()
+            && (self.probed_at < self.gap_ended_at
+                || reading.instant - self.probed_at >= MAX_READING_INTERVAL)
+            && self
+                .compute_offset(reading, SAMPLE_LIFETIME - REFRESH_MARGIN)
+                .is_none();
+        if is_due {
+            self.probed_at = reading.instant;
         }
-        self.peer_jumped_at.take_if(|time| {
-            let answers = (self.peers.values()).filter(|peer| peer.sent_at >= *time);
-            1 + answers.count() >= self.config.get_majority()
-        });
-        self.is_gap_unconfirmed
-            || self.peer_jumped_at.is_some()
-            || self.is_ahead_of_all_peers
-            || self.is_behind_all_peers()
+        is_due
     }
 
-    /// Returns whether unconfirmed gaps put the messages of all running peers ahead of ledger time. Either
-    /// their clocks have stepped, or this replica's stopped while they stalled, and no time is safe in both cases.
-    fn is_behind_all_peers(&self) -> bool {
-        let peer_offsets = (self.message_offsets.values().map(RecentPeak::get_peak))
-            .filter(|offset| !offset.is_zero());
-        (self.offset.zip(peer_offsets.clone().min())).is_some_and(|(own_offset, peer_offset)| {
-            let limit = peer_offset.saturating_sub(self.config.clock_skew_bound / 2);
-            own_offset < limit
-                && self.compute_min_offset() < limit
-                && 1 + peer_offsets.count() >= self.config.get_majority()
-        })
-    }
-
-    /// See [`Self::is_contradicted_by`].
-    pub fn is_ahead_of_all_peers(&self) -> bool {
-        self.is_ahead_of_all_peers
-    }
-
-    /// Returns whether a gap has outlasted the stall timeout, although a majority has answered since.
-    pub fn is_gap_disputed(&mut self, reading: ClockReading) -> bool {
-        let has_gap = self.detect_gap(reading) && self.is_gap_unconfirmed;
-        let answers = (self.peers.values()).filter(|peer| peer.sent_at >= self.gap_ended_at);
-        has_gap
-            && reading.instant - self.gap_ended_at > self.config.get_stall_timeout()
-            && 1 + answers.count() >= self.config.get_majority()
+    /// Returns a bit for each running peer that has ledger time.
+    pub fn find_peers_with_time(&self, reading: ClockReading) -> u8 {
+        let is_recent = |time: Instant| reading.instant - time <= SAMPLE_LIFETIME;
+        self.messages
+            .iter()
+            .filter(|(_, peer)| peer.had_ledger_time_at.is_some_and(is_recent))
+            .fold(0, |mask, (index, _)| mask | 1 << index)
     }
 
     /// Records that the clock of peer `index` showed `wall_time` between `sent_at` and `reading`.
@@ -209,21 +192,78 @@ impl LedgerClock {
         sent_at: Instant,
         reading: ClockReading,
     ) {
-        self.detect_gap(reading);
+        self.update_offset(reading);
         if sent_at < self.gap_ended_at {
             return;
         }
-        let mut interval = self.build_interval(wall_time, sent_at, reading.instant);
-        if let Some(previous) = self.peers.get(&index)
-            && let Some(intersection) = interval.intersect_with(previous, reading.instant)
-        {
-            if previous.sent_at < self.gap_ended_at {
-                interval.confirms_gap = true;
-            } else {
-                interval = intersection;
-            }
+        let interval = self.build_interval(wall_time, sent_at, reading.instant);
+        let previous = self.samples.get(&index);
+        let intersection = previous.and_then(|previous| interval.intersect_with(previous));
+        self.samples.insert(index, intersection.unwrap_or(interval));
+        self.update_offset(reading);
+    }
+
+    /// Returns the time that this replica's messages carry.
+    pub fn read_message_time(&self, reading: ClockReading) -> MessageTime {
+        MessageTime {
+            wall_time_ms: reading.wall_time.as_millis() as u64,
+            has_ledger_time: self.offset.is_some(),
         }
-        self.peers.insert(index, interval);
+    }
+
+    /// Records the `time` of a message of peer `index` that arrived before `reading`.
+    ///
+    /// A pause that stops both local clocks, as a hypervisor's does, shows only as a forward jump of
+    /// the peers' clocks. Of the two answers that commit an entry, one has a correct clock.
+    pub fn record_message_time(
+        &mut self,
+        index: ReplicaIndex,
+        time: MessageTime,
+        reading: ClockReading,
+    ) {
+        self.update_offset(reading);
+        let offset =
+            Duration::from_millis(time.wall_time_ms).saturating_sub(reading.instant - self.origin);
+        let sampled_offset = self.samples.get(&index).map(OffsetInterval::get_midpoint);
+        let peer = self.messages.entry(index).or_default();
+        let has_jumped = self.offset.max(sampled_offset).is_some_and(|expected| {
+            offset.saturating_sub(expected.max(peer.offset.get_peak())) > MAX_READING_INTERVAL
+        });
+        peer.offset.record_value(offset);
+        peer.had_ledger_time_at = time.has_ledger_time.then_some(reading.instant);
+        if has_jumped {
+            self.gap_ended_at = reading.instant;
+            self.samples.clear();
+            self.update_offset(reading);
+        }
+    }
+
+    fn update_offset(&mut self, reading: ClockReading) {
+        self.detect_gap(reading);
+        self.offset = self.compute_offset(reading, SAMPLE_LIFETIME);
+        if self.offset.is_some() {
+            self.agreed_at = Some(reading.instant);
+        }
+    }
+
+    fn detect_gap(&mut self, reading: ClockReading) {
+        let previous = std::mem::replace(&mut self.last_reading, reading);
+        let monotonic_advance = reading.instant - previous.instant;
+        let wall_advance = reading.wall_time.saturating_sub(previous.wall_time);
+        // Otherwise a process that is throttled during every probe would never have a time.
+        let limit = match self.offset {
+            Some(_) => MAX_READING_INTERVAL,
+            None => self.config.get_stall_timeout(),
+        };
+        // The monotonic clock stops while the host is suspended.
+        if monotonic_advance.max(wall_advance) <= limit {
+            return;
+        }
+        self.gap_ended_at = reading.instant;
+        // After a plain pause, the former samples still narrow the new ones that overlap them.
+        if monotonic_advance.abs_diff(wall_advance) > MAX_READING_INTERVAL {
+            self.samples.clear();
+        }
     }
 
     fn build_interval(
@@ -234,135 +274,43 @@ impl LedgerClock {
     ) -> OffsetInterval {
         OffsetInterval {
             lower: wall_time.saturating_sub(received_at - self.origin),
-            upper: (wall_time.saturating_add(WALL_CLOCK_RESOLUTION))
+            upper: wall_time
+                .saturating_add(WALL_CLOCK_RESOLUTION)
                 .saturating_sub(sent_at - self.origin),
             sent_at,
+            received_at,
             sample_count: 1,
             counted_at: received_at,
-            confirms_gap: false,
         }
-    }
-
-    /// Adopts the offset on which a majority agrees. Without one the previous offset stays, unless it
-    /// is ahead of every clock, and the result is `false`.
-    pub fn update_offset(&mut self, reading: ClockReading) -> bool {
-        self.detect_gap(reading);
-        let now = reading.instant;
-        let mut peers: Vec<_> = (self.peers.values().copied())
-            .filter(|peer| peer.sent_at >= self.gap_ended_at)
-            .filter(|peer| now - peer.sent_at <= SAMPLE_LIFETIME)
-            .collect();
-        let confirming_count = 1 + peers.iter().filter(|peer| peer.confirms_gap).count();
-        let mut intervals = peers.clone();
-        intervals.retain(|peer| {
-            peer.upper - peer.lower <= self.config.clock_skew_bound / 2
-                || peer.sample_count >= MIN_SLOW_SAMPLE_COUNT
-        });
-        intervals.push(self.build_interval(reading.wall_time, now, now));
-        let agreed = self.compute_offset(&intervals);
-        let max_offset = self.compute_max_offset(&intervals);
-        self.offset = agreed.or(self.offset.map(|offset| offset.min(max_offset)));
-        if agreed.is_some() || confirming_count >= self.config.get_majority() {
-            self.is_gap_unconfirmed = false;
-        }
-        // A silent peer's sample follows this replica's monotonic clock, and so agrees with it.
-        peers.retain(|peer| now - peer.sent_at <= self.config.get_stall_timeout());
-        if 1 + peers.len() >= self.config.get_majority() {
-            self.is_ahead_of_all_peers = self.is_contradicted_by(&peers);
-        }
-        agreed.is_some()
-    }
-
-    /// Returns whether the clocks of all `peers` agree, and lag the offset by more than the skew bound.
-    /// Either they are slow, or this replica's run fast, and no time is safe in both cases.
-    fn is_contradicted_by(&self, peers: &[OffsetInterval]) -> bool {
-        peers.iter().all(|peer| {
-            let limit = peer.upper.saturating_add(self.config.clock_skew_bound);
-            self.offset > Some(limit) && peers.iter().all(|other| other.lower <= limit)
-        })
     }
 
     /// Returns the median of the majority of clocks that are closest together, if they are within the
     /// skew bound. It is raised until it cannot lag true time by more than that bound.
-    fn compute_offset(&self, intervals: &[OffsetInterval]) -> Option<Duration> {
+    fn compute_offset(&self, reading: ClockReading, max_sample_age: Duration) -> Option<Duration> {
         let (majority, skew_bound) = (self.config.get_majority(), self.config.clock_skew_bound);
-        let mut midpoints: Vec<_> = intervals.iter().map(OffsetInterval::get_midpoint).collect();
-        midpoints.sort();
-        let measure_spread = |window: &&[Duration]| window[majority - 1] - window[0];
-        let closest = (midpoints.windows(majority).min_by_key(measure_spread))
-            .filter(|window| measure_spread(window) <= skew_bound)?;
+        let now = reading.instant;
+        let own_interval = self.build_interval(reading.wall_time, now, now);
+        let mut intervals: Vec<_> = self
+            .samples
+            .values()
+            .filter(|peer| peer.sent_at >= self.gap_ended_at)
+            .filter(|peer| now - peer.received_at <= max_sample_age)
+            .filter(|peer| {
+                peer.upper - peer.lower <= skew_bound / 2
+                    || peer.sample_count >= MIN_SLOW_SAMPLE_COUNT
+            })
+            .chain([&own_interval])
+            .collect();
+        intervals.sort_by_key(|interval| interval.get_midpoint());
+        let measure_spread = |window: &&[&OffsetInterval]| {
+            window[majority - 1].get_midpoint() - window[0].get_midpoint()
+        };
+        let closest = intervals.windows(majority).min_by_key(measure_spread);
+        let median = closest.filter(|window| measure_spread(window) <= skew_bound)?[majority / 2];
         // Every majority has a correct clock, which lags by at most half the bound.
-        let mut upper_bounds: Vec<_> = intervals.iter().map(|interval| interval.upper).collect();
-        upper_bounds.sort();
-        Some(closest[majority / 2].max(upper_bounds[majority - 1].saturating_sub(skew_bound / 2)))
-    }
-
-    /// Every majority has a correct clock. NTP slews the monotonic clock too, so an offset can pass it.
-    fn compute_max_offset(&self, intervals: &[OffsetInterval]) -> Duration {
-        (intervals.iter().map(|interval| interval.upper).max())
-            .filter(|_| intervals.len() >= self.config.get_majority())
-            .unwrap_or(Duration::MAX)
-            .saturating_add(self.config.clock_skew_bound / 2)
-    }
-
-    /// Returns the offset that the messages of enough peers to commit an entry have reached, and that
-    /// one has confirmed. One peer is too few, since a wrong rate advances both of its clocks.
-    fn compute_min_offset(&self) -> Duration {
-        let mut offsets = Vec::from_iter(self.message_offsets.values().map(RecentPeak::get_peak));
-        offsets.sort();
-        let ignored_count = self.config.get_majority().saturating_sub(2);
-        (offsets.into_iter().nth_back(ignored_count))
-            .unwrap_or_default()
-            .min(self.confirmed_message_offset.get_peak())
-    }
-
-    /// Returns the time that this replica's messages carry. It omits `message_offsets`, which the peers
-    /// would otherwise renew for ever.
-    pub fn read_message_time(&self, reading: ClockReading) -> MessageTime {
-        let estimate =
-            (self.offset.unwrap_or(Duration::MAX)).saturating_add(reading.instant - self.origin);
-        let time = estimate.min(reading.wall_time);
-        let unconfirmed = self.offset.map_or(time, |_| self.measure_gaps(reading));
-        MessageTime {
-            time_ms: time.as_millis() as u64,
-            unconfirmed_ms: unconfirmed.as_millis() as u64,
-        }
-    }
-
-    /// Records the `time` of a message of peer `index` that arrived before `reading`.
-    pub fn record_message_time(
-        &mut self,
-        index: ReplicaIndex,
-        time: MessageTime,
-        reading: ClockReading,
-    ) {
-        let offset =
-            Duration::from_millis(time.time_ms).saturating_sub(reading.instant - self.origin);
-        let peer_offset = self.message_offsets.entry(index).or_default();
-        // After a pause that stopped this replica's clocks, the other peers' answers may precede the pause.
-        if let Some(own_offset) = self.offset
-            && offset.saturating_sub(own_offset.max(peer_offset.get_peak())) > MAX_READING_INTERVAL
-        {
-            self.peer_jumped_at.get_or_insert(reading.instant);
-        }
-        peer_offset.record_value(offset);
-        (self.confirmed_message_offset)
-            .record_value(offset.saturating_sub(Duration::from_millis(time.unconfirmed_ms)));
-    }
-
-    /// Keeps later readings at or above the time of an applied entry.
-    pub fn observe_time(&mut self, time_ms: u64) {
-        self.applied_ms = self.applied_ms.max(time_ms);
-    }
-
-    /// Returns `None` before the first agreement, and while a gap is unconfirmed.
-    pub fn read_time_ms(&mut self, reading: ClockReading) -> Option<u64> {
-        if self.detect_gap(reading) {
-            return None;
-        }
-        let offset = self.offset?.max(self.compute_min_offset());
-        let estimate = offset.saturating_add(reading.instant - self.origin);
-        Some(self.applied_ms.max(estimate.as_millis() as u64))
+        intervals.sort_by_key(|interval| interval.upper);
+        let min_offset = intervals[majority - 1].upper.saturating_sub(skew_bound / 2);
+        Some(median.get_midpoint().max(min_offset))
     }
 }
 

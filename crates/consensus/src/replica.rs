@@ -154,8 +154,8 @@ impl<R: Send + 'static> Replica<R> {
         (receiver.await).unwrap_or(Err(NotLeader { leader_hint: None }))
     }
 
-    /// Returns current ledger time in milliseconds since the Unix epoch. It is `None` until this
-    /// replica has compared clocks with a majority: after its boot, and after a pause or a clock step.
+    /// Returns current ledger time in milliseconds since the Unix epoch. It is `None` unless the
+    /// clocks of a majority of running replicas agree.
     pub fn get_ledger_time(&self) -> Option<u64> {
         self.0.shared.read_ledger_time()
     }
@@ -163,7 +163,7 @@ impl<R: Send + 'static> Replica<R> {
     /// After a pause or a clock step, waits until the peers have answered, or for a request's timeout.
     pub async fn wait_for_ledger_time(&self) {
         let (shared, started_at) = (&self.0.shared, Instant::now());
-        while shared.has_clock_gap() && started_at.elapsed() < shared.get_request_timeout() {
+        while shared.has_lost_ledger_time() && started_at.elapsed() < shared.get_request_timeout() {
             sleep(GAP_POLL_INTERVAL).await;
         }
     }

@@ -52,16 +52,10 @@ impl Fixture {
         Some(self.clock.read_time_ms(self.read_clocks())? as i64 - self.true_ms)
     }
 
-    /// Returns the error of the confirmed time in this replica's messages.
-    fn measure_message_error_ms(&self) -> i64 {
-        let time = self.clock.read_message_time(self.read_clocks());
-        (time.time_ms - time.unconfirmed_ms) as i64 - self.true_ms
-    }
-
-    fn receive_message(&mut self, index: ReplicaIndex, error_ms: i64, unconfirmed_ms: u64) {
+    fn receive_message(&mut self, index: ReplicaIndex, error_ms: i64) {
         let time = MessageTime {
-            time_ms: (self.true_ms + error_ms) as u64,
-            unconfirmed_ms,
+            wall_time_ms: (self.true_ms + error_ms) as u64,
+            has_ledger_time: true,
         };
         (self.clock).record_message_time(index, time, self.read_clocks());
     }
@@ -76,7 +70,6 @@ impl Fixture {
         for (index, error_ms) in (1..).zip(&errors_ms[1..]) {
             (self.clock).add_sample(index, convert_ms(answered_ms + error_ms), sent_at, reading);
         }
-        self.clock.update_offset(reading);
         self.measure_error_ms()
     }
 
@@ -102,14 +95,31 @@ fn no_time_exists_until_a_majority_agrees() {
 }
 
 #[test]
-fn the_offset_survives_disagreement() {
+fn ledger_time_ceases_during_a_disagreement() {
     let mut fixture = Fixture::new();
     fixture.sample_clocks(&[0, 0, 0]);
+    assert_eq!(fixture.sample_clocks(&[0, 0, 9000]), None);
+    assert_eq!(fixture.sample_clocks(&[0, -9000, -3000]), None);
     fixture.advance_time(60_000);
-    assert_eq!(fixture.sample_clocks(&[0, 9000, 9000]), Some(0));
-    assert_eq!(fixture.sample_clocks(&[5000, 9000, 9000]), Some(0));
+    assert_eq!(fixture.sample_clocks(&[0, 9000, 9000]), None);
+    assert_eq!(fixture.sample_clocks(&[5000, 9000, 9000]), None);
     fixture.pause_process(60_000);
-    assert_eq!(fixture.sample_clocks(&[5000, 9000, 9000]), Some(0));
+    assert_eq!(fixture.sample_clocks(&[5000, 9000, 9000]), None);
+    assert_eq!(fixture.sample_clocks(&[5000, 9000, 0, 0, 0]), Some(0));
+}
+
+#[test]
+fn silent_peers_are_probed_before_their_samples_expire() {
+    let mut fixture = Fixture::new();
+    fixture.sample_clocks(&[0; 5]);
+    fixture.advance_time(700);
+    assert!(!fixture.clock.poll_probes(fixture.read_clocks()));
+    fixture.advance_time(100);
+    assert!(fixture.clock.poll_probes(fixture.read_clocks()));
+    assert!(!fixture.clock.poll_probes(fixture.read_clocks()));
+    assert_eq!(fixture.measure_error_ms(), Some(0));
+    fixture.advance_time(500);
+    assert_eq!(fixture.measure_error_ms(), None);
 }
 
 #[test]
@@ -146,7 +156,6 @@ fn a_step_of_the_monotonic_clock_does_not_move_ledger_time() {
             for index in 1..5 {
                 fixture.clock.add_sample(index, wall_time, sent_at, reading);
             }
-            fixture.clock.update_offset(reading);
             assert_eq!(fixture.measure_error_ms(), None);
             // A second replica on the same host has the same step.
             assert_eq!(fixture.sample_clocks(&[own_error_ms, step_ms]), None);
@@ -209,17 +218,16 @@ async fn one_message_reveals_a_pause_that_stopped_both_clocks() {
     fixture.true_ms += 3000;
     fixture.own_error_ms = -3000;
     fixture.advance_time(1);
-    fixture.receive_message(1, 0, 0);
+    fixture.receive_message(1, 0);
     // Peer 2 acknowledged the entry before the pause.
-    fixture.receive_message(2, -3000, 0);
+    fixture.receive_message(2, -3000);
     assert_eq!(fixture.measure_error_ms(), None);
-    // Peer 2 has stalled for 2000 ms.
-    fixture.receive_message(2, 0, 2000);
+    fixture.receive_message(2, 0);
     // This message has waited out the pause.
-    fixture.receive_message(1, -3000, 0);
+    fixture.receive_message(1, -3000);
     assert_eq!(fixture.sample_clocks(&[-3000, 0]), None);
-    assert_eq!(fixture.sample_clocks(&[-3000, 0, 0]), Some(0));
-    assert_eq!(fixture.measure_message_error_ms(), -3000);
+    assert_eq!(fixture.sample_clocks(&[-3000, 0, 0]), None);
+    assert_eq!(fixture.sample_clocks(&[-3000, 0, 0, 0]), Some(0));
     fixture.instant += convert_ms(400);
     assert_eq!(fixture.sample_clocks(&[0; 3]), Some(0));
 }
@@ -230,12 +238,14 @@ async fn the_messages_of_one_fast_peer_do_not_advance_ledger_time() {
         let mut fixture = Fixture::new();
         fixture.sample_clocks(&vec![0; replica_count as usize]);
         for index in 1..replica_count {
-            fixture.receive_message(index, if index == 1 { 3000 } else { 0 }, 0);
+            fixture.receive_message(index, if index == 1 { 3000 } else { 0 });
         }
-        assert_eq!(fixture.sample_clocks(&[0, 3000, 0]), Some(0));
+        let errors_ms = &[0, 3000, 0, 0, 0][..replica_count as usize];
+        let expected = (replica_count > 3).then_some(0);
+        assert_eq!(fixture.sample_clocks(errors_ms), expected);
         fixture.advance_time(1);
-        fixture.receive_message(1, 3040, 0);
-        assert_eq!(fixture.measure_error_ms(), Some(0));
+        fixture.receive_message(1, 3040);
+        assert_eq!(fixture.measure_error_ms(), expected);
     }
 }
 
@@ -244,11 +254,11 @@ async fn unconfirmed_steps_of_two_peers_do_not_advance_ledger_time() {
     let mut fixture = Fixture::new();
     fixture.sample_clocks(&[0; 3]);
     for index in 1..3 {
-        fixture.receive_message(index, 3000, 3000);
+        fixture.receive_message(index, 3000);
     }
     assert_eq!(fixture.measure_error_ms(), None);
-    fixture.receive_message(3, 0, 0);
-    assert_eq!(fixture.measure_error_ms(), Some(0));
+    assert_eq!(fixture.sample_clocks(&[0, 3000, 3000, 0]), None);
+    assert_eq!(fixture.sample_clocks(&[0, 3000, 3000, 0, 0]), Some(0));
 }
 
 #[tokio::test(start_paused = true)]
@@ -258,7 +268,7 @@ async fn stopped_clocks_give_no_time_if_both_peers_have_stalled() {
     fixture.true_ms += 3000;
     fixture.own_error_ms = -3000;
     for index in 1..3 {
-        fixture.receive_message(index, 0, 2000);
+        fixture.receive_message(index, 0);
     }
     assert_eq!(fixture.sample_clocks(&[-3000, 0, 0]), None);
     assert_eq!(fixture.sample_clocks(&[-3000, 0, 0, 0]), Some(0));
@@ -292,21 +302,12 @@ fn the_samples_of_failed_peers_do_not_confirm_a_fast_own_clock() {
     }
 }
 
-#[test]
-fn slow_peers_that_disagree_leave_ledger_time_running() {
-    let mut fixture = Fixture::new();
-    fixture.sample_clocks(&[0; 3]);
-    assert_eq!(fixture.sample_clocks(&[0, -9000, -3000]), Some(0));
-}
-
-/// An open bug: see `journal/bug-fast-follower-moves-ledger-time.md`.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "ledger time follows the two fast clocks")]
 async fn two_fast_peers_among_three_do_not_advance_ledger_time() {
     let mut fixture = Fixture::new();
     for error_ms in (0..1000).step_by(40) {
         fixture.sample_clocks(&[0, error_ms, error_ms]);
-        (1..3).for_each(|index| fixture.receive_message(index, error_ms, 0));
+        (1..3).for_each(|index| fixture.receive_message(index, error_ms));
         let own_error_ms = fixture.measure_error_ms();
         assert!(
             own_error_ms <= Some(100),
@@ -316,9 +317,7 @@ async fn two_fast_peers_among_three_do_not_advance_ledger_time() {
     }
 }
 
-/// An open bug: see `journal/bug-fast-follower-moves-ledger-time.md`.
 #[test]
-#[should_panic(expected = "ledger time follows the two slow clocks")]
 fn a_slow_own_clock_and_a_slow_peer_among_three_do_not_delay_ledger_time() {
     let mut fixture = Fixture::new();
     for lag_ms in (0..1000).step_by(40) {
@@ -349,7 +348,6 @@ fn probes_that_wait_for_one_pause_of_their_peers_do_not_advance_ledger_time() {
         for index in 1..3 {
             (fixture.clock).add_sample(index, reading.wall_time, sent_at, reading);
         }
-        fixture.clock.update_offset(reading);
         let error_ms = fixture.measure_error_ms().unwrap();
         assert!(error_ms <= 25, "error_ms is {error_ms}");
     }
@@ -363,22 +361,17 @@ fn slewing_one_of_three_clocks_does_not_advance_ledger_time() {
     for own_error_ms in (-3000..0).step_by(40) {
         fixture.advance_time(500);
         fixture.instant += convert_ms(40);
-        let error_ms = fixture.sample_clocks(&[own_error_ms, 0, 0]).unwrap();
-        assert!((0..=51).contains(&error_ms), "error_ms is {error_ms}");
-        assert!(fixture.measure_message_error_ms() <= 0);
+        let error_ms = fixture.sample_clocks(&[own_error_ms, 0, 0]);
+        assert_eq!(error_ms, (own_error_ms >= -100).then_some(0));
     }
 }
 
-#[test]
-fn a_message_time_omits_unconfirmed_gaps() {
+#[tokio::test(start_paused = true)]
+async fn samples_from_before_a_stop_of_both_clocks_form_no_majority() {
     let mut fixture = Fixture::new();
-    fixture.sample_clocks(&[0; 3]);
-    for step_ms in [3_600_000, 400] {
-        fixture.instant += convert_ms(step_ms);
-        fixture.own_error_ms += step_ms;
-        for duration_ms in [0, 3000] {
-            fixture.advance_time(duration_ms);
-            assert!((-2..=0).contains(&fixture.measure_message_error_ms()));
-        }
-    }
+    fixture.sample_clocks(&[0; 5]);
+    fixture.true_ms += 3000;
+    fixture.own_error_ms = -3000;
+    fixture.receive_message(1, 0);
+    assert_eq!(fixture.sample_clocks(&[-3000, 0, 0]), None);
 }

@@ -41,7 +41,7 @@ pub(crate) fn build_report(shared: &Shared) -> Report {
     }
 }
 
-/// Probes all peers once, and updates ledger time. Returns the reports whose epoch was known
+/// Probes all peers once. Returns the reports whose epoch was known
 /// before the round began.
 pub(crate) async fn probe_peers(shared: &Shared) -> Vec<Report> {
     let known = shared.epochs.lock().known.clone();
@@ -52,10 +52,6 @@ pub(crate) async fn probe_peers(shared: &Shared) -> Vec<Report> {
     let reports = join_all(shared.config.list_peers().map(probe)).await;
     let fence = find_fence(shared);
     shared.update_leadership(|leadership| leadership.peer_fence = fence);
-    let (mut clock, reading) = shared.lock_ledger_clock();
-    if !clock.update_offset(reading) {
-        tracing::debug!("no majority of wall clocks is within clock_skew_bound");
-    }
     let is_known = |report: &Report| known.get(&report.replica_index) == Some(&report.epoch);
     reports.into_iter().flatten().filter(is_known).collect()
 }
@@ -103,10 +99,6 @@ async fn probe_peer(
     }
     let (mut clock, reading) = shared.lock_ledger_clock();
     clock.add_sample(index, report.wall_time, sent_at, reading);
-    // Entries wait for the end of a gap, so that must not wait for the slowest peer.
-    if clock.detect_gap(reading) {
-        clock.update_offset(reading);
-    }
     drop(clock);
     shared.log_reports.lock().record_report(LogReport {
         replica_index: index,
@@ -117,6 +109,7 @@ async fn probe_peer(
     if let Some(due_at) = due_at {
         shared.record_round_trip(index, due_at.elapsed());
     }
+    shared.contacts.lock().record_voter(index, report.has_floor);
     shared.latencies.lock().record_health(index, report.health);
     shared.epochs.lock().known.insert(index, report.epoch);
     Some(report)

@@ -1,11 +1,20 @@
 //! Ledger time at long round trips and across pauses. The checker compares each entry with true time.
 
+use std::sync::Arc;
 use std::time::Duration;
 
+use bulwark_consensus::ReplicaIndex;
 use bulwark_simulation_runtime::sleep_ms;
 
 use crate::slow_replicas::change_interface;
-use crate::world::{ALL, simulate};
+use crate::world::{ALL, World, simulate};
+
+async fn assert_no_write_commits(world: &Arc<World>, indexes: &[ReplicaIndex]) {
+    for &index in indexes {
+        let result = tokio::time::timeout(Duration::from_secs(5), world.write_to(index)).await;
+        assert_ne!(result, Ok(true), "replica {index} has ledger time");
+    }
+}
 
 #[test]
 fn replicas_start_and_restart_at_long_round_trips() {
@@ -24,7 +33,7 @@ fn replicas_start_and_restart_at_long_round_trips() {
 }
 
 #[test]
-fn a_paused_majority_continues_although_its_clocks_disagree() {
+fn a_paused_majority_waits_until_three_clocks_agree() {
     simulate(0, |world| async move {
         let (leader, [first, second, stopped @ ..]) = world.converge_shard().await;
         world.lock_node(first).clock_offset_ms = 9000;
@@ -39,23 +48,48 @@ fn a_paused_majority_continues_although_its_clocks_disagree() {
             }
             sleep_ms(6000).await;
         }
+        assert_no_write_commits(&world, &[leader, first, second]).await;
+        world.lock_node(first).clock_offset_ms = 0;
+        assert_no_write_commits(&world, &[leader, first, second]).await;
+        world.lock_node(second).clock_offset_ms = 0;
         world.write_until_acknowledged().await;
     });
+}
+
+#[test]
+fn a_shard_with_two_wrong_clocks_resumes_when_its_stopped_replicas_return() {
+    for seed in 0..5 {
+        simulate(seed, |world| async move {
+            let (leader, [first, second, stopped @ ..]) = world.converge_shard().await;
+            for index in stopped {
+                world.crash_replica(index);
+            }
+            sleep_ms(3000).await;
+            world.lock_node(leader).clock_offset_ms = 9000;
+            world.lock_node(first).clock_offset_ms = 18_000;
+            sleep_ms(3000).await;
+            assert_no_write_commits(&world, &[leader, first, second]).await;
+            for index in stopped {
+                world.restart_replica(index);
+            }
+            world.write_until_acknowledged().await;
+        });
+    }
 }
 
 #[test]
 fn a_leader_without_ledger_time_hands_over() {
     for seed in 0..5 {
         simulate(seed, |world| async move {
-            let (leader, [first, second, stopped @ ..]) = world.converge_shard().await;
-            stopped
-                .into_iter()
-                .for_each(|index| world.crash_replica(index));
+            let (leader, [first, _, unreached @ ..]) = world.converge_shard().await;
+            world.cut_links(move |from, to| {
+                [from, to].contains(&leader) && unreached.iter().any(|i| [from, to].contains(i))
+            });
             sleep_ms(3000).await;
             world.lock_node(leader).clock_offset_ms = 9000;
             world.lock_node(first).clock_offset_ms = 18_000;
             sleep_ms(3000).await;
-            assert_eq!(world.find_leader(), Some(second));
+            assert!(world.find_leader().is_some_and(|index| index != leader));
             world.write_until_acknowledged().await;
         });
     }
@@ -82,26 +116,18 @@ fn a_leader_that_reaches_only_two_slow_clocks_hands_over() {
     }
 }
 
-/// An open bug: see `journal/bug-unconfirmed-gap-stops-shard.md`.
 #[test]
-#[should_panic(expected = "no write commits after all clocks have stepped")]
-fn a_shard_continues_when_all_clocks_step_at_once() {
+fn a_shard_whose_clocks_all_step_waits_until_three_agree() {
     simulate(0, |world| async move {
-        let (leader, _) = world.converge_shard().await;
+        world.converge_shard().await;
         for index in ALL {
             world.lock_node(index).clock_offset_ms = 9000 * (1 + i64::from(index));
         }
         sleep_ms(3000).await;
-        let write = world.write_to(world.find_leader().unwrap_or(leader));
-        let result = tokio::time::timeout(Duration::from_secs(5), write).await;
+        assert_no_write_commits(&world, &ALL).await;
         for index in &ALL[..3] {
             world.lock_node(*index).clock_offset_ms = 0;
         }
         world.converge_shard().await;
-        assert_eq!(
-            result,
-            Ok(true),
-            "no write commits after all clocks have stepped"
-        );
     });
 }
