@@ -5,6 +5,7 @@
 //! See `journal/cluster-record.md`.
 
 mod members;
+mod recovery;
 mod signed;
 #[cfg(test)]
 mod tests;
@@ -15,10 +16,11 @@ use serde::{Deserialize, Serialize};
 
 pub use self::{
     members::{Member, NoBookStatement, Role},
+    recovery::{Consent, FOUNDER_COUNT, LogPosition, Recovery, RecoveryError, ShardCopy},
     signed::{AuthorityKey, SignedRecord},
 };
 use crate::{
-    ids::{BankId, ClusterId, Digest, GroupId, PublicKey},
+    ids::{BankId, ClusterId, Digest, GroupId, PublicKey, ShardId},
     slot_table::{SlotTable, SlotTableError},
     topology::Topology,
 };
@@ -52,6 +54,8 @@ pub struct ClusterRecord {
     pub draining_groups: BTreeSet<GroupId>,
     /// Every bank that the authority has ever activated.
     pub members: BTreeMap<BankId, Member>,
+    /// The declared recoveries of each shard, oldest first.
+    pub recoveries: BTreeMap<ShardId, Vec<Recovery>>,
     /// The present and previous owners of each idempotency key.
     pub slots: SlotTable,
     /// The version in force of each policy, by name.
@@ -161,6 +165,7 @@ impl ClusterRecord {
             settings: RecordSettings::default(),
             draining_groups: BTreeSet::new(),
             members: BTreeMap::new(),
+            recoveries: BTreeMap::new(),
             slots: SlotTable::new(topology.shard_table.clone()),
             policies: BTreeMap::new(),
             group_keys: BTreeMap::new(),
@@ -211,6 +216,12 @@ impl ClusterRecord {
         check_entries("member", &previous.members, &self.members, |old, new| {
             new.is_successor(old, previous.revision)
         })?;
+        check_entries(
+            "the recoveries of shard",
+            &previous.recoveries,
+            &self.recoveries,
+            |old, new| new.starts_with(old),
+        )?;
         check_entries("policy", &previous.policies, &self.policies, |old, new| {
             new.version >= old.version
         })?;

@@ -2,12 +2,18 @@
 
 use std::collections::BTreeMap;
 
+use aws_lc_rs::{
+    encoding::AsDer,
+    signature::{Ed25519KeyPair, KeyPair},
+};
 use rand::CryptoRng;
 
 use crate::{
     GROUP_SIZE,
     application::Application,
-    ids::{BankId, ClusterId, Digest, GroupId, NodeId, ShardId, WorkerId},
+    ids::{
+        BankId, ClusterId, Digest, GroupId, NodeId, ReplicaId, ShardId, WorkerId, compute_sha256,
+    },
     keys::RootSecret,
     policy::{Policy, PolicyFile},
     record::{ActivePolicy, AuthorityKey, ClusterRecord, SignedRecord},
@@ -148,4 +154,22 @@ pub fn revise_record(
     let mut next = record.build_successor(record.revision + 1);
     change(&mut next);
     sign_record(next)
+}
+
+/// Returns a TLS key of `replica` in PKCS #8, for [`crate::record::Consent::sign`].
+pub fn derive_tls_key(replica: ReplicaId) -> Vec<u8> {
+    let seed = compute_sha256(NodeId::Ledger(replica).to_string().as_bytes());
+    let pair = Ed25519KeyPair::from_seed_unchecked(&seed.0).expect("a seed of 32 bytes");
+    pair.to_pkcs8v1().expect("an encodable key").as_ref().into()
+}
+
+/// Lists the key of [`derive_tls_key`] for each replica in `topology`.
+pub fn pin_replica_keys(topology: &mut Topology) {
+    for (&shard, endpoints) in &mut topology.shards {
+        for (replica, endpoint) in (0..).zip(endpoints) {
+            let pair = Ed25519KeyPair::from_pkcs8(&derive_tls_key(ReplicaId { shard, replica }));
+            let key_info = pair.expect("a valid key").public_key().as_der();
+            endpoint.tls_key_digest = compute_sha256(key_info.expect("an encodable key").as_ref());
+        }
+    }
 }
