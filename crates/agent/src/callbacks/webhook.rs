@@ -28,7 +28,10 @@ use crate::{
 };
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
-const RESPONSE_TIMEOUT: Duration = Duration::from_secs(10);
+/// Includes the connection, and leaves the endpoint the 15 s that Standard Webhooks recommends at least.
+/// The lease is renewed during an attempt. A stop of the agent cancels one sooner, and it is repeated.
+const RESPONSE_TIMEOUT: Duration = Duration::from_secs(20);
+const _: () = assert!(RESPONSE_TIMEOUT.as_secs() >= CONNECT_TIMEOUT.as_secs() + 15);
 /// A response's body is read only so that its connection can be reused.
 const BODY_TIMEOUT: Duration = Duration::from_millis(200);
 const MAX_BODY_BYTES: usize = 16 * 1024;

@@ -143,7 +143,14 @@ pub(super) async fn resolve_job_id(agent: &Agent, key: &[u8]) -> Result<JobId, P
             return Ok(job_id);
         }
     }
-    Ok(agent.get_secret().derive_job_id(&canonical_key))
+    let job_id = agent.get_secret().derive_job_id(&canonical_key);
+    match find_repeated_key(&canonical_key) {
+        // Release 1ae7cd0 took the whole list for a key.
+        Some(key) if agent.find_job_by_key(job_id).await?.is_none() => {
+            Ok(agent.get_secret().derive_job_id(&key))
+        }
+        _ => Ok(job_id),
+    }
 }
 
 #[derive(Deserialize, IntoParams)]

@@ -18,6 +18,8 @@ const MAX_BODY_BYTES: usize = 16 * 1024;
 const MAX_DISCARDED_BYTES: usize = 64 << 20;
 const BODY_TIMEOUT: Duration = Duration::from_secs(10);
 pub const MAX_IDEMPOTENCY_KEY_LENGTH: usize = 255;
+/// Allows for quotes, and for an escape or a second UTF-8 byte for each byte.
+const MAX_LISTED_KEY_LENGTH: usize = 2 * MAX_IDEMPOTENCY_KEY_LENGTH + 3;
 
 /// The query string.
 pub struct Parameters<T>(pub T);
@@ -71,7 +73,24 @@ pub fn find_parameter_bytes(uri: &Uri, name: &str) -> Option<Vec<u8>> {
 pub fn has_key_length(key: &[u8]) -> bool {
     let is_valid = |spelling: &Vec<u8>| (1..=MAX_IDEMPOTENCY_KEY_LENGTH).contains(&spelling.len());
     let (canonical_key, spellings) = canonicalize_key(key);
-    is_valid(&canonical_key) || spellings.iter().any(is_valid)
+    is_valid(&canonical_key)
+        || (spellings.iter().chain(&find_repeated_key(&canonical_key))).any(is_valid)
+}
+
+/// Returns the canonical key that `list` repeats, as in `k1, k1`. A proxy may combine repeated headers
+/// in that way (RFC 9110, section 5.3). The key can have commas too.
+pub fn find_repeated_key(list: &[u8]) -> Option<Vec<u8>> {
+    let mut commas =
+        (1..list.len().min(MAX_LISTED_KEY_LENGTH)).filter(|&index| list[index] == b',');
+    commas.find_map(|index| {
+        let (key, mut rest) = (list[..index].trim_ascii_end(), &list[index..]);
+        while !rest.is_empty() {
+            let item = rest.trim_ascii_start().strip_prefix(b",")?;
+            rest = item.trim_ascii_start().strip_prefix(key)?;
+        }
+        let (key, _) = canonicalize_key(key);
+        Some(find_repeated_key(&key).unwrap_or(key))
+    })
 }
 
 /// Returns `key` in UTF-8 without quotes, and its other spellings under which an earlier release may

@@ -58,6 +58,30 @@ async fn callback_has_a_user_agent_and_is_repeated_only_after_retry_after() {
 }
 
 #[tokio::test]
+async fn endpoint_that_answers_after_15_seconds_gets_one_attempt() {
+    let workspace = Workspace::acquire().await;
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let mut options = build_small_options();
+    options.set_callback_url(&format!("http://{}/", listener.local_addr().unwrap()));
+    let events = Arc::new(Mutex::new(Vec::new()));
+    let recorded_events = events.clone();
+    let answer_slowly = async move || {
+        recorded_events.lock().unwrap().push("request");
+        tokio::time::sleep(Duration::from_secs(15)).await;
+        recorded_events.lock().unwrap().push("response");
+    };
+    let router = Router::new().route("/", post(answer_slowly));
+    tokio::spawn(axum::serve(listener, router).into_future());
+    let cluster = workspace.start_cluster(options).await;
+    (connect_desk(&cluster).run_check("key", &build_request("b-1"))).await;
+    wait_until("the attempt has ended", async || {
+        events.lock().unwrap().len() >= 2
+    })
+    .await;
+    assert_eq!(*events.lock().unwrap(), ["request", "response"]);
+}
+
+#[tokio::test]
 async fn pause_outlasts_a_restart_of_the_agent() {
     let pause = Duration::from_secs(5);
     assert!(measure_pause_across_a_stop(pause, 1).await >= pause);

@@ -43,3 +43,25 @@ async fn every_spelling_of_a_non_ascii_key_names_one_job() {
     let lookup = desk.build_read("/v1/checks?reference=%FF");
     assert_eq!(lookup.send().await.unwrap().status(), 400);
 }
+
+#[tokio::test]
+async fn header_that_a_proxy_has_combined_names_the_job_of_its_key() {
+    let workspace = Workspace::acquire().await;
+    let cluster = workspace.start_cluster(build_small_options()).await;
+    let (desk, long_key) = (connect_desk(&cluster), "k".repeat(255));
+    let cases = [
+        ("k1", "k1, k1", true),
+        (r#""k2""#, r#""k2", "k2""#, true),
+        ("k3,k3,k3", "k3", true),
+        ("branch,4", "branch,4, branch,4", true),
+        (&long_key, &format!("{long_key}, {long_key}"), true),
+        ("k5", "k5, k6", false),
+        ("k7", "k7, k77", false),
+    ];
+    for (index, (first_key, second_key, is_one_job)) in cases.into_iter().enumerate() {
+        let request = build_request(&format!("b-{index}"));
+        let first_id = desk.submit_check(first_key, &request).await.job_id;
+        let second_id = desk.submit_check(second_key, &request).await.job_id;
+        assert_eq!(first_id == second_id, is_one_job, "{second_key}");
+    }
+}
