@@ -2,6 +2,7 @@
 
 mod answer;
 mod book_stamps;
+mod budget_keys;
 mod charging;
 mod digests;
 mod server;
@@ -57,8 +58,8 @@ async fn build_contribution(
     let header = &request.header;
     check_request(agent, sender, request)?;
     let topology = agent.get_topology();
-    let format = topology.settings.borrower_id_format.as_ref();
-    let borrower_id = &BorrowerId::parse(&request.borrower_id, format)?;
+    let schemes = &(topology.settings.get_id_schemes().cloned()).unwrap_or_default();
+    let borrower_id = &topology.settings.parse_borrower_id(&request.borrower_id)?;
     let ledger_time = check_deadline(agent, header).await?;
     let deadline =
         Instant::now() + Duration::from_millis(header.deadline.get_ms_since(ledger_time));
@@ -76,7 +77,7 @@ async fn build_contribution(
     check_candidates(agent, header).await?;
     // Without a unit the source is not read, so its response time tells nothing either. The unit is
     // charged last, so that a request that gets no contribution costs nothing.
-    let mut budget_request = BudgetRequest::new(agent, header, borrower_id, format, ledger_time);
+    let mut budget_request = BudgetRequest::new(agent, header, borrower_id, schemes, ledger_time);
     budget_request.check_budget(storage_time).await?;
     let padding = match agent.contributor.lookup_limiter {
         None => Padding::None,

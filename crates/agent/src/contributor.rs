@@ -11,7 +11,7 @@ mod refusal;
 use std::{path::Path, sync::Arc, time::Duration};
 
 use bulwark_node::Readiness;
-use bulwark_types::{borrower_id::BorrowerIdFormat, outage::MIN_DOWN_DELAY};
+use bulwark_types::{outage::MIN_DOWN_DELAY, topology::ClusterSettings};
 use parking_lot::Mutex;
 use tokio::time::{Instant, timeout};
 
@@ -56,7 +56,7 @@ impl Contributor {
         is_added: bool,
         positions: Arc<PositionSource>,
         data_directory: &Path,
-        id_format: Option<&BorrowerIdFormat>,
+        settings: &ClusterSettings,
     ) -> anyhow::Result<Self> {
         let budget_directory = data_directory.join(BUDGET_DIRECTORY);
         let audit_directory = data_directory.join(AUDIT_DIRECTORY);
@@ -71,7 +71,7 @@ impl Contributor {
             && !history.watermark_path.exists();
         // Inside the store, so that an added agent's copy has it.
         let format_path = budget_directory.join("former-format");
-        let former_format = FormerFormat::open(&format_path, id_format.filter(|_| is_upgrade));
+        let former_format = FormerFormat::open(&format_path, is_upgrade.then_some(settings));
         let has_database = matches!(config.positions, PositionSourceConfig::Postgresql(_));
         Ok(Self {
             positions,

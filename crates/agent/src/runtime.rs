@@ -52,7 +52,7 @@ pub async fn run(mut context: NodeContext) -> anyhow::Result<()> {
     let base_directory = &context.config_directory;
     let webhook_setting = config.get_webhook_setting()?;
     let webhook = Webhook::new(&config, base_directory, credentials.clone())?.map(Arc::new);
-    let id_format = (context.topology.borrow().settings.borrower_id_format).clone();
+    let settings = context.topology.borrow().settings.clone();
     let positions = Arc::new(PositionSource::open(&config.positions, &context).await?);
     config.query_budget.validate()?;
     let agent_count = context.topology.borrow().get_agent_count(id.bank);
@@ -64,7 +64,7 @@ pub async fn run(mut context: NodeContext) -> anyhow::Result<()> {
         is_added,
         positions.clone(),
         &context.config.data_directory,
-        id_format.as_ref(),
+        &settings,
     )
     .await?;
     contributor.report_health(&context.readiness).await;

@@ -31,7 +31,9 @@ impl FieldError {
 
 /// Parses the `borrower_id` of a request, in the format that `topology` declares.
 pub fn parse_borrower_id(text: &str, topology: &Topology) -> Result<BorrowerId, FieldError> {
-    BorrowerId::parse(text, topology.settings.borrower_id_format.as_ref())
+    topology
+        .settings
+        .parse_borrower_id(text)
         .map_err(|error| FieldError::new(BORROWER_ID_FIELD, error.to_string()))
 }
 

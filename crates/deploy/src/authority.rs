@@ -254,9 +254,10 @@ impl Authority {
     pub fn change_settings(&self, mut settings: ClusterSettings) -> Result<(), DeployError> {
         self.revise_topology(|topology| {
             let current = &mut topology.settings;
-            settings.borrower_id_format = settings
-                .borrower_id_format
-                .or(current.borrower_id_format.take());
+            if !settings.declares_borrower_ids() {
+                settings.borrower_id_schemes = current.borrower_id_schemes.clone();
+                settings.borrower_id_format = current.borrower_id_format.take();
+            }
             settings.require_consortium_wide = settings
                 .require_consortium_wide
                 .or(current.require_consortium_wide);

@@ -76,16 +76,16 @@ impl Plan {
         }
     }
 
-    /// Reads the plan of a new deployment, which must declare its borrower ID format, and requires
+    /// Reads the plan of a new deployment, which must declare its borrower ID schemes, and requires
     /// consortium-wide checks unless it says otherwise.
     pub fn load_for_new_cluster(path: &Path) -> Result<Self, DeployError> {
         let mut plan = Self::load(path)?;
         plan.check_settings().with_path(path)?;
         plan.settings.require_consortium_wide.get_or_insert(true);
-        match plan.settings.borrower_id_format {
-            Some(_) => Ok(plan),
-            None => Err(
-                "a new cluster needs [settings.borrower_id_format], since a mistyped ID would \
+        match plan.settings.declares_borrower_ids() {
+            true => Ok(plan),
+            false => Err(
+                "a new cluster needs [settings.borrower_id_schemes], since a mistyped ID would \
                  appear to have no debt (see docs/borrower-ids.md)",
             )
             .with_path(path),
@@ -95,6 +95,11 @@ impl Plan {
     /// Checks the ranges of settings that are to be published. A topology of an earlier release may exceed them.
     pub fn check_settings(&self) -> Result<(), DeployError> {
         let settings = &self.settings;
+        if settings.borrower_id_schemes.is_declared() && settings.borrower_id_format.is_some() {
+            let cause = "settings.borrower_id_schemes replaces settings.borrower_id_format; remove the latter";
+            return Err(DeployError::Invalid(cause.to_owned()));
+        }
+        (settings.get_id_schemes()).map_err(|error| DeployError::Invalid(error.to_string()))?;
         for (key, value, range) in [
             // Clocks cannot agree within less, and more would take over a third of the default timeout.
             (

@@ -111,6 +111,22 @@ impl ClusterSettings {
         }
     }
 
+    /// Parses the ID of a request.
+    pub fn parse_borrower_id(
+        &self,
+        text: &str,
+    ) -> Result<crate::borrower_id::BorrowerId, crate::borrower_id::BorrowerIdError> {
+        match self.borrower_id_schemes.is_declared() {
+            true => self.borrower_id_schemes.parse_request(text),
+            false => crate::borrower_id::BorrowerId::parse(text, self.borrower_id_format.as_ref()),
+        }
+    }
+
+    /// Returns whether either `borrower_id_schemes` or `borrower_id_format` is set.
+    pub fn declares_borrower_ids(&self) -> bool {
+        self.borrower_id_schemes.is_declared() || self.borrower_id_format.is_some()
+    }
+
     /// Returns whether a check must not name its contributors.
     pub fn requires_consortium_wide(&self) -> bool {
         self.require_consortium_wide == Some(true)

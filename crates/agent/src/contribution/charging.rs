@@ -4,24 +4,18 @@ use std::time::Duration;
 
 use bulwark_messages::ledger_api::ContributionUse;
 use bulwark_types::{
-    borrower_id::{BorrowerId, BorrowerIdFormat, IdKey, canonicalize_id},
+    borrower_id::{BorrowerId, IdSchemes},
     job::JobHeader,
     time::Timestamp,
 };
-use zeroize::Zeroizing;
 
-use super::{
-    digests::{derive_key_digest, hash_format, reduce_search_key},
-    siblings::find_adopted_spans,
-    uses::fetch_uses,
-};
+use super::{budget_keys::derive_budget_keys, siblings::find_adopted_spans, uses::fetch_uses};
 use crate::{
     agent::Agent,
     contributor::{
         Refusal,
         budget::{
             BudgetError, Denial, JobRequest, Query, RefundableCharge, UnsyncedCharge, Uptime,
-            build_bucket_key,
         },
     },
     ledger::LedgerError,
@@ -39,60 +33,23 @@ impl<'a> BudgetRequest<'a> {
         agent: &'a Agent,
         header: &'a JobHeader,
         borrower_id: &BorrowerId,
-        format: Option<&BorrowerIdFormat>,
+        schemes: &IdSchemes,
         ledger_time: Timestamp,
     ) -> Self {
-        let build_key =
-            |id: &[u8]| build_bucket_key(header.submitter, derive_key_digest(agent, id));
-        let submitted_id = borrower_id.as_submitted();
-        let audited_id = canonicalize_id(submitted_id).expect("the ID has been parsed");
-        let [mut buffer, mut guess_buffer, mut released_buffer] =
-            [(); 3].map(|()| Zeroizing::new(Vec::new()));
-        let search_key = borrower_id.get_key().build_search_key(&mut buffer);
-        // Under a format neither depends on the spelling, so a submitter cannot choose an empty bucket.
-        // The second is that of release 1cbca2c, which kept thousands separators.
-        let released_id = canonicalize_id(borrower_id.as_formatted());
-        let mut inherited_keys = vec![
-            IdKey::guess_search_key(&borrower_id.get_key().canonical, &mut guess_buffer),
-            IdKey::guess_search_key(
-                released_id.as_ref().unwrap_or(&audited_id),
-                &mut released_buffer,
-            ),
-        ];
-        // Beside a required separator, the key of release b509b2b also kept the optional ones.
-        let (formatted_id, reduced_id) = (borrower_id.as_formatted(), borrower_id.as_reduced());
-        let separated_key = Zeroizing::new(formatted_id.to_lowercase());
-        if reduced_id != formatted_id && reduced_id.contains(|c: char| !c.is_alphanumeric()) {
-            inherited_keys.insert(0, separated_key.as_bytes());
-        }
-        inherited_keys.dedup();
-        let mut spellings = vec![submitted_id, &audited_id, borrower_id.as_formatted()];
-        spellings.dedup();
+        let keys = derive_budget_keys(agent, header.submitter, borrower_id, schemes);
         // Retries are free only under an ID for which the shard admits at most one job.
         let job_id = match agent.get_job_shard(header.job_id).get_newest_view() {
             Some(view) if view.has_unique_ids => header.get_submission_id(),
             _ => header.job_id,
         };
-        let reduced_key = reduce_search_key(search_key);
         let query = Query {
-            key: build_key(search_key),
-            inherited_keys: (inherited_keys.iter().copied())
-                .filter(|&key| key != search_key)
-                .map(build_key)
-                .collect(),
-            spelled_keys: (spellings.into_iter().map(str::as_bytes))
-                .filter(|id| !inherited_keys.contains(id))
-                .map(build_key)
-                .collect(),
-            former_keys: (agent.contributor.former_format.iter())
-                .flat_map(|former| former.list_former_keys(borrower_id, &reduced_key, format))
-                .map(|key| build_key(&key))
-                .collect(),
-            ambiguous_keys: (borrower_id.list_ambiguous_keys(format).iter())
-                .map(|key| build_key(key))
-                .collect(),
-            reduced_key: build_key(&reduced_key),
-            format_hash: format.map(hash_format),
+            key: keys.key,
+            inherited_keys: keys.inherited_keys,
+            spelled_keys: keys.spelled_keys,
+            former_keys: keys.former_keys,
+            ambiguous_keys: Vec::new(),
+            reduced_key: keys.reduced_key,
+            format_hash: keys.format_hash,
             request: JobRequest {
                 job_id,
                 deadline: header.deadline,

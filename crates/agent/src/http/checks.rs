@@ -22,7 +22,9 @@ use tokio::time::Instant;
 use utoipa::IntoParams;
 
 use super::{
-    extract::{Identifier, Parameters, canonicalize_key, get_idempotency_key, read_json},
+    extract::{
+        Identifier, Parameters, canonicalize_key, find_repeated_key, get_idempotency_key, read_json,
+    },
     problem::{Problem, ProblemCode},
 };
 use crate::{

@@ -207,7 +207,7 @@ async fn an_invalid_plan_is_refused_with_its_cause() {
         (
             "borrower_id_format",
             "# borrower_id_format",
-            "a new cluster needs [settings.borrower_id_format]",
+            "a new cluster needs [settings.borrower_id_schemes]",
         ),
         ("b-(0|[1-9][0-9]*)", "b-[0-9", "unclosed character class"),
     ] {

@@ -19,6 +19,9 @@ use super::{
 /// Bounds the pairwise comparison of masks.
 pub(super) const MAX_MASK_COUNT: usize = 1024;
 
+/// Bounds the spellings that are padded further, since a check reads the budget of each.
+const MAX_PADDED_COUNT: usize = 32;
+
 /// Holds any spelling of an ID without an allocation.
 pub(super) type IdText = ArrayString<{ MAX_BORROWER_ID_LENGTH * size_of::<char>() }>;
 
@@ -194,16 +197,41 @@ impl Matcher {
         Ok(())
     }
 
-    /// Lists the spelling of `text` in each template of its scheme, in lowercase and without optional zeros.
+    /// Lists the spelling of `text` in each template of its scheme, in lowercase, from the key text. Then
+    /// follow those with optional zeros in another number than the first.
     pub fn list_spellings(&self, text: &str) -> Vec<String> {
-        let mut spelling = IdText::new();
-        let Some((scheme, mask)) = self.find_mask(text, &mut spelling) else {
+        let mut buffer = IdText::new();
+        let Some((scheme, mask)) = self.find_mask(text, &mut buffer) else {
             return Vec::new();
         };
-        Vec::from_iter(scheme.templates.iter().map(|(_, template)| {
-            convert_spelling(text, scheme, mask, template, &mut spelling);
-            spelling.to_string()
-        }))
+        let mut spellings = Vec::from_iter(scheme.templates.iter().map(|(_, template)| {
+            convert_spelling(text, scheme, mask, template, &mut buffer);
+            buffer.to_string()
+        }));
+        let mut index = 0;
+        while let Some(spelling) = spellings
+            .get(index)
+            .filter(|_| index < MAX_PADDED_COUNT)
+            .cloned()
+        {
+            let number_start = spelling.find(|character| ('1'..='9').contains(&character));
+            let offsets = (spelling.match_indices(|character: char| character.is_ascii_digit()))
+                .filter(|&(offset, _)| {
+                    !mask.digit_counts.is_empty()
+                        && number_start.is_some_and(|start| offset > start)
+                });
+            for (offset, _) in offsets {
+                let padded = [&spelling[..offset], &spelling[offset..]].join("0");
+                if self.find_mask(&padded, &mut buffer).is_some()
+                    && *buffer == *spellings[0]
+                    && !spellings.contains(&padded)
+                {
+                    spellings.push(padded);
+                }
+            }
+            index += 1;
+        }
+        spellings
     }
 
     /// Lists, for each mask, the characters that it allows at each index.

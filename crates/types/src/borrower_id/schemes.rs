@@ -135,8 +135,8 @@ impl IdSchemes {
         Ok(build_result(key, &key_text))
     }
 
-    /// Lists the spelling of `id` in each template of its scheme, from the key text. A free-form ID
-    /// has only the submitted one.
+    /// Lists the spellings of `id` in each template of its scheme, from the key text, except those with
+    /// optional zeros in the first number. A free-form ID has only the submitted one.
     pub fn list_spellings(&self, id: &BorrowerId) -> Vec<Zeroizing<String>> {
         let spellings = match self.get_matcher() {
             Some(matcher) => matcher.list_spellings(id.as_key_text()),
