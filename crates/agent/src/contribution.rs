@@ -258,7 +258,8 @@ async fn seal_position(
         // The book is in memory, so the only wait is for its loader, whoever the borrower is.
         None => (contributor.delay_meter.measure_wait(storage_time, lookup)).await,
     }
-    .map_err(|error| contributor.log_error(error, Refusal::SourceUnavailable))?;
+    .map_err(|error| contributor.log_error(error, Refusal::SourceUnavailable))?
+    .position;
     // The job's failure names no bank, so only this one learns that it is at fault.
     if !position.is_usable() {
         agent.metrics.unusable_contributions.increment(1);

@@ -11,7 +11,7 @@ use bulwark_node::{
     agent_config::{AgentConfig, CsvConfig, PositionSourceConfig},
     convert_toml,
 };
-use bulwark_positions::{BOOK_STAMP_LEASE, Book, BookGuard, PostgresqlSource, get_staged_path};
+use bulwark_positions::{BOOK_STAMP_LEASE, BookGuard, CsvBook, PostgresqlSource, get_staged_path};
 use bulwark_types::{ids::NodeId, topology::Topology};
 
 use crate::node::NodeArguments;
@@ -30,7 +30,7 @@ pub enum BookCommand {
         /// Overrides the configuration's data_directory.
         #[arg(long, value_name = "DIR", requires = "config")]
         data_directory: Option<PathBuf>,
-        /// Checks the IDs against this topology's borrower_id_format.
+        /// Checks the IDs against this topology's ID schemes.
         #[arg(long, value_name = "FILE")]
         topology: Option<PathBuf>,
     },
@@ -107,15 +107,19 @@ fn check_book(
 ) -> anyhow::Result<()> {
     let topology_file = topology_file.or(node.as_ref().map(|node| &*node.config.topology_file));
     let topology = topology_file.map(read_topology).transpose()?;
-    let format = topology.and_then(|topology| topology.settings.borrower_id_format);
-    let config = (node.as_ref().map(read_csv_config).transpose()?).unwrap_or_default();
-    let book = Book::read(path, &config, format.as_ref())?;
+    let settings = topology
+        .map(|topology| topology.settings)
+        .unwrap_or_default();
+    let config = (node.as_ref().map(read_csv_config).transpose()?).unwrap_or(CsvConfig {
+        require_totals: Some(false),
+        ..CsvConfig::default()
+    });
+    let book = CsvBook::read(path, &config, &settings)?;
     let statistics = book.get_statistics();
     let mut report = serde_json::to_value(statistics)?;
     report["fingerprint"] = book.format_fingerprint().into();
-    if statistics.conflicting_borrower_count > 0 {
-        report["conflicting_ids"] =
-            serde_json::to_value(book.list_conflicts(path, &config, format.as_ref())?)?;
+    if statistics.counts.conflicting_borrower_count > 0 {
+        report["conflicting_ids"] = serde_json::to_value(book.list_conflicts(path, &config)?)?;
     }
     println!("{report:#}");
     match node {
@@ -141,7 +145,7 @@ fn check_book(
             eprintln!(
                 "note: without --config, the book's age is not checked, and it is not compared with the previous book"
             );
-            if let Err(error) = book.check_controls(path, &config) {
+            if let Some(error) = book.describe_contract_gaps() {
                 eprintln!(
                     "note: a trial cluster reads this book, but a deployed agent refuses it: {error}"
                 );
@@ -149,9 +153,9 @@ fn check_book(
         }
     }
     ensure!(
-        statistics.unusable_borrower_count == 0,
+        statistics.counts.unusable_borrower_count == 0,
         "an agent accepts the book, but the checks of {} of its borrowers fail: {}",
-        statistics.unusable_borrower_count,
+        statistics.counts.unusable_borrower_count,
         (statistics.first_bad_amount.as_deref()).unwrap_or(
             "an ID has several spellings, which conflicting_ids lists, or a sum exceeds the maximum"
         )

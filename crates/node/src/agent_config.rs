@@ -122,26 +122,33 @@ pub enum PositionSourceConfig {
     Postgresql(PostgresqlConfig),
 }
 
+/// The default of `max_row_count`.
+pub const DEFAULT_MAX_ROW_COUNT: usize = 20_000_000;
+
 /// A CSV file of positions.
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct CsvConfig {
     /// The file, which must exist when the agent starts.
     pub path: PathBuf,
-    /// How long after its last modification the file is used. The default is 7 days.
+    /// How long after its `as_of`, or a plain book's last modification, the file is used. The default is 7 days.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub max_age_seconds: Option<NonZeroU64>,
-    /// Refuses a file with more rows. The default is 20 million, which take 0.8 GB of memory.
+    /// Refuses a file with more rows. The default is 20 million, which take 1.1 GB of memory.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub max_row_count: Option<NonZeroU64>,
-    /// Refuses a file unless it has both control totals and a row count, which is the default. With
-    /// `false`, a file that is cut at the end of a line looks whole (journal/bug-csv-losses-approve.md).
+    /// Refuses a file unless it has a `loan_id`, a control record and no undeclared column, which is the
+    /// default. With `false`, a file that is cut at the end of a line looks whole (journal/book-contract.md).
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub require_totals: Option<bool>,
     /// Refuses a file unless the consortium declares an ID format. The default is `require_totals`. With
     /// `false`, a mistyped ID has no debt (journal/bug-ids-without-format.md).
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub require_id_format: Option<bool>,
+    /// Reads a negative balance as no debt. It is off by default, unless `require_totals` is, because debt
+    /// with a reversed sign looks the same; set it if loans can be overpaid (journal/book-contract.md).
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub allow_credit_balances: Option<bool>,
     /// Reads a file whose last row has no line break. It is off by default because a truncated file
     /// looks the same; set it if the export always ends so (journal/csv-books.md).
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
@@ -166,7 +173,7 @@ pub struct CsvConfig {
     /// Columns with the ID of a further borrower, who owes the row's amounts in full.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub co_borrower_columns: Vec<String>,
-    /// Columns whose names or values suggest a further borrower, but that do not count.
+    /// Columns that never name a further borrower.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub ignored_columns: Vec<String>,
 }
@@ -182,6 +189,12 @@ impl CsvConfig {
         self.require_id_format.unwrap_or(self.requires_totals())
     }
 
+    /// Returns `allow_credit_balances` or its default.
+    pub fn allows_credit_balances(&self) -> bool {
+        self.allow_credit_balances
+            .unwrap_or(!self.requires_totals())
+    }
+
     /// Returns `max_age_seconds` or its default.
     pub fn get_max_age_seconds(&self) -> u64 {
         self.max_age_seconds.map_or(7 * 24 * 3600, NonZeroU64::get)
@@ -189,7 +202,7 @@ impl CsvConfig {
 
     /// Returns `max_row_count` or its default.
     pub fn get_max_row_count(&self) -> usize {
-        self.max_row_count.map_or(20_000_000, NonZeroU64::get) as usize
+        (self.max_row_count).map_or(DEFAULT_MAX_ROW_COUNT, |count| count.get() as usize)
     }
 }
 

@@ -1,53 +1,54 @@
 //! Parses a CSV file of positions, in parallel and without holding the file in memory.
 
+mod as_of;
 mod chunks;
 mod header;
 mod id_cell;
-mod index;
+mod pass;
+mod plain_columns;
 mod profile;
 mod records;
 mod row_count;
 mod rows;
 mod summary;
-mod undeclared_cell;
 
 use std::{
-    collections::{BTreeMap, BTreeSet, TryReserveError},
+    collections::{BTreeMap, BTreeSet},
     fmt,
     fs::File,
     io::{self, Read, Seek},
-    num::NonZeroUsize,
     path::{Path, PathBuf},
-    sync::atomic::{AtomicBool, AtomicUsize, Ordering},
-    thread,
 };
 
-use bulwark_node::log_limit::LogLimit;
-use bulwark_sealing::VALUE_COUNT;
-use bulwark_types::borrower_id::{BorrowerId, BorrowerIdFormat, IdKey};
-use encoding_rs_io::DecodeReaderBytesBuilder;
+use bulwark_types::{
+    book::BookVersion,
+    borrower_id::{BorrowerId, canonicalize_spelling},
+    time::Timestamp,
+    topology::ClusterSettings,
+};
 use parking_lot::Mutex;
 
 use self::{
-    chunks::{CHUNK_BYTES, Chunk, ChunkReader, RowError},
-    header::Header,
+    chunks::RowError,
+    header::Preamble,
     id_cell::{is_rounded_number, list_rounded_numbers},
-    index::{Index, IndexBuilder},
+    pass::CsvInput,
     profile::{Contents, MIN_DESCRIBED_ROW_COUNT},
-    rows::RowParser,
+    rows::RowSink,
     summary::Summary,
 };
 pub use self::{
     profile::{BookProfile, MIN_COMPARED_ROW_COUNT},
     summary::Control,
 };
-use super::{AMBIGUOUS_ID_CAUSE, Position};
-use crate::config::{CsvConfig, CsvEncoding};
+use crate::{
+    Book, BookBuilder, BookError, BookRules, BookStatistics, LoanKey, Position, config::CsvConfig,
+};
 
-const MAX_THREAD_COUNT: usize = 8;
 const MAX_LISTED_CONFLICT_COUNT: usize = 1000;
-/// The length of `1,0,0,0` and a line break.
-const MIN_ROW_BYTES: usize = 8;
+const MAX_LISTED_COLUMN_COUNT: usize = 200;
+const MAX_LISTED_ROW_COUNT: usize = 10;
+const MISSING_SCHEMES_CAUSE: &str = "the consortium declares no ID scheme, so a mistyped ID would find no debt; add [settings.borrower_id_schemes] to the plan, run `bulwark authority configure` and install the topology, or set require_id_format = false in [agent.positions]";
 
 /// A positions file is missing, malformed or not current.
 #[derive(Debug, Clone, thiserror::Error)]
@@ -75,50 +76,161 @@ enum ReadError {
     Io(#[from] io::Error),
     #[error(transparent)]
     Row(#[from] RowError),
-    #[error("the book does not fit in memory: {0}")]
-    Memory(#[from] TryReserveError),
+    #[error(transparent)]
+    Book(#[from] BookError),
     #[error("{0}")]
     Invalid(String),
 }
 
-/// What a book consists of. It has no amount and no borrower ID.
+impl ReadError {
+    fn with_path(self, path: &Path) -> CsvError {
+        CsvError {
+            is_transient: matches!(self, Self::Io(_)),
+            ..CsvError::new(path, self)
+        }
+    }
+}
+
+/// What a file consists of. It has no amount and no borrower ID.
 #[derive(Debug, Clone, serde::Serialize)]
-pub struct BookStatistics {
-    /// Rows of borrowers.
-    pub row_count: usize,
+pub struct CsvStatistics {
+    /// The counts of its rows.
+    #[serde(flatten)]
+    pub counts: BookStatistics,
+    /// The time that the file states.
+    pub as_of: Option<Timestamp>,
     /// Whether the file has control totals, which then match.
     pub has_totals: bool,
     /// Whether the file states its row count, which then matches.
     pub has_row_count: bool,
-    /// Borrowers whose checks fail.
-    pub unusable_borrower_count: usize,
-    /// Those of them whose ID has several spellings in the file.
-    pub conflicting_borrower_count: usize,
     /// The row, the column and the fault of the first unusable amount.
     pub first_bad_amount: Option<String>,
 }
 
-/// The positions of all borrowers in one file.
-pub struct Book {
-    index: Index,
-    statistics: BookStatistics,
+/// Returns the rules of the book with `config` in a cluster with `settings`.
+pub fn build_rules(config: &CsvConfig, settings: &ClusterSettings) -> Result<BookRules, BookError> {
+    Ok(BookRules {
+        allow_credit_balances: config.allows_credit_balances(),
+        max_row_count: config.get_max_row_count(),
+        require_unique_loans: config.requires_totals(),
+        ..BookRules::new(settings)?
+    })
+}
+
+/// The loans in one file.
+pub struct CsvBook {
+    book: Book,
+    statistics: CsvStatistics,
+    version: BookVersion,
+    /// What the file lacks of the contract, as instructions. Only a plain book can lack anything.
+    contract_gaps: Vec<String>,
     pub(super) profile: BookProfile,
     /// The controls that follow the rows.
     pub(super) trailers: Vec<Control>,
-    id_format: Option<BorrowerIdFormat>,
     /// Whether the IDs look as if a spreadsheet had rounded them.
     has_rounded_ids: bool,
-    ambiguity_log: LogLimit,
 }
 
-impl Book {
+impl CsvBook {
     /// Reads the file at `path`, in UTF-8 or, with a byte order mark, in UTF-16.
     pub fn read(
         path: &Path,
         config: &CsvConfig,
-        format: Option<&BorrowerIdFormat>,
+        settings: &ClusterSettings,
     ) -> Result<Self, CsvError> {
-        Self::visit_file(path, config, format, &|_, _| {})
+        let read_file = || {
+            let file = File::open(path)?;
+            let metadata = file.metadata()?;
+            Self::parse(
+                file,
+                metadata.len() as usize,
+                metadata.modified()?.into(),
+                config,
+                settings,
+            )
+        };
+        read_file().map_err(|error| error.with_path(path))
+    }
+
+    fn parse(
+        input: impl Read + Seek + Send,
+        byte_count: usize,
+        modified_at: Timestamp,
+        config: &CsvConfig,
+        settings: &ClusterSettings,
+    ) -> Result<Self, ReadError> {
+        let mut rules = build_rules(config, settings)?;
+        let mut input = CsvInput {
+            input,
+            byte_count,
+            config,
+        };
+        let preamble = input.read_preamble()?;
+        let (header, is_plain) = (&preamble.header, !config.requires_totals());
+        let describe_column = |row, (index, cause): (usize, &str)| {
+            RowError::for_column(row, &(index + 1).to_string(), cause)
+        };
+        if is_plain {
+            plain_columns::check_names(&preamble)
+                .map_err(|fault| describe_column(preamble.row, fault))?;
+        }
+        // A file without that column is refused below, together with all else that it lacks.
+        rules.require_unique_loans &= header.loan_index.is_some();
+        let builder = BookBuilder::new(rules.clone());
+        let summary = input.parse_rows(&preamble, &rules, || {
+            RowSink::Writer(builder.create_writer())
+        })?;
+        summary.check_text(config, &rules.id_schemes)?;
+        let book = (builder.finish_with_assumptions(summary.get_valid_assumptions()))
+            .map_err(|error| name_loan(&mut input, &preamble, &rules, error))?;
+        if is_plain && !header.undeclared_indexes.is_empty() {
+            input.visit_rows(&preamble, &rules, &|record| {
+                plain_columns::check_cells(&book, header, record.fields, record.row.holders[0])
+                    .map_err(|fault| describe_column((record.get_row)(), fault))
+            })?;
+        }
+        summary.check_controls(config, &book)?;
+        let contract_gaps = list_contract_gaps(&preamble, &summary);
+        let mut causes = Vec::from_iter(format_contract_gaps(&contract_gaps).filter(|_| !is_plain));
+        if config.requires_id_format() && !rules.id_schemes.is_declared() {
+            causes.push(MISSING_SCHEMES_CAUSE.into());
+        }
+        if !causes.is_empty() {
+            return Err(ReadError::Invalid(causes.join(". Also, ")));
+        }
+
+        let (counts, as_of) = (
+            book.get_statistics().clone(),
+            summary.as_of.map(|(_, as_of)| as_of),
+        );
+        Ok(Self {
+            profile: BookProfile {
+                row_count: counts.row_count,
+                has_control: summary.has_totals() || summary.has_row_count(),
+                contents: (counts.row_count >= MIN_DESCRIBED_ROW_COUNT).then(|| Contents {
+                    borrower_count: counts.borrower_count,
+                    unusable_count: counts.unusable_borrower_count,
+                    sums: book.usable_sums,
+                    id_sketch: summary.id_sketch.to_bytes(),
+                }),
+                digest: summary.compute_digest(header),
+            },
+            statistics: CsvStatistics {
+                counts,
+                as_of,
+                has_totals: summary.has_totals(),
+                has_row_count: summary.has_row_count(),
+                first_bad_amount: summary.find_bad_amount().map(RowError::to_string),
+            },
+            version: BookVersion {
+                as_of: as_of.unwrap_or(modified_at),
+                digest: book.get_digest(),
+            },
+            contract_gaps,
+            trailers: summary.list_trailers(),
+            has_rounded_ids: summary.has_rounded_ids(),
+            book,
+        })
     }
 
     /// Reads the book's file again, and returns the spellings of up to 1,000 conflicting borrowers.
@@ -126,117 +238,83 @@ impl Book {
         &self,
         path: &Path,
         config: &CsvConfig,
-        format: Option<&BorrowerIdFormat>,
     ) -> Result<BTreeSet<BTreeSet<String>>, CsvError> {
-        let conflicts = Mutex::new(BTreeMap::<u64, BTreeSet<String>>::new());
-        Self::visit_file(path, config, format, &|spelling, id| {
-            if let Some(key) = self.index.find_conflict(id) {
-                let mut conflicts = conflicts.lock();
-                if conflicts.len() < MAX_LISTED_CONFLICT_COUNT || conflicts.contains_key(&key) {
-                    conflicts.entry(key).or_default().insert(spelling.into());
+        let (rules, conflicts) = (
+            self.book.get_rules(),
+            Mutex::new(BTreeMap::<u64, BTreeSet<String>>::new()),
+        );
+        let visit_file = || {
+            let input = File::open(path)?;
+            let byte_count = input.metadata()?.len() as usize;
+            let mut input = CsvInput {
+                input,
+                byte_count,
+                config,
+            };
+            let preamble = input.read_preamble()?;
+            input.visit_rows(&preamble, rules, &|record| {
+                for &spelling in record.row.holders {
+                    let key = rules.id_schemes.parse_cell(spelling).ok();
+                    if let Some(key) = key.filter(|key| self.book.has_conflict(key)) {
+                        let (mut conflicts, hash) = (conflicts.lock(), key.get_hash());
+                        if conflicts.len() < MAX_LISTED_CONFLICT_COUNT
+                            || conflicts.contains_key(&hash)
+                        {
+                            conflicts.entry(hash).or_default().insert(spelling.into());
+                        }
+                    }
                 }
-            }
-        })?;
-        Ok(conflicts.into_inner().into_values().collect())
-    }
-
-    fn visit_file(
-        path: &Path,
-        config: &CsvConfig,
-        format: Option<&BorrowerIdFormat>,
-        visit_id: &(dyn Fn(&str, &IdKey) + Sync),
-    ) -> Result<Self, CsvError> {
-        let read_file = || {
-            let file = File::open(path)?;
-            let byte_count = file.metadata()?.len() as usize;
-            Self::parse(file, byte_count, config, format, visit_id)
+                Ok(())
+            })
         };
-        read_file().map_err(|error| CsvError {
-            is_transient: matches!(error, ReadError::Io(_)),
-            ..CsvError::new(path, error)
-        })
+        visit_file().map_err(|error| error.with_path(path))?;
+        Ok(conflicts.into_inner().into_values().collect())
     }
 
     /// Returns the position of `borrower_id`, which is zero if the file has no row for it.
     pub fn get_position(&self, borrower_id: &BorrowerId) -> Position {
-        // The format may have changed since the request was parsed, and with it the ID's key.
-        let format = self.id_format.as_ref();
-        let Ok(id) = IdKey::parse(borrower_id.as_submitted(), format) else {
-            return Position::UNUSABLE;
-        };
-        if format.is_some_and(|format| self.has_ambiguous_debt(borrower_id, format)) {
-            if self.ambiguity_log.try_acquire() {
-                tracing::warn!(
-                    cause = AMBIGUOUS_ID_CAUSE,
-                    "a borrower's position in the CSV book is unusable"
-                );
-            }
-            return Position::UNUSABLE;
-        }
-        let is_in_book = |number: String| {
-            IdKey::parse(&number, format).is_ok_and(|id| self.index.find_position(&id).is_some())
-        };
-        match self.index.find_position(&id) {
-            // Rounding moves no row of such an ID to another one.
-            Some(position) if is_rounded_number(&id.canonical) == Some(true) => position,
-            _ if self.has_rounded_ids && list_rounded_numbers(&id.canonical).any(is_in_book) => {
-                Position::UNUSABLE
-            }
-            position => position.unwrap_or_default(),
+        self.get_joint_position(&[borrower_id])
+    }
+
+    /// Returns the sums over the loans that any of `borrower_ids` holds. A shared loan counts once.
+    pub fn get_joint_position(&self, borrower_ids: &[&BorrowerId]) -> Position {
+        match self.has_rounded_ids && borrower_ids.iter().any(|id| self.may_have_rounded_row(id)) {
+            true => Position::UNUSABLE,
+            false => self.book.get_joint_position(borrower_ids),
         }
     }
 
-    /// Returns whether an ID with debt can be either a spelling of `borrower_id` or another borrower.
-    fn has_ambiguous_debt(&self, borrower_id: &BorrowerId, format: &BorrowerIdFormat) -> bool {
-        let Ok(ids) = format.list_ambiguous_ids(borrower_id.as_submitted()) else {
-            return true;
+    /// Returns whether the file has a row under what a spreadsheet makes of `borrower_id`.
+    fn may_have_rounded_row(&self, borrower_id: &BorrowerId) -> bool {
+        let schemes = &self.book.get_rules().id_schemes;
+        let has_row = |id: &str| {
+            schemes
+                .parse_cell(id)
+                .is_ok_and(|key| self.book.has_borrower(key))
         };
-        (ids.iter())
-            .filter_map(|id| {
-                self.index
-                    .find_position(&IdKey::parse(id, Some(format)).ok()?)
-            })
-            .any(|position| position.get_amounts() != [0; VALUE_COUNT])
+        let canonical = canonicalize_spelling(borrower_id.as_submitted()).unwrap_or_default();
+        // Rounding moves no row of an ID that ends in zeros to another one.
+        !(is_rounded_number(&canonical) == Some(true) && has_row(borrower_id.as_submitted()))
+            && list_rounded_numbers(&canonical).any(|number| has_row(&number))
     }
 
-    /// Checks that the book, which was read from `path`, has the controls that `config` requires.
-    pub fn check_controls(&self, path: &Path, config: &CsvConfig) -> Result<(), CsvError> {
-        const TOTALS: &str =
-            "control totals (a row with the ID Total and the sum of each amount column)";
-        const ROW_COUNT: &str =
-            "a row count (a line TRL,N, where N is the number of borrowers' rows)";
-        let missing = match (self.statistics.has_totals, self.statistics.has_row_count) {
-            _ if !config.requires_totals() => return Ok(()),
-            (true, true) => return Ok(()),
-            (true, false) => ROW_COUNT.into(),
-            (false, true) => TOTALS.into(),
-            (false, false) => format!("{TOTALS} and {ROW_COUNT}"),
-        };
-        let cause = format!(
-            "the file may be truncated, since it lacks {missing}; add that to the export, or set require_totals = false in [agent.positions] to accept that lost rows count as no debt"
-        );
-        Err(CsvError {
-            is_transient: false,
-            ..CsvError::new(path, cause)
-        })
+    /// Returns whether the file has `loan_id` with a positive balance that counts for all its holders.
+    pub fn has_loan_with_balance(&self, loan_id: &str) -> bool {
+        self.book.has_loan_with_balance(loan_id)
     }
 
-    /// Checks that the book, which was read from `path`, has the controls and the ID format that
-    /// `config` requires.
-    pub(super) fn check_requirements(
-        &self,
-        path: &Path,
-        config: &CsvConfig,
-    ) -> Result<(), CsvError> {
-        self.check_controls(path, config)?;
-        let cause = "the consortium declares no ID format, so a mistyped ID would find no debt; add [settings.borrower_id_format] to the plan, run `bulwark authority configure` and install the topology, or set require_id_format = false in [agent.positions]";
-        match self.id_format.is_some() || !config.requires_id_format() {
-            true => Ok(()),
-            false => Err(CsvError {
-                is_transient: false,
-                ..CsvError::new(path, cause)
-            }),
-        }
+    pub(super) fn get_rules(&self) -> &BookRules {
+        self.book.get_rules()
+    }
+
+    /// Returns the book's version. The modification time stands in for the `as_of` that a plain book lacks.
+    pub fn get_version(&self) -> BookVersion {
+        self.version
+    }
+
+    /// Returns what a plain book must add to satisfy the contract, if anything.
+    pub fn describe_contract_gaps(&self) -> Option<String> {
+        format_contract_gaps(&self.contract_gaps)
     }
 
     /// Returns the line of `PATH.confirm` that confirms this book.
@@ -245,156 +323,85 @@ impl Book {
     }
 
     /// Returns the counts of rows and borrowers.
-    pub fn get_statistics(&self) -> &BookStatistics {
+    pub fn get_statistics(&self) -> &CsvStatistics {
         &self.statistics
     }
+}
 
-    /// Reads every record of `input`. With `known_ids`, the returned builder is empty.
-    fn parse_records(
-        input: &mut (impl Read + Seek + Send),
-        byte_count: usize,
-        config: &CsvConfig,
-        format: Option<&BorrowerIdFormat>,
-        visit_id: &(dyn Fn(&str, &IdKey) + Sync),
-        known_ids: Option<&Index>,
-    ) -> Result<(Header, Summary, IndexBuilder), ReadError> {
-        let mut byte_order_mark = Vec::new();
-        input.rewind()?;
-        input.by_ref().take(2).read_to_end(&mut byte_order_mark)?;
-        input.rewind()?;
-        let is_utf16 = encoding_rs::Encoding::for_bom(&byte_order_mark).is_some();
-        let encoding = config.encoding.map(|encoding| match encoding {
-            CsvEncoding::ShiftJis => encoding_rs::SHIFT_JIS,
-            CsvEncoding::Gbk => encoding_rs::GBK,
-            CsvEncoding::Big5 => encoding_rs::BIG5,
-        });
-        let decoder = DecodeReaderBytesBuilder::new()
-            .encoding(encoding)
-            .utf8_passthru(true)
-            .strip_bom(true)
-            .build(input);
-        let mut reader = ChunkReader::new(decoder);
-        let first_chunk = reader.peek_text()?;
-        let (header, header_end) = Header::find(first_chunk, config)?;
-        let sample_length = first_chunk.text.len();
-        let row_bytes = (sample_length / first_chunk.get_row(sample_length)).max(MIN_ROW_BYTES);
-        let (max_row_count, entry_count) = (config.get_max_row_count(), AtomicUsize::new(0));
-        let builder = IndexBuilder::new(match known_ids {
-            Some(_) => 0,
-            None => max_row_count.min(byte_count / row_bytes),
-        });
-        reader.take_text(header_end, &mut Chunk::default());
-
-        let (reader, has_failed) = (Mutex::new(reader), AtomicBool::new(false));
-        let parse_chunks = || -> Result<Summary, ReadError> {
-            let mut parser = RowParser {
-                header: &header,
-                config,
-                format,
-                visit_id,
-                known_ids,
-                is_utf16,
-                batch: builder.create_batch(),
-                summary: Summary::default(),
-            };
-            let mut chunk = Chunk::default();
-            while !has_failed.load(Ordering::Relaxed) {
-                reader.lock().read_chunk(header.delimiter, &mut chunk)?;
-                if chunk.text.is_empty() {
-                    break;
-                }
-                parser.parse_chunk(&chunk)?;
-                let count = builder.append_batch(&mut parser.batch)?;
-                if entry_count.fetch_add(count, Ordering::Relaxed) + count > max_row_count {
-                    let cause = format!(
-                        "the file has more rows than max_row_count, which is {max_row_count}"
-                    );
-                    return Err(ReadError::Invalid(cause));
-                }
-            }
-            Ok(parser.summary)
-        };
-        let mut results = run_threads(select_thread_count(byte_count), || {
-            parse_chunks().inspect_err(|_| has_failed.store(true, Ordering::Relaxed))
-        });
-        // Chunks after the first fault can start inside a field, so only the first error is reliable.
-        results.sort_by_key(|result| match result {
-            Err(ReadError::Row(error)) => error.row,
-            _ => 0,
-        });
-        let summary = (results.into_iter()).try_fold(Summary::default(), |sum, result| {
-            result.map(|part| sum.merge(part))
-        })?;
-        Ok((header, summary, builder))
-    }
-
-    fn parse(
-        mut input: impl Read + Seek + Send,
-        byte_count: usize,
-        config: &CsvConfig,
-        format: Option<&BorrowerIdFormat>,
-        visit_id: &(dyn Fn(&str, &IdKey) + Sync),
-    ) -> Result<Self, ReadError> {
-        let mut parse_records = |known_ids: Option<&Index>| {
-            Self::parse_records(&mut input, byte_count, config, format, visit_id, known_ids)
-        };
-        let (header, summary, builder) = parse_records(None)?;
-        summary.check_book(config, format)?;
-
-        let index = builder.finish(
-            summary.get_valid_assumptions(),
-            select_thread_count(byte_count),
-        );
-        // Without a format, only the book's own IDs show that another column has IDs too.
-        if format.is_none() && !header.undeclared_indexes.is_empty() {
-            parse_records(Some(&index))?;
+/// Adds the ID and the first rows of the faulty loan to `error`, by reading `input` again.
+fn name_loan(
+    input: &mut CsvInput<impl Read + Seek + Send>,
+    preamble: &Preamble,
+    rules: &BookRules,
+    error: BookError,
+) -> ReadError {
+    let Some(key) = error.get_unnamed_loan() else {
+        return error.into();
+    };
+    let loan_ids = Mutex::new(BTreeMap::new());
+    let result = input.visit_rows(preamble, rules, &|record| {
+        if LoanKey::new(record.row.loan_id) == key && loan_ids.lock().len() < MAX_LISTED_ROW_COUNT {
+            (loan_ids.lock()).insert((record.get_row)(), record.row.loan_id.to_owned());
         }
-        let statistics = BookStatistics {
-            row_count: summary.row_count,
-            has_totals: summary.has_totals(),
-            has_row_count: summary.has_row_count(),
-            unusable_borrower_count: index.contents.unusable_count,
-            conflicting_borrower_count: index.conflict_count,
-            first_bad_amount: summary.find_bad_amount().map(RowError::to_string),
-        };
-        let profile = BookProfile {
-            row_count: summary.row_count,
-            has_control: statistics.has_totals || statistics.has_row_count,
-            contents: (summary.row_count >= MIN_DESCRIBED_ROW_COUNT).then(|| Contents {
-                id_sketch: summary.id_sketch.to_bytes(),
-                ..index.contents.clone()
-            }),
-            digest: summary.compute_digest(&header),
-        };
-        Ok(Self {
-            index,
-            statistics,
-            profile,
-            trailers: summary.list_trailers(),
-            ambiguity_log: LogLimit::default(),
-            id_format: format.cloned(),
-            has_rounded_ids: summary.has_rounded_ids(),
-        })
+        Ok(())
+    });
+    let loan_ids = loan_ids.into_inner();
+    match (result, loan_ids.values().next()) {
+        (Ok(()), Some(loan_id)) => {
+            let rows = Vec::from_iter(loan_ids.keys().map(usize::to_string)).join(", ");
+            ReadError::Invalid(format!("rows {rows}: {}", error.with_loan_id(loan_id)))
+        }
+        _ => error.into(),
     }
 }
 
-fn select_thread_count(byte_count: usize) -> usize {
-    (thread::available_parallelism().map_or(1, NonZeroUsize::get))
-        .min(MAX_THREAD_COUNT)
-        .min(1 + byte_count / CHUNK_BYTES)
+/// Returns an instruction for each part of the contract that a file lacks.
+fn list_contract_gaps(preamble: &Preamble, summary: &Summary) -> Vec<String> {
+    let names = (preamble.undeclared_names.iter())
+        .filter(|name| !name.is_empty() || summary.has_unnamed_values);
+    let names = Vec::from_iter(BTreeSet::from_iter(names.take(MAX_LISTED_COLUMN_COUNT)));
+    let declaration = format!(
+        "declare the columns {names:?} in [agent.positions]: in co_borrower_columns if a column names a further holder of the loan, and otherwise in ignored_columns"
+    );
+    let requirements = [
+        (
+            preamble.header.loan_index.is_some(),
+            "add the column loan_id, with an ID for each loan that is unique in the bank",
+        ),
+        (names.is_empty(), &declaration),
+        (
+            summary.has_totals(),
+            "add control totals, a row with the ID Total and the sum of each amount column",
+        ),
+        (
+            summary.has_row_count(),
+            "add a row count, a line TRL,N where N is the number of loans' rows",
+        ),
+        (
+            summary.as_of.is_some(),
+            "add a line as_of,TIME with the time up to which the book has every booking, such as 2027-01-09T02:00:00Z",
+        ),
+    ];
+    let gaps = requirements.into_iter().filter(|(is_met, _)| !is_met);
+    gaps.map(|(_, instruction)| instruction.into()).collect()
 }
 
-/// Runs `work` on `thread_count` threads, of which the caller is one, and returns the results.
-fn run_threads<T: Send>(thread_count: usize, work: impl Fn() -> T + Sync) -> Vec<T> {
-    thread::scope(|scope| {
-        let threads = Vec::from_iter((1..thread_count).map(|_| scope.spawn(&work)));
-        let results = threads
-            .into_iter()
-            .map(|thread| (thread.join()).unwrap_or_else(|panic| std::panic::resume_unwind(panic)));
-        std::iter::once(work()).chain(results).collect()
+fn format_contract_gaps(gaps: &[String]) -> Option<String> {
+    let steps = Vec::from_iter(
+        (1..)
+            .zip(gaps)
+            .map(|(number, gap)| format!("({number}) {gap}")),
+    );
+    (!steps.is_empty()).then(|| {
+        format!(
+            "the file could hide debt, since it does not satisfy the book contract: {}. Only a trial should set require_totals = false instead",
+            steps.join("; ")
+        )
     })
 }
 
+#[cfg(test)]
+mod contract_tests;
 #[cfg(test)]
 mod property_tests;
 #[cfg(test)]

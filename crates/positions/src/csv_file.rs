@@ -18,7 +18,10 @@ use std::{
     time::{Duration, Instant, SystemTime},
 };
 
-use bulwark_types::{book_stamp::BookStamp, borrower_id::BorrowerIdFormat, topology::Topology};
+use bulwark_types::{
+    book_stamp::BookStamp,
+    topology::{ClusterSettings, Topology},
+};
 use metrics::{Gauge, gauge};
 use parking_lot::{Mutex, RwLock};
 use tokio::{
@@ -40,8 +43,8 @@ use self::{
     write_watch::WriteWatch,
 };
 use super::{
-    Book, CsvError,
-    csv_book::{BookProfile, Control},
+    BookError, BookRules, BookStatistics, CsvBook, CsvError, CsvStatistics,
+    csv_book::{BookProfile, Control, build_rules},
 };
 use crate::config::CsvConfig;
 
@@ -51,12 +54,12 @@ const LOAD_TIMEOUT: Duration = Duration::from_secs(10);
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
 const QUEUE_CAPACITY: usize = 1024;
 
-type LoadResult = Result<Arc<Book>, CsvError>;
+type LoadResult = Result<Arc<CsvBook>, CsvError>;
 
 /// The result of reading one version of a file.
 struct Loaded {
     version: FileVersion,
-    format: Option<BorrowerIdFormat>,
+    rules: Result<BookRules, BookError>,
     result: LoadResult,
     finished_at: Instant,
     /// Whether the guard has accepted the book and saved it as its baseline.
@@ -71,35 +74,42 @@ impl Loaded {
         path: &Path,
         version: FileVersion,
         config: &CsvConfig,
-        format: Option<&BorrowerIdFormat>,
+        settings: &ClusterSettings,
     ) -> Self {
         let started_at = Instant::now();
         let result =
-            Book::read(path, config, format).and_then(|book| match FileVersion::read(path)? {
-                next_version if next_version == version => book
-                    .check_requirements(path, config)
-                    .map(|()| Arc::new(book)),
+            CsvBook::read(path, config, settings).and_then(|book| match FileVersion::read(path)? {
+                next_version if next_version == version => Ok(Arc::new(book)),
                 _ => Err(CsvError::new(path, "the file changed while it was read")),
             });
         let (path, duration_ms) = (path.display(), started_at.elapsed().as_millis() as u64);
         match result.as_ref().map(|book| book.get_statistics()) {
-            Ok(book) if book.unusable_borrower_count == 0 => {
-                tracing::info!(%path, duration_ms, book.row_count, book.has_totals, "read a positions file");
+            Ok(CsvStatistics {
+                counts: book,
+                has_totals,
+                ..
+            }) if book.unusable_borrower_count + book.unattributed_loan_count == 0 => {
+                tracing::info!(%path, duration_ms, book.row_count, book.has_totals = has_totals, "read a positions file");
             }
-            Ok(book) => tracing::warn!(
+            Ok(CsvStatistics {
+                counts: book,
+                first_bad_amount,
+                ..
+            }) => tracing::warn!(
                 %path,
                 duration_ms,
                 book.row_count,
                 book.unusable_borrower_count,
                 book.conflicting_borrower_count,
-                book.first_bad_amount,
+                book.unattributed_loan_count,
+                book.first_bad_amount = first_bad_amount,
                 "read a positions file in which some borrowers are unusable"
             ),
             Err(error) => tracing::warn!(%error, "refused a positions file"),
         }
         Self {
             version,
-            format: format.cloned(),
+            rules: build_rules(config, settings),
             result,
             finished_at: Instant::now(),
             is_accepted: false,
@@ -107,10 +117,10 @@ impl Loaded {
         }
     }
 
-    fn is_current(&self, version: FileVersion, format: Option<&BorrowerIdFormat>) -> bool {
+    fn is_current(&self, version: FileVersion, rules: &Result<BookRules, BookError>) -> bool {
         let is_transient = self.result.as_ref().is_err_and(|error| error.is_transient);
         self.version == version
-            && self.format.as_ref() == format
+            && self.rules == *rules
             && !(is_transient && self.finished_at.elapsed() >= POLL_INTERVAL)
     }
 }
@@ -130,12 +140,12 @@ struct Source {
 
 impl Source {
     /// Returns the accepted book if its file is local and unchanged.
-    fn find_local_book(&self) -> Option<Arc<Book>> {
+    fn find_local_book(&self) -> Option<Arc<CsvBook>> {
         let topology = self.topology.borrow().clone();
-        let format = topology.settings.borrower_id_format.as_ref();
+        let rules = &build_rules(&self.guard.config, &topology.settings).ok()?;
         (self.local_book.read().as_ref()?).get_if_current(
             &self.guard,
-            format,
+            rules,
             self.newest.get_stamps().latest,
         )
     }
@@ -173,7 +183,7 @@ impl Source {
     }
 
     /// Returns the staged book if it is the `newest`, to which another agent has switched first.
-    fn find_staged_book(&self, newest: BookStamp) -> Option<Arc<Book>> {
+    fn find_staged_book(&self, newest: BookStamp) -> Option<Arc<CsvBook>> {
         self.update_staged_book();
         let (version, result) =
             (self.staged.lock().as_ref()).map(|staged| (staged.version, staged.result.clone()))?;
@@ -191,14 +201,14 @@ impl Source {
     fn update_staged_book(&self) {
         let _staging = self.staging_lock.lock();
         let (config, topology) = (&self.guard.config, self.topology.borrow().clone());
-        let (path, format) = (
+        let (path, rules) = (
             get_staged_path(&config.path),
-            topology.settings.borrower_id_format.as_ref(),
+            &build_rules(config, &topology.settings),
         );
         let [version, renamed_versions @ ..] =
             [&path, &self.guard.switching_path, &config.path].map(|path| FileVersion::find(path));
         let outdated = self.staged.lock().take_if(|staged| match version {
-            Some(version) => !staged.is_current(version, format),
+            Some(version) => !staged.is_current(version, rules),
             // After its rename, the book is kept for the next lookup.
             None => !(renamed_versions.iter().flatten())
                 .any(|renamed| renamed.has_same_content(staged.version)),
@@ -214,7 +224,7 @@ impl Source {
             let file_hash = hash_file(&path).ok();
             let staged = Loaded {
                 file_hash,
-                ..Loaded::read(&path, version, config, format)
+                ..Loaded::read(&path, version, config, &topology.settings)
             };
             self.staged.lock().insert(staged).result.clone()
         });
@@ -295,7 +305,7 @@ impl Loader {
         // They are read first, since another agent can follow the same file.
         let (has_lease, stamps) = (newest.has_lease(), newest.get_stamps());
         let (path, topology) = (&guard.config.path, topology.borrow().clone());
-        let format = topology.settings.borrower_id_format.as_ref();
+        let rules = &build_rules(&guard.config, &topology.settings);
         let is_starting = std::mem::take(&mut self.is_starting);
         check_not_mounted(path)?;
         let (loaded, is_finished) = loop {
@@ -308,7 +318,7 @@ impl Loader {
             guard.check_age(path, version)?;
             if let Some(loaded) = self
                 .current
-                .take_if(|loaded| loaded.is_current(version, format))
+                .take_if(|loaded| loaded.is_current(version, rules))
             {
                 break (self.current.insert(loaded), is_finished);
             }
@@ -319,7 +329,7 @@ impl Loader {
             let renamed = staged.lock().take_if(|staged| {
                 staged.version.has_same_content(version)
                     && staged.result.is_ok()
-                    && staged.is_current(staged.version, format)
+                    && staged.is_current(staged.version, rules)
             });
             let loaded = match renamed {
                 Some(staged)
@@ -329,7 +339,7 @@ impl Loader {
                 }
                 _ => {
                     self.source.announce_unaccepted_file(version, is_finished);
-                    Loaded::read(path, version, &guard.config, format)
+                    Loaded::read(path, version, &guard.config, &topology.settings)
                 }
             };
             // A rename during the read is no fault of either file.
@@ -385,7 +395,7 @@ impl Loader {
         write_json_file(&guard.baseline_path, &baseline)?;
         self.accepted_trailers = Some(book.trailers.clone());
         loaded.is_accepted = true;
-        let accepted = LocalBook::new(path, loaded.version, format, &book);
+        let accepted = LocalBook::new(path, loaded.version, &book);
         *local_book.write() = accepted;
         Ok(book)
     }
@@ -492,12 +502,10 @@ impl CsvFile {
     /// Loads a changed file without waiting for a lookup, and updates the metrics.
     pub async fn check_health(&self) -> Result<(), CsvError> {
         let result = self.ask_loader().await;
-        let (row_count, unusable_count) = (result.as_ref().map(|book| book.get_statistics()))
-            .map_or((0, 0), |book| {
-                (book.row_count, book.unusable_borrower_count)
-            });
-        gauge!("bulwark_agent_book_rows").set(row_count as f64);
-        gauge!("bulwark_agent_book_unusable_borrowers").set(unusable_count as f64);
+        let counts = result.as_ref().map(|book| &book.get_statistics().counts);
+        counts
+            .unwrap_or(&BookStatistics::default())
+            .export_metrics();
         result.map(drop)
     }
 }

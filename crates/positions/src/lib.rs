@@ -3,16 +3,24 @@
 //! A borrower without a row has no debt, so debt that could not be read must never look like that.
 
 mod amount;
+mod book;
+mod contract;
 mod csv_book;
 mod csv_file;
 mod position;
 mod postgresql;
 mod source;
+mod threads;
 
+pub use book::{Book, BookBuilder, BookStatistics, RowWriter};
 use bulwark_node::agent_config as config;
-pub use csv_book::{Book, BookStatistics, CsvError};
+pub use contract::{
+    BORROWER_COLUMN, BookError, BookRules, ControlRecord, LOAN_COLUMN, LoanFault, LoanKey, LoanRow,
+    check_age,
+};
+pub use csv_book::{CsvBook, CsvError, CsvStatistics};
 pub use csv_file::{Announcement, BOOK_STAMP_LEASE, BookGuard, CsvFile, get_staged_path};
 use position::AMBIGUOUS_ID_CAUSE;
 pub use position::{AMOUNT_COLUMNS, Position};
 pub use postgresql::{PostgresqlError, PostgresqlSource};
-pub use source::{PositionError, PositionSource};
+pub use source::{Lookup, PositionError, PositionSource};

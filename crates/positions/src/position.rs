@@ -28,13 +28,14 @@ impl Position {
         self.0.iter().all(|&cents| cents <= MAX_AMOUNT_CENTS)
     }
 
-    /// Returns the position of one row. A credit balance is zero debt, so that it offsets no other
-    /// row. A negative payment has no such meaning, nor has a negative amount beside a positive one,
-    /// which may be debt with a reversed sign. Both are unusable.
-    pub(crate) fn from_row(amounts: [i64; VALUE_COUNT]) -> Self {
+    /// Returns the position of one row. A negative amount may be debt with a reversed sign, so it is
+    /// unusable. With `allow_credit_balances`, negative balances in a row without a payment and without a
+    /// positive amount are zero debt, so that they offset no other row.
+    pub(crate) fn from_row(amounts: [i64; VALUE_COUNT], allow_credit_balances: bool) -> Self {
         let has_sign = |sign| amounts.iter().any(|cents| cents.signum() == sign);
+        let is_credit = |payment| allow_credit_balances && payment == 0 && !has_sign(1);
         match amounts {
-            [_, _, payment] if payment < 0 || (has_sign(-1) && has_sign(1)) => Self::UNUSABLE,
+            [_, _, payment] if has_sign(-1) && !is_credit(payment) => Self::UNUSABLE,
             _ => Self(amounts.map(|cents| (cents.max(0) as u64).min(MAX_AMOUNT_CENTS + 1))),
         }
     }

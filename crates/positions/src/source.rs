@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use bulwark_node::{NodeContext, Readiness};
-use bulwark_types::borrower_id::BorrowerId;
+use bulwark_types::{book::BookVersion, borrower_id::BorrowerId};
 
 use crate::{
     CsvError, CsvFile, Position, PostgresqlError, PostgresqlSource, config::PositionSourceConfig,
@@ -21,6 +21,14 @@ pub enum PositionError {
     /// The server is unreachable, or the query fails.
     #[error(transparent)]
     Postgresql(#[from] PostgresqlError),
+}
+
+/// The answer of a source about one borrower.
+pub struct Lookup {
+    /// Zero if the bank has no record, and [`Position::UNUSABLE`] after any fault that depends on the borrower.
+    pub position: Position,
+    /// Of the book that answered. A source that is always current has none.
+    pub version: Option<BookVersion>,
 }
 
 enum Backend {
@@ -65,17 +73,18 @@ impl PositionSource {
         Ok(source)
     }
 
-    /// Returns the position of `borrower_id`, which is zero if the bank has no record, and
-    /// [`Position::UNUSABLE`] after any fault that depends on the borrower.
-    pub async fn get_position(&self, borrower_id: &BorrowerId) -> Result<Position, PositionError> {
-        Ok(match &self.0 {
-            Backend::Empty => Position::default(),
+    /// Returns the position of `borrower_id`.
+    pub async fn get_position(&self, borrower_id: &BorrowerId) -> Result<Lookup, PositionError> {
+        let (position, version) = match &self.0 {
+            Backend::Empty => (Position::default(), None),
             Backend::Csv(file) => {
                 file.wait_for_lease().await?;
-                file.get_book().await?.get_position(borrower_id)
+                let book = file.get_book().await?;
+                (book.get_position(borrower_id), Some(book.get_version()))
             }
-            Backend::Postgresql(source) => source.get_position(borrower_id).await?,
-        })
+            Backend::Postgresql(source) => (source.get_position(borrower_id).await?, None),
+        };
+        Ok(Lookup { position, version })
     }
 
     /// Returns the source if it is a CSV file.

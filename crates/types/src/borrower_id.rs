@@ -19,7 +19,7 @@ use zeroize::{ZeroizeOnDrop, Zeroizing};
 
 pub use self::{
     borrower_key::BorrowerKey,
-    canonical::{canonicalize_id, is_invisible},
+    canonical::{canonicalize_id, canonicalize_spelling, is_invisible},
     check_digit::CheckDigit,
     conversion::ConversionError,
     format::{BorrowerIdFormat, IdPattern, LetterCase},

@@ -1,49 +1,56 @@
 //! Finds the header, and checks that a record has its columns.
 
 use bulwark_sealing::VALUE_COUNT;
+use bulwark_types::time::Timestamp;
 
 use super::{
+    as_of::{AS_OF_COLUMN, parse_as_of_line},
     chunks::{Chunk, RowError},
     records::{Field, RecordReader},
 };
-use crate::{AMOUNT_COLUMNS, amount::is_amount, config::CsvConfig};
+use crate::{
+    AMOUNT_COLUMNS, BORROWER_COLUMN, LOAN_COLUMN, amount::is_amount, config::CsvConfig,
+    contract::shorten_text,
+};
 
-pub const BORROWER_COLUMN: &str = "borrower_id";
 const DELIMITERS: [u8; 4] = *b",;\t|";
 /// Excel's first line `sep=;`, without the delimiter.
 const DELIMITER_DECLARATION: &str = "sep=";
 /// Records searched for the header, which a title can precede.
 const MAX_HEADER_RECORD_COUNT: usize = 20;
-/// A column whose name has one of these must be declared, since it may name a further debtor.
-const CO_BORROWER_TERMS: [&str; 10] = [
-    "borrowerid",
-    "borrower2",
-    "coborrower",
-    "secondborrower",
-    "secondaryborrower",
-    "coapplicant",
-    "codebtor",
-    "cosigner",
-    "guarantor",
-    "joint",
-];
-pub const UNDECLARED_COLUMN_CAUSE: &str = "the column may name a further borrower; add its name to co_borrower_columns if that borrower owes the row's amounts, or else to ignored_columns";
 
 #[derive(PartialEq, Eq)]
 pub struct Header {
     pub delimiter: u8,
+    pub loan_index: Option<usize>,
+    pub as_of_index: Option<usize>,
     pub borrower_index: usize,
     pub co_borrower_indexes: Vec<usize>,
     pub amount_indexes: [usize; VALUE_COUNT],
     /// The columns that have no role and are not in `ignored_columns`.
     pub undeclared_indexes: Vec<usize>,
+    /// Those of them without a name, such as the one after a trailing delimiter.
+    pub unnamed_indexes: Vec<usize>,
     field_count: usize,
     /// The fields up to the last one that has a name.
     pub named_count: usize,
 }
 
+/// What precedes the first row.
+pub struct Preamble {
+    pub header: Header,
+    /// The names of the header's undeclared columns, as the file spells them.
+    pub undeclared_names: Vec<String>,
+    /// Each `as_of` above the header, with its row number.
+    pub as_of_lines: Vec<(usize, Timestamp)>,
+    /// The row number of the header.
+    pub row: usize,
+    /// The offset after the header.
+    pub end: usize,
+}
+
 /// Ignores letter case, punctuation, and the byte order mark of a file that was concatenated.
-fn normalize_name(name: &str) -> String {
+pub fn normalize_name(name: &str) -> String {
     name.to_lowercase()
         .replace(|c: char| !c.is_alphanumeric(), "")
 }
@@ -75,8 +82,8 @@ impl TextLine {
 }
 
 impl Header {
-    /// Returns the header in the first `chunk` of a file, and the offset after it.
-    pub fn find(chunk: &Chunk, config: &CsvConfig) -> Result<(Self, usize), RowError> {
+    /// Returns the header in the first `chunk` of a file.
+    pub fn find(chunk: &Chunk, config: &CsvConfig) -> Result<Preamble, RowError> {
         let find_record = |delimiter| {
             let mut reader = RecordReader::new(&chunk.text, delimiter);
             for _ in 0..MAX_HEADER_RECORD_COUNT {
@@ -86,23 +93,34 @@ impl Header {
             }
             None
         };
-        let (delimiter, reader) =
-            DELIMITERS
-                .into_iter()
-                .find_map(find_record)
-                .ok_or_else(|| {
-                    let columns = AMOUNT_COLUMNS.join(",");
-                    let cause =
-                        format!("expected a header with the columns {BORROWER_COLUMN},{columns}");
-                    RowError::new(1, cause)
-                })?;
+        let (delimiter, reader) = DELIMITERS.into_iter().find_map(find_record).ok_or_else(
+            || {
+                let columns = AMOUNT_COLUMNS.join(",");
+                let cause = format!(
+                    "expected a header with the columns {LOAN_COLUMN},{BORROWER_COLUMN},{columns}"
+                );
+                RowError::new(1, cause)
+            },
+        )?;
         let header =
             Self::parse(&reader.fields, delimiter, config).map_err(|(column, cause)| {
                 RowError::for_column(chunk.get_row(reader.start), &column, cause)
             })?;
         let mut title_reader = RecordReader::new(&chunk.text[..reader.start], delimiter);
+        let mut as_of_lines = Vec::new();
         while let Ok(true) = title_reader.read_record() {
             let line = TextLine::new(&title_reader.fields);
+            let row = chunk.get_row(title_reader.start);
+            match parse_as_of_line(&title_reader.fields, true) {
+                Some(Ok(as_of)) => {
+                    as_of_lines.push((row, as_of));
+                    continue;
+                }
+                Some(Err(error)) if !line.has_prefix(&config.title_prefixes) => {
+                    return Err(RowError::new(row, error));
+                }
+                _ => {}
+            }
             // A client's error message precedes the rows that it had buffered.
             let cause = if header.has_amounts(title_reader.fields.iter().map(|field| field.bytes)) {
                 "a row with amounts precedes the header"
@@ -114,9 +132,16 @@ impl Header {
             } else {
                 "unknown text precedes the header; the export may have failed, or title_prefixes lacks this line"
             };
-            return Err(RowError::new(chunk.get_row(title_reader.start), cause));
+            return Err(RowError::new(row, cause));
         }
-        Ok((header, reader.end))
+        let get_name = |&index: &usize| shorten_text(&reader.fields[index].decode_text());
+        Ok(Preamble {
+            undeclared_names: header.undeclared_indexes.iter().map(get_name).collect(),
+            header,
+            as_of_lines,
+            row: chunk.get_row(reader.start),
+            end: reader.end,
+        })
     }
 
     /// Returns the header, or a column and what is wrong with it. The error quotes no cell, since a
@@ -140,6 +165,15 @@ impl Header {
                 _ => Err((column.to_owned(), "the header has this column twice")),
             }
         };
+        let find_optional_column = |column: &str| {
+            let is_present = names.contains(&normalize_name(column));
+            is_present.then(|| find_column(column)).transpose()
+        };
+        let is_ignored = |name: &str| {
+            (config.ignored_columns.iter()).any(|column| normalize_name(column) == name)
+        };
+        let has_as_of_column =
+            config.requires_totals() && !is_ignored(&normalize_name(AS_OF_COLUMN));
         let [balance, variable_rate_balance, payment] = AMOUNT_COLUMNS.map(find_column);
         let unnamed = fields.iter().rev().take_while(|field| field.is_blank());
         let co_borrower_indexes = config
@@ -148,30 +182,37 @@ impl Header {
             .map(|column| find_column(column));
         let mut header = Self {
             delimiter,
+            loan_index: find_optional_column(LOAN_COLUMN)?,
+            as_of_index: match has_as_of_column {
+                true => find_optional_column(AS_OF_COLUMN)?,
+                false => None,
+            },
             borrower_index: find_column(BORROWER_COLUMN)?,
             co_borrower_indexes: co_borrower_indexes.collect::<Result<_, _>>()?,
             amount_indexes: [balance?, variable_rate_balance?, payment?],
             undeclared_indexes: Vec::new(),
+            unnamed_indexes: Vec::new(),
             field_count: fields.len(),
             named_count: fields.len() - unnamed.count(),
         };
-        for (index, name) in names.iter().enumerate() {
-            if header.is_id_column(index)
+        let has_role = |index| {
+            header.is_id_column(index)
                 || header.amount_indexes.contains(&index)
-                || (config.ignored_columns.iter()).any(|column| normalize_name(column) == *name)
-            {
-                continue;
-            }
-            if CO_BORROWER_TERMS.iter().any(|term| name.contains(term)) {
-                return Err(((index + 1).to_string(), UNDECLARED_COLUMN_CAUSE));
-            }
-            header.undeclared_indexes.push(index);
-        }
+                || header.as_of_index == Some(index)
+        };
+        header.undeclared_indexes = (0..names.len())
+            .filter(|&index| !has_role(index) && !is_ignored(&names[index]))
+            .collect();
+        header.unnamed_indexes = (header.undeclared_indexes.iter().copied())
+            .filter(|&index| fields[index].is_blank())
+            .collect();
         Ok(header)
     }
 
     pub fn is_id_column(&self, index: usize) -> bool {
-        index == self.borrower_index || self.co_borrower_indexes.contains(&index)
+        index == self.borrower_index
+            || self.loan_index == Some(index)
+            || self.co_borrower_indexes.contains(&index)
     }
 
     /// Returns whether `cells` have a number in every amount column.
@@ -206,7 +247,7 @@ impl Header {
     }
 
     /// Checks that no field of a record can be in another's column.
-    pub fn check_field_count(&self, fields: &[Field]) -> Result<(), String> {
+    pub fn check_field_count(&self, fields: &[Field], requires_totals: bool) -> Result<(), String> {
         let (count, expected) = (fields.len(), self.field_count);
         let Some(unnamed) = fields.get(self.named_count..) else {
             return Err(format!(
@@ -216,8 +257,10 @@ impl Header {
         // An extra empty field is a trailing delimiter only if the last column is never empty.
         let last_index = self.named_count - 1;
         let is_shifted = if count > expected {
-            let is_last_required =
-                last_index == self.borrower_index || self.amount_indexes.contains(&last_index);
+            let is_last_required = last_index == self.borrower_index
+                || self.amount_indexes.contains(&last_index)
+                || (requires_totals
+                    && [self.loan_index, self.as_of_index].contains(&Some(last_index)));
             !(is_last_required && unnamed.iter().all(|field| field.is_blank()))
         } else {
             count < expected && (unnamed.first()).is_some_and(|field| !field.is_blank())

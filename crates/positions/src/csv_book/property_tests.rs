@@ -10,7 +10,7 @@ use rand::{
 use rand_chacha::ChaCha8Rng;
 
 use super::{
-    Book,
+    CsvBook,
     tests::{HEADER, get_amounts, parse_bytes},
 };
 
@@ -155,7 +155,7 @@ impl Sample {
     }
 
     /// Asserts that each borrower of `book` has the expected position or an unusable one.
-    fn assert_not_misread(&self, book: &Book, bytes: &[u8]) {
+    fn assert_not_misread(&self, book: &CsvBook, bytes: &[u8]) {
         for (id, &expected) in &self.expected {
             let amounts = get_amounts(book, id);
             let text = String::from_utf8_lossy(bytes);

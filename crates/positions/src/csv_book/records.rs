@@ -35,6 +35,16 @@ impl<'a> Field<'a> {
         }
     }
 
+    /// Returns [`Self::decode_text`], but escapes invalid UTF-8, so that different fields stay different.
+    pub fn decode_identifier(self) -> Cow<'a, str> {
+        match self.decode_text() {
+            Cow::Owned(_) if str::from_utf8(self.bytes).is_err() => {
+                self.bytes.escape_ascii().to_string().into()
+            }
+            text => text,
+        }
+    }
+
     pub fn is_blank(self) -> bool {
         // DOS programs end a file with the character SUB.
         matches!(&*self.decode_text(), "" | "\x1a")

@@ -1,8 +1,6 @@
 //! Recognizes a line that states the number of rows.
 
-use bulwark_sealing::VALUE_COUNT;
-
-use super::id_cell::is_totals_label;
+use super::{id_cell::is_totals_label, records::Field};
 use crate::amount::parse_cell;
 
 /// These are compared with their case, since a loan can be for a trailer.
@@ -30,15 +28,18 @@ pub fn is_control_label(cell: &str) -> bool {
     is_totals_label(cell) || TRAILER_IDS.contains(&cell)
 }
 
-/// Parses a trailer that a query or a data frame writes as a row: its ID is the label, and its only
-/// amount is the count. A cell without a digit is a client's spelling of NULL.
-pub fn parse_trailer_row(id_cell: &str, amount_cells: [&[u8]; VALUE_COUNT]) -> Option<RowCount> {
-    let mut cells = amount_cells
-        .into_iter()
-        .filter(|cell| cell.iter().any(u8::is_ascii_digit));
-    match (cells.next(), cells.next()) {
-        (Some(cell), None) if TRAILER_IDS.contains(&id_cell) => Some(RowCount {
-            count: parse_cell(cell, true).ok()?.cents.try_into().ok()?,
+/// Parses a trailer that a query or a data frame writes as a row: one of its IDs is the label, and its
+/// only number is the count. A cell without a digit is a client's spelling of NULL.
+pub fn parse_trailer_row<'a>(
+    id_fields: &[&'a Field<'a>],
+    amount_fields: impl Iterator<Item = &'a Field<'a>>,
+) -> Option<RowCount> {
+    let has_label = (id_fields.iter()).any(|field| TRAILER_IDS.contains(&&*field.decode_text()));
+    let mut numbers = (id_fields.iter().copied().chain(amount_fields))
+        .filter(|field| field.bytes.iter().any(u8::is_ascii_digit));
+    match (numbers.next(), numbers.next()) {
+        (Some(field), None) if has_label => Some(RowCount {
+            count: parse_cell(field.bytes, true).ok()?.cents.try_into().ok()?,
             is_from_client: false,
         }),
         _ => None,

@@ -3,22 +3,22 @@
 use bulwark_sealing::VALUE_COUNT;
 use bulwark_types::{
     MAX_AMOUNT_CENTS,
-    borrower_id::{BorrowerIdError, BorrowerIdFormat, IdKey, is_invisible},
+    borrower_id::{BorrowerIdError, IdSchemes, canonicalize_spelling},
 };
 use memchr::memmem;
 
 use super::{
+    as_of::{AS_OF_COLUMN, parse_as_of, parse_as_of_line},
     chunks::{Chunk, RowError},
-    header::{BORROWER_COLUMN, Header, TextLine, UNDECLARED_COLUMN_CAUSE, is_header},
+    header::{Header, TextLine, is_header},
     id_cell::{is_rounded_number, is_totals_label},
-    index::{Index, RowBatch},
     records::{Field, RecordReader},
     row_count::{is_control_label, parse_row_count, parse_trailer_row},
     summary::{Control, Summary},
-    undeclared_cell::has_further_borrower,
 };
 use crate::{
-    AMOUNT_COLUMNS, Position,
+    AMOUNT_COLUMNS, BORROWER_COLUMN, BookError, BookRules, LOAN_COLUMN, LoanFault, LoanRow,
+    Position, RowWriter,
     amount::{ASSUMPTION_ERRORS, AmountError, ParsedAmount, has_fraction, is_amount, parse_cell},
     config::CsvConfig,
 };
@@ -33,11 +33,14 @@ fn is_message(cell: &str) -> bool {
     let mut words = cell.split(|c: char| !c.is_alphabetic());
     (cell.contains([' ', ':']) && cell.contains(char::is_alphabetic))
         || (words.any(|word| word.len() > 3)
-            && !matches!(IdKey::parse(cell, None), Err(BorrowerIdError::Placeholder)))
+            && !matches!(
+                IdSchemes::default().parse_cell(cell),
+                Err(BorrowerIdError::Placeholder)
+            ))
 }
 
-/// Returns whether a cell looks like `A;B`, or, unless a format declares such IDs, like `A/B`.
-fn is_id_list(cell: &str, has_format: bool) -> bool {
+/// Returns whether a free-form ID looks like `A;B` or `A/B`.
+fn is_id_list(cell: &str) -> bool {
     const SEPARATORS: [char; 4] = [',', '/', '&', '+'];
     // This test has no branch for each byte, and almost every ID ends here.
     let is_separator = |byte| matches!(byte, b';' | b'|' | b',' | b'/' | b'&' | b'+');
@@ -50,22 +53,37 @@ fn is_id_list(cell: &str, has_format: bool) -> bool {
     let mut lengths = cell.split(SEPARATORS).map(|part| part.trim().len());
     let first_length = lengths.next();
     let has_equal_parts = lengths.all(|length| Some(length) == first_length);
-    cell.contains([';', '|']) || (!has_format && has_equal_parts && !is_amount(cell.as_bytes()))
+    cell.contains([';', '|']) || (has_equal_parts && !is_amount(cell.as_bytes()))
+}
+
+/// The record of one loan.
+pub struct LoanRecord<'a> {
+    pub row: LoanRow<'a>,
+    pub fields: &'a [Field<'a>],
+    /// Returns the line number, by a scan.
+    pub get_row: &'a dyn Fn() -> usize,
+}
+
+pub type RecordVisitor<'a> = &'a (dyn Fn(&LoanRecord) -> Result<(), RowError> + Sync);
+
+/// Receives the loans of one thread.
+pub enum RowSink<'a> {
+    Writer(RowWriter<'a>),
+    /// For a further pass over a file, which can read the text that the index lacks.
+    Visitor(RecordVisitor<'a>),
 }
 
 /// Parses the chunks of one thread.
 pub struct RowParser<'a> {
     pub header: &'a Header,
     pub config: &'a CsvConfig,
-    pub format: Option<&'a BorrowerIdFormat>,
-    /// Receives the spelling and the key of each ID.
-    pub visit_id: &'a (dyn Fn(&str, &IdKey) + Sync),
-    /// The book's IDs, in a second pass, which adds no row to `batch`.
-    pub known_ids: Option<&'a Index>,
+    pub rules: &'a BookRules,
     /// Whether two bytes of the file are decoded to one.
     pub is_utf16: bool,
-    pub batch: RowBatch,
+    pub sink: RowSink<'a>,
     pub summary: Summary,
+    /// The last cell of the column `as_of` that was parsed.
+    pub as_of_cell: Vec<u8>,
 }
 
 impl RowParser<'_> {
@@ -129,9 +147,17 @@ impl RowParser<'_> {
         if amounts.iter().any(Result::is_err) && self.parse_known_text(reader, get_row)? {
             return Ok(RecordKind::Other);
         }
-        (header.check_field_count(fields)).map_err(|cause| RowError::new(get_row(), cause))?;
+        (header.check_field_count(fields, self.config.requires_totals()))
+            .map_err(|cause| RowError::new(get_row(), cause))?;
         let id = fields[header.borrower_index].decode_text();
-        if id.is_empty() || is_totals_label(&id) {
+        let loan_id =
+            (header.loan_index).map_or("".into(), |index| fields[index].decode_identifier());
+        let has_loan_id = !(loan_id.is_empty() || is_control_label(&loan_id));
+        // A client can print the other ID of the totals as NULL.
+        let has_borrower_id = || id.contains(|c: char| c.is_ascii_digit());
+        if (is_totals_label(&id) || (id.is_empty() && !has_loan_id))
+            || (is_totals_label(&loan_id) && !has_borrower_id())
+        {
             let totals = Control::Totals {
                 is_labelled: (fields.iter()).any(|field| is_totals_label(&field.decode_text())),
                 amounts: amounts.map(|amount| amount.map(|amount| amount.cents)),
@@ -142,28 +168,35 @@ impl RowParser<'_> {
             }
             return Ok(RecordKind::Other);
         }
-        let (position, assumptions) = self.parse_amounts(fields, amounts, get_row);
-        let key = (self.add_debtor(&id, &[], &position, assumptions))
-            .map_err(|cause| RowError::for_column(get_row(), BORROWER_COLUMN, cause))?;
-        if !header.co_borrower_indexes.is_empty() {
-            let mut debtors = vec![key.build_search_key(&mut Vec::new()).to_vec()];
-            for (&index, column) in header
-                .co_borrower_indexes
-                .iter()
-                .zip(&self.config.co_borrower_columns)
-            {
-                if !fields[index].is_blank() {
-                    let id = fields[index].decode_text();
-                    let key = (self.add_debtor(&id, &debtors, &position, assumptions))
-                        .map_err(|cause| RowError::for_column(get_row(), column, cause))?;
-                    debtors.push(key.build_search_key(&mut Vec::new()).to_vec());
-                }
-            }
+        if !has_loan_id && !loan_id.is_empty() {
+            let cause = "the cell is a label of totals, but the row has a borrower ID; leave that of totals empty";
+            return Err(RowError::for_column(get_row(), LOAN_COLUMN, cause));
         }
-        self.check_undeclared_cells(fields, &key, id.trim())
-            .map_err(|(index, cause)| {
-                RowError::for_column(get_row(), &(index + 1).to_string(), cause)
-            })?;
+        self.parse_other_cells(fields, get_row)?;
+        let co_borrower_cells = (header.co_borrower_indexes.iter()).map(|&index| fields[index]);
+        let co_borrower_ids = Vec::from_iter(
+            co_borrower_cells
+                .filter(|field| !field.is_blank())
+                .map(Field::decode_text),
+        );
+        let holders: &[&str] = match co_borrower_ids[..] {
+            [] => &[&id],
+            _ => &Vec::from_iter([&id].into_iter().chain(&co_borrower_ids).map(|id| &**id)),
+        };
+        let row = LoanRow {
+            loan_id: &loan_id,
+            holders,
+            amounts: amounts.map(|amount| Some(amount.ok()?.cents)),
+        };
+        let assumptions = self.summarize_amounts(fields, amounts, get_row);
+        self.add_loan(
+            &LoanRecord {
+                row,
+                fields,
+                get_row,
+            },
+            assumptions,
+        )?;
         self.summary.row_count += 1;
         self.summary.add_to_digest(reader.get_bytes());
         let has_words = |text: &str| text.contains([' ', ':']);
@@ -186,69 +219,77 @@ impl RowParser<'_> {
         })
     }
 
-    /// Checks that the other cells of the row of `borrower` name no further borrower, and do not mark
-    /// it as a row of totals. The error has the index of the column.
-    fn check_undeclared_cells(
-        &self,
+    /// Reads the row's `as_of`, and notes a value in an undeclared column without a name.
+    fn parse_other_cells(
+        &mut self,
         fields: &[Field],
-        borrower: &IdKey,
-        id_text: &str,
-    ) -> Result<(), (usize, &'static str)> {
-        let is_borrower =
-            |id: &IdKey| (self.known_ids).is_none_or(|index| index.find_position(id).is_some());
-        let can_recognize_ids = self.format.is_some() || self.known_ids.is_some();
-        for &index in &self.header.undeclared_indexes {
-            let Some(cell) = fields.get(index).map(|field| field.decode_text()) else {
-                break;
+        get_row: &impl Fn() -> usize,
+    ) -> Result<(), RowError> {
+        if let Some(field) = self.header.as_of_index.map(|index| fields[index])
+            && field.bytes != self.as_of_cell
+            && !field.is_blank()
+        {
+            let as_of = parse_as_of(&field.decode_text())
+                .map_err(|error| RowError::for_column(get_row(), AS_OF_COLUMN, error))?;
+            self.summary.add_as_of(as_of, get_row)?;
+            self.as_of_cell = field.bytes.to_vec();
+        }
+        let has_value = |&index: &usize| fields.get(index).is_some_and(|field| !field.is_blank());
+        self.summary.has_unnamed_values =
+            self.summary.has_unnamed_values || self.header.unnamed_indexes.iter().any(has_value);
+        Ok(())
+    }
+
+    fn add_loan(&mut self, record: &LoanRecord, assumptions: u8) -> Result<(), RowError> {
+        let writer = match &mut self.sink {
+            RowSink::Writer(writer) => writer,
+            RowSink::Visitor(visit_record) => return visit_record(record),
+        };
+        let describe_holder = |holder_index, cause: &dyn std::fmt::Display| {
+            let co_borrower_columns = (self.header.co_borrower_indexes.iter())
+                .zip(&self.config.co_borrower_columns)
+                .filter_map(|(&index, column)| {
+                    (!record.fields[index].is_blank()).then_some(&**column)
+                });
+            let mut columns = [BORROWER_COLUMN].into_iter().chain(co_borrower_columns);
+            RowError::for_column(
+                (record.get_row)(),
+                columns.nth(holder_index).unwrap_or_default(),
+                cause,
+            )
+        };
+        let schemes = &self.rules.id_schemes;
+        (writer.add_row_with_assumptions(&record.row, assumptions)).map_err(|error| {
+            let BookError::Loan {
+                fault: fault @ LoanFault::UnreadableHolder { holder_index, .. },
+                ..
+            } = error
+            else {
+                return RowError::new((record.get_row)(), error);
             };
-            if is_control_label(&cell) {
-                let cause = "the cell is a label of totals, but the row has an ID; leave the ID of totals empty, or add the column's name to ignored_columns";
-                return Err((index, cause));
+            // With exchanged columns, the loan's cell has the borrower's ID, which no message may quote.
+            match schemes.is_declared() && schemes.parse_request(record.row.loan_id).is_ok() {
+                true => describe_holder(holder_index, &fault),
+                false => describe_holder(holder_index, &error),
             }
-            let parse_id = |text| IdKey::parse(text, self.format).ok().filter(is_borrower);
-            if can_recognize_ids && has_further_borrower(&cell, borrower, id_text, parse_id) {
-                return Err((index, UNDECLARED_COLUMN_CAUSE));
+        })?;
+        for (holder_index, id) in record.row.holders.iter().enumerate() {
+            if schemes.is_free_form() && is_id_list(id) {
+                let cause = "the cell may have several IDs; write a row for each borrower, use co_borrower_columns, or declare borrower_id_schemes";
+                return Err(describe_holder(holder_index, &cause));
+            }
+            if let Ok(canonical) = canonicalize_spelling(id) {
+                self.summary.id_sketch.add_id(&canonical);
+                if let Some(is_rounded) = is_rounded_number(&canonical) {
+                    self.summary.long_number_count += 1;
+                    self.summary.rounded_number_count += usize::from(is_rounded);
+                }
             }
         }
         Ok(())
     }
 
-    /// Adds a row's position to `id`, unless it is among the row's `debtors`.
-    fn add_debtor<'a>(
-        &mut self,
-        id: &'a str,
-        debtors: &[Vec<u8>],
-        position: &Position,
-        assumptions: u8,
-    ) -> Result<IdKey<'a>, String> {
-        let key = IdKey::parse(id, self.format).map_err(|error| error.to_string())?;
-        if is_id_list(id, self.format.is_some()) {
-            return Err("the cell may have several IDs; write a row for each borrower, use co_borrower_columns, or declare borrower_id_format".into());
-        }
-        if self.known_ids.is_none()
-            && !debtors
-                .iter()
-                .any(|debtor| debtor == key.build_search_key(&mut Vec::new()))
-        {
-            (self.visit_id)(id, &key);
-            let visible_id =
-                (!id.is_ascii() && id.contains(is_invisible)).then(|| id.replace(is_invisible, ""));
-            self.batch.add_row(
-                visible_id.as_deref().unwrap_or(id),
-                &key,
-                position,
-                assumptions,
-            );
-            self.summary.id_sketch.add_id(&key.canonical);
-        }
-        if let Some(is_rounded) = is_rounded_number(&key.canonical) {
-            self.summary.long_number_count += 1;
-            self.summary.rounded_number_count += usize::from(is_rounded);
-        }
-        Ok(key)
-    }
-
-    /// Returns whether a record is blank, a rule of dashes, a declared footer, a row count, or the header.
+    /// Returns whether a record is blank, a rule of dashes, a declared footer, a row count, `as_of`, or the header.
     fn parse_known_text(
         &mut self,
         reader: &RecordReader,
@@ -260,14 +301,25 @@ impl RowParser<'_> {
             .get(self.header.borrower_index)
             .filter(|_| may_be_row);
         let id_cell = id_field.map(|field| field.decode_text());
-        let amount_cells = (self.header.amount_indexes)
-            .map(|index| fields.get(index).map_or(&[][..], |field| field.bytes));
-        let trailer = (id_cell.as_deref()).and_then(|cell| parse_trailer_row(cell, amount_cells));
+        let loan_field = (self.header.loan_index).and_then(|index| fields.get(index));
+        let amount_fields =
+            (self.header.amount_indexes.iter()).filter_map(|&index| fields.get(index));
+        let trailer = parse_trailer_row(
+            &Vec::from_iter(id_field.into_iter().chain(loan_field)),
+            amount_fields,
+        );
         let line = TextLine::new(fields);
         if line.is_blank_or_rule() {
             return Ok(true);
         }
-        if line.has_prefix(&self.config.footer_prefixes) {
+        let is_footer = line.has_prefix(&self.config.footer_prefixes);
+        if let Some(as_of) = parse_as_of_line(fields, reader.is_terminated())
+            && !is_header(fields)
+            && (as_of.is_ok() || !is_footer)
+        {
+            let as_of = as_of.map_err(|error| RowError::new(get_row(), error))?;
+            self.summary.add_as_of(as_of, get_row)?;
+        } else if is_footer {
             (self.summary.first_footer_row).get_or_insert_with(get_row);
         } else if let Some(count) = trailer.or_else(|| parse_row_count(&line.0, id_cell.as_deref()))
         {
@@ -286,16 +338,16 @@ impl RowParser<'_> {
         Ok(true)
     }
 
-    /// Returns a row's position, and the assumptions of its amounts.
-    fn parse_amounts(
+    /// Notes the faults and the formats of a row's amounts, and returns their assumptions.
+    fn summarize_amounts(
         &mut self,
         fields: &[Field],
         amounts: Amounts,
         get_row: &impl Fn() -> usize,
-    ) -> (Position, u8) {
+    ) -> u8 {
         let summary = &mut self.summary;
         let (mut row_cents, mut assumptions) = ([0; VALUE_COUNT], 0);
-        let (mut is_readable, mut has_decimals) = (true, false);
+        let mut has_decimals = false;
         for (index, amount) in amounts.into_iter().enumerate() {
             let describe_cell = |cause: &dyn std::fmt::Display| {
                 RowError::for_column(get_row(), AMOUNT_COLUMNS[index], cause)
@@ -304,13 +356,11 @@ impl RowParser<'_> {
                 Ok(amount) => amount,
                 Err(error) => {
                     (summary.first_bad_amount).get_or_insert_with(|| describe_cell(&error));
-                    is_readable = false;
                     has_decimals |= has_fraction(fields[self.header.amount_indexes[index]].bytes);
                     continue;
                 }
             };
             row_cents[index] = amount.cents;
-            summary.sums[index] += i128::from(amount.cents);
             if amount.cents > MAX_AMOUNT_CENTS as i64 {
                 (summary.first_bad_amount)
                     .get_or_insert_with(|| describe_cell(&AmountError::TooLarge));
@@ -331,21 +381,27 @@ impl RowParser<'_> {
             true => summary.decimal_row_count += 1,
             false => summary.assumption_row_counts[usize::from(assumptions)] += 1,
         }
-        let position = Position::from_row(row_cents);
+        let is_usable = |allow_credit_balances| {
+            Position::from_row(row_cents, allow_credit_balances).is_usable()
+        };
         for (index, cents) in row_cents.into_iter().enumerate() {
             summary.credit_row_counts[index] += usize::from(cents < 0);
             summary.debit_row_counts[index] += usize::from(cents > 0);
-            if cents < 0 && !position.is_usable() {
-                let cause = "the amount is negative, but another of the row is positive; write debt as a positive amount, and a credit without a payment";
+            if cents < 0 && !is_usable(self.rules.allow_credit_balances) {
+                let cause = match is_usable(true) {
+                    true => {
+                        "the amount is negative; write debt as a positive amount, or set allow_credit_balances = true in [agent.positions] if it is a credit"
+                    }
+                    false => {
+                        "the amount is negative, but another of the row is positive; write debt as a positive amount, and a credit without a payment"
+                    }
+                };
                 (summary.first_bad_amount).get_or_insert_with(|| {
                     RowError::for_column(get_row(), AMOUNT_COLUMNS[index], cause)
                 });
             }
         }
-        match is_readable {
-            true => (position, assumptions),
-            false => (Position::UNUSABLE, 0),
-        }
+        assumptions
     }
 }
 

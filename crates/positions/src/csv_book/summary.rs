@@ -2,18 +2,15 @@
 
 use aws_lc_rs::digest::{SHA256, digest};
 use bulwark_sealing::VALUE_COUNT;
-use bulwark_types::borrower_id::BorrowerIdFormat;
+use bulwark_types::{borrower_id::IdSchemes, time::Timestamp};
 use xxhash_rust::xxh3::xxh3_128;
 
 use super::{
-    ReadError,
-    chunks::RowError,
-    header::{BORROWER_COLUMN, Header},
-    profile::IdSketch,
+    ReadError, as_of::AsOfError, chunks::RowError, header::Header, profile::IdSketch,
     row_count::RowCount,
 };
 use crate::{
-    AMOUNT_COLUMNS,
+    AMOUNT_COLUMNS, BORROWER_COLUMN, Book, BookError,
     amount::{ASSUMPTION_ERRORS, AmountError, FLOAT_ASSUMPTION},
     config::CsvConfig,
 };
@@ -38,8 +35,10 @@ pub enum Control {
 #[derive(Default)]
 pub struct Summary {
     pub row_count: usize,
-    /// Of the readable amounts, with their signs.
-    pub sums: [i128; VALUE_COUNT],
+    /// With its row number.
+    pub as_of: Option<(usize, Timestamp)>,
+    /// Whether an undeclared column without a name has a value.
+    pub has_unnamed_values: bool,
     pub id_sketch: IdSketch,
     row_hash_sum: u128,
     /// With their row numbers.
@@ -95,13 +94,23 @@ impl Summary {
         Ok(())
     }
 
+    pub fn add_as_of(
+        &mut self,
+        as_of: Timestamp,
+        get_row: impl Fn() -> usize,
+    ) -> Result<(), RowError> {
+        match self.as_of.get_or_insert_with(|| (get_row(), as_of)).1 == as_of {
+            true => Ok(()),
+            false => Err(RowError::new(get_row(), AsOfError::Inconsistent)),
+        }
+    }
+
     pub fn add_to_digest(&mut self, row: &[u8]) {
         self.row_hash_sum = self.row_hash_sum.wrapping_add(xxh3_128(row));
     }
 
     /// Returns a one-way digest of the borrowers' rows and of the column indexes in `header`. It depends
-    /// on neither the order of the rows nor any setting. Agents store and exchange it, so a change of it
-    /// needs a new wire version.
+    /// on neither the order of the rows nor any setting. Baselines and confirmations store it.
     pub fn compute_digest(&self, header: &Header) -> [u8; 16] {
         let mut bytes = self.row_hash_sum.to_le_bytes().to_vec();
         for &index in [&header.borrower_index]
@@ -120,12 +129,16 @@ impl Summary {
         trailers.map(|(_, control)| control.clone()).collect()
     }
 
-    pub fn merge(mut self, mut other: Self) -> Self {
+    pub fn merge(mut self, mut other: Self) -> Result<Self, RowError> {
+        if let Some((row, as_of)) = other.as_of {
+            self.add_as_of(as_of, || row)?;
+        }
         self.controls.extend(other.controls);
         self.controls.sort_by_key(|control| control.0);
-        Self {
+        Ok(Self {
             row_count: self.row_count + other.row_count,
-            sums: std::array::from_fn(|index| self.sums[index] + other.sums[index]),
+            as_of: self.as_of,
+            has_unnamed_values: self.has_unnamed_values || other.has_unnamed_values,
             id_sketch: self.id_sketch.merge(&other.id_sketch),
             controls: self.controls,
             last_data_row: self.last_data_row.max(other.last_data_row),
@@ -152,7 +165,7 @@ impl Summary {
             row_hash_sum: self.row_hash_sum.wrapping_add(other.row_hash_sum),
             long_number_count: self.long_number_count + other.long_number_count,
             rounded_number_count: self.rounded_number_count + other.rounded_number_count,
-        }
+        })
     }
 
     /// Returns whether a row has the totals of all three columns. A partial one is checked too, but
@@ -203,12 +216,8 @@ impl Summary {
         ambiguous.chain(&self.first_bad_amount).min()
     }
 
-    /// Checks that the file is whole, and that its columns mean what their names say.
-    pub fn check_book(
-        &self,
-        config: &CsvConfig,
-        format: Option<&BorrowerIdFormat>,
-    ) -> Result<(), ReadError> {
+    /// Checks that no error message follows the rows, and that the columns mean what their names say.
+    pub fn check_text(&self, config: &CsvConfig, schemes: &IdSchemes) -> Result<(), ReadError> {
         if let Some(row) = self
             .first_footer_row
             .filter(|&row| Some(row) < self.last_data_row)
@@ -227,17 +236,25 @@ impl Summary {
             let cause = "unknown text follows the rows; the export may have failed, or footer_prefixes lacks this line";
             return Err(RowError::new(row, cause).into());
         }
-        let add_bad_amount = |cause: String| match self.find_bad_amount() {
+        // Rounded IDs would have failed a check digit.
+        let has_exact_ids =
+            schemes.is_declared() && (config.allow_trailing_zero_ids || schemes.has_check_digits());
+        (self.check_columns(has_exact_ids, config.allows_credit_balances()))
+            .map_err(|cause| self.add_bad_amount(cause))
+    }
+
+    fn add_bad_amount(&self, cause: String) -> ReadError {
+        match self.find_bad_amount() {
             Some(amount) => ReadError::Invalid(format!("{cause}; see also {amount}")),
             None => ReadError::Invalid(cause),
-        };
-        // Rounded IDs would have failed a check digit.
-        let has_exact_ids = format
-            .is_some_and(|format| config.allow_trailing_zero_ids || format.check_digit.is_some());
-        self.check_columns(has_exact_ids).map_err(add_bad_amount)?;
+        }
+    }
+
+    /// Checks that the file of `book` is whole, as far as its controls show.
+    pub fn check_controls(&self, config: &CsvConfig, book: &Book) -> Result<(), ReadError> {
         for (row, control) in &self.controls {
-            (self.check_control(*row, control))
-                .map_err(|error| add_bad_amount(error.to_string()))?;
+            (self.check_control(*row, control, book))
+                .map_err(|error| self.add_bad_amount(error.to_string()))?;
         }
         // A row count does not cover the last row's end, and totals do not cover its ID.
         let is_end_proven = match self.ends_in_data {
@@ -273,25 +290,32 @@ impl Summary {
         )
     }
 
-    fn check_control(&self, row: usize, control: &Control) -> Result<(), RowError> {
+    fn matches_row_count(
+        &self,
+        row: usize,
+        RowCount {
+            count,
+            is_from_client,
+        }: RowCount,
+    ) -> bool {
+        // A database client also counts the rows Total, TRL and as_of that the query returns.
+        let can_include_controls =
+            is_from_client && Some(row) >= self.last_data_row && self.has_totals();
+        let max_control_count = match (can_include_controls, self.has_exact_row_count()) {
+            (false, _) => 0,
+            (true, false) => 1,
+            (true, true) => 2 + usize::from(self.as_of.is_some()),
+        };
+        (self.row_count..=self.row_count + max_control_count).contains(&count)
+    }
+
+    fn check_control(&self, row: usize, control: &Control, book: &Book) -> Result<(), RowError> {
         let (is_labelled, amounts) = match *control {
             Control::Totals {
                 is_labelled,
                 amounts,
             } => (is_labelled, amounts),
-            // A database client also counts the rows Total and TRL that the query returns.
-            Control::RowCount(RowCount {
-                count,
-                is_from_client,
-            }) if count == self.row_count
-                || ((count == self.row_count + 1
-                    || (count == self.row_count + 2 && self.has_exact_row_count()))
-                    && is_from_client
-                    && Some(row) >= self.last_data_row
-                    && self.has_totals()) =>
-            {
-                return Ok(());
-            }
+            Control::RowCount(count) if self.matches_row_count(row, count) => return Ok(()),
             Control::RowCount(_) => {
                 let cause = format!(
                     "the row count is not {}; the file is truncated, or footer_prefixes lacks this line",
@@ -300,25 +324,41 @@ impl Summary {
                 return Err(RowError::new(row, cause));
             }
         };
-        for ((column, total), sum) in AMOUNT_COLUMNS.into_iter().zip(amounts).zip(self.sums) {
-            let (column, cause) = match total {
-                Ok(total) if i128::from(total) == sum => continue,
-                Err(AmountError::Empty) if amounts.iter().any(Result::is_ok) => continue,
-                _ if !is_labelled => (BORROWER_COLUMN, "the ID is empty, and the amounts are not the totals of the other rows".into()),
-                Ok(_) => (column, "the control total is not the sum of the rows; the file is truncated or damaged".into()),
-                Err(error) => (column, format!("the control total is unreadable: {error}")),
-            };
-            return Err(RowError::for_column(row, column, cause));
+        let has_total = amounts.iter().any(Result::is_ok);
+        let unreadable = (AMOUNT_COLUMNS.into_iter().zip(amounts)).find_map(|(column, total)| {
+            let error = total
+                .err()
+                .filter(|&error| error != AmountError::Empty || !has_total)?;
+            Some((column, format!("the control total is unreadable: {error}")))
+        });
+        let mismatch = match book.check_totals(amounts.map(|total| total.ok().map(i128::from))) {
+            Ok(()) => None,
+            Err(BookError::Total { column }) => {
+                let cause = "the control total is not the sum of the rows; the file is truncated or damaged";
+                Some((column, cause.into()))
+            }
+            Err(error) => return Err(RowError::new(row, error)),
+        };
+        match unreadable.or(mismatch) {
+            None => Ok(()),
+            Some((column, cause)) if is_labelled => Err(RowError::for_column(row, column, cause)),
+            Some(_) => {
+                let cause = "the ID is empty, and the amounts are not the totals of the other rows";
+                Err(RowError::for_column(row, BORROWER_COLUMN, cause))
+            }
         }
-        Ok(())
     }
 
     /// Refuses a column in another format, in which the well-formed cells are wrong too.
-    fn check_columns(&self, has_exact_ids: bool) -> Result<(), String> {
+    fn check_columns(
+        &self,
+        has_exact_ids: bool,
+        allow_credit_balances: bool,
+    ) -> Result<(), String> {
         let decimal_row_count = self.count_decimal_rows();
         let (credit_counts, debit_counts) = (self.credit_row_counts, self.debit_row_counts);
         let reversed_index = match (credit_counts[0], debit_counts[0]) {
-            (1.., 0) => Some(0),
+            (1.., 0) if allow_credit_balances => Some(0),
             _ => (0..VALUE_COUNT - 1)
                 .find(|&index| is_evidence(credit_counts[index], debit_counts[index])),
         };
@@ -331,7 +371,7 @@ impl Summary {
             let column = AMOUNT_COLUMNS[index];
             format!("most balances are negative in {column}; write debt as a positive amount")
         } else if self.has_rounded_ids() && !has_exact_ids {
-            "the IDs have only zeros after 15 digits, as after rounding by a spreadsheet; store them as text, or if they do end in zeros, declare borrower_id_format and set allow_trailing_zero_ids = true in [agent.positions]".into()
+            "the IDs have only zeros after 15 digits, as after rounding by a spreadsheet; store them as text, or if they do end in zeros, declare borrower_id_schemes and set allow_trailing_zero_ids = true in [agent.positions]".into()
         } else {
             return Ok(());
         })

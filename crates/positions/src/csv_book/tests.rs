@@ -1,6 +1,6 @@
-use bulwark_types::MAX_AMOUNT_CENTS;
+use bulwark_types::{MAX_AMOUNT_CENTS, borrower_id::IdSchemes};
 
-use super::*;
+use super::{chunks::CHUNK_BYTES, *};
 
 pub const HEADER: &str =
     "borrower_id,balance_cents,variable_rate_balance_cents,monthly_payment_cents";
@@ -8,40 +8,62 @@ const DEBT: Option<[u64; 3]> = Some([40_000_000, 0, 300_000]);
 const TRAILING_ZEROS: &str = "allow_trailing_zero_ids = true";
 const DEBT_CELLS: &str = "40000000,0,300000";
 
-/// `settings` and `format` are TOML. An empty `format` declares none.
-pub fn parse_with_settings(bytes: &[u8], settings: &str, format: &str) -> Result<Book, String> {
+/// `settings` is TOML, and `templates` are those of one ID scheme, between pipes. Empty ones declare none.
+pub fn parse_file(
+    bytes: &[u8],
+    settings: &str,
+    templates: &str,
+    max_unattributed_balance_cents: u64,
+) -> Result<CsvBook, String> {
     let config = toml::from_str(&format!("path = ''\n{settings}")).unwrap();
-    let format = (!format.is_empty()).then(|| toml::from_str(format).unwrap());
-    Book::parse(
+    let settings = ClusterSettings {
+        borrower_id_schemes: match templates {
+            "" => IdSchemes::default(),
+            _ => IdSchemes::from_templates(&Vec::from_iter(templates.split('|'))).unwrap(),
+        },
+        max_unattributed_balance_cents,
+        ..ClusterSettings::default()
+    };
+    CsvBook::parse(
         io::Cursor::new(bytes),
         bytes.len(),
+        Timestamp(0),
         &config,
-        format.as_ref(),
-        &|_, _| {},
+        &settings,
     )
     .map_err(|error| error.to_string())
 }
 
-pub fn parse_bytes(bytes: &[u8]) -> Result<Book, String> {
+/// Parses a plain book.
+fn parse_with_settings(bytes: &[u8], settings: &str, templates: &str) -> Result<CsvBook, String> {
+    parse_file(
+        bytes,
+        &format!("require_totals = false\n{settings}"),
+        templates,
+        0,
+    )
+}
+
+pub fn parse_bytes(bytes: &[u8]) -> Result<CsvBook, String> {
     parse_with_settings(bytes, "title_prefixes = ['Positions']", "")
 }
 
-fn parse_rows_with(rows: &str, settings: &str) -> Result<Book, String> {
+fn parse_rows_with(rows: &str, settings: &str) -> Result<CsvBook, String> {
     parse_with_settings(format!("{HEADER}\n{rows}\n").as_bytes(), settings, "")
 }
 
-fn parse_rows(rows: &str) -> Result<Book, String> {
+fn parse_rows(rows: &str) -> Result<CsvBook, String> {
     parse_bytes(format!("{HEADER}\n{rows}\n").as_bytes())
 }
 
 /// Returns `None` for an unusable position.
-pub fn get_amounts(book: &Book, borrower_id: &str) -> Option<[u64; 3]> {
-    let position = book.get_position(&BorrowerId::parse(borrower_id, None).unwrap());
+pub fn get_amounts(book: &CsvBook, borrower_id: &str) -> Option<[u64; 3]> {
+    let position = book.get_position(&IdSchemes::default().parse_request(borrower_id).unwrap());
     position.is_usable().then(|| position.get_amounts())
 }
 
 #[track_caller]
-fn assert_refused(result: Result<Book, String>, expected: &str) {
+pub fn assert_refused(result: Result<CsvBook, String>, expected: &str) {
     let error = result
         .err()
         .unwrap_or_else(|| panic!("accepted; expected {expected:?}"));
@@ -59,7 +81,7 @@ fn rows_of_one_borrower_add_up_and_an_unknown_borrower_is_zero() {
 #[test]
 fn sum_above_the_maximum_stays_out_of_range() {
     let book = parse_rows(&format!("b-1,{MAX_AMOUNT_CENTS},0,1\n").repeat(3)).unwrap();
-    let position = book.get_position(&BorrowerId::parse("b-1", None).unwrap());
+    let position = book.get_position(&IdSchemes::default().parse_request("b-1").unwrap());
     assert_eq!(position.get_amounts(), [MAX_AMOUNT_CENTS + 1, 0, 3]);
 }
 
@@ -121,7 +143,7 @@ fn ids_that_fold_together_or_differ_only_in_punctuation_are_unusable() {
     for (id, balance) in [("d-1", 5), ("1-23", 6), ("12-3", 7)] {
         assert_eq!(get_amounts(&book, id), Some([balance, 0, 0]));
     }
-    assert_eq!(book.get_statistics().conflicting_borrower_count, 3);
+    assert_eq!(book.get_statistics().counts.conflicting_borrower_count, 3);
 }
 
 #[test]
@@ -288,9 +310,9 @@ fn totals_rows_are_checked_and_declared_footers_are_skipped() {
         let book = parse_rows_with(&text, "footer_prefixes = ['-- end', 'EOF']").expect(&text);
         assert_eq!(get_amounts(&book, "b-2"), DEBT);
         let statistics = book.get_statistics();
-        assert_eq!(statistics.unusable_borrower_count, 0);
+        assert_eq!(statistics.counts.unusable_borrower_count, 0);
         assert_eq!(
-            (statistics.row_count, statistics.has_totals),
+            (statistics.counts.row_count, statistics.has_totals),
             (4, has_totals)
         );
     }
@@ -345,7 +367,7 @@ fn error_message_above_the_header_or_inside_the_last_row_refuses_the_book() {
         }
     }
     let book = parse_rows("b-1,1,0,not known\nb-2,1,0,$ 12").unwrap();
-    assert_eq!(book.get_statistics().unusable_borrower_count, 2);
+    assert_eq!(book.get_statistics().counts.unusable_borrower_count, 2);
 }
 
 #[test]
@@ -438,7 +460,7 @@ fn byte_order_marks_select_the_encoding() {
 fn id_outside_the_declared_format_refuses_the_book() {
     let parse_id = |id| {
         let text = format!("{HEADER}\n{id},{DEBT_CELLS}\n");
-        parse_with_settings(text.as_bytes(), "", "pattern = '[0-9]+'\nwidth = 9")
+        parse_with_settings(text.as_bytes(), "", "9{9}")
     };
     assert_eq!(
         get_amounts(&parse_id("12345678").unwrap(), "012345678"),
@@ -446,7 +468,7 @@ fn id_outside_the_declared_format_refuses_the_book() {
     );
     assert_refused(
         parse_id("loan-7"),
-        "row 2, column borrower_id: the ID does not match",
+        "row 2, column borrower_id: the ID matches no template",
     );
 }
 
@@ -561,9 +583,8 @@ fn declared_ids_can_end_in_zeros_but_hide_no_rounded_id() {
     let rows =
         String::from_iter((1..7).map(|index| format!("{index}23456789012345000,{DEBT_CELLS}\n")));
     let text = format!("{HEADER}\n{rows}");
-    assert_refused(parse_bytes(text.as_bytes()), "borrower_id_format");
-    let book =
-        parse_with_settings(text.as_bytes(), TRAILING_ZEROS, "pattern = '[0-9]{18}'").unwrap();
+    assert_refused(parse_bytes(text.as_bytes()), "borrower_id_schemes");
+    let book = parse_with_settings(text.as_bytes(), TRAILING_ZEROS, "9{18}").unwrap();
     for (id, expected) in [
         ("123456789012345000", DEBT),
         ("123456789012345678", None),
@@ -624,7 +645,13 @@ fn rows_beyond_the_limit_are_not_read() {
         max_row_count: 1000.try_into().ok(),
         ..CsvConfig::default()
     };
-    let result = Book::parse(&mut input, 1 << 50, &config, None, &|_, _| {});
+    let result = CsvBook::parse(
+        &mut input,
+        1 << 50,
+        Timestamp(0),
+        &config,
+        &ClusterSettings::default(),
+    );
     assert_refused(result.map_err(|error| error.to_string()), "max_row_count");
     assert!(input.position() < rows.len() as u64 / 2);
 }
@@ -692,7 +719,7 @@ fn row_count_covers_a_last_row_without_amounts() {
 
 #[test]
 fn column_with_ids_must_be_declared_whatever_its_name() {
-    for (format, cell) in [("pattern = 'b-[1-9][0-9]*'", "b-3"), ("", "b-2")] {
+    for (format, cell) in [("b-#{1,9}", "b-3"), ("", "b-2")] {
         let text =
             format!("{HEADER},copy,spouse,note\nb-1,{DEBT_CELLS},b-1,{cell},x\nb-2,0,0,0,b-2,,y\n");
         let parse_text = |settings| parse_with_settings(text.as_bytes(), settings, format);
@@ -701,7 +728,7 @@ fn column_with_ids_must_be_declared_whatever_its_name() {
             ("co_borrower_columns = ['spouse']", DEBT),
             ("ignored_columns = ['spouse']", Some([0; 3])),
         ] {
-            let id = BorrowerId::parse(cell, toml::from_str(format).ok().as_ref()).unwrap();
+            let id = IdSchemes::default().parse_request(cell).unwrap();
             let position = parse_text(settings).unwrap().get_position(&id);
             assert_eq!(Some(position.get_amounts()), expected);
         }
@@ -733,8 +760,7 @@ fn exact_row_does_not_hide_a_rounded_one() {
     let rows =
         String::from_iter((10..30).map(|index| format!("4000000000000{index}0,{DEBT_CELLS}\n")));
     let text = format!("{HEADER}\n{rows}4000000000000117,1,0,1\n");
-    let book =
-        parse_with_settings(text.as_bytes(), TRAILING_ZEROS, "pattern = '[0-9]{16}'").unwrap();
+    let book = parse_with_settings(text.as_bytes(), TRAILING_ZEROS, "9{16}").unwrap();
     assert_eq!(get_amounts(&book, "4000000000000117"), None);
     assert_eq!(get_amounts(&book, "4000000000000110"), DEBT);
 }
@@ -820,32 +846,13 @@ fn trailer_row_is_read_in_any_column_order_and_number_format() {
     }
 }
 
-/// One bank exports a credit balance correctly, and another a debt with a reversed sign.
-#[test]
-#[should_panic(expected = "BOOK17: the debt counts as zero")]
-fn reversed_sign_in_a_row_without_a_payment_is_not_zero_debt() {
-    let export_rows = |balance: i64, row_sign: i64, total_sign: i64| {
-        let (cell, total) = (balance * row_sign, 40_000_000 + balance * total_sign);
-        format!("b-1,{cell},0,0\nb-2,{DEBT_CELLS}\nTotal,{total},0,300000\nTRL,2")
-    };
-    assert_refused(parse_rows(&export_rows(2500, -1, 1)), "control total");
-    let (credit_rows, debt_rows) = (export_rows(-2500, 1, 1), export_rows(2500, -1, -1));
-    assert_eq!(credit_rows, debt_rows);
-    let book = parse_rows(&debt_rows).unwrap();
-    assert_ne!(
-        get_amounts(&book, "b-1"),
-        Some([0; 3]),
-        "BOOK17: the debt counts as zero"
-    );
-}
-
 #[test]
 fn id_that_ends_in_zero_gets_no_rounded_row_of_another_borrower() {
     let debtor_ids = (10..30).map(|index| 4_000_000_000_000_003u64 + 10 * index);
     let rows = String::from_iter(debtor_ids.map(|id| format!("{},{DEBT_CELLS}\n", id / 10 * 10)));
     let text = format!("{HEADER}\n{rows}");
     assert_refused(
-        parse_with_settings(text.as_bytes(), "", "pattern = '[0-9]{16}'"),
+        parse_with_settings(text.as_bytes(), "", "9{16}"),
         "set allow_trailing_zero_ids = true",
     );
 }
@@ -873,7 +880,7 @@ fn documented_query_is_read_as_database_clients_print_it() {
 
 #[test]
 fn column_that_lists_all_holders_must_be_declared() {
-    for format in ["pattern = 'b-[1-9][0-9]*'", ""] {
+    for format in ["b-#{1,9}", ""] {
         let parse_holders = |cell| {
             let text = format!("{HEADER},holders\nb-1,{DEBT_CELLS},\"{cell}\"\nb-2,0,0,0,b-2\n");
             parse_with_settings(text.as_bytes(), "", format)
@@ -949,19 +956,19 @@ fn digest_depends_on_which_columns_have_the_amounts() {
 #[test]
 fn request_from_before_a_change_of_the_format_misses_no_debt() {
     let text = format!("{HEADER}\nb-2,{DEBT_CELLS}\n");
-    let book = parse_with_settings(text.as_bytes(), "", "pattern = 'b-[0-9]'").unwrap();
+    let book = parse_with_settings(text.as_bytes(), "", "b-9").unwrap();
     assert_eq!(["b-2", "b2"].map(|id| get_amounts(&book, id)), [DEBT, None]);
 }
 
 #[test]
 fn further_id_within_any_text_must_be_declared() {
-    for (pattern, [own_id, further_id], is_common_word) in [
-        ("b-[0-9]", ["b-1", "b-2"], false),
-        ("[0-9]{9}", ["123456782", "223456781"], false),
-        ("[A-Z]{2} [0-9]{2} [A-Z]", ["AB 12 C", "AB 13 C"], false),
-        ("[0-9]{4}", ["1001", "1002"], true),
+    for (scheme, [own_id, further_id], is_common_word) in [
+        ("b-9", ["b-1", "b-2"], false),
+        ("9{9}", ["123456782", "223456781"], false),
+        ("A{2} 9{2} A", ["AB 12 C", "AB 13 C"], false),
+        ("9{4}", ["1001", "1002"], true),
     ] {
-        for format in [format!("pattern = '{pattern}'"), String::new()] {
+        for format in [scheme, ""] {
             for template in [
                 "OWN and FURTHER (joint)",
                 "Holders: OWN (50%), FURTHER (50%).",
@@ -973,7 +980,7 @@ fn further_id_within_any_text_must_be_declared() {
                 let text = format!(
                     "{HEADER},holders\n{own_id},{DEBT_CELLS},\"{cell}\"\n{further_id},0,0,0,{further_id} (sole)\n"
                 );
-                let result = parse_with_settings(text.as_bytes(), "", &format);
+                let result = parse_with_settings(text.as_bytes(), "", format);
                 match is_common_word && !template.contains("OWN") {
                     true => assert!(result.is_ok(), "{cell}"),
                     false => assert_refused(result, "row 2, column 5: the column may name"),
@@ -983,26 +990,13 @@ fn further_id_within_any_text_must_be_declared() {
     }
 }
 
-/// One bank's note refers to a year, and another's to a joint holder.
-#[test]
-#[should_panic(expected = "a joint debtor is hidden")]
-fn short_number_within_text_must_be_declared_if_it_is_a_holder() {
-    let export_book = |number: u32| format!("{HEADER},note\n1001,{DEBT_CELLS},see {number}\n");
-    let (year, holder_id) = (2024, 2024);
-    let [with_year, with_holder] = [year, holder_id].map(|number| {
-        parse_with_settings(export_book(number).as_bytes(), "", "pattern = '[0-9]{4}'")
-    });
-    with_year.unwrap();
-    assert!(with_holder.is_err(), "a joint debtor is hidden");
-}
-
 #[test]
 fn further_id_that_is_attached_to_a_word_must_be_declared() {
-    for (pattern, own_id, further_id) in [
-        ("[0-9]{9}", "100000001", "200000001"),
-        ("b-[0-9]+", "b-1", "b-2"),
-        ("[0-9]{6}/[0-9]{4}", "850101/1234", "850101/1235"),
-        ("[A-Z]{2}[0-9]{6}[A-D]", "AB123456C", "AB123457C"),
+    for (scheme, own_id, further_id) in [
+        ("9{9}", "100000001", "200000001"),
+        ("b-#{1,9}", "b-1", "b-2"),
+        ("9{6}/9{4}", "850101/1234", "850101/1235"),
+        ("A{2}9{6}[A-D]", "AB123456C", "AB123457C"),
     ] {
         for template in [
             "joint with cust.no.{}",
@@ -1012,9 +1006,9 @@ fn further_id_that_is_attached_to_a_word_must_be_declared() {
             "連帯債務者{}",
             "2024年より連帯債務者{}です",
         ] {
-            let result = parse_note(pattern, own_id, &template.replace("{}", further_id));
+            let result = parse_note(scheme, own_id, &template.replace("{}", further_id));
             assert_refused(result, "row 2, column 5: the column may name");
-            parse_note(pattern, own_id, &template.replace("{}", own_id)).expect(template);
+            parse_note(scheme, own_id, &template.replace("{}", own_id)).expect(template);
         }
     }
     for cell in [
@@ -1032,99 +1026,12 @@ fn further_id_that_is_attached_to_a_word_must_be_declared() {
         "LN-10000000101",
         "LN-2024-00123",
     ] {
-        parse_note("[0-9]{9,12}", "100000001", cell).expect(cell);
-    }
-}
-
-#[test]
-fn debt_of_an_ambiguous_id_is_neither_missed_nor_merged() {
-    const MOVABLE: &str = "X-[0-9]{2,3}-?[0-9]{3,4}";
-    const CHOICE: &str = "X-[0-9]{2}[-.+][0-9]{4}";
-    const PREFIX: &str = "([0-9]{3}-)?[0-9]{4,8}";
-    const NO_DEBT: Option<[u64; 3]> = Some([0; 3]);
-    for (pattern, debtor_ids, request_id, expected) in [
-        (MOVABLE, &["X-123456"][..], "X-12-3456", None),
-        (MOVABLE, &["X-123456", "X-123-456"], "X-123-456", None),
-        (MOVABLE, &["X-012345"], "X-01-2345", None),
-        (MOVABLE, &["X-12-3456", "X-123-456"], "X-12-3456", DEBT),
-        (MOVABLE, &["X-123-456"], "X-12-3456", NO_DEBT),
-        (CHOICE, &["X-12.3456"], "x-12-3456", None),
-        (CHOICE, &["x-12-3456"], "X-12.3456", None),
-        (CHOICE, &["X-12.3456"], "X-12.3456", DEBT),
-        (CHOICE, &["X-12+3456"], "X-12-3456", NO_DEBT),
-        (PREFIX, &["012-34567"], "012-34567", DEBT),
-        (PREFIX, &["012-34567"], "1234567", None),
-        (PREFIX, &["1234567"], "012-34567", None),
-        (PREFIX, &["01234567"], "012-34567", None),
-        (PREFIX, &["01234567"], "1234567", DEBT),
-    ] {
-        let rows = String::from_iter(debtor_ids.iter().map(|id| format!("{id},{DEBT_CELLS}\n")));
-        let (text, format) = (
-            format!("{HEADER}\n{rows}"),
-            format!("pattern = '{pattern}'"),
-        );
-        let book = parse_with_settings(text.as_bytes(), "", &format).unwrap();
-        assert_eq!(
-            get_amounts(&book, request_id),
-            expected,
-            "{request_id} in {debtor_ids:?}"
-        );
+        parse_note("#{9,12}", "100000001", cell).expect(cell);
     }
 }
 
 /// Parses a book whose one row has `note` in an undeclared column.
-fn parse_note(pattern: &str, own_id: &str, note: &str) -> Result<Book, String> {
+fn parse_note(scheme: &str, own_id: &str, note: &str) -> Result<CsvBook, String> {
     let text = format!("{HEADER},note\n{own_id},{DEBT_CELLS},{note}\n");
-    parse_with_settings(text.as_bytes(), "", &format!("pattern = '{pattern}'"))
-}
-
-#[test]
-#[should_panic(expected = "holder-list-hides-co-borrower: a joint debtor is hidden")]
-fn further_id_that_touches_letters_or_digits_must_be_declared() {
-    let results =
-        ["joint200000001", "2024-200000001"].map(|note| parse_note("[0-9]{9}", "100000001", note));
-    assert!(
-        results.iter().all(Result::is_err),
-        "holder-list-hides-co-borrower: a joint debtor is hidden"
-    );
-}
-
-#[test]
-#[should_panic(expected = "holder-list-hides-co-borrower: a joint debtor is hidden")]
-fn further_id_without_a_digit_must_be_declared() {
-    let result = parse_note("[A-Z]{6}", "ABCDEF", "jointly with GHIJKL");
-    assert!(
-        result.is_err(),
-        "holder-list-hides-co-borrower: a joint debtor is hidden"
-    );
-}
-
-#[test]
-#[should_panic(expected = "holder-list-hides-co-borrower: a correct book is refused")]
-fn installment_count_is_no_further_borrower() {
-    parse_note("[0-9]+", "11", "10 of 30").unwrap();
-    parse_note("[0-9]+", "10", "10 of 30")
-        .expect("holder-list-hides-co-borrower: a correct book is refused");
-}
-
-#[test]
-#[should_panic(expected = "holder-list-hides-co-borrower: a correct book is refused")]
-fn loan_number_is_no_further_borrower() {
-    parse_note("[0-9]{9}", "200000001", "LN-200000001").unwrap();
-    parse_note("[0-9]{9}", "100000001", "LN-200000001")
-        .expect("holder-list-hides-co-borrower: a correct book is refused");
-}
-
-/// The truncated book equals the whole book of a bank without the second borrower.
-#[test]
-#[should_panic(expected = "csv-losses-approve: the truncated book hides a debtor")]
-fn book_without_totals_is_refused_when_truncated_at_a_line_end() {
-    let text = format!("{HEADER}\nb-1,{DEBT_CELLS}\nb-2,{DEBT_CELLS}\n");
-    let result = parse_bytes(&text.as_bytes()[..text.find("b-2").unwrap()]);
-    let amounts = result.ok().and_then(|book| get_amounts(&book, "b-2"));
-    assert_ne!(
-        amounts,
-        Some([0; 3]),
-        "csv-losses-approve: the truncated book hides a debtor"
-    );
+    parse_with_settings(text.as_bytes(), "", scheme)
 }

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use super::version::{FileVersion, check_not_mounted, get_directory};
 use crate::{
-    Book, CsvError,
+    CsvBook, CsvError,
     config::CsvConfig,
     csv_book::{BookProfile, MIN_COMPARED_ROW_COUNT},
 };
@@ -129,8 +129,7 @@ impl BookGuard {
     }
 
     /// Checks that the agent would use `book` if the file at `path` were renamed over its own.
-    pub fn check_book(&self, path: &Path, book: &Book) -> Result<(), CsvError> {
-        book.check_requirements(path, &self.config)?;
+    pub fn check_book(&self, path: &Path, book: &CsvBook) -> Result<(), CsvError> {
         check_not_mounted(&self.config.path)?;
         let version = FileVersion::read(path)?;
         self.check_profile(path, version, &book.profile, self.read_newest_stamp())?;

@@ -6,10 +6,10 @@ use std::{
     sync::{Arc, Weak},
 };
 
-use bulwark_types::{book_stamp::BookStamp, borrower_id::BorrowerIdFormat};
+use bulwark_types::book_stamp::BookStamp;
 
 use super::{BookGuard, version::FileVersion};
-use crate::Book;
+use crate::{BookRules, CsvBook};
 
 /// The `statfs` types of ext4, XFS, Btrfs, ZFS, tmpfs and OverlayFS.
 const LOCAL_FILE_SYSTEM_TYPES: [u32; 6] = [
@@ -28,26 +28,19 @@ fn is_on_local_file_system(path: &Path) -> bool {
 
 pub struct LocalBook {
     version: FileVersion,
-    format: Option<BorrowerIdFormat>,
     /// The loader frees a book before it reads the next one.
-    book: Weak<Book>,
+    book: Weak<CsvBook>,
 }
 
 impl LocalBook {
     /// Returns `None` unless `path` and every directory above it are local.
-    pub fn new(
-        path: &Path,
-        version: FileVersion,
-        format: Option<&BorrowerIdFormat>,
-        book: &Arc<Book>,
-    ) -> Option<Self> {
+    pub fn new(path: &Path, version: FileVersion, book: &Arc<CsvBook>) -> Option<Self> {
         let is_local = absolute(path)
             .ok()?
             .ancestors()
             .all(is_on_local_file_system);
         is_local.then(|| Self {
             version,
-            format: format.cloned(),
             book: Arc::downgrade(book),
         })
     }
@@ -57,17 +50,17 @@ impl LocalBook {
     pub fn get_if_current(
         &self,
         guard: &BookGuard,
-        format: Option<&BorrowerIdFormat>,
+        rules: &BookRules,
         newest: Option<BookStamp>,
-    ) -> Option<Arc<Book>> {
+    ) -> Option<Arc<CsvBook>> {
         let path = &guard.config.path;
         let version = FileVersion::from_metadata(&fs::symlink_metadata(path).ok()?);
-        let is_current = version == self.version
-            && format == self.format.as_ref()
-            && guard.check_age(path, version).is_ok();
+        let is_current = version == self.version && guard.check_age(path, version).is_ok();
         self.book.upgrade().filter(|book| {
             let stamp = version.build_stamp(&book.profile);
-            is_current && !newest.is_some_and(|newest| stamp.is_superseded_by(&newest))
+            is_current
+                && book.get_rules() == rules
+                && !newest.is_some_and(|newest| stamp.is_superseded_by(&newest))
         })
     }
 }

@@ -5,7 +5,7 @@ use std::{
 };
 
 use bulwark_sealing::testing::TestCluster;
-use bulwark_types::borrower_id::BorrowerId;
+use bulwark_types::{borrower_id::IdSchemes, time::Timestamp};
 use rand::{Rng, SeedableRng, seq::SliceRandom};
 use rand_chacha::ChaCha8Rng;
 use rustix::fs::{AtFlags, CWD, Mode, Timespec, Timestamps, UTIME_NOW};
@@ -52,15 +52,20 @@ impl Fixture {
         Loader::new(self.build_guard(), self.topology.subscribe())
     }
 
-    fn declare_format(&self, pattern: &str) {
-        let format = toml::from_str(&format!("pattern = '{pattern}'")).unwrap();
+    fn declare_scheme(&self, template: &str) {
         (self.topology).send_modify(|topology| {
-            Arc::make_mut(topology).settings.borrower_id_format = Some(format);
+            Arc::make_mut(topology).settings.borrower_id_schemes =
+                IdSchemes::from_templates(&[template]).unwrap();
         });
     }
 
     fn confirm_book(&self) {
-        let book = Book::read(&self.config.path, &self.config, None).unwrap();
+        let book = CsvBook::read(
+            &self.config.path,
+            &self.config,
+            &self.topology.borrow().settings,
+        )
+        .unwrap();
         let text = format!("{}\n300-000000\n", book.format_fingerprint());
         fs::write(self.build_guard().confirmation_path, text).unwrap();
     }
@@ -90,10 +95,22 @@ impl Fixture {
     }
 }
 
-fn replace_file(path: &Path, rows: &str) {
+fn replace_text(path: &Path, text: &str) {
     let temporary_path = path.with_extension("new");
-    fs::write(&temporary_path, format!("{HEADER}\n{rows}\n")).unwrap();
+    fs::write(&temporary_path, text).unwrap();
     fs::rename(temporary_path, path).unwrap();
+}
+
+fn replace_file(path: &Path, rows: &str) {
+    replace_text(path, &format!("{HEADER}\n{rows}\n"));
+}
+
+fn build_deployed_header(as_of: SystemTime) -> String {
+    format!("loan_id,{HEADER}\nas_of,{}\n", Timestamp::from(as_of))
+}
+
+fn replace_deployed_file(path: &Path, rows: &str, as_of: SystemTime) {
+    replace_text(path, &format!("{}{rows}\n", build_deployed_header(as_of)));
 }
 
 fn set_modification_time(path: &Path, time: SystemTime) {
@@ -108,7 +125,7 @@ fn build_rows(count: usize) -> String {
 fn get_balance(loader: &mut Loader) -> Result<u64, String> {
     let book = loader.get_book().map_err(|error| error.to_string())?;
     Ok(book
-        .get_position(&BorrowerId::parse("b-1", None).unwrap())
+        .get_position(&IdSchemes::default().parse_request("b-1").unwrap())
         .get_amounts()[0])
 }
 
@@ -140,7 +157,7 @@ async fn unchanged_local_book_needs_no_thread_and_is_never_used_after_a_rename()
     let fixture = Fixture::new();
     fixture.replace_book("b-1,1,0,0");
     let file = fixture.open_file().unwrap();
-    let borrower_id = BorrowerId::parse("b-1", None).unwrap();
+    let borrower_id = IdSchemes::default().parse_request("b-1").unwrap();
     for balance in 2..50 {
         fixture.replace_book(&format!("b-1,{balance},0,0"));
         assert!(file.source.find_local_book().is_none());
@@ -152,7 +169,7 @@ async fn unchanged_local_book_needs_no_thread_and_is_never_used_after_a_rename()
         file.get_book().await.unwrap(),
         FileVersion::read(&fixture.config.path).unwrap(),
     );
-    assert!(LocalBook::new(Path::new("/proc/version"), version, None, &book).is_none());
+    assert!(LocalBook::new(Path::new("/proc/version"), version, &book).is_none());
 }
 
 /// Opening a FIFO blocks until it has a writer, as any call on a mount that hangs does.
@@ -161,7 +178,15 @@ async fn blocked_file_system_fails_lookups_without_blocking_the_runtime_or_using
     let fixture = Fixture::new();
     fixture.replace_book(&build_rows(1));
     let file = fixture.open_file().unwrap();
-    assert_eq!(file.get_book().await.unwrap().get_statistics().row_count, 1);
+    assert_eq!(
+        file.get_book()
+            .await
+            .unwrap()
+            .get_statistics()
+            .counts
+            .row_count,
+        1
+    );
     let fifo_path = fixture.config.path.with_extension("fifo");
     rustix::fs::mkfifoat(CWD, &fifo_path, Mode::RWXU).unwrap();
     fs::remove_file(&fixture.config.path).unwrap();
@@ -172,7 +197,15 @@ async fn blocked_file_system_fails_lookups_without_blocking_the_runtime_or_using
     tokio::time::resume();
     fixture.replace_book(&build_rows(2));
     let _writer = (fs::File::options().read(true).write(true).open(fifo_path)).unwrap();
-    assert_eq!(file.get_book().await.unwrap().get_statistics().row_count, 2);
+    assert_eq!(
+        file.get_book()
+            .await
+            .unwrap()
+            .get_statistics()
+            .counts
+            .row_count,
+        2
+    );
 }
 
 #[test]
@@ -309,7 +342,7 @@ fn book_that_lost_its_totals_row_is_refused() {
     fixture.replace_book(&build_rows(999));
     assert_refused(loader, "its control totals or row count are gone");
     fixture.config.require_totals = Some(true);
-    fixture.declare_format("b-[0-9]");
+    fixture.declare_scheme("b-9");
     assert_refused(&mut fixture.start_loader(), "require_totals");
 }
 
@@ -317,11 +350,8 @@ fn book_that_lost_its_totals_row_is_refused() {
 fn new_id_format_applies_to_the_loaded_book() {
     let fixture = Fixture::new();
     let loader = &mut fixture.start_with_rows(1);
-    fixture.topology.send_modify(|topology| {
-        Arc::make_mut(topology).settings.borrower_id_format =
-            toml::from_str("pattern = '[0-9]+'").ok();
-    });
-    assert_refused(loader, "borrower_id_format.pattern");
+    fixture.declare_scheme("9{9}");
+    assert_refused(loader, "row 2, column borrower_id");
 }
 
 #[test]
@@ -383,28 +413,25 @@ fn file_with_a_reused_inode_is_another_file() {
 fn default_settings_require_totals_and_a_row_count() {
     let mut fixture = Fixture::new();
     fixture.config.require_totals = CsvConfig::default().require_totals;
-    fixture.declare_format("b-[0-9]");
+    fixture.declare_scheme("b-9");
     let (path, staged_path) = (&fixture.config.path, get_staged_path(&fixture.config.path));
     for (rows, expected) in [
-        ("b-1,1,0,0", "each amount column) and a row count"),
-        ("Total,1,0,0\nb-1,1,0,0", "lacks a row count"),
-        ("b-1,1,0,0\nTRL,1", "lacks control totals"),
+        ("L1,b-1,1,0,0", "each amount column; (2) add a row count"),
+        (",Total,1,0,0\nL1,b-1,1,0,0", "(1) add a row count"),
+        ("L1,b-1,1,0,0\nTRL,1", "(1) add control totals"),
     ] {
-        fixture.replace_book(rows);
+        replace_deployed_file(path, rows, SystemTime::now());
         let loader = &mut fixture.start_loader();
         assert_refused(loader, expected);
-        let book = Book::read(path, &fixture.config, None).unwrap();
-        let error = fixture.build_guard().check_book(path, &book).unwrap_err();
-        assert!(error.to_string().contains(expected), "{error}");
-        replace_file(&staged_path, rows);
+        replace_deployed_file(&staged_path, rows, SystemTime::now());
         loader.source.update_staged_book();
         assert!(fixture.switch_book().unwrap_err().contains(expected));
     }
     for (rows, balance) in [
-        ("Total,0,0,0\nTRL,0", 0),
-        ("Total,1,0,0\nb-1,1,0,0\nTRL,1", 1),
+        (",Total,0,0,0\nTRL,0", 0),
+        (",Total,1,0,0\nL1,b-1,1,0,0\nTRL,1", 1),
     ] {
-        fixture.replace_book(rows);
+        replace_deployed_file(path, rows, SystemTime::now());
         assert_eq!(get_balance(&mut fixture.start_loader()), Ok(balance));
     }
 }
@@ -563,19 +590,20 @@ fn switch_fails_if_only_the_agent_refuses_the_book() {
 fn cut_overwritten_or_reordered_book_never_has_less_debt_under_default_settings() {
     const BORROWER_COUNT: usize = 9;
     let (mut accepted_count, mut refused_count) = (0, 0);
+    let header = build_deployed_header(SystemTime::now());
     for seed in 0..30 {
         let rng = &mut ChaCha8Rng::seed_from_u64(seed);
         let mut generate_book = || {
             let (mut lines, mut balances) = (Vec::new(), [Some(0); BORROWER_COUNT]);
-            for _ in 0..rng.random_range(3..6) {
+            for loan_id in 0..rng.random_range(3..6) {
                 let index = rng.random_range(0..BORROWER_COUNT);
                 let balance = rng.random_bool(0.85).then_some(5);
                 balances[index] = balances[index].zip(balance).map(|(sum, cents)| sum + cents);
                 let cells = balance.map_or(" , , ", |_| "5,0,1");
-                lines.push(format!("b-{index},{cells}\n"));
+                lines.push(format!("{loan_id},b-{index},{cells}\n"));
             }
             let (row_count, debt_count) = (lines.len(), lines.concat().matches(",5,").count());
-            let totals = format!("Total,{:02},0,{debt_count}\n", 5 * debt_count);
+            let totals = format!(",Total,{:02},0,{debt_count}\n", 5 * debt_count);
             for (bit, control) in [totals, format!("TRL,{row_count}\n")]
                 .into_iter()
                 .enumerate()
@@ -585,28 +613,30 @@ fn cut_overwritten_or_reordered_book_never_has_less_debt_under_default_settings(
             if seed % 5 == 4 {
                 lines.shuffle(rng);
             }
-            (format!("{HEADER}\n{}", lines.concat()), balances)
+            (format!("{header}{}", lines.concat()), balances)
         };
         let [(old_text, old_balances), (new_text, new_balances)] =
             [(); 2].map(|()| generate_book());
         for method in ["rename", "truncate", "overwrite"] {
             let mut fixture = Fixture::new();
             fixture.config.require_totals = None;
-            fixture.declare_format("b-[0-9]");
+            fixture.declare_scheme("b-9");
             let path = &fixture.config.path;
             fs::write(path, &old_text).unwrap();
             let loader = &mut fixture.start_loader();
             let mut read_balances = || {
                 let book = loader.get_book().ok()?;
                 Some(std::array::from_fn(|index| {
-                    let id = BorrowerId::parse(&format!("b-{index}"), None).unwrap();
+                    let id = IdSchemes::default()
+                        .parse_request(&format!("b-{index}"))
+                        .unwrap();
                     let position = book.get_position(&id);
                     position.is_usable().then(|| position.get_amounts()[0])
                 }))
             };
             assert_eq!(read_balances(), Some(old_balances));
             wait_for_timer_tick();
-            for length in HEADER.len()..=new_text.len() {
+            for length in header.len() - 1..=new_text.len() {
                 let prefix = &new_text[..length];
                 if method == "rename" {
                     fs::write(path.with_extension("new"), prefix).unwrap();
@@ -914,12 +944,16 @@ fn only_agent_returns_from_a_refused_file_to_the_previous_book() {
 fn book_needs_a_declared_id_format_under_default_settings() {
     let mut fixture = Fixture::new();
     fixture.config.require_totals = None;
-    fixture.replace_book("b-1,1,0,0\nTotal,1,0,0\nTRL,1");
+    replace_deployed_file(
+        &fixture.config.path,
+        "L1,b-1,1,0,0\n,Total,1,0,0\nTRL,1",
+        SystemTime::now(),
+    );
     let loader = &mut fixture.start_loader();
-    assert_refused(loader, "add [settings.borrower_id_format] to the plan");
+    assert_refused(loader, "add [settings.borrower_id_schemes] to the plan");
     fixture.config.require_id_format = Some(false);
     assert_eq!(get_balance(&mut fixture.start_loader()), Ok(1));
-    fixture.declare_format("b-[0-9]");
+    fixture.declare_scheme("b-9");
     assert_eq!(get_balance(loader), Ok(1));
 }
 

@@ -174,7 +174,7 @@ pub fn parse_rows(rows: &[Row]) -> Result<Vec<Position>, RowError> {
                 .filter(|_| fraction.bytes().all(|digit| digit == b'0'))
                 .ok_or(RowError::NotAnInteger(column))?;
         }
-        Ok(Position::from_row(amounts))
+        Ok(Position::from_row(amounts, true))
     };
     rows.iter().map(parse_row).collect()
 }

@@ -21,7 +21,7 @@ const UUID_DIGIT_COUNT: usize = 32;
 const UUID_HYPHEN_OFFSETS: [usize; 4] = [8, 13, 18, 23];
 
 /// Returns the form of `text` that books and budgets compare.
-pub(super) fn canonicalize_spelling(text: &str) -> Result<Cow<'_, str>, BorrowerIdError> {
+pub fn canonicalize_spelling(text: &str) -> Result<Cow<'_, str>, BorrowerIdError> {
     let canonical = canonicalize_id(text)?;
     // Db2 exports a decimal without a fraction as `+0001002.`.
     if let Some(number) = canonical.strip_suffix('.')

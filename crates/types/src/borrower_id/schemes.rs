@@ -73,6 +73,12 @@ impl IdSchemes {
         self.0.is_none()
     }
 
+    /// Returns whether schemes are declared, and each has a check digit.
+    pub fn has_check_digits(&self) -> bool {
+        (self.get_declarations())
+            .is_some_and(|schemes| schemes.values().all(|scheme| scheme.check_digit.is_some()))
+    }
+
     fn get_declarations(&self) -> Option<&Declarations> {
         self.0.as_deref().map(|(declarations, _)| declarations)
     }

@@ -1,10 +1,33 @@
-//! Finds the ID of a further borrower in a cell of an undeclared column.
+//! Guesses whether an undeclared column of a plain book, with `require_totals = false`, has a further borrower.
+//!
+//! No guess is complete. A deployed book declares every column instead, and none of this applies to it.
 
-use std::sync::LazyLock;
+use std::{borrow::Cow, sync::LazyLock};
 
-use bulwark_types::borrower_id::IdKey;
+use bulwark_types::borrower_id::{BorrowerKey, canonicalize_spelling};
 use regex::Regex;
 
+use super::{
+    header::{Header, Preamble, normalize_name},
+    records::Field,
+    row_count::is_control_label,
+};
+use crate::Book;
+
+/// A column whose name has one of these must be declared, since it may name a further debtor.
+const CO_BORROWER_TERMS: [&str; 10] = [
+    "borrowerid",
+    "borrower2",
+    "coborrower",
+    "secondborrower",
+    "secondaryborrower",
+    "coapplicant",
+    "codebtor",
+    "cosigner",
+    "guarantor",
+    "joint",
+];
+const UNDECLARED_COLUMN_CAUSE: &str = "the column may name a further borrower; add its name to co_borrower_columns if that borrower owes the row's amounts, or else to ignored_columns";
 /// Years, house numbers and postal codes have up to this many digits.
 const MAX_COMMON_DIGIT_COUNT: usize = 5;
 
@@ -21,6 +44,56 @@ static WORD_WITHOUT_AFFIXES: LazyLock<Regex> = LazyLock::new(|| {
     ))
 });
 
+struct FoundId<'a> {
+    key: BorrowerKey,
+    canonical: Cow<'a, str>,
+}
+
+/// The index of a column, and why it refuses the book.
+type ColumnFault = (usize, &'static str);
+
+/// Checks that the name of no undeclared column suggests a further borrower.
+pub fn check_names(preamble: &Preamble) -> Result<(), ColumnFault> {
+    let mut columns = (preamble.header.undeclared_indexes.iter()).zip(&preamble.undeclared_names);
+    let has_term = |name: String| CO_BORROWER_TERMS.iter().any(|term| name.contains(term));
+    match columns.find(|(_, name)| has_term(normalize_name(name))) {
+        Some((&index, _)) => Err((index, UNDECLARED_COLUMN_CAUSE)),
+        None => Ok(()),
+    }
+}
+
+/// Checks that the undeclared cells of the row of `id_text` in `book` name no further borrower, and do not
+/// mark it as a row of totals. Without schemes, only the book's own IDs show that a cell has an ID.
+pub fn check_cells(
+    book: &Book,
+    header: &Header,
+    fields: &[Field],
+    id_text: &str,
+) -> Result<(), ColumnFault> {
+    let schemes = &book.get_rules().id_schemes;
+    let borrower = schemes.parse_cell(id_text).unwrap_or_default();
+    for &index in &header.undeclared_indexes {
+        let Some(cell) = fields.get(index).map(|field| field.decode_text()) else {
+            break;
+        };
+        if is_control_label(&cell) {
+            let cause = "the cell is a label of totals, but the row has an ID; leave the ID of totals empty, or add the column's name to ignored_columns";
+            return Err((index, cause));
+        }
+        let parse_id = |text| {
+            let is_borrower = |&key: &_| schemes.is_declared() || book.has_borrower(key);
+            Some(FoundId {
+                key: schemes.parse_cell(text).ok().filter(is_borrower)?,
+                canonical: canonicalize_spelling(text).ok()?,
+            })
+        };
+        if has_further_borrower(&cell, borrower, id_text, parse_id) {
+            return Err((index, UNDECLARED_COLUMN_CAUSE));
+        }
+    }
+    Ok(())
+}
+
 /// Matches a date, a time of day, both, or else the pattern `word`.
 fn build_word_pattern(word: &str) -> Regex {
     let date = "[0-9]{4}-[0-9]{2}-[0-9]{2}";
@@ -31,7 +104,7 @@ fn build_word_pattern(word: &str) -> Regex {
 }
 
 /// Returns whether `id` is a short number or has no digit, so that any text can contain it by chance.
-fn is_common_word(id: &IdKey) -> bool {
+fn is_common_word(id: &FoundId) -> bool {
     let digit_count = id.canonical.bytes().filter(u8::is_ascii_digit).count();
     digit_count == 0
         || (digit_count <= MAX_COMMON_DIGIT_COUNT && !id.canonical.contains(char::is_alphabetic))
@@ -39,13 +112,13 @@ fn is_common_word(id: &IdKey) -> bool {
 
 /// Returns whether `cell` has another ID than `borrower`, which its row spells as `id_text`. Within
 /// other text, an ID that is a common word counts only if `cell` also has the ID of `borrower`.
-pub fn has_further_borrower<'a>(
+fn has_further_borrower<'a>(
     cell: &'a str,
-    borrower: &IdKey,
+    borrower: BorrowerKey,
     id_text: &str,
-    parse_id: impl Fn(&'a str) -> Option<IdKey<'a>>,
+    parse_id: impl Fn(&'a str) -> Option<FoundId<'a>>,
 ) -> bool {
-    let is_further = |id: &IdKey| id.canonical != borrower.canonical;
+    let is_further = |id: &FoundId| id.key != borrower;
     if (cell.split([';', '|'])).any(|part| parse_id(part.trim()).is_some_and(|id| is_further(&id)))
     {
         return true;
@@ -88,8 +161,8 @@ fn find_ids<'a>(
     cell: &'a str,
     id_text: &str,
     word: &Regex,
-    parse_id: impl Fn(&'a str) -> Option<IdKey<'a>>,
-) -> Vec<IdKey<'a>> {
+    parse_id: impl Fn(&'a str) -> Option<FoundId<'a>>,
+) -> Vec<FoundId<'a>> {
     // An ID such as `A123456(7)` extends beyond its words.
     let is_punctuation = |c: char| !c.is_alphanumeric();
     let prefix = id_text.strip_suffix(id_text.trim_start_matches(is_punctuation));
