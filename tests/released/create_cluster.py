@@ -80,13 +80,13 @@ class Webhook(ThreadingHTTPServer):
 class Cluster:
     """A running `bulwark up`, and the jobs that were submitted to it."""
 
-    def __init__(self, binary: Path, directory: Path, webhook: Webhook) -> None:
+    def __init__(self, binary: Path, directory: Path, webhook: Webhook, *options: str) -> None:
         url = f"http://127.0.0.1:{webhook.server_port}/{{bank}}"
         arguments = ["--directory", str(directory), "--banks", "3", "--callback-url", url]
-        self.process = subprocess.Popen([binary, "up", *arguments], stdout=subprocess.PIPE)
+        self.process = subprocess.Popen([binary, "up", *arguments, *options], stdout=subprocess.PIPE)
         assert any(line.startswith(b"ready") for line in self.process.stdout or [])
         self.manifest = json.loads((directory / "cluster.json").read_text())
-        self.webhook = webhook
+        self.binary, self.directory, self.webhook = binary, directory, webhook
         self.jobs: list[dict[str, Any]] = []
 
     def call_agent(self, bank: str, path: str, body: object = None, key: str = "") -> Any:
@@ -122,6 +122,16 @@ class Cluster:
         for process in self.manifest["processes"]:
             if process["name"].startswith(name_prefix):
                 os.kill(process["pid"], number)
+
+    def run_command(self, arguments: str) -> None:
+        subprocess.run([self.binary, *arguments.split()], cwd=self.directory, check=True)
+
+    def publish_revision(self, arguments: str) -> None:
+        """Runs `bulwark authority ARGUMENTS`, and installs the revision at every process."""
+        self.run_command(f"authority {arguments} --directory authority")
+        names = " ".join(path.parent.name for path in self.directory.glob("*/node.toml"))
+        self.run_command(f"install --bundle authority/public {names}")
+        time.sleep(4)
 
     def run_each_outcome(self, prefix: str) -> None:
         self.finish_job(self.submit_check(f"{prefix}-approved", f"{prefix}-no-debt"))
@@ -172,6 +182,9 @@ def run_jobs(cluster: Cluster, directory: Path) -> None:
     cluster.finish_job(cluster.submit_check("strict", "b-own", contributors=BANKS, policy="strict"))
     cluster.finish_job(cluster.submit_check('"quoted"', "b-quoted"))
     cluster.finish_job(cluster.submit_check("reference", "b-reference", reference="loan 7"))
+    cluster.run_command("rotate root-secret --requests requests bank-00")
+    for step in ["begin requests/bank-00.root-secret.json", "switch", "finish"]:
+        cluster.publish_revision(f"rotate {step}")
     cluster.run_each_outcome("delivered")
     # An agent acknowledges its callbacks within 5 s.
     time.sleep(6)

@@ -29,7 +29,7 @@ use crate::support::{
 };
 
 const FIXTURE_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../tests/released");
-const RELEASES: [&str; 3] = ["a3fc69a", "1cbca2c", "b509b2b"];
+const RELEASES: [&str; 4] = ["a3fc69a", "1cbca2c", "b509b2b", "1ae7cd0"];
 
 /// What the released binary answered.
 #[derive(Deserialize)]
