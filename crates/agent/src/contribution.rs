@@ -102,11 +102,8 @@ async fn check_deadline(agent: &Agent, header: &JobHeader) -> Result<Timestamp, 
     let is_too_early = |time: Timestamp| time.add_ms(max_timeout_ms) < header.deadline;
     let deadline = Instant::now() + DIRECTORY_TIMEOUT;
     let view = shard.get_view(deadline).await;
-    // The submitter has seen the shard turn on version 5, which decides the ID of the charge.
-    let is_outdated =
-        (view.as_ref()).is_some_and(|view| header.has_unique_id() && !view.has_unique_ids);
     let mut time = get_time(view)?;
-    if is_outdated || is_too_early(time) {
+    if is_too_early(time) {
         time = get_time(shard.refresh_view(deadline).await)?;
     }
     if is_too_early(time) {

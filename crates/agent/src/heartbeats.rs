@@ -109,10 +109,11 @@ pub async fn send_heartbeats_forever(agent: Arc<Agent>, shard_id: ShardId) {
             contribution_delay_ms: (agent.contributor.delay_meter.get_delay_ms(now))
                 .max(inbound_delay_ms.unwrap_or(u32::MAX)),
             is_saturated: utilization >= SATURATED_UTILIZATION || starvation.is_starved(),
+            has_fault: agent.readiness.has_fault(),
             demand: shard.credits.take_demand(),
             submissions: take(&mut shard.unreported_submissions.lock()),
         };
-        let request = (shard.ledger).send_heartbeat(heartbeat, agent.readiness.has_fault());
+        let request = (shard.ledger).send_heartbeat(heartbeat);
         match starvation.measure_during(request).await {
             Ok(response) => {
                 (shard.late_agents).replace_list(&response.late_agents, &agent.get_topology());

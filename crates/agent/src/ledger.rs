@@ -7,8 +7,7 @@ use bulwark_messages::{
     ledger_api::{
         Account, BankRequest, BankResponse, CallbackClaim, CallbackId, CallbackPage, CallbackPoll,
         CallbackRole, ContributionSpan, ContributionUse, Directory, HistoryBounds, JobBatch,
-        JobRecord, JobScan, LedgerRequest, LedgerResponse, MONITORING_WIRE_VERSION, ShardSummary,
-        WebhookSetting,
+        JobRecord, JobScan, LedgerRequest, LedgerResponse, ShardSummary, WebhookSetting,
     },
     worker_keys::ShardConfiguration,
 };
@@ -19,7 +18,6 @@ use bulwark_types::{
     job::Job,
     outage::OutageStatement,
     policy::PolicySet,
-    shard_settings::SETTINGS_WIRE_VERSION,
 };
 
 /// Covers a change of leader several times over. A long poll gets its wait on top.
@@ -176,48 +174,24 @@ impl Ledger {
         expect_variant!(response.await?, Directory).map(|directory| *directory)
     }
 
-    /// Returns no reports from a leader with wire version 4.
     pub async fn get_directory_with_reports(
         &self,
-    ) -> Result<(Directory, Option<Vec<(AgentId, AgentReport)>>), LedgerError> {
-        if self.0.get_leader_wire_version() < MONITORING_WIRE_VERSION {
-            let directory = self.get_directory().await?;
-            // The version is known only once the leader is connected.
-            if self.0.get_leader_wire_version() < MONITORING_WIRE_VERSION {
-                return Ok((directory, None));
-            }
-        }
+    ) -> Result<(Directory, Vec<(AgentId, AgentReport)>), LedgerError> {
         match self
             .send_request(BankRequest::GetDirectoryWithReports, DIRECTORY_TIMEOUT)
             .await?
         {
-            BankResponse::DirectoryWithReports(directory, reports) => {
-                Ok((*directory, Some(reports)))
-            }
+            BankResponse::DirectoryWithReports(directory, reports) => Ok((*directory, reports)),
             _ => Err(LedgerError::UnexpectedResponse),
         }
     }
 
-    /// Returns whether the shard admits a job whose ID is not its submission ID, and deduplicates by the latter.
-    pub async fn fetch_unique_id_support(&self) -> Result<bool, LedgerError> {
-        match self
-            .send_request(BankRequest::GetRulesVersion, DIRECTORY_TIMEOUT)
-            .await
-        {
-            Err(LedgerError::Rejected(_)) => Ok(false),
-            response => expect_variant!(response?, RulesVersion).map(|version| version >= 5),
-        }
-    }
-
-    /// Returns `known` if it is current, and `None` from a leader with wire version 4.
+    /// Returns `known` if it is current.
     pub async fn get_configuration(
         &self,
         revision: u64,
         known: Option<Arc<ShardConfiguration>>,
     ) -> Result<Option<Arc<ShardConfiguration>>, LedgerError> {
-        if self.0.get_leader_wire_version() < SETTINGS_WIRE_VERSION {
-            return Ok(None);
-        }
         let known_digest = known.as_deref().map(ShardConfiguration::compute_digest);
         let request = BankRequest::GetConfiguration {
             revision,
@@ -232,13 +206,8 @@ impl Ledger {
     pub async fn send_heartbeat(
         &self,
         heartbeat: Heartbeat,
-        has_fault: bool,
     ) -> Result<HeartbeatResponse, LedgerError> {
-        let request = match has_fault && self.0.get_leader_wire_version() >= MONITORING_WIRE_VERSION
-        {
-            true => BankRequest::HeartbeatWithFault(heartbeat),
-            false => BankRequest::Heartbeat(heartbeat),
-        };
+        let request = BankRequest::Heartbeat(heartbeat);
         let response = self.send_request(request, HEARTBEAT_TIMEOUT);
         expect_variant!(response.await?, Heartbeat)
     }
@@ -260,44 +229,34 @@ impl Ledger {
     }
 
     pub async fn report_policies(&self, policies: &PolicySet) -> Result<(), LedgerError> {
-        let request = match self.0.get_leader_wire_version() {
-            ..SETTINGS_WIRE_VERSION => {
-                BankRequest::ReportPolicies(policies.iter().map(|policy| policy.digest).collect())
-            }
-            _ => BankRequest::ReportNamedPolicies(Vec::from_iter(
-                policies
-                    .iter()
-                    .map(|policy| (policy.digest, policy.name.clone())),
-            )),
-        };
+        let policies = policies
+            .iter()
+            .map(|policy| (policy.digest, policy.name.clone()));
+        let request = BankRequest::ReportPolicies(policies.collect());
         self.send_request(request, DIRECTORY_TIMEOUT)
             .await
             .map(drop)
     }
 
-    /// Sends `report`, unless the leader has wire version 4.
-    async fn send_optional_report(&self, report: BankRequest) -> Result<(), LedgerError> {
-        if self.0.get_leader_wire_version() >= SETTINGS_WIRE_VERSION {
-            self.send_request(report, DIRECTORY_TIMEOUT).await?;
-        }
-        Ok(())
+    async fn send_report(&self, report: BankRequest) -> Result<(), LedgerError> {
+        self.send_request(report, DIRECTORY_TIMEOUT).await.map(drop)
     }
 
     pub async fn report_versions_in_force(
         &self,
         versions: BTreeMap<String, u32>,
     ) -> Result<(), LedgerError> {
-        (self.send_optional_report(BankRequest::ReportVersionsInForce(versions))).await
+        (self.send_report(BankRequest::ReportVersionsInForce(versions))).await
     }
 
     pub async fn report_known_banks(
         &self,
         banks: Vec<(BankId, Vec<Digest>)>,
     ) -> Result<(), LedgerError> {
-        (self.send_optional_report(BankRequest::ReportKnownBanks(banks))).await
+        (self.send_report(BankRequest::ReportKnownBanks(banks))).await
     }
 
-    /// Reports `stamp`, and returns the bank's newest. A shard before version 5 knows of no other.
+    /// Reports `stamp`, and returns the bank's newest.
     pub async fn exchange_book_stamps(
         &self,
         stamp: Option<BookStamp>,
@@ -305,11 +264,6 @@ impl Ledger {
         let response = self
             .send_request(BankRequest::ExchangeBookStamps(stamp), REQUEST_TIMEOUT)
             .await;
-        if matches!(response, Err(LedgerError::Rejected(_)))
-            && !self.fetch_unique_id_support().await?
-        {
-            return Ok(stamp);
-        }
         expect_variant!(response?, BookStamp)
     }
 
@@ -334,27 +288,8 @@ impl Ledger {
     }
 
     pub async fn scan_jobs(&self, scan: JobScan) -> Result<JobBatch, LedgerError> {
-        match self
-            .send_request(BankRequest::ScanJobs(scan), REQUEST_TIMEOUT)
-            .await
-        {
-            Err(LedgerError::Rejected(_)) => self.list_jobs(scan).await,
-            response => expect_variant!(response?, JobBatch),
-        }
-    }
-
-    /// Asks a leader of wire version 4, which never stops before `max_count` jobs.
-    async fn list_jobs(&self, scan: JobScan) -> Result<JobBatch, LedgerError> {
-        let request = BankRequest::ListJobs {
-            after_sequence: scan.after_sequence,
-            decided_from: scan.decided_from,
-            reference_digest: scan.reference_digest,
-            max_count: scan.max_count,
-        };
-        Ok(JobBatch {
-            jobs: expect_variant!(self.send_request(request, REQUEST_TIMEOUT).await?, Jobs)?,
-            ..JobBatch::default()
-        })
+        let response = self.send_request(BankRequest::ScanJobs(scan), REQUEST_TIMEOUT);
+        expect_variant!(response.await?, JobBatch)
     }
 
     pub async fn poll_callbacks(&self, poll: CallbackPoll) -> Result<CallbackPage, LedgerError> {
@@ -366,12 +301,7 @@ impl Ledger {
     pub async fn claim_callbacks(&self, claim: CallbackClaim) -> Result<CallbackRole, LedgerError> {
         let timeout = get_long_poll_timeout(claim.wait_ms);
         let response = self.send_request(BankRequest::ClaimCallbacks(claim), timeout);
-        match response.await? {
-            BankResponse::CallbackGrant(true) => Ok(CallbackRole::Holder),
-            BankResponse::CallbackFallback => Ok(CallbackRole::Fallback),
-            BankResponse::CallbackGrant(false) => Ok(CallbackRole::Standby),
-            _ => Err(LedgerError::UnexpectedResponse),
-        }
+        expect_variant!(response.await?, CallbackRole)
     }
 
     /// Returns whether the ledger keeps the bank's callbacks for a webhook.

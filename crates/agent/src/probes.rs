@@ -1,6 +1,6 @@
 //! Exchanges the messages by which an agent learns whether other banks reach it.
 
-use bulwark_messages::agent_api::{AgentRequest, PROBE_WIRE_VERSION};
+use bulwark_messages::agent_api::AgentRequest;
 use bulwark_transport::Channel;
 use bulwark_types::{
     ids::{AgentId, NodeId},
@@ -23,7 +23,6 @@ pub fn probe_late_agents(agent: &Agent, late_agents: &LateAgents) {
         if peer.bank != agent.bank
             && !late_agents.get_agent_delay(peer).is_zero()
             && (agent.network).has_outbound_connection(NodeId::Agent(peer), Channel::Agent)
-            && supports_probes(agent, peer)
         {
             send_probe(agent, peer);
         }
@@ -41,11 +40,7 @@ pub fn request_probes(agent: &Agent, late_agents: &LateAgents) {
         peer.bank != agent.bank && late_agents.get_agent_delay(peer) < MIN_DOWN_DELAY
     });
     let banks = Vec::from_iter(peers.chunk_by(|a, b| a.bank == b.bank));
-    let is_old_release = |&peer: &AgentId| {
-        !supports_probes(agent, peer)
-            && (agent.network).has_outbound_connection(NodeId::Agent(peer), Channel::Agent)
-    };
-    if banks.len() < MIN_RUNNING_BANK_COUNT || peers.iter().any(is_old_release) {
+    if banks.len() < MIN_RUNNING_BANK_COUNT {
         return agent.reachability.record_contact();
     }
     for &peer in banks
@@ -53,19 +48,13 @@ pub fn request_probes(agent: &Agent, late_agents: &LateAgents) {
         .copied()
         .flatten()
     {
-        if supports_probes(agent, peer) {
-            send_message(agent, peer, &AgentRequest::RequestProbe);
-        }
+        send_message(agent, peer, &AgentRequest::RequestProbe);
     }
 }
 
 /// Sends an [`AgentRequest::Probe`] to the address of `peer` in the topology.
 pub fn send_probe(agent: &Agent, peer: AgentId) {
     send_message(agent, peer, &AgentRequest::Probe);
-}
-
-fn supports_probes(agent: &Agent, peer: AgentId) -> bool {
-    (agent.network).get_wire_version(NodeId::Agent(peer), Channel::Agent) >= PROBE_WIRE_VERSION
 }
 
 fn send_message(agent: &Agent, peer: AgentId, message: &AgentRequest) {

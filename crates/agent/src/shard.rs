@@ -51,9 +51,7 @@ pub struct ShardView {
     pub groups: Vec<GroupStatus>,
     pub clock: LedgerClock,
     pub forwardings: Vec<ForwardingStatus>,
-    pub has_unique_ids: bool,
     pub leader_term: u64,
-    /// `None` if the leader has wire version 4.
     pub configuration: Option<Arc<ShardConfiguration>>,
     pub policies: BTreeMap<String, PolicyStatus>,
     /// When the request for the directory was sent.
@@ -183,10 +181,7 @@ impl Shard {
     /// Returns whether the shard has an available group with stock.
     async fn refresh_directory(&self, topology: &Topology) -> Result<bool, LedgerError> {
         let (sent_at, request_wall_time) = (Instant::now(), SystemTime::now());
-        let ((directory, clock), has_unique_ids) = tokio::try_join!(
-            self.fetch_directory(),
-            self.ledger.fetch_unique_id_support()
-        )?;
+        let (directory, clock) = self.fetch_directory().await?;
         let configuration = self.fetch_configuration(topology).await?;
         let groups = directory.groups;
         let is_ready =
@@ -195,7 +190,6 @@ impl Shard {
             groups,
             clock,
             forwardings: directory.forwardings,
-            has_unique_ids,
             leader_term: directory.leader.term,
             configuration,
             policies: directory.policies,

@@ -18,10 +18,9 @@ use bulwark_admission::{
     BACKLOG_RETRY_DELAY, Credit, NoCredit, compute_job_cost, compute_max_wait,
 };
 use bulwark_messages::agent_api::ContributionFailureReason;
-use bulwark_transport::Channel;
 use bulwark_types::{
     MAX_CANDIDATE_COUNT,
-    ids::{BankId, Digest, GroupId, JobId, NodeId},
+    ids::{BankId, Digest, GroupId, JobId},
     job::DOCUMENT_REVISION,
     job::{Job, JobHeader},
     outage::{compute_collection_time_ms, get_max_missing_count},
@@ -47,8 +46,6 @@ use crate::{
 const LOOKUP_DELAY: Duration = Duration::from_millis(250);
 /// The longest wait for named contributors, which also get at most two thirds of the job's timeout.
 const MAX_COLLECTION_TIME: Duration = Duration::from_secs(10);
-/// From this wire version on, a contributor recognizes a retry by its submission ID.
-const SUBMISSION_ID_WIRE_VERSION: u8 = 5;
 
 enum Role {
     First(PendingSubmission),
@@ -198,27 +195,8 @@ impl Submission {
         }
     }
 
-    /// Returns whether a contributor would charge a retry as a new job.
-    fn has_contributor_without_submission_ids(&self, shard: &Shard) -> bool {
-        let Some(view) = shard.get_newest_view().filter(|view| view.has_unique_ids) else {
-            return false;
-        };
-        let (topology, network) = (self.agent.get_topology(), &self.agent.network);
-        (self.list_contributors(&view).into_iter())
-            .flat_map(|bank| topology.list_bank_agents(bank).map(NodeId::Agent))
-            .any(|agent| {
-                network.get_wire_version(agent, Channel::Agent) < SUBMISSION_ID_WIRE_VERSION
-                    && network.has_outbound_connection(agent, Channel::Agent)
-            })
-    }
-
     async fn attempt_submission(&self, shard: &Shard) -> SubmitResult {
         let find_job = || find_saved_job(shard, self.job_id, self.request_digest);
-        if self.has_contributor_without_submission_ids(shard)
-            && let Some(result @ (Ok(_) | Err(SubmitError::Conflict))) = find_job().await
-        {
-            return result;
-        }
         let mut find_job_after_delay = pin!(async {
             sleep(LOOKUP_DELAY).await;
             match find_job().await {
@@ -439,9 +417,9 @@ impl Submission {
             document_revision: DOCUMENT_REVISION,
             reference: None,
         };
-        if view.has_unique_ids {
-            header.assign_unique_id();
-        }
+
+        header.assign_unique_id();
+
         let mut subject = self
             .agent
             .get_secret()

@@ -34,13 +34,13 @@ pub(crate) enum PeerRequest {
     AnnounceInputs(Vec<Digest>),
     /// Asks whether the replica has a job's inputs on disk. Answered with `HasInputs`.
     HasInputs(Digest),
-    /// Asks for the replica's copy of a job. Answered with `Inputs`, or before wire version 5 with `Failed`.
+    /// Asks for the replica's copy of a job. Answered with `Inputs`.
     FetchInputs(Digest),
-    /// Asks what the replica's operator has installed. Answered with `Installation`. From wire version 5.
+    /// Asks what the replica's operator has installed. Answered with `Installation`.
     GetInstallation,
-    /// Asks how well the replica could serve clients. Answered with `ServiceHealth`. From wire version 5.
+    /// Asks how well the replica could serve clients. Answered with `ServiceHealth`.
     GetServiceHealth,
-    /// Asks for the later shards in the replica's topology. Answered with `LaterShards`. From wire version 5.
+    /// Asks for the later shards in the replica's topology. Answered with `LaterShards`.
     GetLaterShards,
 }
 

@@ -3,16 +3,12 @@
 use std::{collections::HashMap, convert::Infallible, path::Path, sync::Arc, time::Duration};
 
 use anyhow::{Context, Result, anyhow, bail};
-use bulwark_admission::RETRY_AFTER_MS;
 use bulwark_consensus::{
     Config, Environment, FileDisk, Membership, NetworkError, ReplicaIndex, SegmentCounts,
 };
 use bulwark_messages::{
     heartbeat::HEARTBEAT_INTERVAL_MS,
-    ledger_api::{
-        BACKLOG_WIRE_VERSION, BankResponse, CALLBACK_FALLBACK_WIRE_VERSION, ContributionUse,
-        GroupRequest, LedgerRequest, LedgerResponse, OUT_OF_RANGE_WIRE_VERSION,
-    },
+    ledger_api::{GroupRequest, LedgerRequest, LedgerResponse},
 };
 use bulwark_node::{NodeContext, Readiness};
 use bulwark_transport::{Channel, Inbox, Incoming, LedgerClient, Network};
@@ -345,35 +341,9 @@ async fn dispatch_request(
 async fn serve_request(ledger: Arc<Ledger>, incoming: Incoming) {
     let request = wire::decode(&incoming.payload);
     drop(incoming.payload);
-    let mut response = match request {
+    let response = match request {
         Ok(request) => dispatch_request(ledger, incoming.from, request).await,
         Err(error) => LedgerResponse::Rejected(error.to_string()),
     };
-    if incoming.responder.get_wire_version() < OUT_OF_RANGE_WIRE_VERSION
-        && let LedgerResponse::Bank(BankResponse::ContributionUses(uses)) = &mut response
-    {
-        for usage in uses
-            .iter_mut()
-            .filter(|usage| **usage == ContributionUse::OutOfRange)
-        {
-            *usage = ContributionUse::Unused;
-        }
-    }
-    if incoming.responder.get_wire_version() < BACKLOG_WIRE_VERSION
-        && let LedgerResponse::Bank(refusal @ BankResponse::Backlogged) = &mut response
-    {
-        *refusal = BankResponse::Overloaded {
-            retry_after_ms: RETRY_AFTER_MS,
-        };
-    }
-    if incoming.responder.get_wire_version() < CALLBACK_FALLBACK_WIRE_VERSION
-        && let LedgerResponse::Bank(grant @ BankResponse::CallbackFallback) = &mut response
-    {
-        *grant = BankResponse::CallbackGrant(true);
-    }
-    if let LedgerResponse::Group(group_response) = response {
-        let wire_version = incoming.responder.get_wire_version();
-        response = LedgerResponse::Group(group_response.into_wire_form(wire_version));
-    }
     incoming.responder.respond(wire::encode(&response));
 }

@@ -13,11 +13,6 @@ use bulwark_types::{
     subject::BorrowerSalt,
 };
 
-/// The first wire version with [`AgentRequest::RequestProbe`].
-pub const PROBE_WIRE_VERSION: u8 = 5;
-/// The first wire version with [`AgentRequest::HoldCallbacks`].
-pub const CALLBACK_HOLD_WIRE_VERSION: u8 = 5;
-
 /// What one agent asks another.
 #[derive(Clone, Serialize, Deserialize)]
 pub enum AgentRequest {
@@ -25,10 +20,10 @@ pub enum AgentRequest {
     Contribute(ContributionRequest),
     /// Between the agents of one bank. Answered with the adopted `Vec<ContributionSpan>`.
     AdoptCharges(ChargeAdoption),
-    /// Between the agents of one bank, from wire version 5: the newest CSV book that the sender knows
+    /// Between the agents of one bank: the newest CSV book that the sender knows
     /// of. Answered with the receiver's `Option<BookStamp>`.
     ExchangeBookStamps(Option<BookStamp>),
-    /// A message that asks for a `Probe`. From [`PROBE_WIRE_VERSION`].
+    /// A message that asks for a `Probe`.
     RequestProbe,
     /// A message that shows that the sender can connect to the receiver, which has asked for it.
     Probe,
@@ -107,9 +102,9 @@ pub enum ContributionResponse {
     /// The agent has an outage. A consortium-wide job goes ahead unless another one of the bank can answer.
     Unavailable(ContributionFailure, OutageStatement),
     /// The bank's position, which some members cannot unseal. For each candidate, bit `i` is set if
-    /// member `i` can. From wire version 5.
+    /// member `i` can.
     PartlyReadable(SealedInput, Vec<u8>),
-    /// This candidate cannot read the bank's input, and another group can. From wire version 5.
+    /// This candidate cannot read the bank's input, and another group can.
     RefusedCandidate(ContributionFailure, GroupId),
 }
 

@@ -303,7 +303,7 @@ pub struct AgentView {
     /// Those of `reachable_replicas` that do not vote until they have recovered.
     #[serde(default)]
     pub recovering_replicas: Vec<NodeId>,
-    /// The reports behind each directory's `submissions`. A leader with wire version 4 gives none.
+    /// The reports behind each directory's `submissions`.
     #[serde(default)]
     pub agent_reports: BTreeMap<ShardId, BTreeMap<NodeId, AgentReport>>,
     /// The blocks that a check under the default policy takes, if the agent has that policy.

@@ -17,6 +17,8 @@ pub struct Heartbeat {
     pub contribution_delay_ms: u32,
     /// Whether the agent is short of CPU time, so that its delay is a queue and no outage.
     pub is_saturated: bool,
+    /// Whether the agent's `/readyz` names a fault.
+    pub has_fault: bool,
     /// The agent's own submissions.
     pub demand: Demand,
     /// The agent's answers since its last heartbeat that had a response. Only monitoring uses them.

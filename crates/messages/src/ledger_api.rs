@@ -25,9 +25,6 @@ use bulwark_types::{
     time::Timestamp,
 };
 
-/// The first wire version with the requests that show agents' faults and recovering replicas.
-pub const MONITORING_WIRE_VERSION: u8 = 5;
-
 /// A request to one replica.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub enum LedgerRequest {
@@ -51,12 +48,12 @@ pub enum LedgerRequest {
     /// A request of an earlier shard's leader to the leader: logs the copy, if there is one, of the
     /// caller's rule for this shard. Answered with [`LedgerResponse::RuleCopy`], linearizably.
     SyncRuleCopy(Option<RuleCopy>),
-    /// A worker's keys and policies. Answered with [`LedgerResponse::KeysRecorded`]. From wire version 5.
+    /// A worker's keys and policies. Answered with [`LedgerResponse::PolicyVersions`].
     ReportKeys(Arc<WorkerKeys>),
-    /// Answered by any replica with [`LedgerResponse::VoterStatus`]. From [`MONITORING_WIRE_VERSION`].
+    /// Answered by any replica with [`LedgerResponse::VoterStatus`].
     GetVoterStatus,
     /// A request of an earlier shard's leader to the leader: examines a bounded number of terminal entries,
-    /// from this sequence number on. Answered with [`LedgerResponse::KeyShare`], linearizably. From wire version 5.
+    /// from this sequence number on. Answered with [`LedgerResponse::KeyShare`], linearizably.
     ScanKeyShare(u64),
 }
 
@@ -83,13 +80,6 @@ pub enum LedgerResponse {
     NoCopy,
     /// The newest copy of the rule by which the caller's shard forwards to this one.
     RuleCopy(Option<RuleCopy>),
-    /// The response to [`LedgerRequest::ReportKeys`].
-    KeysRecorded {
-        /// The version in force of each policy, by name.
-        policy_versions: BTreeMap<String, u32>,
-        /// The newest wire version that all replicas of the shard have supported.
-        rules_version: u8,
-    },
     /// Whether the replica has recovered, and so counts toward the shard's majority.
     VoterStatus(bool),
     /// The response to [`LedgerRequest::ScanKeyShare`].
@@ -135,13 +125,13 @@ pub enum BankRequest {
     },
     /// Answered with `Directory`.
     GetDirectory,
-    /// Reports the digests of the policies that the bank has approved. Answered with `Done`.
-    ReportPolicies(Vec<Digest>),
+    /// Reports the digests and names of the policies that the bank has approved. Answered with `Done`.
+    ReportPolicies(Vec<(Digest, String)>),
     /// Answered with `GroupKeys`.
     GetGroupKeys,
     /// Reads the bank's outbox. Answered with `Callbacks`.
     PollCallbacks(CallbackPoll),
-    /// Takes, renews or releases the lease on the bank's callbacks. Answered with `CallbackGrant` or `CallbackFallback`.
+    /// Takes, renews or releases the lease on the bank's callbacks. Answered with `CallbackRole`.
     ClaimCallbacks(CallbackClaim),
     /// Removes delivered callbacks from the outbox. Answered with `Done`.
     AcknowledgeCallbacks(Vec<CallbackId>),
@@ -149,17 +139,6 @@ pub enum BankRequest {
     Redeliver(JobId),
     /// Reads the bank's fee totals, linearizably. Answered with `Account`.
     GetAccount,
-    /// Lists the bank's terminal jobs in the order of their decision. Answered with `Jobs`.
-    ListJobs {
-        /// Only jobs with a higher sequence number are returned.
-        after_sequence: u64,
-        /// Only jobs decided at or after this time are returned.
-        decided_from: Timestamp,
-        /// Only jobs whose reference has this digest are returned.
-        reference_digest: Option<Digest>,
-        /// The most jobs to return.
-        max_count: u32,
-    },
     /// Reads how far back the absence of a job is proof, linearizably. Answered with `HistoryBounds`.
     GetHistoryBounds,
     /// Asks, linearizably, whether the caller's contributions to another bank's jobs can have been
@@ -177,38 +156,32 @@ pub enum BankRequest {
     /// Answered with `ShardSummary`, linearizably.
     GetShardSummary,
     /// Reports the caller's setting. The ledger discards the outbox of a bank whose agents all poll.
-    /// Answered with `HasWebhook`, and rejected until the shard has turned on version 5.
+    /// Answered with `HasWebhook`.
     ReportWebhook(WebhookSetting),
-    /// Answered with `RulesVersion`. A leader of wire version 4 rejects it.
-    GetRulesVersion,
-    /// Answered with `Configuration`, or with `Done` if that would have `known_digest`. From wire version 5.
+    /// Answered with `Configuration`, or with `Done` if that would have `known_digest`.
     GetConfiguration {
         /// The revision of the caller's topology.
         revision: u64,
         /// The digest of the configuration that the caller has.
         known_digest: Option<Digest>,
     },
-    /// Like `ReportPolicies`, with each policy's name. From wire version 5.
-    ReportNamedPolicies(Vec<(Digest, String)>),
-    /// Like `ListJobs`, but examines a bounded number of entries. Answered with `JobBatch`. A leader of
-    /// wire version 4 rejects it.
+    /// Lists the bank's terminal jobs in the order of their decision, and examines a bounded number of
+    /// entries. Answered with `JobBatch`.
     ScanJobs(JobScan),
     /// Records the newest CSV book that the caller knows of, with a masked digest. Answered with
-    /// `BookStamp`, linearizably, and rejected until the shard has turned on version 5.
+    /// `BookStamp`, linearizably.
     ExchangeBookStamps(Option<BookStamp>),
-    /// Like `Heartbeat`, from an agent whose `/readyz` names a fault. From [`MONITORING_WIRE_VERSION`].
-    HeartbeatWithFault(Heartbeat),
-    /// Answered with `DirectoryWithReports`. From [`MONITORING_WIRE_VERSION`].
+    /// Answered with `DirectoryWithReports`.
     GetDirectoryWithReports,
     /// Reports, by policy name, versions that the caller has seen in force and that exceed this shard's.
-    /// Answered with `Done`. From wire version 5.
+    /// Answered with `Done`.
     ReportVersionsInForce(BTreeMap<String, u32>),
     /// Names the joining banks that the caller's topology lists, although its revision precedes theirs, each
-    /// with its agents' TLS key digests. Answered with `Done`. From wire version 5.
+    /// with its agents' TLS key digests. Answered with `Done`.
     ReportKnownBanks(Vec<(BankId, Vec<Digest>)>),
 }
 
-/// Selects terminal jobs of the caller's bank, as [`BankRequest::ListJobs`] does.
+/// Selects terminal jobs of the caller's bank.
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
 pub struct JobScan {
     /// Only jobs with a higher sequence number are returned.
@@ -259,9 +232,6 @@ pub enum ContributionUse {
     OutOfRange,
 }
 
-/// A caller with an earlier wire version gets `Unused` for [`ContributionUse::OutOfRange`].
-pub const OUT_OF_RANGE_WIRE_VERSION: u8 = 5;
-
 /// The period for which a shard knows every job.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct HistoryBounds {
@@ -306,12 +276,10 @@ pub enum BankResponse {
     GroupKeys(Vec<(GroupId, PublicKey)>),
     /// Undelivered callbacks.
     Callbacks(CallbackPage),
-    /// Whether the caller is to deliver callbacks, since no other agent of its bank holds the lease.
-    CallbackGrant(bool),
+    /// The response to `ClaimCallbacks`.
+    CallbackRole(CallbackRole),
     /// The bank's fee totals in this shard.
     Account(Account),
-    /// Terminal jobs with their sequence numbers.
-    Jobs(Vec<(u64, JobRecord)>),
     /// The period for which the shard knows every job.
     HistoryBounds(HistoryBounds),
     /// What became of each span.
@@ -328,29 +296,18 @@ pub enum BankResponse {
     ShardSummary(ShardSummary),
     /// Whether an agent of the bank has had a webhook that it has not disabled.
     HasWebhook(bool),
-    /// The version whose rules the shard has turned on.
-    RulesVersion(u8),
     /// The shard's settings, and its members' keys for the caller's bank.
     Configuration(Arc<ShardConfiguration>),
     /// The response to `ScanJobs`.
     JobBatch(JobBatch),
     /// Like `Overloaded`, but only the live jobs are too many, so the agent may submit the job again
-    /// with a new credit. From [`BACKLOG_WIRE_VERSION`].
+    /// with a new credit.
     Backlogged,
     /// The newest CSV book that any agent of the caller's bank has reported.
     BookStamp(Option<BookStamp>),
     /// The directory, and the agents' reports that its `submissions` include.
     DirectoryWithReports(Box<Directory>, Vec<(AgentId, AgentReport)>),
-    /// Like `CallbackGrant(true)`, but another agent, whose attempts fail too, tries each callback first.
-    /// From [`CALLBACK_FALLBACK_WIRE_VERSION`].
-    CallbackFallback,
 }
-
-/// The first wire version with [`BankResponse::CallbackFallback`].
-pub const CALLBACK_FALLBACK_WIRE_VERSION: u8 = 5;
-
-/// The first wire version with [`BankResponse::Backlogged`].
-pub const BACKLOG_WIRE_VERSION: u8 = 5;
 
 /// Identifies a callback of one bank, even after a forced recovery has reused its sequence number.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -387,7 +344,7 @@ pub struct CallbackClaim {
 }
 
 /// What a [`CallbackClaim`] lets an agent do.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub enum CallbackRole {
     /// It delivers.
     Holder,
@@ -609,42 +566,8 @@ pub enum GroupResponse {
     /// Jobs that the leader is committing and expects to lease to the group, so that their inputs can be
     /// fetched meanwhile. A poll gets this response only while another one waits.
     UpcomingJobs(Vec<InputLocation>),
-    /// The job whose inputs have this digest. Up to wire version 4 it has only the caller's group's part
-    /// of each position, and so another digest.
+    /// The job whose inputs have this digest.
     Inputs(Digest, Arc<Job>),
-    /// The wire form of `Leases` from [`ADMISSION_TIME_WIRE_VERSION`], with each lease's `admitted_at`.
-    LeasesWithAdmissionTimes(PolledLeases, Vec<Option<Timestamp>>),
-}
-
-/// The first wire version whose messages carry [`Lease::admitted_at`].
-pub const ADMISSION_TIME_WIRE_VERSION: u8 = 5;
-
-impl GroupResponse {
-    /// Returns the form to encode for a worker with `wire_version`.
-    pub fn into_wire_form(self, wire_version: u8) -> Self {
-        match self {
-            Self::Leases(polled) if wire_version >= ADMISSION_TIME_WIRE_VERSION => {
-                let times = polled
-                    .leases
-                    .iter()
-                    .map(|lease| lease.admitted_at)
-                    .collect();
-                Self::LeasesWithAdmissionTimes(polled, times)
-            }
-            response => response,
-        }
-    }
-
-    /// Reverses [`Self::into_wire_form`] after decoding.
-    pub fn into_memory_form(self) -> Self {
-        let Self::LeasesWithAdmissionTimes(mut polled, times) = self else {
-            return self;
-        };
-        for (lease, admitted_at) in polled.leases.iter_mut().zip(times) {
-            lease.admitted_at = admitted_at;
-        }
-        Self::Leases(polled)
-    }
 }
 
 /// The response to one of several polls. A coordinator that lacks the previous one polls with a `wait_ms` of 0.

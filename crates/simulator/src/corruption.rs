@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use bulwark_messages::ledger_api::{BankRequest, CallbackId, LedgerRequest};
+use bulwark_messages::ledger_api::{BankRequest, CallbackId, JobScan, LedgerRequest};
 use bulwark_simulation_runtime::{corrupt_bytes, run_in_virtual_time, sleep_ms};
 use bulwark_types::{
     ids::{BankId, NodeId},
@@ -69,12 +69,12 @@ async fn send_requests(world: Arc<World>) {
                 sequence,
                 enqueued_at: Timestamp(1),
             }))),
-            BankRequest::ListJobs {
+            BankRequest::ScanJobs(JobScan {
                 reference_digest: None,
                 after_sequence: 1,
                 decided_from: Timestamp(0),
                 max_count: 8,
-            },
+            }),
             BankRequest::GetDirectory,
         ] {
             client.request(LedgerRequest::Bank(request), 100).await;

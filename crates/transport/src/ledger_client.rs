@@ -193,15 +193,6 @@ impl LedgerClient {
         self.tracker.leader.subscribe()
     }
 
-    /// Returns the wire version of the connection to the newest leader, or the oldest without one.
-    pub fn get_leader_wire_version(&self) -> u8 {
-        let leader = *self.tracker.leader.borrow();
-        leader.map_or(wire::MIN_WIRE_VERSION, |hint| {
-            let node = self.tracker.get_replica_node(hint.replica);
-            self.tracker.network.get_wire_version(node, Channel::Ledger)
-        })
-    }
-
     /// Like [`Self::request`] for [`BankRequest::Submit`], and also stores the inputs on a majority.
     /// The response is never `MissingCopies`.
     pub async fn submit_job(

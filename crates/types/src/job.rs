@@ -202,9 +202,8 @@ pub struct Lease<J = Arc<Job>> {
     pub blocks: BlockRange,
     /// With the inputs' digest, seeds the checks' coefficients. Drawn by the ledger after the inputs were sealed.
     pub challenge: Digest,
-    /// The ledger time at which the job was admitted. From wire version 5, messages carry it beside the lease.
-    #[serde(skip)]
-    pub admitted_at: Option<Timestamp>,
+    /// The ledger time at which the job was admitted.
+    pub admitted_at: Timestamp,
     /// The job.
     pub job: J,
 }

@@ -9,9 +9,6 @@ use crate::{
     topology::Topology,
 };
 
-/// The first wire version with [`ShardSettings`] and the messages of [`crate::worker_keys`].
-pub const SETTINGS_WIRE_VERSION: u8 = 5;
-
 /// The settings and member banks of the newest revision that a replica of the shard has had.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ShardSettings {

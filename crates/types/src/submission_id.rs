@@ -14,8 +14,7 @@ const UNIQUE_ID_REVISION: u8 = 2;
 const MASKED_BYTES: Range<usize> = 2..9;
 
 impl JobHeader {
-    /// Replaces `job_id`, which is the submission ID, by the public ID. Only a shard that has turned
-    /// on version 5 admits the job.
+    /// Replaces `job_id`, which is the submission ID, by the public ID.
     pub fn assign_unique_id(&mut self) {
         (self.job_id, self.document_revision) = (self.apply_id_mask(), UNIQUE_ID_REVISION);
     }

@@ -2,7 +2,6 @@
 
 use std::{fmt, sync::Arc};
 
-use bulwark_messages::ledger_api::ADMISSION_TIME_WIRE_VERSION;
 use bulwark_mpc::{field::Fp, shamir::Polynomial};
 use bulwark_sealing::SeedMessage;
 use bulwark_signing::{Commitment, KeyMessage, SignatureShare};
@@ -10,7 +9,6 @@ use bulwark_types::{
     GROUP_SIZE,
     ids::{EpochId, FencingToken, GroupId, SeedTableId, WorkerId},
     job::{BlockRange, InputLocation, Lease, Outcome},
-    time::Timestamp,
 };
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -53,22 +51,9 @@ pub enum Message {
         /// That of the request.
         id: u64,
     },
-    /// The wire form of `Start` from [`ADMISSION_TIME_WIRE_VERSION`], with the lease's `admitted_at`.
-    StartWithAdmissionTime(Arc<Lease>, Plan, Option<Timestamp>),
 }
 
 impl Message {
-    /// Returns the form to encode for a worker with `wire_version`.
-    pub fn into_wire_form(self, wire_version: u8) -> Self {
-        match self {
-            Self::Start(lease, plan) if wire_version >= ADMISSION_TIME_WIRE_VERSION => {
-                let admitted_at = lease.admitted_at;
-                Self::StartWithAdmissionTime(lease, plan, admitted_at)
-            }
-            message => message,
-        }
-    }
-
     /// Returns whether the message is preprocessing traffic, which yields to all other messages.
     pub fn is_bulk(&self) -> bool {
         matches!(self, Self::Generation(_))

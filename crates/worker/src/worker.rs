@@ -53,7 +53,6 @@ pub struct Worker {
     next_measurement_time: Duration,
     shutdown_time: Option<Duration>,
     utilization: Utilization,
-    accepts_trimmed_jobs: bool,
     was_stocked: bool,
     has_new_input: bool,
 }
@@ -119,7 +118,6 @@ impl Worker {
             next_measurement_time: Duration::ZERO,
             shutdown_time: None,
             utilization: Utilization::default(),
-            accepts_trimmed_jobs: false,
             was_stocked: false,
             has_new_input: true,
         }
@@ -142,7 +140,7 @@ impl Worker {
         if let Some(coordinator) = &mut self.coordinator {
             coordinator.record_ledger_response(call);
         }
-        match (response.into_memory_form(), &mut self.coordinator) {
+        match (response, &mut self.coordinator) {
             (GroupResponse::Group(record), _) => self.handle_record(record),
             // The next term withdraws all stock from before the recovery.
             (GroupResponse::Leases(polled), _)
@@ -158,7 +156,7 @@ impl Worker {
                 coordinator.handle_upcoming_jobs(&mut self.context, call, jobs)
             }
             (GroupResponse::Inputs(digest, job), Some(coordinator)) => {
-                if self.accepts_trimmed_jobs || job.build_manifest().compute_digest() == digest {
+                if job.build_manifest().compute_digest() == digest {
                     coordinator.handle_inputs(digest, trim_job(&job, self.context.id.group).into())
                 } else {
                     tracing::warn!(%digest, "ignored a fetched job that has another digest");
@@ -167,7 +165,7 @@ impl Worker {
             (GroupResponse::Reported { lost_tokens }, Some(coordinator)) => {
                 coordinator.handle_reported(&self.context, call, &lost_tokens)
             }
-            (GroupResponse::LeasesWithAdmissionTimes(..), _) | (_, None) => {}
+            (_, None) => {}
         }
     }
 
@@ -218,12 +216,6 @@ impl Worker {
     /// Replaces the approved policies.
     pub fn set_policies(&mut self, policies: Arc<PolicySet>) {
         self.participant.set_policies(policies);
-    }
-
-    /// Sets whether the shard can have a replica of wire version 4, which returns only a part of a job.
-    /// The digest of such a part cannot be verified.
-    pub fn set_accepts_trimmed_jobs(&mut self, accepts_trimmed_jobs: bool) {
-        self.accepts_trimmed_jobs = accepts_trimmed_jobs;
     }
 
     /// Announces that the worker leaves, so that the others take over its roles.
@@ -341,10 +333,6 @@ impl Worker {
                 (self.participant.seeds).handle_message(context, member, message)
             }
             Message::Start(lease, plan) => self.start_plan(member, lease, plan),
-            Message::StartWithAdmissionTime(mut lease, plan, admitted_at) => {
-                Arc::make_mut(&mut lease).admitted_at = admitted_at;
-                self.start_plan(member, lease, plan)
-            }
             Message::Shares(token, shares) => {
                 self.store.record_lease(shares.blocks);
                 if let Some(key) = self.keys.get_key_share() {

@@ -143,9 +143,9 @@ fn retire_key(world: &mut World) {
 
 #[test]
 fn a_job_that_is_leased_before_its_key_is_retired_succeeds() {
-    for (uses_seed_tables, wire_version) in [(false, 5), (true, 5), (true, 4)] {
+    for uses_seed_tables in [false, true] {
         let mut world = World::start(7, 1);
-        (world.uses_seed_tables, world.wire_version) = (uses_seed_tables, wire_version);
+        world.uses_seed_tables = uses_seed_tables;
         world.ledger.lease_filter = Box::new(|polled| polled.leases.is_empty());
         let job = world.build_job();
         world.submit_job(job);

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use bulwark_messages::agent_api::{AgentRequest, CALLBACK_HOLD_WIRE_VERSION, CallbackHold};
+use bulwark_messages::agent_api::{AgentRequest, CallbackHold};
 use bulwark_transport::Channel;
 use bulwark_types::{ids::NodeId, wire};
 use futures::future::join_all;
@@ -25,9 +25,7 @@ pub async fn send_hold(agent: &Agent, hold: CallbackHold) -> bool {
     let mut calls = Vec::new();
     for sibling in topology.list_bank_agents(agent.bank) {
         let node = NodeId::Agent(sibling);
-        if sibling != agent.id
-            && network.get_wire_version(node, Channel::Agent) >= CALLBACK_HOLD_WIRE_VERSION
-        {
+        if sibling != agent.id {
             calls.push(network.call(node, Channel::Agent, request.clone(), SIBLING_TIMEOUT));
         }
     }

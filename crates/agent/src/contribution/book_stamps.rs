@@ -22,8 +22,6 @@ use crate::{
     shard::Shard,
 };
 
-/// The first wire version that has [`AgentRequest::ExchangeBookStamps`].
-const BOOK_STAMP_WIRE_VERSION: u8 = 5;
 const EXCHANGE_INTERVAL: Duration = Duration::from_millis(250);
 const LEDGER_EXCHANGE_INTERVAL: Duration = Duration::from_secs(1);
 const EXCHANGE_TIMEOUT: Duration = Duration::from_millis(500);
@@ -64,9 +62,6 @@ pub async fn merge_book_stamp(agent: &Agent, stamp: Option<BookStamp>) -> Option
 
 /// Returns whether `sibling` has answered.
 async fn exchange_stamps(agent: &Agent, sibling: NodeId, stamp: Option<BookStamp>) -> bool {
-    if agent.network.get_wire_version(sibling, Channel::Agent) < BOOK_STAMP_WIRE_VERSION {
-        return false;
-    }
     let request = wire::encode(&AgentRequest::ExchangeBookStamps(stamp));
     let call = (agent.network).call(sibling, Channel::Agent, request, EXCHANGE_TIMEOUT);
     let Ok(Ok(sibling_stamp)) = call.await.map(|response| wire::decode(&response)) else {

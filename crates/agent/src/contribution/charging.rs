@@ -38,10 +38,7 @@ impl<'a> BudgetRequest<'a> {
     ) -> Self {
         let keys = derive_budget_keys(agent, header.submitter, borrower_id, schemes);
         // Retries are free only under an ID for which the shard admits at most one job.
-        let job_id = match agent.get_job_shard(header.job_id).get_newest_view() {
-            Some(view) if view.has_unique_ids => header.get_submission_id(),
-            _ => header.job_id,
-        };
+        let job_id = header.get_submission_id();
         let query = Query {
             key: keys.key,
             inherited_keys: keys.inherited_keys,

@@ -7,7 +7,7 @@ use std::{iter, pin::pin, sync::Arc, time::Duration};
 
 use bulwark_messages::agent_api::{AgentRequest, ContributionReply, ContributionResponse};
 use bulwark_transport::{Inbox, Incoming, Responder};
-use bulwark_types::{ids::NodeId, shard_settings::SETTINGS_WIRE_VERSION, wire};
+use bulwark_types::{ids::NodeId, wire};
 use futures::{StreamExt, stream::FuturesUnordered};
 use tokio::{
     task::{coop::unconstrained, yield_now},
@@ -86,19 +86,7 @@ async fn sync_and_reply(agent: &Agent, batch: Vec<(Answer, Responder)>) {
 
 fn send_replies(agent: &Agent, batch: impl IntoIterator<Item = (Answer, Responder)>) {
     for (answer, responder) in batch {
-        let mut reply = answer.finish(agent);
-        if responder.get_wire_version() < SETTINGS_WIRE_VERSION {
-            reply.response = match reply.response {
-                ContributionResponse::PartlyReadable(input, _) => {
-                    ContributionResponse::Sealed(input)
-                }
-                ContributionResponse::RefusedCandidate(failure, _) => {
-                    ContributionResponse::Refused(failure)
-                }
-                response => response,
-            };
-        }
-        responder.respond(wire::encode(&reply));
+        responder.respond(wire::encode(&answer.finish(agent)));
     }
 }
 

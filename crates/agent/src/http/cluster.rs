@@ -6,7 +6,7 @@ use axum::{Json, extract::State};
 use bulwark_messages::{
     document::{AgentView, ClusterStatus, GroupPlacement},
     heartbeat::AgentReport,
-    ledger_api::{Directory, LedgerRequest, LedgerResponse, MONITORING_WIRE_VERSION},
+    ledger_api::{Directory, LedgerRequest, LedgerResponse},
 };
 use bulwark_mpc::BLOCK_TRIPLE_COUNT;
 use bulwark_transport::Channel;
@@ -37,7 +37,7 @@ pub async fn get_cluster(State(agent): State<Arc<Agent>>) -> Json<ClusterStatus>
     for (shard_id, response) in join_all(requests).await {
         let (directory, reports) = response.ok().unzip();
         shards.insert(shard_id, directory);
-        if let Some(reports) = reports.flatten() {
+        if let Some(reports) = reports {
             let reports = (reports.into_iter()).map(|(id, report)| (NodeId::Agent(id), report));
             agent_reports.insert(shard_id, reports.collect());
         }
@@ -88,13 +88,7 @@ async fn probe_replicas(agent: &Agent, shard: ShardId) -> ((ShardId, Vec<bool>),
     let nodes =
         (0..REPLICA_COUNT as u8).map(|replica| NodeId::Ledger(ReplicaId { shard, replica }));
     let calls = nodes.clone().map(|node| {
-        let request = match agent.network.get_wire_version(node, Channel::Ledger) {
-            ..MONITORING_WIRE_VERSION => LedgerRequest::WatchLeader {
-                known_term: 0,
-                wait_ms: 0,
-            },
-            _ => LedgerRequest::GetVoterStatus,
-        };
+        let request = LedgerRequest::GetVoterStatus;
         (agent.network).call(node, Channel::Ledger, wire::encode(&request), PROBE_TIMEOUT)
     });
     let results = join_all(calls).await;

@@ -205,9 +205,7 @@ impl TestWorld {
         let mut last_heartbeat = Heartbeat::default();
         for _ in 0..2 {
             let call = (timeout(WAIT_TIMEOUT, self.heartbeats.recv()).await.unwrap()).unwrap();
-            if let BankRequest::Heartbeat(heartbeat) | BankRequest::HeartbeatWithFault(heartbeat) =
-                call.request
-            {
+            if let BankRequest::Heartbeat(heartbeat) = call.request {
                 last_heartbeat = heartbeat;
             }
             call.respond(BankResponse::Heartbeat(response.clone()));
@@ -294,18 +292,12 @@ async fn serve_ledger(
                     is_group_1_available.load(Ordering::Relaxed),
                 ));
             }
-            LedgerRequest::Bank(request @ BankRequest::GetRulesVersion) => {
-                LedgerCall { request, responder }.respond(BankResponse::RulesVersion(5));
-            }
             LedgerRequest::Bank(
-                request @ (BankRequest::GetConfiguration { .. }
-                | BankRequest::ReportNamedPolicies(_)),
+                request @ (BankRequest::GetConfiguration { .. } | BankRequest::ReportPolicies(_)),
             ) => {
                 LedgerCall { request, responder }.respond(BankResponse::Done);
             }
-            LedgerRequest::Bank(
-                request @ (BankRequest::Heartbeat(_) | BankRequest::HeartbeatWithFault(_)),
-            ) => {
+            LedgerRequest::Bank(request @ BankRequest::Heartbeat(_)) => {
                 drop(heartbeats.send(LedgerCall { request, responder }));
             }
             LedgerRequest::Bank(request) if !matches!(request, BankRequest::ReportWebhook(_)) => {

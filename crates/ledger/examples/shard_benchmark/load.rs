@@ -72,7 +72,7 @@ async fn call_as_worker(client: &LedgerClient, request: GroupRequest) -> Result<
         .await?
         .response
     {
-        LedgerResponse::Group(response) => Ok(response.into_memory_form()),
+        LedgerResponse::Group(response) => Ok(response),
         response => bail!("unexpected {response:?}"),
     }
 }

@@ -1,14 +1,14 @@
 //! The stored formats of commands, snapshots, terminal entries and inputs: a version byte, then postcard.
 //!
 //! Each version has its own types, so no change of a domain type reaches the disk unnoticed.
-//! Every version is read. A value is written in the oldest version from 3 on that holds it, so older
-//! replicas read all until a new behaviour is turned on. `docs/formats.md` says how to change a format.
+//! Every version is read, and the newest is written. `docs/formats.md` says how to change a format.
 
 mod convert;
 mod v1;
 mod v2;
 mod v3;
 mod v4;
+mod v5;
 
 use bulwark_consensus::AppliedEntry;
 use bulwark_types::{
@@ -25,7 +25,7 @@ use crate::{
     state::{Event, LedgerState, Parameters},
 };
 
-const FORMAT_VERSION: u8 = 4;
+const FORMAT_VERSION: u8 = 5;
 
 /// Bytes are not a value in a format of this build.
 #[derive(Debug, thiserror::Error)]
@@ -53,17 +53,14 @@ pub(crate) fn check_rules(parameters: &Parameters) -> Result<(), FormatError> {
     }
 }
 
-/// Returns `None` if only a later version than `version`, whose type is `S`, can hold `value`.
-fn encode_as<S: Serialize>(version: u8, value: &impl ToStored<S>) -> Option<Bytes> {
-    Some(wire::encode(&(version, value.to_stored()?)))
-}
-
-macro_rules! encode_in_oldest_version {
-    ($name:ident, $value:expr) => {
-        encode_as::<v3::$name>(3, $value)
-            .or_else(|| encode_as::<v4::$name>(4, $value))
-            .expect("the newest version holds every value")
-    };
+/// Encodes `value` as `S`, its type in the newest version.
+fn encode_as<S: Serialize>(value: &impl ToStored<S>) -> Bytes {
+    wire::encode(&(
+        FORMAT_VERSION,
+        value
+            .to_stored()
+            .expect("the newest version holds every value"),
+    ))
 }
 
 macro_rules! implement_codec {
@@ -71,7 +68,7 @@ macro_rules! implement_codec {
         impl $name {
             /// Returns the stored form.
             pub fn encode(&self) -> Bytes {
-                encode_in_oldest_version!($name, self)
+                encode_as::<v5::$name>(self)
             }
 
             /// Decodes the stored form of any format version.
@@ -83,6 +80,7 @@ macro_rules! implement_codec {
                         Ok(Self::from_stored(wire::decode::<v3::$name>(body)?))
                     }
                     [4, body @ ..] => Ok(Self::from_stored(wire::decode::<v4::$name>(body)?)),
+                    [5, body @ ..] => Ok(Self::from_stored(wire::decode::<v5::$name>(body)?)),
                     [version, ..] => Err(FormatError::UnsupportedVersion(*version)),
                 }
             }
@@ -94,7 +92,7 @@ implement_codec!(Command, LedgerState, TerminalEntry);
 
 /// Returns the form of `job` in an input store.
 pub(crate) fn encode_job(job: &Job) -> Bytes {
-    encode_in_oldest_version!(Job, job)
+    encode_as::<v5::Job>(job)
 }
 
 /// Decodes the result of [`encode_job`]. No earlier version had an input store.
@@ -102,6 +100,7 @@ pub(crate) fn decode_job(bytes: &[u8]) -> Result<Job, FormatError> {
     match bytes {
         [3, body @ ..] | body @ [] => Ok(Job::from_stored(wire::decode::<v3::Job>(body)?)),
         [4, body @ ..] => Ok(Job::from_stored(wire::decode::<v4::Job>(body)?)),
+        [5, body @ ..] => Ok(Job::from_stored(wire::decode::<v5::Job>(body)?)),
         [version, ..] => Err(FormatError::UnsupportedVersion(*version)),
     }
 }

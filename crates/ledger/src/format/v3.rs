@@ -4,11 +4,11 @@ use bulwark_messages::ledger_api;
 use bulwark_types::{forwarding, ids, job, policy, reference, subject};
 use bytes::Bytes;
 
-use super::convert::{FromStored, ToStored, define_stored_types};
+use super::convert::{FromStored, define_stored_types};
 use crate::{command, state};
 
 define_stored_types! {
-    read_write;
+    read_only;
 
     struct EpochId = ids::EpochId { term: u64, sequence: u32 };
     struct WorkerId = ids::WorkerId { group: u16, member: u8 };

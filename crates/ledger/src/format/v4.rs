@@ -1,14 +1,14 @@
-//! Format version 4, the newest. It can change until a release has written it.
+//! Format version 4, which commit 1ae7cd0 released. **The stored fields are frozen.**
 
 use bulwark_messages::ledger_api;
 use bulwark_types::{book_stamp, forwarding, ids, job, policy, reference, shard_settings, subject};
 use bytes::Bytes;
 
-use super::convert::{FromStored, ToStored, define_stored_types};
+use super::convert::{FromStored, define_stored_types};
 use crate::{command, state};
 
 define_stored_types! {
-    read_write;
+    read_only;
 
     struct EpochId = ids::EpochId { term: u64, sequence: u32 };
     struct WorkerId = ids::WorkerId { group: u16, member: u8 };

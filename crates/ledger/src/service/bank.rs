@@ -7,10 +7,7 @@ use std::{
 
 use bulwark_messages::{
     heartbeat::SubmissionCounts,
-    ledger_api::{
-        BankRequest, BankResponse, CallbackRole, Directory, JobScan, LeaderHint, MAX_BATCH_COUNT,
-        ShardTotals,
-    },
+    ledger_api::{BankRequest, BankResponse, Directory, LeaderHint, MAX_BATCH_COUNT, ShardTotals},
 };
 use bulwark_types::{
     book_stamp::BookStamp,
@@ -58,10 +55,7 @@ impl Ledger {
                     .await?
             }
             BankRequest::Heartbeat(heartbeat) => {
-                BankResponse::Heartbeat(self.handle_heartbeat(agent, heartbeat, false).await?)
-            }
-            BankRequest::HeartbeatWithFault(heartbeat) => {
-                BankResponse::Heartbeat(self.handle_heartbeat(agent, heartbeat, true).await?)
+                BankResponse::Heartbeat(self.handle_heartbeat(agent, heartbeat).await?)
             }
             BankRequest::GetJob { job_id, wait_ms } => wrap_job(
                 self.read_job_by_public_id(JobKey { bank, job_id }, wait_ms)
@@ -80,18 +74,8 @@ impl Ledger {
                 let directory = self.build_directory(term, reports.submissions)?;
                 BankResponse::DirectoryWithReports(directory.into(), Vec::from_iter(reports.agents))
             }
-            BankRequest::ReportPolicies(digests) => {
-                let policies = digests
-                    .into_iter()
-                    .map(|digest| (digest, self.find_policy_name(digest)));
-                self.handle_policy_report(agent, policies.collect()).await?;
-                BankResponse::Done
-            }
-            BankRequest::ReportNamedPolicies(policies) => {
-                let policies = policies
-                    .into_iter()
-                    .map(|(digest, name)| (digest, Some(name)));
-                self.handle_policy_report(agent, policies.collect()).await?;
+            BankRequest::ReportPolicies(policies) => {
+                self.handle_policy_report(agent, policies).await?;
                 BankResponse::Done
             }
             BankRequest::ReportVersionsInForce(versions) => {
@@ -119,18 +103,15 @@ impl Ledger {
                 BankResponse::Done
             }
             BankRequest::GetShardSummary => BankResponse::ShardSummary(self.read_summary().await?),
-            BankRequest::GetRulesVersion => BankResponse::RulesVersion(self.get_rules_version()),
             BankRequest::GetGroupKeys => {
                 BankResponse::GroupKeys(self.shared.core.lock().state.list_group_keys().collect())
             }
             BankRequest::PollCallbacks(poll) => {
                 BankResponse::Callbacks(self.poll_callbacks(bank, poll).await?)
             }
-            BankRequest::ClaimCallbacks(claim) => match self.claim_callbacks(agent, claim).await? {
-                CallbackRole::Holder => BankResponse::CallbackGrant(true),
-                CallbackRole::Fallback => BankResponse::CallbackFallback,
-                CallbackRole::Standby => BankResponse::CallbackGrant(false),
-            },
+            BankRequest::ClaimCallbacks(claim) => {
+                BankResponse::CallbackRole(self.claim_callbacks(agent, claim).await?)
+            }
             BankRequest::AcknowledgeCallbacks(callbacks) => {
                 check_count("AcknowledgeCallbacks", callbacks.len(), MAX_BATCH_COUNT)?;
                 self.acknowledge_callbacks(bank, callbacks).await?;
@@ -152,23 +133,8 @@ impl Ledger {
                 self.check_contributions(bank, submitter, &spans).await?,
             ),
             BankRequest::GetAccount => BankResponse::Account(self.read_account(bank).await?),
-            BankRequest::ListJobs {
-                after_sequence,
-                decided_from,
-                reference_digest,
-                max_count,
-            } => {
-                let scan = JobScan {
-                    after_sequence,
-                    decided_from,
-                    reference_digest,
-                    max_count,
-                };
-                // This caller takes a short response for the end of the history.
-                BankResponse::Jobs(self.scan_jobs(bank, scan, usize::MAX).await?.jobs)
-            }
             BankRequest::ScanJobs(scan) => {
-                BankResponse::JobBatch(self.scan_jobs(bank, scan, MAX_BATCH_COUNT).await?)
+                BankResponse::JobBatch(self.scan_jobs(bank, scan).await?)
             }
         })
     }
@@ -178,7 +144,6 @@ impl Ledger {
         bank: BankId,
         stamp: Option<BookStamp>,
     ) -> Result<Option<BookStamp>, RequestError> {
-        self.require_rules_version(5)?;
         let get_stamp = || self.shared.core.lock().state.get_book_stamp(bank);
         let now = UNIX_EPOCH + Duration::from_millis(self.get_leader_time()?.0);
         match stamp.filter(|&stamp| Some(stamp) > get_stamp() && !stamp.is_in_future(now)) {

@@ -193,12 +193,11 @@ impl Ledger {
         Ok(self.shared.core.lock().state.get_account(bank))
     }
 
-    /// Stops after the read that skips the `max_skipped_count`th entry.
+    /// Stops after the read that skips the `MAX_BATCH_COUNT`th entry.
     pub(super) async fn scan_jobs(
         &self,
         bank: BankId,
         scan: JobScan,
-        max_skipped_count: usize,
     ) -> Result<JobBatch, RequestError> {
         self.commit_current_time().await?;
         let (reference_digest, max_count) = (scan.reference_digest, limit_count(scan.max_count));
@@ -216,7 +215,7 @@ impl Ledger {
         };
         let (mut batch, mut skipped_count) = (JobBatch::default(), 0);
         while !remaining.is_empty() {
-            if skipped_count >= max_skipped_count {
+            if skipped_count >= MAX_BATCH_COUNT {
                 return Ok(batch);
             }
             // Each read of a run of redeliveries doubles the next one.

@@ -255,6 +255,9 @@ impl Ledger {
         }
         let needs_history =
             !is_for_holder && matches!(request, LedgerRequest::Bank(_) | LedgerRequest::Group(_));
+        if needs_history && let Err(error) = self.commit_min_version().await {
+            return self.convert_error(error);
+        }
         let recovery_id = self.replica.get_forced_recovery_id();
         if needs_history && let Err(error) = self.record_recovery(recovery_id).await {
             return self.convert_error(error);
@@ -284,10 +287,7 @@ impl Ledger {
             }
             (NodeId::Worker(worker), LedgerRequest::ReportKeys(keys)) => {
                 self.record_worker_keys(worker, keys);
-                Ok(LedgerResponse::KeysRecorded {
-                    policy_versions: self.list_policy_versions(),
-                    rules_version: self.get_rules_version(),
-                })
+                Ok(LedgerResponse::PolicyVersions(self.list_policy_versions()))
             }
             (NodeId::Agent(agent), LedgerRequest::Bank(request)) => {
                 (self.handle_bank_request(agent, request).await).map(LedgerResponse::Bank)
@@ -393,20 +393,6 @@ impl Ledger {
     /// Returns whether this replica has recovered, and so counts toward the shard's majority.
     pub fn is_voter(&self) -> bool {
         matches!(self.status.borrow().role, Role::Follower | Role::Leader)
-    }
-
-    /// Returns the version whose rules and commands the shard has turned on.
-    fn get_rules_version(&self) -> u8 {
-        self.shared.core.lock().state.get_parameters().version
-    }
-
-    fn require_rules_version(&self, expected: u8) -> Result<(), RequestError> {
-        let version = self.get_rules_version();
-        validation::require!(
-            version >= expected,
-            "the shard has turned on version {version}, expected {expected}"
-        );
-        Ok(())
     }
 
     fn list_peers(&self) -> impl Iterator<Item = ReplicaIndex> + use<> {

@@ -70,7 +70,6 @@ impl Ledger {
             bank,
             index: agent_index,
         } = agent;
-        self.require_rules_version(5)?;
         let (mut webhooks, last_sequence) = {
             let state = &self.shared.core.lock().state;
             let last_sequence = state.list_callbacks(bank, 0..u64::MAX).next_back();
@@ -112,12 +111,9 @@ impl Ledger {
         let Some(entry) = entry.filter(|entry| entry.record == record) else {
             return Ok(None);
         };
-        let command = match self.get_rules_version() {
-            ..5 => Command::Redeliver(record.clone()),
-            _ => Command::RedeliverEntry {
-                record: record.clone(),
-                original_sequence: entry.bank_sequence,
-            },
+        let command = Command::RedeliverEntry {
+            record: record.clone(),
+            original_sequence: entry.bank_sequence,
         };
         Ok((self.propose_command(command).await? != CommandResult::Pruned).then_some(record))
     }

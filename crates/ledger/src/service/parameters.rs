@@ -3,11 +3,14 @@
 use std::{collections::VecDeque, convert::Infallible, time::Duration};
 
 use bulwark_messages::ledger_api::{LEASE_DURATION_MS, TOKENS_PER_MS};
-use bulwark_types::{MAX_ATTEMPT_COUNT, wire::WIRE_VERSION};
+use bulwark_types::{
+    MAX_ATTEMPT_COUNT,
+    wire::{MIN_WIRE_VERSION, WIRE_VERSION},
+};
 use futures::future::join_all;
 use tokio::time::{Instant, sleep};
 
-use super::Ledger;
+use super::{Ledger, RequestError};
 use crate::{
     command::Command,
     peer::{PeerRequest, PeerResponse, call_peer},
@@ -15,8 +18,6 @@ use crate::{
 };
 
 const SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
-/// A new shard should turn on its version before it is ready, even if its last replica starts late.
-const VERSION_RETRY_INTERVAL: Duration = Duration::from_millis(100);
 /// The median of this many samples ignores a pause.
 const SAMPLE_COUNT: usize = 5;
 /// A smaller change of the round trip changes no parameter.
@@ -59,7 +60,7 @@ pub(crate) fn choose_parameters(
             COMMITS_PER_LEASE * (delay_ms - delay_ms % COMMIT_DELAY_STEP_MS)
         });
     Parameters {
-        version: current.version,
+        version: current.version.max(MIN_WIRE_VERSION),
         lease_duration_ms: LEASE_DURATION_MS
             + ROUND_TRIPS_PER_LEASE * round_trip_ms
             + commit_margin_ms,
@@ -85,6 +86,17 @@ fn select_common_version(responses: Vec<PeerResponse>) -> u8 {
 }
 
 impl Ledger {
+    /// Logs `MIN_WIRE_VERSION` in a new shard, or in one of an earlier release. Every replica that
+    /// can connect supports it, and no request is served under older rules.
+    pub(super) async fn commit_min_version(&self) -> Result<(), RequestError> {
+        let current = self.shared.core.lock().state.get_parameters();
+        if current.version < MIN_WIRE_VERSION {
+            let chosen = choose_parameters(&current, None, None);
+            self.propose_command(Command::SetParameters(chosen)).await?;
+        }
+        Ok(())
+    }
+
     async fn fetch_common_version(&self) -> u8 {
         if self.shared.core.lock().state.get_parameters().version == WIRE_VERSION {
             return WIRE_VERSION;
@@ -113,20 +125,14 @@ impl Ledger {
             });
             let common_version = self.fetch_common_version().await;
             let current = self.shared.core.lock().state.get_parameters();
-            let chosen = Parameters {
-                version: current.version.max(common_version),
-                ..choose_parameters(&current, round_trip_ms, commit_ms)
-            };
+            let mut chosen = choose_parameters(&current, round_trip_ms, commit_ms);
+            chosen.version = chosen.version.max(common_version);
             if chosen != current
                 && (self.propose_command(Command::SetParameters(chosen)).await).is_ok()
             {
                 tracing::info!(chosen.version, chosen.lease_duration_ms, "new parameters");
             }
-            sleep(match common_version {
-                0 => VERSION_RETRY_INTERVAL,
-                _ => SAMPLE_INTERVAL,
-            })
-            .await;
+            sleep(SAMPLE_INTERVAL).await;
             let start = Instant::now();
             match self.replica.wait_for_linearizable_read().await {
                 Ok(_) => {

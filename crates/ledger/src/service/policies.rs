@@ -45,8 +45,8 @@ struct Report {
     received_at: Timestamp,
     /// The time of each policy's first report.
     approved_at: BTreeMap<Digest, Timestamp>,
-    /// The policies' names. `None` stands for one that neither the report nor the leader's files name.
-    names: Vec<Option<String>>,
+    /// The policies' names.
+    names: Vec<String>,
 }
 
 impl Approvals {
@@ -55,12 +55,7 @@ impl Approvals {
             .filter(|report| now.get_ms_since(report.received_at) <= REPORT_LIFETIME_MS)
     }
 
-    fn record_report(
-        &mut self,
-        agent: AgentId,
-        policies: Vec<(Digest, Option<String>)>,
-        now: Timestamp,
-    ) {
+    fn record_report(&mut self, agent: AgentId, policies: Vec<(Digest, String)>, now: Timestamp) {
         let (digests, names): (Vec<_>, _) = policies.into_iter().unzip();
         let previous = self.get_report(agent, now);
         let get_time =
@@ -90,8 +85,7 @@ impl Ledger {
     ) -> Vec<BankId> {
         let is_awaited = |report: &Report| match report.approved_at.get(&policy.digest) {
             Some(&approved_at) => now.get_ms_since(approved_at) < SETTLING_TIME_MS,
-            None => (report.names.iter())
-                .any(|name| name.as_ref().is_none_or(|name| *name == policy.name)),
+            None => report.names.contains(&policy.name),
         };
         let mut banks = Vec::from_iter(self.get_settings().banks);
         let approvals = self.approvals.lock();
@@ -129,9 +123,7 @@ impl Ledger {
                     .filter(|policy| report.approved_at.contains_key(&policy.digest))
                     .map(|policy| policy.version),
             );
-            let reported_count = (report.names.iter())
-                .filter(|other| other.as_ref().is_none_or(|other| other == name))
-                .count();
+            let reported_count = (report.names.iter()).filter(|other| *other == name).count();
             report.received_at >= recovered_at
                 && known_versions.len() == reported_count
                 && known_versions.iter().max() == Some(&version)
@@ -250,16 +242,10 @@ impl Ledger {
         self.update_policies().await
     }
 
-    pub(super) fn find_policy_name(&self, digest: Digest) -> Option<String> {
-        let policies = (self.get_view)().policies;
-        let policy = policies.iter().find(|policy| policy.digest == digest)?;
-        Some(policy.name.clone())
-    }
-
     pub(super) async fn handle_policy_report(
         &self,
         agent: AgentId,
-        policies: Vec<(Digest, Option<String>)>,
+        policies: Vec<(Digest, String)>,
     ) -> Result<(), RequestError> {
         check_count("ReportPolicies", policies.len(), MAX_BATCH_COUNT)?;
         let now = self.get_leader_time()?;

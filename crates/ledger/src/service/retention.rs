@@ -17,7 +17,6 @@ const BATCH_ENTRY_COUNT: usize = 512;
 impl Ledger {
     /// Prunes the entries before `limit`. A member's are kept from its oldest undelivered callback on.
     pub(super) async fn prune_banks(&self, limit: Timestamp) -> Result<(), RequestError> {
-        let topology = (self.get_view)().topology;
         let banks = Vec::from_iter(self.shared.core.lock().state.list_banks());
         let (mut first_bank_sequences, mut expirations) = (Vec::new(), Vec::new());
         for bank in banks {
@@ -28,25 +27,19 @@ impl Ledger {
                     state.get_first_awaited_sequence(bank),
                 )
             };
-            // A newer revision than this replica's may have added the bank. From version 5 the logged
-            // settings show that, so a removal by a release without `removed_banks` counts too.
-            let may_be_removed =
-                topology.removed_banks.contains_key(&bank) || self.get_rules_version() >= 5;
-            if !may_be_removed || self.get_newest_settings().banks.contains(&bank) {
+            if self.get_newest_settings().banks.contains(&bank) {
                 sequences.end = awaited_sequence.unwrap_or(sequences.end);
             }
             let (end_sequence, expired_sequences) = self
                 .find_first_retained(bank, sequences.clone(), limit)
                 .await?;
-            if !expired_sequences.is_empty() && self.get_rules_version() >= 5 {
+            if !expired_sequences.is_empty() {
                 expirations.push(Command::ExpireEntries {
                     bank,
                     sequences: expired_sequences,
                 });
             }
-            if awaited_sequence.is_some_and(|sequence| sequence < end_sequence)
-                && self.get_rules_version() >= 5
-            {
+            if awaited_sequence.is_some_and(|sequence| sequence < end_sequence) {
                 (self.propose_command(Command::DiscardCallbacks { bank, end_sequence })).await?;
             }
             if end_sequence > sequences.start {
@@ -115,9 +108,7 @@ impl Ledger {
         deadline: Instant,
     ) -> Result<(), RequestError> {
         let mut pruned_count = self.shared.core.lock().state.count_pruned_entries();
-        let can_move = pruned_count > 0
-            && self.get_rules_version() >= 5
-            && self.count_overdue_entries(limit).await? <= pruned_count;
+        let can_move = pruned_count > 0 && self.count_overdue_entries(limit).await? <= pruned_count;
         while pruned_count > 0 && Instant::now() < deadline {
             let keys = self
                 .get_retained_sequences()

@@ -33,7 +33,6 @@ impl Ledger {
     ) -> Result<Option<RuleCopy>, RequestError> {
         self.get_leader_time()?;
         if let Some(copy) = copy {
-            self.require_rules_version(5)?;
             (self.propose_command(Command::StoreRuleCopy { source, copy })).await?;
         }
         self.replica.wait_for_linearizable_read().await?;
@@ -110,11 +109,8 @@ impl Ledger {
         );
         let term = self.status.borrow().term;
         let is_polled = *self.shard_poll_term.lock() == Some(term);
-        // Before version 5, `restore_rules` would never end this wait.
         require!(
-            self.get_rules_version() < 5
-                || is_polled
-                || self.select_peers_with_further_shards(&topology).await.0 == 0,
+            is_polled || self.select_peers_with_further_shards(&topology).await.0 == 0,
             "shard {} has been restored or forcibly recovered, and its leader's revision {} lacks a later shard; install the newest revision",
             self.shard,
             topology.revision
@@ -174,7 +170,7 @@ impl Ledger {
 
     async fn restore_rules(&self) -> Result<(), RequestError> {
         let recovery_id = self.get_unrestored_recovery_id();
-        let Some(recovery_id) = recovery_id.filter(|_| self.get_rules_version() >= 5) else {
+        let Some(recovery_id) = recovery_id else {
             return Ok(());
         };
         // A replica cannot read the copy of a shard that its topology lacks.

@@ -7,7 +7,7 @@ use std::{collections::BTreeMap, convert::Infallible, time::Duration};
 use bulwark_consensus::ReplicaIndex;
 use bulwark_types::{
     ids::{BankId, Digest},
-    shard_settings::{SETTINGS_WIRE_VERSION, ShardSettings},
+    shard_settings::ShardSettings,
 };
 use futures::future::join_all;
 use tokio::time::sleep;
@@ -98,7 +98,7 @@ impl Ledger {
         settings
     }
 
-    /// Like [`Self::get_settings`], and logs them first if they are new and all replicas can read them.
+    /// Like [`Self::get_settings`], and logs them first if they are new.
     pub(super) async fn commit_settings(&self) -> Result<ShardSettings, RequestError> {
         (self.record_recovery(self.replica.get_forced_recovery_id())).await?;
         let is_recovered = self.shared.core.lock().state.has_recovered_settings();
@@ -109,8 +109,7 @@ impl Ledger {
         let settings = self.get_settings();
         let must_log = {
             let state = &self.shared.core.lock().state;
-            state.get_parameters().version >= SETTINGS_WIRE_VERSION
-                && (state.settings.as_ref() != Some(&settings) || state.has_recovered_settings())
+            state.settings.as_ref() != Some(&settings) || state.has_recovered_settings()
         };
         if must_log {
             tracing::info!(settings.revision, "logging the shard's settings");
@@ -144,8 +143,7 @@ impl Ledger {
         ((self.get_view)().policies).describe_missing_version(&self.list_policy_versions())
     }
 
-    /// Asks the peers for their files, and records the newest settings among them. A peer with wire
-    /// version 4 answers `Failed`.
+    /// Asks the peers for their files, and records the newest settings among them.
     pub(super) async fn fetch_installations(&self) -> Vec<(ReplicaIndex, Installation)> {
         let fetch_installation = async |index| {
             let request = PeerRequest::GetInstallation;

@@ -117,14 +117,12 @@ impl Ledger {
         )?;
         self.check_policy_version(view, &job.header, now)?;
         check_inputs(job)?;
-        if job.header.has_unique_id() {
-            self.require_rules_version(5)?;
-        } else {
+        if !job.header.has_unique_id() {
             // The ID derives from the key alone, so a lost job may have had it.
             let is_lossy = (self.replica.get_recovery_mark()).is_some_and(|mark| mark.is_lossy);
             require!(
-                !is_lossy || self.get_rules_version() < 5,
-                "the shard has been restored or forced to recover, so a job needs a unique ID; upgrade an agent of release b509b2b"
+                !is_lossy,
+                "the shard has been restored or forced to recover, so a job needs a unique ID"
             );
         }
         let digest = job.compute_digest();

@@ -28,7 +28,7 @@ pub enum Command {
         /// The callbacks' bank sequence numbers.
         sequences: Vec<u64>,
     },
-    /// Enqueues the callback of a terminal job again. It is logged only before version 5.
+    /// Enqueues the callback of a terminal job again. Only logs from before version 5 have it.
     Redeliver(JobRecord),
     /// Records a group's key unless it has one.
     RegisterKey {

@@ -279,9 +279,9 @@ impl LedgerState {
                 CommandResult::Done
             }
             Command::SetParameters(mut parameters) => {
-                // A recovery can turn on version 5 after the leader has chosen `parameters`.
+                // The version can have risen since the leader chose `parameters`.
                 if self.parameters.version >= 5 {
-                    parameters.version = parameters.version.max(5);
+                    parameters.version = parameters.version.max(self.parameters.version);
                 }
                 self.parameters = parameters;
                 CommandResult::Done

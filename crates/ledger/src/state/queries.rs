@@ -208,7 +208,7 @@ impl LedgerState {
                 attempt: lease.attempt,
                 blocks: lease.blocks,
                 challenge: lease.challenge,
-                admitted_at: Some(self.jobs[&lease.key].admitted_at),
+                admitted_at: self.jobs[&lease.key].admitted_at,
                 job: self.jobs[&lease.key].job.clone(),
             })
     }

@@ -200,7 +200,6 @@ async fn contribution_of_a_lost_job_is_not_admitted_again() {
         })
         .await
     };
-    client.wait_for_newest_rules().await;
     let job = lose_in_forced_recovery(&client, async {
         let mut job = client.build_job(0, 60_000).await;
         job.header.assign_unique_id();

@@ -73,7 +73,6 @@ async fn check_retention_of_undelivered_callback(is_redelivery: bool) {
     client.submit_job(0, 5000).await;
     client.run_jobs(0..0).await;
     if is_redelivery {
-        client.wait_for_newest_rules().await;
         let ids = client.list_callback_ids(BANK).await;
         client.acknowledge_callbacks(BANK, &ids).await;
         (client.call_as_bank(BANK, BankRequest::Redeliver(build_job_id(0)))).await;
@@ -145,7 +144,6 @@ async fn no_acknowledgement_is_dropped_from_an_outbox_with_many_gaps() {
     const PAGE_SIZE: usize = 1000;
     let client = Client::create().await;
     client.run_jobs(0..1).await;
-    client.wait_for_newest_rules().await;
     let redeliver = async |_| {
         drop(
             client

@@ -40,7 +40,7 @@ async fn report_versions(client: &Client, get_versions: impl Fn(u16) -> Vec<u32>
     for bank in 0..BANK_COUNT {
         let digests = get_versions(bank)
             .into_iter()
-            .map(|version| build_policy(version).digest);
+            .map(|version| (build_policy(version).digest, DEFAULT_POLICY_NAME.into()));
         client
             .call_as_bank(BankId(bank), BankRequest::ReportPolicies(digests.collect()))
             .await;
@@ -202,7 +202,10 @@ async fn roll_out_version(client: &Client, version: u32, duration_seconds: u64) 
     let deadline = Instant::now() + Duration::from_secs(duration_seconds);
     while Instant::now() < deadline {
         for bank in (0..BANK_COUNT).filter(|&bank| bank != 1) {
-            let report = BankRequest::ReportPolicies(vec![build_policy(version).digest]);
+            let report = BankRequest::ReportPolicies(vec![(
+                build_policy(version).digest,
+                DEFAULT_POLICY_NAME.into(),
+            )]);
             client.call_as_bank(BankId(bank), report).await;
         }
         tokio::time::sleep(Duration::from_millis(250)).await;

@@ -250,7 +250,6 @@ async fn a_restored_shard_infers_a_rule_without_a_copy_from_the_jobs_of_its_targ
 async fn a_restore_from_a_cut_off_leader_gives_no_second_result() {
     let client = Client::create().await;
     let shard = &client.shard;
-    client.wait_for_newest_rules().await;
     shard.wait_for_voters().await;
     let deadline = client.submit_job(0, 2000).await.header.deadline;
     let is_near = async || client.get_directory().await.ledger_time.add_ms(200) >= deadline;

@@ -128,8 +128,7 @@ impl LeaseRun {
             Some(&reason) => self.is_rejected && reason != Abstention::CannotSign,
             None => true,
         });
-        let must_reject =
-            !self.is_rejected && !candidates.is_quorum() && self.is_input_invalid(context);
+        let must_reject = !self.is_rejected && !candidates.is_quorum() && self.is_input_invalid();
         if must_reject {
             self.is_rejected = true;
             candidates = live_members - self.select_abstainers(Abstention::CannotSign);
@@ -156,12 +155,9 @@ impl LeaseRun {
     }
 
     /// A member that has replaced another cannot read earlier inputs, so two such prove nothing.
-    /// One with wire version 4 also answers `Unreadable` for a bank that it does not know.
-    fn is_input_invalid(&self, context: &Context) -> bool {
-        let is_member = |bank| context.topology.banks.contains_key(&bank);
+    fn is_input_invalid(&self) -> bool {
         !self.select_abstainers(Abstention::InvalidInput).is_empty()
-            || (self.select_abstainers(Abstention::Unreadable).len() > GROUP_SIZE - GROUP_QUORUM
-                && self.lease.job.header.list_banks().all(is_member))
+            || self.select_abstainers(Abstention::Unreadable).len() > GROUP_SIZE - GROUP_QUORUM
     }
 
     /// Waits without a quorum, for a seed table, for the answers that may show the inputs invalid, and

@@ -9,7 +9,6 @@ mod session;
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-use bulwark_messages::ledger_api::TOKENS_PER_MS;
 use bulwark_mpc::{Evaluator, circuit::Circuit};
 use bulwark_programs::loan;
 use bulwark_sealing::{InputShares, UnsealError, Unsealer};
@@ -19,7 +18,6 @@ use bulwark_types::{
     ids::{Digest, FencingToken},
     job::Lease,
     policy::PolicySet,
-    time::Timestamp,
     topology::Topology,
 };
 
@@ -179,15 +177,13 @@ impl Participant {
         context: &Context,
         lease: &Lease,
     ) -> Result<InputShares, Abstention> {
-        // A process with wire version 4 sends no admission time, and the grant is no earlier.
-        let granted_at = Timestamp(lease.token.0 / u64::from(TOKENS_PER_MS));
         self.unsealer
             .unseal_leased_job(
                 &context.topology,
                 self.seeds.exchange.get_tables(),
                 &lease.job,
                 lease.attempt,
-                lease.admitted_at.unwrap_or(granted_at),
+                lease.admitted_at,
             )
             .map_err(|error| {
                 tracing::info!(job = %lease.job.header.job_id, %error, "abstaining");

@@ -11,7 +11,6 @@ use bulwark_types::{
     REPLICA_COUNT,
     ids::{NodeId, ReplicaId, ShardId},
     policy::raise_versions,
-    shard_settings::SETTINGS_WIRE_VERSION,
     wire,
 };
 use tokio::{sync::watch, task::JoinSet, time::sleep};
@@ -22,18 +21,10 @@ const RETRY_INTERVAL: Duration = Duration::from_millis(100);
 
 type PolicyVersions = BTreeMap<String, u32>;
 
-/// What one replica has last answered.
-#[derive(Default)]
-struct Response {
-    policy_versions: PolicyVersions,
-    /// Zero while the replica does not answer, since it may return with an older release and backup.
-    rules_version: u8,
-}
-
 /// Reports until it is dropped.
 pub(super) struct KeyReporter {
     keys: watch::Sender<Arc<WorkerKeys>>,
-    responses: Vec<watch::Receiver<Response>>,
+    responses: Vec<watch::Receiver<PolicyVersions>>,
     _tasks: JoinSet<()>,
 }
 
@@ -41,7 +32,7 @@ impl KeyReporter {
     pub(super) fn start(network: &Network, shard: ShardId, keys: WorkerKeys) -> Self {
         let (keys, mut tasks) = (watch::Sender::new(Arc::new(keys)), JoinSet::new());
         let responses = Vec::from_iter((0..REPLICA_COUNT as u8).map(|replica| {
-            let (sender, receiver) = watch::channel(Response::default());
+            let (sender, receiver) = watch::channel(PolicyVersions::default());
             let peer = NodeId::Ledger(ReplicaId { shard, replica });
             tasks.spawn(report_keys_forever(
                 network.clone(),
@@ -67,16 +58,9 @@ impl KeyReporter {
     pub(super) fn get_policy_versions(&self) -> PolicyVersions {
         let mut in_force = PolicyVersions::new();
         for response in &self.responses {
-            raise_versions(&mut in_force, response.borrow().policy_versions.clone());
+            raise_versions(&mut in_force, response.borrow().clone());
         }
         in_force
-    }
-
-    /// Returns the newest wire version that all replicas are known to support, or zero.
-    pub(super) fn get_rules_version(&self) -> u8 {
-        (self.responses.iter()).fold(0, |version, response| {
-            version.max(response.borrow().rules_version)
-        })
     }
 }
 
@@ -84,24 +68,17 @@ async fn report_keys_forever(
     network: Network,
     peer: NodeId,
     mut keys: watch::Receiver<Arc<WorkerKeys>>,
-    response: watch::Sender<Response>,
+    response: watch::Sender<PolicyVersions>,
 ) {
     let call_replica =
         |request, timeout| network.call(peer, Channel::Ledger, wire::encode(&request), timeout);
     loop {
         let retry_timer = sleep(RETRY_INTERVAL);
         let report = LedgerRequest::ReportKeys(keys.borrow_and_update().clone());
-        if network.get_wire_version(peer, Channel::Ledger) >= SETTINGS_WIRE_VERSION
-            && let Ok(bytes) = call_replica(report, CALL_TIMEOUT).await
-            && let Ok(LedgerResponse::KeysRecorded {
-                policy_versions,
-                rules_version,
-            }) = wire::decode(&bytes)
+        if let Ok(bytes) = call_replica(report, CALL_TIMEOUT).await
+            && let Ok(LedgerResponse::PolicyVersions(versions)) = wire::decode(&bytes)
         {
-            response.send_replace(Response {
-                policy_versions,
-                rules_version,
-            });
+            response.send_replace(versions);
             // The poll fails as soon as the replica stops, and so loses the report.
             let poll = LedgerRequest::WatchLeader {
                 known_term: u64::MAX,
@@ -111,8 +88,6 @@ async fn report_keys_forever(
                 _ = call_replica(poll, CALL_TIMEOUT + Duration::from_millis(REPORT_INTERVAL_MS.into())) => {}
                 _ = keys.changed() => {}
             }
-        } else {
-            response.send_modify(|response| response.rules_version = 0);
         }
         retry_timer.await;
     }

@@ -29,7 +29,7 @@ use tokio::{
 
 use self::key_reports::KeyReporter;
 use self::registration_file::RegistrationFile;
-use crate::{LedgerCall, Message, Now, Output, Worker, WorkerConfig, WorkerSetup};
+use crate::{LedgerCall, Now, Output, Worker, WorkerConfig, WorkerSetup};
 
 /// Longer than a ledger election. The worker repeats its requests much sooner.
 const LEDGER_TIMEOUT: Duration = Duration::from_secs(2);
@@ -37,10 +37,6 @@ const LEDGER_TIMEOUT: Duration = Duration::from_secs(2);
 const STATUS_INTERVAL: Duration = Duration::from_millis(100);
 /// Preprocessing messages beyond this backlog are dropped, which ends their epoch.
 const MAX_BULK_BACKLOG_BYTES: usize = 64 << 20;
-/// The first wire version with [`Message::ProbeRequest`].
-const PROBE_WIRE_VERSION: u8 = 5;
-/// The first wire version in which [`GroupResponse::Inputs`] has the whole job.
-const WHOLE_JOB_WIRE_VERSION: u8 = 5;
 
 /// Runs the worker of `context` until it is told to shut down.
 pub async fn run(context: NodeContext) -> Result<()> {
@@ -219,19 +215,10 @@ impl Runtime {
         }
     }
 
-    fn get_wire_version(&self, peer: WorkerId) -> u8 {
-        (self.node.network).get_wire_version(NodeId::Worker(peer), Channel::Worker)
-    }
-
     fn flush_outputs(&mut self) -> Result<()> {
         while let Some(output) = self.worker.poll_output() {
             match output {
-                Output::Send(recipient, Message::ProbeRequest { .. })
-                    if self.get_wire_version(recipient) < PROBE_WIRE_VERSION => {}
-                Output::Send(recipient, mut message) => {
-                    if matches!(message, Message::Start(..)) {
-                        message = message.into_wire_form(self.get_wire_version(recipient));
-                    }
+                Output::Send(recipient, message) => {
                     let (channel, parts) = codec::encode_message(&message);
                     if let Err(error) =
                         self.node
@@ -277,9 +264,6 @@ impl Runtime {
             let sealing_key = self.node.root_secret.borrow().derive_sealing_key();
             (self.key_reporter).replace_keys(WorkerKeys::new(sealing_key, &topology, &policies));
         }
-        (self.worker).set_accepts_trimmed_jobs(
-            self.key_reporter.get_rules_version() < WHOLE_JOB_WIRE_VERSION,
-        );
         let metrics = tokio::runtime::Handle::current().metrics();
         let busy_time = (0..metrics.num_workers())
             .map(|index| metrics.worker_total_busy_duration(index))

@@ -20,7 +20,6 @@ use bulwark_types::{
     job::{Job, JobHeader, Outcome},
     policy::{Policy, PolicyFile, PolicySet},
     time::Timestamp,
-    wire::WIRE_VERSION,
 };
 use bulwark_worker::{Message, Now, Worker, WorkerConfig, WorkerSetup, WorkerStatus};
 use bytes::Bytes;
@@ -94,8 +93,6 @@ pub struct World {
     pub job_timeout_ms: u64,
     /// Whether banks use the reported tables. Otherwise positions have records.
     pub uses_seed_tables: bool,
-    /// Of all connections.
-    pub wire_version: u8,
     pub cost_model: Option<CostModel>,
     /// Each job with its submission time and its expected `exposure_ok`.
     pub jobs: Vec<(JobHeader, Duration, bool)>,
@@ -142,7 +139,6 @@ impl World {
             congested_links: BTreeMap::new(),
             job_timeout_ms: 3000,
             uses_seed_tables: true,
-            wire_version: WIRE_VERSION,
             cost_model: None,
             jobs: Vec::new(),
             events: BTreeMap::new(),

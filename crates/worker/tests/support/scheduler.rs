@@ -83,7 +83,7 @@ impl World {
         while self.now < end_time {
             self.ledger.handle_time(self.now);
             for (id, call, response) in std::mem::take(&mut self.ledger.responses) {
-                let bytes = wire::encode(&response.into_wire_form(self.wire_version));
+                let bytes = wire::encode(&response);
                 let response = wire::decode(&bytes).unwrap();
                 let payload = Payload::Response(self.nodes[&id].boot_count, call, response);
                 self.schedule_event(
@@ -193,7 +193,7 @@ impl World {
             match output {
                 Output::Send(recipient, message) => {
                     self.check_message(id, recipient, &message);
-                    let bytes = wire::encode(&message.clone().into_wire_form(self.wire_version));
+                    let bytes = wire::encode(&message);
                     let is_bulk = message.is_bulk();
                     let cost = self.charge_write(
                         id,

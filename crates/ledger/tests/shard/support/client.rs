@@ -15,7 +15,7 @@ use bulwark_ledger::testing::{
 };
 use bulwark_messages::ledger_api::{
     Account, BankRequest, BankResponse, CallbackId, CallbackPage, Directory, GroupRequest,
-    GroupResponse, JobRecord, JobState, LedgerRequest, LedgerResponse, REPORT_INTERVAL_MS,
+    GroupResponse, JobRecord, JobScan, JobState, LedgerRequest, LedgerResponse, REPORT_INTERVAL_MS,
 };
 use bulwark_transport::HolderSelector;
 use bulwark_types::{
@@ -121,14 +121,6 @@ impl Client {
         )
     }
 
-    pub async fn wait_for_newest_rules(&self) {
-        wait_until(async || {
-            let response = self.call_as_bank(BANK, BankRequest::GetRulesVersion).await;
-            matches!(response, BankResponse::RulesVersion(5..)).then_some(())
-        })
-        .await;
-    }
-
     pub async fn get_account(&self) -> Account {
         expect_variant!(
             self.call_as_bank(BANK, BankRequest::GetAccount).await,
@@ -147,13 +139,17 @@ impl Client {
         after_sequence: u64,
         decided_from: Timestamp,
     ) -> Vec<(u64, JobRecord)> {
-        let request = BankRequest::ListJobs {
+        let request = BankRequest::ScanJobs(JobScan {
             reference_digest: None,
             after_sequence,
             decided_from,
             max_count: u32::MAX,
-        };
-        expect_variant!(self.call_as_bank(BANK, request).await, BankResponse::Jobs)
+        });
+        expect_variant!(
+            self.call_as_bank(BANK, request).await,
+            BankResponse::JobBatch
+        )
+        .jobs
     }
 
     pub async fn send_poll(&self, bank: BankId, poll: BankRequest) -> CallbackPage {
