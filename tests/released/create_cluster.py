@@ -83,7 +83,9 @@ class Cluster:
     def __init__(self, binary: Path, directory: Path, webhook: Webhook, *options: str) -> None:
         url = f"http://127.0.0.1:{webhook.server_port}/{{bank}}"
         arguments = ["--directory", str(directory), "--banks", "3", "--callback-url", url]
-        self.process = subprocess.Popen([binary, "up", *arguments, *options], stdout=subprocess.PIPE)
+        self.process = subprocess.Popen(
+            [binary, "up", *arguments, *options], stdout=subprocess.PIPE
+        )
         assert any(line.startswith(b"ready") for line in self.process.stdout or [])
         self.manifest = json.loads((directory / "cluster.json").read_text())
         self.binary, self.directory, self.webhook = binary, directory, webhook
@@ -158,14 +160,13 @@ class Cluster:
         self.process.wait()
 
 
-def configure_cluster(directory: Path) -> None:
+def configure_cluster(directory: Path, books: dict[str, str]) -> None:
     """Makes an operator's edits: books by relative path, budgets, and a second policy."""
-    for bank in BANKS:
-        book = directory / bank / "positions.csv"
-        book.write_text(CSV_HEADER + BOOKS[bank])
+    for path in directory.glob("bank-*/node.toml"):
+        book = path.with_name("positions.csv")
+        book.write_text(CSV_HEADER + books[path.parent.name[: len("bank-00")]])
         exported_at = time.time() - (CLOCK_OFFSET_DAYS + 1) * 86_400
         os.utime(book, (exported_at, exported_at))
-        path = directory / bank / "node.toml"
         text = path.read_text().replace('"none"', '"csv"\npath = "positions.csv"')
         text = re.sub(r"max_query_count = \d+", f"max_query_count = {MAX_QUERY_COUNT}", text)
         path.write_text(re.sub(r"window_seconds = \d+", f"window_seconds = {WINDOW_SECONDS}", text))
@@ -212,7 +213,7 @@ def run_jobs(cluster: Cluster, directory: Path) -> None:
         cluster.submit_check(f"live-{index}", f"b-live-{index}", timeout_ms=60_000)
 
 
-def record_answers(cluster: Cluster) -> dict[str, Any]:
+def record_answers(cluster: Cluster, query_counts: dict[str, int]) -> dict[str, Any]:
     def fetch_digest(borrower: str) -> Any:
         answer = cluster.call_agent("bank-01", "/v1/borrower-digest", {"borrower_id": borrower})
         return answer["borrower_digest"]
@@ -229,7 +230,7 @@ def record_answers(cluster: Cluster) -> dict[str, Any]:
                 "used_query_count": query_count,
                 "remaining_query_count": MAX_QUERY_COUNT - query_count,
             }
-            for borrower, query_count in QUERY_COUNTS.items()
+            for borrower, query_count in query_counts.items()
         ],
     }
 
@@ -268,11 +269,11 @@ def main() -> None:
     workspace = Path(tempfile.mkdtemp())
     directory, webhook = workspace / "cluster", Webhook()
     Cluster(binary, directory, webhook).stop()
-    configure_cluster(directory)
+    configure_cluster(directory, BOOKS)
     cluster = Cluster(binary, directory, webhook)
     try:
         run_jobs(cluster, directory)
-        answers = record_answers(cluster)
+        answers = record_answers(cluster, QUERY_COUNTS)
         for name_prefix in ["ledger", "worker", "bank:bank-02"]:
             cluster.send_signal(name_prefix, signal.SIGKILL)
     finally:

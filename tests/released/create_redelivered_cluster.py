@@ -35,8 +35,7 @@ def main() -> None:
         job_id = cluster.jobs[0]["document"]["job_id"]
         cluster.call_agent("bank-00", f"/v1/checks/{job_id}/redeliver", {})
         time.sleep(SNAPSHOT_INTERVAL_SECONDS + 10)
-        answers = record_answers(cluster)
-        answers["budgets"] = []
+        answers = record_answers(cluster, {})
     finally:
         cluster.stop()
 
