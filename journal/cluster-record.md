@@ -12,8 +12,8 @@ and each fix added an inference.
 |---|---|
 | R1 | A process replaces its record only with a *successor*: a higher revision of the same cluster that names the held one as an ancestor, and only appends to its histories. |
 | R2 | A process accepts a peer's record only under a key of the record that its own operator installed. |
-| R3 | A process stores a record before it uses it. |
-| R4 | A shard answers a bank's request only after it has logged the record that the request names, or a successor. It admits a job only under its logged record. |
+| R3 | A data directory names its cluster. The record in it is otherwise a cache, since a disk can be rolled back anyway. |
+| R4 | A shard answers a bank's request only after it has logged its own process's record and the one that the request names, or a successor. It admits a job only under its logged record. |
 | R5 | The authority's signature alone never deletes data, starts an epoch, substitutes a key or takes a lender out of the checks. |
 
 ## Type and encoding
@@ -23,7 +23,7 @@ pub struct ClusterRecord {
     pub format_version: u32,
     pub cluster_id: ClusterId,                       // 16 random bytes
     pub revision: u64,                               // that of the topology that was published with it
-    pub ancestors: Vec<Digest>,                      // of every earlier record, oldest first
+    pub ancestors: BTreeMap<u64, Digest>,            // of every earlier record, by revision
     pub abandoned_records: BTreeSet<Digest>,         // see "Forks"
     pub authority_keys: BTreeSet<PublicKey>,         // two during a CA rotation
     pub settings: RecordSettings,                    // fee, retention, clock-skew bound, require_consortium_wide
@@ -43,7 +43,7 @@ The digest is the SHA-256 of the record's compact JSON, and the signature covers
 Messages and the log carry the same JSON as a string, so a field that is omitted while empty can be added without a new stored format. Decoding verifies the signature, so
 no `SignedRecord` with a wrong one exists. Every `authority` command publishes one revision of both the topology and the record, under one number.
 
-Each record is complete, and lists all its ancestors' digests (67 bytes for each command of the authority). A single `previous_digest` was rejected: a process that is
+Each record is complete, and lists all its ancestors' digests (80 bytes for each command of the authority). A single `previous_digest` was rejected: a process that is
 several revisions behind would need each intermediate record, so every peer would have to keep them all.
 
 ## The key
@@ -73,8 +73,8 @@ process also takes the logged record, if that is newer. Every request of a bank 
 |---|---|
 | The logged one, or an ancestor | Serves it. Routing refuses a key whose slot has moved since that revision. |
 | Newer, and the process has it | Logs it, and then serves |
-| Newer, and unknown | Answers `RecordNeeded`. The agent sends the record, and repeats the request. |
-| On another branch | Rejects it |
+| Newer, and unknown | Answers `RecordMismatch`. The agent sends the record, and repeats the request. |
+| On another branch, or abandoned | Answers `RecordMismatch` until the agent has a successor |
 
 A rule that must hold at a job's position in the log (the slot's owner) is checked by the state machine, against the logged record. A job keeps the revision of its admission, which
 decides whether a retired key still counts for it.
@@ -102,8 +102,8 @@ A replica enters an epoch only with consents that verify under its installed top
 ## Members
 
 ```rust
-pub struct Member { pub role: Role, pub lender_from: u64, pub lender_until: u64 }
-pub enum Role { Lender, InquiryOnly(NoBookStatement), Inactive }
+pub struct Member { pub role: MemberRole, pub lender_from: u64, pub lender_until: u64 }
+pub enum MemberRole { Lender, InquiryOnly(NoBookStatement), Inactive }
 ```
 
 `authority add` puts a bank into the topology only. It is not asked and cannot submit, so operators install at any pace. `authority activate` makes it a lender.
@@ -118,8 +118,8 @@ A shorter retention deletes jobs only once the leader's installed topology has i
 
 ## Adoption
 
-`bulwark authority adopt --directory authority DATA...` takes a stopped replica's data directory, or a backup, of each shard. It replays them, and publishes the first record with all banks as lenders,
-the logged forwarding rules as the slot table's first moves, the policies in force and the group keys. A shard does not log a first record that lacks one of its own rules or contradicts one of its group keys,
+`bulwark authority adopt --directory authority SHARD=DIR...` takes a stopped replica's data directory, or a backup, of each shard. It replays them, and publishes the first record with all banks as lenders,
+the logged forwarding rules as the slot table's first moves, the policies in force and the group keys. A shard does not log a first record that lacks one of its own rules or policy versions, or contradicts one of its group keys,
 so an outdated or foreign copy stops that shard and loses nothing. `up` runs the command on a directory without a record. A process without a record does not start, and names the command.
 
 ## Commands
@@ -134,3 +134,23 @@ so an outdated or foreign copy stops that shard and loses nothing. `up` runs the
 | `authority rotate`, `replace` | `bank_keys`, `authority_keys` |
 | `authority configure`, `drain`, `resume` | `settings`, `draining_groups` |
 | `authority resync` | `abandoned_records` |
+
+## Counterexamples to the first draft
+
+Three other models reviewed the design before it was built.
+
+| Run | Consequence | Decision |
+|---|---|---|
+| A restored log has revision 5, a slot moved in 7, and an agent still names 5. The draft served every ancestor of the logged record. | A second job | The leader logs its own process's record before every request of a bank |
+| A request names an abandoned record, whose slot move only the target has logged | A second job | An abandoned record is no ancestor |
+| A key is routed under revision 4, its slot leaves and returns, and the request is sent under 6 | A second job | A submission carries the revision of its route, apart from the `RecordId` |
+| A fork gives one epoch number two copies | Mixed logs | An epoch's identity includes the digest of its declaration |
+| The authority records a group key that it knows | Forged receipts | The authority's word alone puts no key into the key set |
+| Adoption reads an outdated copy, the shard refuses the record, and the cluster ID is already on every disk | No way to start | `adopt` can be repeated, and then publishes a successor |
+| A restored shard of 1ae7cd0 lacks its rule, which only the target has | Hidden jobs | Adoption adds the targets' copies, and refuses a shard with jobs that no rule reaches |
+| An outdated copy has a lower policy version | A replaced policy in force | The shard refuses that record too |
+| The leader validates a job, and logs an activation before it | A verdict without the new lender | The state machine checks the asked banks |
+| A restored or new log lacks the approval of an old removal | Incomplete verdicts until the next poll | The leader asks a majority for their revisions before it logs a record |
+| The authority alone lowers the clock-skew bound, or allows named contributors | A late success; an omitted bank | The larger of the record's and the installed bound counts, and contributors enforce their installed setting |
+| `activate` precedes an operator's installation | 503 at that operator's agent | Not deferred by the shard, which would be an inference again. The new agent is ready exactly when the activation is safe, and names the processes that it awaits. |
+| The first record omits a logged member | The authority removes a lender | Accepted: no replica starts until its operator has installed that record, which is the consent |

@@ -14,6 +14,7 @@ use bulwark_types::{
     job::{JobHeader, SealedInput},
     keys::RootSecret,
     policy::PolicySet,
+    record::SignedRecord,
     topology::Topology,
     verdict::UnmaskError,
 };
@@ -101,6 +102,10 @@ impl Agent {
             *sealer = (Sealer::new(self.bank, &secret), secret);
         }
         MutexGuard::map(sealer, |(sealer, _)| sealer)
+    }
+
+    pub fn get_record(&self) -> SignedRecord {
+        self.network.get_records().get_record()
     }
 
     pub fn get_topology(&self) -> Arc<Topology> {

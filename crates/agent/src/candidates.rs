@@ -183,6 +183,7 @@ mod tests {
         ids::JobId,
         policy::{Policy, PolicyFile},
         shard_settings::ShardSettings,
+        testing::build_first_record,
         time::Timestamp,
     };
     use rand::SeedableRng;
@@ -210,7 +211,11 @@ mod tests {
         let header = cluster.build_header(JobId(Default::default()), &policy, Timestamp(0), 3);
         let (mut topology, new_group) = (cluster.topology.clone(), GroupId(1));
         topology.groups.remove(&new_group);
-        let settings = ShardSettings::new(&topology);
+        let settings = ShardSettings::new(
+            &build_first_record(&topology),
+            topology.banks.keys().copied().collect(),
+            &topology,
+        );
         let keys = WorkerKeys::new(Default::default(), &topology, &Default::default());
         let members = std::array::from_fn(|_| keys.select_bank(BankId(1), &settings));
         for (operators, is_expected) in [([0, 6, 7, 8, 9], true), ([5, 6, 7, 8, 9], false)] {

@@ -156,14 +156,12 @@ async fn check_candidates(agent: &Agent, header: &JobHeader) -> Result<(), Refus
 async fn check_readers(agent: &Agent, header: &JobHeader) -> Result<Vec<u8>, Refusal> {
     let compute_masks = |view: Option<Arc<ShardView>>| {
         let view = view.ok_or(Refusal::LedgerUnavailable)?;
-        // Its heartbeats let any submitter omit a joining or isolated bank, so none may get its contribution.
-        if header.is_consortium_wide() && header.submitter != agent.bank {
-            if view.is_joining(agent.bank) {
-                return Err(Refusal::Joining);
-            }
-            if agent.reachability.is_isolated() {
-                return Err(Refusal::Isolated);
-            }
+        // Its heartbeats let any submitter omit an isolated bank, so none may get its contribution.
+        if header.is_consortium_wide()
+            && header.submitter != agent.bank
+            && agent.reachability.is_isolated()
+        {
+            return Err(Refusal::Isolated);
         }
         let readers = agent.find_readers(&view);
         // A submitter gets no outage statement through its own choice of a candidate.

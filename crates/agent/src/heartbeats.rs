@@ -15,7 +15,6 @@ use tokio::{
 
 use crate::{
     agent::Agent,
-    policies::DIRECTORY_TIMEOUT,
     probes::{probe_late_agents, request_probes},
 };
 
@@ -92,18 +91,15 @@ impl StarvationMeter {
 /// Answers each of the leader's responses with the next heartbeat. The leader paces them.
 pub async fn send_heartbeats_forever(agent: Arc<Agent>, shard_id: ShardId) {
     let shard = &agent.shards[&shard_id];
-    // The directory says whether the bank is joining.
-    shard.get_view(Instant::now() + DIRECTORY_TIMEOUT).await;
     let mut meter = UtilizationMeter::new(Instant::now(), measure_busy_time());
     let mut starvation = StarvationMeter::default();
     loop {
         let now = Instant::now();
         let utilization = meter.measure_utilization(now, measure_busy_time());
-        let inbound_delay_ms = match shard.get_newest_view() {
+        let inbound_delay_ms = match agent.reachability.is_isolated() {
             // Most banks cannot connect to this agent, so they cannot get its outage statement.
-            Some(view) if view.is_joining(agent.bank) => Ok(u32::MAX),
-            _ if agent.reachability.is_isolated() => Ok(u32::MAX),
-            _ => agent.reachability.get_delay().as_millis().try_into(),
+            true => Ok(u32::MAX),
+            false => agent.reachability.get_delay().as_millis().try_into(),
         };
         let heartbeat = Heartbeat {
             contribution_delay_ms: (agent.contributor.delay_meter.get_delay_ms(now))

@@ -7,14 +7,14 @@ use bulwark_messages::{
     ledger_api::{
         Account, BankRequest, BankResponse, CallbackClaim, CallbackId, CallbackPage, CallbackPoll,
         CallbackRole, ContributionSpan, ContributionUse, Directory, HistoryBounds, JobBatch,
-        JobRecord, JobScan, LedgerRequest, LedgerResponse, ShardSummary, WebhookSetting,
+        JobRecord, JobScan, LedgerResponse, ShardSummary, WebhookSetting,
     },
     worker_keys::ShardConfiguration,
 };
 use bulwark_transport::LedgerClient;
 use bulwark_types::{
     book_stamp::BookStamp,
-    ids::{AgentId, BankId, Digest, GroupId, JobId, PublicKey, ShardId},
+    ids::{AgentId, BankId, GroupId, JobId, PublicKey, ShardId},
     job::Job,
     outage::OutageStatement,
     policy::PolicySet,
@@ -117,10 +117,7 @@ impl Ledger {
         request: BankRequest,
         timeout: Duration,
     ) -> Result<BankResponse, LedgerError> {
-        let reply = self
-            .0
-            .request(LedgerRequest::Bank(request), timeout)
-            .await?;
+        let reply = self.0.request_as_bank(request, timeout).await?;
         expect_bank_response(reply.response)
     }
 
@@ -189,14 +186,10 @@ impl Ledger {
     /// Returns `known` if it is current.
     pub async fn get_configuration(
         &self,
-        revision: u64,
         known: Option<Arc<ShardConfiguration>>,
     ) -> Result<Option<Arc<ShardConfiguration>>, LedgerError> {
         let known_digest = known.as_deref().map(ShardConfiguration::compute_digest);
-        let request = BankRequest::GetConfiguration {
-            revision,
-            known_digest,
-        };
+        let request = BankRequest::GetConfiguration { known_digest };
         match self.send_request(request, DIRECTORY_TIMEOUT).await? {
             BankResponse::Done => Ok(known),
             response => expect_variant!(response, Configuration).map(Some),
@@ -247,13 +240,6 @@ impl Ledger {
         versions: BTreeMap<String, u32>,
     ) -> Result<(), LedgerError> {
         (self.send_report(BankRequest::ReportVersionsInForce(versions))).await
-    }
-
-    pub async fn report_known_banks(
-        &self,
-        banks: Vec<(BankId, Vec<Digest>)>,
-    ) -> Result<(), LedgerError> {
-        (self.send_report(BankRequest::ReportKnownBanks(banks))).await
     }
 
     /// Reports `stamp`, and returns the bank's newest.

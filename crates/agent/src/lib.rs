@@ -19,6 +19,7 @@ mod http;
 mod late_agents;
 mod ledger;
 mod ledger_clock;
+mod membership;
 mod pending_submissions;
 mod policies;
 mod probes;

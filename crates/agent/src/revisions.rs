@@ -24,7 +24,6 @@ pub fn describe_unreachable_bank(agent: &Agent, shard: &Shard, view: &ShardView)
     let (topology, settings) = (agent.get_topology(), &view.configuration.as_ref()?.settings);
     let bank = settings.banks.iter().find(|&&bank| {
         !topology.banks.contains_key(&bank)
-            && !settings.joining_banks.contains_key(&bank)
             && shard.late_agents.get_agent_delay(bank.into()).is_zero()
     })?;
     Some(format!(

@@ -11,7 +11,7 @@ use std::{
 
 use anyhow::bail;
 use bulwark_messages::ledger_api::WebhookSetting;
-use bulwark_node::NodeContext;
+use bulwark_node::{NodeContext, agent_config::PositionSourceConfig};
 use bulwark_transport::Channel;
 use bulwark_types::{ids::NodeId, topology::Topology};
 use tokio::{sync::watch, task::JoinSet, time::timeout};
@@ -30,6 +30,7 @@ use crate::{
     forwarding::report_ready_shards_forever,
     heartbeats::send_heartbeats_forever,
     http::{Server, build_router},
+    membership::describe_membership_fault,
     policies::{report_policies_forever, update_policy_fault},
     positions::PositionSource,
     revisions::{report_disconnected_banks_forever, update_topology_fault},
@@ -106,10 +107,13 @@ pub async fn run(mut context: NodeContext) -> anyhow::Result<()> {
     let is_connected = Arc::new(AtomicBool::new(false));
     let update_readiness = {
         let (agent, is_connected) = (agent.clone(), is_connected.clone());
+        let has_book = !matches!(config.positions, PositionSourceConfig::None { .. });
         move || {
             agent.record_versions_in_force();
             update_policy_fault(&agent, &context.readiness);
             update_topology_fault(&agent, &context.readiness);
+            (context.readiness)
+                .set_fault("membership", describe_membership_fault(&agent, has_book));
             let is_ready = |id| agent.shards.get(id).is_ok_and(Shard::is_ready);
             let are_shards_ready = agent.shards.list_used_ids().into_iter().all(is_ready);
             (context.readiness).set_ready(is_connected.load(Ordering::SeqCst) && are_shards_ready);
@@ -156,6 +160,7 @@ async fn run_shard_tasks(
 ) -> JoinSet<()> {
     let (mut background_tasks, mut dispatchers) = (JoinSet::new(), JoinSet::new());
     let mut started_ids = BTreeSet::new();
+    let mut record = agent.network.get_records().subscribe();
     loop {
         (agent.shards).connect_shards(&topology.borrow_and_update(), &agent.network);
         let ids = agent.shards.values().map(|shard| shard.id);
@@ -163,11 +168,8 @@ async fn run_shard_tasks(
             background_tasks.spawn(send_heartbeats_forever(agent.clone(), id));
             background_tasks.spawn(report_ready_shards_forever(agent.clone(), id));
             let (poller, on_directory) = (agent.clone(), on_directory.clone());
-            background_tasks.spawn(async move {
-                poller.shards[&id]
-                    .poll_directory(|| poller.get_topology(), on_directory)
-                    .await
-            });
+            background_tasks
+                .spawn(async move { poller.shards[&id].poll_directory(on_directory).await });
             background_tasks.spawn(report_webhook_forever(agent.clone(), id, webhook_setting));
             if let Some(webhook) = webhook.clone() {
                 let agent = agent.clone();
@@ -176,12 +178,16 @@ async fn run_shard_tasks(
                 });
             }
         }
-        let change = agent.shutdown.run_until_cancelled(topology.changed());
+        let change = agent.shutdown.run_until_cancelled(async {
+            tokio::select! {
+                result = topology.changed() => result,
+                result = record.changed() => result,
+            }
+        });
         if !matches!(change.await, Some(Ok(()))) {
             dispatchers.join_all().await;
             return background_tasks;
         }
-        // A joining bank waits for the shards to learn of this agent's revision.
         agent.shards.values().for_each(Shard::request_refresh);
     }
 }

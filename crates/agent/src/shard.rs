@@ -68,14 +68,6 @@ impl ShardView {
     }
 }
 
-impl ShardView {
-    /// Returns whether most other banks' topologies still lack `bank`.
-    pub fn is_joining(&self, bank: BankId) -> bool {
-        (self.configuration.as_ref())
-            .is_some_and(|configuration| configuration.settings.joining_banks.contains_key(&bank))
-    }
-}
-
 #[derive(Default)]
 struct KeyCache {
     keys: Vec<(GroupId, PublicKey)>,
@@ -111,19 +103,12 @@ impl Shard {
     }
 
     /// Refreshes the directory forever, and calls `on_refresh` after each attempt.
-    pub async fn poll_directory(
-        &self,
-        get_topology: impl Fn() -> Arc<Topology>,
-        on_refresh: impl Fn(),
-    ) {
+    pub async fn poll_directory(&self, on_refresh: impl Fn()) {
         loop {
-            let is_ready = self
-                .refresh_directory(&get_topology())
-                .await
-                .unwrap_or_else(|error| {
-                    tracing::debug!(%error, "cannot read the directory");
-                    false
-                });
+            let is_ready = self.refresh_directory().await.unwrap_or_else(|error| {
+                tracing::debug!(%error, "cannot read the directory");
+                false
+            });
             self.is_ready.store(is_ready, Ordering::Relaxed);
             on_refresh();
             let refreshed_at = Instant::now();
@@ -156,33 +141,23 @@ impl Shard {
         }
     }
 
-    /// Returns the shard's configuration, once its leader knows which joining banks `topology` lists.
-    async fn fetch_configuration(
-        &self,
-        topology: &Topology,
-    ) -> Result<Option<Arc<ShardConfiguration>>, LedgerError> {
+    /// Returns the shard's configuration, and takes its cluster record if that has changed.
+    async fn fetch_configuration(&self) -> Result<Option<Arc<ShardConfiguration>>, LedgerError> {
         let known = (self.get_newest_view()).and_then(|view| view.configuration.clone());
-        let configuration = (self.ledger.get_configuration(topology.revision, known)).await?;
-        let banks = (configuration.as_ref())
-            .map(|configuration| configuration.settings.list_known_banks(topology))
-            .unwrap_or_default();
-        if banks.is_empty() {
-            return Ok(configuration);
+        let configuration = self.ledger.get_configuration(known.clone()).await?;
+        if (configuration.as_ref()).map(|current| current.settings.revision)
+            != known.map(|known| known.settings.revision)
+        {
+            self.ledger.0.exchange_records().await;
         }
-        if let Err(error) = self.ledger.report_known_banks(banks).await {
-            tracing::debug!(%error, "cannot report the known banks");
-        }
-        (self
-            .ledger
-            .get_configuration(topology.revision, configuration))
-        .await
+        Ok(configuration)
     }
 
     /// Returns whether the shard has an available group with stock.
-    async fn refresh_directory(&self, topology: &Topology) -> Result<bool, LedgerError> {
+    async fn refresh_directory(&self) -> Result<bool, LedgerError> {
         let (sent_at, request_wall_time) = (Instant::now(), SystemTime::now());
         let (directory, clock) = self.fetch_directory().await?;
-        let configuration = self.fetch_configuration(topology).await?;
+        let configuration = self.fetch_configuration().await?;
         let groups = directory.groups;
         let is_ready =
             (groups.iter()).any(|group| group.is_available && group.stock_block_count > 0);

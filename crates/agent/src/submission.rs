@@ -25,6 +25,7 @@ use bulwark_types::{
     job::{Job, JobHeader},
     outage::{compute_collection_time_ms, get_max_missing_count},
     policy::Policy,
+    record::MemberRole,
 };
 use futures::FutureExt;
 use tokio::time::{Instant, sleep, timeout_at};
@@ -275,6 +276,13 @@ impl Submission {
             },
             result = &mut saved_job => return ControlFlow::Break(result),
         };
+        if *self.agent.get_record().get_role(self.agent.bank) == MemberRole::Inactive {
+            let cause = format!(
+                "{} is no member until the authority activates it",
+                self.agent.bank
+            );
+            return ControlFlow::Continue(SubmitError::Mismatch(cause));
+        }
         let header = self.build_header(shard, &view, &policy, refused_groups);
         if self.check.is_consortium_wide
             && let Some(cause) = describe_unreachable_bank(&self.agent, shard, &view)

@@ -2,8 +2,14 @@
 
 use bulwark_messages::document::{Application, CheckRequest, DEFAULT_TIMEOUT_MS};
 use bulwark_types::{
-    MAX_CONTRIBUTOR_COUNT, TIMEOUT_RANGE_MS, borrower_id::BorrowerId, ids::BankId,
-    policy::DEFAULT_POLICY_NAME, reference::MAX_REFERENCE_LENGTH, topology::Topology, wire,
+    MAX_CONTRIBUTOR_COUNT, TIMEOUT_RANGE_MS,
+    borrower_id::BorrowerId,
+    ids::BankId,
+    policy::DEFAULT_POLICY_NAME,
+    record::{ClusterRecord, MemberRole},
+    reference::MAX_REFERENCE_LENGTH,
+    topology::Topology,
+    wire,
 };
 use zeroize::Zeroizing;
 
@@ -61,7 +67,11 @@ pub struct Check {
 }
 
 impl Check {
-    pub fn new(request: CheckRequest, topology: &Topology) -> Result<Self, FieldError> {
+    pub fn new(
+        request: CheckRequest,
+        topology: &Topology,
+        record: &ClusterRecord,
+    ) -> Result<Self, FieldError> {
         let borrower_id = parse_borrower_id(&Zeroizing::new(request.borrower_id), topology)?;
         let timeout_ms = request.timeout_ms.unwrap_or(DEFAULT_TIMEOUT_MS);
         if !TIMEOUT_RANGE_MS.contains(&timeout_ms) {
@@ -79,7 +89,7 @@ impl Check {
         Ok(Self {
             borrower_id,
             is_consortium_wide: request.contributors.is_none(),
-            contributors: list_contributors(request.contributors, topology)
+            contributors: list_contributors(request.contributors, topology, record)
                 .map_err(|cause| FieldError::new(CONTRIBUTORS_FIELD, cause))?,
             timeout_ms,
             reference: request.reference,
@@ -115,27 +125,24 @@ pub fn encode_canonically(request: &CheckRequest) -> Zeroizing<Vec<u8>> {
 fn list_contributors(
     named_banks: Option<Vec<BankId>>,
     topology: &Topology,
+    record: &ClusterRecord,
 ) -> Result<Vec<BankId>, String> {
+    let is_lender = |bank: &BankId| *record.get_role(*bank) == MemberRole::Lender;
     let Some(mut banks) = named_banks else {
-        return match topology.banks.len() {
-            ..=MAX_CONTRIBUTOR_COUNT => Ok(topology.banks.keys().copied().collect()),
-            count => Err(format!(
-                "is required, since the consortium has {count} banks and a check asks at most {MAX_CONTRIBUTOR_COUNT}"
-            )),
-        };
+        return Ok(record.members.keys().copied().filter(is_lender).collect());
     };
     if !(1..=MAX_CONTRIBUTOR_COUNT).contains(&banks.len()) {
         return Err(format!("must name 1 to {MAX_CONTRIBUTOR_COUNT} banks"));
     }
-    if topology.settings.requires_consortium_wide() {
+    if topology.settings.requires_consortium_wide() || record.settings.requires_consortium_wide {
         return Err(CONSORTIUM_WIDE_REQUIRED.into());
     }
     banks.sort_unstable();
     if let Some(pair) = banks.windows(2).find(|pair| pair[0] == pair[1]) {
         return Err(format!("{} is listed twice", pair[0]));
     }
-    match banks.iter().find(|bank| !topology.banks.contains_key(bank)) {
-        Some(bank) => Err(format!("{bank} is not a member bank")),
+    match banks.iter().find(|bank| !is_lender(bank)) {
+        Some(bank) => Err(format!("{bank} is not a member bank with a book")),
         None => Ok(banks),
     }
 }

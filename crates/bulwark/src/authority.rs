@@ -3,12 +3,20 @@
 use std::{fs::File, path::PathBuf, time::Duration};
 
 use anyhow::Context;
-use bulwark_deploy::{Authority, DeployError, JoinRequest, Plan, PublicBundle, RotationRequest};
-use bulwark_types::ids::{BankId, GroupId, NodeId};
+use bulwark_deploy::{
+    Authority, DeployError, JoinRequest, Plan, PublicBundle, RotationRequest, files,
+};
+use bulwark_types::{
+    ids::{BankId, GroupId, NodeId},
+    record::MemberRole,
+};
 
 use bulwark_transport::certificates::CERTIFICATE_VALIDITY;
 
-use crate::runtime::describe_topology;
+use crate::{
+    adopt::{ShardCopy, adopt_cluster},
+    runtime::describe_topology,
+};
 
 const SECONDS_PER_DAY: u64 = 24 * 3600;
 
@@ -25,7 +33,40 @@ pub enum AuthorityCommand {
         #[arg(required = true, value_name = "REQUEST.json")]
         requests: Vec<PathBuf>,
     },
-    /// Add whole groups, banks, or further agents of a bank.
+    /// Publish the first signed record of a stopped cluster that an earlier release created.
+    Adopt {
+        #[command(flatten)]
+        location: Location,
+        /// A stopped replica's data directory, or a backup of it, for each shard. The default is the replicas beside --directory.
+        #[arg(value_name = "SHARD=DIR")]
+        copies: Vec<ShardCopy>,
+    },
+    /// Continue from the newest published bundle, after the authority's directory was rolled back.
+    Resync {
+        #[command(flatten)]
+        location: Location,
+        /// An operator's copy of the newest bundle, over an authentic channel.
+        #[arg(long, value_name = "DIR")]
+        bundle: PathBuf,
+    },
+    /// Make an added bank a member. Run it once the bank's agent is ready.
+    Activate {
+        #[command(flatten)]
+        location: Location,
+        /// The bank, such as bank-60.
+        bank: BankId,
+        /// The bank's output of `bulwark declare-no-book`. It then submits checks, and none asks it.
+        #[arg(long, value_name = "STATEMENT.json")]
+        inquiry_only: Option<PathBuf>,
+    },
+    /// End a bank's membership, and keep its agents connected.
+    Deactivate {
+        #[command(flatten)]
+        location: Location,
+        /// The bank, such as bank-07.
+        bank: BankId,
+    },
+    /// Add whole groups, banks, or further agents of a bank. A bank counts once it is activated.
     Add {
         #[command(flatten)]
         location: Location,
@@ -134,6 +175,10 @@ pub fn run_authority_command(command: AuthorityCommand) -> anyhow::Result<()> {
             &load_requests(requests)?,
         )?,
         Add { location, .. }
+        | Adopt { location, .. }
+        | Resync { location, .. }
+        | Activate { location, .. }
+        | Deactivate { location, .. }
         | Remove { location, .. }
         | Replace { location, .. }
         | Configure { location, .. }
@@ -153,6 +198,15 @@ pub fn run_authority_command(command: AuthorityCommand) -> anyhow::Result<()> {
         .with_context(|| format!("cannot lock {}", authority.bundle.path.display()))?;
     match command {
         Create { .. } => {}
+        Resync { bundle: path, .. } => authority.resync_bundle(&PublicBundle { path })?,
+        Adopt { location, copies } => adopt_cluster(&location.directory, copies)?,
+        Activate {
+            bank, inquiry_only, ..
+        } => {
+            let statement = inquiry_only.as_deref().map(files::read_json).transpose()?;
+            authority.activate_bank(bank, statement)?
+        }
+        Deactivate { bank, .. } => authority.deactivate_bank(bank)?,
         Add { requests, .. } => authority.add_processes(&load_requests(&requests)?)?,
         Remove { bank, .. } => remove_bank(&authority, bank)?,
         Replace {
@@ -195,7 +249,13 @@ fn check_root_secret(authority: &Authority, request: &JoinRequest) -> anyhow::Re
 }
 
 fn remove_bank(authority: &Authority, bank: BankId) -> anyhow::Result<()> {
+    let is_lender = *authority.bundle.read_record()?.get_role(bank) == MemberRole::Lender;
     authority.remove_bank(bank)?;
+    if is_lender {
+        eprintln!(
+            "warning: {bank} was not deactivated first; stop its agents, or install this revision on three replicas of each shard before any agent"
+        );
+    }
     let topology = authority.bundle.read_topology()?;
     for (shard, spares) in &topology.spares {
         if spares.iter().any(|spare| spare.operator == bank) {
@@ -241,6 +301,17 @@ pub fn print_revision(action: &str, bundle: &PublicBundle) -> anyhow::Result<()>
     println!("fingerprint {}", bundle.compute_fingerprint()?);
     if let Some(fingerprint) = bundle.compute_history_fingerprint()? {
         println!("key history {fingerprint}");
+    }
+    let record = bundle.read_record()?;
+    println!(
+        "record {} of cluster {}",
+        record.get_id().digest,
+        record.cluster_id
+    );
+    for &bank in topology.banks.keys() {
+        if *record.get_role(bank) == MemberRole::Inactive {
+            eprintln!("note: {bank} is no member until `bulwark authority activate {bank}`");
+        }
     }
     if let Err(error) = topology.validate_guest_supply() {
         eprintln!("warning: {error}");

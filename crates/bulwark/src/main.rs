@@ -1,11 +1,13 @@
 //! The `bulwark` command line.
 
+mod adopt;
 mod agent_client;
 mod authority;
 mod book;
 mod checks;
 mod dashboard;
 mod demo;
+mod no_book;
 mod node;
 mod provision;
 mod rotate;
@@ -53,6 +55,8 @@ enum Command {
     Authority(authority::AuthorityCommand),
     /// Copy the authority's certificates and newest topology into process directories.
     Install(provision::InstallArguments),
+    /// Print a bank's signed statement that it has no loans, for `authority activate --inquiry-only`.
+    DeclareNoBook(no_book::NoBookArguments),
     /// Replace a token, a webhook secret, TLS keys or a bank's root secret, without a restart.
     #[command(subcommand)]
     Rotate(rotate::RotateCommand),
@@ -102,6 +106,7 @@ fn run_command(command: Command) -> anyhow::Result<ExitCode> {
         Command::Node(arguments) => node::run_node(&arguments)?,
         Command::Init(arguments) => provision::initialize_directories(&arguments)?,
         Command::Keygen(arguments) => provision::generate_keys(&arguments)?,
+        Command::DeclareNoBook(arguments) => no_book::print_statement(arguments)?,
         Command::Authority(command) => authority::run_authority_command(command)?,
         Command::Install(arguments) => provision::install_bundle(&arguments)?,
         Command::Rotate(command) => rotate::run_rotate_command(command)?,

@@ -6,7 +6,9 @@ use std::{
 };
 
 use anyhow::ensure;
-use bulwark_deploy::{ClusterOptions, DeployError, LocalCluster, MANIFEST_FILE, Plan};
+use bulwark_deploy::{
+    AUTHORITY_DIRECTORY, Authority, ClusterOptions, DeployError, LocalCluster, MANIFEST_FILE, Plan,
+};
 use tokio::{
     net::TcpListener,
     signal::unix::{SignalKind, signal},
@@ -47,7 +49,7 @@ pub struct UpArguments {
 
 pub async fn run_cluster(arguments: UpArguments) -> anyhow::Result<()> {
     let termination = runtime::listen_for_termination()?;
-    let cluster = open_cluster(&arguments)?;
+    let cluster = open_cluster(&arguments).await?;
     let result = tokio::select! {
         result = supervise_cluster(&cluster) => result,
         () = termination => Ok(()),
@@ -56,7 +58,7 @@ pub async fn run_cluster(arguments: UpArguments) -> anyhow::Result<()> {
     result
 }
 
-fn open_cluster(arguments: &UpArguments) -> anyhow::Result<LocalCluster> {
+async fn open_cluster(arguments: &UpArguments) -> anyhow::Result<LocalCluster> {
     let plan = arguments
         .settings
         .as_deref()
@@ -66,6 +68,11 @@ fn open_cluster(arguments: &UpArguments) -> anyhow::Result<LocalCluster> {
         let mut options = build_options(arguments, ClusterOptions::default());
         options.settings = settings.unwrap_or(options.settings);
         return Ok(LocalCluster::create(&arguments.directory, &options)?);
+    }
+    let authority_directory = arguments.directory.join(AUTHORITY_DIRECTORY);
+    if !Authority::open(&authority_directory)?.bundle.has_record() {
+        let adopt = move || crate::adopt::adopt_cluster(&authority_directory, Vec::new());
+        tokio::task::spawn_blocking(adopt).await??;
     }
     let cluster = LocalCluster::open(&arguments.directory)?;
     let topology = cluster.get_topology();

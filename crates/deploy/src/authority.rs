@@ -1,5 +1,8 @@
 //! The consortium's authority: it issues certificates and the revisions of the topology.
 
+mod members;
+mod record;
+mod resync;
 mod retired_keys;
 mod rotation;
 
@@ -13,12 +16,12 @@ use bulwark_transport::certificates::{self, CERTIFICATE_VALIDITY, compute_key_di
 use bulwark_types::{
     MAX_CONTRIBUTOR_COUNT,
     config::CA_CERTIFICATE_FILE,
-    ids::{BankId, GroupId, NodeId, compute_sha256},
+    ids::{GroupId, NodeId, compute_sha256},
     topology::{ClusterSettings, Endpoint, GroupEntry, TOPOLOGY_FORMAT_VERSION, Topology},
 };
 use rcgen::PublicKeyData;
 
-use self::retired_keys::{check_new_keys, record_retired_keys};
+use self::record::activate_first_policy;
 use crate::{
     DeployError, JoinRequest, JoinRole, Plan, PublicBundle,
     error::WithPath,
@@ -95,7 +98,10 @@ impl Authority {
             Access::Public,
         )?;
         authority.bundle.publish_initial_policy(&policy)?;
-        authority.bundle.publish(&topology, certificates)?;
+        authority.publish_first_record(&topology, |record| {
+            activate_first_policy(record, policy);
+            Ok(certificates)
+        })?;
         Ok(authority)
     }
 
@@ -214,18 +220,6 @@ impl Authority {
         })
     }
 
-    /// Publishes a revision without the agents of `bank`, which is then no longer a member.
-    pub fn remove_bank(&self, bank: BankId) -> Result<(), DeployError> {
-        self.revise_topology(|topology| {
-            let verifying_keys = topology.list_verifying_keys(bank).collect();
-            let entry = (topology.banks.remove(&bank))
-                .ok_or_else(|| DeployError::Invalid(format!("{bank} is not a member")))?;
-            topology.removed_banks.insert(bank, verifying_keys);
-            topology.removed_entries.insert(bank, entry);
-            Ok(BTreeMap::new())
-        })
-    }
-
     /// Publishes a revision in which `group` gets no new jobs, or gets them again.
     pub fn set_group_draining(&self, group: GroupId, is_draining: bool) -> Result<(), DeployError> {
         self.revise_topology(|topology| {
@@ -275,30 +269,6 @@ impl Authority {
             }
             Ok(BTreeMap::new())
         })
-    }
-
-    /// Applies `change`, which returns new certificates, and publishes the result if it is valid.
-    fn revise_topology(
-        &self,
-        change: impl FnOnce(&mut Topology) -> Result<BTreeMap<NodeId, String>, DeployError>,
-    ) -> Result<(), DeployError> {
-        let previous = self.bundle.read_topology()?;
-        let mut topology = Topology {
-            revision: previous.revision + 1,
-            ..previous.clone()
-        };
-        let certificates = change(&mut topology)?;
-        // A later process of the same name must not inherit the second key of one that has left.
-        if let Some(mut rotation) = topology.rotation.take() {
-            (rotation.tls_key_digests).retain(|&node, _| topology.get_endpoint(node).is_some());
-            (rotation.verifying_keys).retain(|bank, _| topology.banks.contains_key(bank));
-            topology.rotation = Some(rotation);
-        }
-        topology.record_dropped_keys(&previous);
-        previous.validate_successor(&topology)?;
-        check_new_keys(&self.directory, &previous, &topology)?;
-        record_retired_keys(&self.directory, &previous, &topology)?;
-        self.bundle.publish(&topology, certificates)
     }
 }
 

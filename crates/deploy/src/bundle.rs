@@ -9,6 +9,7 @@ use bulwark_types::{
     ids::{Digest, NodeId},
     keys::RootSecret,
     policy::PolicyFile,
+    record::{RECORD_FILE, SignedRecord},
     topology::{KEY_HISTORY_FILE, Topology},
 };
 use rayon::prelude::*;
@@ -31,7 +32,7 @@ const INSTALLED_POLICY_FILE: &str = "default.json";
 /// The initial policy of a consortium whose bundle has none, since release 0.1 created it.
 const VERSION_1_POLICY: &str = include_str!("../../../deploy/policies/default-v1.json");
 
-/// A directory with the CA certificate, the topology, every process's certificate and the
+/// A directory with the CA certificate, the topology, the cluster record, every process's certificate and the
 /// consortium's initial policy. It holds no secret.
 #[derive(Debug, Clone)]
 pub struct PublicBundle {
@@ -43,6 +44,59 @@ impl PublicBundle {
     /// Reads the topology.
     pub fn read_topology(&self) -> Result<Topology, DeployError> {
         files::read_topology(&self.path.join(TOPOLOGY_FILE))
+    }
+
+    /// Returns false for the bundle of an earlier release, whose cluster the authority has yet to adopt.
+    pub fn has_record(&self) -> bool {
+        self.path.join(RECORD_FILE).exists()
+    }
+
+    /// Reads the cluster record.
+    pub fn read_record(&self) -> Result<SignedRecord, DeployError> {
+        if !self.has_record() {
+            return Err(format!(
+                "it has no {RECORD_FILE}; copy the whole bundle, or run `bulwark authority adopt` if an earlier release published it"
+            ))
+            .with_path(&self.path);
+        }
+        files::read_record(&self.path.join(RECORD_FILE))
+    }
+
+    /// Fails unless the record belongs to `topology`, and is on one chain with those that the process has.
+    fn check_record(
+        &self,
+        topology: &Topology,
+        config: &NodeConfig,
+        directory: &ProcessDirectory,
+    ) -> Result<(), DeployError> {
+        let record = self.read_record()?;
+        if record.revision != topology.revision {
+            return Err(format!(
+                "{RECORD_FILE} has revision {}, and {TOPOLOGY_FILE} has revision {}; copy the authority's newest bundle again, \
+                 or have the authority repeat an interrupted command",
+                record.revision, topology.revision
+            ))
+            .with_path(&self.path);
+        }
+        for path in [
+            config.topology_file.with_file_name(RECORD_FILE),
+            config.data_directory.join(RECORD_FILE),
+        ] {
+            // An installation is how a missing or damaged record is repaired.
+            if let Ok(held) = files::read_record(&directory.path.join(path)) {
+                held.select_newer(&record).with_path(&directory.path)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Reads the policy with which the consortium started.
+    pub(crate) fn read_initial_policy(&self) -> Result<PolicyFile, DeployError> {
+        let path = self.path.join(INITIAL_POLICY_FILE);
+        match path.exists() {
+            true => files::read_json(&path),
+            false => serde_json::from_str(VERSION_1_POLICY).with_path(&path),
+        }
     }
 
     /// Returns the SHA-256 digest of the topology file, which names every process's keys.
@@ -79,6 +133,7 @@ impl PublicBundle {
             .then(|| files::read_topology(&installed_file))
             .transpose()?;
         let keys = OwnKeys::load(&topology, installed.as_ref(), &config, directory)?;
+        self.check_record(&topology, &config, directory)?;
         if let Some(installed) = installed {
             if topology.revision <= installed.revision && !topology.has_same_file(&installed) {
                 let reason = format!(
@@ -177,6 +232,7 @@ impl PublicBundle {
     pub(crate) fn publish(
         &self,
         topology: &Topology,
+        record: &SignedRecord,
         certificates: BTreeMap<NodeId, String>,
     ) -> Result<(), DeployError> {
         certificates
@@ -194,6 +250,11 @@ impl PublicBundle {
         }
         let history = topology.build_key_history();
         files::write_json(&self.path.join(KEY_HISTORY_FILE), &history, Access::Public)?;
+        files::write_file(
+            &self.path.join(RECORD_FILE),
+            &record.to_json(),
+            Access::Public,
+        )?;
         files::write_json(&self.path.join(TOPOLOGY_FILE), topology, Access::Public)
     }
 
@@ -218,6 +279,10 @@ impl PublicBundle {
         if history_file.exists() {
             paths.push((history_file, topology_file.with_file_name(KEY_HISTORY_FILE)));
         }
+        paths.push((
+            self.path.join(RECORD_FILE),
+            topology_file.with_file_name(RECORD_FILE),
+        ));
         paths.push((self.path.join(TOPOLOGY_FILE), topology_file));
         paths
     }

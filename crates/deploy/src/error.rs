@@ -6,7 +6,11 @@ use std::{
     process::ExitStatus,
 };
 
-use bulwark_types::{ids::NodeId, topology::TopologyError};
+use bulwark_types::{
+    ids::NodeId,
+    record::{AdoptionError, RecordError},
+    topology::TopologyError,
+};
 
 /// A cluster cannot be created, changed or run.
 #[derive(Debug, thiserror::Error)]
@@ -20,6 +24,12 @@ pub enum DeployError {
     /// The resulting topology is invalid.
     #[error(transparent)]
     Topology(#[from] TopologyError),
+    /// The resulting cluster record is invalid.
+    #[error(transparent)]
+    Record(#[from] RecordError),
+    /// The copies of the shards' logs give no valid first record.
+    #[error(transparent)]
+    Adoption(#[from] AdoptionError),
     /// A key or certificate cannot be created.
     #[error(transparent)]
     Certificate(#[from] bulwark_transport::IdentityError),

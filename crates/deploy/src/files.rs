@@ -10,6 +10,7 @@ use std::{
 use bulwark_types::ids::NodeId;
 use bulwark_types::{
     keys::RootSecret,
+    record::SignedRecord,
     topology::{KeyHistory, Topology},
 };
 use serde::{Serialize, de::DeserializeOwned};
@@ -45,6 +46,11 @@ pub fn read_json<T: DeserializeOwned>(path: &Path) -> Result<T, DeployError> {
 /// Reads a topology file, and the key history beside it.
 pub(crate) fn read_topology(path: &Path) -> Result<Topology, DeployError> {
     Ok(read_json::<Topology>(path)?.with_key_history(KeyHistory::load(path).with_path(path)?))
+}
+
+/// Reads and verifies a cluster record.
+pub(crate) fn read_record(path: &Path) -> Result<SignedRecord, DeployError> {
+    SignedRecord::from_json(&read_text(path)?).with_path(path)
 }
 
 /// Reads a root secret file.

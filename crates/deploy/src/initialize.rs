@@ -17,7 +17,7 @@ use crate::{
 };
 
 /// The authority's directory in a cluster directory.
-pub(crate) const AUTHORITY_DIRECTORY: &str = "authority";
+pub const AUTHORITY_DIRECTORY: &str = "authority";
 
 /// Writes the authority, one directory per process and `cluster.json` into `directory`, which
 /// must have none of them.

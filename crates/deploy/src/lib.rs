@@ -21,7 +21,7 @@ mod process_rotation;
 pub use authority::Authority;
 pub use bundle::PublicBundle;
 pub use error::DeployError;
-pub use initialize::initialize_cluster;
+pub use initialize::{AUTHORITY_DIRECTORY, initialize_cluster};
 pub use join_request::{JoinRequest, JoinRole};
 pub use local::{
     ClusterOptions, Launcher, LocalCluster, PARENT_PID_VARIABLE, Signal, build_http_client,

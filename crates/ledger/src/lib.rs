@@ -5,6 +5,7 @@
 //! network, disk, clock and [`store::TerminalStore`] as arguments, so that a simulator can run it.
 
 mod admission;
+mod adoption;
 mod backup;
 mod format;
 mod identity;
@@ -20,6 +21,7 @@ pub mod store;
 pub mod testing;
 mod verification;
 
+pub use adoption::read_logged_facts;
 pub use backup::{create_backup, restore_backup};
 pub use format::FormatError;
 pub use identity::check_identity;

@@ -6,7 +6,6 @@ use bulwark_consensus::{Network, ReplicaIndex};
 use bulwark_types::{
     ids::{Digest, ShardId},
     job::Job,
-    shard_settings::ShardSettings,
     wire,
 };
 use bytes::Bytes;
@@ -74,8 +73,8 @@ pub(crate) struct ServiceHealth {
 /// The state of one replica's files.
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct Installation {
-    /// Those of its own topology.
-    pub settings: ShardSettings,
+    /// The revision of its topology.
+    pub revision: u64,
     /// Whether it has the version in force of each of its policies.
     pub has_policies: bool,
     /// How many of the policies in force it has any version of.

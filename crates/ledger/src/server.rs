@@ -227,6 +227,7 @@ async fn start_ledger(
         call_shard: create_shard_caller(context.network.clone()),
         input_disk: Arc::new(input_disk),
         store: Arc::new(store),
+        records: context.records.clone(),
         get_view: Box::new(move || ClusterView {
             topology: topology.borrow().clone(),
             policies: policies.borrow().clone(),
@@ -281,6 +282,7 @@ async fn check_policies_forever(ledger: &Ledger, readiness: &Readiness) -> Infal
             .describe_missing_policy()
             .filter(|_| ledger.is_voter());
         readiness.set_fault("policies", cause);
+        readiness.set_fault("adoption", ledger.describe_record_fault());
         tokio::time::sleep(POLICY_CHECK_INTERVAL).await;
     }
 }

@@ -22,6 +22,7 @@ use bulwark_types::{
     },
     job::{BlockRange, InputLocation, Job, JobHeader, JobManifest, Lease, SignedResult},
     outage::OutageStatement,
+    record::RecordId,
     time::Timestamp,
 };
 
@@ -36,8 +37,11 @@ pub enum LedgerRequest {
         /// The longest wait.
         wait_ms: u32,
     },
-    /// A request of an agent to the leader.
-    Bank(BankRequest),
+    /// A request of an agent to the leader, which first logs the named record or a successor of it.
+    /// Answered with [`LedgerResponse::RecordMismatch`] if it has neither.
+    Bank(RecordId, BankRequest),
+    /// Answered by any replica with [`LedgerResponse::Record`].
+    ExchangeRecords(RecordOffer),
     /// A request of a worker to the leader.
     Group(GroupRequest),
     /// An agent's copy of a job that it submits. Answered by any replica with
@@ -68,6 +72,10 @@ pub enum LedgerResponse {
     OutcomeUnknown,
     /// The request is malformed or not authorized, and had no effect.
     Rejected(String),
+    /// The leader lacks the caller's cluster record, and the request had no effect.
+    RecordMismatch,
+    /// The response to [`LedgerRequest::ExchangeRecords`].
+    Record(RecordOffer),
     /// The response to a [`BankRequest`].
     Bank(BankResponse),
     /// The response to a [`GroupRequest`].
@@ -89,6 +97,15 @@ pub enum LedgerResponse {
         /// Where the scan continues. `None` ends it, and the live jobs have then been examined too.
         next_sequence: Option<u64>,
     },
+}
+
+/// The sender's newest cluster record.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct RecordOffer {
+    /// Its ID.
+    pub id: RecordId,
+    /// Its JSON, if the recipient is known to be behind.
+    pub record: Option<String>,
 }
 
 /// The leader of one Raft term.
@@ -160,8 +177,6 @@ pub enum BankRequest {
     ReportWebhook(WebhookSetting),
     /// Answered with `Configuration`, or with `Done` if that would have `known_digest`.
     GetConfiguration {
-        /// The revision of the caller's topology.
-        revision: u64,
         /// The digest of the configuration that the caller has.
         known_digest: Option<Digest>,
     },
@@ -176,9 +191,6 @@ pub enum BankRequest {
     /// Reports, by policy name, versions that the caller has seen in force and that exceed this shard's.
     /// Answered with `Done`.
     ReportVersionsInForce(BTreeMap<String, u32>),
-    /// Names the joining banks that the caller's topology lists, although its revision precedes theirs, each
-    /// with its agents' TLS key digests. Answered with `Done`.
-    ReportKnownBanks(Vec<(BankId, Vec<Digest>)>),
 }
 
 /// Selects terminal jobs of the caller's bank.

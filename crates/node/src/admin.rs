@@ -22,6 +22,7 @@ pub(crate) fn install_recorder() -> anyhow::Result<PrometheusHandle> {
     // A rate misses the first event of a counter that does not exist before it.
     metrics::counter!("bulwark_evicted_connections_total").increment(0);
     metrics::counter!("bulwark_transport_failed_handshakes_total").increment(0);
+    metrics::counter!("bulwark_refused_records_total").increment(0);
     let upkeep_handle = handle.clone();
     tokio::spawn(async move {
         loop {
@@ -49,10 +50,12 @@ pub(crate) fn spawn_server(
             )
         }
     };
+    let records = context.records.clone();
     let render_metrics = async move || {
         metrics::gauge!("bulwark_is_ready").set(u8::from(scraped_readiness.is_ready()));
         metrics_process::Collector::default().collect();
         metrics::gauge!("bulwark_topology_revision").set(topology.borrow().revision as f64);
+        metrics::gauge!("bulwark_record_revision").set(records.get_id().revision as f64);
         metrics.render()
     };
     let router = Router::new()

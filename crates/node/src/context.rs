@@ -3,7 +3,7 @@
 use std::{net::SocketAddr, path::PathBuf, sync::Arc};
 
 use anyhow::{Context, Result};
-use bulwark_transport::{Inbox, Network};
+use bulwark_transport::{Inbox, Network, RecordStore};
 use bulwark_types::{config::NodeConfig, keys::RootSecret, policy::PolicySet, topology::Topology};
 use tokio::{
     net::{TcpListener, TcpSocket},
@@ -14,6 +14,7 @@ use tokio_util::sync::CancellationToken;
 use crate::{
     AgentTable, ConfigFile, Readiness, create_data_directory,
     identity::{check_keys_forever, watch_identity, watch_root_secret},
+    records::watch_records,
     reload::{load_policies, load_topology, watch_path},
     root_secret_record::check_former_lines,
 };
@@ -33,6 +34,8 @@ pub struct NodeContext {
     pub root_secret: watch::Receiver<Arc<RootSecret>>,
     /// The current topology.
     pub topology: watch::Receiver<Arc<Topology>>,
+    /// The newest cluster record.
+    pub records: RecordStore,
     /// The approved policies.
     pub policies: watch::Receiver<Arc<PolicySet>>,
     /// Reaches the peers.
@@ -63,9 +66,12 @@ impl NodeContext {
         ));
         let policies = watch_path(config.policy_directory.clone(), None, load_policies)?;
         create_data_directory(&config.data_directory)?;
+        let records = watch_records(&config, readiness.clone())?;
+        let identity = identity.with_cluster(records.get_record().cluster_id);
         check_former_lines(&config.data_directory, &root_secret.borrow())?;
         let listener = bind_listener(config.listen_address).context("invalid listen_address")?;
-        let (network, inbox) = Network::start(identity, topology.clone(), listener);
+        let (network, inbox) =
+            Network::start(identity, topology.clone(), records.clone(), listener);
         Ok(Self {
             config,
             agent_table: watch_path(file.path, None, |path, _| {
@@ -74,6 +80,7 @@ impl NodeContext {
             config_directory: file.directory,
             root_secret,
             topology,
+            records,
             policies,
             network,
             inbox,

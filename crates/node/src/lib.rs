@@ -15,6 +15,7 @@ mod pem_files;
 mod policy_versions;
 mod process;
 mod readiness;
+mod records;
 mod reload;
 mod root_secret_record;
 #[cfg(feature = "testing")]
@@ -30,5 +31,6 @@ pub use identity::export_certificate_expiry;
 pub use pem_files::{read_certificates, read_private_key, read_trusted_certificates};
 pub use process::{AGENT_THREAD_COUNT_VARIABLE, run_node};
 pub use readiness::Readiness;
+pub use records::load_records;
 pub use reload::{load_topology, reload_on_change};
 pub use toml_file::{convert_toml, parse_toml};

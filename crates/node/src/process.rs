@@ -12,7 +12,9 @@ use tracing_subscriber::{
     EnvFilter, filter::filter_fn, layer::SubscriberExt, util::SubscriberInitExt,
 };
 
-use crate::{ConfigFile, NodeContext, admin, context::bind_listener};
+use crate::{
+    ConfigFile, NodeContext, admin, context::bind_listener, records::exchange_records_forever,
+};
 
 /// The environment variable with the log filter, such as `debug` or `info,bulwark_transport=debug`.
 const LOG_FILTER_VARIABLE: &str = "BULWARK_LOG";
@@ -100,6 +102,10 @@ where
     let listener = bind_listener(context.config.admin_address).context("invalid admin_address")?;
     admin::spawn_server(listener, metrics, &context);
     tracing::info!(node = %context.config.node, version = env!("CARGO_PKG_VERSION"), wire_version = WIRE_VERSION, "started");
+    tokio::spawn(exchange_records_forever(
+        context.network.clone(),
+        context.topology.clone(),
+    ));
     let mut role = tokio::spawn(run_role(context));
     tokio::select! {
         result = &mut role => return result?,

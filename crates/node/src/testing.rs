@@ -40,6 +40,7 @@ impl NodeContext {
             config_directory: directory.into(),
             root_secret: watch::channel(Arc::new(root_secret)).1,
             topology: test_network.topology.subscribe(),
+            records: test_network.records.clone(),
             policies: watch::channel(Arc::new(policies)).1,
             network,
             inbox,

@@ -14,9 +14,11 @@ use bulwark_transport::{
 };
 use bulwark_types::{
     config::{CA_CERTIFICATE_FILE, CERTIFICATE_FILE, ROOT_SECRET_FILE, TLS_KEY_FILE},
-    ids::{AgentId, BankId, Digest, NodeId},
+    ids::{AgentId, BankId, ClusterId, Digest, NodeId},
     keys::RootSecret,
     policy::PolicyFile,
+    record::RECORD_FILE,
+    testing::{build_first_record, revise_record},
     topology::Topology,
 };
 use rand::SeedableRng;
@@ -68,6 +70,10 @@ impl Installation {
         installation.replace_file(TLS_KEY_FILE, &key.key_pem);
         installation.replace_file(ROOT_SECRET_FILE, &cluster.secrets[&NODE].to_hex());
         installation.write_topology(5, 25);
+        installation.replace_file(
+            RECORD_FILE,
+            &build_first_record(&installation.topology).to_json(),
+        );
         installation
     }
 
@@ -307,4 +313,43 @@ async fn a_bad_file_is_an_error_that_names_the_cause() {
         let message = format!("{:#}", installation.open_context().err().unwrap());
         assert!(message.contains(expected), "{message}");
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn fetched_record_outlives_a_restart_and_an_installed_fork() {
+    let installation = Installation::create();
+    let context = installation.open_context().unwrap();
+    let first = context.records.get_record();
+    let fetched = revise_record(&first, |next| next.settings.fee_cents = 40);
+    context.records.offer_record(&fetched).unwrap();
+    wait_for_reload().await;
+    assert_eq!(
+        installation.open_context().unwrap().records.get_record(),
+        fetched
+    );
+
+    let fork = revise_record(&revise_record(&first, |_| {}), |_| {});
+    installation.replace_file(RECORD_FILE, &fork.to_json());
+    wait_for_reload().await;
+    assert!(context.readiness.has_fault() && installation.open_context().is_err());
+    assert_eq!(context.records.get_record(), fetched);
+
+    let successor = revise_record(&fetched, |_| {});
+    installation.replace_file(RECORD_FILE, &successor.to_json());
+    wait_for_reload().await;
+    assert!(!context.readiness.has_fault());
+    assert_eq!(context.records.get_record(), successor);
+}
+
+#[tokio::test]
+async fn data_directory_of_another_cluster_is_refused() {
+    let installation = Installation::create();
+    let first = installation.open_context().unwrap().records.get_record();
+    let foreign = revise_record(&first, |next| next.cluster_id = ClusterId([9; 16]));
+    installation.replace_file(RECORD_FILE, &foreign.to_json());
+    let error = installation.open_context().err().unwrap().to_string();
+    assert!(
+        error.contains("holds the data of another cluster"),
+        "{error}"
+    );
 }

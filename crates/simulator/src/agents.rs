@@ -62,7 +62,10 @@ impl Agent {
     pub async fn request(&self, request: BankRequest) -> Option<BankResponse> {
         match self
             .client
-            .request(LedgerRequest::Bank(request), REQUEST_TIMEOUT_MS)
+            .request(
+                LedgerRequest::Bank(Default::default(), request),
+                REQUEST_TIMEOUT_MS,
+            )
             .await
             .0?
         {
@@ -152,7 +155,7 @@ impl Agent {
         let copies = [0, 1].map(|offset| client.call_replica(first_replica + offset, &copy));
         let timeout = Duration::from_millis(REQUEST_TIMEOUT_MS / 10);
         drop(tokio::time::timeout(timeout, futures::future::join_all(copies)).await);
-        let request = LedgerRequest::Bank(build_submit_request(job));
+        let request = LedgerRequest::Bank(Default::default(), build_submit_request(job));
         let (response, had_unknown_outcome) = client.request(request, REQUEST_TIMEOUT_MS).await;
         if let Some(LedgerResponse::Bank(BankResponse::Job(record))) = response {
             check_acknowledgement(world, job, &record);
@@ -204,10 +207,13 @@ impl Agent {
             .jobs
             .lock()
             .start_request(job_id, world.get_true_time());
-        let request = LedgerRequest::Bank(BankRequest::GetJob {
-            job_id,
-            wait_ms: world.random.pick_from(&[0, 0, 100]),
-        });
+        let request = LedgerRequest::Bank(
+            Default::default(),
+            BankRequest::GetJob {
+                job_id,
+                wait_ms: world.random.pick_from(&[0, 0, 100]),
+            },
+        );
         let response = if world.random.draw_bool(0.5) {
             self.client.request(request, REQUEST_TIMEOUT_MS).await.0
         } else {

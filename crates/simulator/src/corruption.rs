@@ -77,7 +77,9 @@ async fn send_requests(world: Arc<World>) {
             }),
             BankRequest::GetDirectory,
         ] {
-            client.request(LedgerRequest::Bank(request), 100).await;
+            client
+                .request(LedgerRequest::Bank(Default::default(), request), 100)
+                .await;
         }
         sleep_ms(50).await;
     }

@@ -45,7 +45,11 @@ fn decoders_allocate_little_for_any_input() {
     let frame = Frame::new(FrameKind::Message, 0, wire::encode(&job));
     let mut corpus = vec![
         [&frame.encode_header()[..], &frame.payload].concat(),
-        wire::encode(&LedgerRequest::Bank(build_submit_request(&job))).into(),
+        wire::encode(&LedgerRequest::Bank(
+            Default::default(),
+            build_submit_request(&job),
+        ))
+        .into(),
         Command::AcknowledgeCallbacks {
             bank: BankId(0),
             sequences: vec![1],

@@ -64,6 +64,7 @@ mod tests {
         let _server = crate::Network::start(
             identity,
             cluster.topology.subscribe(),
+            cluster.records.clone(),
             cluster.get_listener(server),
         );
         let (dialer, topology) = (Dialer::default(), cluster.topology.borrow().clone());

@@ -39,7 +39,7 @@ const WATCH_RETRY_INTERVAL: Duration = Duration::from_millis(100);
 /// The leader's response to a request.
 #[derive(Debug)]
 pub struct LedgerReply {
-    /// Never `NotLeader` or `OutcomeUnknown`.
+    /// Never `NotLeader`, `RecordMismatch` or `OutcomeUnknown`.
     pub response: LedgerResponse,
     /// Whether an earlier attempt may have taken effect, or may still do so.
     pub had_unknown_outcome: bool,
@@ -158,6 +158,8 @@ enum AttemptError {
     NoLeader,
     #[error("the replica lost its leadership during the request")]
     LeadershipLost,
+    #[error("its leader does not accept this process's cluster record")]
+    RecordMismatch,
     #[error(transparent)]
     Call(#[from] CallError),
     #[error(transparent)]
@@ -193,6 +195,30 @@ impl LedgerClient {
         self.tracker.leader.subscribe()
     }
 
+    /// Takes the cluster record of the newest leader, or gives it a newer one.
+    pub async fn exchange_records(&self) {
+        let (shard, leader) = (self.tracker.shard, *self.tracker.leader.borrow());
+        if let Some(LeaderHint { replica, .. }) = leader {
+            let leader = ReplicaId { shard, replica };
+            self.tracker.network.exchange_records(leader).await;
+        }
+    }
+
+    fn build_bank_request(&self, request: BankRequest) -> LedgerRequest {
+        LedgerRequest::Bank(self.tracker.network.get_records().get_id(), request)
+    }
+
+    /// Like [`Self::request`]. The leader answers once it has logged this process's cluster record.
+    pub async fn request_as_bank(
+        &self,
+        request: BankRequest,
+        timeout: Duration,
+    ) -> Result<LedgerReply, LedgerError> {
+        let build_payload = || wire::encode(&self.build_bank_request(request.clone()));
+        self.repeat_request(build_payload, Instant::now() + timeout)
+            .await
+    }
+
     /// Like [`Self::request`] for [`BankRequest::Submit`], and also stores the inputs on a majority.
     /// The response is never `MissingCopies`.
     pub async fn submit_job(
@@ -208,7 +234,7 @@ impl LedgerClient {
         let store_copy = |replica| tracker.call_holder(replica, copy.clone(), timeout);
         let (stored_mask, had_unknown_outcome) = (AtomicU8::new(0), AtomicBool::new(false));
         let build_payload = || {
-            wire::encode(&LedgerRequest::Bank(BankRequest::Submit {
+            wire::encode(&self.build_bank_request(BankRequest::Submit {
                 job: manifest.clone(),
                 stored_mask: stored_mask.load(Ordering::Relaxed),
                 statements: statements.clone(),
@@ -291,7 +317,9 @@ impl LedgerClient {
             };
             had_unknown_outcome |= !matches!(
                 error,
-                AttemptError::NoLeader | AttemptError::Call(CallError::NotSent(_))
+                AttemptError::NoLeader
+                    | AttemptError::RecordMismatch
+                    | AttemptError::Call(CallError::NotSent(_))
             );
             let is_permanent = matches!(
                 error,
@@ -346,6 +374,10 @@ impl LedgerClient {
                     self.tracker.record_hint(replica, hint);
                 }
                 Err(AttemptError::NoLeader)
+            }
+            LedgerResponse::RecordMismatch => {
+                drop(timeout_at(deadline, self.exchange_records()).await);
+                Err(AttemptError::RecordMismatch)
             }
             LedgerResponse::OutcomeUnknown => Err(AttemptError::LeadershipLost),
             response => Ok(response),

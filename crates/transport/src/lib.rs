@@ -19,6 +19,7 @@ mod link;
 mod listener;
 mod network;
 mod outbound;
+mod record_store;
 #[cfg(test)]
 mod server_tests;
 mod session;
@@ -37,4 +38,5 @@ pub use inbound::{Inbox, Incoming, Responder};
 pub use input_holders::{HolderSelector, ReplicaCall};
 pub use ledger_client::{LedgerClient, LedgerError, LedgerReply};
 pub use network::Network;
+pub use record_store::RecordStore;
 pub use tls::Identity;

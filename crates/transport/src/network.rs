@@ -12,7 +12,7 @@ use parking_lot::RwLock;
 use tokio::{net::TcpListener, runtime::Handle, sync::watch, task::AbortHandle, time::Instant};
 
 use crate::{
-    CallError, Channel, Identity, Inbox, SendError,
+    CallError, Channel, Identity, Inbox, RecordStore, SendError,
     dialer::Dialer,
     frame::{Frame, FrameKind},
     inbound::Server,
@@ -30,6 +30,7 @@ type LinkEntry = (Arc<Link>, AbortHandle);
 
 struct Shared {
     server: Arc<Server>,
+    records: RecordStore,
     runtime: Handle,
     links: RwLock<HashMap<(NodeId, Channel), LinkEntry>>,
     server_task: AbortHandle,
@@ -50,6 +51,7 @@ impl Network {
     pub fn start(
         identity: Identity,
         topology: watch::Receiver<Arc<Topology>>,
+        records: RecordStore,
         listener: TcpListener,
     ) -> (Self, Inbox) {
         let (server, inbox) = Server::new(
@@ -58,12 +60,17 @@ impl Network {
             Dialer::default(),
             Arc::new(TcpState::read),
         );
-        (Self::start_server(server, listener), inbox)
+        (Self::start_server(server, records, listener), inbox)
     }
 
-    pub(crate) fn start_server(server: Arc<Server>, listener: TcpListener) -> Self {
+    pub(crate) fn start_server(
+        server: Arc<Server>,
+        records: RecordStore,
+        listener: TcpListener,
+    ) -> Self {
         let shared = Shared {
             server: server.clone(),
+            records,
             runtime: Handle::current(),
             links: RwLock::default(),
             server_task: tokio::spawn(server.run(listener)).abort_handle(),
@@ -102,6 +109,11 @@ impl Network {
         let link = self.get_link(peer, channel).ok()?;
         link.keep_open();
         Some(link)
+    }
+
+    /// Returns this process's cluster records.
+    pub fn get_records(&self) -> &RecordStore {
+        &self.0.records
     }
 
     /// Returns this process's name.

@@ -2,11 +2,11 @@
 
 use std::{collections::BTreeMap, net::TcpListener, sync::Arc};
 
-use bulwark_types::{ids::NodeId, topology::Topology};
+use bulwark_types::{ids::NodeId, testing::build_first_record, topology::Topology};
 use tokio::sync::watch;
 
 use crate::{
-    Identity, Inbox, Network,
+    Identity, Inbox, Network, RecordStore,
     certificates::{Authority, generate_key_and_request},
 };
 
@@ -16,6 +16,8 @@ use crate::{
 pub struct TestNetwork {
     /// The topology with real endpoints. Send a new one to simulate a reload.
     pub topology: watch::Sender<Arc<Topology>>,
+    /// The records, which all processes share.
+    pub records: RecordStore,
     /// The CA.
     pub authority: Authority,
     /// Every process's identity.
@@ -46,6 +48,7 @@ impl TestNetwork {
             listeners.insert(node, listener);
         }
         Self {
+            records: RecordStore::new(build_first_record(&topology)),
             topology: watch::Sender::new(topology.into()),
             authority,
             identities,
@@ -58,6 +61,7 @@ impl TestNetwork {
         Network::start(
             self.identities[&node].clone(),
             self.topology.subscribe(),
+            self.records.clone(),
             self.get_listener(node),
         )
     }

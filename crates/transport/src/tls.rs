@@ -1,6 +1,6 @@
 //! A process's TLS identity, and the handshake that authenticates and authorizes a peer.
 //!
-//! After the TLS handshake the client sends its name and [`ConnectionId`], and the server sends one byte once it has
+//! After the TLS handshake the client sends its cluster ID, its name and [`ConnectionId`], and the server sends one byte once it has
 //! authorized the client. No frame leaves before that byte, so a refused request is "not sent".
 
 use std::{
@@ -13,7 +13,7 @@ use std::{
 
 use bulwark_types::{
     config::{CA_CERTIFICATE_FILE, CERTIFICATE_FILE, TLS_KEY_FILE, get_tls_name},
-    ids::{Digest, NodeId},
+    ids::{ClusterId, Digest, NodeId},
     topology::Topology,
     wire,
 };
@@ -59,6 +59,7 @@ pub(crate) type Stream = TlsStream<BufReader<TcpStream>>;
 /// A process's name, certificate and private key, and the CAs that it trusts. Clones share them.
 #[derive(Clone)]
 pub struct Identity {
+    cluster_id: ClusterId,
     node: NodeId,
     credentials: watch::Sender<Credentials>,
 }
@@ -217,7 +218,16 @@ impl Identity {
             client_config: client_config.into(),
             server_config: server_config.into(),
         });
-        Ok(Self { node, credentials })
+        Ok(Self {
+            cluster_id: ClusterId::default(),
+            node,
+            credentials,
+        })
+    }
+
+    /// Returns this identity as one of `cluster_id`, which connects only to others of that cluster.
+    pub fn with_cluster(self, cluster_id: ClusterId) -> Self {
+        Self { cluster_id, ..self }
     }
 
     /// Uses the certificate and the CAs of `other` from now on, and closes the connections of peers
@@ -290,7 +300,7 @@ impl Identity {
                 .map_err(alpn::explain_error)?;
             let peer = Peer::authenticate(stream.get_ref().1, node, connection_id, topology)?;
             configure_socket(stream.get_ref().0.get_ref(), peer, true)?;
-            let name = wire::encode(&(self.node, connection_id));
+            let name = wire::encode(&(self.cluster_id, self.node, connection_id));
             stream
                 .write_all(&[&[name.len() as u8], &name[..]].concat())
                 .await?;
@@ -335,7 +345,13 @@ impl Identity {
         name: &[u8],
         topology: &Topology,
     ) -> io::Result<Peer> {
-        let (node, connection_id) = wire::decode(name).map_err(refuse)?;
+        let (cluster_id, node, connection_id) = wire::decode(name).map_err(refuse)?;
+        if self.cluster_id != cluster_id {
+            return Err(refuse(format!(
+                "{node} belongs to cluster {cluster_id}, expected {}",
+                self.cluster_id
+            )));
+        }
         let peer = Peer::authenticate(state, node, connection_id, topology)?;
         if !peer.channel.is_allowed(topology, peer.node, self.node) {
             return Err(refuse(format!(

@@ -66,7 +66,8 @@ fn start_model_node(cluster: &TestNetwork, node: NodeId, dialer: Dialer) -> Mode
     });
     let identity = cluster.identities[&node].clone();
     let (server, inbox) = Server::new(identity, cluster.topology.subscribe(), dialer, read_state);
-    let network = Network::start_server(server, cluster.get_listener(node));
+    let network =
+        Network::start_server(server, cluster.records.clone(), cluster.get_listener(node));
     ModelNode {
         network,
         inbox,

@@ -32,6 +32,7 @@ fn start_client(cluster: &TestNetwork, identity: Identity) -> Network {
     Network::start(
         identity,
         watch::channel(cluster.topology.borrow().clone()).1,
+        cluster.records.clone(),
         listener,
     )
     .0
@@ -157,7 +158,12 @@ async fn a_pinned_key_loses_its_connection_once_its_ca_is_removed() {
         (cluster.topology).send_modify(|topology| pin_key(topology, identity));
     }
     let (topology, listener) = (cluster.topology.subscribe(), cluster.get_listener(server));
-    let (_server, mut inbox) = Network::start(server_identity.clone(), topology, listener);
+    let (_server, mut inbox) = Network::start(
+        server_identity.clone(),
+        topology,
+        cluster.records.clone(),
+        listener,
+    );
     let network = start_client(&cluster, client_identity.clone());
     let open_call = network.call(server, Channel::Ledger, "poll".into(), TIMEOUT);
     let _unanswered = inbox.recv().await.unwrap();
@@ -185,7 +191,12 @@ async fn a_reload_keeps_a_connection_whose_certificate_has_expired_since_its_han
         (cluster.topology).send_modify(|topology| pin_key(topology, identity));
     }
     let (topology, listener) = (cluster.topology.subscribe(), cluster.get_listener(server));
-    let (_server, mut inbox) = Network::start(server_identity.clone(), topology, listener);
+    let (_server, mut inbox) = Network::start(
+        server_identity.clone(),
+        topology,
+        cluster.records.clone(),
+        listener,
+    );
     let network = start_client(&cluster, client_identity);
     let open_call = network.call(server, Channel::Ledger, "poll".into(), TIMEOUT + validity);
     let incoming = inbox.recv().await.unwrap();
@@ -205,4 +216,15 @@ fn a_request_for_another_name_is_not_signed() {
         .unwrap()
         .sign_request(parse_node("bank:bank-00"), &request);
     assert!(matches!(result, Err(IdentityError::RequestName(_))));
+}
+
+#[tokio::test]
+async fn a_pinned_key_needs_the_same_cluster_id() {
+    let cluster = build_network();
+    let (client, server) = (parse_node("bank:bank-00"), parse_node("bank:bank-01"));
+    let _server = start_server(&cluster, server);
+    let identity =
+        (cluster.identities[&client].clone()).with_cluster(bulwark_types::ids::ClusterId([9; 16]));
+    let result = call_peer(&start_client(&cluster, identity), server, Channel::Agent).await;
+    assert_eq!(result.err(), Some(REFUSED));
 }

@@ -152,6 +152,7 @@ async fn workers_share_one_connection_and_fall_back_when_it_closes() {
     let (low_network, mut low_inbox) = Network::start(
         cluster.identities[&low].clone(),
         cluster.topology.subscribe(),
+        cluster.records.clone(),
         other_listener,
     );
     send_until_received(&low_network, high, &mut high_inbox).await;

@@ -75,7 +75,10 @@ fn spawn_request(
     let client = LedgerClient::new(cluster.start_node(parse_node("bank:bank-00")).0, ShardId(0));
     tokio::spawn(async move {
         client
-            .request(LedgerRequest::Bank(BankRequest::GetAccount), timeout)
+            .request(
+                LedgerRequest::Bank(Default::default(), BankRequest::GetAccount),
+                timeout,
+            )
             .await
     })
 }

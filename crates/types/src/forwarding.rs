@@ -9,6 +9,7 @@ use std::cmp::Reverse;
 
 use serde::{Deserialize, Serialize};
 
+pub use crate::slot_table::ForwardingRule;
 use crate::{
     ids::{JobId, MAX_ADDED_SHARD, ShardId},
     time::Timestamp,
@@ -35,21 +36,7 @@ impl JobId {
     }
 }
 
-/// Sends a part of a shard's new idempotency keys to a later shard.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub struct ForwardingRule {
-    /// The later shard.
-    pub target: ShardId,
-    /// The part of the keys, in millionths.
-    pub share_ppm: u32,
-}
-
 impl ForwardingRule {
-    /// Returns whether the rule covers `job_id`. It is part of the ledger's stored format.
-    pub fn matches(&self, job_id: JobId) -> bool {
-        Self::compute_min_share_ppm(self.target, job_id) <= self.share_ppm
-    }
-
     /// Returns the lowest `share_ppm` of a rule for `target` that covers `job_id`, forwarded or not.
     pub fn compute_min_share_ppm(target: ShardId, job_id: JobId) -> u32 {
         let hash = blake3::hash(&job_id.forward_to(target).0);

@@ -4,6 +4,7 @@
 //! So the records that one process or shard has used form a chain, along which every history only grows.
 //! See `journal/cluster-record.md`.
 
+mod adoption;
 mod members;
 mod recovery;
 mod signed;
@@ -15,7 +16,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 
 pub use self::{
-    members::{Member, NoBookStatement, Role},
+    adoption::{AdoptionError, LoggedFacts},
+    members::{Member, MemberRole, NoBookStatement},
     recovery::{Consent, FOUNDER_COUNT, LogPosition, Recovery, RecoveryError, ShardCopy},
     signed::{AuthorityKey, SignedRecord},
 };
@@ -172,7 +174,7 @@ impl ClusterRecord {
         };
         record.copy_settings(topology);
         for &bank in topology.banks.keys() {
-            record.set_role(bank, Role::Lender);
+            record.set_role(bank, MemberRole::Lender);
         }
         record
     }

@@ -44,8 +44,6 @@ pub enum Refusal {
         "it has other keys than the members of candidate group {0}, and another group can read its input"
     )]
     AvoidableKeyMismatch(GroupId),
-    #[error("it is joining, and most other banks have yet to install its revision")]
-    Joining,
     #[error("it has no connection to most other banks")]
     Isolated,
     #[error("its topology lacks shard {0}, which is in use")]
@@ -61,7 +59,6 @@ impl Refusal {
         matches!(
             self,
             Self::KeyMismatch(_)
-                | Self::Joining
                 | Self::Isolated
                 | Self::MissingShard(_)
                 | Self::MissingPolicyVersion(_)
@@ -84,7 +81,6 @@ impl Refusal {
             Self::InvalidCandidates(_)
             | Self::KeyMismatch(_)
             | Self::AvoidableKeyMismatch(_)
-            | Self::Joining
             | Self::Isolated
             | Self::MissingShard(_) => ContributionFailureReason::InvalidCandidates,
             Self::OperatedCandidate(_) => ContributionFailureReason::OperatedCandidate,

@@ -99,7 +99,7 @@ pub async fn submit_check(
         let record = agent.find_job_by_key(job_id).await?;
         Ok::<_, Problem>(record.filter(|record| digests.contains(&record.header.request_digest)))
     };
-    let record = match Check::new(request, &agent.get_topology()) {
+    let record = match Check::new(request, &agent.get_topology(), &agent.get_record()) {
         Ok(check) => match submit_to_owner(&agent, job_id, digest, check, arrived_at).await {
             Err(error @ SubmitError::Conflict) => find_repeated_job().await?.ok_or(error)?,
             result => result?,

@@ -285,7 +285,7 @@ async fn serve_ledger(
             LedgerRequest::WatchLeader { known_term: 0, .. } => {
                 responder.respond(wire::encode(&LedgerResponse::Leader(Some(LEADER))));
             }
-            LedgerRequest::Bank(request @ BankRequest::GetDirectory) => {
+            LedgerRequest::Bank(_, request @ BankRequest::GetDirectory) => {
                 let time = LEDGER_START_TIME.add_ms(started_at.elapsed().as_millis() as u64);
                 LedgerCall { request, responder }.respond(build_directory(
                     time,
@@ -293,14 +293,17 @@ async fn serve_ledger(
                 ));
             }
             LedgerRequest::Bank(
+                _,
                 request @ (BankRequest::GetConfiguration { .. } | BankRequest::ReportPolicies(_)),
             ) => {
                 LedgerCall { request, responder }.respond(BankResponse::Done);
             }
-            LedgerRequest::Bank(request @ BankRequest::Heartbeat(_)) => {
+            LedgerRequest::Bank(_, request @ BankRequest::Heartbeat(_)) => {
                 drop(heartbeats.send(LedgerCall { request, responder }));
             }
-            LedgerRequest::Bank(request) if !matches!(request, BankRequest::ReportWebhook(_)) => {
+            LedgerRequest::Bank(_, request)
+                if !matches!(request, BankRequest::ReportWebhook(_)) =>
+            {
                 drop(calls.send(LedgerCall { request, responder }));
             }
             _ => long_polls.push(responder),

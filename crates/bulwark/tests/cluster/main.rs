@@ -2,6 +2,7 @@
 
 #![allow(clippy::unwrap_used)]
 
+mod activation;
 mod agents;
 mod audit;
 mod backup;

@@ -284,11 +284,11 @@ async fn unsafe_revisions_are_refused() {
     .await;
 
     fs::create_dir(directory.join("stale")).unwrap();
-    fs::copy(
-        directory.join("authority/public/topology.json"),
-        directory.join("stale/topology.json"),
-    )
-    .unwrap();
+    for name in ["topology.json", "cluster-record.json"] {
+        let [source, target] =
+            ["authority/public", "stale"].map(|parent| directory.join(parent).join(name));
+        fs::copy(source, target).unwrap();
+    }
     run_successfully(directory, &format!("authority drain {authority} 0")).await;
     assert_refused(
         directory,

@@ -388,6 +388,7 @@ async fn released_authority_accepts_a_released_join_request() {
 async fn check_released_authority(release: &str) {
     let (workspace, _) = extract_fixture(release).await;
     for arguments in [
+        "authority adopt --directory cluster/authority",
         "authority replace --directory cluster/authority replacement/requests/worker-1-0.json",
         "install --bundle cluster/authority/public replacement/worker-1-0 cluster/bank-00",
     ] {
@@ -398,6 +399,7 @@ async fn check_released_authority(release: &str) {
 #[tokio::test]
 async fn worker_stops_at_a_key_file_of_a_newer_release() {
     let (workspace, _) = extract_fixture(RELEASES[0]).await;
+    run_successfully(&workspace, "authority adopt --directory cluster/authority").await;
     // Opening reserves the cluster's ports, and moves it if they are taken.
     let _cluster = LocalCluster::open(&workspace.join("cluster")).unwrap();
     let path = workspace.join("cluster/worker-0-0/data/key-share");

@@ -10,7 +10,10 @@ use serde_json::Value;
 
 use crate::{
     growth::{plan_shard, start_new_processes},
-    membership::{generate_keys, install_revision, plan_agent, run_authority, wait_for_revision},
+    membership::{
+        generate_keys, get_directory_name, install_revision, plan_agent, run_authority,
+        wait_for_revision,
+    },
     support::{
         QUERY_COUNT, TIMEOUT, Workspace, build_small_options, connect_desk,
         desk::{Desk, assert_approved, build_request},
@@ -73,9 +76,15 @@ pub async fn start_process(cluster: &LocalCluster, node: NodeId) {
     (cluster.wait_until_process_ready(node, TIMEOUT).await).unwrap();
 }
 
+/// Adds the bank of `agent`, and activates it without waiting for any operator.
 pub async fn publish_new_bank(cluster: &LocalCluster, agent: NodeId) {
     let request = generate_keys(cluster, vec![plan_agent(cluster, agent)], "").await;
     run_authority(cluster, &format!("add {request}")).await;
+    run_authority(
+        cluster,
+        &format!("activate {}", get_directory_name(cluster, agent)),
+    )
+    .await;
 }
 
 /// Stops `node`, and publishes a revision in which it has a new root secret.
@@ -100,34 +109,21 @@ fn list_members<const COUNT: usize>(indexes: [u8; COUNT]) -> [NodeId; COUNT] {
 }
 
 #[tokio::test]
-async fn a_new_bank_is_missing_until_the_submitter_and_four_members_have_it() {
+async fn a_bank_that_is_activated_early_is_missing_until_four_members_have_it() {
     let workspace = Workspace::acquire().await;
     let cluster = workspace.start_cluster(build_small_options()).await;
-    let desk = connect_desk(&cluster);
-    let (agent, leader) = (parse_node("bank:bank-03"), find_leader(&desk).await);
+    let (desk, agent) = (connect_desk(&cluster), parse_node("bank:bank-03"));
     publish_new_bank(&cluster, agent).await;
-    install_selectively(&cluster, |node| [agent, leader].contains(node)).await;
-    cluster.spawn_process(agent).unwrap();
-    wait_for_missing_banks(&desk, &[BankId(3)]).await;
-    let admin_url = cluster
-        .get_process(parse_node("bank:bank-00"))
-        .unwrap()
-        .admin_url;
-    assert_eq!(fetch_readiness(&admin_url).await, Some(true));
-
     let late_members = list_members([2, 3, 4]);
     install_selectively(&cluster, |node| !late_members.contains(node)).await;
-    cluster
-        .wait_until_process_ready(agent, TIMEOUT)
-        .await
-        .unwrap();
+    start_process(&cluster, agent).await;
     wait_for_missing_banks(&desk, &[BankId(3)]).await;
     install_selectively(&cluster, |node| late_members[..2].contains(node)).await;
     wait_for_missing_banks(&desk, &[]).await;
 }
 
 #[tokio::test]
-async fn neither_the_submitter_nor_its_candidates_decide_whether_a_new_bank_is_missing() {
+async fn the_submitters_candidates_do_not_decide_whether_a_new_bank_is_missing() {
     let workspace = Workspace::acquire().await;
     let options = ClusterOptions {
         group_count: 4,
@@ -136,21 +132,13 @@ async fn neither_the_submitter_nor_its_candidates_decide_whether_a_new_bank_is_m
     let cluster = workspace.start_cluster(options.clone()).await;
     let desk = connect_desk(&cluster);
     let agent = parse_node("bank:bank-03");
-    let late_agents = ["bank:bank-01", "bank:bank-02"].map(parse_node);
     let late_members = list_members([3, 4]);
     publish_new_bank(&cluster, agent).await;
-    install_selectively(&cluster, |node| {
-        !late_agents.contains(node) && !late_members.contains(node)
-    })
-    .await;
+    install_selectively(&cluster, |node| !late_members.contains(node)).await;
     cluster.configure_agents(&options).unwrap();
     start_process(&cluster, agent).await;
-    wait_for_missing_banks(&desk, &[BankId(3)]).await;
-    let late_desk = Desk::new(&cluster.get_manifest().banks[1]);
-    wait_for_missing_banks(&late_desk, &[BankId(3)]).await;
 
     // Groups 1 and 3 are the candidates of each first attempt, and only the latter can read the bank's input.
-    install_selectively(&cluster, |node| late_agents.contains(node)).await;
     let document = wait_for_missing_banks(&desk, &[]).await;
     assert_eq!(
         assert_approved(&document, &desk.fetch_jwks().await),
@@ -164,9 +152,9 @@ async fn neither_the_submitter_nor_its_candidates_decide_whether_a_new_bank_is_m
     }
 }
 
-/// Revision 2 adds bank 3, and revision 3 adds bank 4. The backup has neither, and two agents lack the latter.
+/// Bank 3 is activated, and bank 4 only added. The backup has neither, and two agents lack the latter.
 #[tokio::test]
-async fn a_restore_keeps_a_member_bank_a_member_and_a_joining_bank_joining() {
+async fn a_restore_keeps_a_member_bank_a_member_and_an_added_bank_inactive() {
     let (workspace, options) = (Workspace::acquire().await, build_small_options());
     let cluster = workspace.start_cluster(options.clone()).await;
     let (desk, directory) = (connect_desk(&cluster), cluster.get_directory());
@@ -174,7 +162,7 @@ async fn a_restore_keeps_a_member_bank_a_member_and_a_joining_bank_joining() {
     wait_until("the shard logs its settings", async || {
         replicas.iter().any(|&replica| {
             let log = fs::read_to_string(cluster.get_process(replica).unwrap().log_file);
-            log.unwrap().contains("logging the shard's settings")
+            log.unwrap().contains("logging the cluster record")
         })
     })
     .await;
@@ -192,16 +180,15 @@ async fn a_restore_keeps_a_member_bank_a_member_and_a_joining_bank_joining() {
     cluster.wait_until_ready(TIMEOUT).await.unwrap();
 
     let late_agents = ["bank:bank-00", "bank:bank-01"].map(parse_node);
-    for (name, late_agents, missing_banks) in [
-        ("bank:bank-03", &[][..], &[][..]),
-        ("bank:bank-04", &late_agents, &[BankId(4)]),
-    ] {
-        publish_new_bank(&cluster, parse_node(name)).await;
-        install_selectively(&cluster, |node| !late_agents.contains(node)).await;
-        cluster.configure_agents(&options).unwrap();
-        start_process(&cluster, parse_node(name)).await;
-        wait_for_missing_banks(&desk, missing_banks).await;
-    }
+    let [member, added_agent] = ["bank:bank-03", "bank:bank-04"].map(parse_node);
+    publish_new_bank(&cluster, member).await;
+    install_selectively(&cluster, |_| true).await;
+    let request = generate_keys(&cluster, vec![plan_agent(&cluster, added_agent)], "").await;
+    run_authority(&cluster, &format!("add {request}")).await;
+    install_selectively(&cluster, |node| !late_agents.contains(node)).await;
+    cluster.configure_agents(&options).unwrap();
+    start_process(&cluster, member).await;
+    cluster.spawn_process(added_agent).unwrap();
 
     for (index, replica) in replicas.into_iter().enumerate() {
         cluster.kill_process(replica).unwrap();
@@ -211,23 +198,11 @@ async fn a_restore_keeps_a_member_bank_a_member_and_a_joining_bank_joining() {
         );
         run_successfully(directory, &restore).await;
     }
-    cluster.stop_process(parse_node("bank:bank-04")).await;
     for replica in replicas {
         cluster.spawn_process(replica).unwrap();
     }
-    // A restarted agent is ready only with a directory of the restored shard.
-    start_process(&cluster, parse_node("bank:bank-04")).await;
-    for name in [
-        "bank:bank-03",
-        "bank:bank-02",
-        "bank:bank-01",
-        "bank:bank-04",
-        "bank:bank-00",
-    ] {
-        cluster.stop_process(parse_node(name)).await;
-        start_process(&cluster, parse_node(name)).await;
-    }
-    wait_for_missing_banks(&desk, &[BankId(4)]).await;
+    let document = wait_for_missing_banks(&desk, &[]).await;
+    assert_eq!(document.contributors.unwrap(), [0, 1, 2, 3].map(BankId));
 }
 
 #[tokio::test]
@@ -310,7 +285,7 @@ async fn a_job_is_refused_if_no_three_members_can_read_all_of_its_inputs() {
 }
 
 #[tokio::test]
-async fn a_removed_bank_is_asked_until_one_replica_has_the_revision() {
+async fn a_removed_bank_is_asked_until_three_replicas_have_the_revision() {
     let workspace = Workspace::acquire().await;
     let cluster = workspace.start_cluster(build_small_options()).await;
     let desk = connect_desk(&cluster);
@@ -325,9 +300,11 @@ async fn a_removed_bank_is_asked_until_one_replica_has_the_revision() {
     install_selectively(&cluster, |node| matches!(node, NodeId::Worker(_))).await;
     assert_eq!(count_contributors().await, 3);
     let leader = find_leader(&desk).await;
-    let follower =
-        (["ledger:0:0", "ledger:0:1"].map(parse_node).into_iter()).find(|&node| node != leader);
-    install_selectively(&cluster, |&node| Some(node) == follower).await;
+    let replicas = (0..5).map(|index| parse_node(&format!("ledger:0:{index}")));
+    let followers = Vec::from_iter(replicas.filter(|&node| node != leader));
+    install_selectively(&cluster, |node| followers[..2].contains(node)).await;
+    assert_eq!(count_contributors().await, 3);
+    install_selectively(&cluster, |&node| node == followers[2]).await;
     wait_until("a check asks two banks", async || {
         count_contributors().await == 2
     })
@@ -638,6 +615,7 @@ impl Rollout<'_> {
         .unwrap();
         for arguments in [
             "configure --plan fee.toml",
+            "deactivate bank-10",
             "remove bank-10",
             "drain 1",
             "resume 1",
@@ -650,7 +628,8 @@ impl Rollout<'_> {
         publish_replacement(cluster, worker).await;
         self.install_revision().await;
         start_process(cluster, worker).await;
-        publish_new_bank(cluster, agent).await;
+        let request = generate_keys(cluster, vec![plan_agent(cluster, agent)], "").await;
+        run_authority(cluster, &format!("add {request}")).await;
         install_selectively(cluster, |&node| node == agent).await;
         cluster.spawn_process(agent).unwrap();
         self.install_revision().await;
@@ -662,6 +641,8 @@ impl Rollout<'_> {
         for step in [&format!("begin {request}"), "switch"] {
             self.revise_topology(&format!("rotate {step}")).await;
         }
+        (cluster.wait_until_process_ready(agent, TIMEOUT).await).unwrap();
+        self.revise_topology("activate bank-11").await;
     }
 }
 

@@ -33,6 +33,8 @@ use crate::{
 const OPERATOR_COUNT: u16 = 10;
 /// The last bank of the first revision. Two banks may be missing from a check, also without it.
 const REMOVED_BANK: BankId = BankId(11);
+/// It is activated last, since that needs the late operator.
+const ADDED_BANK: BankId = BankId(12);
 const CHECK_TIMEOUT: Duration = Duration::from_secs(4);
 const CHECK_INTERVAL: Duration = Duration::from_millis(80);
 const NEW_FEE_CENTS: u64 = 40;
@@ -235,7 +237,7 @@ impl Rollout<'_> {
         match change {
             Change::AddBank => {
                 // The new bank starts before any other operator has its revision.
-                let agent = parse_node("bank:bank-12");
+                let agent = NodeId::Agent(ADDED_BANK.into());
                 let plan = plan_budgeted_agent(cluster, agent);
                 let request = generate_keys(cluster, vec![plan], "").await;
                 run_authority(cluster, &format!("add {request}")).await;
@@ -244,13 +246,9 @@ impl Rollout<'_> {
                 self.install_revision(false).await;
             }
             Change::RemoveBank => {
-                run_authority(cluster, &format!("remove {REMOVED_BANK}")).await;
-                // `docs/revisions.md` begins a removal with one replica of each shard.
-                let replica = u8::from(self.late_operator == 0);
-                let is_first =
-                    |node: &NodeId| matches!(node, NodeId::Ledger(id) if id.replica == replica);
-                install_selectively(cluster, is_first).await;
-                self.install_revision(false).await;
+                for command in ["deactivate", "remove"] {
+                    (self.revise_topology(&format!("{command} {REMOVED_BANK}"))).await;
+                }
                 (cluster.kill_process(NodeId::Agent(REMOVED_BANK.into()))).unwrap();
             }
             Change::AddAgent => self.add_agent().await,
@@ -371,7 +369,7 @@ async fn offer_checks(cluster: &LocalCluster, is_stopping: &Cell<bool>) -> Vec<(
     let checks = stream::iter(indexes).then(async |index: usize| {
         sleep(CHECK_INTERVAL).await;
         let mut agents = Vec::from_iter(cluster.get_topology().list_agents());
-        agents.retain(|agent| agent.bank != REMOVED_BANK);
+        agents.retain(|agent| ![REMOVED_BANK, ADDED_BANK].contains(&agent.bank));
         agents[index % agents.len()]
     });
     let outcomes = (checks.map(|agent| offer_check(cluster, agent))).buffer_unordered(usize::MAX);
@@ -429,6 +427,9 @@ async fn run_seed(seed: u64) {
     let is_stopping = Cell::new(false);
     let apply_changes = async {
         rollout.apply_all_changes().await;
+        let is_ready = async || is_ready(&cluster, NodeId::Agent(ADDED_BANK.into())).await;
+        wait_until("the added bank is ready", is_ready).await;
+        (rollout.revise_topology(&format!("activate {ADDED_BANK}"))).await;
         is_stopping.set(true);
     };
     let ((), outcomes) = tokio::join!(apply_changes, offer_checks(&cluster, &is_stopping));

@@ -18,7 +18,7 @@ use bulwark_types::{
 };
 use rcgen::SubjectPublicKeyInfo;
 
-use super::{Authority, CA_KEY_FILE, retired_keys::check_new_keys};
+use super::{Authority, CA_KEY_FILE, record::load_record_key, retired_keys::check_new_keys};
 use crate::{
     DeployError, RotationRequest,
     error::WithPath,
@@ -53,7 +53,7 @@ impl Authority {
         requests: &[RotationRequest],
         has_new_ca: bool,
     ) -> Result<(), DeployError> {
-        self.revise_topology(|topology| {
+        self.publish_revision(|topology, record| {
             check_phase(topology, None)?;
             let directory = self.directory.join(ROTATION_DIRECTORY);
             if directory.exists() {
@@ -77,6 +77,7 @@ impl Authority {
                     Access::Private,
                 )?;
                 ca_certificates += &next_issuer.certificate_pem;
+                (record.authority_keys).insert(load_record_key(&directory)?.get_public_key());
             }
             self.publish_ca_certificates(&ca_certificates)?;
             Ok(BTreeMap::new())
@@ -104,8 +105,9 @@ impl Authority {
 
     /// Publishes a revision that refuses the former keys and CA.
     pub fn finish_rotation(&self) -> Result<(), DeployError> {
-        self.revise_topology(|topology| {
+        self.publish_revision(|topology, record| {
             check_phase(topology, Some(true))?;
+            record.authority_keys = [load_record_key(&self.directory)?.get_public_key()].into();
             topology.rotation = None;
             self.publish_ca_certificates(&self.load_issuer(CERTIFICATE_VALIDITY)?.certificate_pem)?;
             Ok(BTreeMap::new())

@@ -19,7 +19,7 @@ use std::{
 };
 
 use bulwark_transport::certificates::CERTIFICATE_VALIDITY;
-use bulwark_types::{ids::NodeId, topology::Topology};
+use bulwark_types::{ids::NodeId, record::RECORD_FILE, topology::Topology};
 use parking_lot::Mutex;
 pub use rustix::process::Signal;
 
@@ -72,7 +72,7 @@ impl LocalCluster {
     /// Opens the stopped cluster in `directory`, and starts nothing.
     ///
     /// The cluster keeps its ports, unless another cluster has taken them. Certificates that are past
-    /// half of their validity are renewed.
+    /// half of their validity are renewed, and a record that the authority has just adopted is installed.
     pub fn open(directory: &Path) -> Result<Self, DeployError> {
         let cluster = Self::load(directory, PortReservation::default())?;
         let topology = cluster.get_topology();
@@ -88,6 +88,12 @@ impl LocalCluster {
                     .with_path(directory);
                 }
             }
+        }
+        cluster.authority.bundle.read_record()?;
+        let has_record =
+            |node| (cluster.get_process_directory(node).path.join(RECORD_FILE)).exists();
+        if !topology.list_endpoints().all(|(node, _)| has_record(node)) {
+            cluster.install_topology()?;
         }
         match PortReservation::reclaim(ports.into_iter()) {
             Some(ports) => cluster.state.lock().ports = ports,

@@ -215,8 +215,10 @@ impl Load {
     }
 
     async fn call_as_bank(&self, bank: BankId, request: BankRequest) -> Result<BankResponse> {
-        let reply =
-            self.banks[usize::from(bank.0)].request(LedgerRequest::Bank(request), REQUEST_TIMEOUT);
+        let reply = self.banks[usize::from(bank.0)].request(
+            LedgerRequest::Bank(Default::default(), request),
+            REQUEST_TIMEOUT,
+        );
         match reply.await?.response {
             LedgerResponse::Bank(response) => Ok(response),
             response => bail!("unexpected {response:?}"),

@@ -8,6 +8,7 @@ use std::{
 use bulwark_types::{
     ids::{BankId, Digest, FencingToken, GroupId, JobId, PublicKey, SeedTableId, ShardId},
     job::SealedInput,
+    record::SignedRecord,
     time::Timestamp,
 };
 use bytes::Bytes;
@@ -29,17 +30,18 @@ pub(super) trait ToStored<S> {
 /// `struct Name = domain::Type { field: StoredType }` lists the stored fields in their order on
 /// disk. `defaults { field: value }` after a struct, or after the fields of a variant, gives the
 /// domain type's other fields, and `without { Variant }` after an enum its other variants. Every conversion
-/// names every field and variant, so a missing one does not compile.
+/// names every field and variant, so a missing one does not compile. The fields after a `;` are read and dropped.
 macro_rules! define_stored_types {
     ($access:ident; $($kind:ident $name:ident = $domain:path { $($body:tt)* }
         $(defaults { $($default:ident: $value:expr),* $(,)? })? $(without { $($absent:ident),* $(,)? })?;)*) => {
         $(define_stored_types!(@$kind $access $name $domain { $($body)* }
             { $($($default: $value),*)? $($($absent),*)? });)*
     };
-    (@struct $access:ident $name:ident $domain:path { $($field:ident: $type:ty),* $(,)? }
+    (@struct $access:ident $name:ident $domain:path
+        { $($field:ident: $type:ty),* $(,)? $(; $($dropped:ident: $dropped_type:ty),*)? }
         { $($default:ident: $value:expr),* }) => {
         #[derive(serde::Serialize, serde::Deserialize)]
-        pub(super) struct $name { $($field: $type),* }
+        pub(super) struct $name { $($field: $type,)* $($($dropped: $dropped_type),*)? }
 
         impl FromStored<$name> for $domain {
             fn from_stored(stored: $name) -> Self {
@@ -115,6 +117,7 @@ convert_scalars! {
     i64 as i64: |value| value, *value;
     String as String: |value| value, value.clone();
     Bytes as Bytes: |value| value, value.clone();
+    SignedRecord as SignedRecord: |value| value, value.clone();
     SealedInput as Bytes: |value| Self(value), value.0.clone();
     BankId as u16: |value| Self(value), value.0;
     ShardId as u16: |value| Self(value), value.0;

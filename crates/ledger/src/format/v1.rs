@@ -85,6 +85,7 @@ define_stored_types! {
             defaults { limit: Default::default() },
     } without {
         SetSettings,
+        SetRecord,
         SetWebhook,
         RecordBookStamp, ExpireEntries,
         DiscardCallbacks,
@@ -163,8 +164,7 @@ define_stored_types! {
         recent_keys: Vec<JobKey>,
         totals: ShardTotals,
     } defaults {
-        settings: None,
-        settings_recovery_id: 0,
+        record: None,
         skipped_token_count: 0, parameters: state::Parameters::INITIAL, policies: Default::default(),
         complete_since: Default::default(),
         forced_recovery_ids: Default::default(),

@@ -94,6 +94,7 @@ define_stored_types! {
         RecordForcedRecoveries(ids: Vec<u64>),
     } without {
         SetSettings,
+        SetRecord,
         SetWebhook,
         RecordBookStamp, ExpireEntries,
         DiscardCallbacks,
@@ -185,8 +186,7 @@ define_stored_types! {
         complete_since: u64,
         forced_recovery_ids: Vec<u64>,
     } defaults {
-        settings: None,
-        settings_recovery_id: 0,
+        record: None,
         forwardings: Vec::new(),
         live_aliases: Default::default(),
         recent_aliases: std::collections::VecDeque::new(),

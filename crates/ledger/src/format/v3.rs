@@ -107,6 +107,7 @@ define_stored_types! {
         AddForwardingRule(rule: ForwardingRule),
     } without {
         SetSettings,
+        SetRecord,
         SetWebhook,
         RecordBookStamp, ExpireEntries,
         DiscardCallbacks,
@@ -203,8 +204,7 @@ define_stored_types! {
         forced_recovery_ids: Vec<u64>,
         forwardings: Vec<Forwarding>,
     } defaults {
-        settings: None,
-        settings_recovery_id: 0,
+        record: None,
         live_aliases: Default::default(),
         recent_aliases: std::collections::VecDeque::new(),
         uncertified_decisions: std::collections::VecDeque::new(),

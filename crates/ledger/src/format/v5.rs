@@ -1,7 +1,9 @@
 //! Format version 5, the newest. It can change until a release has written it.
 
 use bulwark_messages::ledger_api;
-use bulwark_types::{book_stamp, forwarding, ids, job, policy, reference, shard_settings, subject};
+use bulwark_types::{
+    book_stamp, forwarding, ids, job, policy, record::SignedRecord, reference, subject,
+};
 use bytes::Bytes;
 
 use super::convert::{FromStored, ToStored, define_stored_types};
@@ -93,16 +95,7 @@ define_stored_types! {
 
     struct ForwardingRule = forwarding::ForwardingRule { target: u16, share_ppm: u32 };
     struct RuleCopy = forwarding::RuleCopy { rule: ForwardingRule, index: u32, sent_at: (u64, u64) };
-    struct ShardSettings = shard_settings::ShardSettings {
-        revision: u64,
-        clock_skew_bound_ms: u64,
-        fee_cents: u64,
-        retention_seconds: Option<u64>,
-        requires_consortium_wide: bool,
-        banks: Vec<u16>,
-        joining_banks: Vec<(u16, u64)>,
-        draining_groups: Vec<u16>,
-    };
+    struct LoggedRecord = state::LoggedRecord { record: SignedRecord, approved_revision: u64, asked_banks: Vec<u16> };
     struct BookStamp = book_stamp::BookStamp { times: [(i64, i64); 2], digest: [u8; 16] };
     struct Submission = command::Submission { job: LoggedJob, fee_cents: u64, cutoff: u64, checked_sequence: u64 };
     enum Command = command::Command {
@@ -122,11 +115,11 @@ define_stored_types! {
         RedeliverEntry { record: JobRecord, original_sequence: u64 },
         StoreRuleCopy { source: u16, copy: RuleCopy },
         RestoreForwardingRules { recovery_id: u64, rules: Vec<ForwardingRule> },
-        SetSettings(settings: ShardSettings),
+        SetRecord(record: LoggedRecord),
         MoveEntries { first_sequence: u64, entries: Vec<TerminalEntry> },
         RecordBookStamp { bank: u16, stamp: BookStamp },
         ExpireEntries { bank: u16, sequences: Vec<u64> },
-    };
+    } without { SetSettings };
 
     struct TerminalEntry = state::TerminalEntry {
         sequence: u64,
@@ -221,7 +214,6 @@ define_stored_types! {
         uncertified_decisions: Vec<Decision>,
         rule_copies: Vec<(u16, RuleCopy)>,
         forwarding_recovery_id: u64,
-        settings: Option<ShardSettings>,
-        settings_recovery_id: u64,
+        record: Option<LoggedRecord>,
     };
 }

@@ -14,10 +14,7 @@ use bulwark_types::{
     ids::{AgentId, BankId},
 };
 
-use super::{
-    Ledger, RequestError,
-    validation::{check_count, require},
-};
+use super::{Ledger, RequestError, validation::check_count};
 use crate::{command::Command, state::JobKey};
 
 impl Ledger {
@@ -27,8 +24,6 @@ impl Ledger {
         request: BankRequest,
     ) -> Result<BankResponse, RequestError> {
         let bank = agent.bank;
-        let is_member = self.get_newest_settings().banks.contains(&bank);
-        require!(is_member, "{bank} is not a member bank");
         self.get_leader_time()?;
         if matches!(
             request,
@@ -82,16 +77,7 @@ impl Ledger {
                 self.handle_version_report(agent, versions).await?;
                 BankResponse::Done
             }
-            BankRequest::ReportKnownBanks(banks) => {
-                check_count("ReportKnownBanks", banks.len(), MAX_BATCH_COUNT)?;
-                self.record_known_banks(bank, banks);
-                BankResponse::Done
-            }
-            BankRequest::GetConfiguration {
-                revision,
-                known_digest,
-            } => {
-                self.record_bank_revision(bank, revision);
+            BankRequest::GetConfiguration { known_digest } => {
                 let configuration = self.build_configuration(bank, self.get_settings());
                 match Some(configuration.compute_digest()) == known_digest {
                     true => BankResponse::Done,

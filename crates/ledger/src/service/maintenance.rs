@@ -109,15 +109,10 @@ impl Ledger {
     async fn prune_entries(&self) -> Result<(), RequestError> {
         // Deletion follows the time of the newest entry, and a shard without running groups has no others.
         self.commit_current_time().await?;
-        self.fetch_installations().await;
-        // A shorter retention needs this replica's file too, so no follower's file alone deletes a job.
-        let (Some(shard_seconds), Some(own_seconds)) = (
-            self.commit_settings().await?.retention_seconds,
-            (self.get_view)().topology.settings.retention_seconds,
-        ) else {
+        self.commit_record().await?;
+        let Some(retention_seconds) = self.get_settings().retention_seconds else {
             return Ok(());
         };
-        let retention_seconds = shard_seconds.max(own_seconds);
         let retention_ms = retention_seconds.saturating_mul(1000);
         let limit = self.shared.core.lock().state.get_prune_limit(retention_ms);
         self.prune_banks(limit).await?;

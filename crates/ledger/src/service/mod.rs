@@ -17,6 +17,7 @@ mod monitoring;
 mod outbox;
 pub(crate) mod parameters;
 mod policies;
+mod record;
 mod retention;
 mod rule_copies;
 mod settings;
@@ -34,6 +35,7 @@ use bulwark_consensus::{
     ReplicaIndex, Role, StartError, Status, Urgency,
 };
 use bulwark_messages::ledger_api::{GroupRequest, LeaderHint, LedgerRequest, LedgerResponse};
+use bulwark_transport::RecordStore;
 use bulwark_types::{
     ids::{NodeId, ShardId},
     policy::PolicySet,
@@ -93,6 +95,8 @@ pub struct LedgerOptions {
     pub input_disk: Arc<dyn Disk>,
     /// Holds the terminal jobs.
     pub store: Arc<dyn TerminalStore>,
+    /// The process's cluster records.
+    pub records: RecordStore,
     /// Returns the current configuration.
     pub get_view: Box<dyn Fn() -> ClusterView + Send + Sync>,
 }
@@ -123,7 +127,10 @@ pub struct Ledger {
     observations: parking_lot::Mutex<monitoring::Observations>,
     approvals: parking_lot::Mutex<policies::Approvals>,
     shard_reports: parking_lot::Mutex<forwarding::ShardReports>,
-    revision_reports: parking_lot::Mutex<settings::RevisionReports>,
+    records: RecordStore,
+    /// Held while a record is being logged.
+    record_lock: tokio::sync::Mutex<()>,
+    installed_revisions: parking_lot::Mutex<record::InstalledRevisions>,
     key_reports: parking_lot::Mutex<worker_keys::KeyReports>,
     bank_probes: parking_lot::Mutex<absences::BankProbes>,
     callback_leases: callback_leases::CallbackLeases,
@@ -222,7 +229,9 @@ impl Ledger {
             observations: monitoring::Observations::new(Instant::now()).into(),
             approvals: Default::default(),
             shard_reports: Default::default(),
-            revision_reports: Default::default(),
+            records: options.records,
+            record_lock: Default::default(),
+            installed_revisions: Default::default(),
             key_reports: Default::default(),
             bank_probes: absences::BankProbes::create_shared(),
             callback_leases: Default::default(),
@@ -243,6 +252,9 @@ impl Ledger {
 
     /// Answers a request of the authenticated process `caller`.
     pub async fn handle_request(&self, caller: NodeId, request: LedgerRequest) -> LedgerResponse {
+        if let LedgerRequest::ExchangeRecords(offer) = request {
+            return LedgerResponse::Record(self.records.answer_offer(offer));
+        }
         let is_for_holder = matches!(
             request,
             LedgerRequest::StoreInputs(_) | LedgerRequest::Group(GroupRequest::FetchInputs(_))
@@ -254,7 +266,7 @@ impl Ledger {
             }
         }
         let needs_history =
-            !is_for_holder && matches!(request, LedgerRequest::Bank(_) | LedgerRequest::Group(_));
+            !is_for_holder && matches!(request, LedgerRequest::Bank(..) | LedgerRequest::Group(_));
         if needs_history && let Err(error) = self.commit_min_version().await {
             return self.convert_error(error);
         }
@@ -289,8 +301,8 @@ impl Ledger {
                 self.record_worker_keys(worker, keys);
                 Ok(LedgerResponse::PolicyVersions(self.list_policy_versions()))
             }
-            (NodeId::Agent(agent), LedgerRequest::Bank(request)) => {
-                (self.handle_bank_request(agent, request).await).map(LedgerResponse::Bank)
+            (NodeId::Agent(agent), LedgerRequest::Bank(record_id, request)) => {
+                self.serve_bank(agent, record_id, request).await
             }
             (NodeId::Agent(agent), LedgerRequest::StoreInputs(job)) => {
                 self.store_inputs(agent.bank, &job).await

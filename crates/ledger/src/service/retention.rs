@@ -5,7 +5,7 @@
 
 use std::ops::Range;
 
-use bulwark_types::{ids::BankId, time::Timestamp};
+use bulwark_types::{ids::BankId, record::MemberRole, time::Timestamp};
 use tokio::time::Instant;
 
 use super::{Ledger, RequestError};
@@ -27,7 +27,9 @@ impl Ledger {
                     state.get_first_awaited_sequence(bank),
                 )
             };
-            if self.get_newest_settings().banks.contains(&bank) {
+            if *self.get_record().get_role(bank) != MemberRole::Inactive
+                || (self.get_view)().topology.banks.contains_key(&bank)
+            {
                 sequences.end = awaited_sequence.unwrap_or(sequences.end);
             }
             let (end_sequence, expired_sequences) = self

@@ -1,39 +1,20 @@
-//! Decides which revision of the topology a shard applies: the newest that any replica has had.
+//! Follows what the operators of a shard's replicas have installed.
 //!
-//! The leader logs that revision's settings before it uses them, so no later leader goes back.
+//! Invariant: a leader whose files a majority has replaced hands over to one of that majority.
 
-use std::{collections::BTreeMap, convert::Infallible, time::Duration};
+use std::{convert::Infallible, time::Duration};
 
 use bulwark_consensus::ReplicaIndex;
-use bulwark_types::{
-    ids::{BankId, Digest},
-    shard_settings::ShardSettings,
-};
-use futures::future::join_all;
+use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
 use tokio::time::sleep;
 
-use super::{Ledger, RequestError};
-use crate::{
-    command::Command,
-    peer::{Installation, PeerRequest, PeerResponse, call_peer},
-};
+use super::Ledger;
+use crate::peer::{Installation, PeerRequest, PeerResponse, call_peer};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
 pub(super) const PEER_TIMEOUT: Duration = Duration::from_secs(1);
 /// A leader hands over after this many polls in a row, which outlast its own reload of the same files.
 const HANDOVER_POLL_COUNT: u32 = 8;
-
-/// What other processes have told this replica of their topologies. It is in memory only.
-#[derive(Default)]
-pub(super) struct RevisionReports {
-    /// The newest settings of any peer.
-    peer_settings: Option<ShardSettings>,
-    /// The newest revision of any agent of each bank.
-    bank_revisions: BTreeMap<BankId, u64>,
-    /// The joining banks that any agent of each bank has in an earlier revision than theirs. Each has its
-    /// joining revision, so that a report does not count for a later return.
-    known_banks: BTreeMap<BankId, BTreeMap<BankId, u64>>,
-}
 
 /// Returns the mask of the peers that should lead instead of the replica with `own` files. A leader
 /// cannot reach processes that its topology lacks, nor admit jobs under a policy that it lacks. A further
@@ -47,7 +28,7 @@ fn select_successors(
         (peers.iter())
             .filter(|(_, peer)| {
                 peer.has_policies
-                    && peer.settings.revision >= min_revision
+                    && peer.revision >= min_revision
                     && peer.policy_count >= min_policy_count
             })
             .fold(0u8, |mask, (index, _)| mask | 1 << index)
@@ -55,7 +36,7 @@ fn select_successors(
     if !own.has_policies {
         return select_peers(0, 0);
     }
-    let (revision, policy_count) = (own.settings.revision, own.policy_count);
+    let (revision, policy_count) = (own.revision, own.policy_count);
     let masks = [
         select_peers(revision.saturating_add(1), 0),
         select_peers(0, policy_count + 1),
@@ -66,99 +47,44 @@ fn select_successors(
 }
 
 impl Ledger {
-    /// Like [`Self::get_newest_settings`], without the banks that wait for another one to join.
-    pub(super) fn get_settings(&self) -> ShardSettings {
-        let mut settings = self.get_newest_settings();
-        if !settings.joining_banks.is_empty() {
-            let state = &self.shared.core.lock().state;
-            // The lost entries may have made any of these banks a member, which no check may omit.
-            if let Some(logged) = &state.settings
-                && !state.has_recovered_settings()
-            {
-                settings.defer_joins(logged);
-            }
-        }
-        settings
-    }
-
-    /// Returns the newest settings of the log, of this replica's topology and of its peers'.
-    pub(super) fn get_newest_settings(&self) -> ShardSettings {
-        let mut settings = ShardSettings::new(&(self.get_view)().topology);
-        let reports = self.revision_reports.lock();
-        if let Some(peer_settings) = &reports.peer_settings
-            && peer_settings.revision > settings.revision
-        {
-            settings = peer_settings.clone();
-        }
-        let state = &self.shared.core.lock().state;
-        if let Some(logged) = &state.settings {
-            settings = logged.apply_revision(settings);
-        }
-        settings.complete_joins(&reports.bank_revisions, &reports.known_banks);
-        settings
-    }
-
-    /// Like [`Self::get_settings`], and logs them first if they are new.
-    pub(super) async fn commit_settings(&self) -> Result<ShardSettings, RequestError> {
-        (self.record_recovery(self.replica.get_forced_recovery_id())).await?;
-        let is_recovered = self.shared.core.lock().state.has_recovered_settings();
-        if is_recovered {
-            // Only the first settings after a recovery defer no bank, so they must be the newest.
-            self.fetch_installations().await;
-        }
-        let settings = self.get_settings();
-        let must_log = {
-            let state = &self.shared.core.lock().state;
-            state.settings.as_ref() != Some(&settings) || state.has_recovered_settings()
-        };
-        if must_log {
-            tracing::info!(settings.revision, "logging the shard's settings");
-            self.propose_command(Command::SetSettings(settings.clone()))
-                .await?;
-        }
-        Ok(settings)
-    }
-
-    pub(super) fn record_bank_revision(&self, bank: BankId, revision: u64) {
-        let mut reports = self.revision_reports.lock();
-        let newest_revision = reports.bank_revisions.entry(bank).or_default();
-        *newest_revision = revision.max(*newest_revision);
-    }
-
-    pub(super) fn record_known_banks(&self, bank: BankId, known_banks: Vec<(BankId, Vec<Digest>)>) {
-        let topology = (self.get_view)().topology;
-        let joining_banks = self.get_newest_settings().joining_banks;
-        let mut reports = self.revision_reports.lock();
-        let Some(&revision) = reports.bank_revisions.get(&bank) else {
-            return;
-        };
-        let known_banks = (known_banks.into_iter())
-            .filter(|(bank, key_digests)| topology.is_same_membership(*bank, revision, key_digests))
-            .filter_map(|(bank, _)| Some((bank, *joining_banks.get(&bank)?)));
-        (reports.known_banks.entry(bank).or_default()).extend(known_banks);
-    }
-
     /// Returns why this replica cannot admit jobs under a policy of which it has other versions.
     pub fn describe_missing_policy(&self) -> Option<String> {
         ((self.get_view)().policies).describe_missing_version(&self.list_policy_versions())
     }
 
-    /// Asks the peers for their files, and records the newest settings among them.
-    pub(super) async fn fetch_installations(&self) -> Vec<(ReplicaIndex, Installation)> {
-        let fetch_installation = async |index| {
-            let request = PeerRequest::GetInstallation;
-            let PeerResponse::Installation(installation) =
-                call_peer(&*self.network, index, request, PEER_TIMEOUT).await
-            else {
-                return None;
-            };
-            let newest = &mut self.revision_reports.lock().peer_settings;
-            newest.take_if(|settings| settings.revision < installation.settings.revision);
-            newest.get_or_insert_with(|| installation.settings.clone());
-            Some((index, installation))
+    /// Asks peer `index` for its files, and records their revision.
+    async fn fetch_installation(
+        &self,
+        index: ReplicaIndex,
+    ) -> Option<(ReplicaIndex, Installation)> {
+        let response = call_peer(
+            &*self.network,
+            index,
+            PeerRequest::GetInstallation,
+            PEER_TIMEOUT,
+        );
+        let PeerResponse::Installation(installation) = response.await else {
+            return None;
         };
-        let responses = join_all(self.list_peers().map(fetch_installation)).await;
-        responses.into_iter().flatten().collect()
+        (self.installed_revisions.lock()).insert(index, installation.revision);
+        Some((index, installation))
+    }
+
+    async fn fetch_installations(&self) -> Vec<(ReplicaIndex, Installation)> {
+        let calls = self
+            .list_peers()
+            .map(|index| self.fetch_installation(index));
+        join_all(calls).await.into_iter().flatten().collect()
+    }
+
+    /// Like [`Self::fetch_installations`], but waits only until a majority, with this replica, has answered.
+    pub(super) async fn fetch_majority_installations(&self) {
+        let calls = self
+            .list_peers()
+            .map(|index| self.fetch_installation(index));
+        let responses = FuturesUnordered::from_iter(calls).filter_map(std::future::ready);
+        let peer_count = usize::from(self.config.replica_count / 2);
+        responses.take(peer_count).count().await;
     }
 
     /// Returns the mask of the peers that have this replica's revision and policies.
@@ -167,7 +93,7 @@ impl Ledger {
         (self.fetch_installations().await.iter())
             .filter(|(_, peer)| {
                 peer.has_policies
-                    && peer.settings.revision == own.settings.revision
+                    && peer.revision == own.revision
                     && peer.policy_count >= own.policy_count
             })
             .fold(0, |mask, (index, _)| mask | 1 << index)
@@ -179,7 +105,10 @@ impl Ledger {
         loop {
             self.wait_for_leadership().await;
             let peers = self.fetch_installations().await;
-            drop(self.commit_settings().await);
+            if let Ok(record) = self.commit_record().await {
+                // A former leader's process may have been the only one with the logged record.
+                drop(self.records.offer_record(&record));
+            }
             let majority = u32::from(self.config.replica_count) / 2 + 1;
             let successor_mask = select_successors(&self.build_installation(), &peers, majority);
             outdated_count = if successor_mask == 0 {
@@ -202,7 +131,7 @@ impl Ledger {
         let (view, in_force) = ((self.get_view)(), self.list_policy_versions());
         let names = (in_force.keys()).filter(|name| view.policies.get_by_name(name).is_some());
         Installation {
-            settings: ShardSettings::new(&view.topology),
+            revision: view.topology.revision,
             has_policies: view.policies.describe_missing_version(&in_force).is_none(),
             policy_count: names.count() as u32,
         }

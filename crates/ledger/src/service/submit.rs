@@ -8,6 +8,7 @@ use bulwark_types::{
     INPUT_COPY_COUNT,
     ids::BankId,
     job::{InputLocation, JobHeader, JobManifest},
+    record::MemberRole,
     time::Timestamp,
 };
 use futures::future::try_join_all;
@@ -105,7 +106,9 @@ impl Ledger {
         stored_mask: u8,
         checked_sequence: u64,
     ) -> Result<Option<BankResponse>, RequestError> {
-        let settings = self.commit_settings().await?;
+        let (settings, submitter) = (self.get_settings(), job.header.submitter);
+        let is_member = *self.get_record().get_role(submitter) != MemberRole::Inactive;
+        require!(is_member, "{submitter} is not a member bank");
         let now = self.wait_for_leader_time().await?;
         check_header(
             view,

@@ -84,7 +84,7 @@ pub(super) fn check_header(
     for bank in contributors {
         require!(
             settings.banks.contains(bank),
-            "contributor {bank} is not a member bank"
+            "contributor {bank} is not a member bank with a book"
         );
     }
     require!(
@@ -111,7 +111,7 @@ pub(super) fn check_header(
         let asked_banks = &header.get_requested_header().contributors;
         require!(
             asked_banks.iter().eq(&settings.banks),
-            "a consortium-wide check must ask the {} banks of the ledger's topology, and this one asks {} that differ",
+            "a consortium-wide check must ask the {} banks that lend, and this one asks {} that differ",
             settings.banks.len(),
             asked_banks.len()
         );

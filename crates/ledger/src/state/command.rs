@@ -10,11 +10,10 @@ use bulwark_types::{
     book_stamp::BookStamp,
     forwarding::{ForwardingRule, RuleCopy},
     ids::{BankId, FencingToken, GroupId, ShardId, WorkerId},
-    shard_settings::ShardSettings,
     time::Timestamp,
 };
 
-use crate::state::{LoggedJob, Parameters, PolicyInForce, TerminalEntry};
+use crate::state::{LoggedJob, LoggedRecord, Parameters, PolicyInForce, TerminalEntry};
 
 /// One change of a [`crate::state::LedgerState`].
 #[derive(Debug, Clone)]
@@ -114,8 +113,10 @@ pub enum Command {
         /// The rules, in order.
         rules: Vec<ForwardingRule>,
     },
-    /// Replaces the settings, unless they have a higher revision.
-    SetSettings(ShardSettings),
+    /// Has no effect. Release 1ae7cd0 logged the settings of this revision.
+    SetSettings(u64),
+    /// Replaces the cluster record with a successor, or raises its approved revision.
+    SetRecord(Arc<LoggedRecord>),
     /// Removes the oldest terminal entries, and appends again those that their banks still retain.
     MoveEntries {
         /// The first entry to keep in place.
@@ -160,6 +161,8 @@ pub enum CommandResult {
     /// The submission had no effect, because the job exists, its key is forwarded or `checked_sequence`
     /// is too old. The proposer looks the job up again.
     PossibleDuplicate,
+    /// The submission had no effect, because the shard's lenders have changed since its validation.
+    OtherLenders,
     /// The submission had no effect, because its cut-off has passed.
     PastCutoff,
     /// The group's state after the command. For a report, its term is not current.

@@ -31,6 +31,9 @@ impl LedgerState {
         {
             return CommandResult::PossibleDuplicate;
         }
+        if (self.record.as_ref()).is_some_and(|logged| !logged.accepts_contributors(header)) {
+            return CommandResult::OtherLenders;
+        }
         if self.time >= submission.cutoff {
             return CommandResult::PastCutoff;
         }

@@ -15,6 +15,7 @@ mod parameters;
 mod policies;
 mod queries;
 pub(crate) mod range_set;
+mod record;
 pub(crate) mod recovery;
 mod retention;
 mod terminal_entry;
@@ -30,14 +31,14 @@ use bulwark_messages::ledger_api::ShardTotals;
 use bulwark_types::{
     forwarding::RuleCopy,
     ids::{BankId, FencingToken, GroupId, ShardId},
-    shard_settings::ShardSettings,
     time::Timestamp,
 };
 
 use self::{bank::Bank, forwarding::Forwarding, group::Group, job::LiveJob, recovery::Decision};
 pub use self::{
     group::GroupLoad, job::JobKey, job::LoggedJob, job::LoggedLease, lease_cursors::LeaseCursors,
-    parameters::Parameters, policies::PolicyInForce, terminal_entry::TerminalEntry,
+    parameters::Parameters, policies::PolicyInForce, record::LoggedRecord,
+    terminal_entry::TerminalEntry,
 };
 use crate::command::{Command, CommandResult};
 
@@ -91,10 +92,7 @@ pub struct LedgerState {
     pub(crate) rule_copies: BTreeMap<ShardId, RuleCopy>,
     /// The recovery ID for which `forwardings` is known to be complete.
     pub(crate) forwarding_recovery_id: u64,
-    /// Only leaders read them. No entry is applied with them.
-    pub(crate) settings: Option<ShardSettings>,
-    /// The recovery ID under which `settings` were logged.
-    pub(crate) settings_recovery_id: u64,
+    pub(crate) record: Option<Arc<LoggedRecord>>,
 }
 
 /// A change that the state's owner acts on.
@@ -271,11 +269,9 @@ impl LedgerState {
                 (rules.into_iter()).for_each(|rule| self.add_forwarding_rule(rule));
                 CommandResult::Done
             }
-            Command::SetSettings(settings) => {
-                self.settings
-                    .take_if(|current| current.revision <= settings.revision);
-                self.settings.get_or_insert(settings);
-                self.settings_recovery_id = self.get_recovery_id();
+            Command::SetSettings(_) => CommandResult::Done,
+            Command::SetRecord(record) => {
+                self.set_record(record);
                 CommandResult::Done
             }
             Command::SetParameters(mut parameters) => {

@@ -66,11 +66,6 @@ impl LedgerState {
             .map(|decision| decision.decided_at)
     }
 
-    /// Returns whether a recovery may have lost later settings than the logged ones.
-    pub fn has_recovered_settings(&self) -> bool {
-        self.settings.is_some() && self.settings_recovery_id != self.get_recovery_id()
-    }
-
     pub(super) fn record_recovery(&mut self, id: u64) {
         if self.forced_recovery_ids.insert(id) {
             self.complete_since = self.time;

@@ -1,6 +1,6 @@
 //! The ledger admits a job without a bank only on that bank's statement, or on its own measurement.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::collections::BTreeMap;
 
 use bulwark_ledger::testing::apply_default_policy;
 use bulwark_messages::{
@@ -12,6 +12,7 @@ use bulwark_types::{
     ids::{AgentId, BankId, NodeId},
     job::Job,
     outage::OutageStatement,
+    record::MemberRole,
 };
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
@@ -143,26 +144,18 @@ async fn consortium_wide_job_asks_every_member_and_lacks_at_most_a_tenth() {
     assert_rejected(&client, job, "must ask the 10 banks").await;
     let job = build_job(&client, 0, 10, &[BANK, MISSING_BANK]).await;
     assert_rejected(&client, job, "the limit for this job is 1").await;
-    (Arc::make_mut(&mut client.shard.view.write().topology).settings).require_consortium_wide =
-        Some(true);
+    client.shard.install_revision(|topology, _| {
+        topology.settings.require_consortium_wide = Some(true);
+    });
     let job = client.build_job(0, 60_000).await;
     assert_rejected(&client, job, "require_consortium_wide").await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn submitter_cannot_declare_a_joining_bank_missing() {
+async fn submitter_cannot_declare_a_just_activated_bank_missing() {
     let client = Client::create().await;
-    let banks = client.shard.view.read().topology.banks.clone();
-    for (number, has_bank) in [(0, false), (1, true)] {
-        {
-            let mut view = client.shard.view.write();
-            let topology = Arc::make_mut(&mut view.topology);
-            topology.revision += 1;
-            topology.banks = banks.clone();
-            topology
-                .banks
-                .retain(|&bank, _| has_bank || bank != MISSING_BANK);
-        }
+    for (number, role) in [(0, MemberRole::Inactive), (1, MemberRole::Lender)] {
+        (client.shard).install_revision(|_, record| record.set_role(MISSING_BANK, role));
         // A submission logs the revision.
         client.submit_job(number, 60_000).await;
     }

@@ -1,6 +1,6 @@
 //! What a contributor learns about the use of its contributions.
 
-use std::{fs, sync::Arc};
+use std::fs;
 
 use bulwark_ledger::testing::{build_job_id, build_report};
 use bulwark_messages::ledger_api::{
@@ -142,9 +142,7 @@ async fn job_that_expires_in_the_queue_leaves_its_contributions_unused() {
 async fn absence_proves_nothing_across_retention() {
     let client = Client::create().await;
     let leased = submit_leased_job(&client, 0).await;
-    let topology = &mut (*client.shard.view.read().topology).clone();
-    topology.settings.retention_seconds = Some(1);
-    client.shard.view.write().topology = Arc::new(topology.clone());
+    client.shard.set_retention(Some(1));
     wait_until(async || {
         client.send_report(Vec::new()).await;
         (client.acknowledge_callbacks(BANK, &client.list_callback_ids(BANK).await)).await;

@@ -139,7 +139,7 @@ async fn a_pause_of_the_leader_does_not_fail_a_waiting_heartbeat() {
     for _ in 0..5 {
         client.call_as_bank(BANK, heartbeat.clone()).await;
         let leader = (client.shard).get_replica(wait_for_leader(&client.shard, |_| true).await);
-        let request = LedgerRequest::Bank(heartbeat.clone());
+        let request = LedgerRequest::Bank(Default::default(), heartbeat.clone());
         let pause = async { std::thread::sleep(Duration::from_millis(300)) };
         let (response, ()) = tokio::join!(
             leader.handle_request(NodeId::Agent(BANK.into()), request),

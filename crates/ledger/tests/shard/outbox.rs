@@ -1,12 +1,11 @@
 //! Pages, acknowledgements and the retention of callbacks.
 
-use std::sync::Arc;
-
 use bulwark_ledger::testing::{build_callback_poll, build_job_id};
 use bulwark_messages::ledger_api::{
     BankRequest, BankResponse, CallbackId, CallbackPoll, LedgerRequest, LedgerResponse,
     WebhookSetting,
 };
+use bulwark_types::record::MemberRole;
 use bulwark_types::{
     ids::{AgentId, BankId, NodeId},
     time::Timestamp,
@@ -100,9 +99,7 @@ async fn check_retention_of_undelivered_callback(is_redelivery: bool) {
         .await;
     };
 
-    Arc::make_mut(&mut client.shard.view.write().topology)
-        .settings
-        .retention_seconds = Some(1);
+    client.shard.set_retention(Some(1));
     wait_until_pruned(OTHER_BANK, 1).await;
     assert_eq!(client.list_callback_ids(BANK).await, ids);
     client.check_history(1).await;
@@ -128,7 +125,8 @@ async fn callbacks_are_discarded_only_while_every_agent_is_known_to_poll() {
         client.run_jobs(number..number + 1).await;
         let caller = NodeId::Agent(AgentId { bank: BANK, index });
         wait_until(async || {
-            let request = LedgerRequest::Bank(BankRequest::ReportWebhook(setting));
+            let request =
+                LedgerRequest::Bank(Default::default(), BankRequest::ReportWebhook(setting));
             let response = client.shard.send_request(caller, request).await;
             matches!(response, LedgerResponse::Bank(_)).then_some(())
         })
@@ -178,10 +176,7 @@ async fn retention_ends_while_no_group_reports() {
     let client = Client::create().await;
     client.submit_job(0, 1000).await;
     client.get_job(BANK, 0, 60_000).await;
-    Arc::make_mut(&mut client.shard.view.write().topology)
-        .settings
-        .retention_seconds = Some(3);
-    Arc::make_mut(&mut client.shard.view.write().topology).revision += 1;
+    client.shard.set_retention(Some(3));
     let ids = client.list_callback_ids(BANK).await;
     client.acknowledge_callbacks(BANK, &ids).await;
     wait_until(async || {
@@ -196,13 +191,11 @@ async fn retention_ends_for_a_bank_that_an_earlier_release_removed() {
     let client = Client::create().await;
     client.submit_job(0, 1000).await;
     client.get_job(BANK, 0, 60_000).await;
-    {
-        let mut view = client.shard.view.write();
-        let topology = Arc::make_mut(&mut view.topology);
+    client.shard.install_revision(|topology, record| {
         topology.banks.remove(&BANK);
         topology.settings.retention_seconds = Some(1);
-        topology.revision += 1;
-    }
+        record.set_role(BANK, MemberRole::Inactive);
+    });
     // Only a `Prune` raises `complete_since` here.
     wait_until(async || {
         let response = client.call_as_bank(BankId(1), BankRequest::GetHistoryBounds);

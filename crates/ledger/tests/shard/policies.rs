@@ -156,7 +156,10 @@ async fn running_agent_without_a_report_is_awaited() {
     client.get_directory().await;
     let send_heartbeats = async {
         loop {
-            let request = LedgerRequest::Bank(BankRequest::Heartbeat(Heartbeat::default()));
+            let request = LedgerRequest::Bank(
+                Default::default(),
+                BankRequest::Heartbeat(Heartbeat::default()),
+            );
             client
                 .shard
                 .send_request(NodeId::Agent(agent), request)

@@ -177,7 +177,10 @@ async fn restore_with_later_shard(source: &Client, mut target: Client) {
 /// Returns the first response to `FindSubmission` that is no rejection.
 async fn locate_job(client: &Client, number: u64) -> BankResponse {
     wait_until(async || {
-        let request = LedgerRequest::Bank(BankRequest::FindSubmission(build_job_id(number)));
+        let request = LedgerRequest::Bank(
+            Default::default(),
+            BankRequest::FindSubmission(build_job_id(number)),
+        );
         match (client
             .shard
             .send_request(NodeId::Agent(BANK.into()), request))

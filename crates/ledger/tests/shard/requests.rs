@@ -1,7 +1,5 @@
 //! The life of a job, authorization and validation.
 
-use std::sync::Arc;
-
 use bulwark_ledger::testing::{build_job_id, build_report};
 use bulwark_messages::ledger_api::{
     BankRequest, BankResponse, GroupRequest, JobState, LedgerRequest, LedgerResponse,
@@ -148,7 +146,7 @@ async fn requests_of_another_role_are_rejected() {
         group: GroupId(9),
         member: 0,
     });
-    let bank_request = LedgerRequest::Bank(BankRequest::GetAccount);
+    let bank_request = LedgerRequest::Bank(Default::default(), BankRequest::GetAccount);
     let group_request = LedgerRequest::Group(GroupRequest::Report(build_report(1, 0, 0, 1)));
     for (caller, request) in [
         (NodeId::Worker(WORKER), &bank_request),
@@ -188,11 +186,7 @@ async fn retention_ends_no_earlier_than_the_deadline_and_frees_the_job_id() {
     let deadline = client.submit_job(0, 6000).await.header.deadline;
     client.run_jobs(0..0).await;
     (client.acknowledge_callbacks(BANK, &client.list_callback_ids(BANK).await)).await;
-    let set_retention = |seconds| {
-        Arc::make_mut(&mut client.shard.view.write().topology)
-            .settings
-            .retention_seconds = seconds;
-    };
+    let set_retention = |seconds| client.shard.set_retention(seconds);
     set_retention(Some(1));
     wait_until(async || {
         client.send_report(Vec::new()).await;

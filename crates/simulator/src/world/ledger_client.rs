@@ -149,11 +149,14 @@ impl LedgerClient {
         (self.world.leases.lock().jobs).insert(manifest.compute_digest(), job.clone());
         let (stored_mask, had_unknown_outcome) = (AtomicU8::new(0), AtomicBool::new(false));
         let build_request = || {
-            LedgerRequest::Bank(BankRequest::Submit {
-                job: manifest.clone(),
-                stored_mask: stored_mask.load(Ordering::Relaxed),
-                statements: Default::default(),
-            })
+            LedgerRequest::Bank(
+                Default::default(),
+                BankRequest::Submit {
+                    job: manifest.clone(),
+                    stored_mask: stored_mask.load(Ordering::Relaxed),
+                    statements: Default::default(),
+                },
+            )
         };
         let submit = || async {
             let (response, is_unknown) = self.repeat_request(build_request, deadline).await;

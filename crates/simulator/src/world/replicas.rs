@@ -7,7 +7,8 @@ use bulwark_consensus::{
 };
 use bulwark_ledger::{ClusterView, Ledger, LedgerOptions, store::MemoryStore};
 use bulwark_simulation_runtime::{Files, ProcessExecutor, ProcessIndex, SimulatedDisk};
-use bulwark_types::REPLICA_COUNT;
+use bulwark_transport::RecordStore;
+use bulwark_types::{REPLICA_COUNT, testing::build_first_record};
 use bytes::Bytes;
 use futures::future::BoxFuture;
 use rand::Rng;
@@ -154,6 +155,7 @@ impl World {
             }),
             input_disk: Arc::new(self.input_disks[usize::from(replica)].clone()),
             store: host.store.clone(),
+            records: RecordStore::new(build_first_record(&self.topology)),
             get_view: Box::new(move || ClusterView {
                 topology: topology.lock().clone(),
                 policies: policies.clone(),

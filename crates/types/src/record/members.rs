@@ -22,7 +22,7 @@ const STATEMENT_LABEL: &[u8] = b"bulwark v1 no-book statement";
 #[serde(deny_unknown_fields)]
 pub struct Member {
     /// What the bank does now.
-    pub role: Role,
+    pub role: MemberRole,
     /// The revision that last made the bank a lender, or 0.
     pub lender_from: u64,
     /// The revision that last ended that role, or 0.
@@ -32,7 +32,7 @@ pub struct Member {
 /// What a bank does in the consortium.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
-pub enum Role {
+pub enum MemberRole {
     /// It submits checks, and every consortium-wide check asks it.
     Lender,
     /// It submits checks, and none asks it.
@@ -91,7 +91,10 @@ impl Member {
     /// Returns whether this entry can follow `previous`, from a record with `previous_revision`. A change of
     /// role must be dated after that revision, or an earlier approval or statement would count for it.
     pub(super) fn is_successor(&self, previous: &Self, previous_revision: u64) -> bool {
-        let is_change_dated = match (previous.role == Role::Lender, self.role == Role::Lender) {
+        let is_change_dated = match (
+            previous.role == MemberRole::Lender,
+            self.role == MemberRole::Lender,
+        ) {
             (true, false) => self.lender_until > previous_revision,
             (false, true) => self.lender_from > previous_revision,
             _ => true,
@@ -104,14 +107,17 @@ impl Member {
 
 impl ClusterRecord {
     /// Returns the role of `bank`, which is `Inactive` until the authority activates it.
-    pub fn get_role(&self, bank: BankId) -> &Role {
-        (self.members.get(&bank)).map_or(&Role::Inactive, |member| &member.role)
+    pub fn get_role(&self, bank: BankId) -> &MemberRole {
+        (self.members.get(&bank)).map_or(&MemberRole::Inactive, |member| &member.role)
     }
 
     /// Gives `bank` that `role` from this revision on.
-    pub fn set_role(&mut self, bank: BankId, role: Role) {
+    pub fn set_role(&mut self, bank: BankId, role: MemberRole) {
         let member = self.members.entry(bank).or_default();
-        match (member.role == Role::Lender, role == Role::Lender) {
+        match (
+            member.role == MemberRole::Lender,
+            role == MemberRole::Lender,
+        ) {
             (false, true) => member.lender_from = self.revision,
             (true, false) => member.lender_until = self.revision,
             _ => {}
@@ -127,11 +133,11 @@ impl ClusterRecord {
         topology: &Topology,
     ) -> BTreeSet<BankId> {
         let is_asked = |bank, member: &Member| match &member.role {
-            Role::Lender => true,
+            MemberRole::Lender => true,
             _ if member.lender_until <= approved_revision => false,
-            Role::InquiryOnly(statement) => !(topology.list_verifying_keys(bank))
+            MemberRole::InquiryOnly(statement) => !(topology.list_verifying_keys(bank))
                 .any(|key| statement.is_valid(self, bank, &key)),
-            Role::Inactive => true,
+            MemberRole::Inactive => true,
         };
         let members = self.members.iter();
         (members.filter_map(|(&bank, member)| is_asked(bank, member).then_some(bank))).collect()

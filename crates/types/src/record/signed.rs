@@ -151,6 +151,7 @@ impl SignedRecord {
 
     /// Returns whichever of this record and `other` succeeds the other. It does not check the signing key.
     pub fn select_newer<'a>(&'a self, other: &'a Self) -> Result<&'a Self, RecordError> {
+        other.check_cluster(self)?;
         if self.includes_record(other.get_id()) || self.abandoned_records.contains(&other.digest) {
             return Ok(self);
         }

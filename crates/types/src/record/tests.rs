@@ -76,7 +76,7 @@ fn successor_rewrites_no_history() {
     let changes: [fn(&mut ClusterRecord); 5] = [
         |next| next.group_keys = [(GroupId(0), PublicKey([2; 32]))].into(),
         |next| next.members.retain(|&bank, _| bank != BANK),
-        |next| next.members.get_mut(&BANK).unwrap().role = Role::Inactive,
+        |next| next.members.get_mut(&BANK).unwrap().role = MemberRole::Inactive,
         |next| next.policies.get_mut("default").unwrap().version -= 1,
         |next| next.is_adopted = true,
     ];
@@ -89,7 +89,7 @@ fn successor_rewrites_no_history() {
 #[test]
 fn former_lender_is_asked_until_the_operators_approve() {
     let (topology, _, first) = create_cluster();
-    let record = revise_record(&first, |next| next.set_role(BANK, Role::Inactive));
+    let record = revise_record(&first, |next| next.set_role(BANK, MemberRole::Inactive));
     assert!(record.list_asked_banks(1, &topology).contains(&BANK));
     assert!(!record.list_asked_banks(2, &topology).contains(&BANK));
 }
@@ -99,7 +99,7 @@ fn only_the_banks_own_current_statement_takes_it_out_of_checks() {
     let (topology, secret, first) = create_cluster();
     let declare = |record: &SignedRecord, statement: &NoBookStatement| {
         revise_record(record, |next| {
-            next.set_role(BANK, Role::InquiryOnly(statement.clone()))
+            next.set_role(BANK, MemberRole::InquiryOnly(statement.clone()))
         })
     };
     let is_asked = |record: &SignedRecord| record.list_asked_banks(1, &topology).contains(&BANK);
@@ -110,6 +110,8 @@ fn only_the_banks_own_current_statement_takes_it_out_of_checks() {
     let statement = NoBookStatement::sign(&first, BANK, &secret);
     let inquiry_only = declare(&first, &statement);
     assert!(!is_asked(&inquiry_only));
-    let lender = revise_record(&inquiry_only, |next| next.set_role(BANK, Role::Lender));
+    let lender = revise_record(&inquiry_only, |next| {
+        next.set_role(BANK, MemberRole::Lender)
+    });
     assert!(is_asked(&declare(&lender, &statement)));
 }

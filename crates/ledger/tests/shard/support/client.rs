@@ -75,9 +75,10 @@ impl Client {
     }
 
     pub async fn call_as_bank(&self, bank: BankId, request: BankRequest) -> BankResponse {
-        let response = self
-            .shard
-            .send_request(NodeId::Agent(bank.into()), LedgerRequest::Bank(request));
+        let response = self.shard.send_request(
+            NodeId::Agent(bank.into()),
+            LedgerRequest::Bank(Default::default(), request),
+        );
         expect_variant!(response.await, LedgerResponse::Bank)
     }
 

@@ -22,13 +22,16 @@ use bulwark_consensus::{
 use bulwark_ledger::{ClusterView, INPUT_DIRECTORY, Ledger, LedgerOptions, store::DiskStore};
 use bulwark_messages::ledger_api::{BankRequest, LedgerRequest, LedgerResponse};
 use bulwark_sealing::testing::TestCluster;
-use bulwark_transport::HolderSelector;
+use bulwark_transport::{HolderSelector, RecordStore};
 use bulwark_types::{
     REPLICA_COUNT,
     ids::{BankId, NodeId, ReplicaId, ShardId},
     job::Job,
     outage::OutageStatement,
     policy::{Policy, PolicyFile, PolicySet},
+    record::ClusterRecord,
+    testing::{build_first_record, revise_record},
+    topology::Topology,
 };
 use bytes::Bytes;
 use futures::{FutureExt, future::BoxFuture};
@@ -66,6 +69,8 @@ impl Network for InProcessNetwork {
 
 pub struct Shard {
     pub view: Arc<RwLock<ClusterView>>,
+    /// The records of the replicas that start afterwards.
+    pub records: RecordStore,
     /// Holding it exclusively stalls the writes of every replica's log.
     pub write_lock: Arc<tokio::sync::RwLock<()>>,
     /// Whether each replica's terminal store reports a stalled read.
@@ -80,6 +85,22 @@ pub struct Shard {
 }
 
 impl Shard {
+    /// Installs the next revision, with `change`, at every replica.
+    pub fn install_revision(&self, change: impl FnOnce(&mut Topology, &mut ClusterRecord)) {
+        let mut view = self.view.write();
+        let topology = Arc::make_mut(&mut view.topology);
+        let record = revise_record(&self.records.get_record(), |record| {
+            topology.revision = record.revision;
+            change(topology, record);
+            record.copy_settings(topology);
+        });
+        self.records.install_record(record).expect("a successor");
+    }
+
+    pub fn set_retention(&self, seconds: Option<u64>) {
+        self.install_revision(|topology, _| topology.settings.retention_seconds = seconds);
+    }
+
     /// Gives `bank` one more agent.
     pub fn add_agent(&self, bank: BankId) {
         let mut view = self.view.write();
@@ -99,6 +120,7 @@ impl Shard {
             policies: policies.into(),
         };
         let shard = Self {
+            records: RecordStore::new(build_first_record(&view.topology)),
             view: Arc::new(view.into()),
             write_lock: Arc::default(),
             store_stalls: Default::default(),
@@ -165,6 +187,7 @@ impl Shard {
                 store: Arc::new(DiskStore::open(&directory).expect("a usable store")),
                 is_stalled: self.store_stalls[usize::from(index)].clone(),
             }),
+            records: self.records.clone(),
             get_view: Box::new(move || view.read().clone()),
         };
         let ledger = Ledger::start(options).await?;
@@ -216,11 +239,14 @@ impl Shard {
     ) -> LedgerResponse {
         let (caller, stored_mask) = (NodeId::Agent(bank.into()), AtomicU8::new(0));
         let submit = || {
-            let request = LedgerRequest::Bank(BankRequest::Submit {
-                job: job.build_manifest().into(),
-                stored_mask: stored_mask.load(Ordering::Relaxed),
-                statements: statements.clone(),
-            });
+            let request = LedgerRequest::Bank(
+                Default::default(),
+                BankRequest::Submit {
+                    job: job.build_manifest().into(),
+                    stored_mask: stored_mask.load(Ordering::Relaxed),
+                    statements: statements.clone(),
+                },
+            );
             self.send_request(caller, request).map(Ok::<_, Infallible>)
         };
         let copy = LedgerRequest::StoreInputs(job.clone().into());

@@ -1,0 +1,67 @@
+//! Whether this agent's bank can take its role in the cluster record.
+//!
+//! Invariant: the agent of a bank that is no member is ready only if its activation would fail no check.
+
+use bulwark_transport::Channel;
+use bulwark_types::{
+    ids::{NodeId, WorkerId},
+    record::MemberRole,
+};
+
+use crate::agent::Agent;
+
+/// The most processes that `/readyz` names.
+const MAX_NAMED_COUNT: usize = 8;
+
+/// Returns the processes that a check needs, and that are down or have not installed this agent's keys.
+fn list_awaited_processes(agent: &Agent) -> Vec<NodeId> {
+    let (topology, record) = (agent.get_topology(), agent.get_record());
+    let used_shards = agent.shards.list_used_ids();
+    let is_disconnected = |node, channel| !agent.network.has_outbound_connection(node, channel);
+    let is_awaited = |&node: &NodeId| match node {
+        NodeId::Agent(id) => {
+            *record.get_role(id.bank) != MemberRole::Inactive
+                && is_disconnected(node, Channel::Agent)
+        }
+        NodeId::Ledger(id) => {
+            used_shards.contains(&id.shard) && is_disconnected(node, Channel::Ledger)
+        }
+        NodeId::Worker(_) => false,
+    };
+    let nodes = topology.list_endpoints().map(|(node, _)| node);
+    let mut awaited = Vec::from_iter(nodes.filter(is_awaited));
+    for shard in agent.shards.list_used() {
+        let Some(view) = shard.get_newest_view() else {
+            continue;
+        };
+        let readers = agent.find_readers(&view);
+        for (group, entry) in topology.list_shard_groups(shard.id) {
+            let mask = readers.compute_reader_mask(group);
+            let members = (0..entry.members.len() as u8)
+                .filter(|member| mask & 1 << member == 0 && !readers.is_draining(group));
+            awaited.extend(members.map(|member| NodeId::Worker(WorkerId { group, member })));
+        }
+    }
+    awaited
+}
+
+/// Returns why the agent, which `has_book` or not, is not ready for its bank's role.
+pub fn describe_membership_fault(agent: &Agent, has_book: bool) -> Option<String> {
+    match agent.get_record().get_role(agent.bank) {
+        MemberRole::Lender => None,
+        MemberRole::InquiryOnly(_) => has_book.then(|| {
+            "this bank has a book, and no check asks it while it is inquiry-only; have the authority activate it as a lender".into()
+        }),
+        MemberRole::Inactive => {
+            let awaited = list_awaited_processes(agent);
+            let names = Vec::from_iter(awaited.iter().take(MAX_NAMED_COUNT).map(NodeId::to_string));
+            (!names.is_empty()).then(|| {
+                format!(
+                    "the bank's activation must wait for {} processes that are down or lack its revision: {}",
+                    awaited.len(),
+                    names.join(", ")
+                )
+            })
+        }
+    }
+}
