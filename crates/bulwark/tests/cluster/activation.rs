@@ -164,3 +164,29 @@ async fn inquiry_only_member_submits_checks_and_its_outage_makes_none_incomplete
     let arguments = arguments.replace("bank-01", "bank-02");
     assert_refused(directory, &arguments, &["precedes its last activation"]).await;
 }
+
+/// The other agents keep its entry from before the removal, which has other keys.
+#[tokio::test]
+async fn returning_bank_is_not_asked_before_its_activation() {
+    let workspace = Workspace::acquire().await;
+    let cluster = workspace.start_cluster(build_small_options()).await;
+    let (desk, agent) = (connect_desk(&cluster), parse_node("bank:bank-02"));
+    cluster.stop_process(agent).await;
+    fs::rename(
+        cluster.get_process_directory(agent).path,
+        workspace.join("former"),
+    )
+    .unwrap();
+    run_authority(&cluster, "remove bank-02").await;
+    let option = "--root-secret ../former/identity/root-secret";
+    let request = generate_keys(&cluster, vec![plan_agent(&cluster, agent)], option).await;
+    run_authority(&cluster, &format!("add {request}")).await;
+    install_selectively(&cluster, |&node| {
+        node == agent || !matches!(node, NodeId::Agent(_))
+    })
+    .await;
+    cluster.spawn_process(agent).unwrap();
+    let admin_url = cluster.get_process(agent).unwrap().admin_url;
+    wait_for_fault(&admin_url, "bank:bank-00, bank:bank-01").await;
+    assert_eq!(run_complete_check(&desk).await, [0, 1].map(BankId));
+}
