@@ -171,13 +171,8 @@ def configure_database(config_file: Path, content: bytes, connection: bytes) -> 
     positions = b"""[agent.positions]
         source = "postgresql"
         connection = "%s"
-        query = "SELECT * FROM loans WHERE borrower = $1"
-        amount_unit = "cents"
-        [[agent.positions.probes]]
-        borrower_id = "%s"
-        min_balance_cents = %s
-        min_monthly_payment_cents = 1
-    """ % (connection, BORROWER_ID, AMOUNTS[0])
+        tables.loans.loan_id = "id"
+    """ % connection
     config_file.write_bytes(re.sub(rb"\[agent.positions\][^\[]*", positions, content))
 
 
@@ -273,7 +268,7 @@ def test_damaged_configuration_leaks_no_value(recorder: Recorder, config_file: P
         pairs = b"host=127.0.0.1 port=%d user=bulwark password=%s" % (port, PASSWORD)
         url = b"postgresql://bulwark:%s@127.0.0.1:%d/loans" % (PASSWORD, port)
         for connection, secrets in [
-            (pairs, [*tokens, PASSWORD, BORROWER_ID, AMOUNTS[0]]),
+            (pairs, [*tokens, PASSWORD]),
             (url, [PASSWORD]),
         ]:
             configure_database(config_file, content, connection)

@@ -2,7 +2,7 @@ import shutil
 from collections.abc import Iterator
 
 import pytest
-from postgresql import ANY_ID_FORMAT, Server, Source, start_server, write_settings
+from postgresql import SETTINGS, Server, Source, start_server
 from support import CSV_HEADER, PROJECT_DIRECTORY, Bank, Cluster, WebhookReceiver, start_cluster
 
 
@@ -38,7 +38,7 @@ def bank(cluster: Cluster) -> Bank:
     return cluster.banks[0]
 
 
-@pytest.fixture(scope="module")
+@pytest.fixture
 def server() -> Iterator[Server]:
     with start_server() as server:
         yield server
@@ -48,11 +48,12 @@ def server() -> Iterator[Server]:
 def source(
     tmp_path_factory: pytest.TempPathFactory, shared_receiver: WebhookReceiver
 ) -> Iterator[Source]:
-    """A cluster of its own, since a PostgreSQL source needs a declared ID format."""
+    """A cluster of its own, since a PostgreSQL source needs a declared ID scheme."""
     directory = tmp_path_factory.mktemp("postgresql")
     positions, port = tmp_path_factory.mktemp("positions"), shared_receiver.server_port
     (positions / "bank-01.csv").write_text(f"{CSV_HEADER}Total,0,0,0\n")
-    settings = write_settings(directory, ANY_ID_FORMAT)
+    settings = directory / "settings.toml"
+    settings.write_text(SETTINGS)
     with start_cluster(
         directory / "cluster", positions, port, shards=1, settings=settings
     ) as cluster:

@@ -11,7 +11,9 @@ use bulwark_node::{
     agent_config::{AgentConfig, CsvConfig, PositionSourceConfig},
     convert_toml,
 };
-use bulwark_positions::{BOOK_STAMP_LEASE, BookGuard, CsvBook, PostgresqlSource, get_staged_path};
+use bulwark_positions::{
+    BOOK_STAMP_LEASE, BookGuard, CsvBook, PostgresqlCommands, get_staged_path,
+};
 use bulwark_types::{ids::NodeId, topology::Topology};
 
 use crate::node::NodeArguments;
@@ -34,8 +36,10 @@ pub enum BookCommand {
         #[arg(long, value_name = "FILE")]
         topology: Option<PathBuf>,
     },
-    /// Run an agent's health check of its PostgreSQL source, and print the state of each host.
+    /// Load an agent's PostgreSQL book from each host, and print its counts or why it is refused.
     CheckDatabase(NodeArguments),
+    /// Print the SQL that lets an agent follow the changes of its PostgreSQL book.
+    PrintSql(NodeArguments),
     /// Wait until the running agent has loaded and validated PATH.next, then rename it to PATH.
     Switch(NodeArguments),
 }
@@ -60,6 +64,7 @@ pub fn run_book_command(command: BookCommand) -> anyhow::Result<()> {
         BookCommand::CheckDatabase(node) => {
             crate::runtime::block_on(check_database(&node.load_config()?))
         }
+        BookCommand::PrintSql(node) => crate::runtime::block_on(print_sql(&node.load_config()?)),
         BookCommand::Switch(node) => switch_book(&node.load_config()?),
     }
 }
@@ -70,19 +75,31 @@ fn read_source_config(file: &ConfigFile) -> anyhow::Result<PositionSourceConfig>
     Ok(agent.positions)
 }
 
-async fn check_database(file: &ConfigFile) -> anyhow::Result<()> {
+fn build_database_commands(file: &ConfigFile) -> anyhow::Result<PostgresqlCommands> {
     let PositionSourceConfig::Postgresql(config) = read_source_config(file)? else {
         bail!("agent.positions.source is not \"postgresql\"");
     };
-    let (_, topology) =
-        tokio::sync::watch::channel(read_topology(&file.config.topology_file)?.into());
-    let source = PostgresqlSource::new(
+    Ok(PostgresqlCommands::new(
         &config,
         &file.directory,
         &file.config.data_directory,
-        topology,
-    )?;
-    println!("{}", source.describe_hosts().await?);
+    )?)
+}
+
+async fn check_database(file: &ConfigFile) -> anyhow::Result<()> {
+    let commands = build_database_commands(file)?;
+    let topology = read_topology(&file.config.topology_file)?;
+    println!("{}", commands.check_database(&topology).await?);
+    Ok(())
+}
+
+async fn print_sql(file: &ConfigFile) -> anyhow::Result<()> {
+    print!(
+        "{}",
+        build_database_commands(file)?
+            .build_install_script()
+            .await?
+    );
     Ok(())
 }
 

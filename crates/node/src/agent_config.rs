@@ -1,5 +1,7 @@
 //! The `[agent]` table of an agent's configuration file.
 
+mod postgresql;
+
 use std::{
     fmt,
     net::{IpAddr, SocketAddr},
@@ -15,6 +17,9 @@ use rand::CryptoRng;
 use serde::{Deserialize, Serialize};
 use zeroize::ZeroizeOnDrop;
 
+pub use self::postgresql::{PostgresqlConfig, PostgresqlMode, TableKey};
+
+const DEFAULT_MAX_AGE_SECONDS: u64 = 7 * 24 * 3600;
 /// Starts a Standard Webhooks secret.
 pub const WEBHOOK_SECRET_PREFIX: &str = "whsec_";
 
@@ -118,7 +123,7 @@ pub enum PositionSourceConfig {
     None {},
     /// A CSV file, which the agent reloads when it is replaced.
     Csv(CsvConfig),
-    /// A query against the bank's PostgreSQL server.
+    /// A relation in the bank's PostgreSQL server.
     Postgresql(PostgresqlConfig),
 }
 
@@ -197,7 +202,8 @@ impl CsvConfig {
 
     /// Returns `max_age_seconds` or its default.
     pub fn get_max_age_seconds(&self) -> u64 {
-        self.max_age_seconds.map_or(7 * 24 * 3600, NonZeroU64::get)
+        self.max_age_seconds
+            .map_or(DEFAULT_MAX_AGE_SECONDS, NonZeroU64::get)
     }
 
     /// Returns `max_row_count` or its default.
@@ -216,68 +222,6 @@ pub enum CsvEncoding {
     Gbk,
     /// Traditional Chinese.
     Big5,
-}
-
-/// The settings of a PostgreSQL position source.
-#[derive(Debug, Clone, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct PostgresqlConfig {
-    /// A libpq connection string or URL.
-    pub connection: SecretString,
-    /// Takes the borrower ID as `$1`, and returns any number of rows with three amounts.
-    pub query: String,
-    /// The unit of the query's amounts, with which the names of their columns end.
-    pub amount_unit: AmountUnit,
-    /// At least one borrower with known debt, which every lookup must find.
-    pub probes: Vec<ProbeConfig>,
-    /// The CA certificates (PEM) that verify the server, instead of the system's.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub ca_file: Option<PathBuf>,
-    /// A host that may be further behind is not used. The default is 30.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub max_standby_lag_seconds: Option<u32>,
-    /// Returns the lag of any host, in seconds. The default is the age of a standby's last commit.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub lag_query: Option<String>,
-    /// Accepts a query with a `SUM`. It is off by default because a sum of loans lets a credit balance
-    /// offset debt; set it if each sum is of one loan's entries (journal/bug-sum-in-query.md).
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub allow_sum_within_loan: bool,
-    /// Accepts a `DISTINCT`, `GROUP BY` or `UNION` over amounts and further columns, and a `LIMIT`, an aggregate
-    /// or a window function that selects rows. It is off by default because loans can be merged or dropped;
-    /// set it if a row of each loan remains (journal/bug-distinct-merges-equal-loans.md).
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub allow_distinct_by_loan: bool,
-    /// Accepts rows from a function, a foreign table or a materialized view. It is off by default because the plan does not
-    /// show whether those sum, merge or hide loans; set it if they do not (journal/bug-sum-in-query.md).
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub allow_opaque_sources: bool,
-}
-
-/// The unit in which a query returns amounts.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum AmountUnit {
-    /// Cents.
-    Cents,
-    /// 100 cents, in any currency.
-    Dollars,
-}
-
-/// A borrower with known debt. Each amount must be at least its minimum and below 100 times that, so
-/// no minimum accepts both cents and dollars.
-#[derive(Debug, Clone, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct ProbeConfig {
-    /// The ID, as a loan desk would submit it.
-    pub borrower_id: SecretString,
-    /// The least balance.
-    pub min_balance_cents: NonZeroU64,
-    /// The least variable-rate balance. With 0, the borrower must have none.
-    #[serde(default)]
-    pub min_variable_rate_balance_cents: u64,
-    /// The least monthly payment.
-    pub min_monthly_payment_cents: NonZeroU64,
 }
 
 /// How many contributions one submitter gets for one borrower, from all of the bank's agents together.

@@ -21,9 +21,9 @@ const LOG_FILTER_VARIABLE: &str = "BULWARK_LOG";
 /// The storage libraries log a dozen routine lines at each start. openraft logs every snapshot, purge
 /// and failed request; a replica logs its own changes of role, absent peers and failures.
 const DEFAULT_LOG_FILTER: &str = "info,fjall=warn,lsm_tree=error,openraft=off";
-/// Never logged, whatever the filter says: the PostgreSQL driver and its pool log the server's notices
+/// Never logged, whatever the filter says: the PostgreSQL driver logs the server's notices
 /// and errors, which can quote borrower IDs and amounts.
-const CONFIDENTIAL_TARGET_PREFIXES: [&str; 2] = ["tokio_postgres", "deadpool"];
+const CONFIDENTIAL_TARGET_PREFIXES: [&str; 1] = ["tokio_postgres"];
 /// The environment variable that overrides an agent's thread count.
 pub const AGENT_THREAD_COUNT_VARIABLE: &str = "BULWARK_AGENT_THREAD_COUNT";
 /// Further threads cost CPU time, but keep refusals fast during a burst. See `journal/agent-cpu.md`.

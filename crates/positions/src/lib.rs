@@ -20,7 +20,6 @@ pub use contract::{
 };
 pub use csv_book::{CsvBook, CsvError, CsvStatistics};
 pub use csv_file::{Announcement, BOOK_STAMP_LEASE, BookGuard, CsvFile, get_staged_path};
-use position::AMBIGUOUS_ID_CAUSE;
 pub use position::{AMOUNT_COLUMNS, Position};
-pub use postgresql::{PostgresqlError, PostgresqlSource};
+pub use postgresql::{PostgresqlCommands, PostgresqlError, PostgresqlSource};
 pub use source::{Lookup, PositionError, PositionSource};

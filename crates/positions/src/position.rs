@@ -11,8 +11,6 @@ pub const AMOUNT_COLUMNS: [&str; VALUE_COUNT] = [
     "monthly_payment_cents",
 ];
 
-pub(crate) const AMBIGUOUS_ID_CAUSE: &str = "the source has debt under an ID that can be another spelling or another borrower; have borrower_id_format.pattern allow only one spelling of each ID";
-
 /// The sums of a borrower's rows.
 #[derive(Clone, Default, ZeroizeOnDrop)]
 pub struct Position(pub(crate) [u64; VALUE_COUNT]);

@@ -1,44 +1,57 @@
-//! Reads positions from the bank's PostgreSQL server, in statements that also find known debt.
+//! A bank's book in PostgreSQL, copied into memory. The server is never asked about one borrower.
+//!
+//! Invariant: a lookup answers from a validated copy of the whole relation. In the mode `follow`, that copy
+//! has every transaction that was committed before the lookup. Otherwise it is at most `max_age_seconds` old.
 
-mod attempts;
+mod barrier;
+mod catalog;
+mod change_log;
+mod changes;
+mod columns;
+mod commands;
+mod connection;
 mod connection_string;
+mod control;
+mod copy;
 mod error;
 mod health;
 mod hosts;
-mod inspection;
-mod lookup;
-mod parameters;
-mod probe;
-mod query;
+mod layout;
+mod mirror;
+mod snapshot;
+mod table_names;
 mod timelines;
+mod timing;
 mod tls;
-mod transaction;
 
 use std::{
     path::{Path, PathBuf},
     sync::Arc,
+    time::Duration,
 };
 
-use anyhow::{Context, Result, anyhow};
-use bulwark_node::log_limit::LogLimit;
-use bulwark_types::{
-    borrower_id::{BorrowerId, BorrowerIdFormat},
-    topology::Topology,
-};
-use parking_lot::Mutex;
-use tokio::sync::watch;
+use anyhow::{Context, Result, ensure};
+use bulwark_types::{book::BookVersions, borrower_id::BorrowerId, topology::Topology};
+use tokio::{sync::watch, task::JoinSet, time::sleep};
 
+pub use self::commands::PostgresqlCommands;
 use self::{
-    health::{HealthCheck, HealthyHost},
+    barrier::Barrier,
+    health::HealthChecker,
     hosts::Hosts,
-    lookup::{Lookup, LookupError},
-    probe::Probes,
+    mirror::{HostList, Mirror},
+    timing::{DEFAULT_SNAPSHOT_INTERVAL, POLL_INTERVAL, RETRY_DELAY},
 };
-use super::Position;
-use crate::config::PostgresqlConfig;
+use crate::{
+    BookRules, Lookup,
+    config::{PostgresqlConfig, PostgresqlMode},
+};
+
+/// Leaves room in the names of the triggers, which start with it.
+const MAX_SCHEMA_NAME_LENGTH: usize = 40;
 
 /// A PostgreSQL source is misconfigured or unavailable.
-#[derive(Debug, Clone, thiserror::Error)]
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
 #[error("PostgreSQL position source: {0}")]
 pub struct PostgresqlError(String);
 
@@ -48,116 +61,158 @@ impl From<anyhow::Error> for PostgresqlError {
     }
 }
 
+/// The validated settings.
+struct SourceContext {
+    config: PostgresqlConfig,
+    hosts: Hosts,
+    max_age: Duration,
+    snapshot_interval: Duration,
+    data_directory: PathBuf,
+    /// Leaves `data_directory` unchanged.
+    is_dry_run: bool,
+}
+
+impl SourceContext {
+    fn new(
+        config: &PostgresqlConfig,
+        base_directory: &Path,
+        data_directory: &Path,
+    ) -> Result<Self> {
+        let schema = &config.change_log_schema;
+        ensure!(
+            schema.starts_with(|first: char| first.is_ascii_lowercase())
+                && schema.len() <= MAX_SCHEMA_NAME_LENGTH
+                && schema
+                    .bytes()
+                    .all(|byte| matches!(byte, b'a'..=b'z' | b'0'..=b'9' | b'_')),
+            "change_log_schema is {schema:?}, expected up to {MAX_SCHEMA_NAME_LENGTH} lowercase letters, digits and underscores, starting with a letter"
+        );
+        let max_age = Duration::from_secs(config.get_max_age_seconds());
+        let mut snapshot_interval = DEFAULT_SNAPSHOT_INTERVAL.min(max_age / 4);
+        if let Some(seconds) = config.snapshot_interval_seconds {
+            snapshot_interval = Duration::from_secs(seconds.get().into());
+        }
+        if config.mode == PostgresqlMode::Snapshots {
+            ensure!(
+                config.max_age_seconds.is_some(),
+                "mode = \"snapshots\" needs max_age_seconds, the time for which a new loan may be missing"
+            );
+            ensure!(
+                snapshot_interval < max_age,
+                "snapshot_interval_seconds is {}, expected less than max_age_seconds ({})",
+                snapshot_interval.as_secs(),
+                max_age.as_secs()
+            );
+        }
+        Ok(Self {
+            config: config.clone(),
+            hosts: Hosts::new(config, base_directory).context("connection")?,
+            max_age,
+            snapshot_interval,
+            data_directory: data_directory.to_owned(),
+            is_dry_run: false,
+        })
+    }
+
+    fn build_rules(&self, topology: &Topology) -> Result<BookRules> {
+        let rules = BookRules::new(&topology.settings)?;
+        ensure!(
+            rules.id_schemes.is_declared(),
+            "the consortium declares no ID scheme, so another spelling of an ID would find no debt; add [settings.borrower_id_schemes] to the plan, and run `bulwark authority configure`"
+        );
+        Ok(BookRules {
+            allow_credit_balances: self.config.allow_credit_balances,
+            max_row_count: (self.config.max_row_count)
+                .map_or(rules.max_row_count, |count| count.get() as usize),
+            ..rules
+        })
+    }
+}
+
 /// A bank's positions in PostgreSQL.
 pub struct PostgresqlSource {
-    config: PostgresqlConfig,
-    data_directory: PathBuf,
+    context: Arc<SourceContext>,
+    barrier: Arc<Barrier>,
     topology: watch::Receiver<Arc<Topology>>,
-    hosts: Hosts,
-    /// The result of the last health check. After a failure, lookups fail without waiting.
-    healthy_hosts: Mutex<Result<Arc<[HealthyHost]>, PostgresqlError>>,
-    unusable_log: LogLimit,
+    versions: watch::Receiver<BookVersions>,
+    _tasks: JoinSet<()>,
 }
 
 impl PostgresqlSource {
-    /// Opens no connection. Paths in `config` are relative to `base_directory`.
-    pub fn new(
+    /// Starts to load the book in the background. Paths in `config` are relative to `base_directory`.
+    pub fn start(
         config: &PostgresqlConfig,
         base_directory: &Path,
         data_directory: &Path,
         topology: watch::Receiver<Arc<Topology>>,
     ) -> Result<Self, PostgresqlError> {
-        if config.probes.is_empty() {
-            return Err(anyhow!("probes needs at least one borrower with known debt").into());
-        }
+        let context = Arc::new(SourceContext::new(config, base_directory, data_directory)?);
+        let barrier = Arc::new(Barrier::new(config.mode));
+        let (host_sender, hosts) = watch::channel(Ok(Vec::new()));
+        let (version_sender, versions) = watch::channel(BookVersions::default());
+        let mirror = Mirror::new(
+            context.clone(),
+            barrier.clone(),
+            topology.clone(),
+            hosts,
+            version_sender,
+        );
+        let mut tasks = JoinSet::new();
+        tasks.spawn(check_hosts_forever(context.clone(), host_sender));
+        tasks.spawn(mirror.run_forever());
         Ok(Self {
-            config: config.clone(),
-            data_directory: data_directory.to_owned(),
+            context,
+            barrier,
             topology,
-            hosts: Hosts::new(config, base_directory).context("connection")?,
-            healthy_hosts: Mutex::new(Err(anyhow!("it has not been checked yet").into())),
-            unusable_log: LogLimit::default(),
+            versions,
+            _tasks: tasks,
         })
     }
 
-    /// Runs a health check that writes no file, and returns a line for each host. Fails if none is usable.
-    pub async fn describe_hosts(&self) -> Result<String, PostgresqlError> {
-        let (healthy_hosts, errors) = self.run_health_check(true).await?;
-        let topology = self.topology.borrow().clone();
-        let spellings =
-            Probes::new(&self.config.probes, get_id_format(&topology)?)?.list_control_spellings();
-        let lines = healthy_hosts.iter().map(|host| {
-            let label = self.hosts.get_label(host.index);
-            match host.query.count_distinct_ids(&spellings) {
-                1 => format!("{label}: usable"),
-                count => format!(
-                    "{label}: usable, but a lookup runs the query for {count} spellings; for less load, fix the number of digits in borrower_id_format.pattern, or exclude leading zeros"
-                ),
-            }
-        });
-        Ok(Vec::from_iter(lines.chain(errors)).join("\n"))
+    /// Returns the position of `borrower_id`. Neither an error nor the duration depends on the borrower.
+    pub async fn get_position(&self, borrower_id: &BorrowerId) -> Result<Lookup, PostgresqlError> {
+        let rules = self.context.build_rules(&self.topology.borrow())?;
+        let active = self.barrier.wait_for_book(&rules).await?;
+        Ok(Lookup {
+            position: active.book.get_position(borrower_id),
+            version: active.date.map(|(version, _)| version),
+        })
     }
 
-    /// Returns the error that every lookup gets until the next call, if any.
-    pub(super) async fn check_health(&self) -> Result<(), PostgresqlError> {
-        self.hosts.close_expired_connections();
-        let result = (self.run_health_check(false).await).map_err(PostgresqlError::from);
-        let mut stored = self.healthy_hosts.lock();
-        let (hosts, errors) = result.inspect_err(|error| *stored = Err(error.clone()))?;
-        let summarize_hosts = |hosts: &[HealthyHost]| (hosts[0].index, hosts.len());
-        let previous = stored
-            .as_deref()
-            .map_or((0, self.hosts.get_count()), summarize_hosts);
-        if summarize_hosts(&hosts) != previous {
-            let (host, unusable) = (self.hosts.get_label(hosts[0].index), errors.join("; "));
-            tracing::info!(host, unusable, "the usable PostgreSQL hosts have changed");
+    /// Returns the error that a lookup would get now, if any.
+    pub async fn check_health(&self) -> Result<(), PostgresqlError> {
+        let rules = self.context.build_rules(&self.topology.borrow())?;
+        if let Some((_, expiry)) = self.barrier.wait_for_book(&rules).await?.date {
+            expiry.export_metrics();
         }
-        *stored = Ok(hosts.into());
         Ok(())
     }
 
-    async fn run_health_check(&self, is_dry_run: bool) -> Result<(Vec<HealthyHost>, Vec<String>)> {
-        let topology = self.topology.borrow().clone();
-        let previous_hosts = self.healthy_hosts.lock().clone().unwrap_or_default();
-        let check = HealthCheck {
-            previous_hosts: &previous_hosts,
-            config: &self.config,
-            hosts: &self.hosts,
-            probes: Probes::new(&self.config.probes, get_id_format(&topology)?)?,
-            data_directory: self.data_directory.clone(),
-            is_dry_run,
-        };
-        check.check_hosts().await
-    }
-
-    pub(super) async fn get_position(
-        &self,
-        borrower_id: &BorrowerId,
-    ) -> Result<Position, PostgresqlError> {
-        let healthy_hosts = self.healthy_hosts.lock().clone()?;
-        // The probes vouch only for their own format, which may have changed since the request was parsed.
-        let topology = self.topology.borrow().clone();
-        let id_format = get_id_format(&topology)?;
-        let probes = Probes::new(&self.config.probes, id_format)?;
-        let borrower_id = BorrowerId::parse(borrower_id.as_submitted(), Some(id_format))
-            .context("borrower_id_format has changed")?;
-        let spellings = borrower_id.list_spellings(id_format);
-        let lookup = Lookup::new(&self.hosts, &healthy_hosts, &probes, &spellings);
-        match lookup.read_position().await {
-            Ok(position) => Ok(position),
-            Err(LookupError::Outage(error)) => Err(error.into()),
-            Err(LookupError::Unusable(cause)) => {
-                if self.unusable_log.try_acquire() {
-                    tracing::warn!(%cause, "a borrower's position in PostgreSQL is unusable");
-                }
-                Ok(Position::UNUSABLE)
-            }
-        }
+    /// Returns the version of the book, which has one only in the mode `snapshots`.
+    pub fn subscribe_versions(&self) -> watch::Receiver<BookVersions> {
+        self.versions.clone()
     }
 }
 
-fn get_id_format(topology: &Topology) -> Result<&BorrowerIdFormat> {
-    topology.settings.borrower_id_format.as_ref().context(
-        "the consortium declares no ID format, so another spelling of an ID would find no debt; add [settings.borrower_id_format] to the plan, run `bulwark authority configure`, and install the topology",
-    )
+async fn check_hosts_forever(context: Arc<SourceContext>, sender: watch::Sender<HostList>) {
+    let (mut checker, mut former_error_count) = (HealthChecker::new(context), 0);
+    loop {
+        let result = checker.check_hosts().await.map_err(PostgresqlError::from);
+        if let Ok((_, errors)) = &result
+            && std::mem::replace(&mut former_error_count, errors.len()) != errors.len()
+        {
+            tracing::info!(
+                unusable = errors.join("; "),
+                "the usable PostgreSQL hosts have changed"
+            );
+        }
+        let hosts = result.map(|(hosts, _)| hosts);
+        sender.send_if_modified(|former| std::mem::replace(former, hosts.clone()) != hosts);
+        sleep(if hosts.is_ok() {
+            POLL_INTERVAL
+        } else {
+            RETRY_DELAY
+        })
+        .await;
+    }
 }

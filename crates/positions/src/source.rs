@@ -61,7 +61,7 @@ impl PositionSource {
                 )?)
             }
             PositionSourceConfig::Postgresql(config) => {
-                Backend::Postgresql(Box::new(PostgresqlSource::new(
+                Backend::Postgresql(Box::new(PostgresqlSource::start(
                     config,
                     base_directory,
                     &context.config.data_directory,
@@ -82,7 +82,7 @@ impl PositionSource {
                 let book = file.get_book().await?;
                 (book.get_position(borrower_id), Some(book.get_version()))
             }
-            Backend::Postgresql(source) => (source.get_position(borrower_id).await?, None),
+            Backend::Postgresql(source) => return Ok(source.get_position(borrower_id).await?),
         };
         Ok(Lookup { position, version })
     }

@@ -1,77 +1,83 @@
-//! Decides which hosts lookups may use.
+//! Decides which hosts may be read. No host is usable while two servers may both book loans.
 
-use std::{
-    path::PathBuf,
-    sync::OnceLock,
-    time::{Duration, Instant},
-};
+use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
 use futures::future::join_all;
-use parking_lot::Mutex;
-use tokio::task::spawn_blocking;
+use tokio::{task::spawn_blocking, time::timeout};
 
 use super::{
-    attempts::run_attempts,
-    hosts::Hosts,
-    inspection::{QueryProperties, inspect_query},
-    probe::Probes,
-    query::ValidatedQuery,
+    SourceContext,
+    connection::{Connection, ServerState},
+    error::QueryError,
+    hosts::Host,
     timelines::{self, Timelines},
-    transaction::ServerState,
+    timing::{HEALTH_CHECK_TIMEOUT, MAX_HEALTH_CONNECTION_AGE},
 };
-use crate::config::PostgresqlConfig;
+use crate::config::PostgresqlMode;
 
 /// Returns a standby's WAL position in bytes, or NULL if it is not connected to an upstream server.
 const STREAMED_POSITION_QUERY: &str =
     "SELECT (SELECT pg_last_wal_replay_lsn() - '0/0' FROM pg_stat_wal_receiver)";
 
-/// How often one check can run the query for every probe, with the inspection of a joined `UNION`.
-const MAX_PROBE_ROUND_COUNT: u32 = 6;
-
 /// A host that has passed a health check.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct HealthyHost {
-    /// In [`Hosts`].
+    /// In [`super::hosts::Hosts`].
     pub index: usize,
     pub server: ServerState,
-    pub query: ValidatedQuery,
-    pub properties: QueryProperties,
-    /// What the two statements of a lookup take for a probe.
-    pub lookup_duration: Duration,
+    /// Another listed host is an unrelated primary, so either can be an outdated copy of the other.
+    pub may_be_copy: bool,
 }
 
-pub struct HealthCheck<'a> {
-    pub config: &'a PostgresqlConfig,
-    pub hosts: &'a Hosts,
-    pub probes: Probes<'a>,
-    /// Those that passed the last check.
-    pub previous_hosts: &'a [HealthyHost],
-    pub data_directory: PathBuf,
-    /// Leaves `data_directory` unchanged.
-    pub is_dry_run: bool,
+pub struct HealthChecker {
+    context: Arc<SourceContext>,
+    connections: Vec<Option<Connection>>,
 }
 
-impl HealthCheck<'_> {
+impl HealthChecker {
+    pub fn new(context: Arc<SourceContext>) -> Self {
+        let connections = context.hosts.list.iter().map(|_| None).collect();
+        Self {
+            context,
+            connections,
+        }
+    }
+
+    fn get_label(&self, index: usize) -> &str {
+        &self.context.hosts.list[index].label
+    }
+
     /// Returns at least one healthy host, in the order of preference, and the error of each other host.
-    pub async fn check_hosts(&self) -> Result<(Vec<HealthyHost>, Vec<String>)> {
-        let checks = (0..self.hosts.get_count()).map(|index| self.check_host(index));
-        let (servers, results): (Vec<_>, Vec<_>) = join_all(checks).await.into_iter().unzip();
+    pub async fn check_hosts(&mut self) -> Result<(Vec<HealthyHost>, Vec<String>)> {
+        let hosts = &self.context.hosts;
+        let checks = (hosts.list.iter().zip(&mut self.connections))
+            .map(|(host, connection)| read_state(host, connection));
+        let results = join_all(checks).await;
+        let servers = Vec::from_iter(results.iter().map(|result| result.as_ref().ok().copied()));
         let timelines =
             (self.update_timelines(servers.clone()).await).context(timelines::FILE_NAME)?;
-        let primary_check = self.check_single_primary(&results);
         let (mut healthy_hosts, mut errors) = (Vec::new(), Vec::new());
         for (index, result) in results.into_iter().enumerate() {
-            match result.and_then(|host| {
-                timelines
-                    .check_database(host.server.database)
-                    .map(|()| host)
-            }) {
+            let check_server = |server: ServerState| {
+                timelines.check_database(server.database)?;
+                hosts.check_server(server)?;
+                let may_be_copy = (servers.iter().flatten()).any(|other| {
+                    other.database.system_identifier != server.database.system_identifier
+                });
+                Ok(HealthyHost {
+                    index,
+                    server,
+                    may_be_copy,
+                })
+            };
+            match result.and_then(check_server) {
                 Ok(host) => healthy_hosts.push(host),
-                Err(error) => errors.push(format!("{}: {error:#}", self.hosts.get_label(index))),
+                Err(error) => errors.push(format!("{}: {error:#}", self.get_label(index))),
             }
         }
         ensure!(!healthy_hosts.is_empty(), "{}", errors.join("; "));
-        primary_check?;
+        self.check_single_primary(&servers)?;
         for primary in healthy_hosts.iter().filter(|host| !host.server.is_standby) {
             for (index, server) in servers.iter().enumerate() {
                 if server.is_some_and(|server| is_earlier_standby(server, primary.server)) {
@@ -79,58 +85,21 @@ impl HealthCheck<'_> {
                 }
             }
         }
-        healthy_hosts.sort_by_key(|host| !self.hosts.is_preferred(host.server));
+        healthy_hosts.sort_by_key(|host| !hosts.is_preferred(host.server));
         Ok((healthy_hosts, errors))
-    }
-
-    /// Also returns the server's state if it has answered, since an unusable one can show a promotion.
-    async fn check_host(&self, index: usize) -> (Option<ServerState>, Result<HealthyHost>) {
-        let (config, probes) = (self.config, &self.probes);
-        let last_state = Mutex::new(None);
-        let extension = OnceLock::new();
-        let attempt = |_| async {
-            let (transaction, server) = self.hosts.begin_transaction(index).await?;
-            *last_state.lock() = Some(server);
-            self.hosts.check_server(&transaction, server).await?;
-            let query =
-                ValidatedQuery::new(&transaction, &config.query, config.amount_unit).await?;
-            let start = Instant::now();
-            probes.check_debts(&query, &transaction).await?;
-            let lookup_duration = 2 * start.elapsed();
-            extension.get_or_init(|| MAX_PROBE_ROUND_COUNT * start.elapsed());
-            // The probes' rows must not depend on the borrower of their statement.
-            probes
-                .fetch_verified_rows(&query, &transaction, &[])
-                .await?;
-            let properties = inspect_query(&transaction, &query, probes, config).await?;
-            Ok(HealthyHost {
-                index,
-                server,
-                query,
-                properties,
-                lookup_duration,
-            })
-        };
-        let previous = self.previous_hosts.iter().find(|host| host.index == index);
-        let expected_duration = previous.map_or(Duration::ZERO, |host| host.lookup_duration);
-        let get_extension = || extension.get().copied().unwrap_or_default();
-        let result = run_attempts(attempt, || false, expected_duration, get_extension).await;
-        let healthy_state = result.as_ref().ok().map(|host| host.server);
-        (healthy_state.or(last_state.into_inner()), result)
     }
 
     /// The file is read each time, so that deleting it needs no restart.
     async fn update_timelines(&self, servers: Vec<Option<ServerState>>) -> Result<Timelines> {
-        let (data_directory, is_dry_run) = (self.data_directory.clone(), self.is_dry_run);
-        let labels = Vec::from_iter(
-            (0..servers.len()).map(|index| self.hosts.get_address(index).to_owned()),
-        );
+        let context = self.context.clone();
         let update_file = move || {
-            let stored = Timelines::load_file(&data_directory)?;
+            let addresses =
+                Vec::from_iter(context.hosts.list.iter().map(|host| host.address.clone()));
+            let stored = Timelines::load_file(&context.data_directory)?;
             let mut timelines = stored.clone();
-            timelines.record_servers(&servers, &labels);
-            if timelines != stored && !is_dry_run {
-                timelines.save_file(&data_directory)?;
+            timelines.record_servers(&servers, &addresses);
+            if timelines != stored && !context.is_dry_run {
+                timelines.save_file(&context.data_directory)?;
             }
             Ok(timelines)
         };
@@ -140,45 +109,59 @@ impl HealthCheck<'_> {
     /// Fails if a standby receives WAL that cannot come from the promoted host. Then the former primary
     /// is still running, although it is not listed or the agent cannot reach it.
     async fn check_upstream(&self, standby_index: usize, primary_index: usize) -> Result<()> {
-        let (standby, _) = self.hosts.begin_transaction(standby_index).await?;
+        let [standby, primary] = [standby_index, primary_index].map(|index| {
+            self.connections[index]
+                .as_ref()
+                .expect("the host has just answered")
+        });
         let row = standby.query_row(STREAMED_POSITION_QUERY).await?;
         let Some(position) = row.get(0).map(str::parse::<u64>).transpose()? else {
             return Ok(());
         };
-        let (primary, _) = self.hosts.begin_transaction(primary_index).await?;
         let query = format!(
             "SELECT pg_current_wal_lsn() - '0/0' >= {position} AND EXISTS (TABLE pg_stat_replication)"
         );
         ensure!(
             primary.query_row(&query).await?.get(0) == Some("t"),
             "{} was promoted, but {} follows another primary, so either can be out of date; make both follow one primary, or remove the outdated one from connection",
-            self.hosts.get_label(primary_index),
-            self.hosts.get_label(standby_index)
+            self.get_label(primary_index),
+            self.get_label(standby_index)
         );
         Ok(())
     }
 
-    /// Loans can be booked on either of two primaries, unless `lag_query` shows that both are current.
-    /// It cannot show that for a promoted standby, which no longer receives its former primary's loans.
-    fn check_single_primary(&self, results: &[Result<HealthyHost>]) -> Result<()> {
-        let primaries = (results.iter().flatten()).filter(|host| !host.server.is_standby);
-        let mut pairs = (primaries.clone())
-            .flat_map(|first| primaries.clone().map(move |second| (first, second)));
-        let conflict = pairs.find(|(first, second)| {
-            let (database, other) = (first.server.database, second.server.database);
-            first.server.start_time_us != second.server.start_time_us
-                && (self.config.lag_query.is_none()
-                    || (database.system_identifier == other.system_identifier && database != other))
-        });
-        if let Some((first, second)) = conflict {
-            bail!(
-                "{} and {} are two primaries, so either can be out of date; stop one or remove it from connection, or if they replicate logically, set lag_query",
-                self.hosts.get_label(first.index),
-                self.hosts.get_label(second.index)
-            );
+    /// Loans can be booked on either of two primaries. Snapshots of unrelated ones show by a stored `as_of`
+    /// how current they are.
+    fn check_single_primary(&self, servers: &[Option<ServerState>]) -> Result<()> {
+        let primaries = (servers.iter().enumerate())
+            .filter_map(|(index, server)| {
+                Some((index, server.filter(|server| !server.is_standby)?))
+            })
+            .filter(|(_, server)| self.context.hosts.check_server(*server).is_ok());
+        for (first_index, first) in primaries.clone() {
+            for (second_index, second) in primaries.clone() {
+                if first.start_time_us != second.start_time_us
+                    && (self.context.config.mode == PostgresqlMode::Follow
+                        || first.database.system_identifier == second.database.system_identifier)
+                {
+                    bail!(
+                        "{} and {} are two primaries, so either can be out of date; stop one or remove it from connection",
+                        self.get_label(first_index),
+                        self.get_label(second_index)
+                    );
+                }
+            }
         }
         Ok(())
     }
+}
+
+async fn read_state(host: &Host, connection: &mut Option<Connection>) -> Result<ServerState> {
+    connection.take_if(|connection| connection.opened_at.elapsed() > MAX_HEALTH_CONNECTION_AGE);
+    let request = host.run_hedged(connection, super::connection::SERVER_STATE_QUERY);
+    let rows = (timeout(HEALTH_CHECK_TIMEOUT, request).await)
+        .map_err(|_| QueryError::NoResponse(HEALTH_CHECK_TIMEOUT))??;
+    ServerState::parse(rows.first().context("the server returned no state")?)
 }
 
 /// Such a standby follows either a former primary, or `primary` since after its last restartpoint.

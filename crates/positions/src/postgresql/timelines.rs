@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, fs, io::ErrorKind, path::Path};
 use anyhow::{Result, ensure};
 use serde::{Deserialize, Serialize};
 
-use super::transaction::{DatabaseId, ServerState};
+use super::connection::{DatabaseId, ServerState};
 use bulwark_node::durable_file::replace_file;
 
 /// In the agent's data directory.

@@ -1,0 +1,141 @@
+//! Advances a book from one snapshot of the database to a later one.
+//!
+//! Invariant: the book equals the relation as the cursor's snapshot sees it. A read returns the current
+//! rows of every loan that a transaction outside that snapshot has changed, so it can be repeated.
+
+use std::{collections::HashMap, time::Duration};
+
+use anyhow::{Context, Result, bail, ensure};
+use postgres_protocol::escape::escape_literal;
+use tokio::time::Instant;
+use tokio_postgres::SimpleQueryRow;
+
+use super::{
+    connection::{Connection, format_settings},
+    control::{Control, ControlQuery, Expiry, UnusableTotals},
+    copy::build_row,
+    hosts::Host,
+    timing::READ_TIMEOUT,
+};
+use crate::Book;
+
+/// The columns of `read_changes` before a row's cells: its kind and its subject.
+const CELL_OFFSET: usize = 2;
+
+pub struct Cursor {
+    /// The text of a `pg_snapshot`.
+    pub snapshot: String,
+    pub schema: String,
+    pub cell_count: usize,
+    pub fingerprint_query: String,
+    pub fingerprint: String,
+    /// By the index of a table.
+    pub reload_causes: Vec<String>,
+    /// Set if every read compares the totals.
+    pub control_query: Option<ControlQuery>,
+    pub unusable_totals: UnusableTotals,
+    /// Set if `as_of` is stored.
+    pub expiry: Option<Expiry>,
+    pub max_age: Duration,
+}
+
+/// The result of one read.
+pub struct Changes {
+    snapshot: String,
+    rows: Vec<SimpleQueryRow>,
+    control: Option<Control>,
+    started_at: Instant,
+}
+
+impl Changes {
+    pub fn get_row_count(&self) -> usize {
+        self.rows.len()
+    }
+
+    /// Returns the cells of all current rows of each changed loan.
+    fn group_rows(&self) -> HashMap<&str, Vec<Vec<&str>>> {
+        // Under a type such as citext, several logged IDs can find the same rows, whose ID has another text.
+        let mut subjects = HashMap::new();
+        let mut loans = HashMap::<_, Vec<_>>::new();
+        for row in &self.rows {
+            let subject = row.get(1).unwrap_or_default();
+            loans.entry(subject).or_default();
+            if let Some(loan_id) = row.get(CELL_OFFSET)
+                && *subjects.entry(loan_id).or_insert(subject) == subject
+            {
+                let cells =
+                    (CELL_OFFSET..row.len()).map(|index| row.get(index).unwrap_or_default());
+                loans.entry(loan_id).or_default().push(cells.collect());
+            }
+        }
+        loans
+    }
+}
+
+impl Cursor {
+    /// Reads the changes in one round trip. After an error that is not transient, the book needs a snapshot.
+    pub async fn read_changes(
+        &self,
+        host: &Host,
+        connection: &mut Option<Connection>,
+    ) -> Result<Changes> {
+        // The fingerprint has its own, later snapshot, so it shows DDL for whose lock the first statement waited.
+        let statements = format!(
+            "BEGIN ISOLATION LEVEL READ COMMITTED, READ ONLY; {}; \
+             SELECT * FROM {}.read_changes({}) UNION ALL SELECT 'snapshot', pg_current_snapshot()::text{}{}; {}; COMMIT",
+            format_settings(READ_TIMEOUT),
+            self.schema,
+            escape_literal(&self.snapshot),
+            ", NULL".repeat(self.cell_count),
+            (self.control_query.as_ref())
+                .map_or(String::new(), |query| format!(" UNION ALL {}", query.text)),
+            self.fingerprint_query
+        );
+        let started_at = Instant::now();
+        let mut all_rows =
+            (host.run_hedged(connection, &statements).await).with_context(|| host.label.clone())?;
+        ensure!(
+            all_rows
+                .pop()
+                .is_some_and(|row| row.get(0) == Some(&self.fingerprint)),
+            "a table, a view, a trigger or the server has changed"
+        );
+        let (mut snapshot, mut rows, mut control_rows) = (None, Vec::new(), Vec::new());
+        for row in all_rows {
+            match row.get(0) {
+                Some("loan") => rows.push(row),
+                Some("control") => control_rows.push(row),
+                Some("snapshot") => snapshot = row.get(1).map(String::from),
+                _ => match (row.get(1))
+                    .and_then(|index| self.reload_causes.get(index.parse::<usize>().ok()?))
+                {
+                    Some(cause) => bail!("{cause}"),
+                    None => bail!("the change log has too many changes, or no longer has all"),
+                },
+            }
+        }
+        Ok(Changes {
+            snapshot: snapshot.context("the server returned no snapshot")?,
+            rows,
+            control: (self.control_query.as_ref())
+                .map(|query| query.parse_rows(&control_rows))
+                .transpose()?,
+            started_at,
+        })
+    }
+
+    /// `changes` must have been read with this cursor or an earlier one. After an error, `book` is unusable.
+    pub fn apply_changes(&mut self, changes: &Changes, book: &mut Book) -> Result<()> {
+        for (loan_id, mut rows) in changes.group_rows() {
+            book.replace_loan(loan_id, &Vec::from_iter(rows.iter_mut().map(build_row)))?;
+        }
+        ensure!(!book.is_empty(), "the relation has no rows");
+        if let Some(control) = &changes.control {
+            control.check_book(book, self.unusable_totals)?;
+            self.expiry = Some(control.build_expiry(changes.started_at, self.max_age)?);
+        }
+        self.expiry.iter().try_for_each(Expiry::check_age)?;
+        self.snapshot.clone_from(&changes.snapshot);
+        Ok(())
+    }
+}

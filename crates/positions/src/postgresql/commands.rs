@@ -1,0 +1,122 @@
+//! What `bulwark book` does with a PostgreSQL source. Nothing here writes a file or a row.
+
+use std::{path::Path, sync::Arc};
+
+use anyhow::{Context, Result, ensure};
+use bulwark_types::topology::Topology;
+use tokio::time::Instant;
+
+use super::{
+    PostgresqlError, SourceContext,
+    change_log::ChangeLog,
+    connection::format_settings,
+    health::{HealthChecker, HealthyHost},
+    layout::Layout,
+    snapshot::{Currency, load_snapshot},
+    timing::{MIN_READ_INTERVAL, READ_TIMEOUT},
+};
+use crate::config::{PostgresqlConfig, PostgresqlMode};
+
+/// A source for an operator's commands, which can run beside an agent.
+pub struct PostgresqlCommands(Arc<SourceContext>);
+
+impl PostgresqlCommands {
+    /// Opens no connection. Paths in `config` are relative to `base_directory`.
+    pub fn new(
+        config: &PostgresqlConfig,
+        base_directory: &Path,
+        data_directory: &Path,
+    ) -> Result<Self, PostgresqlError> {
+        let context = SourceContext::new(config, base_directory, data_directory)?;
+        Ok(Self(Arc::new(SourceContext {
+            is_dry_run: true,
+            ..context
+        })))
+    }
+
+    /// Loads the book from each host as an agent does, and returns a line for each. Fails if none is usable.
+    pub async fn check_database(&self, topology: &Topology) -> Result<String, PostgresqlError> {
+        let (hosts, mut errors) = HealthChecker::new(self.0.clone()).check_hosts().await?;
+        let mut lines = Vec::new();
+        for host in hosts {
+            match self.describe_host(host, topology).await {
+                Ok(description) => lines.push(description),
+                Err(error) => errors.push(format!("{error:#}")),
+            }
+        }
+        if lines.is_empty() {
+            return Err(PostgresqlError(errors.join("; ")));
+        }
+        Ok([lines, errors].concat().join("\n"))
+    }
+
+    async fn describe_host(&self, host: HealthyHost, topology: &Topology) -> Result<String> {
+        let (address, started_at) = (&self.0.hosts.list[host.index], Instant::now());
+        let mut snapshot =
+            load_snapshot(self.0.clone(), vec![host], self.0.build_rules(topology)?).await?;
+        let statistics = snapshot.book.get_statistics();
+        let mut description = format!(
+            "{}: usable, with {} loans of {} borrowers; a snapshot takes {:.1?}",
+            address.label,
+            statistics.loan_count,
+            statistics.borrower_count,
+            started_at.elapsed()
+        );
+        if statistics.unusable_borrower_count > 0 {
+            snapshot.notes.push(format!(
+                "the checks of {} borrowers fail, since an amount is NULL, negative, too large or a fraction of a cent",
+                statistics.unusable_borrower_count
+            ));
+        }
+        if let Currency::Followed(cursor) = &snapshot.currency {
+            let mut connection = None;
+            cursor.read_changes(address, &mut connection).await?;
+            let name = &snapshot.relation_name;
+            let lookup = format!(
+                "BEGIN READ ONLY; {}; SELECT FROM {name} WHERE loan_id = (SELECT loan_id FROM {name} LIMIT 1); COMMIT",
+                format_settings(READ_TIMEOUT)
+            );
+            let started_at = Instant::now();
+            cursor.read_changes(address, &mut connection).await?;
+            (address.run_hedged(&mut connection, &lookup).await)
+                .context("cannot read one loan; is loan_id indexed?")?;
+            let duration = started_at.elapsed();
+            description += &format!(", and a read of one changed loan {duration:.1?}");
+            if duration > 10 * MIN_READ_INTERVAL {
+                snapshot.notes.push(
+                    "every check waits for such a read; index loan_id, or if the control relation is slow, set compare_totals_at_snapshots_only".into(),
+                );
+            }
+        }
+        Ok((snapshot.notes.iter())
+            .fold(description, |text, note| format!("{text}\n  note: {note}")))
+    }
+
+    /// Returns the SQL that installs the change log for the relation as it is now.
+    pub async fn build_install_script(&self) -> Result<String, PostgresqlError> {
+        let build_script = async {
+            let config = &self.0.config;
+            ensure!(
+                config.mode == PostgresqlMode::Follow,
+                "mode is \"snapshots\", which needs no change log"
+            );
+            let (hosts, _) = HealthChecker::new(self.0.clone()).check_hosts().await?;
+            let connection = self.0.hosts.list[hosts[0].index].open_connection().await?;
+            let statements = format!(
+                "BEGIN READ ONLY; {}; SELECT current_user",
+                format_settings(READ_TIMEOUT)
+            );
+            let role = connection.query_row(&statements).await?;
+            let layout = Layout::read(&connection, config).await?;
+            connection.run_statements("COMMIT", READ_TIMEOUT).await?;
+            let change_log = ChangeLog::new(&layout, config)?;
+            let notes = change_log
+                .list_notes()
+                .into_iter()
+                .map(|note| format!("-- Note: {}.\n", note.escape_debug()));
+            Ok(String::from_iter(notes)
+                + &change_log.format_script(role.get(0).unwrap_or_default()))
+        };
+        Ok(build_script.await?)
+    }
+}

@@ -1,0 +1,172 @@
+//! The control record. It is always read in the same snapshot as the rows that it is compared with.
+
+use std::time::{Duration, SystemTime};
+
+use anyhow::{Context, Result, bail, ensure};
+use bulwark_types::time::Timestamp;
+use metrics::gauge;
+use tokio::time::Instant;
+use tokio_postgres::SimpleQueryRow;
+
+use super::{
+    catalog::{Column, Relation},
+    columns::{Columns, UNITS_PER_CENT, parse_cents, parse_units},
+    timing::MAX_AS_OF_LEAD,
+};
+use crate::{AMOUNT_COLUMNS, Book, ControlRecord, check_age};
+
+/// The sums, in [`UNITS_PER_CENT`], of the amounts that a book holds as unusable although they are numbers.
+pub type UnusableTotals = [i128; AMOUNT_COLUMNS.len()];
+
+#[derive(Clone)]
+pub struct ControlQuery {
+    /// Returns `'control'`, the transaction's time and the record, in as many columns as `read_changes` has.
+    pub text: String,
+    relation_name: String,
+}
+
+pub struct Control {
+    pub as_of: Timestamp,
+    /// The start of the transaction, by the server's clock.
+    read_at: Timestamp,
+    row_count: u64,
+    totals: UnusableTotals,
+}
+
+/// When a book exceeds `max_age_seconds`, by the server's clock or the agent's.
+#[derive(Clone, Copy)]
+pub struct Expiry {
+    as_of: Timestamp,
+    read_at: (Timestamp, Instant),
+    max_age: Duration,
+}
+
+pub fn format_milliseconds(timestamp: &str) -> String {
+    format!("floor(extract(epoch FROM {timestamp}) * 1000)::bigint::text")
+}
+
+pub fn parse_milliseconds(text: &str) -> Option<Timestamp> {
+    text.parse().ok().map(Timestamp)
+}
+
+impl ControlQuery {
+    pub fn new(relation: &Relation, columns: Vec<Column>, cell_count: usize) -> Result<Self> {
+        let mut columns = Columns(columns);
+        let as_of = columns.take_column("as_of")?;
+        ensure!(
+            as_of.output_function == "timestamptz_out",
+            "the column as_of has the type {}, expected timestamptz",
+            as_of.type_name
+        );
+        columns.take_column("row_count")?;
+        let mut cells = vec![
+            format_milliseconds("source.as_of"),
+            "source.row_count::text".into(),
+        ];
+        cells.extend(
+            columns
+                .take_amounts()?
+                .into_iter()
+                .map(|amount| amount + "::text"),
+        );
+        cells.resize(cell_count, "NULL::text".into());
+        let (now, cells, relation_name) = (
+            format_milliseconds("now()"),
+            cells.join(", "),
+            relation.name.clone(),
+        );
+        let text = format!(
+            "(SELECT 'control'::text, {now}, {cells} FROM {relation_name} AS source LIMIT 2)"
+        );
+        Ok(Self {
+            text,
+            relation_name,
+        })
+    }
+
+    pub fn parse_rows(&self, rows: &[SimpleQueryRow]) -> Result<Control> {
+        let name = &self.relation_name;
+        let [row] = rows else {
+            bail!(
+                "{name} has {} rows, expected 1",
+                if rows.is_empty() { "no" } else { "several" }
+            );
+        };
+        let describe_cell = |column: &str| format!("{name} has a NULL or invalid {column}");
+        let mut totals = UnusableTotals::default();
+        for (index, total) in totals.iter_mut().enumerate() {
+            *total = (row.get(4 + index).and_then(parse_units))
+                .with_context(|| describe_cell(AMOUNT_COLUMNS[index]))?;
+        }
+        Ok(Control {
+            read_at: (row.get(1).and_then(parse_milliseconds))
+                .context("the server's time is invalid")?,
+            as_of: (row.get(2).and_then(parse_milliseconds))
+                .with_context(|| describe_cell("as_of"))?,
+            row_count: (row
+                .get(3)
+                .and_then(|text| parse_cents(text)?.try_into().ok()))
+            .with_context(|| describe_cell("row_count"))?,
+            totals,
+        })
+    }
+}
+
+impl Control {
+    /// Returns whether `as_of` is not just the server's clock.
+    pub fn has_stored_as_of(&self) -> bool {
+        self.as_of < self.read_at
+    }
+
+    /// Fails if `as_of` is in the future or too old. The transaction began after `started_at`.
+    pub fn build_expiry(&self, started_at: Instant, max_age: Duration) -> Result<Expiry> {
+        ensure!(
+            Duration::from_millis(self.as_of.get_ms_since(self.read_at))
+                <= MAX_AS_OF_LEAD + started_at.elapsed(),
+            "as_of is {}, which is in the future by the server's clock",
+            self.as_of
+        );
+        let expiry = Expiry {
+            as_of: self.as_of,
+            read_at: (self.read_at, started_at),
+            max_age,
+        };
+        expiry.check_age()?;
+        Ok(expiry)
+    }
+
+    pub fn check_book(&self, book: &Book, unusable_totals: UnusableTotals) -> Result<()> {
+        let get_cents = |index: usize| {
+            let units = self.totals[index].saturating_sub(unusable_totals[index]);
+            units
+                .saturating_add(UNITS_PER_CENT / 2)
+                .div_euclid(UNITS_PER_CENT)
+        };
+        let record = ControlRecord {
+            as_of: self.as_of,
+            row_count: self.row_count,
+            totals: std::array::from_fn(get_cents),
+        };
+        book.check_control(&record).context(
+            "the relation differs from control_relation, which must change in the same transaction as the loans",
+        )
+    }
+}
+
+impl Expiry {
+    fn get_time(&self) -> Timestamp {
+        let (server_time, instant) = self.read_at;
+        (server_time.add_ms(instant.elapsed().as_millis() as u64)).max(SystemTime::now().into())
+    }
+
+    pub fn check_age(&self) -> Result<()> {
+        Ok(check_age(self.as_of, self.get_time(), self.max_age)?)
+    }
+
+    pub fn export_metrics(&self) {
+        gauge!("bulwark_agent_book_age_seconds").set(Duration::from_millis(
+            self.get_time().get_ms_since(self.as_of),
+        ));
+        gauge!("bulwark_agent_book_max_age_seconds").set(self.max_age);
+    }
+}

@@ -1,0 +1,104 @@
+//! Reads the two relations' definitions, and refuses those under which lost rows could not show.
+
+use std::collections::HashSet;
+
+use anyhow::{Context, Result, bail, ensure};
+
+use super::{
+    catalog::{Dependency, ObjectKind, Relation},
+    columns::LoanColumns,
+    connection::Connection,
+    control::ControlQuery,
+};
+use crate::config::PostgresqlConfig;
+
+/// The relation of loans and its control relation, as one transaction sees them.
+pub struct Layout {
+    pub relation: Relation,
+    pub columns: LoanColumns,
+    pub dependencies: Vec<Dependency>,
+    pub control_query: ControlQuery,
+    /// The control relation reads none of the loans' tables, so it shows rows that those have lost.
+    pub has_independent_control: bool,
+}
+
+pub async fn resolve_relations(
+    connection: &Connection,
+    config: &PostgresqlConfig,
+) -> Result<[Relation; 2]> {
+    Ok([
+        Relation::resolve(connection, "relation", &config.relation).await?,
+        Relation::resolve(connection, "control_relation", &config.control_relation).await?,
+    ])
+}
+
+impl Layout {
+    pub async fn read(connection: &Connection, config: &PostgresqlConfig) -> Result<Self> {
+        let [relation, control] = resolve_relations(connection, config).await?;
+        let columns = LoanColumns::new(relation.list_columns(connection).await?, config)
+            .context(relation.name.clone())?;
+        let control_query = ControlQuery::new(
+            &control,
+            control.list_columns(connection).await?,
+            columns.cells.len(),
+        )
+        .context(control.name.clone())?;
+        let dependencies = relation.list_dependencies(connection).await?;
+        if let Some(table) =
+            (dependencies.iter()).find(|table| table.kind == ObjectKind::UnloggedTable)
+        {
+            bail!("{table} is unlogged, so a crash empties it; run ALTER TABLE {table} SET LOGGED");
+        }
+        let stored_oids: HashSet<_> = (dependencies.iter())
+            .filter(|object| {
+                !object.is_copied && object.kind != ObjectKind::View && !object.kind.is_function()
+            })
+            .map(|table| table.oid)
+            .collect();
+        let mut has_independent_control = true;
+        for object in
+            (control.list_dependencies(connection).await?.iter()).filter(|object| !object.is_copied)
+        {
+            ensure!(
+                (object.kind, object.oid) != (ObjectKind::View, relation.oid),
+                "{} reads {}, so it cannot show a loan that the view omits; take its totals from the general ledger, or from the tables",
+                control.name,
+                relation.name
+            );
+            has_independent_control &=
+                object.kind != ObjectKind::OpaqueFunction && !stored_oids.contains(&object.oid);
+        }
+        Ok(Self {
+            relation,
+            columns,
+            dependencies,
+            control_query,
+            has_independent_control,
+        })
+    }
+
+    /// Fails if the relation may be a copy, and the control record cannot show that it is whole and current.
+    pub fn check_copies(&self, has_stored_as_of: bool) -> Result<()> {
+        for object in self.dependencies.iter().filter(|object| !object.is_copied) {
+            let (description, is_atomic) = match object.kind {
+                ObjectKind::MaterializedView => ("a materialized view", true),
+                ObjectKind::ForeignTable => ("a foreign table", false),
+                ObjectKind::LogicalReplica => ("a logical replica", false),
+                ObjectKind::OpaqueFunction => (
+                    "a function without an SQL body (RETURN or BEGIN ATOMIC)",
+                    false,
+                ),
+                _ => continue,
+            };
+            ensure!(
+                has_stored_as_of,
+                "{object} is {description}, whose rows can be outdated, but as_of is the current time; store as_of with the copy"
+            );
+            ensure!(
+                is_atomic || self.has_independent_control,
+                "{object} is {description}, which can lack rows, but the control relation reads the same tables or such a function; store the totals of the original in a table of their own"
+            );
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,270 @@
+//! Copies the relation, its control record and its catalog entries from one snapshot.
+//!
+//! `TRUNCATE` and table rewrites ignore snapshots, so the tables are locked before the snapshot is taken.
+
+use std::sync::Arc;
+
+use anyhow::{Context, Result, bail, ensure};
+use bulwark_types::book::BookVersion;
+use tokio::{
+    sync::oneshot,
+    time::{Instant, timeout},
+};
+
+use super::{
+    SourceContext,
+    change_log::ChangeLog,
+    changes::Cursor,
+    connection::{Connection, SERVER_STATE_QUERY, ServerState, format_settings},
+    control::{Expiry, format_milliseconds, parse_milliseconds},
+    copy::copy_book,
+    error::{QueryError, is_transient},
+    health::HealthyHost,
+    layout::{Layout, resolve_relations},
+    table_names,
+    timing::SNAPSHOT_TIMEOUT,
+};
+use crate::{Book, BookRules, config::PostgresqlMode};
+
+/// A damaged index returns fewer rows without an error.
+const DISABLE_INDEXES: &str = "SET LOCAL enable_indexscan = off; SET LOCAL enable_indexonlyscan = off; SET LOCAL enable_bitmapscan = off";
+/// Ends the statement of an abandoned snapshot. A server on Windows refuses the setting.
+const DETECT_DISCONNECTION: &str =
+    "SELECT set_config('client_connection_check_interval', '1s', true) WHERE version() ~ 'linux'";
+/// A new book reads changes by itself until a read has fewer, so that no check waits for its backlog.
+const CAUGHT_UP_CHANGE_COUNT: usize = 200;
+const MAX_CATCH_UP_READ_COUNT: usize = 8;
+
+/// A validated book.
+pub struct Snapshot {
+    pub book: Book,
+    pub host: HealthyHost,
+    pub relation_name: String,
+    pub currency: Currency,
+    /// What `book check-database` tells the operator.
+    pub notes: Vec<String>,
+}
+
+/// What shows that a book is current.
+pub enum Currency {
+    Followed(Box<Cursor>),
+    Dated(BookVersion, Expiry),
+}
+
+/// Loads the book from the first of `hosts` that has a valid one, on threads of its own.
+/// Dropping the future ends the load.
+pub async fn load_snapshot(
+    context: Arc<SourceContext>,
+    hosts: Vec<HealthyHost>,
+    rules: BookRules,
+) -> Result<Snapshot> {
+    let (mut sender, receiver) = oneshot::channel();
+    let load = move || {
+        let result = tokio::runtime::Builder::new_current_thread()
+            .enable_all()
+            .build()
+            .map(|runtime| {
+                runtime.block_on(async {
+                    tokio::select! {
+                        result = try_hosts(&context, &hosts, rules) => result,
+                        () = sender.closed() => bail!("the snapshot was abandoned"),
+                    }
+                })
+            });
+        _ = sender.send(result);
+    };
+    std::thread::Builder::new()
+        .name("postgresql-copy".into())
+        .spawn(load)?;
+    receiver.await??
+}
+
+/// The error is transient only if that of every host is.
+async fn try_hosts(
+    context: &SourceContext,
+    hosts: &[HealthyHost],
+    rules: BookRules,
+) -> Result<Snapshot> {
+    let mut errors = Vec::new();
+    for &host in hosts {
+        let result = timeout(
+            SNAPSHOT_TIMEOUT,
+            read_snapshot(context, host, rules.clone()),
+        )
+        .await;
+        match result.unwrap_or_else(|_| Err(QueryError::NoResponse(SNAPSHOT_TIMEOUT).into())) {
+            Ok(snapshot) => return Ok(snapshot),
+            Err(error) => errors.push(error.context(context.hosts.list[host.index].label.clone())),
+        }
+    }
+    Err(errors
+        .into_iter()
+        .min_by_key(is_transient)
+        .context("no host is usable")?)
+}
+
+async fn read_snapshot(
+    context: &SourceContext,
+    host: HealthyHost,
+    rules: BookRules,
+) -> Result<Snapshot> {
+    let (config, address) = (&context.config, &context.hosts.list[host.index]);
+    let connection = address.open_connection().await?;
+    // Read before the snapshot, which then has at least that commit. It fails on Amazon Aurora.
+    let replay_query = format!(
+        "SELECT {}",
+        format_milliseconds("pg_last_xact_replay_timestamp()")
+    );
+    let replayed_at = match host.server.is_standby {
+        true => (connection.query_row(&replay_query).await.ok())
+            .and_then(|row| parse_milliseconds(row.get(0)?)),
+        false => None,
+    };
+    let started_at = Instant::now();
+    let (layout, snapshot) = begin_snapshot(&connection, context, host.server).await?;
+    let mut notes = Vec::new();
+    let mut installation = None;
+    if config.mode == PostgresqlMode::Follow {
+        let change_log = ChangeLog::new(&layout, config)?;
+        let fingerprint_query = change_log
+            .check_installation(&connection, &config.relation)
+            .await?;
+        let row = connection.query_row(&fingerprint_query).await?;
+        let fingerprint = row.get(0).unwrap_or_default().to_owned();
+        notes = change_log.list_notes();
+        installation = Some((
+            fingerprint_query,
+            fingerprint,
+            change_log.list_reload_causes(),
+        ));
+    } else {
+        table_names::check_renames(&connection, context, host.server, &layout).await?;
+    }
+    if !layout.has_independent_control {
+        notes.push("the control relation reads the loans' own tables, so it cannot show that those are half loaded".into());
+    }
+
+    let statements = format!(
+        "SAVEPOINT catalog; {DISABLE_INDEXES}; {}",
+        layout.control_query.text
+    );
+    let control_rows = connection
+        .run_statements(&statements, SNAPSHOT_TIMEOUT)
+        .await?;
+    let (mut book, unusable_totals) =
+        (copy_book(&connection, &layout, rules).await).context(layout.relation.name.clone())?;
+    connection
+        .run_statements("ROLLBACK TO catalog", SNAPSHOT_TIMEOUT)
+        .await?;
+    // The lock does not cover a partition that was attached after it.
+    let dependencies = layout.relation.list_dependencies(&connection).await?;
+    ensure!(
+        !(dependencies.iter()).any(|table| table.is_rewritten && !table.is_copied),
+        QueryError::ConcurrentReload
+    );
+    connection
+        .run_statements("COMMIT", SNAPSHOT_TIMEOUT)
+        .await?;
+
+    ensure!(
+        !book.is_empty(),
+        "{} has no rows; a bank without loans sets source = \"none\"",
+        layout.relation.name
+    );
+    let mut control = layout.control_query.parse_rows(&control_rows)?;
+    layout.check_copies(control.has_stored_as_of())?;
+    ensure!(
+        control.has_stored_as_of() || !host.may_be_copy,
+        "connection lists unrelated servers, so one can be an outdated copy, but as_of is the current time; store as_of with the loans"
+    );
+    control.check_book(&book, unusable_totals)?;
+    ensure!(
+        control.has_stored_as_of() || !host.server.is_standby || replayed_at.is_some(),
+        "the standby reports no replayed commit, so its lag is unknown; commit a heartbeat on its primary, or store as_of"
+    );
+    let is_lagging = replayed_at.is_some_and(|time| time < control.as_of);
+    control.as_of = control.as_of.min(replayed_at.unwrap_or(control.as_of));
+    let expiry = control.build_expiry(started_at, context.max_age).map_err(|error| match is_lagging {
+        true => error.context("as_of is the standby's last commit; also list its primary, or commit a heartbeat there"),
+        false => error,
+    })?;
+    let currency = match installation {
+        None => Currency::Dated(
+            BookVersion {
+                as_of: control.as_of,
+                digest: book.get_digest(),
+            },
+            expiry,
+        ),
+        Some((fingerprint_query, fingerprint, reload_causes)) => {
+            let compares_totals =
+                layout.has_independent_control && !config.compare_totals_at_snapshots_only;
+            let mut cursor = Cursor {
+                snapshot,
+                schema: config.change_log_schema.clone(),
+                cell_count: layout.columns.cells.len(),
+                fingerprint_query,
+                fingerprint,
+                reload_causes,
+                control_query: compares_totals.then_some(layout.control_query),
+                unusable_totals,
+                expiry: control.has_stored_as_of().then_some(expiry),
+                max_age: context.max_age,
+            };
+            let mut connection = Some(connection);
+            for _ in 0..MAX_CATCH_UP_READ_COUNT {
+                // After a failed read the book is still that of its cursor, and the mirror repeats the read.
+                let Ok(changes) = cursor.read_changes(address, &mut connection).await else {
+                    break;
+                };
+                cursor.apply_changes(&changes, &mut book)?;
+                if changes.get_row_count() < CAUGHT_UP_CHANGE_COUNT {
+                    break;
+                }
+            }
+            Currency::Followed(cursor.into())
+        }
+    };
+    Ok(Snapshot {
+        book,
+        host,
+        relation_name: layout.relation.name,
+        currency,
+        notes,
+    })
+}
+
+/// Locks both relations, and then takes the snapshot. Returns it as the text of a `pg_snapshot`.
+async fn begin_snapshot(
+    connection: &Connection,
+    context: &SourceContext,
+    server: ServerState,
+) -> Result<(Layout, String)> {
+    let relations = resolve_relations(connection, &context.config).await?;
+    let mut statements = format!(
+        "BEGIN ISOLATION LEVEL REPEATABLE READ, READ ONLY; {}; ",
+        format_settings(SNAPSHOT_TIMEOUT)
+    );
+    for relation in relations.iter().filter(|relation| relation.is_lockable) {
+        statements += &format!("LOCK {} IN ACCESS SHARE MODE; ", relation.name);
+    }
+    let row = connection
+        .query_row(&(statements + SERVER_STATE_QUERY))
+        .await?;
+    ensure!(
+        ServerState::parse(&row)? == server,
+        QueryError::ServerReplaced
+    );
+    connection
+        .run_statements(DETECT_DISCONNECTION, SNAPSHOT_TIMEOUT)
+        .await?;
+    ensure!(
+        resolve_relations(connection, &context.config).await? == relations,
+        QueryError::ConcurrentReload
+    );
+    let row = connection.query_row("SELECT pg_current_snapshot()").await?;
+    Ok((
+        Layout::read(connection, &context.config).await?,
+        row.get(0).unwrap_or_default().to_owned(),
+    ))
+}

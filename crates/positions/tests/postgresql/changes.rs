@@ -1,0 +1,255 @@
+//! In the mode `follow`, a lookup has every change that was committed before it.
+
+use crate::support::*;
+
+/// Returns a server that logs each statement, for [`count_snapshots`].
+fn start_logging_server() -> Server {
+    let server = Server::start();
+    server.run_sql("ALTER ROLE bulwark SET log_statement = 'all'");
+    server
+}
+
+fn count_snapshots(server: &Server) -> usize {
+    server.read_log().matches("REPEATABLE READ").count()
+}
+
+#[test]
+fn insert_update_and_delete_count_at_once_and_the_server_sees_no_borrower() {
+    let server = start_logging_server();
+    let source = server.install_and_follow(FOLLOW);
+    source.assert_balance(DEBTOR, DEBT);
+    for (statements, debtor_balance, applicant_balance) in [
+        (NEW_LOAN, 800, 700),
+        ("UPDATE loans SET balance = 450 WHERE id = 1", 850, 700),
+        (
+            "UPDATE loans SET borrower = '300-00-0003' WHERE id = 2",
+            450,
+            1100,
+        ),
+        ("UPDATE loans SET id = 9 WHERE id = 1", 450, 1100),
+        ("DELETE FROM loans WHERE id = 4", 450, 400),
+        ("BEGIN; DELETE FROM loans; ROLLBACK", 450, 400),
+        (
+            "BEGIN; SAVEPOINT a; DELETE FROM loans; ROLLBACK TO a; UPDATE loans SET balance = 1; COMMIT",
+            1,
+            1,
+        ),
+        (
+            "SET session_replication_role = replica; UPDATE loans SET balance = 2",
+            2,
+            2,
+        ),
+        (
+            "MERGE INTO loans USING (SELECT 9 AS key) AS s ON id = key WHEN MATCHED THEN DELETE",
+            0,
+            2,
+        ),
+        (
+            "CREATE ROLE clerk; GRANT ALL ON loans TO clerk; SET ROLE clerk; UPDATE loans SET balance = 3",
+            0,
+            3,
+        ),
+        ("VACUUM (FREEZE, ANALYZE)", 0, 3),
+    ] {
+        server.run_sql(statements);
+        source.assert_balance(DEBTOR, debtor_balance);
+        source.assert_balance(APPLICANT, applicant_balance);
+    }
+    assert_eq!(count_snapshots(&server), 1);
+    assert!(!server.read_log().contains(APPLICANT));
+}
+
+#[test]
+fn transaction_that_commits_after_later_ones_counts() {
+    let server = Server::start_followed();
+    server.configure("max_prepared_transactions = 1");
+    server.run_pg_ctl("restart");
+    server.run_sql("BEGIN; UPDATE loans SET balance = 1 WHERE id = 1; PREPARE TRANSACTION 'a'");
+    let transaction = server.begin_transaction(NEW_LOAN);
+    let source = server.open_source(FOLLOW);
+    source.assert_balance(APPLICANT, 0);
+    server.run_sql("UPDATE loans SET balance = 501 WHERE id = 3");
+    source.assert_balance(CUSTOMER, 501);
+    transaction.commit();
+    source.assert_balance(APPLICANT, NEW_DEBT);
+    source.assert_balance(DEBTOR, DEBT);
+    server.run_sql("COMMIT PREPARED 'a'");
+    source.assert_balance(DEBTOR, 401);
+}
+
+#[test]
+fn joined_and_united_tables_are_followed_by_their_keys() {
+    let server = start_logging_server();
+    server.run_sql(&format!(
+        "CREATE TABLE customers (id int PRIMARY KEY, ssn text); CREATE TABLE holders (loan bigint, customer int);
+         CREATE TABLE \"Cards\" (LIKE loans);
+         INSERT INTO customers VALUES (1, '{DEBTOR}'), (2, '{CUSTOMER}'); INSERT INTO holders VALUES (1, 1), (2, 1), (3, 2); {} {}",
+        define_view(
+            "(SELECT 'L' || loans.id AS id, ssn AS borrower, balance, payment FROM loans JOIN holders ON loan = loans.id
+                JOIN customers ON customers.id = customer
+              UNION ALL SELECT 'C' || id, borrower, balance, payment FROM \"Cards\") AS united"
+        ),
+        derive_control("(TABLE loans UNION ALL TABLE \"Cards\") AS united")
+    ));
+    let source = server.install_and_follow(
+        r#"[tables]
+        loans = { loan_id = "'L' || id" }
+        "public.holders" = { loan_id = "'L' || loan" }
+        Cards = { loan_id = "'C' || id" }
+        customers = { key = "id", loan_ids = "SELECT 'L' || loan FROM holders WHERE customer = $1::int;" }"#,
+    );
+    source.assert_balance(DEBTOR, DEBT);
+    server.run_sql(
+        "INSERT INTO holders VALUES (3, 1); INSERT INTO \"Cards\" VALUES (1, '200000001', 30, 1)",
+    );
+    source.assert_balance(DEBTOR, 1300);
+    source.assert_balance(CUSTOMER, 530);
+    // The correction cannot see the loan that is booked before it commits.
+    let correction = server.begin_transaction(&format!(
+        "UPDATE customers SET ssn = '{APPLICANT}' WHERE id = 1"
+    ));
+    server.run_sql("INSERT INTO loans VALUES (5, NULL, 50, 1); INSERT INTO holders VALUES (5, 1)");
+    source.assert_balance(DEBTOR, 1350);
+    correction.commit();
+    source.assert_balance(APPLICANT, 1350);
+    source.assert_balance(DEBTOR, 0);
+    assert_eq!(count_snapshots(&server), 1);
+}
+
+#[test]
+fn table_without_a_key_is_followed_by_snapshots() {
+    let server = Server::start();
+    server.run_sql(&format!(
+        "CREATE TABLE rates AS SELECT 1 AS rate; CREATE FUNCTION get_rate() RETURNS int STABLE RETURN (TABLE rates);
+         CREATE VIEW converted AS SELECT id, borrower, balance * get_rate() AS balance, payment FROM loans; {} {}",
+        define_view("converted"),
+        derive_control("converted")
+    ));
+    let source = server.install_and_follow(FOLLOW);
+    source.assert_balance(DEBTOR, DEBT);
+    server.run_sql("UPDATE rates SET rate = 2");
+    source.assert_balance(DEBTOR, 2 * DEBT);
+}
+
+#[test]
+fn loan_ids_are_compared_as_their_type_compares_them() {
+    let server = Server::start();
+    server.run_sql(&format!(
+        "CREATE EXTENSION citext; CREATE TABLE named AS SELECT (E'a\\t\\\\' || id)::citext AS id, borrower, balance, payment FROM loans; {} {}",
+        define_view("named"),
+        derive_control("named")
+    ));
+    let source = server.install_and_follow("tables.named.loan_id = 'id'");
+    source.assert_balance(DEBTOR, DEBT);
+    server.run_sql("UPDATE named SET id = upper(id)");
+    source.assert_balance(DEBTOR, DEBT);
+    server.run_sql("INSERT INTO named SELECT id || ' ', borrower, 1, 1 FROM named");
+    source.assert_balance(DEBTOR, DEBT + 2);
+}
+
+#[test]
+fn key_that_names_no_loan_is_not_installed() {
+    let server = Server::start();
+    for (settings, cause) in [
+        ("tables.loans.loan_id = 'id + 100'", "matches no loan_id"),
+        (
+            "tables.loans.loan_id = 'number'",
+            "\"number\" does not exist",
+        ),
+        (
+            "tables.laons.loan_id = 'id'",
+            "not exactly one of the tables",
+        ),
+    ] {
+        assert_contains(&server.install_change_log(settings).unwrap_err(), cause);
+    }
+    let source = server.open_source(FOLLOW);
+    source.assert_refused("bulwark book print-sql");
+    server.install_change_log("").unwrap();
+    source.assert_refused("the change log was installed for tables");
+    server.install_change_log(FOLLOW).unwrap();
+    source.assert_balance(DEBTOR, DEBT);
+}
+
+#[test]
+fn renamed_key_column_fails_no_statement_of_the_bank() {
+    let server = Server::start_followed();
+    let source = server.open_source(FOLLOW);
+    source.assert_balance(APPLICANT, 0);
+    server.run_sql(&format!(
+        "ALTER TABLE loans RENAME id TO number; {NEW_LOAN}"
+    ));
+    source.assert_balance(APPLICANT, NEW_DEBT);
+}
+
+#[test]
+fn bulk_transaction_logs_a_bounded_number_of_changes() {
+    let server = Server::start_followed();
+    let source = server.open_source(FOLLOW);
+    source.assert_balance(APPLICANT, 0);
+    server.run_sql(&format!("INSERT INTO loans SELECT id, 400000000 + id, 1, 1 FROM generate_series(10, 101000) AS id; {NEW_LOAN}"));
+    source.assert_balance(APPLICANT, NEW_DEBT);
+    assert_eq!(
+        server.run_sql("SELECT count(*) FROM bulwark.loan_changes"),
+        "100001"
+    );
+}
+
+#[test]
+fn pruned_change_needs_a_snapshot() {
+    let server = Server::start_followed();
+    let source = server.open_source(FOLLOW);
+    source.assert_balance(APPLICANT, 0);
+    server.set_agent_access(false);
+    server.run_sql(NEW_LOAN);
+    for expected_count in ["1", "0"] {
+        server.run_sql("UPDATE bulwark.change_log_state SET next_horizon_at = '2000-01-01'");
+        server.run_sql("SET ROLE bulwark; SELECT bulwark.prune_changes()");
+        assert_eq!(
+            server.run_sql("SELECT count(*) FROM bulwark.loan_changes"),
+            expected_count
+        );
+    }
+    server.set_agent_access(true);
+    source.assert_balance(APPLICANT, NEW_DEBT);
+}
+
+#[test]
+fn periodic_snapshots_refuse_no_bookings_and_prune_the_log() {
+    let server = start_logging_server();
+    let source = server.install_and_follow(&format!("{FOLLOW}snapshot_interval_seconds = 1"));
+    source.assert_balance(CUSTOMER, 500);
+    server.run_sql("UPDATE bulwark.change_log_state SET next_horizon_at = '2000-01-01'");
+    for balance in (501..).take_while(|_| count_snapshots(&server) < 4) {
+        server.run_sql("UPDATE loans SET balance = balance + 1 WHERE id = 3");
+        assert_eq!(source.read_balance(CUSTOMER), Ok(balance));
+    }
+    server.wait_until_true("SELECT next_horizon > '0' FROM bulwark.change_log_state");
+}
+
+#[test]
+fn periodic_snapshot_corrects_what_a_wrong_key_misses() {
+    let server = Server::start();
+    let source = server
+        .install_and_follow("tables.loans.loan_id = 'least(id, 3)'\nsnapshot_interval_seconds = 1");
+    source.assert_balance(APPLICANT, 0);
+    server.run_sql(NEW_LOAN);
+    source.wait_for_balance(APPLICANT, NEW_DEBT);
+}
+
+#[test]
+fn commit_that_a_crash_loses_is_undone() {
+    let server = Server::start_followed();
+    server.configure("autovacuum = off");
+    server.run_pg_ctl("restart");
+    let pooler = Pooler::start(&server);
+    let source = Source::open(&build_connection(&[pooler.get_directory()]), FOLLOW);
+    source.assert_balance(DEBTOR, DEBT);
+    let pid = server.run_sql("SELECT pid FROM pg_stat_activity WHERE backend_type = 'walwriter'");
+    let _paused = PausedProcesses::new(vec![parse_pid(&pid)]);
+    server.run_sql("SET synchronous_commit = off; DELETE FROM loans WHERE id < 3");
+    source.assert_balance(DEBTOR, 0);
+    server.crash_child_process();
+    assert_eq!(server.run_sql("SELECT count(*) FROM loans"), "3");
+    source.assert_balance(DEBTOR, DEBT);
+}

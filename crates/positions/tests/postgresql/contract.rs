@@ -1,0 +1,238 @@
+//! The columns, types and settings that a source accepts, and what its errors reveal.
+
+use crate::support::*;
+
+fn define_columns(columns: &str) -> String {
+    format!(
+        "DROP VIEW bulwark_loans CASCADE; CREATE VIEW bulwark_loans AS SELECT {columns} FROM loans;"
+    )
+}
+
+const COLUMNS: &str = "id loan_id, borrower borrower_id, balance balance_cents, 0 variable_rate_balance_cents, payment monthly_payment_cents";
+
+#[test]
+fn invalid_relation_is_refused_with_its_remedy() {
+    let server = Server::start();
+    let define_control =
+        |query: &str| format!("DROP VIEW bulwark_control; CREATE VIEW bulwark_control AS {query}");
+    for (statements, cause) in [
+        (
+            "DROP VIEW bulwark_loans".into(),
+            "the relation bulwark_loans does not exist",
+        ),
+        (
+            "DROP VIEW bulwark_control".into(),
+            "or set control_relation",
+        ),
+        (
+            "REVOKE SELECT ON bulwark_loans FROM bulwark".into(),
+            "permission denied for view bulwark_loans",
+        ),
+        (
+            define_columns(&COLUMNS.replace("id loan_id,", "")),
+            "the column loan_id is missing",
+        ),
+        (
+            define_columns(&COLUMNS.replace("id loan_id", "nullif(id, 1) loan_id")),
+            "loan_id",
+        ),
+        (
+            define_columns(&format!("{COLUMNS}, 'joint300000003' note")),
+            "the column \"note\" is not declared",
+        ),
+        (
+            define_columns(&format!("{COLUMNS}, 1 balance_dollars")),
+            "exactly one of the columns balance_cents and balance_dollars",
+        ),
+        (
+            define_columns(&COLUMNS.replace("balance ", "balance::real ")),
+            "has the type pg_catalog.float4",
+        ),
+        (
+            define_columns(&COLUMNS.replace("borrower ", "borrower::float8 ")),
+            "rounds long IDs",
+        ),
+        (
+            define_control("TABLE totals UNION ALL TABLE totals"),
+            "several rows, expected 1",
+        ),
+        (
+            define_control("TABLE totals LIMIT 0"),
+            "no rows, expected 1",
+        ),
+        (
+            define_control("SELECT localtimestamp as_of"),
+            "expected timestamptz",
+        ),
+        (
+            store_control("loans") + "UPDATE totals SET as_of = NULL",
+            "NULL or invalid as_of",
+        ),
+        (
+            derive_control("bulwark_loans AS l (id, borrower, balance, variable, payment)"),
+            "cannot show a loan that the view omits",
+        ),
+    ] {
+        server.reset_book();
+        server.run_sql(&statements);
+        server.open_source(SNAPSHOTS).assert_refused(cause);
+    }
+    server.reset_book();
+    server
+        .open_source(&format!("{SNAPSHOTS}max_row_count = 2"))
+        .assert_refused("max_row_count");
+}
+
+#[test]
+fn amounts_are_read_in_the_unit_of_their_column() {
+    let server = Server::start();
+    server.run_sql("CREATE DOMAIN dollars AS numeric(12, 2); UPDATE loans SET balance = 210030; ALTER ROLE bulwark SET extra_float_digits = -12");
+    for cast in ["numeric", "dollars", "money", "float8"] {
+        server.run_sql(&define_columns(&COLUMNS.replace(
+            "balance balance_cents",
+            &format!("(balance / 100.0)::{cast} balance_dollars"),
+        )));
+        let source = server.install_and_follow(FOLLOW);
+        source.assert_balance(CUSTOMER, 210_030);
+        server.run_sql("UPDATE loans SET payment = payment + 1");
+        source.assert_balance(DEBTOR, 420_060);
+    }
+}
+
+#[test]
+fn declared_columns_add_a_holder_or_do_not_count() {
+    let server = Server::start();
+    server.run_sql(&format!(
+        "ALTER TABLE loans ADD spouse int; {}",
+        define_columns(&format!("{COLUMNS}, spouse \"Spouse\", 1 branch"))
+    ));
+    let source = server.install_and_follow(&format!(
+        "{FOLLOW}co_borrower_columns = ['Spouse']\nignored_columns = ['branch']"
+    ));
+    source.assert_balance(DEBTOR, DEBT);
+    server.run_sql("UPDATE loans SET spouse = 20000002 WHERE id = 3");
+    source.assert_balance(DEBTOR, DEBT + 500);
+    source.assert_balance(CUSTOMER, 500);
+}
+
+#[test]
+fn invalid_amount_fails_only_its_borrower() {
+    let server = Server::start_followed();
+    let follower = server.open_source(FOLLOW);
+    for amounts in [
+        "(NULL, 1)",
+        "(1, 2315.5)",
+        "(1, 1e20)",
+        "(1e15, 1)",
+        "(1, -1)",
+        "(-400, 0)",
+    ] {
+        server.run_sql(&format!(
+            "UPDATE loans SET (balance, payment) = {amounts} WHERE id = 1"
+        ));
+        for source in [&follower, &server.open_source(SNAPSHOTS)] {
+            source.assert_balance(CUSTOMER, 500);
+            assert!(
+                !wait_until(|| source.look_up(DEBTOR)).position.is_usable(),
+                "{amounts}"
+            );
+        }
+    }
+    server
+        .open_source(&format!("{FOLLOW}allow_credit_balances = true"))
+        .assert_balance(DEBTOR, 400);
+    server.run_sql("UPDATE loans SET balance = 400 WHERE id = 1");
+    follower.assert_balance(DEBTOR, DEBT);
+}
+
+#[test]
+fn book_follows_a_change_of_the_id_schemes() {
+    let server = Server::start_followed();
+    for settings in [FOLLOW, "mode = 'snapshots'\nmax_age_seconds = 3600"] {
+        let source = server.open_source(settings);
+        source.assert_balance(DEBTOR, DEBT);
+        source.topology.send_replace(build_topology(&["#{1,12}"]));
+        source.assert_balance("20000002", DEBT);
+        source.topology.send_modify(|topology| {
+            std::sync::Arc::make_mut(topology).settings = Default::default()
+        });
+        source.assert_refused("declares no ID scheme");
+    }
+}
+
+#[test]
+fn text_of_the_server_that_can_quote_a_row_is_in_no_error() {
+    let server = Server::start();
+    server.run_sql(&format!(
+        "CREATE FUNCTION fail(id text) RETURNS int LANGUAGE plpgsql AS $$ BEGIN RAISE '% owes', id USING ERRCODE = '42501', DETAIL = id; END $$; {}",
+        store_control("loans")
+    ));
+    for (expression, code) in [
+        ("fail(borrower)", "42501"),
+        ("(borrower || ' owes')::int", "22P02"),
+    ] {
+        server.run_sql(&define_columns(
+            &COLUMNS.replace(" 0 ", &format!(" {expression} ")),
+        ));
+        let error = server.open_source(SNAPSHOTS).assert_refused(code);
+        assert!(
+            !error.contains(DEBTOR) && !error.contains("owes"),
+            "{error}"
+        );
+    }
+}
+
+#[test]
+fn invalid_settings_name_what_to_add() {
+    let server = Server::start();
+    for (settings, expected) in [
+        ("query = 'SELECT 1'", "Create the view bulwark_loans"),
+        ("amount_unit = 'cents'", "bulwark book print-sql"),
+        (
+            "lag_query = 'SELECT 0'",
+            "Remove query, amount_unit, probes, lag_query",
+        ),
+        ("mode = 'snapshots'", "needs max_age_seconds"),
+        (
+            "mode = 'snapshots'\nmax_age_seconds = 9\nsnapshot_interval_seconds = 9",
+            "expected less than max_age_seconds",
+        ),
+        ("change_log_schema = 'a b'", "change_log_schema is"),
+        ("tables.loans = 'id'", "{ loan_id = \"COLUMN\" }"),
+    ] {
+        assert_contains(&server.build_commands(settings).err().unwrap(), expected);
+    }
+    assert_contains(
+        &server.install_change_log(SNAPSHOTS).unwrap_err(),
+        "needs no change log",
+    );
+}
+
+#[test]
+fn check_database_reports_what_an_agent_would_and_writes_nothing() {
+    let server = Server::start();
+    let check_database = |settings| {
+        build_runtime().block_on(
+            server
+                .build_commands(settings)
+                .unwrap()
+                .check_database(&build_topology(&["9{9}"])),
+        )
+    };
+    assert_contains(
+        &check_database("").unwrap_err().to_string(),
+        "has no change log",
+    );
+    assert_contains(
+        &check_database(SNAPSHOTS).unwrap(),
+        "usable, with 3 loans of 2 borrowers",
+    );
+    server.install_change_log("").unwrap();
+    assert_contains(
+        &check_database("").unwrap(),
+        "note: each change of public.loans",
+    );
+    for name in ["postgresql-timelines.json", "postgresql-tables"] {
+        assert!(!server.get_directory().join(name).exists());
+    }
+}

@@ -1,0 +1,287 @@
+//! Views and tables that lose, merge or repeat loans give no answer, and their corrections the right one.
+
+use crate::support::*;
+
+const MISMATCH: &str = "differs from control_relation";
+
+/// Asserts that the view of `faulty_rows` is refused with `cause`, and that of `right_rows` has the debt.
+fn check_views(server: &Server, cases: &[(&str, &str, &str)]) {
+    for (faulty_rows, cause, right_rows) in cases {
+        println!("{faulty_rows}");
+        server.run_sql(&define_view(faulty_rows));
+        server.install_and_follow("").assert_refused(cause);
+        server.run_sql(&define_view(right_rows));
+        server.install_and_follow("").assert_balance(DEBTOR, DEBT);
+    }
+}
+
+#[test]
+fn condition_or_join_that_excludes_loans_is_refused() {
+    let server = Server::start();
+    server.run_sql(
+        "CREATE TABLE codes AS SELECT CASE id WHEN 3 THEN '3' ELSE '0' || id END AS code FROM loans;
+         CREATE TABLE people AS SELECT DISTINCT borrower::int AS ssn FROM loans",
+    );
+    check_views(
+        &server,
+        &[
+            (
+                "loans WHERE id = (SELECT max(id) FROM loans l WHERE l.borrower = loans.borrower)",
+                MISMATCH,
+                "loans WHERE id = (SELECT max(id) FROM loans l WHERE l.id = loans.id)",
+            ),
+            (
+                "loans JOIN codes ON code = id::text",
+                MISMATCH,
+                "loans JOIN codes ON code::int = id",
+            ),
+            (
+                "loans JOIN people ON coalesce(ssn::text, '0') = borrower",
+                MISMATCH,
+                "loans JOIN people ON ssn = borrower::int",
+            ),
+            (
+                "loans JOIN people ON to_jsonb(people) ->> 'ssn' = borrower",
+                MISMATCH,
+                "loans JOIN people ON lpad(to_jsonb(people) ->> 'ssn', 9, '0') = borrower",
+            ),
+            (
+                "loans JOIN (WITH p AS MATERIALIZED (SELECT ssn::text AS key FROM people) TABLE p) p ON key = borrower",
+                MISMATCH,
+                "loans JOIN (WITH p AS MATERIALIZED (SELECT ssn AS key FROM people) TABLE p) p ON key = borrower::int",
+            ),
+            (
+                "loans WHERE borrower::varchar(9) IN (SELECT unnest(ARRAY[ssn])::text FROM people)",
+                MISMATCH,
+                "loans WHERE borrower::int IN (SELECT unnest(ARRAY[ssn]) FROM people)",
+            ),
+        ],
+    );
+}
+
+#[test]
+fn view_that_merges_drops_or_repeats_loans_is_refused() {
+    let server = Server::start();
+    server.run_sql("CREATE TABLE addresses AS SELECT borrower FROM loans");
+    check_views(
+        &server,
+        &[
+            (
+                "loans JOIN addresses USING (borrower)",
+                "loan_id \"",
+                "loans WHERE borrower IN (TABLE addresses)",
+            ),
+            (
+                "(TABLE loans ORDER BY id DESC LIMIT 2) l",
+                MISMATCH,
+                "(TABLE loans LIMIT 9) l",
+            ),
+            (
+                "(SELECT DISTINCT ON (borrower) * FROM loans) l",
+                MISMATCH,
+                "(SELECT DISTINCT * FROM loans) l",
+            ),
+            (
+                "(SELECT min(id) id, borrower, sum(balance) balance, sum(payment) payment FROM loans GROUP BY borrower) l",
+                MISMATCH,
+                "(SELECT id, borrower, sum(balance) balance, sum(payment) payment FROM loans GROUP BY id) l",
+            ),
+            (
+                "(SELECT * FROM loans WHERE id = 3 UNION SELECT * FROM loans WHERE id < 0) l",
+                MISMATCH,
+                "(SELECT * FROM loans WHERE id = 3 UNION SELECT * FROM loans WHERE id < 3) l",
+            ),
+            (
+                "(SELECT id, borrower, balance / 100 balance, payment FROM loans) l",
+                MISMATCH,
+                "loans",
+            ),
+        ],
+    );
+}
+
+#[test]
+fn id_in_any_type_and_spelling_has_its_debt() {
+    let server = Server::start();
+    for expression in [
+        "borrower::int",
+        "borrower::numeric(12, 1)",
+        "borrower::char(12)",
+        "to_jsonb(ROW(borrower::int)) ->> 'f1'",
+        "unnest(ARRAY[borrower::int])::text",
+        "CASE id WHEN 1 THEN '020-00-0002' ELSE borrower END",
+    ] {
+        server.run_sql(&define_view(&format!(
+            "(SELECT id, {expression} AS borrower, balance, payment FROM loans) l"
+        )));
+        server
+            .install_and_follow(FOLLOW)
+            .assert_balance(DEBTOR, DEBT);
+    }
+}
+
+#[test]
+fn faulty_batch_job_is_refused_by_the_totals_of_its_source() {
+    let server = Server::start();
+    server.run_sql(&format!(
+        "CREATE TABLE book AS TABLE loans; {} {}",
+        define_view("book"),
+        store_control("loans")
+    ));
+    let source = server.install_and_follow("tables.book.loan_id = 'id'");
+    for (fault, cause) in [
+        ("DELETE FROM book WHERE id = 1", MISMATCH),
+        (
+            "UPDATE book SET balance = balance / 100 WHERE id = 1",
+            MISMATCH,
+        ),
+        (
+            "UPDATE book SET balance = -balance, payment = 0 WHERE id = 1",
+            MISMATCH,
+        ),
+        (
+            "DELETE FROM book WHERE id = 1; UPDATE book SET balance = 800, payment = 8 WHERE id = 2",
+            MISMATCH,
+        ),
+        (
+            "UPDATE book SET borrower = '020 000 002x' WHERE id = 1",
+            "loan_id \"1\"",
+        ),
+        (
+            "UPDATE book SET borrower = NULL WHERE id = 2",
+            "loan_id \"2\"",
+        ),
+        (
+            "UPDATE totals SET as_of = now() - interval '8 days'",
+            "max_age_seconds",
+        ),
+        (
+            "UPDATE totals SET as_of = now() + interval '1 day'",
+            "in the future",
+        ),
+    ] {
+        source.assert_balance(DEBTOR, DEBT);
+        server.run_sql(fault);
+        source.assert_refused(cause);
+        server.run_sql(&format!(
+            "DELETE FROM book; INSERT INTO book TABLE loans; {}",
+            store_totals("loans")
+        ));
+    }
+    source.assert_balance(DEBTOR, DEBT);
+}
+
+#[test]
+fn partition_that_a_crash_empties_is_refused() {
+    let server = Server::start();
+    server.run_sql(&format!(
+        "CREATE TABLE book (LIKE loans) PARTITION BY LIST (id); CREATE TABLE kept PARTITION OF book FOR VALUES IN (3);
+         CREATE UNLOGGED TABLE lost PARTITION OF book DEFAULT; INSERT INTO book TABLE loans; {} {}",
+        define_view("book"),
+        derive_control("book")
+    ));
+    server.run_pg_ctl("restart --mode=immediate");
+    assert_eq!(server.run_sql("SELECT count(*) FROM book"), "1");
+    for settings in ["", SNAPSHOTS] {
+        server
+            .open_source(settings)
+            .assert_refused("public.lost is unlogged");
+    }
+    server
+        .run_sql("ALTER TABLE lost SET LOGGED; INSERT INTO lost SELECT * FROM loans WHERE id < 3");
+    server.run_pg_ctl("restart --mode=immediate");
+    server.install_and_follow("").assert_balance(DEBTOR, DEBT);
+}
+
+#[test]
+fn broken_index_hides_no_debt() {
+    let server = Server::start();
+    // As after a change of collation, the index finds none of the debtor's rows.
+    server.run_sql(&format!(
+        "CREATE TABLE book (LIKE loans); CREATE INDEX broken ON book (borrower);
+         UPDATE pg_index SET indisready = false WHERE indexrelid = 'broken'::regclass;
+         ALTER ROLE bulwark SET random_page_cost = 0; ALTER ROLE bulwark SET seq_page_cost = 1000; {} {}",
+        define_view("book WHERE borrower > ''"),
+        derive_control("book WHERE borrower > ''")
+    ));
+    server.run_sql("INSERT INTO book SELECT * FROM loans WHERE id < 3");
+    server.run_sql("UPDATE pg_index SET indisready = true WHERE indexrelid = 'broken'::regclass");
+    server.run_sql("INSERT INTO book SELECT * FROM loans WHERE id = 3");
+    let count = server.run_program(
+        "psql",
+        [
+            "-XAtc",
+            "SELECT count(*) FROM bulwark_loans",
+            &server.get_connection(),
+        ],
+    );
+    assert_eq!(count.unwrap(), "1");
+    server.install_and_follow("").assert_balance(DEBTOR, DEBT);
+}
+
+#[test]
+fn row_security_is_refused_until_the_role_bypasses_it() {
+    let server = Server::start_followed();
+    let source = server.open_source(FOLLOW);
+    source.assert_balance(DEBTOR, DEBT);
+    server.run_sql(
+        "ALTER TABLE loans ENABLE ROW LEVEL SECURITY; CREATE POLICY only_one ON loans USING (id = 3);
+         ALTER VIEW bulwark_loans SET (security_invoker); ALTER VIEW bulwark_control SET (security_invoker)",
+    );
+    source.assert_refused("row-level security can hide debt");
+    server.run_sql("ALTER ROLE bulwark BYPASSRLS");
+    source.assert_balance(DEBTOR, DEBT);
+}
+
+#[test]
+fn function_that_hides_rows_needs_independent_totals() {
+    let server = Server::start();
+    server.run_sql(&format!(
+        "ALTER TABLE loans ENABLE ROW LEVEL SECURITY; CREATE POLICY only_one ON loans USING (id = 3);
+         CREATE FUNCTION list_loans() RETURNS SETOF loans IMMUTABLE LANGUAGE sql SET row_security = on AS 'TABLE loans'; {} {}",
+        define_view("list_loans()"),
+        derive_control("list_loans()").replace("now()", "now() - interval '1 s'")
+    ));
+    assert_contains(
+        &server.install_change_log("").unwrap_err(),
+        "list_loans is a function whose tables",
+    );
+    let source = server.open_source(SNAPSHOTS);
+    source.assert_refused("store the totals of the original");
+    server.run_sql(&store_control("loans"));
+    source.assert_refused(MISMATCH);
+    server.run_sql("ALTER ROLE bulwark BYPASSRLS");
+    source.assert_balance(DEBTOR, DEBT);
+}
+
+/// The limits in docs/postgresql.md. Each fault leaves the database as a bank's right bookings do.
+#[test]
+fn faults_that_the_totals_share_equal_right_books() {
+    let server = Server::start();
+    for histories in [
+        // A load that stopped, and two repaid loans.
+        [
+            "DELETE FROM loans; INSERT INTO loans VALUES (3, '200000001', 500, 5)",
+            "DELETE FROM loans WHERE id < 3",
+        ],
+        // A balance in dollars, and a small balance.
+        [
+            "UPDATE loans SET balance = balance / 100 WHERE id = 1",
+            "UPDATE loans SET balance = balance - 396 WHERE id = 1",
+        ],
+        // A truncated ID, and another person's ID in a column that drops leading zeros.
+        [
+            "UPDATE loans SET borrower = left(borrower, 8) WHERE id = 3",
+            "UPDATE loans SET borrower = '020000000'::int WHERE id = 3",
+        ],
+    ] {
+        let [faulty, right] = histories.map(|statements| {
+            server.reset_book();
+            server.run_sql(statements);
+            server.run_sql(
+                "TABLE loans ORDER BY id; SELECT to_jsonb(c) - 'as_of' FROM bulwark_control c",
+            )
+        });
+        assert_eq!(faulty, right);
+    }
+}

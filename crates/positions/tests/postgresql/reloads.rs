@@ -1,0 +1,202 @@
+//! No reload hides debt, although most fire no trigger.
+
+use crate::support::*;
+
+const PARTITIONS: &str = "
+    ALTER TABLE loans RENAME TO original; CREATE TABLE loans (LIKE original) PARTITION BY RANGE (id);
+    CREATE TABLE low PARTITION OF loans FOR VALUES FROM (0) TO (3); CREATE TABLE high PARTITION OF loans FOR VALUES FROM (3) TO (9);
+    INSERT INTO loans TABLE original;";
+const RENAME: &str = "
+    CREATE TABLE loans_next AS TABLE loans; INSERT INTO loans_next VALUES (4, '300000003', 700, 7);
+    ALTER TABLE loans RENAME TO loans_previous; ALTER TABLE loans_next RENAME TO loans;";
+
+fn start_partitioned_server() -> Server {
+    let server = Server::start();
+    server.run_sql(&format!(
+        "{PARTITIONS} {} {}",
+        define_view("loans"),
+        derive_control("loans")
+    ));
+    server
+}
+
+#[test]
+fn change_without_a_trigger_counts_at_once() {
+    let server = start_partitioned_server();
+    let source = server.install_and_follow(FOLLOW);
+    source.assert_balance(DEBTOR, DEBT);
+    for (statements, expected) in [
+        ("TRUNCATE low", 0),
+        ("TRUNCATE loans; INSERT INTO loans TABLE original", 800),
+        (
+            "ALTER TABLE loans DETACH PARTITION low; UPDATE low SET balance = 1; ALTER TABLE loans ATTACH PARTITION low FOR VALUES FROM (0) TO (3)",
+            2,
+        ),
+        ("ALTER TABLE loans DETACH PARTITION low CONCURRENTLY", 0),
+        (
+            "ALTER TABLE loans ATTACH PARTITION low FOR VALUES FROM (0) TO (3)",
+            2,
+        ),
+        (
+            "ALTER TABLE low DISABLE TRIGGER ALL; UPDATE low SET balance = 2; CALL bulwark.install_triggers()",
+            4,
+        ),
+        ("CREATE TABLE rest PARTITION OF loans DEFAULT", 4),
+        ("INSERT INTO rest VALUES (20, '020000002', 10, 1)", 14),
+        (
+            "UPDATE rest SET balance = 20; TRUNCATE bulwark.loan_changes",
+            24,
+        ),
+    ] {
+        server.run_sql(statements);
+        source.assert_balance(DEBTOR, expected);
+    }
+}
+
+#[test]
+fn missing_trigger_refuses_the_book() {
+    let server = Server::start_followed();
+    let source = server.open_source(FOLLOW);
+    for statements in [
+        "ALTER TABLE loans DISABLE TRIGGER ALL",
+        "ALTER TABLE loans ENABLE TRIGGER ALL",
+        "DROP TRIGGER bulwark_record_change_0 ON loans",
+        "CREATE TABLE child () INHERITS (loans)",
+    ] {
+        source.assert_balance(DEBTOR, DEBT);
+        server.run_sql(statements);
+        source.assert_refused("CALL bulwark.install_triggers()");
+        server.run_sql("CALL bulwark.install_triggers()");
+    }
+    source.assert_balance(APPLICANT, 0);
+    server.run_sql(&NEW_LOAN.replace("loans", "child"));
+    source.assert_balance(APPLICANT, NEW_DEBT);
+    server.run_sql("DROP SCHEMA bulwark CASCADE; DELETE FROM child");
+    source.assert_refused("has no change log");
+}
+
+#[test]
+fn view_of_a_renamed_table_is_refused() {
+    let server = Server::start();
+    for (settings, repair) in [
+        (FOLLOW, "CALL bulwark.install_triggers()"),
+        ("", "CALL bulwark.install_triggers()"),
+        (SNAPSHOTS, ""),
+    ] {
+        server.reset_book();
+        if settings != SNAPSHOTS {
+            server.install_change_log(settings).unwrap();
+        }
+        let source = server.open_source(settings);
+        source.assert_balance(APPLICANT, 0);
+        server.run_sql(RENAME);
+        if settings != SNAPSHOTS {
+            source.assert_refused("replace the view");
+        }
+        let source = source.restart(&server.get_connection(), settings);
+        source.assert_refused("replace the view");
+        server.run_sql(&format!(
+            "{} {} {repair}",
+            define_view("loans"),
+            derive_control("loans")
+        ));
+        source.assert_balance(APPLICANT, NEW_DEBT);
+    }
+}
+
+#[test]
+fn table_that_is_the_relation_can_be_swapped() {
+    let server = Server::start();
+    server.run_sql(&format!(
+        "CREATE TABLE book AS TABLE bulwark_loans; {}",
+        store_control("loans")
+    ));
+    let source = server.install_and_follow("relation = 'book'");
+    source.assert_balance(APPLICANT, 0);
+    server.run_sql(&format!(
+        "{NEW_LOAN}; ALTER TABLE book RENAME TO former; CREATE TABLE book AS TABLE bulwark_loans; {} CALL bulwark.install_triggers()",
+        store_totals("loans")
+    ));
+    source.assert_balance(APPLICANT, NEW_DEBT);
+}
+
+#[test]
+fn snapshot_that_waits_for_a_truncated_partition_has_its_rows() {
+    let server = start_partitioned_server();
+    let reload = server
+        .begin_transaction("TRUNCATE low; INSERT INTO low SELECT * FROM original WHERE id < 3");
+    let source = server.open_source("mode = 'snapshots'\nmax_age_seconds = 3600");
+    server.wait_for_blocked_agent();
+    reload.commit();
+    source.assert_balance(DEBTOR, DEBT);
+}
+
+#[test]
+fn read_that_waits_for_a_truncated_table_deletes_no_loan() {
+    let server = Server::start();
+    server.run_sql(&format!(
+        "CREATE TABLE notes AS SELECT id, 0 AS note FROM loans; {}",
+        define_view("loans JOIN notes USING (id)")
+    ));
+    let settings = format!("{FOLLOW}tables.notes.loan_id = 'id'");
+    server.install_change_log(&settings).unwrap();
+    let source = Source::open(
+        &(server.get_connection() + " options='-c default_transaction_isolation=serializable'"),
+        &settings,
+    );
+    source.assert_balance(DEBTOR, DEBT);
+    let reload = server.begin_transaction(
+        "CREATE TEMP TABLE saved AS TABLE loans; TRUNCATE loans; INSERT INTO loans TABLE saved",
+    );
+    // Without a change, no read needs the locked table.
+    source.assert_balance(DEBTOR, DEBT);
+    server.run_sql("UPDATE notes SET note = 1 WHERE id < 3");
+    std::thread::scope(|scope| {
+        scope.spawn(|| source.assert_balance(DEBTOR, DEBT));
+        server.wait_for_blocked_agent();
+        reload.commit();
+    });
+}
+
+#[test]
+fn half_loaded_table_is_refused_at_once() {
+    let server = Server::start_followed();
+    server.run_sql(&format!(
+        "CREATE TABLE original AS TABLE loans; {}",
+        store_control("loans")
+    ));
+    let source = server.open_source(FOLLOW);
+    for removal in ["DELETE FROM loans", "TRUNCATE loans"] {
+        source.assert_balance(DEBTOR, DEBT);
+        server.run_sql(&format!(
+            "{removal}; INSERT INTO loans SELECT * FROM original WHERE id = 3"
+        ));
+        source.assert_refused("differs from control_relation");
+        server.run_sql("INSERT INTO loans SELECT * FROM original WHERE id < 3");
+    }
+    server.run_sql(&format!("{NEW_LOAN}; {}", store_totals("loans")));
+    source.assert_balance(APPLICANT, NEW_DEBT);
+}
+
+#[test]
+fn emptied_table_is_refused_with_any_totals() {
+    let server = Server::start_followed();
+    let source = server.open_source(FOLLOW);
+    source.assert_balance(DEBTOR, DEBT);
+    server.run_sql("DELETE FROM loans");
+    source.assert_refused("bulwark_loans has no rows");
+}
+
+#[test]
+fn totals_can_be_compared_at_snapshots_only() {
+    let server = Server::start_followed();
+    server.run_sql(&store_control("loans"));
+    let settings = format!("{FOLLOW}compare_totals_at_snapshots_only = true");
+    let source = server.open_source(&settings);
+    source.assert_balance(APPLICANT, 0);
+    server.run_sql(NEW_LOAN);
+    source.assert_balance(APPLICANT, NEW_DEBT);
+    source
+        .restart(&server.get_connection(), &settings)
+        .assert_refused("differs from control_relation");
+}

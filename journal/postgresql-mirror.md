@@ -1,0 +1,44 @@
+# Mirroring a PostgreSQL relation
+
+## The problem
+
+The agent ran a bank's query for each check, and tried to prove from `EXPLAIN` and from probe borrowers that the query hid no debt. Each of three rounds of rules left new ways to approve a debtor,
+and PostgreSQL 18 changed the plans that the rules parsed. One query for each check stopped below 2,000 checks/s, showed the database who was checked, and needed 40 ms of padding that still leaked.
+
+A query for one borrower cannot show that it is complete: no row is also the right answer for most borrowers. A whole relation can, since it has a count and totals.
+
+## Following changes
+
+| Option | Result |
+|---|---|
+| Poll every 5 ms, without a barrier | A prototype missed 11,062 of 11,062 loans that were looked up right after their commit. |
+| A barrier, with an `updated_at` cursor | It missed 706 of 7,403, since transactions commit out of order. |
+| Logical replication | It cannot publish a view, misses partition changes and swaps by renaming while its heartbeat arrives, lets a stopped agent fill the bank's disk, and loses its slot in a failover. |
+| A barrier, with a transaction ID column in each table | It missed 0 of 58,103, but sees no deletion, alters the bank's tables, and has no meaning for a join. |
+| **A barrier, with a log of (transaction ID, table, key)** | It sees deletions and joins, and adds no column. |
+
+The log has keys, never rows: the agent reads each changed loan again through the bank's own view. So the view's logic exists once, and a read can be repeated.
+
+A key is mapped to loans when it is read, not in the trigger. A trigger on `customers` cannot see a loan that a concurrent transaction adds, and would miss it
+(`changes::joined_and_united_tables_are_followed_by_their_keys`).
+
+A table's key has no default. Taking a column named `loan_id` would be wrong without an error under `'M-' || loan_id`. A table without a key costs a snapshot for each change, which is slow and right.
+
+## What fires no trigger
+
+Each read also computes a fingerprint of the catalog. It uses the `xmin` of triggers, rules and partition links, so that disabling and enabling a trigger within one transaction shows.
+It omits the `xmin` of `pg_class`, since a `GRANT` would then cost a snapshot.
+
+- A read takes no `LOCK`. The fingerprint is a second statement under `READ COMMITTED`, so its snapshot follows any `TRUNCATE` for which the first one waited.
+  A read without changes touches no table of loans, so a long reload fails no check before its commit.
+- A crash can lose commits that the agent has seen, and reuses their transaction IDs. If only a backend crashes, the postmaster's start time stays, and so does a connection to PgBouncer.
+  The archiver's `stats_reset` changes (`changes::commit_that_a_crash_loses_is_undone`). That is cheap to read only from version 15.
+- A snapshot counts as a read for the checks that arrived before it. Otherwise a small table that is reloaded every 100 ms would never answer.
+
+## Totals
+
+A control record of the day's end would refuse every book after the first booking, and skipping it after a booking would accept a half-loaded table. So the record must be right in every snapshot.
+Whether it is independent of the loans' tables is a fact of `pg_depend`. If it is, each read compares it with running totals, which replaces the probes' detection of an emptied table.
+`compare_totals_at_snapshots_only` exists for a record that sums a large general ledger. A record from the loans' own tables is accepted, since many booking databases have no other; it still checks the view.
+
+A negative balance fails its borrower unless `allow_credit_balances` is set, since debt with a reversed sign looks like a credit.
