@@ -185,6 +185,9 @@ async def run_with_added_shards(run: Run) -> None:
             informed = [x for x in run.cluster.processes if x is not stale_agent or x.should_run]
             await run.faults.wait_for_recovery(await add_shard(run, shard, informed))
             background.start_shard_faults(shard)
+            # The stopped agent would fail the check of `--status`.
+            await run.run_command("authority", "rebalance", "--directory=authority", "--force")
+            await run.install_revision(informed, MAX_INSTALL_DELAY_SECONDS)
             await wait_for_jobs(run, shard)
             await asyncio.sleep(0.25 * run.options.duration)
         run.recorder.add_event("fault", f"start {stale_agent.name} without the revision")

@@ -33,7 +33,6 @@ use crate::{
     readers::Readers,
     shard::{Shard, ShardView},
     shards::Shards,
-    version_file::VersionFile,
 };
 
 /// Concurrent exports and statements.
@@ -44,7 +43,6 @@ pub struct Agent {
     pub bank: BankId,
     pub network: Network,
     pub shards: Shards,
-    pub policy_versions: VersionFile,
     pub contributor: Contributor,
     pub reachability: Reachability,
     pub pending_submissions: PendingSubmissions,
@@ -74,7 +72,6 @@ impl Agent {
             secret: context.root_secret.clone(),
             network: context.network.clone(),
             shards: Shards::new(&topology, &context.network),
-            policy_versions: VersionFile::open(&context.config.data_directory),
             contributor,
             reachability: Reachability::default(),
             pending_submissions: PendingSubmissions::default(),

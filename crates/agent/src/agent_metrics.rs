@@ -98,7 +98,7 @@ impl AgentMetrics {
         let counts = &mut *shard.unreported_submissions.lock();
         let counter = match result {
             Ok(_) => &self.accepted_submissions,
-            Err(SubmitError::Forwarded(_)) => return,
+            Err(SubmitError::Moved) => return,
             Err(SubmitError::Conflict) => &self.conflicting_submissions,
             Err(SubmitError::Overloaded { .. }) => {
                 counts.overloaded_count += 1;

@@ -219,7 +219,7 @@ fn check_request(
         if agent.shards.list_used_ids().contains(&shard) {
             return Err(Refusal::MissingShard(shard));
         }
-        // An outdated directory lacks the newer forwarding rules.
+        // Without a recent directory, the record may lack a newer move.
         if !agent.shards.list_used().all(Shard::is_ready) {
             return Err(Refusal::LedgerUnavailable);
         }

@@ -39,8 +39,12 @@ pub enum LedgerError {
     RefusedAfterUnknownOutcome,
     #[error("the ledger's response has the wrong type")]
     UnexpectedResponse,
-    #[error("the idempotency key belongs to shard {0}")]
-    Forwarded(ShardId),
+    #[error("the idempotency key has moved to another shard")]
+    Moved,
+    #[error(
+        "a shard has a cluster record that this agent cannot fetch; retry, or install the newest revision"
+    )]
+    OutdatedRecord,
     #[error("this agent's topology has no shard {0}; install the newest revision")]
     UnknownShard(ShardId),
     #[error(
@@ -89,9 +93,7 @@ macro_rules! expect_variant {
 
 fn expect_bank_response(response: LedgerResponse) -> Result<BankResponse, LedgerError> {
     match response {
-        LedgerResponse::Bank(BankResponse::Forwarded(target)) => {
-            Err(LedgerError::Forwarded(target))
-        }
+        LedgerResponse::Bank(BankResponse::Moved) => Err(LedgerError::Moved),
         LedgerResponse::Bank(response) => Ok(response),
         LedgerResponse::Rejected(reason) => Err(LedgerError::Rejected(reason)),
         _ => Err(LedgerError::UnexpectedResponse),
@@ -103,6 +105,11 @@ fn expect_optional_job(response: BankResponse) -> Result<Option<JobRecord>, Ledg
         BankResponse::NotFound => Ok(None),
         response => expect_variant!(response, Job).map(Some),
     }
+}
+
+/// Converts a response of [`Ledger::find_submission`].
+pub fn expect_key_job(response: BankResponse) -> Result<Option<JobRecord>, LedgerError> {
+    expect_optional_job(expect_bank_response(LedgerResponse::Bank(response))?)
 }
 
 fn get_long_poll_timeout(wait_ms: u32) -> Duration {
@@ -125,9 +132,14 @@ impl Ledger {
     pub async fn submit_job(
         &self,
         job: Job,
+        route_revision: u64,
         statements: BTreeMap<BankId, OutageStatement>,
     ) -> Result<Admission, LedgerError> {
-        let reply = (self.0.submit_job(job.into(), statements, REQUEST_TIMEOUT)).await?;
+        let reply = (self
+            .0
+            .submit_job(job.into(), route_revision, statements, REQUEST_TIMEOUT))
+        .await?;
+        self.fetch_record_if_moved(&reply.response).await;
         match expect_bank_response(reply.response)?.try_into()? {
             Admission::Overloaded { .. }
             | Admission::Backlogged
@@ -140,10 +152,28 @@ impl Ledger {
         }
     }
 
-    /// Returns the job only if its submission can be acknowledged: its inputs are durable too.
-    pub async fn find_submission(&self, job_id: JobId) -> Result<Option<JobRecord>, LedgerError> {
-        let request = BankRequest::FindSubmission(job_id);
-        expect_optional_job(self.send_request(request, REQUEST_TIMEOUT).await?)
+    async fn fetch_record_if_moved(&self, response: &LedgerResponse) {
+        if matches!(response, LedgerResponse::Bank(BankResponse::Moved)) {
+            self.0.exchange_records().await;
+        }
+    }
+
+    /// Returns a job only if its submission can be acknowledged: its inputs are durable too.
+    pub async fn find_submission(
+        &self,
+        submission_id: JobId,
+        route_revision: u64,
+    ) -> Result<BankResponse, LedgerError> {
+        let request = BankRequest::FindSubmission {
+            submission_id,
+            route_revision,
+        };
+        let reply = self.0.request_as_bank(request, REQUEST_TIMEOUT).await?;
+        self.fetch_record_if_moved(&reply.response).await;
+        match reply.response {
+            LedgerResponse::Bank(response) => Ok(response),
+            response => expect_bank_response(response),
+        }
     }
 
     pub async fn get_job(
@@ -231,17 +261,6 @@ impl Ledger {
             .map(drop)
     }
 
-    async fn send_report(&self, report: BankRequest) -> Result<(), LedgerError> {
-        self.send_request(report, DIRECTORY_TIMEOUT).await.map(drop)
-    }
-
-    pub async fn report_versions_in_force(
-        &self,
-        versions: BTreeMap<String, u32>,
-    ) -> Result<(), LedgerError> {
-        (self.send_report(BankRequest::ReportVersionsInForce(versions))).await
-    }
-
     /// Reports `stamp`, and returns the bank's newest.
     pub async fn exchange_book_stamps(
         &self,
@@ -251,11 +270,6 @@ impl Ledger {
             .send_request(BankRequest::ExchangeBookStamps(stamp), REQUEST_TIMEOUT)
             .await;
         expect_variant!(response?, BookStamp)
-    }
-
-    pub async fn report_ready_shards(&self, shards: Vec<ShardId>) -> Result<(), LedgerError> {
-        let request = BankRequest::ReportReadyShards(shards);
-        self.send_request(request, REQUEST_TIMEOUT).await.map(drop)
     }
 
     pub async fn get_summary(&self) -> Result<ShardSummary, LedgerError> {

@@ -27,7 +27,6 @@ use crate::{
     },
     contributor::Contributor,
     credentials::{Credentials, parse_agent_table},
-    forwarding::report_ready_shards_forever,
     heartbeats::send_heartbeats_forever,
     http::{Server, build_router},
     membership::describe_membership_fault,
@@ -98,8 +97,6 @@ pub async fn run(mut context: NodeContext) -> anyhow::Result<()> {
         agent.clone(),
         context.readiness.clone(),
     ));
-    background_tasks.spawn(agent.policy_versions.save_changes());
-    background_tasks.spawn(report_policies_forever(agent.clone()));
     background_tasks.spawn(report_disconnected_banks_forever(
         agent.clone(),
         context.readiness.clone(),
@@ -109,7 +106,6 @@ pub async fn run(mut context: NodeContext) -> anyhow::Result<()> {
         let (agent, is_connected) = (agent.clone(), is_connected.clone());
         let has_book = !matches!(config.positions, PositionSourceConfig::None { .. });
         move || {
-            agent.record_versions_in_force();
             update_policy_fault(&agent, &context.readiness);
             update_topology_fault(&agent, &context.readiness);
             (context.readiness)
@@ -166,7 +162,7 @@ async fn run_shard_tasks(
         let ids = agent.shards.values().map(|shard| shard.id);
         for id in ids.filter(|&id| started_ids.insert(id)) {
             background_tasks.spawn(send_heartbeats_forever(agent.clone(), id));
-            background_tasks.spawn(report_ready_shards_forever(agent.clone(), id));
+            background_tasks.spawn(report_policies_forever(agent.clone(), id));
             let (poller, on_directory) = (agent.clone(), on_directory.clone());
             background_tasks
                 .spawn(async move { poller.shards[&id].poll_directory(on_directory).await });

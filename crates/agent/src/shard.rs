@@ -1,7 +1,6 @@
 //! What an agent remembers of one shard: its directory, its clock, its keys, its credits and the late agents.
 
 use std::{
-    collections::BTreeMap,
     sync::{
         Arc,
         atomic::{AtomicBool, Ordering},
@@ -12,11 +11,10 @@ use std::{
 use bulwark_admission::CreditPool;
 use bulwark_messages::{
     heartbeat::{Credits, SubmissionCounts},
-    ledger_api::{Directory, GroupStatus, PolicyStatus},
+    ledger_api::{Directory, GroupStatus},
     worker_keys::ShardConfiguration,
 };
 use bulwark_types::{
-    forwarding::ForwardingStatus,
     ids::{BankId, GroupId, PublicKey, SeedTableId, ShardId},
     time::Timestamp,
     topology::Topology,
@@ -50,10 +48,10 @@ const MAX_WALL_CLOCK_GAIN: Duration = Duration::from_millis(50);
 pub struct ShardView {
     pub groups: Vec<GroupStatus>,
     pub clock: LedgerClock,
-    pub forwardings: Vec<ForwardingStatus>,
-    pub leader_term: u64,
+    pub min_slot_revision: u64,
     pub configuration: Option<Arc<ShardConfiguration>>,
-    pub policies: BTreeMap<String, PolicyStatus>,
+    /// Whether the leader has a policy version that is not in force yet.
+    pub has_pending_policy: bool,
     /// When the request for the directory was sent.
     requested_at: Instant,
     /// The wall clock at `requested_at`.
@@ -164,30 +162,15 @@ impl Shard {
         let view = ShardView {
             groups,
             clock,
-            forwardings: directory.forwardings,
-            leader_term: directory.leader.term,
+            min_slot_revision: directory.min_slot_revision,
             configuration,
-            policies: directory.policies,
+            has_pending_policy: (directory.policies.values())
+                .any(|policy| !policy.digests.is_empty()),
             requested_at: sent_at,
             request_wall_time,
         };
         self.view.send_replace(Some(view.into()));
         Ok(is_ready)
-    }
-
-    /// Returns whether the leader has a policy version that is not in force yet.
-    pub fn is_awaiting_approval(&self) -> bool {
-        (self
-            .view
-            .borrow()
-            .iter()
-            .flat_map(|view| view.policies.values()))
-        .any(|policy| !policy.awaited_banks.is_empty())
-    }
-
-    /// Returns the version of the policy `name` that the newest directory has in force.
-    pub fn get_policy_version(&self, name: &str) -> Option<u32> {
-        Some(self.view.borrow().as_ref()?.policies.get(name)?.version)
     }
 
     pub fn is_ready(&self) -> bool {
@@ -202,14 +185,6 @@ impl Shard {
     pub async fn wait_for_next_view(&self) -> Arc<ShardView> {
         (self.view.subscribe().changed().await).expect("the shard holds the sender");
         self.get_newest_view().expect("a directory has arrived")
-    }
-
-    /// Returns the forwarding rules of the newest directory, or before the first one of the leader.
-    pub async fn get_forwardings(&self) -> Result<Vec<ForwardingStatus>, LedgerError> {
-        match self.get_newest_view() {
-            Some(view) => Ok(view.forwardings.clone()),
-            None => Ok(self.ledger.get_summary().await?.forwardings),
-        }
     }
 
     /// Returns the newest directory, waiting until `deadline` for the first one.

@@ -17,7 +17,7 @@ use std::{
 use bulwark_admission::{
     BACKLOG_RETRY_DELAY, Credit, NoCredit, compute_job_cost, compute_max_wait,
 };
-use bulwark_messages::agent_api::ContributionFailureReason;
+use bulwark_messages::{agent_api::ContributionFailureReason, ledger_api::JobRecord};
 use bulwark_types::{
     MAX_CANDIDATE_COUNT,
     ids::{BankId, Digest, GroupId, JobId},
@@ -26,6 +26,7 @@ use bulwark_types::{
     outage::{compute_collection_time_ms, get_max_missing_count},
     policy::Policy,
     record::MemberRole,
+    slot_table::Route,
 };
 use futures::FutureExt;
 use tokio::time::{Instant, sleep, timeout_at};
@@ -34,7 +35,7 @@ use self::collection::Collection;
 use crate::{
     agent::Agent,
     candidates::{CandidateQuery, choose_candidates},
-    ledger::{Admission, LedgerError},
+    ledger::{Admission, LedgerError, expect_key_job},
     pending_submissions::{PendingSubmission, SubmitResult},
     policies::DIRECTORY_TIMEOUT,
     revisions::describe_unreachable_bank,
@@ -57,37 +58,32 @@ enum Role {
 struct Submission {
     agent: Arc<Agent>,
     job_id: JobId,
+    route_revision: u64,
     request_digest: Digest,
     check: Check,
     arrived_at: Instant,
 }
 
-/// Saves the job of `check`, or returns the saved job that `check` repeats.
+/// Saves the job of `check` at the owner of `route`, or returns the saved job that `check` repeats.
 pub async fn submit_check(
     agent: &Arc<Agent>,
-    job_id: JobId,
+    route: &Route,
     request_digest: Digest,
     check: Check,
     arrived_at: Instant,
 ) -> SubmitResult {
+    let job_id = route.submission_id;
     let submission = Submission {
         agent: agent.clone(),
         job_id,
+        route_revision: route.revision,
         request_digest,
         check,
         arrived_at,
     };
-    let find_job = || find_saved_job(agent.get_job_shard(job_id), job_id, request_digest);
-    let result = match submission.start() {
-        Role::First(pending) => pending.await,
-        // The first request's read may predate this request, so the job is read again.
-        Role::Repeat(pending) => match pending.await {
-            Ok(_) => (find_job().await).unwrap_or_else(|| {
-                Err(SubmitError::Unknown("the job is no longer retained".into()))
-            }),
-            Err(error @ (SubmitError::Unknown(_) | SubmitError::Forwarded(_))) => Err(error),
-            Err(error) => find_job().await.unwrap_or(Err(error)),
-        },
+    let result = match answer_retry(agent.find_previous_job(route).await, request_digest) {
+        Some(result) => result,
+        None => submission.wait_for_result().await,
     };
     agent
         .metrics
@@ -95,20 +91,47 @@ pub async fn submit_check(
     result
 }
 
-/// Returns the answer to a request whose job ID is taken, or `None` if the ID is free.
-pub async fn find_saved_job(
-    shard: &Shard,
-    job_id: JobId,
+/// Returns the answer to a request whose key has had `lookup`, or `None` if that found no job.
+fn answer_retry(
+    lookup: Result<Option<JobRecord>, LedgerError>,
     request_digest: Digest,
 ) -> Option<SubmitResult> {
-    match shard.ledger.find_submission(job_id).await.transpose()? {
+    match lookup.transpose()? {
         Ok(record) if record.header.request_digest == request_digest => Some(Ok(record)),
         Ok(_) => Some(Err(SubmitError::Conflict)),
         Err(error) => Some(Err(error.into())),
     }
 }
 
+/// Returns the answer to a request whose job ID is taken, or `None` if the ID is free.
+async fn find_saved_job(
+    shard: &Shard,
+    job_id: JobId,
+    route_revision: u64,
+    request_digest: Digest,
+) -> Option<SubmitResult> {
+    let response = shard.ledger.find_submission(job_id, route_revision).await;
+    answer_retry(response.and_then(expect_key_job), request_digest)
+}
+
 impl Submission {
+    async fn wait_for_result(self) -> SubmitResult {
+        let agent = self.agent.clone();
+        let shard = agent.get_job_shard(self.job_id);
+        let lookup = find_saved_job(shard, self.job_id, self.route_revision, self.request_digest);
+        match self.start() {
+            Role::First(pending) => pending.await,
+            // The first request's read may predate this request, so the job is read again.
+            Role::Repeat(pending) => match pending.await {
+                Ok(_) => lookup.await.unwrap_or_else(|| {
+                    Err(SubmitError::Unknown("the job is no longer retained".into()))
+                }),
+                Err(error @ (SubmitError::Unknown(_) | SubmitError::Moved)) => Err(error),
+                Err(error) => lookup.await.unwrap_or(Err(error)),
+            },
+        }
+    }
+
     /// Spawns the submission unless an equal one is in progress. It outlives a client that disconnects.
     fn start(self) -> Role {
         let (agent, request_digest) = (self.agent.clone(), self.request_digest);
@@ -197,7 +220,8 @@ impl Submission {
     }
 
     async fn attempt_submission(&self, shard: &Shard) -> SubmitResult {
-        let find_job = || find_saved_job(shard, self.job_id, self.request_digest);
+        let find_job =
+            || find_saved_job(shard, self.job_id, self.route_revision, self.request_digest);
         let mut find_job_after_delay = pin!(async {
             sleep(LOOKUP_DELAY).await;
             match find_job().await {
@@ -321,7 +345,10 @@ impl Submission {
                 return ControlFlow::Continue(error);
             }
             tracing::debug!(target: "timeline", job = %header.job_id, submission_id = %self.job_id, "contributions collected");
-            let submission = shard.ledger.submit_job(job, collection.get_statements());
+            let submission =
+                shard
+                    .ledger
+                    .submit_job(job, self.route_revision, collection.get_statements());
             return ControlFlow::Break(match collection.continue_during(submission).await {
                 Ok(Admission::UnconfirmedAbsences(banks)) => match collection.require_banks(&banks)
                 {

@@ -2,7 +2,7 @@
 
 use bulwark_admission::{NoCredit, RETRY_AFTER_MS};
 use bulwark_messages::agent_api::ContributionFailureReason;
-use bulwark_types::ids::{BankId, GroupId, ShardId};
+use bulwark_types::ids::{BankId, GroupId};
 
 use crate::ledger::LedgerError;
 
@@ -39,9 +39,9 @@ pub enum SubmitError {
     /// The agent's files differ from the shard's. After another attempt, this becomes `Unknown`.
     #[error("{0}")]
     Mismatch(String),
-    /// The caller submits the request again, under the ID that its key has in this shard.
-    #[error("the idempotency key belongs to shard {0}")]
-    Forwarded(ShardId),
+    /// The caller submits the request again, under the key's new route.
+    #[error("the idempotency key has moved to another shard")]
+    Moved,
 }
 
 impl SubmitError {
@@ -64,7 +64,7 @@ impl From<NoCredit> for SubmitError {
 impl From<LedgerError> for SubmitError {
     fn from(error: LedgerError) -> Self {
         match error {
-            LedgerError::Forwarded(target) => Self::Forwarded(target),
+            LedgerError::Moved => Self::Moved,
             error => Self::Unknown(error.to_string()),
         }
     }

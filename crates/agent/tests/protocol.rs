@@ -115,8 +115,10 @@ async fn job_without_a_credit_asks_no_contributor_and_its_retry_returns_the_save
     call.respond(saved_job.clone());
     assert_eq!(response.await.unwrap().0, 202);
     let look_up = |request: &BankRequest| match request {
-        BankRequest::FindSubmission(id) if *id == job_id => saved_job.clone(),
-        BankRequest::FindSubmission(_) => BankResponse::NotFound,
+        BankRequest::FindSubmission { submission_id, .. } if *submission_id == job_id => {
+            saved_job.clone()
+        }
+        BankRequest::FindSubmission { .. } => BankResponse::NotFound,
         request => panic!("expected a lookup, got {request:?}"),
     };
     // First the job would wait for a credit, and then it is refused at once.
@@ -225,7 +227,7 @@ async fn unusable_contribution_is_424_and_nothing_is_submitted() {
             .1
             .respond(payload);
         let answer_lookup = |request: &BankRequest| {
-            assert!(matches!(request, BankRequest::FindSubmission(_)));
+            assert!(matches!(request, BankRequest::FindSubmission { .. }));
             BankResponse::NotFound
         };
         let (status, problem) =
@@ -417,7 +419,7 @@ async fn read_across_restore(path: &str) -> (u16, serde_json::Value) {
         }
         match request {
             BankRequest::GetShardSummary => BankResponse::ShardSummary(ShardSummary {
-                forwardings: Vec::new(),
+                slot_revision: 0,
                 recovery_id,
             }),
             BankRequest::ScanJobs(_) => BankResponse::JobBatch(Default::default()),

@@ -1,5 +1,7 @@
 //! `bulwark authority`: certificates and revisions of the topology.
 
+mod preconditions;
+
 use std::{fs::File, path::PathBuf, time::Duration};
 
 use anyhow::Context;
@@ -8,11 +10,13 @@ use bulwark_deploy::{
 };
 use bulwark_types::{
     ids::{BankId, GroupId, NodeId},
+    policy::Policy,
     record::MemberRole,
 };
 
 use bulwark_transport::certificates::CERTIFICATE_VALIDITY;
 
+use self::preconditions::{StatusArguments, check_policy, check_shards};
 use crate::{
     adopt::{ShardCopy, adopt_cluster},
     runtime::describe_topology,
@@ -91,6 +95,23 @@ pub enum AuthorityCommand {
         /// Accept an agent with another root secret, after the bank has lost its own. The bank's earlier jobs become unreadable.
         #[arg(long)]
         accept_data_loss: bool,
+    },
+    /// Give the added shards their part of the new checks. Run it once they are ready.
+    Rebalance {
+        #[command(flatten)]
+        location: Location,
+        #[command(flatten)]
+        status: StatusArguments,
+    },
+    /// Put a version of a policy in force. Run it once every process has the file.
+    ActivatePolicy {
+        #[command(flatten)]
+        location: Location,
+        #[command(flatten)]
+        status: StatusArguments,
+        /// The file that the operators have installed.
+        #[arg(value_name = "POLICY.json")]
+        policy: PathBuf,
     },
     /// Publish a plan's [settings].
     Configure {
@@ -181,6 +202,8 @@ pub fn run_authority_command(command: AuthorityCommand) -> anyhow::Result<()> {
         | Deactivate { location, .. }
         | Remove { location, .. }
         | Replace { location, .. }
+        | Rebalance { location, .. }
+        | ActivatePolicy { location, .. }
         | Configure { location, .. }
         | Drain { location, .. }
         | RefreshShares { location, .. }
@@ -219,6 +242,10 @@ pub fn run_authority_command(command: AuthorityCommand) -> anyhow::Result<()> {
                 (requests.iter()).try_for_each(|request| check_root_secret(&authority, request))?;
             }
             authority.replace_processes(&requests, accept_data_loss)?
+        }
+        Rebalance { status, .. } => rebalance_slots(&authority, &status)?,
+        ActivatePolicy { status, policy, .. } => {
+            activate_policy(&authority, &status, &Policy::load(&policy)?)?
         }
         Configure { plan, .. } => configure_settings(&authority, Plan::load(&plan)?)?,
         RefreshShares { groups, .. } => {
@@ -272,6 +299,28 @@ fn remove_bank(authority: &Authority, bank: BankId) -> anyhow::Result<()> {
         }
     }
     Ok(())
+}
+
+fn rebalance_slots(authority: &Authority, status: &StatusArguments) -> anyhow::Result<()> {
+    let (bundle, shards) = (&authority.bundle, authority.list_added_shards()?);
+    let (topology, record) = (bundle.read_topology()?, bundle.read_record()?);
+    status.check_status(|status| check_shards(status, &topology, &record, &shards))?;
+    authority.rebalance_slots()?;
+    for (shard, slots) in bundle.read_record()?.slots.list_owned_slots() {
+        println!("shard {shard} owns {} of 65536 slots", slots.len());
+    }
+    Ok(())
+}
+
+fn activate_policy(
+    authority: &Authority,
+    status: &StatusArguments,
+    policy: &Policy,
+) -> anyhow::Result<()> {
+    authority.check_policy_version(&policy.get_id())?;
+    let record = authority.bundle.read_record()?;
+    status.check_status(|status| check_policy(status, &record, policy))?;
+    Ok(authority.activate_policy(policy.get_id())?)
 }
 
 fn configure_settings(authority: &Authority, plan: Plan) -> anyhow::Result<()> {

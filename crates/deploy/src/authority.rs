@@ -4,6 +4,7 @@ mod members;
 mod record;
 mod resync;
 mod retired_keys;
+mod rollouts;
 mod rotation;
 
 use std::{

@@ -28,5 +28,5 @@ pub use identity::check_identity;
 pub use inputs::INPUT_DIRECTORY;
 pub use reinstatement::reinstate_data;
 pub use server::{initialize, run};
-pub use service::{ClusterView, Ledger, LedgerOptions, ShardCaller};
+pub use service::{ClusterView, Ledger, LedgerOptions};
 pub use state::command;

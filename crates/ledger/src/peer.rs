@@ -3,11 +3,7 @@
 use std::{ops::Range, sync::Arc, time::Duration};
 
 use bulwark_consensus::{Network, ReplicaIndex};
-use bulwark_types::{
-    ids::{Digest, ShardId},
-    job::Job,
-    wire,
-};
+use bulwark_types::{ids::Digest, job::Job, wire};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
@@ -39,8 +35,6 @@ pub(crate) enum PeerRequest {
     GetInstallation,
     /// Asks how well the replica could serve clients. Answered with `ServiceHealth`.
     GetServiceHealth,
-    /// Asks for the later shards in the replica's topology. Answered with `LaterShards`.
-    GetLaterShards,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -56,7 +50,6 @@ pub(crate) enum PeerResponse {
     Inputs(Option<Box<Job>>),
     Installation(Installation),
     ServiceHealth(ServiceHealth),
-    LaterShards(Vec<ShardId>),
 }
 
 /// What a replica needs besides its log to serve as the leader.

@@ -11,7 +11,7 @@ use bulwark_messages::{
     ledger_api::{GroupRequest, LedgerRequest, LedgerResponse},
 };
 use bulwark_node::{NodeContext, Readiness};
-use bulwark_transport::{Channel, Inbox, Incoming, LedgerClient, Network};
+use bulwark_transport::{Channel, Inbox, Incoming, Network};
 use bulwark_types::{
     REPLICA_COUNT,
     ids::{NodeId, ReplicaId, ShardId},
@@ -27,7 +27,7 @@ use tokio::{
 };
 
 use crate::{
-    ClusterView, INPUT_DIRECTORY, Ledger, LedgerOptions, ShardCaller,
+    ClusterView, INPUT_DIRECTORY, Ledger, LedgerOptions,
     identity::{check_identity, write_identity},
     store::DiskStore,
 };
@@ -43,8 +43,6 @@ const MIN_OFFLOADED_COMPLETION_COUNT: usize = 8;
 static OFFLOAD_PERMITS: Semaphore = Semaphore::const_new(32);
 /// Lets the last responses, which name the next leader, leave before the connections close.
 const FLUSH_DELAY: Duration = Duration::from_millis(20);
-/// Covers a change of the other shard's leader.
-const SHARD_CALL_TIMEOUT: Duration = Duration::from_secs(2);
 const READINESS_CHECK_INTERVAL: Duration = Duration::from_millis(50);
 /// Below the pause after which a replica is excluded.
 const READINESS_LIFETIME: Duration = Duration::from_secs(1);
@@ -99,28 +97,6 @@ impl bulwark_consensus::Network for ShardNetwork {
             .map_err(|error| NetworkError(error.to_string()))
             .boxed()
     }
-}
-
-fn create_shard_caller(network: Network) -> ShardCaller {
-    let clients = parking_lot::Mutex::new(HashMap::new());
-    Box::new(move |shard, request| {
-        let create_client = || LedgerClient::new(network.clone(), shard);
-        let client = clients
-            .lock()
-            .entry(shard)
-            .or_insert_with(create_client)
-            .clone();
-        async move {
-            Some(
-                client
-                    .request(request, SHARD_CALL_TIMEOUT)
-                    .await
-                    .ok()?
-                    .response,
-            )
-        }
-        .boxed()
-    })
 }
 
 /// Creates the storage of a new shard's replica. A replica that replaces a lost one starts from an
@@ -224,7 +200,6 @@ async fn start_ledger(
         environment,
         network: build_network(Channel::Raft),
         input_network: build_network(Channel::Inputs),
-        call_shard: create_shard_caller(context.network.clone()),
         input_disk: Arc::new(input_disk),
         store: Arc::new(store),
         records: context.records.clone(),

@@ -168,6 +168,7 @@ pub fn build_report(term: u64, sequence: u64, end: u64, max_lease_count: u32) ->
 pub fn build_submit_request(job: &Job) -> BankRequest {
     BankRequest::Submit {
         job: job.build_manifest().into(),
+        route_revision: 0,
         stored_mask: 0,
         statements: Default::default(),
     }
@@ -254,6 +255,7 @@ impl TestLog {
             fee_cents: FEE_CENTS,
             cutoff: job.header.deadline.subtract_ms(100),
             checked_sequence: self.state.get_retained_sequences().end,
+            route_revision: 0,
             job: LoggedJob::new(&manifest, Some(inputs)).into(),
         }
     }

@@ -3,7 +3,7 @@
 use bulwark_consensus::RecoveryMark;
 use bulwark_ledger::{
     command::{Command, CommandResult},
-    state::{Event, JobKey, LedgerState, LoggedLease, Parameters, TerminalEntry},
+    state::{Event, JobKey, LedgerState, LoggedLease, LoggedRecord, Parameters, TerminalEntry},
     testing::{
         JOB_BLOCK_COUNT, TestLog, build_job, build_job_id, build_report, build_result, wrap_report,
     },
@@ -11,10 +11,15 @@ use bulwark_ledger::{
 use bulwark_messages::ledger_api::{GroupReport, JobState, ReleaseReason};
 use bulwark_types::{
     MAX_ATTEMPT_COUNT,
-    forwarding::ForwardingRule,
     ids::{BankId, FencingToken, GroupId, ShardId},
     job::{FailureReason, Outcome},
+    policy::DEFAULT_POLICY_NAME,
+    record::{ActivePolicy, ClusterRecord},
+    slot_table::ForwardingRule,
+    testing::{build_first_record, generate_topology, revise_record},
 };
+use rand::SeedableRng;
+use rand_chacha::ChaCha8Rng;
 
 const BANK: BankId = BankId(0);
 const GROUPS: [GroupId; 2] = [GroupId(0), GroupId(1)];
@@ -58,6 +63,31 @@ impl Scenario {
         self.0
             .append_entry(0, &[self.build_submit(number, timeout_ms)])
             .remove(0)
+    }
+
+    /// Logs the next revision of the record, with `change`.
+    fn log_record(&mut self, delay_ms: u64, change: impl FnOnce(&mut ClusterRecord)) {
+        let previous = self.0.state.get_record().cloned().unwrap_or_else(|| {
+            build_first_record(&generate_topology(5, 1, &mut ChaCha8Rng::seed_from_u64(1)).0)
+        });
+        let logged = LoggedRecord {
+            record: revise_record(&previous, change),
+            approved_revision: 0,
+            asked_banks: previous.members.keys().copied().collect(),
+        };
+        self.0
+            .append_entry(delay_ms, &[Command::SetRecord(logged.into())]);
+    }
+
+    fn move_all_slots(&mut self, delay_ms: u64, target: ShardId) {
+        self.log_record(delay_ms, |record| {
+            let result = (record.slots).rebalance_slots(
+                &[(target, 1)].into(),
+                &[target].into(),
+                record.revision,
+            );
+            result.expect("a valid move");
+        });
     }
 
     fn list_leases(&self, group: GroupId) -> Vec<LoggedLease> {
@@ -359,23 +389,48 @@ fn logged_parameters_decide_offers_and_leases_also_after_a_snapshot() {
 }
 
 #[test]
-fn first_forwarding_rule_is_final_and_its_earlier_jobs_count_until_they_are_pruned() {
+fn a_replayed_forwarding_rule_refuses_its_keys_until_the_first_record() {
     let mut scenario = Scenario::new();
-    assert_eq!(scenario.submit_job(1, 3000), CommandResult::Admitted);
-    let rules = [2, 1, 2].map(|shard| {
-        Command::AddForwardingRule(ForwardingRule {
-            target: ShardId(shard),
-            share_ppm: 1_000_000,
-        })
-    });
-    scenario.0.append_entry(0, &rules);
+    let rule = ForwardingRule {
+        target: ShardId(1),
+        share_ppm: 1_000_000,
+    };
+    scenario
+        .0
+        .append_entry(0, &[Command::AddForwardingRule(rule)]);
     assert_eq!(
-        scenario.submit_job(2, 3000),
+        scenario.submit_job(1, 3000),
         CommandResult::PossibleDuplicate
     );
-    let target = scenario.0.state.get_forwarding_target(build_job_id(2));
-    assert_eq!(target, Some(ShardId(2)));
+    scenario.log_record(0, |_| {});
+    assert_eq!(scenario.submit_job(1, 3000), CommandResult::Admitted);
+}
 
+#[test]
+fn a_moved_key_is_admitted_only_after_its_return_and_under_that_revision() {
+    let mut scenario = Scenario::new();
+    for (target, route_revision, expected) in [
+        (1, 0, CommandResult::PossibleDuplicate),
+        (1, 2, CommandResult::PossibleDuplicate),
+        (0, 0, CommandResult::PossibleDuplicate),
+        (0, 4, CommandResult::Admitted),
+    ] {
+        scenario.move_all_slots(0, ShardId(target));
+        let job = build_job(1, BANK, &GROUPS, scenario.0.now.add_ms(3000), 8);
+        let mut submission = scenario.0.build_submission(job);
+        submission.route_revision = route_revision;
+        assert_eq!(
+            scenario.0.append_entry(0, &[Command::Submit(submission)]),
+            [expected]
+        );
+    }
+}
+
+#[test]
+fn jobs_from_before_a_slot_move_count_until_they_are_pruned() {
+    let mut scenario = Scenario::new();
+    assert_eq!(scenario.submit_job(1, 3000), CommandResult::Admitted);
+    scenario.move_all_slots(0, ShardId(1));
     let mut prune = |delay_ms, first_sequence| {
         let command = Command::Prune {
             first_sequence,
@@ -383,13 +438,38 @@ fn first_forwarding_rule_is_final_and_its_earlier_jobs_count_until_they_are_prun
             limit: scenario.0.now,
         };
         scenario.0.append_entry(delay_ms, &[command]);
-        let statuses = scenario.0.state.list_forwardings();
-        Vec::from_iter(statuses.iter().map(|status| status.has_earlier_jobs))
+        scenario.0.state =
+            LedgerState::decode(&scenario.0.state.encode()).expect("a snapshot decodes");
+        scenario.0.state.get_min_slot_revision()
     };
     // The job is live, then terminal, then pruned.
-    assert_eq!(prune(1000, 1), [true; 2]);
-    assert_eq!(prune(10_000, 0), [true; 2]);
-    assert_eq!(prune(0, 1), [false; 2]);
+    assert_eq!([prune(1000, 1), prune(10_000, 0), prune(0, 1)], [0, 0, 2]);
+}
+
+#[test]
+fn a_replaced_policy_version_is_admitted_while_a_collection_can_be_in_progress() {
+    let mut scenario = Scenario::new();
+    scenario.log_record(0, |_| {});
+    scenario.log_record(100_000, |record| {
+        let policy = ActivePolicy {
+            version: 3,
+            revision: record.revision,
+        };
+        (record.policies)
+            .extend([DEFAULT_POLICY_NAME, "unnamed"].map(|name| (name.into(), policy)));
+    });
+    // Another revision does not prolong the grace period.
+    let activated_at = scenario.0.now;
+    scenario.log_record(10_000, |_| {});
+    for (name, former_version) in [(DEFAULT_POLICY_NAME, 2), ("unnamed", 0)] {
+        let policy = scenario.0.state.get_policy(name).expect("a logged policy");
+        for (is_consortium_wide, grace_ms) in [(false, 15_000), (true, 55_000)] {
+            let versions = [grace_ms - 1, grace_ms].map(|delay_ms| {
+                policy.get_min_version(activated_at.add_ms(delay_ms), is_consortium_wide)
+            });
+            assert_eq!(versions, [former_version, 3]);
+        }
+    }
 }
 
 #[test]
@@ -630,15 +710,11 @@ fn the_first_coordinator_term_after_a_restore_exceeds_the_lost_ones() {
 }
 
 #[test]
-fn a_moved_entry_is_emitted_once_and_still_precedes_its_forwarding_rule() {
+fn a_moved_entry_is_emitted_once_and_still_precedes_its_slot_move() {
     let mut scenario = Scenario::new();
     scenario.submit_job(1, 3000);
-    let rule = ForwardingRule {
-        target: ShardId(1),
-        share_ppm: 1,
-    };
+    scenario.move_all_slots(5000, ShardId(1));
     let log = &mut scenario.0;
-    log.append_entry(5000, &[Command::AddForwardingRule(rule)]);
     let Some(Event::Terminal(entry)) = log.events.pop() else {
         panic!("expected the job's terminal entry");
     };
@@ -654,7 +730,7 @@ fn a_moved_entry_is_emitted_once_and_still_precedes_its_forwarding_rule() {
     assert_eq!(log.events, [Event::Terminal(moved_entry.into())]);
     assert_eq!(log.state.get_retained_sequences(), 1..2);
     assert_eq!(log.state.count_callbacks(), 1);
-    assert!(log.state.list_forwardings()[0].has_earlier_jobs);
+    assert_eq!(log.state.get_min_slot_revision(), 0);
 }
 
 #[test]

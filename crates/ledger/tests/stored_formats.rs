@@ -12,8 +12,8 @@ use bulwark_ledger::{
     testing::{TestLog, build_job, build_terminal_entry},
 };
 use bulwark_types::{
-    forwarding::ForwardingRule,
     ids::{BankId, GroupId, ShardId},
+    slot_table::ForwardingRule,
     wire,
 };
 use bytes::Bytes;

@@ -15,10 +15,9 @@ use crate::{
 use bulwark_types::{
     GROUP_SIZE,
     book_stamp::BookStamp,
-    forwarding::{ForwardingStatus, RuleCopy},
     ids::{
-        AgentId, BankId, Digest, EpochId, FencingToken, GroupId, JobId, PublicKey, SeedTableId,
-        ShardId, WorkerId,
+        AgentId, BankId, Digest, EpochId, FencingToken, GroupId, JobId, NodeId, PublicKey,
+        SeedTableId, WorkerId,
     },
     job::{BlockRange, InputLocation, Job, JobHeader, JobManifest, Lease, SignedResult},
     outage::OutageStatement,
@@ -47,18 +46,10 @@ pub enum LedgerRequest {
     /// An agent's copy of a job that it submits. Answered by any replica with
     /// [`LedgerResponse::InputsStored`] once the copy is on its disk, or with [`LedgerResponse::NoCopy`].
     StoreInputs(Arc<Job>),
-    /// Answered by any replica with [`LedgerResponse::PolicyVersions`], from the state that it has applied.
-    GetPolicyVersions,
-    /// A request of an earlier shard's leader to the leader: logs the copy, if there is one, of the
-    /// caller's rule for this shard. Answered with [`LedgerResponse::RuleCopy`], linearizably.
-    SyncRuleCopy(Option<RuleCopy>),
-    /// A worker's keys and policies. Answered with [`LedgerResponse::PolicyVersions`].
+    /// A worker's keys and policies. Answered with [`LedgerResponse::KeysRecorded`].
     ReportKeys(Arc<WorkerKeys>),
     /// Answered by any replica with [`LedgerResponse::VoterStatus`].
     GetVoterStatus,
-    /// A request of an earlier shard's leader to the leader: examines a bounded number of terminal entries,
-    /// from this sequence number on. Answered with [`LedgerResponse::KeyShare`], linearizably.
-    ScanKeyShare(u64),
 }
 
 /// A replica's response.
@@ -82,21 +73,12 @@ pub enum LedgerResponse {
     Group(GroupResponse),
     /// The response to [`LedgerRequest::StoreInputs`].
     InputsStored,
-    /// The version in force of each policy, by name.
-    PolicyVersions(BTreeMap<String, u32>),
+    /// The response to [`LedgerRequest::ReportKeys`].
+    KeysRecorded,
     /// The replica has no copy of the inputs: it never had one, or their bank's disk quota is full.
     NoCopy,
-    /// The newest copy of the rule by which the caller's shard forwards to this one.
-    RuleCopy(Option<RuleCopy>),
     /// Whether the replica has recovered, and so counts toward the shard's majority.
     VoterStatus(bool),
-    /// The response to [`LedgerRequest::ScanKeyShare`].
-    KeyShare {
-        /// The lowest share of a forwarding rule that covers the examined jobs, or 0 if there are none.
-        share_ppm: u32,
-        /// Where the scan continues. `None` ends it, and the live jobs have then been examined too.
-        next_sequence: Option<u64>,
-    },
 }
 
 /// The sender's newest cluster record.
@@ -121,18 +103,25 @@ pub struct LeaderHint {
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub enum BankRequest {
     /// Saves a job once a majority has its inputs on disk. Answered with `Job`, `MissingCopies`, `Conflict`,
-    /// `Forwarded`, `Overloaded` or `Backlogged`; the last three only after a linearizable check that no job has this ID.
+    /// `Moved`, `Overloaded` or `Backlogged`; the last two only after a linearizable check that no job has this ID.
     /// A job with missing contributors can also get `UnconfirmedAbsences`.
     Submit {
         /// The job.
         job: Arc<JobManifest>,
+        /// The revision of the route whose previous owners have no job of this key.
+        route_revision: u64,
         /// Bit `i` is set if replica `i` has confirmed its copy to the caller.
         stored_mask: u8,
         /// The statements of those missing contributors that have reported an outage.
         statements: BTreeMap<BankId, OutageStatement>,
     },
-    /// Reads the job with this submission ID, linearizably. Answered with `Job`, `NotFound` or `Forwarded`.
-    FindSubmission(JobId),
+    /// Reads the job of an idempotency key, linearizably. Answered with `Job`, `NotFound` or `Moved`.
+    FindSubmission {
+        /// The key's ID in this shard.
+        submission_id: JobId,
+        /// The revision of the key's last move that the caller knows.
+        route_revision: u64,
+    },
     /// Reads a job, linearizably. Answered with `Job` or `NotFound`.
     GetJob {
         /// The job's ID.
@@ -168,8 +157,6 @@ pub enum BankRequest {
     },
     /// Answered with `Heartbeat`, on which the agent sends the next one at once.
     Heartbeat(Heartbeat),
-    /// Names the later shards that the caller can use. Answered with `Done`.
-    ReportReadyShards(Vec<ShardId>),
     /// Answered with `ShardSummary`, linearizably.
     GetShardSummary,
     /// Reports the caller's setting. The ledger discards the outbox of a bank whose agents all poll.
@@ -188,9 +175,6 @@ pub enum BankRequest {
     ExchangeBookStamps(Option<BookStamp>),
     /// Answered with `DirectoryWithReports`.
     GetDirectoryWithReports,
-    /// Reports, by policy name, versions that the caller has seen in force and that exceed this shard's.
-    /// Answered with `Done`.
-    ReportVersionsInForce(BTreeMap<String, u32>),
 }
 
 /// Selects terminal jobs of the caller's bank.
@@ -234,7 +218,7 @@ pub struct ContributionSpan {
 /// All that a contributor learns about a [`ContributionSpan`].
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ContributionUse {
-    /// `last_deadline` has not passed. The answer depends on no job, unless the ID's key is forwarded.
+    /// `last_deadline` has not passed. The answer depends on no job, unless the ID's key has moved.
     Pending,
     /// No job with one of the contributions was leased, and none ever will be.
     Unused,
@@ -256,8 +240,8 @@ pub struct HistoryBounds {
 /// What a reader of a bank's whole history must know of each shard.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct ShardSummary {
-    /// The forwarding rules, in log order.
-    pub forwardings: Vec<ForwardingStatus>,
+    /// The revision of the logged slot table's last move.
+    pub slot_revision: u64,
     /// Changes with every forced recovery and restore, and is 0 before the first.
     pub recovery_id: u64,
 }
@@ -302,8 +286,8 @@ pub enum BankResponse {
     UnconfirmedAbsences(Vec<BankId>),
     /// The late agents, and the caller's credits.
     Heartbeat(HeartbeatResponse),
-    /// The shard has no job with this ID and never will. The ID's key belongs to this later shard.
-    Forwarded(ShardId),
+    /// The key has moved since `route_revision`, so the request had no effect, and no repetition will have one.
+    Moved,
     /// The response to `GetShardSummary`.
     ShardSummary(ShardSummary),
     /// Whether an agent of the bank has had a webhook that it has not disabled.
@@ -460,18 +444,23 @@ pub struct Directory {
     pub groups: Vec<GroupStatus>,
     /// Every policy of which a version is in force, by name.
     pub policies: BTreeMap<String, PolicyStatus>,
-    /// The forwarding rules, in log order.
+    /// The shard retains no job that it admitted under an earlier revision of the slot table.
     #[serde(default)]
-    pub forwardings: Vec<ForwardingStatus>,
+    pub min_slot_revision: u64,
 }
 
 /// One policy as the leader sees it.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default)]
 pub struct PolicyStatus {
     /// The version in force. It never decreases.
     pub version: u32,
     /// For each higher version that the leader has, the banks that have not reported its approval.
     pub awaited_banks: BTreeMap<u32, Vec<BankId>>,
+    /// For each of those versions, the running members of groups that lack its file.
+    pub awaited_workers: BTreeMap<u32, Vec<NodeId>>,
+    /// For each of those versions, the digest of the leader's file.
+    pub digests: BTreeMap<u32, Digest>,
 }
 
 /// Counters over the life of a shard.

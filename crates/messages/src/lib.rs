@@ -4,5 +4,6 @@
 pub mod agent_api;
 pub mod document;
 pub mod heartbeat;
+pub mod key_lookup;
 pub mod ledger_api;
 pub mod worker_keys;

@@ -7,7 +7,7 @@ use bulwark_messages::ledger_api::{
     BankRequest, BankResponse, CallbackPage, JobRecord, JobState, LedgerRequest, LedgerResponse,
 };
 use bulwark_simulation_runtime::{is_on_majority, sleep_ms};
-use bulwark_transport::HolderSelector;
+use bulwark_transport::{HolderSelector, RecordStore};
 use bulwark_types::{
     REPLICA_COUNT,
     ids::{BankId, GroupId, JobId, NodeId},
@@ -16,7 +16,7 @@ use bulwark_types::{
 
 use crate::{world::World, world::ledger_client::LedgerClient, world::workload::TestJob};
 
-const REQUEST_TIMEOUT_MS: u64 = 1000;
+pub const REQUEST_TIMEOUT_MS: u64 = 1000;
 
 #[derive(Clone)]
 pub struct Agent {
@@ -24,7 +24,7 @@ pub struct Agent {
     pub client: LedgerClient,
 }
 
-fn check_acknowledgement(world: &World, job: &Job, record: &JobRecord) {
+pub fn check_acknowledgement(world: &World, job: &Job, record: &JobRecord) {
     let job_id = job.header.job_id;
     assert!(
         is_on_majority(&world.disks, &job_id.0),
@@ -48,6 +48,7 @@ impl Agent {
                 node: NodeId::Agent(bank.into()),
                 process: world.count_servers() + index,
                 holders: HolderSelector::new(index.into()).into(),
+                records: RecordStore::new(world.first_record.clone()),
             },
         }
     }
@@ -63,7 +64,7 @@ impl Agent {
         match self
             .client
             .request(
-                LedgerRequest::Bank(Default::default(), request),
+                LedgerRequest::Bank(self.client.records.get_id(), request),
                 REQUEST_TIMEOUT_MS,
             )
             .await
@@ -170,7 +171,7 @@ impl Agent {
             .jobs
             .lock()
             .start_request(job_id, world.get_true_time());
-        match (self.client).submit_job(job, timeout_ms).await {
+        match (self.client).submit_job(job, 0, timeout_ms).await {
             (Some(LedgerResponse::Bank(BankResponse::Job(record))), _) => {
                 check_acknowledgement(world, job, &record);
                 world.jobs.lock().observe_response(start, Some(&record));
@@ -178,9 +179,7 @@ impl Agent {
             }
             (
                 Some(LedgerResponse::Bank(
-                    BankResponse::Overloaded { .. }
-                    | BankResponse::Backlogged
-                    | BankResponse::Forwarded(_),
+                    BankResponse::Overloaded { .. } | BankResponse::Backlogged,
                 )),
                 had_unknown_outcome,
             ) => {
@@ -235,6 +234,22 @@ impl Agent {
             }
             _ => {}
         }
+    }
+
+    /// Reads a job after the last fault, and passes the response to the checker.
+    pub async fn read_final_state(&self, job_id: JobId) -> BankResponse {
+        let world = &self.client.world;
+        let start = (world.jobs.lock()).start_request(job_id, world.get_true_time());
+        let response = self
+            .request(BankRequest::GetJob { job_id, wait_ms: 0 })
+            .await;
+        let response = response.expect("liveness: the shard did not answer");
+        let record = match &response {
+            BankResponse::Job(record) => Some(record),
+            _ => None,
+        };
+        world.jobs.lock().observe_response(start, record);
+        response
     }
 
     /// Receives callbacks forever. Some go unacknowledged, as after a webhook failure, and so repeat.

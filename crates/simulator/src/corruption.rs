@@ -46,6 +46,7 @@ pub fn fuzz_seed(seed: u64) -> u64 {
 async fn send_requests(world: Arc<World>) {
     let bank = BankId(0);
     let client = LedgerClient {
+        records: bulwark_transport::RecordStore::new(world.first_record.clone()),
         world: world.clone(),
         node: NodeId::Agent(bank.into()),
         process: world.count_servers(),
@@ -54,11 +55,14 @@ async fn send_requests(world: Arc<World>) {
     for _ in 0..JOB_COUNT {
         let job = world.draw_job(bank, 3000, None).job;
         let job_id = job.header.job_id;
-        client.submit_job(&job, 100).await;
+        client.submit_job(&job, 0, 100).await;
         for request in [
             BankRequest::Heartbeat(Default::default()),
             bulwark_ledger::testing::build_submit_request(&job),
-            BankRequest::FindSubmission(job_id),
+            BankRequest::FindSubmission {
+                submission_id: job_id,
+                route_revision: 0,
+            },
             BankRequest::GetJob {
                 job_id,
                 wait_ms: 50,

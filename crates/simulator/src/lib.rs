@@ -5,10 +5,10 @@
 //! are models. A violated promise is a panic whose message starts with the promise's number.
 
 mod agents;
+mod cluster_scenario;
 mod corruption;
 mod failover_scenario;
 mod faults;
-mod growth_scenario;
 mod outage_scenario;
 mod overload_scenario;
 mod scenario;
@@ -16,9 +16,9 @@ mod slow_scenario;
 mod summary;
 mod world;
 
+pub use cluster_scenario::{Changes, run_cluster_seed};
 pub use corruption::fuzz_seed;
 pub use failover_scenario::{FailoverReport, run_failover_seed};
-pub use growth_scenario::run_growth_seed;
 pub use outage_scenario::run_outage_seed;
 pub use overload_scenario::{
     Bottleneck, OverloadConditions, run_overload_seed, run_uniform_overload_seed,

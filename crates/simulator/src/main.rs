@@ -7,8 +7,8 @@ use std::{
 };
 
 use bulwark_simulator::{
-    OverloadConditions, SlowConditions, Summary, fuzz_seed, run_failover_seed, run_growth_seed,
-    run_overload_seed, run_seed, run_slow_seed,
+    Changes, OverloadConditions, SlowConditions, Summary, fuzz_seed, run_cluster_seed,
+    run_failover_seed, run_overload_seed, run_seed, run_slow_seed,
 };
 use clap::Parser;
 use parking_lot::Mutex;
@@ -40,8 +40,11 @@ struct Arguments {
     /// Add two shards under load and faults, and check that no idempotency key gets a second job.
     #[arg(long, conflicts_with_all = ["fuzz", "slow", "overload"])]
     growth: bool,
+    /// Mix recoveries, slot moves, membership changes, policy rollouts and outdated records in three shards.
+    #[arg(long, conflicts_with_all = ["fuzz", "slow", "overload", "growth"])]
+    mixed: bool,
     /// Print the latencies of a shard of this many groups that loses its leader and coordinators at the peak.
-    #[arg(long, value_name = "GROUPS", value_parser = clap::value_parser!(u16).range(2..=20), conflicts_with_all = ["fuzz", "slow", "overload", "growth"])]
+    #[arg(long, value_name = "GROUPS", value_parser = clap::value_parser!(u16).range(2..=20), conflicts_with_all = ["fuzz", "slow", "overload", "growth", "mixed"])]
     failover: Option<u16>,
 }
 
@@ -77,7 +80,8 @@ fn main() -> ExitCode {
                     false if arguments.overload => {
                         run_overload_seed(seed, OverloadConditions::select(seed))
                     }
-                    false if arguments.growth => run_growth_seed(seed),
+                    false if arguments.growth => run_cluster_seed(seed, Changes::Growth),
+                    false if arguments.mixed => run_cluster_seed(seed, Changes::Mixed),
                     false => arguments.failover.map_or_else(
                         || run_seed(seed),
                         |group_count| {

@@ -9,19 +9,16 @@ pub mod replicas;
 pub mod workers;
 pub mod workload;
 
-use std::{
-    collections::BTreeMap,
-    ops::RangeInclusive,
-    sync::{Arc, OnceLock},
-};
+use std::{collections::BTreeMap, ops::RangeInclusive, sync::Arc};
 
-use bulwark_ledger::ShardCaller;
 use bulwark_sealing::testing::TestCluster;
 use bulwark_simulation_runtime::{ProcessIndex, Random, Scheduler, SimulatedDisk, sleep_ms};
 use bulwark_types::{
     GROUP_SIZE, REPLICA_COUNT,
     ids::{GroupId, ShardId, WorkerId},
     policy::{Policy, PolicySet},
+    record::SignedRecord,
+    testing::{build_first_record, pin_replica_keys},
     time::Timestamp,
     topology::Topology,
 };
@@ -30,8 +27,12 @@ use parking_lot::Mutex;
 use tokio::time::Instant;
 
 use self::{
-    job_checker::JobChecker, lease_checker::LeaseChecker, network::Conditions,
-    replicas::ReplicaHost, workers::WorkerHost, workload::build_policy,
+    job_checker::JobChecker,
+    lease_checker::LeaseChecker,
+    network::Conditions,
+    replicas::{Installation, ReplicaHost},
+    workers::WorkerHost,
+    workload::{POLICY_VERSIONS, build_policy},
 };
 
 const START_TIME: Timestamp = Timestamp(1_800_000_000_000);
@@ -47,12 +48,11 @@ pub struct World {
     pub random: Random,
     pub shard: ShardId,
     pub topology: Arc<Topology>,
-    /// The revision that the replicas have.
-    pub ledger_topology: Arc<Mutex<Arc<Topology>>>,
+    pub first_record: SignedRecord,
+    /// The revision that each replica's operator has installed.
+    pub installations: Vec<Arc<Mutex<Installation>>>,
     /// With the refreshes of key shares so far.
     pub worker_topology: Mutex<Arc<Topology>>,
-    /// Reaches the worlds of the other shards, if the scenario has any.
-    pub call_shard: Arc<OnceLock<ShardCaller>>,
     pub policy: Policy,
     pub policies: Arc<PolicySet>,
     /// Replaces the small pool and the random batch size.
@@ -100,9 +100,17 @@ impl World {
         let topology = &mut cluster.topology;
         topology.shards = [(shard, topology.shards[&ShardId(0)].clone())].into();
         (topology.groups.values_mut()).for_each(|entry| entry.shard = shard);
-        let policy = build_policy();
-        let mut policies = PolicySet::default();
-        policies.insert(policy.clone()).expect("the set is empty");
+        pin_replica_keys(topology);
+        let installation = Installation {
+            record: build_first_record(topology),
+            topology: topology.clone().into(),
+        };
+        let (policy, mut policies) = (build_policy(*POLICY_VERSIONS.start()), PolicySet::default());
+        for version in POLICY_VERSIONS {
+            policies
+                .insert(build_policy(version))
+                .expect("the versions differ");
+        }
         let workers = (0..group_count).flat_map(|group| {
             (0..GROUP_SIZE as u8).map(move |member| WorkerId {
                 group: GroupId(group),
@@ -116,8 +124,10 @@ impl World {
             shard,
             topology: cluster.topology.clone().into(),
             worker_topology: Mutex::new(cluster.topology.clone().into()),
-            ledger_topology: Mutex::new(cluster.topology.clone().into()).into(),
-            call_shard: Arc::default(),
+            first_record: installation.record.clone(),
+            installations: Vec::from_iter(
+                (0..REPLICA_COUNT).map(|_| Arc::new(installation.clone().into())),
+            ),
             policy,
             policies: policies.into(),
             worker_config: None,

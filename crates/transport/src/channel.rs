@@ -72,12 +72,6 @@ impl Channel {
         let is_role_allowed = match (self, client, server) {
             (Self::Ledger | Self::Inputs, Agent(_), Ledger(_))
             | (Self::Agent, Agent(_), Agent(_)) => true,
-            (Self::Ledger, Ledger(source), Ledger(target))
-                if topology.is_later_shard(source.shard, target.shard)
-                    || topology.is_later_shard(target.shard, source.shard) =>
-            {
-                true
-            }
             (Self::Raft | Self::Ledger | Self::Inputs, Ledger(_), Ledger(_))
             | (Self::Ledger | Self::Inputs, Worker(_), Ledger(_))
             | (Self::Worker | Self::WorkerBulk, Worker(_), Worker(_)) => {

@@ -224,6 +224,7 @@ impl LedgerClient {
     pub async fn submit_job(
         &self,
         job: Arc<Job>,
+        route_revision: u64,
         statements: BTreeMap<BankId, OutageStatement>,
         timeout: Duration,
     ) -> Result<LedgerReply, LedgerError> {
@@ -236,6 +237,7 @@ impl LedgerClient {
         let build_payload = || {
             wire::encode(&self.build_bank_request(BankRequest::Submit {
                 job: manifest.clone(),
+                route_revision,
                 stored_mask: stored_mask.load(Ordering::Relaxed),
                 statements: statements.clone(),
             }))

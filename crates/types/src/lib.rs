@@ -6,7 +6,6 @@ pub mod book;
 pub mod book_stamp;
 pub mod borrower_id;
 pub mod config;
-pub mod forwarding;
 pub mod ids;
 pub mod job;
 pub mod keys;

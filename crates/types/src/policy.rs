@@ -8,7 +8,12 @@ use bulwark_programs::loan::{self, LoanPolicy};
 use serde::{Deserialize, Serialize};
 
 pub use crate::subject::PolicyId;
-use crate::{ids::Digest, ids::compute_sha256, job::JobHeader};
+use crate::{
+    ids::Digest,
+    ids::compute_sha256,
+    job::JobHeader,
+    record::{ActivePolicy, ClusterRecord},
+};
 
 /// Version of the policy file format.
 pub const POLICY_FORMAT_VERSION: u32 = 1;
@@ -25,7 +30,7 @@ pub struct PolicyFile {
     pub format_version: u32,
     /// The name that requests use: lowercase letters, digits, `-` and `_`.
     pub name: String,
-    /// A request gets the highest version that the submitter has approved.
+    /// A request gets the version that is in force.
     pub version: u32,
     /// The limits and scenarios.
     pub rules: LoanPolicy,
@@ -133,22 +138,25 @@ pub struct PolicySet {
     policies: BTreeMap<Digest, Arc<Policy>>,
 }
 
-/// Adds one replica's `versions` to `in_force`. A version never decreases, so the highest is the newest.
-pub fn raise_versions(in_force: &mut BTreeMap<String, u32>, versions: BTreeMap<String, u32>) {
-    for (name, version) in versions {
-        let highest_version = in_force.entry(name).or_default();
-        *highest_version = version.max(*highest_version);
-    }
-}
-
 impl PolicySet {
-    /// Names a version of `in_force` of whose policy this set has only other versions. A policy without
-    /// any file is not required, since the ledger also lists those that are retired.
-    pub fn describe_missing_version(&self, in_force: &BTreeMap<String, u32>) -> Option<String> {
-        let (name, version) = in_force.iter().find(|&(name, &version)| {
-            self.get_by_name(name).is_some()
-                && !(self.iter()).any(|policy| policy.name == *name && policy.version == version)
-        })?;
+    /// Returns the version of the policy `name` that new checks use. If `record` names none, that is the
+    /// lowest of this set, so that installing a later file changes nothing before its activation.
+    pub fn select_version(&self, record: &ClusterRecord, name: &str) -> Option<u32> {
+        let files = self.iter().filter(|policy| policy.name == name);
+        (record.policies.get(name).map(|active| active.version))
+            .or_else(|| files.map(|policy| policy.version).min())
+    }
+
+    /// Names a version in force of whose policy this set has only other versions. A policy without
+    /// any file is not required, since `record` also lists those that are retired.
+    pub fn describe_missing_version(&self, record: &ClusterRecord) -> Option<String> {
+        let mut in_force = record.policies.iter();
+        let (name, ActivePolicy { version, .. }) =
+            in_force.find(|&(name, &ActivePolicy { version, .. })| {
+                self.get_by_name(name).is_some()
+                    && !(self.iter())
+                        .any(|policy| policy.name == *name && policy.version == version)
+            })?;
         Some(format!(
             "version {version} of policy {name:?} is in force, and is not in this process's policy_directory"
         ))

@@ -10,6 +10,8 @@
 //!    that the shard has logged.
 //! 2. The submitter first looks up each of [`Route::previous_ids`]. A shard answers only after it has
 //!    logged [`Route::revision`], so by rule 1 its "absent" is final.
+//!
+//! See `journal/slot-table.md`.
 
 mod planning;
 #[cfg(test)]

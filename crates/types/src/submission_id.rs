@@ -52,7 +52,7 @@ mod tests {
 
     #[test]
     fn public_id_never_changes_and_keeps_the_shard_of_the_submission_id() {
-        let submission_id = JobId([1; 16]).forward_to(ShardId(7));
+        let submission_id = JobId([1; 16]).with_shard(ShardId(7));
         let mut header = JobHeader {
             job_id: submission_id,
             submitter: BankId(0),

@@ -49,7 +49,7 @@ pub struct Topology {
     /// The workers of each shard that belong to no group, and only serve as guests.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub spares: BTreeMap<ShardId, Vec<WorkerEntry>>,
-    /// Maps job IDs to the shards of the first revision, and never changes. See [`crate::forwarding`].
+    /// Maps job IDs to the shards of the first revision, and never changes. See [`crate::slot_table`].
     pub shard_table: Vec<ShardId>,
     /// Present while keys or the CA are replaced.
     #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -325,13 +325,12 @@ impl Topology {
         workers.get(usize::from(worker.member))
     }
 
-    /// Returns the shard that owns `job_id`, which for a forwarded ID need not be in this topology.
+    /// Returns the shard that `job_id` names, which for a moved key need not be in this topology.
     ///
     /// # Panics
     /// If `shard_table` is empty.
     pub fn get_job_shard(&self, job_id: JobId) -> ShardId {
-        let slot = usize::from(u16::from_be_bytes([job_id.0[0], job_id.0[1]]));
-        (job_id.get_forwarding_target()).unwrap_or(self.shard_table[slot % self.shard_table.len()])
+        job_id.get_shard(&self.shard_table)
     }
 
     /// Returns how many groups of `shard` are not draining.

@@ -37,17 +37,19 @@ async fn fetch_shard_uses(
 }
 
 /// Returns the use of each of `charges`, and the error of a shard whose charges are therefore pending.
-/// Asks only about those that have ended or can have been forwarded.
+/// Asks only about those that have ended or whose keys can have moved.
 pub async fn fetch_uses(
     agent: &Agent,
     submitter: BankId,
     charges: &[RefundableCharge],
 ) -> (Vec<ContributionUse>, Option<LedgerError>) {
     let (topology, mut shard_indexes) = (agent.get_topology(), BTreeMap::<_, Vec<_>>::new());
+    // The submitter can have the record of a move before this agent has.
+    let has_added_shard = (topology.shards.keys()).any(|id| !topology.shard_table.contains(id));
     for (index, charge) in charges.iter().enumerate() {
         if let Ok(shard) = agent.find_job_shard(charge.span.job_id)
             && ((shard.get_ledger_time()).is_none_or(|time| time > charge.span.last_deadline)
-                || topology.list_later_shards(shard.id).next().is_some())
+                || has_added_shard)
         {
             shard_indexes.entry(shard.id).or_default().push(index);
         }

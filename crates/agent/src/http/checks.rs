@@ -116,18 +116,15 @@ pub async fn submit_check(
 /// Submits `check` to the shard that owns the idempotency key from which `job_id` is derived.
 async fn submit_to_owner(
     agent: &Arc<Agent>,
-    mut job_id: JobId,
+    job_id: JobId,
     digest: Digest,
     check: Check,
     arrived_at: Instant,
 ) -> Result<JobRecord, SubmitError> {
+    let mut route = agent.route_key(job_id)?;
     loop {
-        job_id = agent.follow_forwarding(job_id).await?;
-        match submission::submit_check(agent, job_id, digest, check.clone(), arrived_at).await {
-            Err(SubmitError::Forwarded(target)) => {
-                agent.get_job_shard(job_id).request_refresh();
-                job_id = job_id.forward_to(target);
-            }
+        match submission::submit_check(agent, &route, digest, check.clone(), arrived_at).await {
+            Err(SubmitError::Moved) => route = agent.reroute_key(job_id, &route)?,
             result => return result,
         }
     }

@@ -17,7 +17,7 @@ use super::{
     extract::{Identifier, read_json},
     problem::{Problem, ProblemCode},
 };
-use crate::{agent::Agent, contribution::BorrowerDigests, shard::Shard};
+use crate::{agent::Agent, contribution::BorrowerDigests};
 
 /// Returns the public key of every group that the cluster has ever had.
 #[utoipa::path(
@@ -29,10 +29,11 @@ use crate::{agent::Agent, contribution::BorrowerDigests, shard::Shard};
 )]
 pub async fn get_jwks(State(agent): State<Arc<Agent>>) -> Result<Json<Jwks>, Problem> {
     let topology = agent.get_topology();
-    let used_shards = agent.shards.collect_used(Shard::get_forwardings).await?;
-    // A ready shard can be used before this agent's directories show it.
-    let shards = (agent.shards.values())
-        .filter(|shard| shard.is_ready() || used_shards.iter().any(|used| used.id == shard.id));
+    let used_ids = agent.shards.list_used_ids();
+    (used_ids.iter()).try_for_each(|&id| agent.shards.get(id).map(drop))?;
+    // A ready shard can be used before this agent's record shows it.
+    let shards =
+        (agent.shards.values()).filter(|shard| shard.is_ready() || used_ids.contains(&shard.id));
     let reads = Vec::from_iter(shards.map(|shard| shard.get_group_keys(&topology)));
     Ok(Json(Jwks::new(try_join_all(reads).await?.concat())))
 }

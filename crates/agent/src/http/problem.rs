@@ -140,7 +140,7 @@ impl From<SubmitError> for Problem {
                 ..Self::new(ProblemCode::ContributorFailed, error)
             },
             SubmitError::Policy(error) => FieldError::new("policy", error.to_string()).into(),
-            SubmitError::Unknown(_) | SubmitError::Mismatch(_) | SubmitError::Forwarded(_) => {
+            SubmitError::Unknown(_) | SubmitError::Mismatch(_) | SubmitError::Moved => {
                 Self::new(ProblemCode::Unavailable, error)
             }
         }

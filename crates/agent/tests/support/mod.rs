@@ -313,7 +313,7 @@ async fn serve_ledger(
 
 fn build_directory(ledger_time: Timestamp, is_group_1_available: bool) -> BankResponse {
     BankResponse::Directory(Box::new(Directory {
-        forwardings: Vec::new(),
+        min_slot_revision: 0,
         ledger_time,
         leader: LEADER,
         voter_mask: 1,

@@ -185,7 +185,7 @@ mod tests {
             },
             groups: Vec::new(),
             policies: BTreeMap::new(),
-            forwardings: Vec::new(),
+            min_slot_revision: 0,
         });
         ClusterStatus {
             block_triple_count: 1,

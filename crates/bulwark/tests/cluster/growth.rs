@@ -14,7 +14,9 @@ use crate::{
     policies::install_new_version,
     revisions::{install_selectively, wait_for_missing_banks},
     support::{
-        TIMEOUT, Workspace, assert_refused, build_small_options, connect_desk,
+        TIMEOUT, Workspace, assert_refused,
+        authority::{run_authority_when_ready, save_status},
+        build_command, build_small_options, connect_desk,
         desk::{Desk, assert_approved, build_request},
         fetch_readiness,
         load::Load,
@@ -44,6 +46,12 @@ pub async fn start_new_processes(cluster: &LocalCluster, nodes: &[NodeId]) {
         }
         cluster.spawn_process(node).unwrap();
     }
+}
+
+/// Gives the added shards slots once they are ready. Only the first agent's operator installs that revision.
+pub async fn rebalance_slots(cluster: &LocalCluster) {
+    run_authority_when_ready(cluster, "rebalance").await;
+    install_selectively(cluster, |&node| node == parse_node("bank:bank-00")).await;
 }
 
 /// Submits each key at `desk`, and returns the terminal jobs.
@@ -102,9 +110,25 @@ async fn two_shards_join_under_load_and_faults_and_every_key_keeps_its_job() {
     let statement: Value = desks[0].fetch_json("/v1/statement").await;
     assert_eq!(statement["total"]["charged_count"], earlier_jobs.len());
 
+    save_status(&cluster).await;
+    let rebalance = "authority rebalance --directory authority --status status.json";
+    assert_refused(directory, rebalance, &["shard 1 has not answered"]).await;
+
     let load = Load::start_racing(desks.to_vec(), earlier_jobs.clone());
     load.wait_for_group(GroupId(0)).await;
     start_new_processes(&cluster, &new_nodes).await;
+    wait_until(
+        "only the stopped agent keeps the shards from getting slots",
+        async || {
+            save_status(&cluster).await;
+            let output = build_command(directory, rebalance).output().await.unwrap();
+            String::from_utf8_lossy(&output.stderr).contains("reached shard 1: bank:bank-02:1\n")
+        },
+    )
+    .await;
+    run_authority(&cluster, "rebalance --force").await;
+    // One of the two racing agents has the record first.
+    install_selectively(&cluster, |&node| node == agent).await;
     for (shard, group) in [(0, 1), (1, 2)] {
         let mut leader = None;
         wait_until("the shard has a leader", async || {
@@ -169,33 +193,22 @@ async fn two_shards_join_under_load_and_faults_and_every_key_keeps_its_job() {
     (cluster.wait_until_process_ready(stale_agent, TIMEOUT).await).unwrap();
     assert_eq!(run_checks(&stale_desk, "later").await, later_jobs);
 
+    assert_refused(directory, rebalance, &["has slots already"]).await;
     let arguments = "authority drain 2 --directory authority";
     assert_refused(directory, arguments, &["shard 2 has no group"]).await;
 }
 
 #[tokio::test]
-async fn a_shard_that_is_restored_without_its_forwarding_rule_gives_no_key_a_second_job() {
-    restore_without_forwarding_rule(0, false).await;
+async fn a_shard_that_is_restored_from_before_a_slot_move_gives_no_key_a_second_job() {
+    restore_from_before_a_slot_move(0).await;
 }
 
 #[tokio::test]
-async fn a_restored_leader_whose_topology_lacks_the_added_shard_gives_no_key_a_second_job() {
-    restore_without_forwarding_rule(4, false).await;
-}
-
-#[tokio::test]
-#[should_panic(expected = "outdated-leader-loses-forwarding-rule: the key counts as free")]
 async fn a_restored_shard_whose_topologies_all_lack_the_added_shard_takes_no_key_for_free() {
-    restore_without_forwarding_rule(5, false).await;
+    restore_from_before_a_slot_move(5).await;
 }
 
 #[tokio::test]
-async fn a_late_replica_with_the_added_shard_restores_the_forwarding_rule() {
-    restore_without_forwarding_rule(4, true).await;
-}
-
-#[tokio::test]
-#[should_panic(expected = "outdated-leader-loses-forwarding-rule: the shard waits for a new one")]
 async fn a_shard_that_has_recovered_without_a_replica_serves_while_another_is_added() {
     let workspace = Workspace::acquire().await;
     let options = ClusterOptions {
@@ -219,18 +232,18 @@ async fn a_shard_that_has_recovered_without_a_replica_serves_while_another_is_ad
     revise_topology(&cluster, &format!("add {requests}")).await;
     assert!(
         is_key_free(&desk, "unused").await,
-        "outdated-leader-loses-forwarding-rule: the shard waits for a new one"
+        "the shard waits for a new one"
     );
 }
 
-/// Waits until the lookup of `key` finds no job, or is refused for lack of forwarding rules. Returns whether it finds none.
+/// Waits until the lookup of `key` finds no job, or fails at the added shard. Returns whether it finds none.
 async fn is_key_free(desk: &Desk, key: &str) -> bool {
     let (mut status, mut body) = (503, String::new());
     wait_until("the restored shard answers a lookup", async || {
         let lookup = desk.build_read(&format!("/v1/checks?idempotency_key={key}"));
         let response = lookup.send().await.unwrap();
         (status, body) = (response.status().as_u16(), response.text().await.unwrap());
-        status != 503 || body.contains("waits for its forwarding rules")
+        status != 503 || body.contains("shard 1")
     })
     .await;
     if status != 503 {
@@ -241,10 +254,9 @@ async fn is_key_free(desk: &Desk, key: &str) -> bool {
     status != 503
 }
 
-/// The first `outdated_count` replicas are restored with the backup's revision of the topology. With
-/// `has_late_replica`, the last replica starts only once the others serve. Checks that a forwarded key
-/// is then not free while its shard is down, and that it has its job afterwards.
-async fn restore_without_forwarding_rule(outdated_count: usize, has_late_replica: bool) {
+/// The first `outdated_count` replicas are restored with the backup's revision of the topology. Checks that
+/// a moved key is then not free while its shard is down, and that it has its job afterwards.
+async fn restore_from_before_a_slot_move(outdated_count: usize) {
     let workspace = Workspace::acquire().await;
     let options = ClusterOptions {
         group_count: 1,
@@ -269,6 +281,7 @@ async fn restore_without_forwarding_rule(outdated_count: usize, has_late_replica
     let requests = generate_keys(&cluster, plans, "").await;
     revise_topology(&cluster, &format!("add {requests}")).await;
     start_new_processes(&cluster, &new_nodes).await;
+    rebalance_slots(&cluster).await;
     let mut checks = Vec::new();
     wait_until("the added shard has a job", async || {
         let key = format!("key-{}", checks.len());
@@ -293,33 +306,15 @@ async fn restore_without_forwarding_rule(outdated_count: usize, has_late_replica
     for &replica in &list_replicas(0)[..outdated_count] {
         std::fs::write(get_topology_path(replica), &first_revision).unwrap();
     }
-    for (index, replica) in list_replicas(0).into_iter().enumerate() {
-        if has_late_replica && index == 4 {
-            assert!(is_key_free(&desk, "unused").await);
-            let job = desk.run_check("unused", &build_request("unused")).await;
-            assert!(job.verdict.is_some(), "{job:?}");
-        }
+    for replica in list_replicas(0) {
         cluster.spawn_process(replica).unwrap();
-        if has_late_replica && index < 4 {
-            let arguments = format!("--config ledger-0-{index}/node.toml --accept-data-loss");
-            run_successfully(directory, &format!("ledger force-recovery {arguments}")).await;
-        }
     }
     (cluster
         .wait_until_process_ready(list_replicas(0)[0], TIMEOUT)
         .await)
         .unwrap();
-    if has_late_replica {
-        wait_until("the late replica reports the added shard", async || {
-            !is_key_free(&desk, &key).await
-        })
-        .await;
-    }
-    // The added shard is down, so the restored one cannot know that the key is free.
-    assert!(
-        !is_key_free(&desk, &key).await,
-        "outdated-leader-loses-forwarding-rule: the key counts as free"
-    );
+    // The added shard is down, so no agent can know that the key is free.
+    assert!(!is_key_free(&desk, &key).await, "the key counts as free");
     for replica in list_replicas(1) {
         cluster.spawn_process(replica).unwrap();
     }
@@ -342,18 +337,19 @@ async fn a_shard_that_starts_during_a_rollout_takes_the_version_in_force() {
         install_new_version(&cluster, node);
     }
     start_new_processes(&cluster, &nodes).await;
-    wait_until("shard 0 forwards keys", async || {
-        let status: ClusterStatus = connect_desk(&cluster).fetch_json("/v1/cluster").await;
-        let mut directories = status.shards.values().flatten();
-        for policy in directories
-            .clone()
-            .flat_map(|directory| directory.policies.values())
-        {
-            assert_eq!(policy.version, 2);
-        }
-        directories.any(|directory| !directory.forwardings.is_empty())
-    })
-    .await;
+    rebalance_slots(&cluster).await;
+    let jobs = run_checks(&connect_desk(&cluster), "key").await;
+    let topology = cluster.get_topology();
+    let list_version = |job: JobDocument| {
+        (
+            topology.get_job_shard(job.job_id).0,
+            job.policy.unwrap().version,
+        )
+    };
+    assert_eq!(
+        BTreeSet::from_iter(jobs.into_iter().map(list_version)),
+        [(0, 2), (1, 2)].into()
+    );
 }
 
 #[tokio::test]
@@ -372,11 +368,11 @@ async fn an_agent_that_lacks_a_used_shard_is_missing_from_its_checks() {
     run_authority(&cluster, &format!("add {requests}")).await;
     install_selectively(&cluster, |&node| node != agent).await;
     start_new_processes(&cluster, &nodes).await;
-    wait_until("shard 0 forwards keys", async || {
-        let status: ClusterStatus = desk.fetch_json("/v1/cluster").await;
-        (status.shards.values().flatten()).any(|directory| !directory.forwardings.is_empty())
-    })
-    .await;
+    for &node in &nodes {
+        (cluster.wait_until_process_ready(node, TIMEOUT).await).unwrap();
+    }
+    run_authority(&cluster, "rebalance --force").await;
+    install_selectively(&cluster, |&node| node != agent).await;
     cluster.spawn_process(agent).unwrap();
     wait_for_missing_banks(&desk, &[]).await;
     wait_for_missing_banks(&desk, &[BankId(2)]).await;
@@ -410,6 +406,7 @@ async fn a_recovery_of_an_unused_shard_leaves_cursors_valid() {
         }
         cluster.spawn_process(node).unwrap();
     }
+    rebalance_slots(&cluster).await;
     wait_until("the recovered shard is used", async || {
         desk.fetch_json::<Value>("/v1/account").await["recovery_id"].is_string()
     })
@@ -453,6 +450,7 @@ async fn an_added_shard_keeps_the_callbacks_of_an_agent_that_omits_its_former_ur
     };
     restart_agent(&config.replace("callback_url", "# callback_url")).await;
     start_new_processes(&cluster, &new_nodes).await;
+    rebalance_slots(&cluster).await;
     let mut job = None;
     wait_until("the added shard has a job", async || {
         assert_approved(job.insert(run_check().await), &desk.fetch_jwks().await) == GroupId(1)

@@ -6,7 +6,7 @@ use bulwark_deploy::{
     ClusterOptions, LocalCluster,
     files::{self, Access},
 };
-use bulwark_messages::document::JobDocument;
+use bulwark_messages::document::{ClusterStatus, JobDocument};
 use bulwark_types::{
     ids::{BankId, NodeId},
     policy::PolicyFile,
@@ -14,10 +14,11 @@ use bulwark_types::{
 use serde_json::{Value, json};
 use tokio::time::timeout;
 
-use crate::known_bugs::run_on_cluster;
-use crate::revisions::{find_leader, wait_for_missing_banks};
+use crate::revisions::{find_leader, install_selectively, wait_for_missing_banks};
 use crate::support::{
-    TIMEOUT, Workspace, build_client, build_small_options, connect_desk,
+    TIMEOUT, Workspace, assert_refused,
+    authority::{run_authority_when_ready, save_status},
+    build_client, build_small_options, connect_desk,
     desk::{Desk, assert_approved, build_request},
     fetch_readiness, parse_node, run_successfully, wait_for_fault, wait_until,
 };
@@ -34,6 +35,29 @@ pub fn install_new_version(cluster: &LocalCluster, node: NodeId) {
         ..PolicyFile::default()
     };
     files::write_json(&get_new_file(cluster, node), &policy, Access::Public).unwrap();
+}
+
+/// Puts the installed new version in force. Only the first agent's operator installs that revision.
+pub async fn activate_new_version(cluster: &LocalCluster) {
+    run_authority_when_ready(
+        cluster,
+        "activate-policy ledger-0-0/policies/default-v3.json",
+    )
+    .await;
+    install_selectively(cluster, |&node| node == parse_node("bank:bank-00")).await;
+    let desk = connect_desk(cluster);
+    wait_until("the first shard has the new version in force", async || {
+        let status: Value = desk.fetch_json("/v1/cluster").await;
+        status["shards"]["0"]["policies"]["default"]["version"] == NEW_VERSION
+    })
+    .await;
+}
+
+async fn assert_activation_refused(cluster: &LocalCluster, path: &str, reason: &str) {
+    save_status(cluster).await;
+    let arguments =
+        format!("authority activate-policy --directory authority --status status.json {path}");
+    assert_refused(cluster.get_directory(), &arguments, &[reason]).await;
 }
 
 async fn wait_for_missing_version(admin_url: &str) {
@@ -80,7 +104,13 @@ async fn rollout_fails_no_check_and_an_agent_without_the_version_decides_nothing
     };
     let (agents, other_nodes): (Vec<_>, Vec<_>) = (cluster.list_running_processes().into_iter())
         .partition(|node| matches!(node, NodeId::Agent(_)));
-    for node in other_nodes {
+    let (path, last_worker) = (
+        "worker-0-0/policies/default-v3.json",
+        parse_node("worker:3:4"),
+    );
+    install_new_version(&cluster, parse_node("worker:0:0"));
+    assert_activation_refused(&cluster, path, "the leader of shard 0 lacks").await;
+    for node in other_nodes.into_iter().filter(|&node| node != last_worker) {
         install_new_version(&cluster, node);
     }
     for (index, &agent) in agents.iter().enumerate() {
@@ -93,11 +123,39 @@ async fn rollout_fails_no_check_and_an_agent_without_the_version_decides_nothing
             status["shards"]["0"]["policies"]["default"]["awaited_banks"]["3"] == expected
         })
         .await;
+        assert_activation_refused(&cluster, path, "bank-02").await;
         install_new_version(&cluster, agent);
     }
-    wait_until("every bank uses the new version", async || {
-        run_round().await == [NEW_VERSION; 3]
+    wait_until("the rollout awaits only the last worker", async || {
+        let status: ClusterStatus = desks[0].fetch_json("/v1/cluster").await;
+        let policies = Vec::from_iter(
+            status
+                .shards
+                .values()
+                .flatten()
+                .map(|shard| &shard.policies["default"]),
+        );
+        policies
+            .iter()
+            .all(|policy| policy.awaited_banks[&3].is_empty())
+            && policies
+                .iter()
+                .flat_map(|policy| &policy.awaited_workers[&3])
+                .eq([&last_worker])
     })
+    .await;
+    assert_activation_refused(&cluster, path, "worker:3:4").await;
+    install_new_version(&cluster, last_worker);
+    assert_eq!(run_round().await, [2; 3]);
+    let checks = wait_until("every bank uses the new version", async || {
+        run_round().await == [NEW_VERSION; 3]
+    });
+    tokio::join!(activate_new_version(&cluster), checks);
+    assert_activation_refused(
+        &cluster,
+        "worker-0-0/policies/default.json",
+        "is not above version 3",
+    )
     .await;
     let saved_document = run_check_without_retry(&desks[0], "saved").await;
 
@@ -131,10 +189,7 @@ async fn new_replica_and_worker_join_only_with_the_version_in_force() {
     for node in cluster.list_running_processes() {
         install_new_version(&cluster, node);
     }
-    wait_until("the new version is in force", async || {
-        desk.fetch_json::<Value>("/v1/policies/default").await["version"] == NEW_VERSION
-    })
-    .await;
+    activate_new_version(&cluster).await;
     for name in ["ledger:0:0", "worker:1:0"] {
         let node = parse_node(name);
         cluster.stop_process(node).await;
@@ -238,10 +293,7 @@ async fn processes_that_lose_the_version_in_force_say_so_and_stop_no_other_bank(
     for node in cluster.list_running_processes() {
         install_new_version(&cluster, node);
     }
-    wait_until("the new version is in force", async || {
-        desk.fetch_json::<Value>("/v1/policies/default").await["version"] == NEW_VERSION
-    })
-    .await;
+    activate_new_version(&cluster).await;
     let nodes = [
         find_leader(&desk).await,
         parse_node("worker:1:0"),
@@ -290,17 +342,8 @@ async fn restore_from_before_a_rollout(cluster: &LocalCluster, deletes_former_fi
     for &node in &nodes {
         install_new_version(cluster, node);
     }
-    wait_until("version 3 is in force", async || {
-        desk.fetch_json::<Value>("/v1/policies/default").await["version"] == 3
-    })
-    .await;
-    cluster.wait_until_ready(TIMEOUT).await.unwrap();
-    let agent = cluster.get_process(parse_node("bank:bank-00")).unwrap();
-    wait_until("the agent has saved version 3", async || {
-        let text = fs::read_to_string(agent.data_directory.join("policy-versions.json"));
-        text.is_ok_and(|text| text.contains(r#""default":3"#))
-    })
-    .await;
+    activate_new_version(cluster).await;
+    install_selectively(cluster, |node| matches!(node, NodeId::Ledger(_))).await;
     for node in nodes.into_iter().filter(|_| deletes_former_file) {
         let path = cluster.get_process_directory(node).path;
         fs::remove_file(path.join("policies/default.json")).unwrap();
@@ -343,30 +386,27 @@ async fn restore_from_before_a_rollout_decides_no_check_by_the_former_version() 
     .await;
 }
 
-/// Agents of b509b2b kept no record. See `journal/bug-restore-lowers-policy-version.md`.
 #[tokio::test]
-#[should_panic(expected = "LOSS24: the restored shard requires the deleted version")]
 async fn restore_from_before_a_rollout_needs_no_record_of_an_agent() {
-    let version = run_on_cluster(build_small_options(), async |cluster| {
-        restore_from_before_a_rollout(cluster, true).await;
-        for agent in cluster.get_topology().list_agents() {
-            let process = cluster.get_process(NodeId::Agent(agent)).unwrap();
-            fs::write(process.data_directory.join("policy-versions.json"), "").unwrap();
+    let workspace = Workspace::acquire().await;
+    let cluster = &workspace.start_cluster(build_small_options()).await;
+    restore_from_before_a_rollout(cluster, true).await;
+    // This agent has installed only the first revision, and no other one runs.
+    let agent = parse_node("bank:bank-01");
+    let data_directory = cluster.get_process(agent).unwrap().data_directory;
+    fs::remove_dir_all(data_directory).unwrap();
+    for (node, _) in cluster.get_topology().list_endpoints() {
+        if node == agent || !matches!(node, NodeId::Agent(_)) {
+            cluster.spawn_process(node).unwrap();
         }
-        spawn_all_but_one_bank(cluster);
-        let agent = cluster.get_process(parse_node("bank:bank-00")).unwrap();
-        wait_for_fault(&agent.admin_url, "policies").await;
-        tokio::time::sleep(Duration::from_secs(8)).await;
-        let status: Value = connect_desk(cluster).fetch_json("/v1/cluster").await;
-        status["shards"]["0"]["policies"]["default"]["version"]
-            .as_u64()
-            .unwrap()
-    })
-    .await;
+    }
+    (cluster.wait_until_process_ready(agent, TIMEOUT).await).unwrap();
+    let status: Value = Desk::new(&cluster.get_manifest().banks[1])
+        .fetch_json("/v1/cluster")
+        .await;
     assert_eq!(
-        version,
-        u64::from(NEW_VERSION),
-        "LOSS24: the restored shard requires the deleted version"
+        status["shards"]["0"]["policies"]["default"]["version"],
+        NEW_VERSION
     );
 }
 

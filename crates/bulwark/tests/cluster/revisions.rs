@@ -539,6 +539,8 @@ async fn an_agent_that_lacks_the_leader_is_missing_from_a_new_group_and_shard() 
     }
     let plans = [plan_group(&cluster), plan_shard(&cluster, 2)].concat();
     add_processes_without(&cluster, agent, plans).await;
+    run_authority(&cluster, "rebalance --force").await;
+    install_selectively(&cluster, |&node| node != agent).await;
     let mut groups = BTreeSet::from([GroupId(2), GroupId(3)]);
     wait_until("both new groups sign", async || {
         let (key, mut request) = generate_check();

@@ -4,7 +4,7 @@
 use std::{cell::Cell, env, fs, ops::Range, time::Duration};
 
 use bulwark_deploy::{ClusterOptions, LocalCluster, ProcessPlan};
-use bulwark_messages::document::{ClusterStatus, DocumentState, JobDocument};
+use bulwark_messages::document::{DocumentState, JobDocument};
 use bulwark_types::ids::{AgentId, BankId, JobId, NodeId};
 use futures::{StreamExt, stream};
 use rand::{Rng, SeedableRng, rngs::StdRng, seq::SliceRandom};
@@ -15,7 +15,7 @@ use tokio::{
 };
 
 use crate::{
-    growth::plan_shard,
+    growth::{plan_shard, rebalance_slots},
     membership::{
         format_directory_names, generate_keys, get_directory_name, plan_agent, run_authority,
     },
@@ -24,8 +24,9 @@ use crate::{
         generate_check, install_selectively, plan_group, start_process, wait_for_missing_banks,
     },
     support::{
-        QUERY_COUNT, Workspace, build_small_options, connect_desk, desk::Desk, fetch_metric,
-        fetch_readiness, parse_node, run_successfully, wait_until,
+        QUERY_COUNT, Workspace, authority::run_authority_when_ready, build_small_options,
+        connect_desk, desk::Desk, fetch_metric, fetch_readiness, parse_node, run_successfully,
+        wait_until,
     },
 };
 
@@ -230,6 +231,9 @@ impl Rollout<'_> {
             }
             self.maybe_restart_leader().await;
         }
+        let arguments = "activate-policy ledger-0-0/policies/default-v3.json";
+        run_authority_when_ready(self.cluster, arguments).await;
+        self.install_revision(false).await;
     }
 
     async fn apply_change(&mut self, change: Change) {
@@ -300,10 +304,13 @@ impl Rollout<'_> {
             let is_done = async || is_ready(self.cluster, node).await;
             wait_until(&format!("{node} is ready"), is_done).await;
         }
-        let desk = connect_desk(self.cluster);
+        rebalance_slots(self.cluster).await;
+        let (desk, topology) = (connect_desk(self.cluster), self.cluster.get_topology());
         wait_until("the added shard gets checks", async || {
-            let status: ClusterStatus = desk.fetch_json("/v1/cluster").await;
-            (status.shards.values().flatten()).any(|shard| !shard.forwardings.is_empty())
+            topology
+                .get_job_shard(wait_for_missing_banks(&desk, &[]).await.job_id)
+                .0
+                > 0
         })
         .await;
     }

@@ -275,6 +275,7 @@ impl Load {
                     .into();
             let reply = self.banks[usize::from(bank.0)].submit_job(
                 job,
+                0,
                 Default::default(),
                 REQUEST_TIMEOUT,
             );

@@ -73,7 +73,8 @@ define_stored_types! {
         health: GroupHealth,
     };
 
-    struct Submission = command::Submission { job: Job, fee_cents: u64, cutoff: u64, checked_sequence: u64 };
+    struct Submission = command::Submission { job: Job, fee_cents: u64, cutoff: u64, checked_sequence: u64 }
+        defaults { route_revision: 0 };
     enum Command = command::Command {
         Submit(submission: Submission),
         AcknowledgeCallbacks { bank: u16, sequences: Vec<u64> },
@@ -168,12 +169,12 @@ define_stored_types! {
         skipped_token_count: 0, parameters: state::Parameters::INITIAL, policies: Default::default(),
         complete_since: Default::default(),
         forced_recovery_ids: Default::default(),
-        forwardings: Vec::new(),
+        forwarding_rules: Vec::new(),
         live_aliases: Default::default(),
         recent_aliases: std::collections::VecDeque::new(),
         uncertified_decisions: std::collections::VecDeque::new(),
         rule_copies: Default::default(),
-        forwarding_recovery_id: 0,
+        slot_changes: Vec::new(),
     };
 }
 

@@ -1,7 +1,7 @@
 //! Format version 3, which commit b509b2b released. **The stored fields are frozen.**
 
 use bulwark_messages::ledger_api;
-use bulwark_types::{forwarding, ids, job, policy, reference, subject};
+use bulwark_types::{ids, job, policy, reference, slot_table, subject};
 use bytes::Bytes;
 
 use super::convert::{FromStored, define_stored_types};
@@ -91,8 +91,9 @@ define_stored_types! {
         health: GroupHealth,
     };
 
-    struct ForwardingRule = forwarding::ForwardingRule { target: u16, share_ppm: u32 };
-    struct Submission = command::Submission { job: LoggedJob, fee_cents: u64, cutoff: u64, checked_sequence: u64 };
+    struct ForwardingRule = slot_table::ForwardingRule { target: u16, share_ppm: u32 };
+    struct Submission = command::Submission { job: LoggedJob, fee_cents: u64, cutoff: u64, checked_sequence: u64 }
+        defaults { route_revision: 0 };
     enum Command = command::Command {
         Submit(submission: Submission),
         AcknowledgeCallbacks { bank: u16, sequences: Vec<u64> },
@@ -175,8 +176,8 @@ define_stored_types! {
         book_stamp: None,
         redeliveries: Default::default(),
     };
-    struct Forwarding = state::forwarding::Forwarding {
-        rule: ForwardingRule, last_cutoff: u64, end_sequence: Option<u64>,
+    struct Forwarding = slot_table::ForwardingRule {
+        target: u16, share_ppm: u32; last_cutoff: u64, end_sequence: Option<u64>
     };
     struct LedgerState = state::LedgerState {
         index: u64,
@@ -202,13 +203,13 @@ define_stored_types! {
         policies: Vec<(String, PolicyInForce)>,
         complete_since: u64,
         forced_recovery_ids: Vec<u64>,
-        forwardings: Vec<Forwarding>,
+        forwarding_rules: Vec<Forwarding>,
     } defaults {
         record: None,
         live_aliases: Default::default(),
         recent_aliases: std::collections::VecDeque::new(),
         uncertified_decisions: std::collections::VecDeque::new(),
         rule_copies: Default::default(),
-        forwarding_recovery_id: 0,
+        slot_changes: Vec::new(),
     };
 }

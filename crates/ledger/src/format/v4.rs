@@ -1,7 +1,7 @@
 //! Format version 4, which commit 1ae7cd0 released. **The stored fields are frozen.**
 
 use bulwark_messages::ledger_api;
-use bulwark_types::{book_stamp, forwarding, ids, job, policy, reference, subject};
+use bulwark_types::{book_stamp, ids, job, policy, reference, slot_table, subject};
 use bytes::Bytes;
 
 use super::convert::{FromStored, define_stored_types};
@@ -91,10 +91,11 @@ define_stored_types! {
         health: GroupHealth,
     };
 
-    struct ForwardingRule = forwarding::ForwardingRule { target: u16, share_ppm: u32 };
-    struct RuleCopy = forwarding::RuleCopy { rule: ForwardingRule, index: u32, sent_at: (u64, u64) };
+    struct ForwardingRule = slot_table::ForwardingRule { target: u16, share_ppm: u32 };
+    struct RuleCopy = state::RuleCopy { rule: ForwardingRule, index: u32, sent_at: (u64, u64) };
     struct BookStamp = book_stamp::BookStamp { times: [(i64, i64); 2], digest: [u8; 16] };
-    struct Submission = command::Submission { job: LoggedJob, fee_cents: u64, cutoff: u64, checked_sequence: u64 };
+    struct Submission = command::Submission { job: LoggedJob, fee_cents: u64, cutoff: u64, checked_sequence: u64 }
+        defaults { route_revision: 0 };
     enum Command = command::Command {
         Submit(submission: Submission),
         AcknowledgeCallbacks { bank: u16, sequences: Vec<u64> },
@@ -175,8 +176,8 @@ define_stored_types! {
         withdrawn_sequences: Vec<u64>,
         book_stamp: Option<BookStamp>,
     };
-    struct Forwarding = state::forwarding::Forwarding {
-        rule: ForwardingRule, last_cutoff: u64, end_sequence: Option<u64>,
+    struct Forwarding = slot_table::ForwardingRule {
+        target: u16, share_ppm: u32; last_cutoff: u64, end_sequence: Option<u64>
     };
     struct Decision = state::recovery::Decision {
         index: u64, decided_at: u64, bank: u16, bank_sequence: u64, fee_cents: u64, is_charged: bool,
@@ -205,14 +206,13 @@ define_stored_types! {
         policies: Vec<(String, PolicyInForce)>,
         complete_since: u64,
         forced_recovery_ids: Vec<u64>,
-        forwardings: Vec<Forwarding>,
+        forwarding_rules: Vec<Forwarding>,
         live_aliases: Vec<(JobKey, JobKey)>,
         recent_aliases: Vec<(u64, JobKey)>,
         uncertified_decisions: Vec<Decision>,
         rule_copies: Vec<(u16, RuleCopy)>,
-        forwarding_recovery_id: u64,
-        ; settings: Option<ShardSettings>, settings_recovery_id: u64
-    } defaults { record: None };
+        ; forwarding_recovery_id: u64, settings: Option<ShardSettings>, settings_recovery_id: u64
+    } defaults { record: None, slot_changes: Vec::new() };
 }
 
 #[derive(serde::Serialize, serde::Deserialize)]

@@ -2,7 +2,7 @@
 
 use bulwark_messages::ledger_api;
 use bulwark_types::{
-    book_stamp, forwarding, ids, job, policy, record::SignedRecord, reference, subject,
+    book_stamp, ids, job, policy, record::SignedRecord, reference, slot_table, subject,
 };
 use bytes::Bytes;
 
@@ -93,11 +93,13 @@ define_stored_types! {
         health: GroupHealth,
     };
 
-    struct ForwardingRule = forwarding::ForwardingRule { target: u16, share_ppm: u32 };
-    struct RuleCopy = forwarding::RuleCopy { rule: ForwardingRule, index: u32, sent_at: (u64, u64) };
+    struct ForwardingRule = slot_table::ForwardingRule { target: u16, share_ppm: u32 };
+    struct RuleCopy = state::RuleCopy { rule: ForwardingRule, index: u32, sent_at: (u64, u64) };
     struct LoggedRecord = state::LoggedRecord { record: SignedRecord, approved_revision: u64, asked_banks: Vec<u16> };
     struct BookStamp = book_stamp::BookStamp { times: [(i64, i64); 2], digest: [u8; 16] };
-    struct Submission = command::Submission { job: LoggedJob, fee_cents: u64, cutoff: u64, checked_sequence: u64 };
+    struct Submission = command::Submission {
+        job: LoggedJob, fee_cents: u64, cutoff: u64, checked_sequence: u64, route_revision: u64,
+    };
     enum Command = command::Command {
         Submit(submission: Submission),
         AcknowledgeCallbacks { bank: u16, sequences: Vec<u64> },
@@ -178,9 +180,7 @@ define_stored_types! {
         withdrawn_sequences: Vec<u64>,
         book_stamp: Option<BookStamp>,
     };
-    struct Forwarding = state::forwarding::Forwarding {
-        rule: ForwardingRule, last_cutoff: u64, end_sequence: Option<u64>,
-    };
+    struct SlotChange = state::slots::SlotChange { revision: u64, last_cutoff: u64, end_sequence: Option<u64> };
     struct Decision = state::recovery::Decision {
         index: u64, decided_at: u64, bank: u16, bank_sequence: u64, fee_cents: u64, is_charged: bool,
     };
@@ -208,12 +208,12 @@ define_stored_types! {
         policies: Vec<(String, PolicyInForce)>,
         complete_since: u64,
         forced_recovery_ids: Vec<u64>,
-        forwardings: Vec<Forwarding>,
+        forwarding_rules: Vec<ForwardingRule>,
         live_aliases: Vec<(JobKey, JobKey)>,
         recent_aliases: Vec<(u64, JobKey)>,
         uncertified_decisions: Vec<Decision>,
         rule_copies: Vec<(u16, RuleCopy)>,
-        forwarding_recovery_id: u64,
+        slot_changes: Vec<SlotChange>,
         record: Option<LoggedRecord>,
     };
 }

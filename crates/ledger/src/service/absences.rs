@@ -160,12 +160,15 @@ impl Ledger {
         &self,
         caller: BankId,
         job: &JobManifest,
+        route_revision: u64,
         stored_mask: u8,
         statements: &BTreeMap<BankId, OutageStatement>,
     ) -> Result<BankResponse, RequestError> {
         let header = &job.header;
         if header.get_missing_contributors().is_empty() {
-            return self.submit_job(caller, job, stored_mask).await;
+            return self
+                .submit_job(caller, job, route_revision, stored_mask)
+                .await;
         }
         let view = (self.get_view)();
         check_ownership(&view, self.shard, caller, header)?;
@@ -194,7 +197,9 @@ impl Ledger {
             })
         });
         if unconfirmed_banks.is_empty() {
-            return self.submit_job(caller, job, stored_mask).await;
+            return self
+                .submit_job(caller, job, route_revision, stored_mask)
+                .await;
         }
         metrics::counter!("bulwark_ledger_unconfirmed_absences_total").increment(1);
         Ok(BankResponse::UnconfirmedAbsences(unconfirmed_banks))

@@ -25,28 +25,22 @@ impl Ledger {
     ) -> Result<BankResponse, RequestError> {
         let bank = agent.bank;
         self.get_leader_time()?;
-        if matches!(
-            request,
-            BankRequest::Submit { .. }
-                | BankRequest::FindSubmission(_)
-                | BankRequest::GetDirectory
-                | BankRequest::GetDirectoryWithReports
-                | BankRequest::ReportReadyShards(_)
-                | BankRequest::GetShardSummary
-        ) {
-            self.check_forwarding_rules().await?;
-        }
         let wrap_job = |record: Option<_>| record.map_or(BankResponse::NotFound, BankResponse::Job);
         Ok(match request {
-            BankRequest::FindSubmission(job_id) => {
-                self.locate_submission(JobKey { bank, job_id }).await?
+            BankRequest::FindSubmission {
+                submission_id: job_id,
+                route_revision,
+            } => {
+                self.locate_submission(JobKey { bank, job_id }, route_revision)
+                    .await?
             }
             BankRequest::Submit {
                 job,
+                route_revision,
                 stored_mask,
                 statements,
             } => {
-                self.submit_confirmed_job(bank, &job, stored_mask, &statements)
+                self.submit_confirmed_job(bank, &job, route_revision, stored_mask, &statements)
                     .await?
             }
             BankRequest::Heartbeat(heartbeat) => {
@@ -57,24 +51,18 @@ impl Ledger {
                     .await?,
             ),
             BankRequest::GetDirectory => {
-                self.update_policies().await?;
                 let term = self.status.borrow().term;
                 let submissions = self.observations.lock().get_reports(term).submissions;
                 BankResponse::Directory(self.build_directory(term, submissions)?.into())
             }
             BankRequest::GetDirectoryWithReports => {
-                self.update_policies().await?;
                 let term = self.status.borrow().term;
                 let reports = self.observations.lock().get_reports(term).clone();
                 let directory = self.build_directory(term, reports.submissions)?;
                 BankResponse::DirectoryWithReports(directory.into(), Vec::from_iter(reports.agents))
             }
             BankRequest::ReportPolicies(policies) => {
-                self.handle_policy_report(agent, policies).await?;
-                BankResponse::Done
-            }
-            BankRequest::ReportVersionsInForce(versions) => {
-                self.handle_version_report(agent, versions).await?;
+                self.record_policy_report(agent, policies)?;
                 BankResponse::Done
             }
             BankRequest::GetConfiguration { known_digest } => {
@@ -83,10 +71,6 @@ impl Ledger {
                     true => BankResponse::Done,
                     false => BankResponse::Configuration(configuration.into()),
                 }
-            }
-            BankRequest::ReportReadyShards(shards) => {
-                self.handle_shard_report(agent, shards).await?;
-                BankResponse::Done
             }
             BankRequest::GetShardSummary => BankResponse::ShardSummary(self.read_summary().await?),
             BankRequest::GetGroupKeys => {
@@ -153,7 +137,7 @@ impl Ledger {
             replica: self.config.replica_index,
         };
         let view = (self.get_view)();
-        let policies = self.list_policy_statuses(&view, ledger_time);
+        let policies = self.list_policy_statuses(&view);
         let silent_workers = self.list_silent_workers(&view.topology);
         let core = self.shared.core.lock();
         Ok(Directory {
@@ -170,7 +154,7 @@ impl Ledger {
                 .filter(|status| view.topology.groups.contains_key(&status.group))
                 .collect(),
             policies,
-            forwardings: core.state.list_forwardings(),
+            min_slot_revision: core.state.get_min_slot_revision(),
         })
     }
 }

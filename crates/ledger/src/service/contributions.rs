@@ -112,7 +112,7 @@ impl Ledger {
         self.wait_for_current_history().await?;
         let state = &self.shared.core.lock().state;
         Ok(ShardSummary {
-            forwardings: state.list_forwardings(),
+            slot_revision: (state.get_record()).map_or(0, |record| record.slots.get_revision()),
             recovery_id: state.get_recovery_id(),
         })
     }
@@ -142,13 +142,12 @@ impl Ledger {
         let log_time = get_log_time();
         let mut uses = Vec::with_capacity(spans.len());
         for span in spans {
-            // A submission that met a forwarding rule is repeated at once, and needs its unit back.
+            // A submission whose key has moved is repeated at once, and needs its unit back.
             let key = JobKey {
                 bank: submitter,
                 job_id: span.job_id,
             };
-            let is_final =
-                span.last_deadline < log_time || self.find_forwarding_target(key).await?.is_some();
+            let is_final = span.last_deadline < log_time || self.has_left_no_job(key).await?;
             uses.push(match is_final {
                 true => self.check_span(contributor, submitter, span).await?,
                 false => ContributionUse::Pending,

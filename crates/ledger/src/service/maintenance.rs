@@ -33,13 +33,10 @@ impl Ledger {
                 return Err(format!("the input store failed: {error}"));
             }
             never = self.repair_inputs() => match never {},
-            never = self.restore_rules_forever() => match never {},
-            never = self.repair_rule_copies_forever() => match never {},
             never = self.request_ticks() => match never {},
             never = self.enforce_retention() => match never {},
             never = self.record_forced_recoveries() => match never {},
             never = self.adapt_parameters() => match never {},
-            never = self.adopt_first_versions() => match never {},
             never = self.follow_revisions() => match never {},
             never = self.monitor_health() => match never {},
             never = self.monitor_partial_cuts() => match never {},

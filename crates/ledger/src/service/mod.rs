@@ -4,13 +4,13 @@ mod absences;
 mod bank;
 mod callback_leases;
 mod contributions;
-mod forwarding;
 mod group;
 mod health;
 mod heartbeats;
 mod history;
 mod input_repair;
 mod inputs;
+mod key_lookup;
 mod lease_polls;
 mod maintenance;
 mod monitoring;
@@ -19,7 +19,6 @@ pub(crate) mod parameters;
 mod policies;
 mod record;
 mod retention;
-mod rule_copies;
 mod settings;
 mod submit;
 mod validation;
@@ -73,10 +72,6 @@ pub struct ClusterView {
     pub policies: Arc<PolicySet>,
 }
 
-/// Sends a request to the leader of another shard, and returns `None` after a timeout.
-pub type ShardCaller =
-    Box<dyn Fn(ShardId, LedgerRequest) -> BoxFuture<'static, Option<LedgerResponse>> + Send + Sync>;
-
 /// Everything that a [`Ledger`] runs on.
 pub struct LedgerOptions {
     /// The replica's shard.
@@ -89,8 +84,6 @@ pub struct LedgerOptions {
     pub network: Arc<dyn Network>,
     /// Like `network`, on connections of its own, for the messages about sealed inputs.
     pub input_network: Arc<dyn Network>,
-    /// Reaches the shards to which this one forwards keys.
-    pub call_shard: ShardCaller,
     /// Holds the sealed inputs.
     pub input_disk: Arc<dyn Disk>,
     /// Holds the terminal jobs.
@@ -110,11 +103,6 @@ pub struct Ledger {
     shared: Arc<Shared>,
     network: Arc<dyn Network>,
     input_network: Arc<dyn Network>,
-    call_shard: ShardCaller,
-    /// Held while a forwarding rule is being logged.
-    forwarding_lock: tokio::sync::Mutex<()>,
-    /// The term of the last poll of the peers' later shards, if none had one that this replica lacks.
-    shard_poll_term: parking_lot::Mutex<Option<u64>>,
     inputs: Arc<InputStore>,
     has_repaired_inputs: watch::Sender<bool>,
     announcements: Arc<Announcements>,
@@ -125,8 +113,7 @@ pub struct Ledger {
     /// The numbers of connected agents and workers.
     client_counts: parking_lot::Mutex<(u32, u32)>,
     observations: parking_lot::Mutex<monitoring::Observations>,
-    approvals: parking_lot::Mutex<policies::Approvals>,
-    shard_reports: parking_lot::Mutex<forwarding::ShardReports>,
+    policy_reports: parking_lot::Mutex<policies::PolicyReports>,
     records: RecordStore,
     /// Held while a record is being logged.
     record_lock: tokio::sync::Mutex<()>,
@@ -215,9 +202,6 @@ impl Ledger {
             shared,
             network: options.network,
             input_network: options.input_network,
-            call_shard: options.call_shard,
-            forwarding_lock: Default::default(),
-            shard_poll_term: Default::default(),
             inputs: inputs.into(),
             has_repaired_inputs: watch::Sender::default(),
             announcements: Arc::default(),
@@ -227,8 +211,7 @@ impl Ledger {
             voter_mask: AtomicU8::new(0),
             client_counts: Default::default(),
             observations: monitoring::Observations::new(Instant::now()).into(),
-            approvals: Default::default(),
-            shard_reports: Default::default(),
+            policy_reports: Default::default(),
             records: options.records,
             record_lock: Default::default(),
             installed_revisions: Default::default(),
@@ -288,30 +271,15 @@ impl Ledger {
                 return LedgerResponse::Leader(self.wait_for_leader(known_term, wait_ms).await);
             }
             (_, LedgerRequest::GetVoterStatus) => Ok(LedgerResponse::VoterStatus(self.is_voter())),
-            // A replica that is still recovering may name a version whose file has been deleted since.
-            (_, LedgerRequest::GetPolicyVersions)
-                if !self.is_voter() || self.status.borrow().leader.is_none() =>
-            {
-                Err(RequestError::NotLeader)
-            }
-            (_, LedgerRequest::GetPolicyVersions) => {
-                Ok(LedgerResponse::PolicyVersions(self.list_policy_versions()))
-            }
             (NodeId::Worker(worker), LedgerRequest::ReportKeys(keys)) => {
                 self.record_worker_keys(worker, keys);
-                Ok(LedgerResponse::PolicyVersions(self.list_policy_versions()))
+                Ok(LedgerResponse::KeysRecorded)
             }
             (NodeId::Agent(agent), LedgerRequest::Bank(record_id, request)) => {
                 self.serve_bank(agent, record_id, request).await
             }
             (NodeId::Agent(agent), LedgerRequest::StoreInputs(job)) => {
                 self.store_inputs(agent.bank, &job).await
-            }
-            (NodeId::Ledger(replica), LedgerRequest::SyncRuleCopy(copy)) => {
-                (self.sync_rule_copy(replica.shard, copy).await).map(LedgerResponse::RuleCopy)
-            }
-            (NodeId::Ledger(_), LedgerRequest::ScanKeyShare(first_sequence)) => {
-                self.scan_key_share(first_sequence).await
             }
             (NodeId::Worker(worker), LedgerRequest::Group(request)) => {
                 self.handle_group_request(worker, request).await
@@ -378,10 +346,6 @@ impl Ledger {
                 }
                 Ok(PeerRequest::GetServiceHealth) => {
                     PeerResponse::ServiceHealth(ledger.measure_health())
-                }
-                Ok(PeerRequest::GetLaterShards) => {
-                    let topology = (ledger.get_view)().topology;
-                    PeerResponse::LaterShards(topology.list_later_shards(ledger.shard).collect())
                 }
                 Ok(PeerRequest::GetVersion) => PeerResponse::Version(wire::WIRE_VERSION),
                 Ok(PeerRequest::FetchEntries(sequences)) => ledger.serve_fetch(sequences).await,

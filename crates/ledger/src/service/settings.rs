@@ -12,7 +12,7 @@ use super::Ledger;
 use crate::peer::{Installation, PeerRequest, PeerResponse, call_peer};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
-pub(super) const PEER_TIMEOUT: Duration = Duration::from_secs(1);
+const PEER_TIMEOUT: Duration = Duration::from_secs(1);
 /// A leader hands over after this many polls in a row, which outlast its own reload of the same files.
 const HANDOVER_POLL_COUNT: u32 = 8;
 
@@ -49,7 +49,7 @@ fn select_successors(
 impl Ledger {
     /// Returns why this replica cannot admit jobs under a policy of which it has other versions.
     pub fn describe_missing_policy(&self) -> Option<String> {
-        ((self.get_view)().policies).describe_missing_version(&self.list_policy_versions())
+        ((self.get_view)().policies).describe_missing_version(&self.records.get_record())
     }
 
     /// Asks peer `index` for its files, and records their revision.
@@ -128,11 +128,12 @@ impl Ledger {
     }
 
     pub(super) fn build_installation(&self) -> Installation {
-        let (view, in_force) = ((self.get_view)(), self.list_policy_versions());
-        let names = (in_force.keys()).filter(|name| view.policies.get_by_name(name).is_some());
+        let (view, record) = ((self.get_view)(), self.records.get_record());
+        let names =
+            (record.policies.keys()).filter(|name| view.policies.get_by_name(name).is_some());
         Installation {
             revision: view.topology.revision,
-            has_policies: view.policies.describe_missing_version(&in_force).is_none(),
+            has_policies: view.policies.describe_missing_version(&record).is_none(),
             policy_count: names.count() as u32,
         }
     }

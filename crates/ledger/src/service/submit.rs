@@ -52,6 +52,7 @@ impl Ledger {
         &self,
         bank: BankId,
         job: &JobManifest,
+        route_revision: u64,
         stored_mask: u8,
     ) -> Result<BankResponse, RequestError> {
         let view = (self.get_view)();
@@ -60,7 +61,7 @@ impl Ledger {
         for _ in 0..MAX_PROPOSAL_COUNT {
             let outcome = match self.find_checked_sequence(&job.header).await? {
                 Some(checked_sequence) => {
-                    self.propose_job(&view, job, stored_mask, checked_sequence)
+                    self.propose_job(&view, job, route_revision, stored_mask, checked_sequence)
                         .await
                 }
                 None => Ok(None),
@@ -75,7 +76,7 @@ impl Ledger {
             // A refusal stands only if a linearizable read finds no job with this ID.
             if has_no_effect
                 && is_refusal
-                && let Some(response) = self.answer_retry(&job.header).await?
+                && let Some(response) = self.answer_retry(&job.header, route_revision).await?
             {
                 return Ok(response);
             }
@@ -103,6 +104,7 @@ impl Ledger {
         &self,
         view: &ClusterView,
         job: &JobManifest,
+        route_revision: u64,
         stored_mask: u8,
         checked_sequence: u64,
     ) -> Result<Option<BankResponse>, RequestError> {
@@ -118,7 +120,10 @@ impl Ledger {
             job.block_count,
             now,
         )?;
-        self.check_policy_version(view, &job.header, now)?;
+        self.check_policy_version(&job.header, now)?;
+        (self.shared.core.lock().state)
+            .check_route(job.header.get_submission_id(), route_revision)
+            .map_err(|error| RequestError::Rejected(error.to_string()))?;
         check_inputs(job)?;
         if !job.header.has_unique_id() {
             // The ID derives from the key alone, so a lost job may have had it.
@@ -167,6 +172,7 @@ impl Ledger {
             fee_cents,
             cutoff: request.cutoff,
             checked_sequence,
+            route_revision,
         });
         let result = self.propose_command(command).await?;
         drop(guard);
@@ -221,11 +227,15 @@ impl Ledger {
         }
     }
 
-    /// Returns the response to a submission of `header` if its ID is taken or forwarded, linearizably.
-    async fn answer_retry(&self, header: &JobHeader) -> Result<Option<BankResponse>, RequestError> {
+    /// Returns the response to a submission of `header` if its ID is taken or its key has moved, linearizably.
+    async fn answer_retry(
+        &self,
+        header: &JobHeader,
+        route_revision: u64,
+    ) -> Result<Option<BankResponse>, RequestError> {
         Ok(
             match self
-                .locate_submission(JobKey::from_submission(header))
+                .locate_submission(JobKey::from_submission(header), route_revision)
                 .await?
             {
                 BankResponse::NotFound => None,

@@ -7,7 +7,7 @@ use bulwark_messages::{
     worker_keys::{MemberKeys, ShardConfiguration, WorkerKeys},
 };
 use bulwark_types::{
-    ids::{BankId, PublicKey, WorkerId},
+    ids::{BankId, Digest, NodeId, PublicKey, WorkerId},
     shard_settings::ShardSettings,
 };
 use tokio::time::Instant;
@@ -30,6 +30,20 @@ impl Ledger {
         {
             (self.key_reports.lock()).insert(worker, (keys, Instant::now()));
         }
+    }
+
+    /// Returns the running members of groups whose newest report lacks the policy with `digest`.
+    pub(super) fn list_workers_without_policy(&self, digest: Digest) -> Vec<NodeId> {
+        let topology = (self.get_view)().topology;
+        let silent_workers = self.list_silent_workers(&topology);
+        (self.key_reports.lock().iter())
+            .filter(|(worker, (keys, _))| {
+                topology.groups.contains_key(&worker.group)
+                    && !silent_workers.contains(worker)
+                    && !keys.policy_digests.contains(&digest)
+            })
+            .map(|(&worker, _)| NodeId::Worker(worker))
+            .collect()
     }
 
     /// A member without a report is down or has wire version 4. It is taken to have this replica's files.

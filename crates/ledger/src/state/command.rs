@@ -8,12 +8,12 @@ use std::sync::Arc;
 use bulwark_messages::ledger_api::{GroupKey, GroupRecord, GroupReport, JobRecord};
 use bulwark_types::{
     book_stamp::BookStamp,
-    forwarding::{ForwardingRule, RuleCopy},
     ids::{BankId, FencingToken, GroupId, ShardId, WorkerId},
+    slot_table::ForwardingRule,
     time::Timestamp,
 };
 
-use crate::state::{LoggedJob, LoggedRecord, Parameters, PolicyInForce, TerminalEntry};
+use crate::state::{LoggedJob, LoggedRecord, Parameters, PolicyInForce, RuleCopy, TerminalEntry};
 
 /// One change of a [`crate::state::LedgerState`].
 #[derive(Debug, Clone)]
@@ -63,7 +63,7 @@ pub enum Command {
     },
     /// Replaces the parameters with which later commands and entries are applied.
     SetParameters(Parameters),
-    /// Puts a version of a policy in force, if `previous_version` is the one in force.
+    /// Puts a version of a policy in force, if `previous_version` is the one in force. Only replayed.
     SetPolicy {
         /// The policy's name.
         name: String,
@@ -74,7 +74,7 @@ pub enum Command {
     },
     /// Records the IDs of replicas' forced recoveries. A new one may have lost any earlier job.
     RecordForcedRecoveries(Vec<u64>),
-    /// Admits no further job that the rule covers, unless a rule with its target exists.
+    /// Admits no further job that the rule covers, unless a rule with its target exists. Only replayed.
     AddForwardingRule(ForwardingRule),
     /// Records whether an agent delivers callbacks.
     SetWebhook {
@@ -99,14 +99,14 @@ pub enum Command {
         /// The bank sequence number of its own entry.
         original_sequence: u64,
     },
-    /// Records an earlier shard's rule for this one, unless a newer copy exists.
+    /// Records an earlier shard's rule for this one, unless a newer copy exists. Only replayed.
     StoreRuleCopy {
         /// The earlier shard.
         source: ShardId,
         /// The copy.
         copy: RuleCopy,
     },
-    /// Adds the forwarding rules that a restore or a forced recovery has lost.
+    /// Adds the forwarding rules that a restore or a forced recovery has lost. Only replayed.
     RestoreForwardingRules {
         /// The recovery ID after which the later shards were asked.
         recovery_id: u64,
@@ -151,6 +151,8 @@ pub struct Submission {
     pub cutoff: Timestamp,
     /// The proposer found no retained entry of this job below this sequence number.
     pub checked_sequence: u64,
+    /// The submitter has asked the key's previous owners up to this revision of the slot table.
+    pub route_revision: u64,
 }
 
 /// The result of one [`Command`].
@@ -158,7 +160,7 @@ pub struct Submission {
 pub enum CommandResult {
     /// The submitted job is saved.
     Admitted,
-    /// The submission had no effect, because the job exists, its key is forwarded or `checked_sequence`
+    /// The submission had no effect, because the job exists, its key has moved or `checked_sequence`
     /// is too old. The proposer looks the job up again.
     PossibleDuplicate,
     /// The submission had no effect, because the shard's lenders have changed since its validation.

@@ -25,10 +25,9 @@ impl LedgerState {
         {
             return CommandResult::PossibleDuplicate;
         }
-        if self
-            .get_forwarding_target(header.get_submission_id())
-            .is_some()
-        {
+        let submission_id = header.get_submission_id();
+        let route = self.check_route(submission_id, submission.route_revision);
+        if route.is_err() || self.is_forwarded(submission_id) {
             return CommandResult::PossibleDuplicate;
         }
         if (self.record.as_ref()).is_some_and(|logged| !logged.accepts_contributors(header)) {

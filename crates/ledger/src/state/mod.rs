@@ -5,7 +5,7 @@
 
 pub(crate) mod bank;
 pub mod command;
-pub(crate) mod forwarding;
+mod forwarding;
 pub(crate) mod group;
 pub(crate) mod job;
 mod lease_cursors;
@@ -18,6 +18,7 @@ pub(crate) mod range_set;
 mod record;
 pub(crate) mod recovery;
 mod retention;
+pub(crate) mod slots;
 mod terminal_entry;
 
 use std::{
@@ -29,16 +30,16 @@ use bulwark_admission::EndedJob;
 use bulwark_consensus::AppliedEntry;
 use bulwark_messages::ledger_api::ShardTotals;
 use bulwark_types::{
-    forwarding::RuleCopy,
     ids::{BankId, FencingToken, GroupId, ShardId},
+    slot_table::ForwardingRule,
     time::Timestamp,
 };
 
-use self::{bank::Bank, forwarding::Forwarding, group::Group, job::LiveJob, recovery::Decision};
+use self::{bank::Bank, group::Group, job::LiveJob, recovery::Decision, slots::SlotChange};
 pub use self::{
-    group::GroupLoad, job::JobKey, job::LoggedJob, job::LoggedLease, lease_cursors::LeaseCursors,
-    parameters::Parameters, policies::PolicyInForce, record::LoggedRecord,
-    terminal_entry::TerminalEntry,
+    forwarding::RuleCopy, group::GroupLoad, job::JobKey, job::LoggedJob, job::LoggedLease,
+    lease_cursors::LeaseCursors, parameters::Parameters, policies::PolicyInForce,
+    record::LoggedRecord, terminal_entry::TerminalEntry,
 };
 use crate::command::{Command, CommandResult};
 
@@ -87,11 +88,10 @@ pub struct LedgerState {
     /// Retention and forced recoveries have removed no job that was admitted from this time on.
     pub(crate) complete_since: Timestamp,
     pub(crate) forced_recovery_ids: BTreeSet<u64>,
-    pub(crate) forwardings: Vec<Forwarding>,
-    /// The rule by which each earlier shard forwards to this one.
+    pub(crate) slot_changes: Vec<SlotChange>,
+    /// What 1ae7cd0 or an earlier release logged: this shard's rules, and each earlier shard's for this one.
+    pub(crate) forwarding_rules: Vec<ForwardingRule>,
     pub(crate) rule_copies: BTreeMap<ShardId, RuleCopy>,
-    /// The recovery ID for which `forwardings` is known to be complete.
-    pub(crate) forwarding_recovery_id: u64,
     pub(crate) record: Option<Arc<LoggedRecord>>,
 }
 
@@ -147,7 +147,7 @@ impl LedgerState {
         (self.uncertified_decisions).retain(|decision| decision.index > commit_index);
         self.certify_results(commit_index, events);
         self.expire_jobs(events);
-        self.record_forwarding_ends();
+        self.record_slot_change_ends();
         self.expire_leases(events);
         (commands.into_iter())
             .map(|command| self.apply_command(command, events))
@@ -264,8 +264,7 @@ impl LedgerState {
                 self.store_rule_copy(source, copy);
                 CommandResult::Done
             }
-            Command::RestoreForwardingRules { recovery_id, rules } => {
-                self.forwarding_recovery_id = recovery_id;
+            Command::RestoreForwardingRules { rules, .. } => {
                 (rules.into_iter()).for_each(|rule| self.add_forwarding_rule(rule));
                 CommandResult::Done
             }

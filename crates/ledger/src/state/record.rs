@@ -45,6 +45,8 @@ impl LedgerState {
                     || next.record.check_successor(&logged.record).is_ok())
         });
         if is_successor {
+            self.record_slot_revision(next.record.slots.get_revision());
+            self.activate_policies(&next.record);
             self.record = Some(next);
         }
     }
@@ -56,7 +58,7 @@ impl LedgerState {
             group_keys: self.list_group_keys().collect(),
             policy_versions: (policies.map(|(name, policy)| (name.clone(), policy.version)))
                 .collect(),
-            forwarding_rules: (self.forwardings.iter().map(|forwarding| forwarding.rule)).collect(),
+            forwarding_rules: self.forwarding_rules.clone(),
             rule_copies: (copies.map(|(&source, copy)| (source, (copy.index, copy.rule))))
                 .collect(),
             has_jobs: self.totals.admitted_count > 0,

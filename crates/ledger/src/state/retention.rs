@@ -36,8 +36,8 @@ impl LedgerState {
                 continue;
             }
             let sequence = self.next_sequence;
-            let ends = (self.forwardings.iter_mut())
-                .filter_map(|forwarding| forwarding.end_sequence.as_mut());
+            let ends =
+                (self.slot_changes.iter_mut()).filter_map(|change| change.end_sequence.as_mut());
             ends.filter(|end| entry.sequence < **end)
                 .for_each(|end| *end = sequence + 1);
             self.emit_entry(

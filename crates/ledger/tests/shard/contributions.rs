@@ -205,7 +205,10 @@ async fn contribution_of_a_lost_job_is_not_admitted_again() {
         job
     })
     .await;
-    let request = BankRequest::FindSubmission(job.header.get_submission_id());
+    let request = BankRequest::FindSubmission {
+        submission_id: job.header.get_submission_id(),
+        route_revision: 0,
+    };
     let response = client.call_as_bank(BANK, request).await;
     assert!(matches!(response, BankResponse::NotFound));
     assert!(

@@ -28,6 +28,7 @@ async fn build_distinct_job(client: &Client, number: u64, timeout_ms: u64) -> Jo
 /// Sends the leader the manifest of `job`, and no replica a copy.
 async fn submit_manifest(client: &Client, job: &Job, stored_mask: u8) -> BankResponse {
     let request = BankRequest::Submit {
+        route_revision: 0,
         job: job.build_manifest().into(),
         stored_mask,
         statements: Default::default(),

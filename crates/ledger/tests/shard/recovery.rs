@@ -3,15 +3,9 @@
 use std::{fs, path::Path, sync::Arc};
 
 use bulwark_consensus::{Fence, Role, decode_frame, encode_frame};
-use bulwark_ledger::{state::LedgerState, testing::build_job_id};
-use bulwark_messages::ledger_api::{
-    BankRequest, BankResponse, GroupRequest, GroupResponse, LedgerRequest, LedgerResponse,
-};
-use bulwark_types::{
-    forwarding::ForwardingRule,
-    ids::{NodeId, ShardId},
-    time::Timestamp,
-};
+use bulwark_ledger::state::LedgerState;
+use bulwark_messages::ledger_api::{BankRequest, BankResponse, GroupRequest, GroupResponse};
+use bulwark_types::{ids::ShardId, time::Timestamp};
 use futures::future::join_all;
 
 use crate::policies::restart_shard;
@@ -106,23 +100,6 @@ async fn a_restored_shard_answers_no_group_under_the_former_recovery_id() {
     );
 }
 
-/// An empty replica waits for the versions that it is told, and the shard may need it to recover.
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn a_recovering_replica_names_no_policy_version() {
-    let client = Client::create().await;
-    for index in REPLICA_INDEXES {
-        assert_eq!(client.shard.stop_replica(index).await, Ok(()));
-    }
-    client.shard.start_replica(0).await;
-    let (caller, request) = (NodeId::Agent(BANK.into()), LedgerRequest::GetPolicyVersions);
-    let response = client.shard.send_to_replica(0, caller, request).await;
-    assert!(
-        matches!(response, Some(LedgerResponse::NotLeader(_))),
-        "{response:?}"
-    );
-}
-
-/// Such a release logged no copies of forwarding rules, so none can be read back.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_recovery_under_an_earlier_release_waits_for_no_added_shard() {
     let client = Client::create().await;
@@ -146,105 +123,6 @@ async fn a_recovery_under_an_earlier_release_waits_for_no_added_shard() {
     let response = client.call_as_bank(BANK, BankRequest::GetShardSummary);
     let summary = expect_variant!(response.await, BankResponse::ShardSummary);
     assert_eq!(summary.recovery_id, 7);
-}
-
-const TARGET: ShardId = ShardId(1);
-
-/// Restarts `target` as a later shard of `source`, and `source` as after a restore.
-async fn restore_with_later_shard(source: &Client, mut target: Client) {
-    tokio::join!(
-        source.shard.wait_for_voters(),
-        target.shard.wait_for_voters()
-    );
-    for index in REPLICA_INDEXES {
-        assert_eq!(source.shard.stop_replica(index).await, Ok(()));
-        assert_eq!(target.shard.stop_replica(index).await, Ok(()));
-        bulwark_consensus::record_data_loss(&source.shard.get_directory(index)).expect("a log");
-    }
-    for shard in [&source.shard, &target.shard] {
-        let mut view = shard.view.write();
-        let shards = &mut Arc::make_mut(&mut view.topology).shards;
-        shards.insert(TARGET, shards[&ShardId(0)].clone());
-    }
-    target.shard.id = TARGET;
-    let target = source.shard.later_shard.get_or_init(|| target.shard);
-    for index in REPLICA_INDEXES {
-        source.shard.start_replica(index).await;
-        target.start_replica(index).await;
-    }
-}
-
-/// Returns the first response to `FindSubmission` that is no rejection.
-async fn locate_job(client: &Client, number: u64) -> BankResponse {
-    wait_until(async || {
-        let request = LedgerRequest::Bank(
-            Default::default(),
-            BankRequest::FindSubmission(build_job_id(number)),
-        );
-        match (client
-            .shard
-            .send_request(NodeId::Agent(BANK.into()), request))
-        .await
-        {
-            LedgerResponse::Rejected(_) => None,
-            response => Some(expect_variant!(response, LedgerResponse::Bank)),
-        }
-    })
-    .await
-}
-
-/// The backup has a job whose key got a second job in shard 1 after retention had deleted the first.
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "restore-hides-forwarded-job: the key has its earlier job")]
-async fn a_restored_job_does_not_hide_the_later_job_of_its_key() {
-    let (source, target) = tokio::join!(Client::create(), Client::create());
-    source.run_jobs(0..1).await;
-    target.run_jobs(0..1).await;
-    restore_with_later_shard(&source, target).await;
-    assert!(
-        matches!(
-            locate_job(&source, 0).await,
-            BankResponse::Forwarded(TARGET)
-        ),
-        "restore-hides-forwarded-job: the key has its earlier job"
-    );
-}
-
-/// A first restore lost the key's job, and its retry went to shard 1. A newer backup has the lost job.
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "second-restore-duplicates-keys: one key has two fees")]
-async fn a_second_restore_gives_no_key_a_second_fee() {
-    let (source, target) = tokio::join!(Client::create(), Client::create());
-    source.run_jobs(0..1).await;
-    target.run_jobs(0..1).await;
-    let target_count = target.get_account().await.charged_count;
-    restore_with_later_shard(&source, target).await;
-    locate_job(&source, 0).await;
-    assert!(
-        source.get_account().await.charged_count + target_count <= 1,
-        "second-restore-duplicates-keys: one key has two fees"
-    );
-}
-
-/// Shard 1 has jobs but no copy of a rule, as under b509b2b. It has no group, so a new rule would cover no key.
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn a_restored_shard_infers_a_rule_without_a_copy_from_the_jobs_of_its_target() {
-    let (source, target) = tokio::join!(Client::create(), Client::create());
-    // The live job needs the highest share, so it is omitted if only terminal jobs are examined.
-    let compute_share =
-        |number| ForwardingRule::compute_min_share_ppm(TARGET, build_job_id(number));
-    let terminal_share_ppm = (0..3).map(compute_share).max().expect("three jobs");
-    let live_number = (3..).find(|&number| compute_share(number) > terminal_share_ppm);
-    let live_number = live_number.expect("an unbounded range");
-    target.run_jobs(0..3).await;
-    target.submit_job(live_number, 60_000).await;
-    restore_with_later_shard(&source, target).await;
-    for number in [0, 1, 2, live_number] {
-        let response = locate_job(&source, number).await;
-        assert_eq!(expect_variant!(response, BankResponse::Forwarded), TARGET);
-    }
-    let rule = source.get_directory().await.forwardings[0].rule;
-    assert_eq!(rule.share_ppm, compute_share(live_number));
 }
 
 /// A leader without followers logs a job's expiry. Its successor expires the job at a later time, and

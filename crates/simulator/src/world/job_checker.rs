@@ -59,6 +59,10 @@ impl JobChecker {
             .unwrap_or_else(|| panic!("P2: job {job_id} was never submitted"))
     }
 
+    pub fn has_job(&self, job_id: JobId) -> bool {
+        self.jobs.contains_key(&job_id)
+    }
+
     pub fn add_job(&mut self, test_job: TestJob, must_finish: bool) {
         let job = TrackedJob {
             test_job,
@@ -96,6 +100,11 @@ impl JobChecker {
             "P3: job {} read as {progress:?} after its deadline",
             start.job_id
         );
+    }
+
+    /// Checks a job that answers a request for its idempotency key.
+    pub fn observe_job(&mut self, record: &JobRecord) {
+        self.get_job(record.header.job_id).observe_record(record);
     }
 
     pub fn observe_callback(&mut self, bank: BankId, record: &JobRecord) {

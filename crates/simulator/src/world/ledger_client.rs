@@ -9,9 +9,11 @@ use std::{
 };
 
 use bulwark_consensus::ReplicaIndex;
-use bulwark_messages::ledger_api::{BankRequest, GroupRequest, LedgerRequest, LedgerResponse};
+use bulwark_messages::ledger_api::{
+    BankRequest, BankResponse, GroupRequest, LedgerRequest, LedgerResponse,
+};
 use bulwark_simulation_runtime::{ProcessIndex, sleep_ms};
-use bulwark_transport::HolderSelector;
+use bulwark_transport::{HolderSelector, RecordStore};
 use bulwark_types::{REPLICA_COUNT, ids::NodeId, job::Job, wire};
 use bytes::Bytes;
 use futures::FutureExt;
@@ -19,6 +21,7 @@ use tokio::time::{Instant, timeout_at};
 
 use crate::{world::World, world::network::LinkFault};
 
+const EXCHANGE_TIMEOUT: Duration = Duration::from_secs(1);
 const RETRY_INTERVAL_MS: u64 = 20;
 
 #[derive(Clone)]
@@ -27,6 +30,7 @@ pub struct LedgerClient {
     pub node: NodeId,
     pub process: ProcessIndex,
     pub holders: Arc<HolderSelector>,
+    pub records: RecordStore,
 }
 
 impl LedgerClient {
@@ -89,6 +93,15 @@ impl LedgerClient {
         Some(wire::decode(&response).expect("a response decodes"))
     }
 
+    /// Gives the newer of their records to this client and to `replica`.
+    pub async fn exchange_records(&self, replica: ReplicaIndex) {
+        let call = |request| async move { self.call_replica(replica, &request).await };
+        let exchange = self.records.exchange_records(call);
+        timeout_at(Instant::now() + EXCHANGE_TIMEOUT, exchange)
+            .await
+            .ok();
+    }
+
     /// Repeats `request` until the leader or a holder answers, or `timeout_ms` elapses. Also returns whether any
     /// attempt had an unknown outcome.
     pub async fn request(
@@ -125,8 +138,15 @@ impl LedgerClient {
                     match response {
                         None | Some(LedgerResponse::OutcomeUnknown) => {}
                         Some(LedgerResponse::NotLeader(_)) => unknown_count -= 1,
+                        Some(LedgerResponse::RecordMismatch) => {
+                            unknown_count -= 1;
+                            self.exchange_records(leader).await;
+                        }
                         Some(response) => {
                             unknown_count -= 1;
+                            if matches!(response, LedgerResponse::Bank(BankResponse::Moved)) {
+                                self.exchange_records(leader).await;
+                            }
                             return response;
                         }
                     }
@@ -142,6 +162,7 @@ impl LedgerClient {
     pub async fn submit_job(
         &self,
         job: &Arc<Job>,
+        route_revision: u64,
         timeout_ms: u64,
     ) -> (Option<LedgerResponse>, bool) {
         let deadline = Instant::now() + Duration::from_millis(timeout_ms);
@@ -150,9 +171,10 @@ impl LedgerClient {
         let (stored_mask, had_unknown_outcome) = (AtomicU8::new(0), AtomicBool::new(false));
         let build_request = || {
             LedgerRequest::Bank(
-                Default::default(),
+                self.records.get_id(),
                 BankRequest::Submit {
                     job: manifest.clone(),
+                    route_revision,
                     stored_mask: stored_mask.load(Ordering::Relaxed),
                     statements: Default::default(),
                 },

@@ -8,7 +8,7 @@ use bulwark_consensus::{
 use bulwark_ledger::{ClusterView, Ledger, LedgerOptions, store::MemoryStore};
 use bulwark_simulation_runtime::{Files, ProcessExecutor, ProcessIndex, SimulatedDisk};
 use bulwark_transport::RecordStore;
-use bulwark_types::{REPLICA_COUNT, testing::build_first_record};
+use bulwark_types::{REPLICA_COUNT, record::SignedRecord, topology::Topology};
 use bytes::Bytes;
 use futures::future::BoxFuture;
 use rand::Rng;
@@ -16,8 +16,17 @@ use tokio::sync::oneshot;
 
 use crate::world::World;
 
+/// The files of a replica that are outside its data directory.
+#[derive(Clone)]
+pub struct Installation {
+    pub topology: Arc<Topology>,
+    pub record: SignedRecord,
+}
+
 #[derive(Default)]
 pub struct ReplicaHost {
+    /// Each restart loses the fetched records.
+    records: Option<RecordStore>,
     ledger: Option<Arc<Ledger>>,
     store: Arc<MemoryStore>,
     is_running: bool,
@@ -125,14 +134,37 @@ impl World {
         })
     }
 
+    /// Installs the revision of `record` at `replica`, unless that has a later one.
+    pub fn install_record(&self, replica: ReplicaIndex, record: SignedRecord) {
+        let records = self.replicas[usize::from(replica)].lock().records.clone();
+        let mut installation = self.installations[usize::from(replica)].lock();
+        if record.revision > installation.record.revision {
+            Arc::make_mut(&mut installation.topology).revision = record.revision;
+            installation.record = record.clone();
+            if let Some(records) = records {
+                records
+                    .install_record(record)
+                    .expect("the records form a chain");
+            }
+        }
+    }
+
+    /// Returns how many replicas' operators have installed `revision` or a later one.
+    pub fn count_installations(&self, revision: u64) -> usize {
+        (self.installations.iter())
+            .filter(|installation| installation.lock().record.revision >= revision)
+            .count()
+    }
+
     pub fn start_replica(self: &Arc<Self>, replica: ReplicaIndex) {
         let mut host = self.replicas[usize::from(replica)].lock();
         if std::mem::replace(&mut host.is_running, true) {
             return;
         }
         let environment = Arc::new(ReplicaEnvironment(self.clone(), replica));
-        let (topology, policies) = (self.ledger_topology.clone(), self.policies.clone());
-        let call_shard = self.call_shard.clone();
+        let installation = self.installations[usize::from(replica)].clone();
+        let records = RecordStore::new(installation.lock().record.clone());
+        let policies = self.policies.clone();
         let options = LedgerOptions {
             shard: self.shard,
             config: Config {
@@ -150,14 +182,11 @@ impl World {
             },
             network: environment.clone(),
             input_network: environment,
-            call_shard: Box::new(move |shard, request| {
-                call_shard.get().expect("the scenario has other shards")(shard, request)
-            }),
             input_disk: Arc::new(self.input_disks[usize::from(replica)].clone()),
             store: host.store.clone(),
-            records: RecordStore::new(build_first_record(&self.topology)),
+            records: host.records.insert(records).clone(),
             get_view: Box::new(move || ClusterView {
-                topology: topology.lock().clone(),
+                topology: installation.lock().topology.clone(),
                 policies: policies.clone(),
             }),
         };

@@ -6,7 +6,7 @@ use bulwark_messages::ledger_api::{
     GroupKey, GroupRequest, GroupResponse, LedgerRequest, LedgerResponse,
 };
 use bulwark_simulation_runtime::{ProcessIndex, sleep_ms};
-use bulwark_transport::HolderSelector;
+use bulwark_transport::{HolderSelector, RecordStore};
 use bulwark_types::{
     ids::{GroupId, NodeId, SeedTableId, WorkerId},
     wire,
@@ -315,6 +315,7 @@ impl World {
                     node: NodeId::Worker(host.id),
                     process,
                     holders: host.holders.clone(),
+                    records: RecordStore::new(self.first_record.clone()),
                 };
                 self.scheduler.spawn_task(
                     Some(process),

@@ -1,6 +1,6 @@
 //! Random jobs, some with malicious inputs, and their plaintext verdicts.
 
-use std::sync::Arc;
+use std::{ops::RangeInclusive, sync::Arc};
 
 use bulwark_mpc::field::Fp;
 use bulwark_programs::loan::{LoanPolicy, Scenario};
@@ -9,11 +9,24 @@ use bulwark_types::{
     ids::{BankId, GroupId, JobId, NodeId},
     job::{Job, JobHeader},
     policy::{Policy, PolicyFile},
+    testing::{BORROWER_ID, build_application},
     verdict::{Verdict, VerdictKey},
 };
 use rand::{Rng, seq::IteratorRandom};
 
-use crate::world::World;
+use crate::{scenario::DEFAULT_TIMEOUT_MS, world::World};
+
+/// The versions of the policy that every process has installed. The first record has the first in force.
+pub const POLICY_VERSIONS: RangeInclusive<u32> = 2..=5;
+
+/// What a submitter decides of a consortium-wide job.
+pub struct ConsortiumCheck {
+    pub submission_id: JobId,
+    pub submitter: BankId,
+    pub policy_version: u32,
+    pub asked_banks: Vec<BankId>,
+    pub missing_bank: Option<BankId>,
+}
 
 /// What is wrong with the first contribution.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -32,7 +45,7 @@ pub struct TestJob {
 }
 
 /// Returns a policy with few scenarios, so that a job is cheap.
-pub fn build_policy() -> Policy {
+pub fn build_policy(version: u32) -> Policy {
     let scenarios = [(100, 4500), (900, 4000)].map(|(rate_shock_bps, max_dti_bps)| Scenario {
         rate_shock_bps,
         max_dti_bps,
@@ -45,6 +58,7 @@ pub fn build_policy() -> Policy {
     };
     Policy::new(PolicyFile {
         rules,
+        version,
         ..PolicyFile::default()
     })
     .expect("the policy is valid")
@@ -165,6 +179,79 @@ impl World {
             verdict_key,
             expected_verdict,
             defect,
+        }
+    }
+
+    /// Returns a job of `check` with a unique ID. Most pass all tests.
+    pub fn draw_consortium_job(&self, check: &ConsortiumCheck) -> TestJob {
+        let (random, topology, policy) = (
+            &self.random,
+            &self.topology,
+            &build_policy(check.policy_version),
+        );
+        let ConsortiumCheck {
+            submitter,
+            missing_bank,
+            ..
+        } = *check;
+        let draw_amounts = |limits: [u64; 3]| limits.map(|limit| random.draw_in(0..=limit));
+        let amounts = draw_amounts([1_500_000, 5_000_000, 100_000]);
+        let banks = (check.asked_banks.iter().copied()).filter(|&bank| Some(bank) != missing_bank);
+        let draw_position = |bank| (bank, draw_amounts([2_000_000, 500_000, 12_000]));
+        let (banks, positions): (Vec<_>, Vec<_>) = banks.map(draw_position).unzip();
+        let verdict = evaluate_plaintext(&policy.rules, amounts, &positions);
+
+        let (rng, mut cluster) = (&mut *random.lock_rng(), self.cluster.lock());
+        let deadline = self.get_true_time().add_ms(DEFAULT_TIMEOUT_MS);
+        let mut header = JobHeader {
+            submitter,
+            contributors: check.asked_banks.clone(),
+            ..cluster.build_header(check.submission_id, policy, deadline, 0)
+        };
+        header.assign_unique_id();
+        // Equal deadlines would give two attempts of one key the same ID.
+        while self.jobs.lock().has_job(header.job_id) {
+            (header.job_id, header.deadline) = (check.submission_id, header.deadline.add_ms(1));
+            header.assign_unique_id();
+        }
+        let secret = cluster.secrets[&NodeId::Agent(submitter.into())].clone();
+        let application = build_application(&amounts);
+        let mut subject = (secret.derive_request_key(&header)).build_subject(
+            policy.get_id(),
+            BORROWER_ID,
+            &application,
+            &header.candidates,
+        );
+        subject.consortium_wide = true;
+        header.subject = Some(subject);
+        let seal_position = |(bank, &position)| {
+            let sealer = cluster.sealers.get_mut(bank).expect("the bank exists");
+            (sealer.seal_position(topology, &header, position, |_| None, rng))
+                .expect("the candidates exist")
+        };
+        let contributions = banks.iter().zip(&positions).map(seal_position).collect();
+        header.set_missing_contributors(Vec::from_iter(missing_bank));
+        let sealer = cluster
+            .sealers
+            .get_mut(&submitter)
+            .expect("the bank exists");
+        let application =
+            (sealer.seal_application(topology, &header, &application, &secret, |_| None, rng))
+                .expect("the candidates exist");
+        TestJob {
+            verdict_key: secret.derive_verdict_key(&header),
+            expected_verdict: Verdict {
+                approved: verdict.approved && missing_bank.is_none(),
+                complete: Some(missing_bank.is_none()),
+                ..verdict
+            },
+            defect: None,
+            job: Arc::new(Job {
+                block_count: policy.count_blocks(),
+                header,
+                application,
+                contributions,
+            }),
         }
     }
 }

@@ -24,6 +24,14 @@ fn parse_policy(text: &str) -> Result<Policy, PolicyError> {
     Policy::new(serde_json::from_str(text.trim_start_matches('\u{feff}'))?)
 }
 
+impl Policy {
+    /// Reads the policy file at `path`.
+    pub fn load(path: &Path) -> Result<Self, PolicyError> {
+        let text = fs::read_to_string(path).map_err(PolicyError::from);
+        (text.and_then(|text| parse_policy(&text))).map_err(add_path(path))
+    }
+}
+
 impl PolicySet {
     /// Reads every `*.json` file in `directory`, in any letter case. A policy in a file with
     /// another extension is an error.
@@ -36,7 +44,7 @@ impl PolicySet {
             let path = entry.path();
             let name = entry.file_name().to_string_lossy().to_lowercase();
             if name.ends_with(".json") {
-                set.insert_file(&path).map_err(add_path(&path))?;
+                set.insert(Policy::load(&path)?).map_err(add_path(&path))?;
             } else if !name.starts_with('.')
                 && !IGNORED_SUFFIXES.iter().any(|suffix| name.ends_with(suffix))
             {
@@ -47,10 +55,6 @@ impl PolicySet {
             Some(path) => Err(add_path(path)(PolicyError::WrongExtension)),
             None => Ok(set),
         }
-    }
-
-    fn insert_file(&mut self, path: &Path) -> Result<(), PolicyError> {
-        self.insert(parse_policy(&fs::read_to_string(path)?)?)
     }
 
     /// Returns whether the file looks like a policy, and is no copy of a current or older version.

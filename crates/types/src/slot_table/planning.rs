@@ -1,6 +1,6 @@
 //! The authority's changes of a slot table. Each only appends moves.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use super::{ForwardingRule, KeySet, SlotMove, SlotTable, SlotTableError};
 use crate::ids::{JobId, ShardId};
@@ -35,21 +35,24 @@ impl SlotTable {
         slots
     }
 
-    /// Appends the moves of record `revision` that give each shard keys in proportion to its weight. Only
-    /// a shard above its part loses slots, and a shard without a weight keeps no key.
+    /// Appends the moves of record `revision` that give each of `targets` keys in proportion to its weight.
+    /// Only a shard above its part loses slots, and a shard without a weight keeps no key.
     pub fn rebalance_slots(
         &mut self,
         weights: &BTreeMap<ShardId, usize>,
+        targets: &BTreeSet<ShardId>,
         revision: u64,
     ) -> Result<(), SlotTableError> {
         let total_weight: usize = weights.values().sum();
-        let (&heaviest_shard, _) = (weights.iter().filter(|&(_, &weight)| weight > 0))
-            .max_by_key(|&(_, weight)| weight)
-            .ok_or(SlotTableError::NoShard)?;
+        let (&heaviest_shard, _) = (weights
+            .iter()
+            .filter(|&(shard, &weight)| weight > 0 && targets.contains(shard)))
+        .max_by_key(|&(_, weight)| weight)
+        .ok_or(SlotTableError::NoShard)?;
         let get_quota = |shard| (weights.get(&shard).unwrap_or(&0) << u16::BITS) / total_weight;
         let owned_slots = self.list_owned_slots();
         let get_slots = |shard| owned_slots.get(&shard).map_or(&[][..], Vec::as_slice);
-        let mut deficits = Vec::from_iter(weights.keys().map(|&shard| {
+        let mut deficits = Vec::from_iter(targets.iter().map(|&shard| {
             let deficit = get_quota(shard).saturating_sub(get_slots(shard).len());
             (shard, deficit)
         }));

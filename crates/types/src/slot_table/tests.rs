@@ -8,8 +8,14 @@ use super::*;
 const SHARD_COUNT: u16 = 4;
 const FIRST_OWNERS: [ShardId; 2] = [ShardId(2), ShardId(0)];
 
-fn build_weights(weights: &[usize]) -> BTreeMap<ShardId, usize> {
-    (0..).map(ShardId).zip(weights.iter().copied()).collect()
+/// Moves slots to whichever shard is below its weight.
+fn apply_weights(
+    table: &mut SlotTable,
+    weights: &[usize],
+    revision: u64,
+) -> Result<(), SlotTableError> {
+    let weights = BTreeMap::from_iter((0..).map(ShardId).zip(weights.iter().copied()));
+    table.rebalance_slots(&weights, &weights.keys().copied().collect(), revision)
 }
 
 /// Returns rules as 1ae7cd0 can have logged them for the added shards 1 and 3: any subset, in any order.
@@ -154,7 +160,7 @@ fn rebalancing_adds_and_removes_shards_in_proportion_to_their_weights() {
     table.adopt_rules(&draw_rules(rng), 1);
     for (revision, weights) in (2..).zip([[1, 2, 1, 0], [0, 1, 2, 1], [3, 0, 0, 1]]) {
         let previous = table.clone();
-        (table.rebalance_slots(&build_weights(&weights), revision)).unwrap();
+        apply_weights(&mut table, &weights, revision).unwrap();
         table.check_successor(&previous).unwrap();
         let mut counts = [0_usize; 4];
         for _ in 0..8000 {
@@ -166,15 +172,15 @@ fn rebalancing_adds_and_removes_shards_in_proportion_to_their_weights() {
         }
     }
     let balanced = table.clone();
-    (table.rebalance_slots(&build_weights(&[3, 0, 0, 1]), 9)).unwrap();
+    apply_weights(&mut table, &[3, 0, 0, 1], 9).unwrap();
     assert_eq!(table, balanced);
 }
 
 #[test]
 fn a_route_omits_an_owner_that_has_no_job_from_before_its_move() {
     let mut table = SlotTable::new(vec![ShardId(0)]);
-    table.rebalance_slots(&build_weights(&[0, 1]), 2).unwrap();
-    (table.rebalance_slots(&build_weights(&[0, 0, 1]), 5)).unwrap();
+    apply_weights(&mut table, &[0, 1], 2).unwrap();
+    apply_weights(&mut table, &[0, 0, 1], 5).unwrap();
     let key_id = JobId([1; 16]);
     let list_previous_ids = |revision| table.route_key(key_id, |_| revision).previous_ids;
     let second_id = key_id.with_shard(ShardId(1));
@@ -194,14 +200,14 @@ fn malformed_tables_and_rewritten_histories_are_refused() {
     let first = SlotTable::new(vec![ShardId(0)]);
     let mut table = first.clone();
     assert_eq!(SlotTable::new(Vec::new()).validate(1), Err(NoShard));
-    assert_eq!(table.rebalance_slots(&build_weights(&[0]), 2), Err(NoShard));
-    let result = table.rebalance_slots(&[(ShardId(256), 1)].into(), 2);
+    assert_eq!(apply_weights(&mut table, &[0], 2), Err(NoShard));
+    let result = apply_weights(&mut table, &[1; 257], 2);
     assert_eq!((result, &table), (Err(TargetTooHigh(ShardId(256))), &first));
-    table.rebalance_slots(&build_weights(&[1, 1]), 3).unwrap();
+    apply_weights(&mut table, &[1, 1], 3).unwrap();
     assert_eq!(table.validate(2), Err(InvalidRevision(3)));
     assert_eq!(first.check_successor(&table), Err(RewrittenHistory));
     let previous = table.clone();
-    table.rebalance_slots(&build_weights(&[0, 1]), 3).unwrap();
+    apply_weights(&mut table, &[0, 1], 3).unwrap();
     assert_eq!(table.check_successor(&previous), Err(RewrittenHistory));
 }
 

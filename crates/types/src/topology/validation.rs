@@ -24,7 +24,7 @@ pub enum TopologyError {
     /// A shard receives jobs that no group would take.
     #[error("shard {0} has no group that accepts jobs")]
     ShardWithoutGroup(ShardId),
-    /// Listing cursors depend on the order of the shards, and a forwarded job ID has one byte for its shard.
+    /// Listing cursors depend on the order of the shards, and the ID of a moved key has one byte for its shard.
     #[error(
         "the new shard has the number {0}, expected one above every existing shard and at most {MAX_ADDED_SHARD}"
     )]
@@ -132,7 +132,7 @@ impl Topology {
 
     fn validate_shard_changes(&self, next: &Self) -> Result<(), TopologyError> {
         for &shard in self.shards.keys() {
-            // Keys may have been forwarded to it.
+            // It may own slots.
             if self.count_accepting_groups(shard) > 0 && next.count_accepting_groups(shard) == 0 {
                 return Err(TopologyError::ShardWithoutGroup(shard));
             }

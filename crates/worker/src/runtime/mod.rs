@@ -272,7 +272,7 @@ impl Runtime {
         self.worker
             .record_busy_time(read_clocks(self.origin), busy_time);
         let status = self.worker.get_status();
-        let cause = policies.describe_missing_version(&self.key_reporter.get_policy_versions());
+        let cause = policies.describe_missing_version(&self.node.records.get_record());
         (self.node.readiness).set_fault("policies", cause.filter(|_| !status.is_spare));
         self.node
             .readiness

@@ -1,5 +1,6 @@
 //! Runs the binary, and starts as many clusters at a time as the machine has cores for.
 
+pub mod authority;
 pub mod desk;
 pub mod load;
 pub mod up;

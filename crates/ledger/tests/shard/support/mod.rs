@@ -10,7 +10,7 @@ use std::{
     convert::Infallible,
     path::PathBuf,
     sync::{
-        Arc, OnceLock, Weak,
+        Arc, Weak,
         atomic::{AtomicBool, AtomicU8, Ordering},
     },
     time::Duration,
@@ -25,7 +25,7 @@ use bulwark_sealing::testing::TestCluster;
 use bulwark_transport::{HolderSelector, RecordStore};
 use bulwark_types::{
     REPLICA_COUNT,
-    ids::{BankId, NodeId, ReplicaId, ShardId},
+    ids::{BankId, NodeId, ShardId},
     job::Job,
     outage::OutageStatement,
     policy::{Policy, PolicyFile, PolicySet},
@@ -75,8 +75,6 @@ pub struct Shard {
     pub write_lock: Arc<tokio::sync::RwLock<()>>,
     /// Whether each replica's terminal store reports a stalled read.
     pub store_stalls: [Arc<AtomicBool>; REPLICA_COUNT],
-    /// Answers the calls to any later shard.
-    pub later_shard: Arc<OnceLock<Shard>>,
     /// Applies to the replicas that start afterwards.
     pub id: ShardId,
     replicas: Arc<Replicas>,
@@ -124,7 +122,6 @@ impl Shard {
             view: Arc::new(view.into()),
             write_lock: Arc::default(),
             store_stalls: Default::default(),
-            later_shard: Arc::default(),
             id: ShardId(0),
             replicas: Arc::default(),
             maintenance_tasks: RwLock::default(),
@@ -154,11 +151,6 @@ impl Shard {
         });
         let input_disk = FileDisk::open_subdirectory(&directory, INPUT_DIRECTORY);
         let network = Arc::new(InProcessNetwork(index, Arc::downgrade(&self.replicas)));
-        let later_shard = self.later_shard.clone();
-        let caller = NodeId::Ledger(ReplicaId {
-            shard: self.id,
-            replica: index,
-        });
         let options = LedgerOptions {
             shard: self.id,
             config: Config {
@@ -168,20 +160,6 @@ impl Shard {
             environment,
             network: network.clone(),
             input_network: network,
-            call_shard: Box::new(move |_, request| {
-                let later_shard = later_shard.clone();
-                async move {
-                    let shard = later_shard.get()?;
-                    for index in REPLICA_INDEXES {
-                        match shard.send_to_replica(index, caller, request.clone()).await {
-                            Some(LedgerResponse::NotLeader(_)) => {}
-                            response => return response,
-                        }
-                    }
-                    None
-                }
-                .boxed()
-            }),
             input_disk: Arc::new(input_disk.expect("a usable directory")),
             store: Arc::new(store::StallableStore {
                 store: Arc::new(DiskStore::open(&directory).expect("a usable store")),
@@ -243,6 +221,7 @@ impl Shard {
                 Default::default(),
                 BankRequest::Submit {
                     job: job.build_manifest().into(),
+                    route_revision: 0,
                     stored_mask: stored_mask.load(Ordering::Relaxed),
                     statements: statements.clone(),
                 },

@@ -1,0 +1,70 @@
+//! Finds the job of an idempotency key among the shards that own or have owned the key.
+//!
+//! Invariant: an answer rests on one route, which no shard that was asked knows to be outdated.
+
+use bulwark_messages::{
+    key_lookup::merge_lookups,
+    ledger_api::{BankResponse, JobRecord},
+};
+use bulwark_types::{ids::JobId, slot_table::Route};
+use futures::future::try_join_all;
+
+use crate::{
+    agent::Agent,
+    ledger::{LedgerError, expect_key_job},
+};
+
+impl Agent {
+    /// Returns the route of the idempotency key from which `key_id` is derived, if this agent knows its owner.
+    pub fn route_key(&self, key_id: JobId) -> Result<Route, LedgerError> {
+        let get_min_revision = |id| {
+            let view = (self.shards.get(id).ok()).and_then(|shard| shard.get_newest_view());
+            view.map_or(0, |view| view.min_slot_revision)
+        };
+        let route = self.get_record().slots.route_key(key_id, get_min_revision);
+        self.find_job_shard(route.submission_id).map(|_| route)
+    }
+
+    /// Returns the route that replaces `outdated`, after a shard has answered `Moved` and given its record.
+    pub fn reroute_key(&self, key_id: JobId, outdated: &Route) -> Result<Route, LedgerError> {
+        let route = self.route_key(key_id)?;
+        (route.revision > outdated.revision)
+            .then_some(route)
+            .ok_or(LedgerError::OutdatedRecord)
+    }
+
+    async fn look_up_ids(
+        &self,
+        job_ids: &[JobId],
+        route: &Route,
+    ) -> Result<BankResponse, LedgerError> {
+        let mut lookups = Vec::new();
+        for &job_id in job_ids {
+            let ledger = &self.find_job_shard(job_id)?.ledger;
+            lookups.push(ledger.find_submission(job_id, route.revision));
+        }
+        Ok(merge_lookups(try_join_all(lookups).await?))
+    }
+
+    /// Returns the key's job if a previous owner has one. After `None`, only the present owner can have one.
+    pub async fn find_previous_job(&self, route: &Route) -> Result<Option<JobRecord>, LedgerError> {
+        let mut response = self.look_up_ids(&route.previous_ids, route).await?;
+        if !matches!(response, BankResponse::NotFound | BankResponse::Moved) {
+            let owner_response = self.look_up_ids(&[route.submission_id], route).await?;
+            response = merge_lookups([response, owner_response]);
+        }
+        expect_key_job(response)
+    }
+
+    /// Returns the saved job of the idempotency key from which `key_id` is derived, linearizably.
+    pub async fn find_job_by_key(&self, key_id: JobId) -> Result<Option<JobRecord>, LedgerError> {
+        let mut route = self.route_key(key_id)?;
+        loop {
+            let job_ids = [&route.previous_ids[..], &[route.submission_id]].concat();
+            match self.look_up_ids(&job_ids, &route).await? {
+                BankResponse::Moved => route = self.reroute_key(key_id, &route)?,
+                response => return expect_key_job(response),
+            }
+        }
+    }
+}

@@ -1,0 +1,112 @@
+//! Checks in a saved `GET /v1/cluster` that the cluster is ready for a change that cannot be taken back.
+//!
+//! Only availability depends on these checks. A premature change fails checks, and gives no wrong answer.
+
+use std::{collections::BTreeSet, fmt::Display, path::PathBuf};
+
+use anyhow::{Context, ensure};
+use bulwark_deploy::files;
+use bulwark_messages::{document::ClusterStatus, ledger_api::Directory};
+use bulwark_types::{
+    ids::{NodeId, ShardId},
+    policy::Policy,
+    record::{ClusterRecord, MemberRole},
+    topology::Topology,
+};
+
+#[derive(clap::Args)]
+#[group(required = true, multiple = false)]
+pub struct StatusArguments {
+    /// A recent response of any agent to GET /v1/cluster, which must show that the cluster is ready.
+    #[arg(long, value_name = "STATUS.json")]
+    status: Option<PathBuf>,
+    /// Skip that check. Checks fail wherever a process is not ready.
+    #[arg(long)]
+    force: bool,
+}
+
+impl StatusArguments {
+    /// Runs `check` on the status file, unless the check is skipped.
+    pub fn check_status(
+        &self,
+        check: impl FnOnce(&ClusterStatus) -> anyhow::Result<()>,
+    ) -> anyhow::Result<()> {
+        let Some(path) = &self.status else {
+            return Ok(());
+        };
+        let status =
+            files::read_json(path).context("--status is no response to GET /v1/cluster")?;
+        check(&status).with_context(|| {
+            format!(
+                "nothing was published, since {} shows that the cluster is not ready; save it again later, or pass --force",
+                path.display()
+            )
+        })
+    }
+}
+
+fn get_directory(status: &ClusterStatus, shard: ShardId) -> anyhow::Result<&Directory> {
+    (status.shards.get(&shard).and_then(Option::as_ref))
+        .with_context(|| format!("shard {shard} has not answered the agent"))
+}
+
+/// Fails with `items` and `predicate` as its message, unless there is no item.
+fn require_none(items: impl Iterator<Item = impl Display>, predicate: &str) -> anyhow::Result<()> {
+    let names = Vec::from_iter(items.map(|item| item.to_string()));
+    ensure!(names.is_empty(), "{predicate}: {}", names.join(", "));
+    Ok(())
+}
+
+/// Checks that every group of `shards` has triples, and that every member's agents use those shards.
+pub fn check_shards(
+    status: &ClusterStatus,
+    topology: &Topology,
+    record: &ClusterRecord,
+    shards: &BTreeSet<ShardId>,
+) -> anyhow::Result<()> {
+    for &shard in shards {
+        let groups = &get_directory(status, shard)?.groups;
+        let has_stock = |group| {
+            (groups.iter()).any(|other| {
+                other.group == group && other.is_available && other.stock_block_count > 0
+            })
+        };
+        let empty_groups = (topology.list_shard_groups(shard))
+            .filter(|&(group, entry)| !entry.is_draining && !has_stock(group))
+            .map(|(group, _)| group);
+        require_none(empty_groups, "these groups have no triples")?;
+    }
+    for &shard in shards {
+        let reports = status.agent_view.agent_reports.get(&shard);
+        let absent_agents = (topology.list_agents())
+            .filter(|agent| *record.get_role(agent.bank) != MemberRole::Inactive)
+            .map(NodeId::Agent)
+            .filter(|agent| !reports.is_some_and(|reports| reports.contains_key(agent)));
+        require_none(
+            absent_agents,
+            &format!("these agents have not reached shard {shard}"),
+        )?;
+    }
+    Ok(())
+}
+
+/// Checks that the leader, the banks and the running workers of every used shard have `policy`.
+pub fn check_policy(
+    status: &ClusterStatus,
+    record: &ClusterRecord,
+    policy: &Policy,
+) -> anyhow::Result<()> {
+    let (id, version) = (policy.get_id(), policy.version);
+    for shard in record.slots.list_used_shards() {
+        let rollout = (get_directory(status, shard)?.policies.get(&policy.name))
+            .filter(|rollout| rollout.digests.get(&version) == Some(&policy.digest))
+            .with_context(|| {
+                format!("the leader of shard {shard} lacks this file of policy {id}")
+            })?;
+        let banks = rollout.awaited_banks.get(&version).into_iter().flatten();
+        require_none(banks, &format!("these banks have not reported policy {id}"))?;
+        let workers = rollout.awaited_workers.get(&version).into_iter().flatten();
+        require_none(workers, &format!("these workers lack policy {id}"))?;
+    }
+    Ok(())
+}
