@@ -84,3 +84,70 @@ impl LedgerState {
         self.get_logged_facts()
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use bulwark_types::{
+        ids::GroupId,
+        record::MemberRole,
+        testing::{build_first_record, generate_topology, revise_record},
+        topology::Topology,
+    };
+    use rand::SeedableRng;
+    use rand_chacha::ChaCha8Rng;
+
+    use super::*;
+    use crate::{
+        command::CommandResult,
+        testing::{TestLog, apply_default_policy, build_job},
+    };
+
+    fn build_topology() -> Topology {
+        generate_topology(5, 1, &mut ChaCha8Rng::seed_from_u64(1)).0
+    }
+
+    fn build_command(record: &SignedRecord, approved_revision: u64) -> Command {
+        Command::SetRecord(Arc::new(LoggedRecord {
+            record: record.clone(),
+            approved_revision,
+            asked_banks: record.list_asked_banks(approved_revision, &build_topology()),
+        }))
+    }
+
+    #[test]
+    fn delayed_proposal_rolls_back_neither_the_record_nor_its_approval() {
+        let first = build_first_record(&build_topology());
+        let second = revise_record(&first, |next| next.settings.fee_cents += 1);
+        let fork = revise_record(&revise_record(&first, |_| {}), |_| {});
+        let mut log = TestLog::default();
+        for (record, approved_revision) in [(&second, 2), (&first, 2), (&fork, 3), (&second, 1)] {
+            log.append_entry(1, &[build_command(record, approved_revision)]);
+            let logged = log.state.record.as_ref().unwrap();
+            assert_eq!((&logged.record, logged.approved_revision), (&second, 2));
+        }
+    }
+
+    #[test]
+    fn job_that_follows_an_activation_in_the_log_must_have_asked_the_new_lender() {
+        let first = build_first_record(&build_topology());
+        let second = revise_record(&first, |next| next.set_role(BankId(5), MemberRole::Lender));
+        for (record, expected) in [
+            (&first, CommandResult::Admitted),
+            (&second, CommandResult::OtherLenders),
+        ] {
+            let mut log = TestLog::default();
+            let mut job = apply_default_policy(build_job(
+                0,
+                BankId(0),
+                &[GroupId(0)],
+                log.now.add_ms(3000),
+                8,
+            ));
+            job.header.contributors = first.members.keys().copied().collect();
+            job.header.subject.as_mut().unwrap().consortium_wide = true;
+            let submission = Command::Submit(log.build_submission(job));
+            let results = log.append_entry(1, &[build_command(record, 1), submission]);
+            assert_eq!(results[1], expected);
+        }
+    }
+}

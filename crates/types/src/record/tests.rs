@@ -5,6 +5,7 @@ use super::*;
 use crate::{
     ids::NodeId,
     keys::RootSecret,
+    slot_table::ForwardingRule,
     testing::{build_first_record, generate_topology, revise_record},
 };
 
@@ -114,4 +115,67 @@ fn only_the_banks_own_current_statement_takes_it_out_of_checks() {
         next.set_role(BANK, MemberRole::Lender)
     });
     assert!(is_asked(&declare(&lender, &statement)));
+}
+
+#[test]
+fn shard_refuses_the_adoption_of_an_outdated_or_foreign_copy() {
+    let (shard, target) = (ShardId(0), ShardId(1));
+    let rule = ForwardingRule {
+        target,
+        share_ppm: 500_000,
+    };
+    let current = LoggedFacts {
+        group_keys: [(GroupId(0), PublicKey([1; 32]))].into(),
+        policy_versions: [("default".into(), 7)].into(),
+        forwarding_rules: vec![rule],
+        ..LoggedFacts::default()
+    };
+    let adopt_copy = |record: &SignedRecord, facts: &LoggedFacts| {
+        let facts = [(shard, facts.clone()), (target, LoggedFacts::default())];
+        revise_record(record, |next| next.adopt_facts(&facts.into()).unwrap())
+    };
+    let (_, _, first) = create_cluster();
+    let [mut without_rule, mut without_policy, mut foreign] = [(); 3].map(|()| current.clone());
+    without_rule.forwarding_rules.clear();
+    without_policy.policy_versions.clear();
+    foreign.group_keys.insert(GroupId(0), PublicKey([2; 32]));
+    assert_eq!(
+        adopt_copy(&first, &foreign).check_logged_facts(shard, &current),
+        Err(AdoptionError::OtherGroupKey(GroupId(0)))
+    );
+    for outdated in [without_rule, without_policy] {
+        let record = adopt_copy(&first, &outdated);
+        let result = record.check_logged_facts(shard, &current);
+        assert!(matches!(result, Err(AdoptionError::OutdatedCopy(_))));
+        let repaired = adopt_copy(&record, &current);
+        assert_eq!(repaired.check_successor(&record), Ok(()));
+        assert_eq!(repaired.check_logged_facts(shard, &current), Ok(()));
+    }
+}
+
+#[test]
+fn adoption_needs_a_rule_for_each_shard_with_jobs() {
+    let (shard, target) = (ShardId(0), ShardId(1));
+    let rule = ForwardingRule {
+        target,
+        share_ppm: 500_000,
+    };
+    let mut record = create_cluster().2.build_successor(2);
+    let target_facts = LoggedFacts {
+        has_jobs: true,
+        ..LoggedFacts::default()
+    };
+    let mut facts = BTreeMap::from([(target, target_facts)]);
+    assert_eq!(
+        record.adopt_facts(&facts),
+        Err(AdoptionError::MissingShard(shard))
+    );
+    facts.insert(shard, LoggedFacts::default());
+    assert_eq!(
+        record.adopt_facts(&facts),
+        Err(AdoptionError::UnreachableJobs(target))
+    );
+    facts.get_mut(&target).unwrap().rule_copies = [(shard, (0, rule))].into();
+    record.adopt_facts(&facts).unwrap();
+    assert!(record.slots.has_forwarding_rules(shard, &[rule]));
 }
