@@ -10,3 +10,4 @@
 | `membership::a_bank_joins_and_later_moves_its_agent_with_its_root_secret`, the users of `publish_new_bank`, the random rollouts of `revisions` and `rollouts` | The same assertions. They follow the new procedures, with `activate` and `deactivate`. |
 | The `ledger/shard` tests that edited the topology's settings | The same assertions. They install a revision with its record. |
 | `provisioning::unsafe_revisions_are_refused`, `released::released_authority_accepts_a_released_join_request`, `released::worker_stops_at_a_key_file_of_a_newer_release` | The same assertions. The stale bundle has its record, and a released directory is adopted first. |
+| `revisions::checks_go_ahead_while_more_banks_are_added_than_may_be_missing` | `activation::banks_that_are_added_together_are_not_asked_before_their_activations`, which allows no incomplete check |

@@ -361,32 +361,6 @@ async fn draining_and_resuming_refuse_no_check_while_an_agent_lacks_the_revision
 }
 
 #[tokio::test]
-async fn checks_go_ahead_while_more_banks_are_added_than_may_be_missing() {
-    let workspace = Workspace::acquire().await;
-    let cluster = workspace.start_cluster(build_small_options()).await;
-    let (desk, agents) = (
-        connect_desk(&cluster),
-        ["bank:bank-03", "bank:bank-04"].map(parse_node),
-    );
-    for agent in agents {
-        publish_new_bank(&cluster, agent).await;
-    }
-    install_selectively(&cluster, |_| true).await;
-    for agent in agents.into_iter().rev() {
-        wait_for_missing_banks(&desk, &[BankId(3)]).await;
-        start_process(&cluster, agent).await;
-    }
-    assert_eq!(
-        wait_for_missing_banks(&desk, &[])
-            .await
-            .contributors
-            .unwrap()
-            .len(),
-        5
-    );
-}
-
-#[tokio::test]
 async fn agents_that_refuse_each_other_for_a_revision_are_not_ready() {
     let workspace = Workspace::acquire().await;
     let options = ClusterOptions {
