@@ -6,7 +6,7 @@ use std::{
     str::FromStr,
 };
 
-use anyhow::{Context, ensure};
+use anyhow::ensure;
 use bulwark_deploy::{Authority, ProcessDirectory};
 use bulwark_types::{
     ids::{NodeId, ShardId},
@@ -74,8 +74,14 @@ pub fn adopt_cluster(directory: &Path, mut copies: Vec<ShardCopy>) -> anyhow::Re
             "{name} is neither a replica's data directory nor a backup"
         );
         bulwark_ledger::check_identity(&directory, shard, &topology)?;
-        let (time, shard_facts) = bulwark_ledger::read_logged_facts(&directory)
-            .with_context(|| format!("cannot read {name}"))?;
+        let (time, shard_facts) = match bulwark_ledger::read_logged_facts(&directory) {
+            Ok(copy) => copy,
+            // A shard tolerates damaged replicas, and the adoption fails if a shard has no other copy.
+            Err(error) => {
+                eprintln!("warning: cannot read {name}: {error:#}");
+                continue;
+            }
+        };
         for group in shard_facts.group_keys.keys() {
             ensure!(
                 (topology.groups.get(group)).is_some_and(|entry| entry.shard == shard),

@@ -5,7 +5,10 @@ use std::{path::Path, process::Command};
 
 use bulwark_deploy::{Authority, ClusterOptions, LocalCluster, ProcessDirectory};
 use bulwark_transport::RecordStore;
-use bulwark_types::ids::{BankId, GroupId, NodeId};
+use bulwark_types::{
+    ids::{BankId, GroupId, NodeId},
+    record::MemberRole,
+};
 
 fn create_cluster(directory: &Path) -> (Authority, [ProcessDirectory; 2]) {
     let cluster = LocalCluster::create(directory, &ClusterOptions::default()).unwrap();
@@ -39,9 +42,8 @@ fn rolled_back_authority_is_refused_until_it_resyncs() {
     for agent in [current_agent, late_agent] {
         restored.bundle.install_into(&agent).unwrap();
     }
-    let read_members =
-        |authority: &Authority| authority.bundle.read_record().unwrap().members.clone();
-    assert_eq!(read_members(&restored), read_members(&authority));
+    let record = restored.bundle.read_record().unwrap();
+    assert_eq!(*record.get_role(BankId(5)), MemberRole::Inactive);
     assert!(restored.resync_bundle(&authority.bundle).is_err());
 }
 

@@ -74,6 +74,7 @@ async fn key_share_of_an_earlier_release_is_refused_in_another_cluster() {
     let source = cluster.get_process(worker).unwrap().data_directory;
     // Earlier releases wrote none.
     fs::remove_file(source.join("registration.v1")).unwrap();
+    fs::remove_file(source.join("cluster-record.json")).unwrap();
     fs::rename(source, other.get_process(worker).unwrap().data_directory).unwrap();
     other.start(Launcher::new(BINARY), TIMEOUT).await.unwrap();
     let desk = connect_desk(&other);

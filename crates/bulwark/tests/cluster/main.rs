@@ -3,6 +3,7 @@
 #![allow(clippy::unwrap_used)]
 
 mod activation;
+mod adoption;
 mod agents;
 mod audit;
 mod backup;

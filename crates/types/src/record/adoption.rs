@@ -30,7 +30,7 @@ pub struct LoggedFacts {
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
 pub enum AdoptionError {
     /// A shard that owns keys may have forwarded some.
-    #[error("no data directory or backup of shard {0} is given")]
+    #[error("no readable data directory or backup of shard {0} is given")]
     MissingShard(ShardId),
     /// The source of its rule has lost that rule, and has not restored it yet.
     #[error(
