@@ -101,11 +101,21 @@ def add_bank(options: argparse.Namespace, directory: Path, stack: contextlib.Exi
     stack.callback(agent.terminate)
     install_everywhere()
     deadline = time.monotonic() + READY_TIMEOUT_SECONDS
-    while (response := send_request(f"http://{admin_address}/readyz", {}))[0] != 200:
-        if time.monotonic() > deadline:
-            raise TimeoutError(response[1])
-        time.sleep(0.1)
-    run_command("authority", "activate", "--directory=authority", bank)
+    member = json.loads((directory / "cluster.json").read_text())["banks"][0]
+    headers = {"Authorization": f"Bearer {member['api_token']}"}
+    while True:
+        (directory / "status.json").write_text(
+            send_request(f"{member['url']}/v1/cluster", headers)[1]
+        )
+        try:
+            run_command(
+                "authority", "activate", "--directory=authority", "--status=status.json", bank
+            )
+            break
+        except subprocess.CalledProcessError:
+            if time.monotonic() > deadline:
+                raise
+            time.sleep(0.1)
     install_everywhere()
 
 

@@ -128,7 +128,7 @@ so an outdated or foreign copy stops that shard and loses nothing. `up` runs the
 |---|---|
 | `authority create`, `init`, `up`; `authority adopt` | The first |
 | `authority activate BANK [--inquiry-only STATEMENT]`, `deactivate`, `remove`; `bulwark declare-no-book` | `members` |
-| `authority move-slots` | `slots` |
+| `authority rebalance` | `slots` |
 | `authority activate-policy` | `policies` |
 | `ledger inspect`, `ledger consent`, `authority recover-shard` | `recoveries` |
 | `authority rotate`, `replace` | `bank_keys`, `authority_keys` |
@@ -152,5 +152,11 @@ Three other models reviewed the design before it was built.
 | The leader validates a job, and logs an activation before it | A verdict without the new lender | The state machine checks the asked banks |
 | A restored or new log lacks the approval of an old removal | Incomplete verdicts until the next poll | The leader asks a majority for their revisions before it logs a record |
 | The authority alone lowers the clock-skew bound, or allows named contributors | A late success; an omitted bank | The larger of the record's and the installed bound counts, and contributors enforce their installed setting |
-| `activate` precedes an operator's installation | 503 at that operator's agent | Not deferred by the shard, which would be an inference again. The new agent is ready exactly when the activation is safe, and names the processes that it awaits. |
+| `activate` precedes an operator's installation | 503 at that operator's agent | Not deferred by the shard, which would be an inference again. The new agent is ready exactly when the activation is safe, and names the processes that it awaits. `activate` checks that in a saved status. |
 | The first record omits a logged member | The authority removes a lender | Accepted: no replica starts until its operator has installed that record, which is the consent |
+
+## Measurements
+
+`benchmarks/bank_join.py` added bank 61 at 20 checks/s, with each revision installed over 20 s: 975 of 975 checks were approved at their first attempt. At 1ae7cd0, the documented order made every check incomplete from the first replica's installation until the bank ran.
+
+A wrong guess: the first `resync` kept the newest branch's `lender_until`. Holders of the abandoned branch refused it, rightly, since their installations would have counted as the approval of a removal that they had never seen. It now dates such a change at its own revision.

@@ -31,14 +31,13 @@ fn list_awaited_processes(agent: &Agent) -> Vec<NodeId> {
     let nodes = topology.list_endpoints().map(|(node, _)| node);
     let mut awaited = Vec::from_iter(nodes.filter(is_awaited));
     for shard in agent.shards.list_used() {
-        let Some(view) = shard.get_newest_view() else {
-            continue;
-        };
-        let readers = agent.find_readers(&view);
+        let view = shard.get_newest_view();
+        let readers = view.as_deref().map(|view| agent.find_readers(view));
         for (group, entry) in topology.list_shard_groups(shard.id) {
-            let mask = readers.compute_reader_mask(group);
-            let members = (0..entry.members.len() as u8)
-                .filter(|member| mask & 1 << member == 0 && !readers.is_draining(group));
+            let mask = (readers.as_ref()).map_or(0, |readers| readers.compute_reader_mask(group));
+            let members = (0..entry.members.len() as u8).filter(|member| {
+                mask & 1 << member == 0 && !record.draining_groups.contains(&group)
+            });
             awaited.extend(members.map(|member| NodeId::Worker(WorkerId { group, member })));
         }
     }

@@ -105,6 +105,8 @@ pub async fn run(mut context: NodeContext) -> anyhow::Result<()> {
     let update_readiness = {
         let (agent, is_connected) = (agent.clone(), is_connected.clone());
         let has_book = !matches!(config.positions, PositionSourceConfig::None { .. });
+        // The first heartbeat can precede the first directory.
+        (context.readiness).set_fault("membership", describe_membership_fault(&agent, has_book));
         move || {
             update_policy_fault(&agent, &context.readiness);
             update_topology_fault(&agent, &context.readiness);

@@ -16,7 +16,7 @@ use bulwark_types::{
 
 use bulwark_transport::certificates::CERTIFICATE_VALIDITY;
 
-use self::preconditions::{StatusArguments, check_policy, check_shards};
+use self::preconditions::{StatusArguments, check_bank, check_policy, check_shards};
 use crate::{
     adopt::{ShardCopy, adopt_cluster},
     runtime::describe_topology,
@@ -60,8 +60,10 @@ pub enum AuthorityCommand {
         /// The bank, such as bank-60.
         bank: BankId,
         /// The bank's output of `bulwark declare-no-book`. It then submits checks, and none asks it.
-        #[arg(long, value_name = "STATEMENT.json")]
+        #[arg(long, value_name = "STATEMENT.json", group = "StatusArguments")]
         inquiry_only: Option<PathBuf>,
+        #[command(flatten)]
+        status: StatusArguments,
     },
     /// End a bank's membership, and keep its agents connected.
     Deactivate {
@@ -224,8 +226,16 @@ pub fn run_authority_command(command: AuthorityCommand) -> anyhow::Result<()> {
         Resync { bundle: path, .. } => authority.resync_bundle(&PublicBundle { path })?,
         Adopt { location, copies } => adopt_cluster(&location.directory, copies)?,
         Activate {
-            bank, inquiry_only, ..
+            bank,
+            inquiry_only,
+            status,
+            ..
         } => {
+            let (topology, record) = (
+                authority.bundle.read_topology()?,
+                authority.bundle.read_record()?,
+            );
+            status.check_status(|status| check_bank(status, &topology, &record, bank))?;
             let statement = inquiry_only.as_deref().map(files::read_json).transpose()?;
             authority.activate_bank(bank, statement)?
         }

@@ -15,6 +15,7 @@ use bulwark_types::{
     ids::{NodeId, ReplicaId, ShardId},
     outage::get_max_missing_count,
     policy::DEFAULT_POLICY_NAME,
+    record::MemberRole,
     wire,
 };
 use futures::future::join_all;
@@ -59,21 +60,24 @@ async fn build_agent_view(
     let probes = (leaderless_shards.iter()).map(|shard| probe_replicas(agent, shard.id));
     let (reachable_replicas, recovering_replicas): (_, Vec<_>) =
         join_all(probes).await.into_iter().unzip();
-    let topology = agent.get_topology();
+    let (topology, record) = (agent.get_topology(), agent.get_record());
+    let (lenders, unasked_banks): (Vec<_>, _) = (topology.banks.keys().copied())
+        .partition(|&bank| *record.get_role(bank) == MemberRole::Lender);
     let agent_delays_ms = topology.list_agents().map(|id| {
         let delays = (led_shards.iter()).map(|shard| shard.late_agents.get_agent_delay(id));
         let delay_ms = delays.max().unwrap_or_default().as_millis() as u64;
         (NodeId::Agent(id), delay_ms)
     });
     let groups = topology.groups.iter().map(|(&group, entry)| {
-        let (shard, is_draining) = (entry.shard, entry.is_draining);
+        let (shard, is_draining) = (entry.shard, record.draining_groups.contains(&group));
         (group, GroupPlacement { shard, is_draining })
     });
     let policy = agent.select_policy(DEFAULT_POLICY_NAME).ok();
     AgentView {
         name: Some(NodeId::Agent(agent.id)),
         agent_delays_ms: agent_delays_ms.collect(),
-        max_missing_count: get_max_missing_count(topology.banks.len()),
+        max_missing_count: get_max_missing_count(lenders.len()),
+        unasked_banks,
         groups: groups.collect(),
         spares: Vec::from_iter(topology.list_spares().map(|(id, _)| NodeId::Worker(id))),
         reachable_replicas,

@@ -8,7 +8,7 @@ use anyhow::{Context, ensure};
 use bulwark_deploy::files;
 use bulwark_messages::{document::ClusterStatus, ledger_api::Directory};
 use bulwark_types::{
-    ids::{NodeId, ShardId},
+    ids::{BankId, NodeId, ShardId},
     policy::Policy,
     record::{ClusterRecord, MemberRole},
     topology::Topology,
@@ -107,6 +107,26 @@ pub fn check_policy(
         require_none(banks, &format!("these banks have not reported policy {id}"))?;
         let workers = rollout.awaited_workers.get(&version).into_iter().flatten();
         require_none(workers, &format!("these workers lack policy {id}"))?;
+    }
+    Ok(())
+}
+
+/// Checks that each agent of `bank` reports no fault to any used shard. That of an inactive bank reports one
+/// until every process accepts it.
+pub fn check_bank(
+    status: &ClusterStatus,
+    topology: &Topology,
+    record: &ClusterRecord,
+    bank: BankId,
+) -> anyhow::Result<()> {
+    for shard in record.slots.list_used_shards() {
+        let find_report = |agent| status.agent_view.agent_reports.get(&shard)?.get(&agent);
+        let unready_agents = (topology.list_bank_agents(bank).map(NodeId::Agent))
+            .filter(|&agent| find_report(agent).is_none_or(|report| report.has_fault));
+        require_none(
+            unready_agents,
+            "these agents are down, or their /readyz names a fault",
+        )?;
     }
     Ok(())
 }

@@ -92,12 +92,13 @@ function assessBanks(history, hasLeader) {
     const bank = name.split(":")[1];
     banks.set(bank, [...(banks.get(bank) ?? []), { name, state, delayMs, hasReported }]);
   }
+  const isAsked = (bank) => !view.unasked_banks.includes(bank);
   return [...banks].map(([name, agents]) => ({
     name,
     agents,
     isDown: agents.every(({ state }) => state === "down"),
-    isMissing: agents.every(({ delayMs }) => delayMs >= COLLECTION_TIME_MS),
-    isFailing: agents.every(({ state }) => state === "down" || state === "failing"),
+    isMissing: isAsked(name) && agents.every(({ delayMs }) => delayMs >= COLLECTION_TIME_MS),
+    isFailing: isAsked(name) && agents.every(({ state }) => state === "down" || state === "failing"),
   }));
 }
 

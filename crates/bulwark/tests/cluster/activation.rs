@@ -13,7 +13,7 @@ use crate::{
     support::{
         CSV_HEADER, TIMEOUT, Workspace, assert_refused, build_small_options, connect_desk,
         desk::{Desk, assert_approved, build_request},
-        fetch_metric, parse_node, run_successfully, wait_for_fault, wait_until,
+        fetch_metric, parse_node, run_command, run_successfully, wait_for_fault, wait_until,
     },
 };
 
@@ -29,6 +29,17 @@ async fn run_complete_check(desk: &Desk) -> Vec<BankId> {
     );
     assert_approved(&document, &jwks);
     document.verify(&jwks).unwrap().contributors
+}
+
+/// Returns whether the authority activates `bank-03` on the current status.
+async fn try_activation(cluster: &LocalCluster) -> bool {
+    let status: serde_json::Value = connect_desk(cluster).fetch_json("/v1/cluster").await;
+    let directory = cluster.get_directory();
+    fs::write(directory.join("status.json"), status.to_string()).unwrap();
+    let arguments = "authority activate bank-03 --status status.json --directory authority";
+    let output = run_command(directory, arguments).await;
+    cluster.reload_topology().unwrap();
+    output.status.success()
 }
 
 async fn add_bank(cluster: &LocalCluster, agent: NodeId) {
@@ -64,6 +75,7 @@ async fn bank_joins_and_leaves_under_load_and_no_check_is_refused_or_incomplete(
         for late_node in late_nodes {
             wait_for_fault(&admin_url, &format!("its revision: {late_node}")).await;
             wait_for_checks(3).await;
+            assert!(!try_activation(&cluster).await);
             install_selectively(&cluster, |&node| node == late_node).await;
         }
         (cluster.wait_until_process_ready(agent, TIMEOUT).await).unwrap();
@@ -76,7 +88,10 @@ async fn bank_joins_and_leaves_under_load_and_no_check_is_refused_or_incomplete(
         assert!(text.contains("until the authority activates it"), "{text}");
 
         // One installation suffices, since the other processes fetch the record.
-        run_authority(&cluster, "activate bank-03").await;
+        wait_until("the bank is activated", async || {
+            try_activation(&cluster).await
+        })
+        .await;
         install_selectively(&cluster, |&node| node == agent).await;
         wait_for_checks(4).await;
         assert_eq!(run_complete_check(&new_desk).await.len(), 4);
@@ -113,7 +128,7 @@ async fn banks_that_are_added_together_are_not_asked_before_their_activations() 
     for bank in banks {
         start_process(&cluster, NodeId::Agent(bank.into())).await;
         assert_eq!(run_complete_check(&desk).await.len(), usize::from(bank.0));
-        revise_topology(&cluster, &format!("activate {bank}")).await;
+        revise_topology(&cluster, &format!("activate {bank} --force")).await;
     }
     assert_eq!(run_complete_check(&desk).await.len(), 5);
 }
@@ -159,7 +174,7 @@ async fn inquiry_only_member_submits_checks_and_its_outage_makes_none_incomplete
     ))
     .await;
 
-    revise_topology(&cluster, "activate bank-02").await;
+    revise_topology(&cluster, "activate bank-02 --force").await;
     wait_for_missing_banks(&desk, &[BankId(2)]).await;
     let arguments = arguments.replace("bank-01", "bank-02");
     assert_refused(directory, &arguments, &["precedes its last activation"]).await;

@@ -345,7 +345,7 @@ async fn a_bank_joins_and_later_moves_its_agent_with_its_root_secret() {
     let mut request = build_request("b-1");
     request["contributors"] = serde_json::json!(["bank-01", "bank-03"]);
     let desk = start_agent(&cluster, bank, "add", "").await;
-    revise_topology(&cluster, "activate bank-03").await;
+    revise_topology(&cluster, "activate bank-03 --force").await;
     let document = desk.run_check("first", &request).await;
     assert_approved(&document, &desk.fetch_jwks().await);
 

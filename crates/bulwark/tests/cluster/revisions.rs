@@ -82,7 +82,7 @@ pub async fn publish_new_bank(cluster: &LocalCluster, agent: NodeId) {
     run_authority(cluster, &format!("add {request}")).await;
     run_authority(
         cluster,
-        &format!("activate {}", get_directory_name(cluster, agent)),
+        &format!("activate {} --force", get_directory_name(cluster, agent)),
     )
     .await;
 }
@@ -618,7 +618,7 @@ impl Rollout<'_> {
             self.revise_topology(&format!("rotate {step}")).await;
         }
         (cluster.wait_until_process_ready(agent, TIMEOUT).await).unwrap();
-        self.revise_topology("activate bank-11").await;
+        self.revise_topology("activate bank-11 --force").await;
     }
 }
 

@@ -436,7 +436,7 @@ async fn run_seed(seed: u64) {
         rollout.apply_all_changes().await;
         let is_ready = async || is_ready(&cluster, NodeId::Agent(ADDED_BANK.into())).await;
         wait_until("the added bank is ready", is_ready).await;
-        (rollout.revise_topology(&format!("activate {ADDED_BANK}"))).await;
+        (rollout.revise_topology(&format!("activate {ADDED_BANK} --force"))).await;
         is_stopping.set(true);
     };
     let ((), outcomes) = tokio::join!(apply_changes, offer_checks(&cluster, &is_stopping));
