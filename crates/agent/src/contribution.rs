@@ -1,7 +1,6 @@
 //! Answers a submitter's request for this bank's sealed position.
 
 mod answer;
-mod book_stamps;
 mod budget_keys;
 mod charging;
 mod digests;
@@ -24,8 +23,8 @@ use tokio::time::Instant;
 
 use self::charging::BudgetRequest;
 pub use self::{
-    answer::answer_request, book_stamps::exchange_book_stamps_forever, digests::BorrowerDigests,
-    server::serve_agents, siblings::update_budget_share_forever,
+    answer::answer_request, digests::BorrowerDigests, server::serve_agents,
+    siblings::update_budget_share_forever,
 };
 use crate::{
     agent::Agent,

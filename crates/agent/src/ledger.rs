@@ -13,7 +13,6 @@ use bulwark_messages::{
 };
 use bulwark_transport::LedgerClient;
 use bulwark_types::{
-    book_stamp::BookStamp,
     ids::{AgentId, BankId, GroupId, JobId, PublicKey, ShardId},
     job::Job,
     outage::OutageStatement,
@@ -259,17 +258,6 @@ impl Ledger {
         self.send_request(request, DIRECTORY_TIMEOUT)
             .await
             .map(drop)
-    }
-
-    /// Reports `stamp`, and returns the bank's newest.
-    pub async fn exchange_book_stamps(
-        &self,
-        stamp: Option<BookStamp>,
-    ) -> Result<Option<BookStamp>, LedgerError> {
-        let response = self
-            .send_request(BankRequest::ExchangeBookStamps(stamp), REQUEST_TIMEOUT)
-            .await;
-        expect_variant!(response?, BookStamp)
     }
 
     pub async fn get_summary(&self) -> Result<ShardSummary, LedgerError> {

@@ -21,9 +21,8 @@ use crate::{
     agent::Agent,
     callbacks::{Webhook, deliver_callbacks, report_webhook_forever, restore_pause},
     contribution::{
-        exchange_book_stamps_forever, maintain_audit_log_forever,
-        report_contribution_health_forever, save_budget_time_forever, serve_agents,
-        update_budget_share_forever,
+        maintain_audit_log_forever, report_contribution_health_forever, save_budget_time_forever,
+        serve_agents, update_budget_share_forever,
     },
     contributor::Contributor,
     credentials::{Credentials, parse_agent_table},
@@ -90,7 +89,6 @@ pub async fn run(mut context: NodeContext) -> anyhow::Result<()> {
         config.query_budget,
         agent_count,
     ));
-    background_tasks.spawn(exchange_book_stamps_forever(agent.clone()));
     background_tasks.spawn(maintain_audit_log_forever(agent.clone()));
     background_tasks.spawn(positions.report_health_forever(context.readiness.clone()));
     background_tasks.spawn(report_contribution_health_forever(

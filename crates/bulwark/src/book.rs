@@ -11,10 +11,8 @@ use bulwark_node::{
     agent_config::{AgentConfig, CsvConfig, PositionSourceConfig},
     convert_toml,
 };
-use bulwark_positions::{
-    BOOK_STAMP_LEASE, BookGuard, CsvBook, PostgresqlCommands, get_staged_path,
-};
-use bulwark_types::{ids::NodeId, topology::Topology};
+use bulwark_positions::{BookGuard, CsvBook, PostgresqlCommands, get_staged_path};
+use bulwark_types::topology::Topology;
 
 use crate::node::NodeArguments;
 
@@ -185,7 +183,7 @@ fn switch_book(file: &ConfigFile) -> anyhow::Result<()> {
     let path = config.path.clone();
     let guard = BookGuard::new(config, &file.config.data_directory);
     let deadline = Instant::now() + SWITCH_TIMEOUT;
-    while !guard.switch_to_staged_book()? {
+    while guard.switch_to_staged_book(|_| Ok(()))?.is_none() {
         ensure!(
             Instant::now() < deadline,
             "the agent has not loaded {} within {SWITCH_TIMEOUT:?}; check that it is running",
@@ -194,31 +192,5 @@ fn switch_book(file: &ConfigFile) -> anyhow::Result<()> {
         std::thread::sleep(POLL_INTERVAL);
     }
     println!("switched to the new {}", path.display());
-    if let NodeId::Agent(id) = file.config.node
-        && read_topology(&file.config.topology_file)?.get_agent_count(id.bank) > 1
-    {
-        wait_for_announcement(&guard)?;
-    }
     Ok(())
-}
-
-/// Returns once the bank's other agents no longer use the former book.
-fn wait_for_announcement(guard: &BookGuard) -> anyhow::Result<()> {
-    let deadline = Instant::now() + SWITCH_TIMEOUT;
-    loop {
-        if let Some(agents) = guard.find_unreached_agents() {
-            if !agents.is_empty() {
-                std::thread::sleep(BOOK_STAMP_LEASE);
-            }
-            for agent in agents {
-                eprintln!("warning: {agent} did not answer; give it the new book too");
-            }
-            return Ok(());
-        }
-        ensure!(
-            Instant::now() < deadline,
-            "the agent has not told the bank's other agents about the new book within {SWITCH_TIMEOUT:?}; check that it is running"
-        );
-        std::thread::sleep(POLL_INTERVAL);
-    }
 }

@@ -19,7 +19,7 @@ pub use contract::{
     check_age,
 };
 pub use csv_book::{CsvBook, CsvError, CsvStatistics};
-pub use csv_file::{Announcement, BOOK_STAMP_LEASE, BookGuard, CsvFile, get_staged_path};
+pub use csv_file::{BookGuard, CsvFile, get_staged_path};
 pub use position::{AMOUNT_COLUMNS, Position};
 pub use postgresql::{PostgresqlCommands, PostgresqlError, PostgresqlSource};
 pub use source::{Lookup, PositionError, PositionSource};

@@ -3,7 +3,11 @@
 use std::{sync::Arc, time::Duration};
 
 use bulwark_node::{NodeContext, Readiness};
-use bulwark_types::{book::BookVersion, borrower_id::BorrowerId};
+use bulwark_types::{
+    book::{BookVersion, BookVersions},
+    borrower_id::BorrowerId,
+};
+use tokio::sync::watch;
 
 use crate::{
     CsvError, CsvFile, Position, PostgresqlError, PostgresqlSource, config::PositionSourceConfig,
@@ -78,7 +82,6 @@ impl PositionSource {
         let (position, version) = match &self.0 {
             Backend::Empty => (Position::default(), None),
             Backend::Csv(file) => {
-                file.wait_for_lease().await?;
                 let book = file.get_book().await?;
                 (book.get_position(borrower_id), Some(book.get_version()))
             }
@@ -87,11 +90,19 @@ impl PositionSource {
         Ok(Lookup { position, version })
     }
 
-    /// Returns the source if it is a CSV file.
-    pub fn get_csv_file(&self) -> Option<&Arc<CsvFile>> {
+    /// Returns the versions of the books that the source has validated, or `None` if its books have none.
+    pub fn subscribe_versions(&self) -> Option<watch::Receiver<BookVersions>> {
         match &self.0 {
-            Backend::Csv(file) => Some(file),
-            _ => None,
+            Backend::Csv(file) => Some(file.subscribe_versions()),
+            Backend::Postgresql(source) => Some(source.subscribe_versions()),
+            Backend::Empty => None,
+        }
+    }
+
+    /// Answers from the staged book with `version`, to which another agent of the bank has switched.
+    pub fn activate_staged(&self, version: BookVersion) {
+        if let Backend::Csv(file) = &self.0 {
+            file.activate_staged(version);
         }
     }
 

@@ -15,7 +15,7 @@ use tokio::{
 };
 use tokio_util::sync::CancellationToken;
 
-use super::{answer::Answer, book_stamps::merge_book_stamp, siblings::adopt_charges};
+use super::{answer::Answer, siblings::adopt_charges};
 use crate::{agent::Agent, contributor::Refusal, probes::send_probe};
 
 /// Well above a valid request, so that a request in progress holds little memory.
@@ -115,9 +115,6 @@ async fn prepare_answer(agent: &Agent, incoming: Incoming) -> Option<(Answer, Re
         }
         Some(AgentRequest::AdoptCharges(request)) => {
             wire::encode(&adopt_charges(agent, sender, &request).await?)
-        }
-        Some(AgentRequest::ExchangeBookStamps(stamp)) if sender.bank == agent.bank => {
-            wire::encode(&merge_book_stamp(agent, stamp).await)
         }
         Some(AgentRequest::HoldCallbacks(hold)) if sender.bank == agent.bank => {
             agent.callback_holds.record_hold(&hold);

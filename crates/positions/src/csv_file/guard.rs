@@ -3,22 +3,21 @@
 use std::{
     fs, io,
     path::{Path, PathBuf},
-    time::SystemTime,
+    time::{Duration, SystemTime},
 };
 
-use bulwark_types::book_stamp::BookStamp;
+use bulwark_types::{book::BookVersion, time::Timestamp};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use super::version::{FileVersion, check_not_mounted, get_directory};
 use crate::{
-    CsvBook, CsvError,
+    CsvBook, CsvError, check_age,
     config::CsvConfig,
     csv_book::{BookProfile, MIN_COMPARED_ROW_COUNT},
 };
 
 /// Of every file that describes a book. Version 1 of the baseline lacks `contents`.
 const FORMAT_VERSION: u32 = 2;
-const SUPERSEDED_CAUSE: &str = "the file is older than another book that one of the bank's agents has had; give the newest book to every agent, or touch this file if it is the current one";
 const MAX_REPLACED_BOOK_COUNT: usize = 1000;
 
 #[derive(Serialize, Deserialize)]
@@ -34,7 +33,7 @@ pub struct StagingReport {
     pub version: FileVersion,
     /// Of `PATH.confirm`, before the agent decided.
     pub confirmation_version: Option<FileVersion>,
-    pub result: Result<BookProfile, String>,
+    pub result: Result<(BookProfile, BookVersion), String>,
 }
 
 /// The last book that the agent accepted.
@@ -44,59 +43,36 @@ pub struct Baseline {
     pub profile: BookProfile,
     /// Absent in a file of release b509b2b or earlier.
     pub version: Option<FileVersion>,
+    /// Absent in a file of release 1ae7cd0 or earlier.
+    pub book_version: Option<BookVersion>,
 }
 
-/// The books that any of the bank's agents has accepted.
+/// The digests of the books that the agent has accepted.
 #[derive(Serialize, Deserialize)]
-pub struct BookHistory {
-    #[serde(flatten)]
-    newest: BookStamp,
+struct BookHistory {
+    digest: [u8; 16],
     /// From the latest to the earliest.
     #[serde(default)]
     replaced_digests: Vec<[u8; 16]>,
 }
 
 impl BookHistory {
-    pub fn new(newest: BookStamp, previous: Option<Self>) -> Self {
+    fn new(digest: [u8; 16], previous: Option<Self>) -> Self {
         let replaced_digests = (previous.into_iter())
-            .flat_map(|previous| [vec![previous.newest.digest], previous.replaced_digests].concat())
-            .filter(|&digest| digest != newest.digest)
+            .flat_map(|previous| [vec![previous.digest], previous.replaced_digests].concat())
+            .filter(|&replaced| replaced != digest)
             .take(MAX_REPLACED_BOOK_COUNT)
             .collect();
         Self {
-            newest,
+            digest,
             replaced_digests,
         }
     }
 }
 
-/// What the agent has last told the bank's other agents.
-#[derive(Clone, PartialEq, Serialize, Deserialize)]
-pub struct Announcement {
-    /// Of the latest file.
-    pub stamp: Option<BookStamp>,
-    /// The names of the agents that did not answer.
-    pub unreached_agents: Vec<String>,
-    /// Whether those find the stamp in the ledger.
-    pub is_in_ledger: bool,
-}
-
 /// Returns the path at which the agent looks for the successor of the book at `path`.
 pub fn get_staged_path(path: &Path) -> PathBuf {
     path.with_added_extension("next")
-}
-
-/// Fails if `latest` is of a later file than `version`, and no agent knows its rows.
-pub fn check_no_unaccepted_successor(
-    path: &Path,
-    version: FileVersion,
-    latest: Option<BookStamp>,
-) -> Result<(), CsvError> {
-    let cause = "one of the bank's agents is loading a newer book, or has refused one; give a valid current book to every agent, or touch this file if it is the current one";
-    match latest.is_some_and(|latest| !latest.is_accepted() && version.get_times() < latest.times) {
-        true => Err(CsvError::new(path, cause)),
-        false => Ok(()),
-    }
 }
 
 /// Decides whether an agent may use a book.
@@ -106,9 +82,7 @@ pub struct BookGuard {
     /// Has the profile of the last book that was used.
     pub(super) baseline_path: PathBuf,
     pub(super) report_path: PathBuf,
-    /// Has the stamp of the newest book that any of the bank's agents has used.
-    pub(super) newest_path: PathBuf,
-    pub(super) announcement_path: PathBuf,
+    history_path: PathBuf,
     pub(super) confirmation_path: PathBuf,
     /// Has the staged book during a switch, where no export replaces it.
     pub(super) switching_path: PathBuf,
@@ -121,8 +95,7 @@ impl BookGuard {
             confirmation_path: config.path.with_added_extension("confirm"),
             switching_path: config.path.with_added_extension("switching"),
             config,
-            newest_path: data_directory.join("newest-book.json"),
-            announcement_path: data_directory.join("announced-book.json"),
+            history_path: data_directory.join("newest-book.json"),
             baseline_path: data_directory.join("book-baseline.json"),
             report_path: data_directory.join("staged-book.json"),
         }
@@ -131,10 +104,7 @@ impl BookGuard {
     /// Checks that the agent would use `book` if the file at `path` were renamed over its own.
     pub fn check_book(&self, path: &Path, book: &CsvBook) -> Result<(), CsvError> {
         check_not_mounted(&self.config.path)?;
-        let version = FileVersion::read(path)?;
-        self.check_profile(path, version, &book.profile, self.read_newest_stamp())?;
-        let announcement = read_json_file::<Announcement>(&self.announcement_path).ok();
-        check_no_unaccepted_successor(path, version, announcement.and_then(|last| last.stamp))
+        self.check_file(path, FileVersion::read(path)?, book)
     }
 
     /// Returns the path of the file that describes the previous book.
@@ -142,24 +112,14 @@ impl BookGuard {
         &self.baseline_path
     }
 
-    /// Returns the bank's other agents that have not heard of the current book, or `None` until the
-    /// agent has told all of them or the ledger.
-    pub fn find_unreached_agents(&self) -> Option<Vec<String>> {
-        let announcement: Announcement = read_json_file(&self.announcement_path).ok()?;
-        let times = FileVersion::find(&self.config.path)?.get_times();
-        let is_published = announcement.is_in_ledger || announcement.unreached_agents.is_empty();
-        (is_published && announcement.stamp?.times >= times)
-            .then_some(announcement.unreached_agents)
-    }
-
-    pub(super) fn read_newest_stamp(&self) -> Option<BookStamp> {
-        read_json_file(&self.newest_path).ok()
-    }
-
-    /// Renames the staged book over the current one, if the agent has loaded it and would use it.
+    /// Renames the staged book over the current one if the agent has loaded it and would use it, and
+    /// `check_version` accepts it. Returns its version.
     ///
-    /// Returns `false` if the agent has not reported on the staged file's current version yet.
-    pub fn switch_to_staged_book(&self) -> anyhow::Result<bool> {
+    /// Returns `None` if the agent has not reported on the staged file's current version yet.
+    pub fn switch_to_staged_book(
+        &self,
+        check_version: impl FnOnce(BookVersion) -> anyhow::Result<()>,
+    ) -> anyhow::Result<Option<BookVersion>> {
         let path = get_staged_path(&self.config.path);
         let version = FileVersion::read(&path)?;
         let report = read_json_file::<StagingReport>(&self.report_path).ok();
@@ -168,21 +128,27 @@ impl BookGuard {
             report.version == version
                 && (report.result.is_ok() || report.confirmation_version == confirmation_version)
         }) else {
-            return Ok(false);
+            return Ok(None);
         };
-        let profile = report.result.map_err(anyhow::Error::msg)?;
-        self.check_profile(&path, version, &profile, self.read_newest_stamp())?;
-        let current_version = FileVersion::find(&self.config.path);
-        // The agent may not have read the current file yet, or may have refused it.
-        let is_unread = |current: FileVersion| {
-            (self.read_newest_stamp()).is_none_or(|newest| newest.times < current.get_times())
-        };
-        if current_version.is_some_and(|current| {
-            version.is_older_than(current) && current.get_age().is_some() && is_unread(current)
-        }) {
-            return Err(CsvError::new(&path, SUPERSEDED_CAUSE).into());
+        let (profile, book_version) = report.result.map_err(anyhow::Error::msg)?;
+        check_version(book_version)?;
+        self.check_as_of(&path, book_version.as_of)?;
+        self.check_changes(&path, version, &profile)?;
+        // The `as_of` of a file that the agent is loading or has refused is unknown, and may be later.
+        let accepted_file = read_json_file::<Baseline>(&self.baseline_path)
+            .ok()
+            .and_then(|baseline| baseline.version);
+        if let Some(current) = FileVersion::find(&self.config.path)
+            && !accepted_file.is_some_and(|accepted| accepted.has_same_content(current))
+            && version.is_older_than(current)
+            && !current.is_from_future()
+        {
+            let cause = "the file is older than another book, which the agent is loading or has refused; stage the newest book, or touch this file if it is the newest";
+            return Err(CsvError::new(&path, cause).into());
         }
-        Ok((self.rename_staged_file(version)).map_err(|error| CsvError::new(&path, error))?)
+        let is_renamed =
+            (self.rename_staged_file(version)).map_err(|error| CsvError::new(&path, error))?;
+        Ok(is_renamed.then_some(book_version))
     }
 
     /// Durably renames the staged file over the current one, and returns `true`, if it still has `version`.
@@ -204,32 +170,60 @@ impl BookGuard {
         Ok(is_unchanged)
     }
 
-    pub(super) fn check_age(&self, path: &Path, version: FileVersion) -> Result<(), CsvError> {
-        let max_age_seconds = self.config.get_max_age_seconds();
-        let cause = match version.get_age() {
-            Some(age) if age.as_secs() <= max_age_seconds => return Ok(()),
-            Some(_) => format!("the file is older than max_age_seconds, which is {max_age_seconds}; export a current book"),
-            None => "the file's modification time is in the future, so its age is unknown; correct the clock that set it".into(),
+    /// Durably records that the agent uses `book`, from the file with `version`.
+    pub(super) fn save_baseline(
+        &self,
+        version: FileVersion,
+        book: &CsvBook,
+    ) -> Result<(), CsvError> {
+        let history =
+            BookHistory::new(book.profile.digest, read_json_file(&self.history_path).ok());
+        write_json_file(&self.history_path, &history)?;
+        let baseline = Baseline {
+            profile: book.profile.clone(),
+            version: Some(version),
+            book_version: Some(book.get_version()),
         };
-        Err(CsvError::new(path, cause))
+        write_json_file(&self.baseline_path, &baseline)
     }
 
-    pub(super) fn check_profile(
+    /// Checks that `book`, from the file at `path` with `version`, may replace the previous one.
+    pub(super) fn check_file(
+        &self,
+        path: &Path,
+        version: FileVersion,
+        book: &CsvBook,
+    ) -> Result<(), CsvError> {
+        self.check_age(path, version, book)?;
+        self.check_changes(path, version, &book.profile)
+    }
+
+    pub(super) fn check_age(
+        &self,
+        path: &Path,
+        version: FileVersion,
+        book: &CsvBook,
+    ) -> Result<(), CsvError> {
+        if book.get_statistics().as_of.is_none() && version.is_from_future() {
+            let cause = "the file's modification time is in the future, so its age is unknown; correct the clock that set it";
+            return Err(CsvError::new(path, cause));
+        }
+        self.check_as_of(path, book.get_version().as_of)
+    }
+
+    pub(super) fn check_as_of(&self, path: &Path, as_of: Timestamp) -> Result<(), CsvError> {
+        let max_age = Duration::from_secs(self.config.get_max_age_seconds());
+        check_age(as_of, SystemTime::now().into(), max_age)
+            .map_err(|error| CsvError::new(path, error))
+    }
+
+    fn check_changes(
         &self,
         path: &Path,
         version: FileVersion,
         profile: &BookProfile,
-        newest: Option<BookStamp>,
     ) -> Result<(), CsvError> {
-        self.check_age(path, version)?;
-        let mut changes = self.list_changes(version, profile, newest);
-        match newest.filter(|newest| version.build_stamp(profile).is_superseded_by(newest)) {
-            Some(newest) if newest.is_in_future(SystemTime::now()) => {
-                changes.push("the previous modification time is in the future".into());
-            }
-            Some(_) => return Err(CsvError::new(path, SUPERSEDED_CAUSE)),
-            None => {}
-        }
+        let changes = self.list_changes(version, profile);
         if changes.is_empty() || self.is_confirmed(version, profile)? {
             return Ok(());
         }
@@ -242,12 +236,7 @@ impl BookGuard {
     }
 
     /// Returns each reason for which a book needs confirmation.
-    fn list_changes(
-        &self,
-        version: FileVersion,
-        profile: &BookProfile,
-        newest: Option<BookStamp>,
-    ) -> Vec<String> {
+    fn list_changes(&self, version: FileVersion, profile: &BookProfile) -> Vec<String> {
         let baseline = read_json_file::<BookProfile>(&self.baseline_path);
         let mut changes = Vec::new();
         if let Ok(baseline) = &baseline {
@@ -260,14 +249,11 @@ impl BookGuard {
                 changes.push("an earlier release stored no sums to compare it with".into());
             }
         }
-        // A repeated download gives a replaced export a new modification time. A small book can also
-        // return to former rows by an ordinary edit, but not at an agent that has had no other since.
-        let history = read_json_file::<BookHistory>(&self.newest_path);
-        if (baseline.as_ref()).is_ok_and(|baseline| baseline.digest == profile.digest) {
-            if newest.is_some_and(|newest| newest.digest != profile.digest) {
-                changes.push("it has the rows of a book that another agent has replaced".into());
-            }
-        } else if profile.row_count >= MIN_COMPARED_ROW_COUNT
+        // A repeated export of stale data gets a new time. A small book can also return to former rows
+        // by an ordinary edit.
+        let history = read_json_file::<BookHistory>(&self.history_path);
+        if profile.row_count >= MIN_COMPARED_ROW_COUNT
+            && !(baseline.as_ref()).is_ok_and(|baseline| baseline.digest == profile.digest)
             && (history.as_ref())
                 .is_ok_and(|books| books.replaced_digests.contains(&profile.digest))
         {
@@ -275,7 +261,7 @@ impl BookGuard {
         }
         for (path, error) in [
             (&self.baseline_path, baseline.err()),
-            (&self.newest_path, history.err()),
+            (&self.history_path, history.err()),
         ] {
             if let Some(error) = error.filter(|error| error.kind() != io::ErrorKind::NotFound) {
                 changes.push(format!("{} is unreadable: {error}", path.display()));

@@ -6,9 +6,7 @@ use std::{
     sync::{Arc, Weak},
 };
 
-use bulwark_types::book_stamp::BookStamp;
-
-use super::{BookGuard, version::FileVersion};
+use super::{guard::BookGuard, version::FileVersion};
 use crate::{BookRules, CsvBook};
 
 /// The `statfs` types of ext4, XFS, Btrfs, ZFS, tmpfs and OverlayFS.
@@ -47,20 +45,12 @@ impl LocalBook {
 
     /// Returns the book if the loader would. A symbolic link can lead to any mount, so it is not
     /// followed, and never matches.
-    pub fn get_if_current(
-        &self,
-        guard: &BookGuard,
-        rules: &BookRules,
-        newest: Option<BookStamp>,
-    ) -> Option<Arc<CsvBook>> {
+    pub fn get_if_current(&self, guard: &BookGuard, rules: &BookRules) -> Option<Arc<CsvBook>> {
         let path = &guard.config.path;
         let version = FileVersion::from_metadata(&fs::symlink_metadata(path).ok()?);
-        let is_current = version == self.version && guard.check_age(path, version).is_ok();
-        self.book.upgrade().filter(|book| {
-            let stamp = version.build_stamp(&book.profile);
-            is_current
-                && book.get_rules() == rules
-                && !newest.is_some_and(|newest| stamp.is_superseded_by(&newest))
+        let book = (version == self.version).then(|| self.book.upgrade())?;
+        book.filter(|book| {
+            book.get_rules() == rules && guard.check_age(path, version, book).is_ok()
         })
     }
 }

@@ -1,7 +1,8 @@
 use std::{
+    fs,
     io::Write,
     os::{fd::AsRawFd, unix::fs::symlink},
-    time::SystemTime,
+    time::{Duration, SystemTime},
 };
 
 use bulwark_sealing::testing::TestCluster;
@@ -11,7 +12,13 @@ use rand_chacha::ChaCha8Rng;
 use rustix::fs::{AtFlags, CWD, Mode, Timespec, Timestamps, UTIME_NOW};
 use tempfile::TempDir;
 
-use super::*;
+use super::{
+    guard::{StagingReport, read_json_file},
+    local_book::LocalBook,
+    version::{check_not_mounted, get_directory},
+    *,
+};
+use crate::CsvBook;
 
 const HEADER: &str = "borrower_id,balance_cents,variable_rate_balance_cents,monthly_payment_cents";
 
@@ -41,14 +48,7 @@ impl Fixture {
         BookGuard::new(self.config.clone(), self.directory.path())
     }
 
-    /// Returns the loader of a bank's only agent.
     fn start_loader(&self) -> Loader {
-        let loader = self.start_loader_without_lease();
-        loader.source.newest.disable_lease();
-        loader
-    }
-
-    fn start_loader_without_lease(&self) -> Loader {
         Loader::new(self.build_guard(), self.topology.subscribe())
     }
 
@@ -91,7 +91,8 @@ impl Fixture {
     }
 
     fn switch_book(&self) -> Result<bool, String> {
-        (self.build_guard().switch_to_staged_book()).map_err(|error| error.to_string())
+        let version = self.build_guard().switch_to_staged_book(|_| Ok(()));
+        (version.map(|version| version.is_some())).map_err(|error| error.to_string())
     }
 }
 
@@ -446,26 +447,6 @@ fn touch_file(path: &Path) {
     assert!(status.unwrap().success());
 }
 
-#[test]
-fn older_book_replaces_no_newer_one_by_a_switch_a_rename_or_a_restart() {
-    let fixture = Fixture::new();
-    let (path, staged_path) = (&fixture.config.path, get_staged_path(&fixture.config.path));
-    replace_file(&staged_path, &build_rows(1));
-    set_modification_time(&staged_path, SystemTime::now() - Duration::from_hours(1));
-    let loader = &mut fixture.start_with_rows(2);
-    loader.source.update_staged_book();
-    let expected = "older than another book";
-    assert!(fixture.switch_book().unwrap_err().contains(expected));
-    assert_eq!(get_balance(loader), Ok(2));
-    fs::rename(staged_path, path).unwrap();
-    assert_refused(loader, expected);
-    let loader = &mut fixture.start_loader();
-    assert_refused(loader, expected);
-    wait_for_timer_tick();
-    touch_file(path);
-    assert_eq!(get_balance(loader), Ok(1));
-}
-
 /// A descriptor's link keeps a replaced file reachable, as a bind mount of that file does.
 #[test]
 fn unlinked_book_is_refused() {
@@ -715,23 +696,6 @@ fn staged_file_that_cannot_be_opened_is_reported() {
 }
 
 #[test]
-fn stamp_from_a_wrong_clock_needs_a_confirmation_and_is_then_replaced() {
-    let fixture = Fixture::new();
-    let guard = fixture.build_guard();
-    fixture.start_with_rows(1);
-    let mut stamp = guard.read_newest_stamp().unwrap();
-    stamp.times[0].0 += 3600;
-    write_json_file(&guard.newest_path, &stamp).unwrap();
-    fixture.replace_book(&build_rows(2));
-    let loader = &mut fixture.start_loader();
-    assert_refused(loader, "in the future; if it is right, write 2-");
-    fixture.confirm_book();
-    assert_eq!(get_balance(loader), Ok(2));
-    fixture.replace_book(&build_rows(3));
-    assert_eq!(get_balance(loader), Ok(3));
-}
-
-#[test]
 fn confirmation_covers_only_one_of_two_books_with_the_same_row_count() {
     let parse_confirmation = |error: String| {
         let (_, rest) = error.split_once("write ").unwrap();
@@ -822,41 +786,6 @@ fn bare_row_count_confirms_no_other_book_that_arrives_later() {
 }
 
 #[test]
-fn new_copy_of_a_book_that_a_sibling_has_replaced_needs_a_confirmation() {
-    let (fixture, sibling) = (Fixture::new(), Fixture::new());
-    let loader = &mut fixture.start_with_rows(1);
-    wait_for_timer_tick();
-    let stamp = sibling
-        .start_with_rows(2)
-        .source
-        .newest
-        .get_stamps()
-        .accepted;
-    loader.source.newest.merge_stamp(stamp.unwrap());
-    wait_for_timer_tick();
-    fixture.replace_book(&build_rows(1));
-    assert_refused(loader, "another agent has replaced");
-    assert_eq!(loader.source.newest.get_stamps().accepted, stamp);
-    fixture.confirm_book();
-    assert_eq!(get_balance(loader), Ok(1));
-}
-
-#[test]
-fn new_copy_of_the_last_book_is_not_the_newest_before_the_agent_has_a_lease() {
-    let (fixture, sibling) = (Fixture::new(), Fixture::new());
-    fixture.start_with_rows(1);
-    wait_for_timer_tick();
-    let stamps = sibling.start_with_rows(2).source.newest.get_stamps();
-    wait_for_timer_tick();
-    fixture.replace_book(&build_rows(1));
-    let loader = &mut fixture.start_loader_without_lease();
-    loader.get_book().unwrap();
-    loader.source.newest.merge_stamp(stamps.accepted.unwrap());
-    loader.source.newest.renew_lease(Instant::now().into());
-    assert_refused(loader, "another agent has replaced");
-}
-
-#[test]
 fn replaced_export_with_a_new_modification_time_needs_a_confirmation() {
     let fixture = Fixture::new();
     for row_count in [100, 101, 102] {
@@ -870,62 +799,6 @@ fn replaced_export_with_a_new_modification_time_needs_a_confirmation() {
     assert_eq!(get_balance(loader), Ok(100));
     wait_for_timer_tick();
     fixture.start_with_rows(100);
-}
-
-/// A late copy of an export from before a loan equals a current export after that loan's repayment.
-#[test]
-#[should_panic(expected = "BOOK2: an old export that no agent has seen is in force")]
-fn old_export_that_equals_a_current_one_is_refused() {
-    let [current, old] = [false, true].map(|is_old| {
-        let fixture = Fixture::new();
-        let export_path = fixture.directory.path().join("export.csv");
-        replace_file(&export_path, &build_rows(100));
-        let loader = &mut fixture.start_with_rows(101);
-        wait_for_timer_tick();
-        if !is_old {
-            replace_file(&export_path, &build_rows(100));
-        }
-        fs::copy(&export_path, export_path.with_extension("copy")).unwrap();
-        fs::rename(export_path.with_extension("copy"), &fixture.config.path).unwrap();
-        (fs::read(&fixture.config.path).unwrap(), get_balance(loader))
-    });
-    assert_eq!(current, (old.0, Ok(100)));
-    assert!(
-        old.1.is_err(),
-        "BOOK2: an old export that no agent has seen is in force"
-    );
-}
-
-#[test]
-fn sibling_refuses_its_book_while_a_newer_one_is_loaded() {
-    let (fixture, sibling) = (Fixture::new(), Fixture::new());
-    let [mut loader, mut sibling_loader] = [&fixture, &sibling].map(|own| own.start_with_rows(1));
-    let (source, sibling_source) = (loader.source.clone(), sibling_loader.source.clone());
-    for own in [&source, &sibling_source] {
-        (own.newest).renew_lease((Instant::now() + Duration::from_hours(1)).into());
-    }
-    let send_stamp =
-        || (sibling_source.newest).merge_stamp(source.newest.get_stamps().latest.unwrap());
-    wait_for_timer_tick();
-    fixture.replace_book(&build_rows(1));
-    // The loader cannot accept the book until this FIFO has delivered the baseline.
-    let baseline_path = fixture.build_guard().baseline_path;
-    let saved_path = baseline_path.with_extension("saved");
-    fs::rename(&baseline_path, &saved_path).unwrap();
-    rustix::fs::mkfifoat(CWD, &baseline_path, Mode::RWXU).unwrap();
-    let load = thread::spawn(move || get_balance(&mut loader));
-    let mut fifo = fs::File::options()
-        .write(true)
-        .open(&baseline_path)
-        .unwrap();
-    send_stamp();
-    assert_refused(&mut sibling_loader, "is loading a newer book");
-    fs::rename(saved_path, &baseline_path).unwrap();
-    fifo.write_all(&fs::read(baseline_path).unwrap()).unwrap();
-    drop(fifo);
-    assert_eq!(load.join().unwrap(), Ok(1));
-    send_stamp();
-    assert_eq!(get_balance(&mut sibling_loader), Ok(1));
 }
 
 #[test]
@@ -957,119 +830,134 @@ fn book_needs_a_declared_id_format_under_default_settings() {
     assert_eq!(get_balance(loader), Ok(1));
 }
 
-#[test]
-fn copy_that_preserves_its_times_suspends_the_former_book_only_until_it_ends() {
-    let (fixture, sibling) = (Fixture::new(), Fixture::new());
-    let [mut loader, mut sibling_loader] = [&fixture, &sibling].map(|own| {
-        wait_for_timer_tick();
-        let loader = own.start_with_rows(1);
-        (loader.source.newest).renew_lease((Instant::now() + Duration::from_hours(1)).into());
-        loader
-    });
-    let (source, sibling_source) = (loader.source.clone(), sibling_loader.source.clone());
-    let send_stamp =
-        || (sibling_source.newest).merge_stamp(source.newest.get_stamps().latest.unwrap());
-    (source.newest).merge_stamp(sibling_source.newest.get_stamps().latest.unwrap());
-    let (path, exported_at) = (&fixture.config.path, SystemTime::now());
-    // The second copy has the modification time of the accepted book.
-    for _ in 0..2 {
-        wait_for_timer_tick();
-        fs::write(path, HEADER).unwrap();
-        assert!(loader.get_book().is_err());
-        send_stamp();
-        assert_refused(&mut sibling_loader, "is loading a newer book");
-        fs::write(path, format!("{HEADER}\n{}", build_rows(1))).unwrap();
-        set_modification_time(path, exported_at);
-        assert_eq!(get_balance(&mut loader), Ok(1));
-        send_stamp();
-        assert_eq!(get_balance(&mut sibling_loader), Ok(1));
-    }
+fn build_deployed_fixture() -> Fixture {
+    let mut fixture = Fixture::new();
+    fixture.config.require_totals = None;
+    fixture.declare_scheme("b-9");
+    fixture
 }
 
-#[test]
-fn copy_that_ends_with_an_older_time_restores_the_newest_book() {
-    for has_refused_successor in [false, true] {
-        let (fixture, sibling) = (Fixture::new(), Fixture::new());
-        let exported_at = SystemTime::now() - Duration::from_secs(60);
-        let [mut loader, mut sibling_loader] = [&fixture, &sibling].map(|own| {
-            wait_for_timer_tick();
-            let loader = own.start_with_rows(1);
-            (loader.source.newest).renew_lease((Instant::now() + Duration::from_hours(1)).into());
-            loader
-        });
-        let sources = [loader.source.clone(), sibling_loader.source.clone()];
-        let exchange_stamps = || {
-            for (sender, recipient) in sources.iter().zip(sources.iter().rev()) {
-                (recipient.newest).merge_stamp(sender.newest.get_stamps().latest.unwrap());
-            }
-        };
-        if has_refused_successor {
-            wait_for_timer_tick();
-            fs::write(&sibling.config.path, HEADER).unwrap();
-            assert!(sibling_loader.get_book().is_err());
-        }
-        exchange_stamps();
-        wait_for_timer_tick();
-        let path = &fixture.config.path;
-        fs::write(path, HEADER).unwrap();
-        assert!(loader.get_book().is_err());
-        exchange_stamps();
-        assert!(sibling_loader.get_book().is_err());
-        fs::write(path, format!("{HEADER}\n{}", build_rows(1))).unwrap();
-        set_modification_time(path, exported_at);
-        // This call reads the stamps before it sees the finished file.
-        loader.get_book().ok();
-        exchange_stamps();
-        if has_refused_successor {
-            assert_refused(&mut loader, "or has refused one");
-        } else {
-            assert_eq!(get_balance(&mut loader), Ok(1));
-            assert_eq!(get_balance(&mut sibling_loader), Ok(1));
-        }
-    }
-}
-
-#[test]
-fn copy_of_the_former_book_does_not_supersede_an_unfinished_successor() {
-    let (fixture, sibling) = (Fixture::new(), Fixture::new());
-    let [mut loader, mut sibling_loader] = [&fixture, &sibling].map(|own| {
-        let loader = own.start_with_rows(1);
-        (loader.source.newest).renew_lease((Instant::now() + Duration::from_hours(1)).into());
-        loader
-    });
-    let sources = [loader.source.clone(), sibling_loader.source.clone()];
-    let exchange_stamps = || {
-        for (sender, recipient) in sources.iter().zip(sources.iter().rev()) {
-            (recipient.newest).merge_stamp(sender.newest.get_stamps().latest.unwrap());
-        }
-    };
-    exchange_stamps();
-    wait_for_timer_tick();
-    fs::write(&fixture.config.path, HEADER).unwrap();
-    let path = &sibling.config.path;
-    for _ in 0..2 {
-        assert!(loader.get_book().is_err());
-        exchange_stamps();
-        assert_refused(&mut sibling_loader, "is loading a newer book");
-        wait_for_timer_tick();
-        set_modification_time(path, fs::metadata(path).unwrap().modified().unwrap());
-        sibling_loader.get_book().ok();
-        exchange_stamps();
-    }
-}
-
-#[test]
-#[should_panic(expected = "BOOK2: a replaced export of under 100 rows is in force")]
-fn small_replaced_export_with_a_new_modification_time_is_refused() {
-    let fixture = Fixture::new();
-    for row_count in [97, 98, 99] {
-        fixture.start_with_rows(row_count);
-        wait_for_timer_tick();
-    }
-    fixture.replace_book(&build_rows(97));
-    let balance = get_balance(&mut fixture.start_loader());
-    assert!(
-        balance.is_err(),
-        "BOOK2: a replaced export of under 100 rows is in force"
+/// Writes a book in which `b-1` has `balance`, and returns its `as_of`.
+fn export_book(path: &Path, balance: u64, age_hours: u64) -> Timestamp {
+    let as_of = SystemTime::now() - Duration::from_hours(age_hours);
+    replace_deployed_file(
+        path,
+        &format!("L1,b-1,{balance},0,0\nTotal,,{balance},0,0\nTRL,1"),
+        as_of,
     );
+    as_of.into()
+}
+
+fn get_versions(loader: &Loader) -> BookVersions {
+    *loader.source.versions.borrow()
+}
+
+#[test]
+fn age_and_version_of_an_export_depend_on_its_as_of_and_not_on_its_modification_time() {
+    let fixture = build_deployed_fixture();
+    let (loader, path) = (&mut fixture.start_loader(), &fixture.config.path);
+    export_book(path, 1, 8 * 24);
+    assert_refused(loader, "older than max_age_seconds");
+    let (as_of, year) = (export_book(path, 2, 6 * 24), Duration::from_hours(365 * 24));
+    for time in [
+        SystemTime::now() - year,
+        SystemTime::now(),
+        SystemTime::now() + year,
+    ] {
+        set_modification_time(path, time);
+        assert_eq!(get_balance(loader), Ok(2));
+        assert_eq!(get_versions(loader).active.unwrap().as_of, as_of);
+    }
+}
+
+#[test]
+fn version_of_a_plain_book_has_its_modification_time() {
+    let fixture = Fixture::new();
+    let (loader, time) = (
+        &mut fixture.start_with_rows(1),
+        SystemTime::now() - Duration::from_hours(1),
+    );
+    set_modification_time(&fixture.config.path, time);
+    assert_eq!(loader.get_book().unwrap().get_version().as_of, time.into());
+}
+
+#[test]
+fn switch_replaces_no_later_unread_file_and_installs_no_rejected_version() {
+    let fixture = Fixture::new();
+    let (loader, staged_path) = (
+        &mut fixture.start_with_rows(1),
+        get_staged_path(&fixture.config.path),
+    );
+    replace_file(&staged_path, &build_rows(2));
+    loader.source.update_staged_book();
+    assert!(
+        (fixture
+            .build_guard()
+            .switch_to_staged_book(|_| anyhow::bail!("rejected")))
+        .is_err()
+    );
+    wait_for_timer_tick();
+    fixture.replace_book(&build_rows(3));
+    assert!(
+        fixture
+            .switch_book()
+            .unwrap_err()
+            .contains("older than another book")
+    );
+    assert!(staged_path.exists());
+    assert_eq!(get_balance(loader), Ok(3));
+}
+
+#[test]
+fn refused_or_unfinished_successor_marks_the_last_book_as_replaced_also_after_a_restart() {
+    let fixture = Fixture::new();
+    let (loader, path) = (&mut fixture.start_with_rows(1), &fixture.config.path);
+    let expected = BookVersions {
+        replaced: get_versions(loader).active,
+        ..BookVersions::default()
+    };
+    fs::remove_file(path).unwrap();
+    assert!(loader.get_book().is_err());
+    assert_eq!(get_versions(loader), BookVersions::default());
+    fs::write(path, format!("{HEADER}\n{}", build_rows(2))).unwrap();
+    assert_refused(loader, "written in place");
+    assert_eq!(get_versions(loader), expected);
+    fixture.replace_book("b-1,4,6");
+    let loader = &mut fixture.start_loader();
+    assert_refused(loader, "the row has 3 fields");
+    assert_eq!(get_versions(loader), expected);
+    fixture.replace_book(&build_rows(2));
+    assert_eq!(get_balance(loader), Ok(2));
+    fixture.declare_scheme("9{9}");
+    assert_refused(loader, "matches no template");
+    assert_eq!(get_versions(loader), BookVersions::default());
+}
+
+#[tokio::test]
+async fn activated_book_answers_through_its_switch_but_not_after_another_replacement() {
+    for is_switched in [true, false] {
+        let fixture = build_deployed_fixture();
+        let (path, staged_path) = (&fixture.config.path, get_staged_path(&fixture.config.path));
+        let former_as_of = export_book(path, 1, 2);
+        let file = fixture.open_file().unwrap();
+        let get_as_of = async || Some(file.get_book().await.ok()?.get_version().as_of);
+        let as_of = export_book(&staged_path, 2, 1);
+        file.source.update_staged_book();
+        assert_eq!(get_as_of().await, Some(former_as_of));
+
+        let versions = *file.subscribe_versions().borrow();
+        file.activate_staged(versions.staged.unwrap());
+        assert_eq!(get_as_of().await, Some(as_of));
+        assert_eq!(file.subscribe_versions().borrow().active, versions.staged);
+        if is_switched {
+            let switching_path = fixture.build_guard().switching_path;
+            for (from, to) in [(&staged_path, &switching_path), (&switching_path, path)] {
+                fs::rename(from, to).unwrap();
+                assert_eq!(get_as_of().await, Some(as_of));
+            }
+        } else {
+            replace_text(path, "a later export that has failed");
+            assert_eq!(get_as_of().await, None);
+        }
+    }
 }

@@ -8,13 +8,13 @@ use std::{
     time::{Duration, SystemTime, UNIX_EPOCH},
 };
 
-use bulwark_types::book_stamp::BookStamp;
 use rustix::fs::{AtFlags, CWD, StatxAttributes, StatxFlags, statx};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::Xxh3;
 use zeroize::Zeroizing;
 
-use crate::{CsvError, csv_book::BookProfile};
+use super::timing::MAX_CLOCK_SKEW;
+use crate::CsvError;
 
 /// Each reading of an unlinked file takes a concurrent rename, unless a mount keeps the file.
 const MAX_UNLINKED_READ_COUNT: usize = 100;
@@ -99,23 +99,6 @@ impl FileVersion {
         [self.modified_at, self.changed_at]
     }
 
-    /// Returns the stamp of the book that this version has.
-    pub fn build_stamp(self, profile: &BookProfile) -> BookStamp {
-        BookStamp {
-            times: self.get_times(),
-            digest: profile.digest,
-        }
-    }
-
-    /// Returns the stamp of this version until its book is accepted. The change time replaces a
-    /// modification time in the future, which no corrected book would exceed.
-    pub fn build_unaccepted_stamp(self) -> BookStamp {
-        BookStamp::from_unaccepted_file(match self.get_age() {
-            Some(_) => self.modified_at,
-            None => self.changed_at,
-        })
-    }
-
     pub fn from_metadata(metadata: &fs::Metadata) -> Self {
         Self {
             device: metadata.dev(),
@@ -150,12 +133,9 @@ impl FileVersion {
         self.changed_at != self.modified_at
     }
 
-    /// Returns the time since the last write, or `None` if the modification time is in the future, or
-    /// was when it was set.
-    pub fn get_age(self) -> Option<Duration> {
+    /// Returns whether the modification time is in the future, or was when it was set.
+    pub fn is_from_future(self) -> bool {
         let [modified_at, changed_at] = self.get_times().map(convert_time);
-        let now = SystemTime::now();
-        (modified_at <= now.min(changed_at) + BookStamp::MAX_CLOCK_SKEW)
-            .then(|| now.duration_since(modified_at).unwrap_or_default())
+        modified_at > SystemTime::now().min(changed_at) + MAX_CLOCK_SKEW
     }
 }
