@@ -10,6 +10,7 @@ use bulwark_node::{NodeContext, Readiness};
 use bulwark_sealing::{SealError, Sealer, VALUE_COUNT};
 use bulwark_transport::Network;
 use bulwark_types::{
+    book::{BookAgreement, BookClaim},
     ids::{AgentId, BankId, Digest, JobId},
     job::{JobHeader, SealedInput},
     keys::RootSecret,
@@ -44,6 +45,7 @@ pub struct Agent {
     pub network: Network,
     pub shards: Shards,
     pub contributor: Contributor,
+    pub book_agreement: watch::Sender<BookAgreement>,
     pub reachability: Reachability,
     pub pending_submissions: PendingSubmissions,
     pub batch_schedule: BatchSchedule,
@@ -73,6 +75,7 @@ impl Agent {
             network: context.network.clone(),
             shards: Shards::new(&topology, &context.network),
             contributor,
+            book_agreement: watch::Sender::new(BookAgreement::new(&secret, id.index)),
             reachability: Reachability::default(),
             pending_submissions: PendingSubmissions::default(),
             batch_schedule: BatchSchedule::default(),
@@ -196,13 +199,19 @@ impl Agent {
         &self,
         header: &JobHeader,
         amounts: [u64; VALUE_COUNT],
+        claim: Option<BookClaim>,
     ) -> Result<SealedInput, SealError> {
         let (topology, rng) = (self.get_topology(), &mut rand::rng());
         let shard = self.get_job_shard(header.job_id);
         let get_table_id = |group| shard.get_seed_table_id(group);
-        let input =
-            self.lock_sealer()
-                .seal_position(&topology, header, amounts, get_table_id, rng)?;
+        let input = self.lock_sealer().seal_position_with_claim(
+            &topology,
+            header,
+            amounts,
+            claim,
+            get_table_id,
+            rng,
+        )?;
         (self.metrics.sealed_position_bytes).increment(input.0.len() as u64);
         Ok(input)
     }

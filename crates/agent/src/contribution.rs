@@ -243,8 +243,8 @@ async fn seal_position(
 ) -> Result<ContributionResponse, Refusal> {
     let reader_masks = check_readers(agent, header).await?;
     let contributor = &agent.contributor;
-    let lookup = pin!(contributor.positions.get_position(borrower_id));
-    let position = match &contributor.lookup_limiter {
+    let lookup = pin!(agent.look_up_position(borrower_id, agent.get_job_shard(header.job_id).id));
+    let (position, claim) = match &contributor.lookup_limiter {
         Some(limiter) => (limiter
             .run_lookup(header.submitter, deadline, padding, lookup)
             .await)
@@ -252,8 +252,7 @@ async fn seal_position(
         // The book is in memory, so the only wait is for its loader, whoever the borrower is.
         None => (contributor.delay_meter.measure_wait(storage_time, lookup)).await,
     }
-    .map_err(|error| contributor.log_error(error, Refusal::SourceUnavailable))?
-    .position;
+    .map_err(|error| contributor.log_error(error, Refusal::SourceUnavailable))?;
     // The job's failure names no bank, so only this one learns that it is at fault.
     if !position.is_usable() {
         agent.metrics.unusable_contributions.increment(1);
@@ -262,7 +261,7 @@ async fn seal_position(
             tracing::error!(%submitter, %job_id, "the borrower's position is unusable, so the job fails");
         }
     }
-    let input = agent.seal_position(header, position.get_amounts())?;
+    let input = agent.seal_position(header, position.get_amounts(), claim)?;
     Ok(
         match reader_masks.iter().all(|&mask| mask == ALL_MEMBERS_MASK) {
             true => ContributionResponse::Sealed(input),

@@ -5,14 +5,15 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use bulwark_messages::{
     heartbeat::{AgentReport, Heartbeat, HeartbeatResponse},
     ledger_api::{
-        Account, BankRequest, BankResponse, CallbackClaim, CallbackId, CallbackPage, CallbackPoll,
-        CallbackRole, ContributionSpan, ContributionUse, Directory, HistoryBounds, JobBatch,
-        JobRecord, JobScan, LedgerResponse, ShardSummary, WebhookSetting,
+        Account, BOOK_POLL_WAIT_MS, BankRequest, BankResponse, CallbackClaim, CallbackId,
+        CallbackPage, CallbackPoll, CallbackRole, ContributionSpan, ContributionUse, Directory,
+        HistoryBounds, JobBatch, JobRecord, JobScan, LedgerResponse, ShardSummary, WebhookSetting,
     },
     worker_keys::ShardConfiguration,
 };
 use bulwark_transport::LedgerClient;
 use bulwark_types::{
+    book::{BookReport, BookStatus},
     ids::{AgentId, BankId, GroupId, JobId, PublicKey, ShardId},
     job::Job,
     outage::OutageStatement,
@@ -63,6 +64,8 @@ pub enum Admission {
     Backlogged,
     /// These missing contributors are not known to be down. Another job may have the ID.
     UnconfirmedAbsences(Vec<BankId>),
+    /// The contributions of these banks are from books that the shard does not admit.
+    OutdatedBooks(Vec<BankId>),
 }
 
 impl TryFrom<BankResponse> for Admission {
@@ -73,6 +76,7 @@ impl TryFrom<BankResponse> for Admission {
             BankResponse::Job(record) => Ok(Self::Saved(record.into())),
             BankResponse::Conflict => Ok(Self::Conflict),
             BankResponse::Overloaded { retry_after_ms } => Ok(Self::Overloaded { retry_after_ms }),
+            BankResponse::OutdatedBooks(banks) => Ok(Self::OutdatedBooks(banks)),
             BankResponse::Backlogged => Ok(Self::Backlogged),
             BankResponse::UnconfirmedAbsences(banks) => Ok(Self::UnconfirmedAbsences(banks)),
             _ => Err(LedgerError::UnexpectedResponse),
@@ -142,6 +146,7 @@ impl Ledger {
         match expect_bank_response(reply.response)?.try_into()? {
             Admission::Overloaded { .. }
             | Admission::Backlogged
+            | Admission::OutdatedBooks(_)
             | Admission::UnconfirmedAbsences(_)
                 if reply.had_unknown_outcome =>
             {
@@ -232,6 +237,19 @@ impl Ledger {
         let request = BankRequest::Heartbeat(heartbeat);
         let response = self.send_request(request, HEARTBEAT_TIMEOUT);
         expect_variant!(response.await?, Heartbeat)
+    }
+
+    pub async fn exchange_book(
+        &self,
+        report: BookReport,
+        known_status: Option<BookStatus>,
+    ) -> Result<BookStatus, LedgerError> {
+        let request = BankRequest::ExchangeBook {
+            report,
+            known_status,
+        };
+        let response = self.send_request(request, get_long_poll_timeout(BOOK_POLL_WAIT_MS));
+        expect_variant!(response.await?, BookStatus)
     }
 
     pub async fn get_history_bounds(&self) -> Result<HistoryBounds, LedgerError> {

@@ -6,6 +6,8 @@
 mod agent;
 mod agent_metrics;
 mod batch_schedule;
+pub mod book_status;
+mod books;
 mod callback_holds;
 mod callbacks;
 mod candidates;

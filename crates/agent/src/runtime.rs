@@ -19,6 +19,8 @@ use tokio_util::sync::CancellationToken;
 
 use crate::{
     agent::Agent,
+    book_status::report_findings_forever,
+    books::exchange_books_forever,
     callbacks::{Webhook, deliver_callbacks, report_webhook_forever, restore_pause},
     contribution::{
         maintain_audit_log_forever, report_contribution_health_forever, save_budget_time_forever,
@@ -99,6 +101,10 @@ pub async fn run(mut context: NodeContext) -> anyhow::Result<()> {
         agent.clone(),
         context.readiness.clone(),
     ));
+    background_tasks.spawn(report_findings_forever(
+        agent.clone(),
+        context.config.data_directory.clone(),
+    ));
     let is_connected = Arc::new(AtomicBool::new(false));
     let update_readiness = {
         let (agent, is_connected) = (agent.clone(), is_connected.clone());
@@ -161,6 +167,7 @@ async fn run_shard_tasks(
         (agent.shards).connect_shards(&topology.borrow_and_update(), &agent.network);
         let ids = agent.shards.values().map(|shard| shard.id);
         for id in ids.filter(|&id| started_ids.insert(id)) {
+            background_tasks.spawn(exchange_books_forever(agent.clone(), id));
             background_tasks.spawn(send_heartbeats_forever(agent.clone(), id));
             background_tasks.spawn(report_policies_forever(agent.clone(), id));
             let (poller, on_directory) = (agent.clone(), on_directory.clone());

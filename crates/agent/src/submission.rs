@@ -355,6 +355,10 @@ impl Submission {
                     Ok(()) => continue,
                     Err(error) => return ControlFlow::Continue(error),
                 },
+                Ok(Admission::OutdatedBooks(banks)) => match collection.ask_again(&banks) {
+                    Ok(()) => continue,
+                    Err(error) => return ControlFlow::Continue(error),
+                },
                 Ok(Admission::Saved(record)) => {
                     credit.release(true);
                     // The job of an earlier request has another deadline.

@@ -2,17 +2,22 @@
 
 use std::{
     path::{Path, PathBuf},
-    time::{Duration, Instant},
+    time::{Duration, Instant, SystemTime},
 };
 
 use anyhow::{Context, bail, ensure};
+use bulwark_agent::book_status::{check_acceptable, wait_until_acceptable, wait_until_exclusive};
 use bulwark_node::{
     ConfigFile,
     agent_config::{AgentConfig, CsvConfig, PositionSourceConfig},
     convert_toml,
 };
 use bulwark_positions::{BookGuard, CsvBook, PostgresqlCommands, get_staged_path};
-use bulwark_types::topology::Topology;
+use bulwark_types::{
+    book::{BookRefusal, MAX_AS_OF_SKEW_MS},
+    time::Timestamp,
+    topology::Topology,
+};
 
 use crate::node::NodeArguments;
 
@@ -137,6 +142,12 @@ fn check_book(
         report["conflicting_ids"] = serde_json::to_value(book.list_conflicts(path, &config)?)?;
     }
     println!("{report:#}");
+    let version = book.get_version();
+    let latest_as_of = Timestamp::from(SystemTime::now()).add_ms(MAX_AS_OF_SKEW_MS);
+    ensure!(
+        version.as_of <= latest_as_of,
+        BookRefusal::Future(version.as_of)
+    );
     match node {
         Some(node) => {
             let is_successor = (config.path.canonicalize())
@@ -144,6 +155,7 @@ fn check_book(
             let data_directory = &node.config.data_directory;
             let guard = BookGuard::new(config, data_directory);
             guard.check_book(path, &book)?;
+            check_acceptable(data_directory, version)?;
             if !guard.get_baseline_path().exists() {
                 let message = format!(
                     "the book is not compared with a previous one, since {} does not exist; pass the agent's --data-directory, if it has one",
@@ -183,14 +195,26 @@ fn switch_book(file: &ConfigFile) -> anyhow::Result<()> {
     let path = config.path.clone();
     let guard = BookGuard::new(config, &file.config.data_directory);
     let deadline = Instant::now() + SWITCH_TIMEOUT;
-    while guard.switch_to_staged_book(|_| Ok(()))?.is_none() {
+    let data_directory = &file.config.data_directory;
+    let check_version = |version| {
+        Ok(wait_until_acceptable(
+            data_directory,
+            version,
+            SWITCH_TIMEOUT,
+        )?)
+    };
+    let version = loop {
+        if let Some(version) = guard.switch_to_staged_book(check_version)? {
+            break version;
+        }
         ensure!(
             Instant::now() < deadline,
             "the agent has not loaded {} within {SWITCH_TIMEOUT:?}; check that it is running",
             get_staged_path(&path).display()
         );
         std::thread::sleep(POLL_INTERVAL);
-    }
+    };
+    wait_until_exclusive(data_directory, version, SWITCH_TIMEOUT)?;
     println!("switched to the new {}", path.display());
     Ok(())
 }

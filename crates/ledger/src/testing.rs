@@ -252,6 +252,7 @@ impl TestLog {
             holder_mask: 0b111,
         };
         Submission {
+            book_check: crate::command::BookCheck::Claims(Vec::new()),
             fee_cents: FEE_CENTS,
             cutoff: job.header.deadline.subtract_ms(100),
             checked_sequence: self.state.get_retained_sequences().end,

@@ -6,7 +6,6 @@ use serde::{Deserialize, Serialize};
 
 use crate::ledger_api::{CallbackId, ContributionSpan};
 use bulwark_types::{
-    book_stamp::BookStamp,
     ids::{GroupId, ShardId},
     job::{JobHeader, SealedInput},
     outage::OutageStatement,
@@ -20,9 +19,6 @@ pub enum AgentRequest {
     Contribute(ContributionRequest),
     /// Between the agents of one bank. Answered with the adopted `Vec<ContributionSpan>`.
     AdoptCharges(ChargeAdoption),
-    /// Between the agents of one bank: the newest CSV book that the sender knows
-    /// of. Answered with the receiver's `Option<BookStamp>`.
-    ExchangeBookStamps(Option<BookStamp>),
     /// A message that asks for a `Probe`.
     RequestProbe,
     /// A message that shows that the sender can connect to the receiver, which has asked for it.

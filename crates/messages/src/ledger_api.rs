@@ -14,7 +14,7 @@ use crate::{
 };
 use bulwark_types::{
     GROUP_SIZE,
-    book_stamp::BookStamp,
+    book::{BookReport, BookStatus},
     ids::{
         AgentId, BankId, Digest, EpochId, FencingToken, GroupId, JobId, NodeId, PublicKey,
         SeedTableId, WorkerId,
@@ -104,7 +104,7 @@ pub struct LeaderHint {
 pub enum BankRequest {
     /// Saves a job once a majority has its inputs on disk. Answered with `Job`, `MissingCopies`, `Conflict`,
     /// `Moved`, `Overloaded` or `Backlogged`; the last two only after a linearizable check that no job has this ID.
-    /// A job with missing contributors can also get `UnconfirmedAbsences`.
+    /// A job with missing contributors can also get `UnconfirmedAbsences`, and one with book claims `OutdatedBooks`.
     Submit {
         /// The job.
         job: Arc<JobManifest>,
@@ -170,9 +170,13 @@ pub enum BankRequest {
     /// Lists the bank's terminal jobs in the order of their decision, and examines a bounded number of
     /// entries. Answered with `JobBatch`.
     ScanJobs(JobScan),
-    /// Records the newest CSV book that the caller knows of, with a masked digest. Answered with
-    /// `BookStamp`, linearizably.
-    ExchangeBookStamps(Option<BookStamp>),
+    /// Records the newest book that the caller knows of. Answered with `BookStatus`, linearizably.
+    ExchangeBook {
+        /// What the caller knows.
+        report: BookReport,
+        /// The answer waits for up to [`BOOK_POLL_WAIT_MS`] while it would be this one.
+        known_status: Option<BookStatus>,
+    },
     /// Answered with `DirectoryWithReports`.
     GetDirectoryWithReports,
 }
@@ -248,7 +252,6 @@ pub struct ShardSummary {
 
 /// The leader's response to an agent.
 #[derive(Debug, Clone, Serialize, Deserialize)]
-#[expect(clippy::large_enum_variant, reason = "most responses are a `Job`")]
 pub enum BankResponse {
     /// The saved job. After the job's cut-off it is always terminal.
     Job(JobRecord),
@@ -299,8 +302,10 @@ pub enum BankResponse {
     /// Like `Overloaded`, but only the live jobs are too many, so the agent may submit the job again
     /// with a new credit.
     Backlogged,
-    /// The newest CSV book that any agent of the caller's bank has reported.
-    BookStamp(Option<BookStamp>),
+    /// The shard's record of the books of the caller's bank.
+    BookStatus(BookStatus),
+    /// This request did not save the job, since the shard does not admit the books of these contributors.
+    OutdatedBooks(Vec<BankId>),
     /// The directory, and the agents' reports that its `submissions` include.
     DirectoryWithReports(Box<Directory>, Vec<(AgentId, AgentReport)>),
 }
@@ -327,6 +332,8 @@ pub enum WebhookSetting {
 
 /// How long an agent holds the lease on its bank's callbacks after each claim.
 pub const CALLBACK_LEASE_MS: u32 = 500;
+/// The longest wait of a [`BankRequest::ExchangeBook`] for a change.
+pub const BOOK_POLL_WAIT_MS: u32 = 1000;
 
 /// The state of one agent of a bank that has several.
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]

@@ -43,6 +43,8 @@ const QUEUE_CAPACITY: usize = 1024;
 pub struct CsvFile {
     source: Arc<Source>,
     requests: mpsc::Sender<oneshot::Sender<LoadResult>>,
+    /// Limits [`Self::load_staged`] to one thread.
+    staging_lock: Arc<tokio::sync::Mutex<()>>,
 }
 
 impl CsvFile {
@@ -75,7 +77,11 @@ impl CsvFile {
                     .for_each(|reply| _ = reply.send(result.clone()));
             }
         });
-        Ok(Arc::new(Self { source, requests }))
+        Ok(Arc::new(Self {
+            source,
+            requests,
+            staging_lock: Arc::default(),
+        }))
     }
 
     /// Returns the versions of the books that the source has validated.
@@ -88,6 +94,18 @@ impl CsvFile {
         *self.source.requested_version.lock() = Some(version);
         // A full queue wakes the loader too.
         self.requests.try_send(oneshot::channel().0).ok();
+    }
+
+    /// Loads the staged file without waiting for the next poll. A long load continues after the return.
+    pub async fn load_staged(&self) {
+        let load = async {
+            let (source, lock) = (
+                self.source.clone(),
+                self.staging_lock.clone().lock_owned().await,
+            );
+            tokio::task::spawn_blocking(move || drop((source.update_staged_book(), lock))).await
+        };
+        drop(timeout(LOAD_TIMEOUT, load).await);
     }
 
     /// Returns the book that the file has now, or a later one.

@@ -99,6 +99,13 @@ impl PositionSource {
         }
     }
 
+    /// Looks for a staged book at once, since another agent of the bank has switched.
+    pub async fn load_staged(&self) {
+        if let Backend::Csv(file) = &self.0 {
+            file.load_staged().await;
+        }
+    }
+
     /// Answers from the staged book with `version`, to which another agent of the bank has switched.
     pub fn activate_staged(&self, version: BookVersion) {
         if let Backend::Csv(file) = &self.0 {

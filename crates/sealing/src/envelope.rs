@@ -2,7 +2,7 @@
 
 use aws_lc_rs::digest::{Context, SHA256};
 
-use bulwark_types::{ids::Digest, job::JobHeader, wire};
+use bulwark_types::{book::BookClaim, ids::Digest, job::JobHeader, wire};
 
 const ENVELOPE_VERSION: u8 = 4;
 /// The version and the nonce.
@@ -47,6 +47,13 @@ impl Binding {
     pub(crate) fn for_position(header: &JobHeader) -> Self {
         let fields = wire::encode(&header.get_requested_header());
         Self(blake3::derive_key("bulwark v4 position binding", &fields))
+    }
+
+    /// Also binds a position to the book that it claims to be from, so no submitter changes or removes that.
+    pub(super) fn with_claim(self, claim: Option<BookClaim>) -> Self {
+        claim.map_or(self, |claim| {
+            Self(blake3::keyed_hash(&self.0, &claim.encode_prefix()).into())
+        })
     }
 
     /// Returns the SHA-256 of the binding and `bytes`.

@@ -1,4 +1,5 @@
-//! The bytes of a sealed position: one independent *section* for each candidate. A lease has only its own.
+//! The bytes of a sealed position: any book claim, and one independent *section* for each candidate.
+//! A lease has only its own.
 //!
 //! | Field | Bytes | Content |
 //! |---|---|---|
@@ -186,7 +187,7 @@ impl<'a> Section<'a> {
     }
 }
 
-/// Returns `job` with only the section of `group` of each position, without copying it. A malformed
+/// Returns `job` with only the claim and the section of `group` of each position. A malformed
 /// position stays as it is.
 pub fn trim_job(job: &Job, group: GroupId) -> Job {
     let Job {
@@ -196,9 +197,18 @@ pub fn trim_job(job: &Job, group: GroupId) -> Job {
         contributions,
     } = job;
     let candidate_index = (header.candidates.iter()).position(|&other| other == group);
-    let trim_position = |SealedInput(envelope): &SealedInput| {
-        let section = candidate_index.and_then(|index| Section::find(envelope, index));
-        SealedInput(envelope.slice_ref(section.map_or(envelope, |section| section.bytes)))
+    let trim_position = |input: &SealedInput| {
+        let (claim, sections) = input.split_claim();
+        match (
+            claim,
+            candidate_index.and_then(|index| Section::find(sections, index)),
+        ) {
+            (_, None) => input.clone(),
+            (None, Some(section)) => SealedInput(input.0.slice_ref(section.bytes)),
+            (Some(claim), Some(section)) => {
+                SealedInput([&claim.encode_prefix(), section.bytes].concat().into())
+            }
+        }
     };
     Job {
         header: header.clone(),

@@ -18,6 +18,7 @@ use super::{
 use bulwark_types::{
     GROUP_SIZE,
     application::Application,
+    book::BookClaim,
     ids::{BankId, GroupId, PublicKey, SeedTableId, WorkerId},
     job::{JobHeader, SealedInput},
     keys::{AgreementKey, RootSecret},
@@ -140,9 +141,26 @@ impl Sealer {
         get_table_id: impl Fn(GroupId) -> Option<SeedTableId>,
         rng: &mut impl CryptoRng,
     ) -> Result<SealedInput, SealError> {
+        self.seal_position_with_claim(topology, header, values, None, get_table_id, rng)
+    }
+
+    /// Like [`Self::seal_position`], and names the book from which `values` are.
+    pub fn seal_position_with_claim(
+        &mut self,
+        topology: &Topology,
+        header: &JobHeader,
+        values: [u64; VALUE_COUNT],
+        claim: Option<BookClaim>,
+        get_table_id: impl Fn(GroupId) -> Option<SeedTableId>,
+        rng: &mut impl CryptoRng,
+    ) -> Result<SealedInput, SealError> {
         let table_ids = self.prepare_keys(topology, header, get_table_id)?;
-        let binding = Binding::for_position(header);
-        Ok(self.seal_sections(&table_ids, &binding, values, rng, &|_, seed| seed))
+        let binding = Binding::for_position(header).with_claim(claim);
+        let sections = self.seal_sections(&table_ids, &binding, values, rng, &|_, seed| seed);
+        Ok(match claim {
+            Some(claim) => SealedInput([&claim.encode_prefix(), &sections.0[..]].concat().into()),
+            None => sections,
+        })
     }
 
     /// Seals a position, and sends each member `deal_seed(member, seed)` for each seed that is not its own.

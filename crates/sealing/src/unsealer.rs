@@ -184,7 +184,8 @@ impl Unsealer {
         ];
         let range_proofs = (view.range_proofs).map(|proof| (header.submitter, proof, bindings[0]));
         let positions = (header.contributors.iter().zip(&job.contributions))
-            .map(|(&bank, input)| (bank, &input.0[..], bindings[1]));
+            .map(|(&bank, input)| (bank, input.split_claim()))
+            .map(|(bank, (claim, sections))| (bank, sections, bindings[1].with_claim(claim)));
         let mut is_consistent = true;
         for (bank, envelope, binding) in range_proofs.into_iter().chain(positions) {
             let invalid = UnsealError::Invalid(bank);

@@ -13,6 +13,7 @@ use bulwark_sealing::{
 };
 use bulwark_types::{
     MAX_AMOUNT_CENTS,
+    book::BookClaim,
     ids::{AgentId, BankId, Digest, GroupId, JobId, NodeId, PublicKey, WorkerId},
     job::{FailureReason, Job, JobHeader, MAX_SEALED_INPUT_BYTES, Outcome, SignedResult},
     keys::RootSecret,
@@ -139,6 +140,46 @@ fn contributions_cannot_be_replayed_or_altered() {
         for (group, member) in (0..2).flat_map(|group| (0..5).map(move |member| (group, member))) {
             let result = unseal_job(&cluster, &changed_job, group, member, 0);
             assert!(result.is_err(), "change {index}, worker:{group}:{member}");
+        }
+    }
+}
+
+#[test]
+fn submitter_cannot_change_or_remove_the_book_claim_of_a_position() {
+    let (mut cluster, mut job, mut rng) = create_job();
+    let claim = BookClaim {
+        as_of: Timestamp(1),
+        digest: [1; 6],
+    };
+    let position = (cluster.sealers.get_mut(&BankId(1)).unwrap())
+        .seal_position_with_claim(
+            &cluster.topology,
+            &job.header,
+            [0; 3],
+            Some(claim),
+            |_| None,
+            &mut rng,
+        )
+        .unwrap();
+    for sent_claim in [
+        Some(claim),
+        Some(BookClaim {
+            as_of: Timestamp(2),
+            ..claim
+        }),
+        Some(BookClaim {
+            digest: [2; 6],
+            ..claim
+        }),
+        None,
+    ] {
+        let prefix = sent_claim.map_or(Vec::new(), |claim| claim.encode_prefix());
+        job.contributions[1].0 = [&prefix, position.split_claim().1].concat().into();
+        assert_eq!(job.build_manifest().book_claims, [None, sent_claim]);
+        for (group, member) in (0..10).map(|index| (index / 5, index as u8 % 5)) {
+            let leased_job = bulwark_sealing::trim_job(&job, GroupId(group));
+            let result = unseal_job(&cluster, &leased_job, group, member, 0);
+            assert_eq!(result.is_ok(), sent_claim == Some(claim));
         }
     }
 }

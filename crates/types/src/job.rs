@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     MAX_CONTRIBUTOR_COUNT,
+    book::BookClaim,
     ids::{BankId, Digest, EpochId, FencingToken, GroupId, JobId},
     reference::SealedReference,
     subject::get_max_missing_count,
@@ -144,6 +145,7 @@ impl Job {
             block_count: self.block_count,
             input_lengths: inputs.map(|input| input.0.len() as u32).collect(),
             content_digest: Digest(blake3::hash(&content).into()),
+            book_claims: (self.contributions.iter().map(|input| input.split_claim().0)).collect(),
         }
     }
 }
@@ -159,12 +161,32 @@ pub struct JobManifest {
     pub input_lengths: Vec<u32>,
     /// BLAKE3 of the concatenated inputs.
     pub content_digest: Digest,
+    /// The claim of each contribution.
+    pub book_claims: Vec<Option<BookClaim>>,
 }
 
 impl JobManifest {
     /// Returns the name of the job's copies. It covers the header, so no job's inputs stand for another's.
     pub fn compute_digest(&self) -> Digest {
-        Digest(blake3::hash(&wire::encode(self)).into())
+        let Self {
+            header,
+            block_count,
+            input_lengths,
+            content_digest,
+            book_claims,
+        } = self;
+        let mut hasher = blake3::Hasher::new();
+        hasher.update(&wire::encode(&(
+            header,
+            block_count,
+            input_lengths,
+            content_digest,
+        )));
+        // The jobs of earlier releases have no claims, and keep their digests.
+        if book_claims.iter().any(Option::is_some) {
+            hasher.update(&wire::encode(book_claims));
+        }
+        Digest(hasher.finalize().into())
     }
 }
 

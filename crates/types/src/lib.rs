@@ -3,7 +3,6 @@
 
 pub mod application;
 pub mod book;
-pub mod book_stamp;
 pub mod borrower_id;
 pub mod config;
 pub mod ids;

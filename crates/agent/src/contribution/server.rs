@@ -125,7 +125,7 @@ async fn prepare_answer(agent: &Agent, incoming: Incoming) -> Option<(Answer, Re
             return None;
         }
         Some(AgentRequest::Probe) => return None,
-        Some(AgentRequest::ExchangeBookStamps(_) | AgentRequest::HoldCallbacks(_)) | None => {
+        Some(AgentRequest::HoldCallbacks(_)) | None => {
             let failure = Refusal::InvalidRequest("it is malformed").into();
             wire::encode(&ContributionReply::from(ContributionResponse::Refused(
                 failure,

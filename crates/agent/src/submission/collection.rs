@@ -39,12 +39,18 @@ const LATENESS_CHECK_INTERVAL: Duration = Duration::from_millis(HEARTBEAT_INTERV
 const EXTENSION_DIVISOR: u32 = 6;
 /// How long the answers are read after a pause of this agent has outlasted the collection time.
 const MAX_PAUSE_EXTENSION: Duration = Duration::from_millis(100);
+/// The wait before a bank is asked again, times the number of earlier repeats. Its agents learn of a new
+/// book at about the same time as this one learns that the former is refused.
+const OUTDATED_BOOK_DELAY: Duration = Duration::from_millis(50);
 
 /// The contribution requests of one job. Dropping it cancels the open ones.
 pub struct Collection<'a> {
     agent: &'a Agent,
     header: &'a JobHeader,
     shard: &'a Shard,
+    request: Arc<SharedRequest>,
+    /// How often each bank has been asked again, since its book was outdated.
+    repeat_counts: BTreeMap<BankId, u32>,
     requests: FuturesUnordered<BoxFuture<'a, (BankId, ContributionResponse)>>,
     /// From the check's credit to the end of the wait.
     period: Range<Instant>,
@@ -95,6 +101,8 @@ impl<'a> Collection<'a> {
             header,
             shard: agent.get_job_shard(header.job_id),
             requests: header.contributors.iter().map(ask_bank).collect(),
+            request,
+            repeat_counts: BTreeMap::new(),
             period,
             is_extended: false,
             own_pause: None,
@@ -211,6 +219,25 @@ impl<'a> Collection<'a> {
         }
         self.awaited_banks = &self.open_banks & &BTreeSet::from_iter(banks.iter().copied());
         Ok(())
+    }
+
+    /// Discards the contributions of `banks`, whose books the ledger has refused, and makes the next wait
+    /// one for their new answers. A repeated request costs no query budget.
+    pub fn ask_again(&mut self, banks: &[BankId]) -> Result<(), SubmitError> {
+        for &bank in banks {
+            if self.contributions.remove(&bank).is_some() {
+                let repeat_count = self.repeat_counts.entry(bank).or_default();
+                let delay =
+                    OUTDATED_BOOK_DELAY * std::mem::replace(repeat_count, *repeat_count + 1);
+                let (agent, request) = (self.agent, self.request.clone());
+                self.requests.push(Box::pin(async move {
+                    tokio::time::sleep(delay).await;
+                    (bank, request.ask_bank(agent, bank).await)
+                }));
+                self.open_banks.insert(bank);
+            }
+        }
+        self.require_banks(banks)
     }
 
     /// Returns the banks without a contribution, in ascending order.

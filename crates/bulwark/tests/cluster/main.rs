@@ -7,6 +7,7 @@ mod adoption;
 mod agents;
 mod audit;
 mod backup;
+mod book_agreement;
 mod books;
 mod borrower_ids;
 mod budget;

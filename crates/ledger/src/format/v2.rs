@@ -81,7 +81,7 @@ define_stored_types! {
     };
 
     struct Submission = command::Submission { job: Job, fee_cents: u64, cutoff: u64, checked_sequence: u64 }
-        defaults { route_revision: 0 };
+        defaults { route_revision: 0, book_check: command::BookCheck::Claims(Vec::new()) };
     enum Command = command::Command {
         Submit(submission: Submission),
         AcknowledgeCallbacks { bank: u16, sequences: Vec<u64> },
@@ -97,7 +97,7 @@ define_stored_types! {
         SetSettings,
         SetRecord,
         SetWebhook,
-        RecordBookStamp, ExpireEntries,
+        ReportBook, ExpireEntries,
         DiscardCallbacks,
         RedeliverEntry,
         StoreRuleCopy,
@@ -159,7 +159,7 @@ define_stored_types! {
     } defaults {
         webhooks: Default::default(),
         withdrawn_sequences: Default::default(),
-        book_stamp: None,
+        book: bulwark_types::book::BookRecord::default(),
         redeliveries: Default::default(),
     };
     struct LedgerState = state::LedgerState {

@@ -1,7 +1,7 @@
 //! Format version 4, which commit 1ae7cd0 released. **The stored fields are frozen.**
 
 use bulwark_messages::ledger_api;
-use bulwark_types::{book_stamp, ids, job, policy, reference, slot_table, subject};
+use bulwark_types::{book, ids, job, policy, reference, slot_table, subject};
 use bytes::Bytes;
 
 use super::convert::{FromStored, define_stored_types};
@@ -93,9 +93,8 @@ define_stored_types! {
 
     struct ForwardingRule = slot_table::ForwardingRule { target: u16, share_ppm: u32 };
     struct RuleCopy = state::RuleCopy { rule: ForwardingRule, index: u32, sent_at: (u64, u64) };
-    struct BookStamp = book_stamp::BookStamp { times: [(i64, i64); 2], digest: [u8; 16] };
     struct Submission = command::Submission { job: LoggedJob, fee_cents: u64, cutoff: u64, checked_sequence: u64 }
-        defaults { route_revision: 0 };
+        defaults { route_revision: 0, book_check: command::BookCheck::Claims(Vec::new()) };
     enum Command = command::Command {
         Submit(submission: Submission),
         AcknowledgeCallbacks { bank: u16, sequences: Vec<u64> },
@@ -115,7 +114,7 @@ define_stored_types! {
         RestoreForwardingRules { recovery_id: u64, rules: Vec<ForwardingRule> },
         SetSettings(settings: ShardSettings),
         MoveEntries { first_sequence: u64, entries: Vec<TerminalEntry> },
-        RecordBookStamp { bank: u16, stamp: BookStamp },
+        ReportBook { bank: u16, report: BookStamp } defaults { agent_index: 0, required_agent_count: 0 },
         ExpireEntries { bank: u16, sequences: Vec<u64> },
     } without { SetRecord };
 
@@ -174,7 +173,7 @@ define_stored_types! {
         webhooks: Vec<(u8, bool)>,
         redeliveries: Vec<(u64, u64)>,
         withdrawn_sequences: Vec<u64>,
-        book_stamp: Option<BookStamp>,
+        book: Option<BookStamp>,
     };
     struct Forwarding = slot_table::ForwardingRule {
         target: u16, share_ppm: u32; last_cutoff: u64, end_sequence: Option<u64>
@@ -230,5 +229,21 @@ pub(super) struct ShardSettings {
 impl FromStored<ShardSettings> for u64 {
     fn from_stored(settings: ShardSettings) -> Self {
         settings.revision
+    }
+}
+
+/// A file's modification times and its masked digest. It says nothing of `as_of`, so it is read as no book.
+#[derive(serde::Serialize, serde::Deserialize)]
+pub(super) struct BookStamp([(i64, i64); 2], [u8; 16]);
+
+impl FromStored<BookStamp> for book::BookReport {
+    fn from_stored(_: BookStamp) -> Self {
+        Self::default()
+    }
+}
+
+impl FromStored<Option<BookStamp>> for book::BookRecord {
+    fn from_stored(_: Option<BookStamp>) -> Self {
+        Self::default()
     }
 }

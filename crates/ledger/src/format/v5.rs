@@ -1,9 +1,7 @@
 //! Format version 5, the newest. It can change until a release has written it.
 
 use bulwark_messages::ledger_api;
-use bulwark_types::{
-    book_stamp, ids, job, policy, record::SignedRecord, reference, slot_table, subject,
-};
+use bulwark_types::{book, ids, job, policy, record::SignedRecord, reference, slot_table, subject};
 use bytes::Bytes;
 
 use super::convert::{FromStored, ToStored, define_stored_types};
@@ -96,9 +94,16 @@ define_stored_types! {
     struct ForwardingRule = slot_table::ForwardingRule { target: u16, share_ppm: u32 };
     struct RuleCopy = state::RuleCopy { rule: ForwardingRule, index: u32, sent_at: (u64, u64) };
     struct LoggedRecord = state::LoggedRecord { record: SignedRecord, approved_revision: u64, asked_banks: Vec<u16> };
-    struct BookStamp = book_stamp::BookStamp { times: [(i64, i64); 2], digest: [u8; 16] };
+    struct BookClaim = book::BookClaim { as_of: u64, digest: [u8; 6] };
+    struct NewestBook = book::NewestBook { claim: BookClaim, key_id: u32 };
+    struct BookReport = book::BookReport { newest: Option<NewestBook>, has_own_book: bool, relayed_history: Option<u64> };
+    struct BookRecord = book::BookRecord {
+        newest: Option<NewestBook>, recorded_at: u64,
+        history: Option<u64>, first_reported_at: u64, agent_mask: u8, is_confirmed: bool,
+    };
+    enum BookCheck = command::BookCheck { PassedAt(time: u64), Claims(claims: Vec<Option<BookClaim>>) };
     struct Submission = command::Submission {
-        job: LoggedJob, fee_cents: u64, cutoff: u64, checked_sequence: u64, route_revision: u64,
+        job: LoggedJob, fee_cents: u64, cutoff: u64, checked_sequence: u64, route_revision: u64, book_check: BookCheck,
     };
     enum Command = command::Command {
         Submit(submission: Submission),
@@ -119,7 +124,7 @@ define_stored_types! {
         RestoreForwardingRules { recovery_id: u64, rules: Vec<ForwardingRule> },
         SetRecord(record: LoggedRecord),
         MoveEntries { first_sequence: u64, entries: Vec<TerminalEntry> },
-        RecordBookStamp { bank: u16, stamp: BookStamp },
+        ReportBook { bank: u16, report: BookReport, agent_index: u8, required_agent_count: u8 },
         ExpireEntries { bank: u16, sequences: Vec<u64> },
     } without { SetSettings };
 
@@ -178,7 +183,7 @@ define_stored_types! {
         webhooks: Vec<(u8, bool)>,
         redeliveries: Vec<(u64, u64)>,
         withdrawn_sequences: Vec<u64>,
-        book_stamp: Option<BookStamp>,
+        book: BookRecord,
     };
     struct SlotChange = state::slots::SlotChange { revision: u64, last_cutoff: u64, end_sequence: Option<u64> };
     struct Decision = state::recovery::Decision {

@@ -1,21 +1,15 @@
 //! The requests of agents. Each acts on the caller's own jobs, contributions, outbox and account.
 
-use std::{
-    sync::atomic::Ordering,
-    time::{Duration, UNIX_EPOCH},
-};
+use std::sync::atomic::Ordering;
 
 use bulwark_messages::{
     heartbeat::SubmissionCounts,
     ledger_api::{BankRequest, BankResponse, Directory, LeaderHint, MAX_BATCH_COUNT, ShardTotals},
 };
-use bulwark_types::{
-    book_stamp::BookStamp,
-    ids::{AgentId, BankId},
-};
+use bulwark_types::ids::AgentId;
 
 use super::{Ledger, RequestError, validation::check_count};
-use crate::{command::Command, state::JobKey};
+use crate::state::JobKey;
 
 impl Ledger {
     pub(super) async fn handle_bank_request(
@@ -90,9 +84,10 @@ impl Ledger {
             BankRequest::ReportWebhook(setting) => {
                 BankResponse::HasWebhook(self.handle_webhook_report(agent, setting).await?)
             }
-            BankRequest::ExchangeBookStamps(stamp) => {
-                BankResponse::BookStamp(self.exchange_book_stamps(bank, stamp).await?)
-            }
+            BankRequest::ExchangeBook {
+                report,
+                known_status,
+            } => BankResponse::BookStatus(self.exchange_book(agent, report, known_status).await?),
             BankRequest::Redeliver(job_id) => {
                 wrap_job(self.redeliver_callback(JobKey { bank, job_id }).await?)
             }
@@ -107,23 +102,6 @@ impl Ledger {
                 BankResponse::JobBatch(self.scan_jobs(bank, scan).await?)
             }
         })
-    }
-
-    async fn exchange_book_stamps(
-        &self,
-        bank: BankId,
-        stamp: Option<BookStamp>,
-    ) -> Result<Option<BookStamp>, RequestError> {
-        let get_stamp = || self.shared.core.lock().state.get_book_stamp(bank);
-        let now = UNIX_EPOCH + Duration::from_millis(self.get_leader_time()?.0);
-        match stamp.filter(|&stamp| Some(stamp) > get_stamp() && !stamp.is_in_future(now)) {
-            Some(stamp) => drop(
-                self.propose_command(Command::RecordBookStamp { bank, stamp })
-                    .await?,
-            ),
-            None => self.replica.wait_for_linearizable_read().await.map(drop)?,
-        }
-        Ok(get_stamp())
     }
 
     fn build_directory(

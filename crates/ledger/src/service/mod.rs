@@ -2,6 +2,7 @@
 
 mod absences;
 mod bank;
+mod books;
 mod callback_leases;
 mod contributions;
 mod group;
@@ -121,6 +122,8 @@ pub struct Ledger {
     key_reports: parking_lot::Mutex<worker_keys::KeyReports>,
     bank_probes: parking_lot::Mutex<absences::BankProbes>,
     callback_leases: callback_leases::CallbackLeases,
+    /// Changes whenever this replica, as leader, has logged a report of a book.
+    book_changes: watch::Sender<()>,
     /// The last term in which this replica, as leader, has logged its peers' forced recoveries.
     polled_term: watch::Sender<u64>,
     store_failure: watch::Sender<Option<StoreError>>,
@@ -203,6 +206,7 @@ impl Ledger {
             network: options.network,
             input_network: options.input_network,
             inputs: inputs.into(),
+            book_changes: watch::Sender::default(),
             has_repaired_inputs: watch::Sender::default(),
             announcements: Arc::default(),
             executor,

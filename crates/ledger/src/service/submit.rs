@@ -20,7 +20,7 @@ use super::{
 };
 use crate::{
     admission::{AdmissionRequest, Refusal},
-    command::{Command, CommandResult, Submission},
+    command::{BookCheck, Command, CommandResult, Submission},
     machine::Shared,
     state::{JobKey, LoggedJob},
 };
@@ -58,11 +58,18 @@ impl Ledger {
         let view = (self.get_view)();
         check_ownership(&view, self.shard, bank, &job.header)?;
         tracing::debug!(target: "timeline", job = %job.header.job_id, "submission received");
-        for _ in 0..MAX_PROPOSAL_COUNT {
+        for attempt in 0..MAX_PROPOSAL_COUNT {
             let outcome = match self.find_checked_sequence(&job.header).await? {
                 Some(checked_sequence) => {
-                    self.propose_job(&view, job, route_revision, stored_mask, checked_sequence)
-                        .await
+                    self.propose_job(
+                        &view,
+                        job,
+                        route_revision,
+                        stored_mask,
+                        checked_sequence,
+                        attempt > 0,
+                    )
+                    .await
                 }
                 None => Ok(None),
             };
@@ -107,6 +114,7 @@ impl Ledger {
         route_revision: u64,
         stored_mask: u8,
         checked_sequence: u64,
+        logs_book_claims: bool,
     ) -> Result<Option<BankResponse>, RequestError> {
         let (settings, submitter) = (self.get_settings(), job.header.submitter);
         let is_member = *self.get_record().get_role(submitter) != MemberRole::Inactive;
@@ -165,6 +173,19 @@ impl Ledger {
                 },
             ));
         }
+        let book_check = {
+            let state = &self.shared.core.lock().state;
+            let banks = state.list_outdated_banks(&job.header.contributors, &job.book_claims);
+            if !banks.is_empty() {
+                metrics::counter!("bulwark_ledger_outdated_books_total").increment(1);
+                return Ok(Some(BankResponse::OutdatedBooks(banks)));
+            }
+            let claims = job.book_claims.iter().take(job.header.contributors.len());
+            match logs_book_claims {
+                true => BookCheck::Claims(claims.copied().collect()),
+                false => BookCheck::PassedAt(state.time),
+            }
+        };
         self.announce_job(&logged_job);
         let fee_cents = settings.fee_cents;
         let command = Command::Submit(Submission {
@@ -173,6 +194,7 @@ impl Ledger {
             cutoff: request.cutoff,
             checked_sequence,
             route_revision,
+            book_check,
         });
         let result = self.propose_command(command).await?;
         drop(guard);

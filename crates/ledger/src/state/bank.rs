@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bulwark_messages::ledger_api::Account;
-use bulwark_types::book_stamp::BookStamp;
+use bulwark_types::book::BookRecord;
 
 use super::{Parameters, range_set::RangeSet, recovery::Decision};
 
@@ -21,8 +21,7 @@ pub(crate) struct Bank {
     pub redeliveries: BTreeMap<u64, u64>,
     /// For the index of each agent that has reported, whether it has had a webhook that it has not disabled.
     pub webhooks: BTreeMap<u8, bool>,
-    /// Of the newest CSV book that any of the bank's agents has accepted, if it has several.
-    pub book_stamp: Option<BookStamp>,
+    pub book: BookRecord,
 }
 
 impl Bank {

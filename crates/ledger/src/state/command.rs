@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use bulwark_messages::ledger_api::{GroupKey, GroupRecord, GroupReport, JobRecord};
 use bulwark_types::{
-    book_stamp::BookStamp,
+    book::{BookClaim, BookReport},
     ids::{BankId, FencingToken, GroupId, ShardId, WorkerId},
     slot_table::ForwardingRule,
     time::Timestamp,
@@ -124,12 +124,16 @@ pub enum Command {
         /// The retained entries before it.
         entries: Vec<Arc<TerminalEntry>>,
     },
-    /// Records a bank's CSV book, unless a later one is recorded.
-    RecordBookStamp {
-        /// The book's owner.
+    /// Applies an agent's report to the record of its bank's books.
+    ReportBook {
+        /// The agent's bank.
         bank: BankId,
-        /// Its digest is masked.
-        stamp: BookStamp,
+        /// The report.
+        report: BookReport,
+        /// The agent's index in the bank.
+        agent_index: u8,
+        /// How many agents' reports confirm the record.
+        required_agent_count: u8,
     },
     /// Ends the retention of single entries that follow a retained one. It spares those that a callback needs.
     ExpireEntries {
@@ -153,6 +157,18 @@ pub struct Submission {
     pub checked_sequence: u64,
     /// The submitter has asked the key's previous owners up to this revision of the slot table.
     pub route_revision: u64,
+    /// Shows that no contribution is from an outdated book.
+    pub book_check: BookCheck,
+}
+
+/// How the state machine checks the book claims of a job.
+#[derive(Debug, Clone, PartialEq)]
+pub enum BookCheck {
+    /// The proposer has checked them against the state at this time, so they need not be logged. It
+    /// fails if a contributor's record has changed since.
+    PassedAt(Timestamp),
+    /// The claim of each contributor.
+    Claims(Vec<Option<BookClaim>>),
 }
 
 /// The result of one [`Command`].
@@ -167,6 +183,8 @@ pub enum CommandResult {
     OtherLenders,
     /// The submission had no effect, because its cut-off has passed.
     PastCutoff,
+    /// The submission had no effect, because its `book_check` fails. The proposer checks the claims again.
+    BookChanged,
     /// The group's state after the command. For a report, its term is not current.
     Group(Box<GroupRecord>),
     /// The report is applied.

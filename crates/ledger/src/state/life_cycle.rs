@@ -36,6 +36,9 @@ impl LedgerState {
         if self.time >= submission.cutoff {
             return CommandResult::PastCutoff;
         }
+        if !self.passes_book_check(&header.contributors, &submission.book_check) {
+            return CommandResult::BookChanged;
+        }
         let byte_count = submission.job.byte_count;
         let bank = self.banks.entry(key.bank).or_default();
         bank.hold_fee(submission.fee_cents);

@@ -4,6 +4,7 @@
 //! never reads one back, so applying an entry needs no I/O.
 
 pub(crate) mod bank;
+mod books;
 pub mod command;
 mod forwarding;
 pub(crate) mod group;
@@ -182,9 +183,20 @@ impl LedgerState {
                 bank.webhooks.insert(agent_index, has_webhook);
                 CommandResult::Done
             }
-            Command::RecordBookStamp { bank, stamp } => {
-                let bank = self.banks.entry(bank).or_default();
-                bank.book_stamp = bank.book_stamp.max(Some(stamp));
+            Command::ReportBook {
+                bank,
+                report,
+                agent_index,
+                required_agent_count,
+            } => {
+                let record = self.compute_book_record(
+                    bank,
+                    report,
+                    agent_index,
+                    required_agent_count,
+                    self.time,
+                );
+                self.banks.entry(bank).or_default().book = record;
                 CommandResult::Done
             }
             Command::DiscardCallbacks { bank, end_sequence } => {

@@ -8,7 +8,6 @@ use std::{
 
 use bulwark_messages::ledger_api::{Account, GroupRecord, GroupStatus, JobRecord, ShardTotals};
 use bulwark_types::{
-    book_stamp::BookStamp,
     ids::{BankId, Digest, FencingToken, GroupId, JobId, PublicKey},
     job::{Lease, SignedResult},
     time::Timestamp,
@@ -274,10 +273,5 @@ impl LedgerState {
         } else {
             now.get_ms_since(load.reported_at)
         }
-    }
-
-    /// Returns the stamp of the newest CSV book that the agents of `bank` have reported.
-    pub fn get_book_stamp(&self, bank: BankId) -> Option<BookStamp> {
-        self.banks.get(&bank)?.book_stamp
     }
 }

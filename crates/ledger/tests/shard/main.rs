@@ -1,6 +1,7 @@
 //! A shard of five replicas, driven through its request API.
 
 mod absences;
+mod books;
 mod contributions;
 mod health;
 mod inputs;

@@ -13,29 +13,22 @@ use super::{
 };
 use crate::{ids::ShardId, keys::RootSecret, time::Timestamp, wire};
 
-/// Stands for a refused file, of which only one thing is known: it is later than the book that it replaced.
-const REFUSED_FILE_DIGEST: [u8; 6] = [0; 6];
-
 /// Why an agent does not contribute from a book.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error, Serialize, Deserialize)]
 #[allow(missing_docs, reason = "the messages describe the variants")]
 pub enum BookRefusal {
     #[error(
-        "the book is older than another book of the bank: its as_of is {as_of}, and that one's {newest_as_of}; give this agent that book or a later one"
+        "the book is older than another book of the bank: its as_of is {as_of}, and an agent has had a book with as_of {newest_as_of}, or has refused one; give this agent that book or a later one"
     )]
     Superseded {
         as_of: Timestamp,
         newest_as_of: Timestamp,
     },
     #[error(
-        "an agent of the bank has refused the file that replaced its book; give every agent a valid book with an as_of after {0}"
-    )]
-    Replaced(Timestamp),
-    #[error(
         "the bank already has a book with as_of {0} and other rows; a correction needs a later as_of"
     )]
     Conflict(Timestamp),
-    #[error("the book's as_of {0} is over {skew} s in the future by the ledger's clock; check the clock and the UTC offset of the export", skew = MAX_AS_OF_SKEW_MS / 1000)]
+    #[error("the book's as_of {0} is over {skew} s in the future; check the clock and the UTC offset of the export", skew = MAX_AS_OF_SKEW_MS / 1000)]
     Future(Timestamp),
     #[error("shard {0} has not told this agent the bank's newest book")]
     NoAnswer(ShardId),
@@ -84,6 +77,7 @@ struct ShardState {
 pub struct BookAgreement {
     key: Zeroizing<[u8; 32]>,
     key_id: u32,
+    agent_index: u8,
     own_books: BookVersions,
     ledger_time: Timestamp,
     shards: BTreeMap<ShardId, ShardState>,
@@ -94,11 +88,12 @@ pub struct BookAgreement {
 
 impl BookAgreement {
     /// Starts without any knowledge. All agents of the bank have `secret`.
-    pub fn new(secret: &RootSecret) -> Self {
+    pub fn new(secret: &RootSecret, agent_index: u8) -> Self {
         let key_id = secret.derive_bytes("bulwark v1 book key ID", &[]);
         Self {
             key: secret.derive_bytes("bulwark v1 book claim", &[]),
             key_id: u32::from_le_bytes(std::array::from_fn(|index| key_id[index])),
+            agent_index,
             own_books: BookVersions::default(),
             ledger_time: Timestamp::default(),
             shards: BTreeMap::new(),
@@ -117,10 +112,19 @@ impl BookAgreement {
         self.ledger_time = ledger_time;
     }
 
-    fn build_claim(&self, version: BookVersion, as_of: Timestamp) -> BookClaim {
-        let hash = blake3::keyed_hash(&self.key, &wire::encode(&(as_of, version.digest)));
+    fn hash_content(&self, as_of: Timestamp, content: impl Serialize) -> BookClaim {
+        let hash = blake3::keyed_hash(&self.key, &wire::encode(&(as_of, content)));
         let digest = std::array::from_fn(|index| hash.as_bytes()[index]);
         BookClaim { as_of, digest }
+    }
+
+    fn build_claim(&self, version: BookVersion, as_of: Timestamp) -> BookClaim {
+        self.hash_content(as_of, version.digest)
+    }
+
+    /// Stands for a file that this agent has refused. It is later than the book that it has `replaced`.
+    fn build_refused_file_claim(&self, replaced: BookVersion, as_of: Timestamp) -> BookClaim {
+        self.hash_content(as_of, (replaced.digest, self.agent_index))
     }
 
     /// Returns the newest book that any shard has recorded.
@@ -146,10 +150,10 @@ impl BookAgreement {
         {
             let newest_as_of = newest.claim.as_of;
             claim = self.build_claim(version, newest_as_of);
-            if newest.claim.digest == REFUSED_FILE_DIGEST {
-                return Err(BookRefusal::Replaced(newest_as_of));
-            }
-            if claim != newest.claim {
+            if newest.claim == self.build_refused_file_claim(version, newest_as_of) {
+                // This agent has the book again, as after a copy over it.
+                claim = self.build_claim(version, newest_as_of.add_ms(1));
+            } else if claim != newest.claim {
                 return Err(BookRefusal::Superseded {
                     as_of,
                     newest_as_of,
@@ -191,9 +195,11 @@ impl BookAgreement {
         refusals.reduce(|first, other| other.and(first))?
     }
 
-    /// Returns whether another agent has switched to `staged`, so that it must replace the own book.
+    /// Returns whether another agent has switched to the rows of `staged`, so that it must replace the own book.
     pub fn should_activate(&self, staged: BookVersion) -> bool {
-        (self.find_newest_book()).is_some_and(|newest| self.check_book(staged) == Ok(newest.claim))
+        (self.find_newest_book())
+            .is_some_and(|newest| self.build_claim(staged, newest.claim.as_of) == newest.claim)
+            && self.check_book(staged).is_ok()
             && self
                 .own_books
                 .active
@@ -250,10 +256,7 @@ impl BookAgreement {
         let key_id = self.key_id;
         let refused_claim = (self.own_books.replaced).and_then(|version| {
             let as_of = self.check_book(version).ok()?.as_of.add_ms(1);
-            Some(BookClaim {
-                as_of,
-                digest: REFUSED_FILE_DIGEST,
-            })
+            Some(self.build_refused_file_claim(version, as_of))
         });
         BookReport {
             newest: (own_claim.and_then(Result::ok).or(refused_claim))

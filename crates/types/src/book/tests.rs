@@ -29,6 +29,8 @@ struct World {
     shards: Vec<Shard>,
     agents: [BookAgreement; 2],
     books: [BookVersion; 2],
+    /// Whether a refused file has replaced the book of each agent.
+    is_replaced: [bool; 2],
     now: Timestamp,
 }
 
@@ -40,8 +42,9 @@ impl World {
         };
         let mut world = Self {
             shards: vec![shard; shard_count.into()],
-            agents: [(); 2].map(|()| BookAgreement::new(&build_secret(0))),
+            agents: [0, 1].map(|index| BookAgreement::new(&build_secret(0), index)),
             books: [build_book(1, 1); 2],
+            is_replaced: [false; 2],
             now: NOW,
         };
         world.settle_agents(&[0, 1]);
@@ -49,13 +52,14 @@ impl World {
     }
 
     fn restart_agent(&mut self, agent: usize) {
-        self.agents[agent] = BookAgreement::new(&build_secret(0));
+        self.agents[agent] = BookAgreement::new(&build_secret(0), agent as u8);
     }
 
     fn begin_exchange(&mut self, agent: usize, shard: usize) -> Exchange {
         self.agents[agent].set_own_books(BookVersions {
-            active: Some(self.books[agent]),
-            ..BookVersions::default()
+            active: (!self.is_replaced[agent]).then_some(self.books[agent]),
+            staged: None,
+            replaced: self.is_replaced[agent].then_some(self.books[agent]),
         });
         self.agents[agent].set_ledger_time(self.now);
         self.agents[agent].begin_exchange(ShardId(shard as u16))
@@ -97,7 +101,7 @@ impl World {
 
     /// Returns whether `shard` admits `book` from an agent that has heard of no other.
     fn admits_book(&self, shard: usize, book: BookVersion) -> bool {
-        let mut agent = BookAgreement::new(&build_secret(0));
+        let mut agent = BookAgreement::new(&build_secret(0), 0);
         agent.set_ledger_time(self.now);
         let shard = &self.shards[shard];
         shard
@@ -153,6 +157,22 @@ fn earlier_book_with_the_same_rows_is_current() {
     let claim = world.claim_book(1, 0).unwrap();
     assert_eq!(world.claim_book(0, 0), Ok(claim));
     assert_ne!(claim.digest, former_claim.digest);
+}
+
+#[test]
+fn refused_file_suspends_the_former_book_until_its_agent_has_a_valid_one() {
+    let mut world = World::new(2);
+    for next_book in [build_book(1, 1), build_book(1, 1), build_book(10, 2)] {
+        world.is_replaced[0] = true;
+        world.settle_agents(&[0, 1]);
+        assert!(world.claim_book(1, 0).is_err() && !world.admits_book(1, world.books[1]));
+        (world.is_replaced[0], world.books[0]) = (false, build_book(0, 0));
+        world.settle_agents(&[0, 1]);
+        assert!(world.claim_book(0, 0).is_err() && world.claim_book(1, 0).is_err());
+        world.books = [next_book; 2];
+        world.settle_agents(&[0, 1]);
+        assert_eq!(world.check_exclusive(1), Ok(()));
+    }
 }
 
 #[test]
@@ -270,7 +290,7 @@ fn shard_that_a_switch_can_omit_is_not_confirmed() {
 #[test]
 fn book_stays_current_under_a_new_root_secret() {
     let mut world = World::new(2);
-    world.agents = [(); 2].map(|()| BookAgreement::new(&build_secret(1)));
+    world.agents = [0, 1].map(|index| BookAgreement::new(&build_secret(1), index));
     world.settle_agents(&[0, 1]);
     assert_eq!(world.check_exclusive(1), Ok(()));
 }

@@ -1,0 +1,140 @@
+//! Runs the bank's [`BookAgreement`] against the shards and the position source.
+
+use std::{sync::Arc, time::Duration};
+
+use bulwark_positions::{Lookup, Position, PositionError};
+use bulwark_types::{
+    book::{BookAgreement, BookClaim, BookRefusal, BookVersion},
+    borrower_id::BorrowerId,
+    ids::ShardId,
+};
+use tokio::time::{sleep, timeout};
+
+use crate::{agent::Agent, shard::Shard};
+
+const RETRY_DELAY: Duration = Duration::from_millis(100);
+/// How long a contribution waits for a shard's first answer, or for the relay that confirms its record.
+const CONFIRMATION_TIMEOUT: Duration = Duration::from_millis(200);
+
+/// Why the bank has no position, whoever the borrower is.
+#[derive(Debug, thiserror::Error)]
+pub enum LookupError {
+    #[error(transparent)]
+    Source(#[from] PositionError),
+    #[error(transparent)]
+    Book(#[from] BookRefusal),
+}
+
+impl Agent {
+    /// Gives the agreement the current book and ledger time. A staged book replaces the active one as
+    /// soon as another agent has switched to it.
+    pub fn update_book_agreement(&self) {
+        let positions = &self.contributor.positions;
+        let ledger_time = self
+            .shards
+            .values()
+            .filter_map(Shard::get_ledger_time)
+            .max();
+        let Some(mut versions) = positions
+            .subscribe_versions()
+            .map(|versions| *versions.borrow())
+        else {
+            return;
+        };
+        // Only siblings need to learn of a refused file.
+        versions.replaced.take_if(|_| !self.has_sibling());
+        self.book_agreement.send_if_modified(|agreement| {
+            agreement.set_ledger_time(ledger_time.unwrap_or_default());
+            agreement.set_own_books(versions)
+        });
+        if let Some(staged) =
+            (versions.staged).filter(|&book| self.book_agreement.borrow().should_activate(book))
+        {
+            positions.activate_staged(staged);
+        }
+    }
+
+    /// Returns the position of `borrower_id`, and the claim under which `shard` admits it.
+    pub async fn look_up_position(
+        &self,
+        borrower_id: &BorrowerId,
+        shard: ShardId,
+    ) -> Result<(Position, Option<BookClaim>), LookupError> {
+        let mut refused_version = None;
+        loop {
+            let Lookup { position, version } =
+                self.contributor.positions.get_position(borrower_id).await?;
+            let Some(version) = version else {
+                return Ok((position, None));
+            };
+            match self.claim_book(version, shard).await {
+                Ok(claim) => return Ok((position, Some(claim))),
+                // The source may have switched since the lookup, or have a copy of the newest book.
+                Err(BookRefusal::Superseded { .. })
+                    if refused_version.replace(version) != Some(version) =>
+                {
+                    self.contributor.positions.load_staged().await;
+                    self.update_book_agreement();
+                }
+                Err(refusal) => return Err(refusal.into()),
+            }
+        }
+    }
+
+    async fn claim_book(
+        &self,
+        version: BookVersion,
+        shard: ShardId,
+    ) -> Result<BookClaim, BookRefusal> {
+        let claim_book = |agreement: &BookAgreement| agreement.claim_book(version, shard);
+        if let Ok(claim) = claim_book(&self.book_agreement.borrow()) {
+            return Ok(claim);
+        }
+        self.update_book_agreement();
+        let mut agreement = self.book_agreement.subscribe();
+        let decision = agreement.wait_for(|agreement| {
+            !matches!(
+                claim_book(agreement),
+                Err(BookRefusal::NoAnswer(_) | BookRefusal::Unconfirmed(_))
+            )
+        });
+        drop(timeout(CONFIRMATION_TIMEOUT, decision).await);
+        claim_book(&self.book_agreement.borrow())
+    }
+}
+
+/// Keeps one exchange with shard `id` open, and replaces it whenever there is more to report.
+pub async fn exchange_books_forever(agent: Arc<Agent>, id: ShardId) {
+    let shard = &agent.shards[&id];
+    if agent.contributor.positions.subscribe_versions().is_none() {
+        return;
+    }
+    while shard.get_ledger_time().is_none() {
+        sleep(RETRY_DELAY / 10).await;
+    }
+    let mut changes = agent.book_agreement.subscribe();
+    loop {
+        agent.update_book_agreement();
+        let exchange = changes.borrow().begin_exchange(id);
+        let request = (shard.ledger).exchange_book(exchange.report, exchange.known_status.clone());
+        let is_outdated = async {
+            drop(
+                changes
+                    .wait_for(|agreement| agreement.needs_exchange(id))
+                    .await,
+            )
+        };
+        let result = tokio::select! {
+            result = request => result,
+            () = is_outdated, if exchange.known_status.is_some() => continue,
+        };
+        match result {
+            Ok(status) => (agent.book_agreement)
+                .send_modify(|agreement| agreement.finish_exchange(exchange, status)),
+            Err(error) => {
+                tracing::debug!(%error, "cannot report the bank's newest book");
+                sleep(RETRY_DELAY).await;
+            }
+        }
+    }
+}

@@ -1,0 +1,45 @@
+# Agents agree on a book by `as_of`
+
+## Problem
+
+At 1ae7cd0 a bank's agents ordered books by modification time, told each other, and contributed under a 4 s lease from any sibling or any shard. Three reproductions each got a signed approval for a debtor after
+`book switch` had succeeded:
+
+| Trigger | Cause |
+|---|---|
+| One host's clock is 10 minutes ahead | The receiver dropped the stamp, and the sender took any answer for delivery |
+| A partition leaves each agent with another shard | Any shard renewed the lease, and any shard completed the switch |
+| An agent returns with an empty disk and a new copy of an old book | The copy had the newest modification time |
+
+## Options
+
+| Option | Decision |
+|---|---|
+| A lease from the job's own shard | Rejected. It depends on clock rates, each switch waits it out, and a submitter can still hold a sealed position for up to 60 s. |
+| One shard holds every bank's record | Rejected: its outage would stop all lending. |
+| The contributor signs its `as_of` for the ledger | Rejected: 60 signatures and verifications for each check. |
+| The claim is part of the sealed position | Chosen. The workers' MACs cover it, and the replicas derive the manifest from the stored bytes. It costs 15 bytes for each position, 3% of a lease, and no further public-key operation. |
+
+Logging 60 claims would multiply a job's log entry several times. So the leader checks them, and logs only the time of the state that it checked. The state machine refuses the job if a
+contributor's record has changed since, and only the second proposal logs the claims. A counter alone would let 60 banks that switch at one hour fail a job repeatedly.
+
+The digest covers `as_of`, so the ledger cannot see that a book is unchanged. An agent with the same rows computes the digest for the newest `as_of`, and claims that.
+The former XOR mask would have shown the difference of two digests with one `as_of`.
+
+An agent keeps one long poll open at each shard. So a sibling hears of a switch when a submitter hears of the refusal, and the repeated request needs no hint.
+
+## Shards that have missed a book
+
+A restore rolls the record back, and an added shard has none. Announcing again is not enough: the agent that switched may be dead, and its sibling stale. So a record is *unconfirmed* in each new history,
+and admits nothing until another shard's confirmed record is relayed, all agents have reported, or a book is later than the recovery. The cost: after the recovery of an only shard, a bank with a
+stopped agent is missing until that agent or a new book arrives. The running agent cannot do better, since it sees the same in two cases: its sibling died; or its sibling switched, in the part of the log that was lost, and died.
+
+A switch needs two passes over the shards. With one, shard 1 can record the book, be restored, and be confirmed from shard 0 just before the book arrives there.
+
+## What remains
+
+| Case | Two inputs that look the same |
+|---|---|
+| A plain rename at a paused agent, or while it loads the file | To its sibling: a rename; no rename. Only `book switch` confirms. |
+| An old export with a new `as_of`, or a trial cluster's plain file with a new modification time | That; a new export in which those loans are repaid |
+| An `as_of` in the future is accepted once that time has come, if the file is still at `PATH` | That; a book that arrived just then |
