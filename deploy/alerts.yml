@@ -52,6 +52,11 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: An unusable position of this bank has made a job fail.
+      - alert: BulwarkChangeMissed
+        expr: increase(bulwark_agent_postgresql_snapshot_mismatches_total[5m]) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: A snapshot has corrected a change that the PostgreSQL change log did not name.
       - alert: BulwarkCallbacksPending
         expr: min_over_time(bulwark_ledger_pending_callbacks[5m]) > max_over_time(bulwark_ledger_pending_callbacks[5m] offset 10m)
         for: 2m

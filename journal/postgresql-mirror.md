@@ -39,6 +39,10 @@ It omits the `xmin` of `pg_class`, since a `GRANT` would then cost a snapshot.
 
 A control record of the day's end would refuse every book after the first booking, and skipping it after a booking would accept a half-loaded table. So the record must be right in every snapshot.
 Whether it is independent of the loans' tables is a fact of `pg_depend`. If it is, each read compares it with running totals, which replaces the probes' detection of an emptied table.
-`compare_totals_at_snapshots_only` exists for a record that sums a large general ledger. A record from the loans' own tables is accepted, since many booking databases have no other; it still checks the view.
+`compare_totals_at_snapshots_only` exists for a record that sums a large general ledger.
+
+A record from the loans' own tables is accepted, since many booking databases have no other; it still checks the view. The first version had it as one row of aggregates, compared at snapshots only.
+That was wrong: a new loan that the view's join excludes was approved for up to five minutes (`hidden_debt::new_loan_that_the_view_excludes_is_refused_at_once`). The aggregate takes seconds for 20 million
+loans, and reading it only for small books would have protected tests rather than banks. So such a record has a row for each loan, and a read compares the changed loans alone.
 
 A negative balance fails its borrower unless `allow_credit_balances` is set, since debt with a reversed sign looks like a credit.

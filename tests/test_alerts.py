@@ -45,6 +45,11 @@ SERIES = {
         "7x17 0x2",
         "0x17 1x2",
     ),
+    "BulwarkChangeMissed": (
+        "bulwark_agent_postgresql_snapshot_mismatches_total",
+        "7x17 0x2",
+        "0x17 1x2",
+    ),
     "BulwarkCallbacksPending": (
         "bulwark_ledger_pending_callbacks",
         "3 9 4 0 8 3 9 4 0 8 3 9 4 2 8 3 9 4 5 8 9",

@@ -35,6 +35,7 @@ use bulwark_types::{book::BookVersions, borrower_id::BorrowerId, topology::Topol
 use tokio::{sync::watch, task::JoinSet, time::sleep};
 
 pub use self::commands::PostgresqlCommands;
+pub(crate) use self::mirror::register_counters;
 use self::{
     barrier::Barrier,
     health::HealthChecker,

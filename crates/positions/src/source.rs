@@ -51,6 +51,7 @@ impl PositionSource {
         config: &PositionSourceConfig,
         context: &NodeContext,
     ) -> Result<Self, PositionError> {
+        crate::postgresql::register_counters();
         let base_directory = &context.config_directory;
         let source = Self(match config {
             PositionSourceConfig::None {} => Backend::Empty,

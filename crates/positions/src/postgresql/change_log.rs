@@ -46,11 +46,7 @@ impl<'a> ChangeLog<'a> {
     pub fn new(layout: &'a Layout, config: &'a PostgresqlConfig) -> Result<Self> {
         let relation = &layout.relation;
         let mut tables = Vec::new();
-        for dependency in layout
-            .dependencies
-            .iter()
-            .filter(|dependency| !dependency.is_copied)
-        {
+        for dependency in layout.list_followed_objects() {
             let cause = match dependency.kind {
                 ObjectKind::Table if dependency.oid == dependency.root_oid => {
                     let key = TableKey::LoanId {
@@ -73,6 +69,12 @@ impl<'a> ChangeLog<'a> {
                 relation.name
             );
         }
+        ensure!(
+            layout.has_independent_control
+                || layout.control_query.changed_loans_query.is_some()
+                || config.compare_totals_at_snapshots_only,
+            "the control relation sums the loans' own tables, which is too slow for each read; remove its aggregates, and give it a row for each loan, with the column loan_id"
+        );
         let table_list =
             Vec::from_iter(tables.iter().map(|(table, _)| table.to_string())).join(", ");
         for (name, key) in &config.tables {
@@ -122,6 +124,7 @@ impl<'a> ChangeLog<'a> {
             "relation": self.layout.relation.name,
             "columns": self.layout.columns.cells,
             "loan_id_type": self.layout.columns.loan_id_type,
+            "control": self.layout.control_query.changed_loans_query,
             "tables": Vec::from_iter(tables),
         })
     }
@@ -207,6 +210,13 @@ impl<'a> ChangeLog<'a> {
                     &join_cells(|(index, _)| format!("cell_{index} text")),
                 ),
                 ("table_names", &Vec::from_iter(table_names).join(", ")),
+                (
+                    "subtotal",
+                    &(self.layout.control_query.changed_loans_query.as_ref())
+                        .map_or(String::new(), |query| {
+                            format!("\n        UNION ALL\n        {query}")
+                        }),
+                ),
                 ("key_checks", &key_checks),
                 ("table_functions", &table_functions),
                 ("mapped_indexes", &mapped_indexes.join(", ")),
@@ -231,7 +241,7 @@ impl<'a> ChangeLog<'a> {
         let (schema, relation, dependencies) = (
             self.schema,
             &self.layout.relation,
-            &self.layout.dependencies,
+            self.layout.list_followed_objects(),
         );
         let objects = &connection.query_rows(OBJECT_QUERY, &[schema]).await?[0];
         let Some(log_oid) = objects.try_get(0)? else {

@@ -11,6 +11,7 @@ use tokio::time::Instant;
 use tokio_postgres::SimpleQueryRow;
 
 use super::{
+    columns::{HOLDER_OFFSET, UNITS_PER_CENT, parse_units},
     connection::{Connection, format_settings},
     control::{Control, ControlQuery, Expiry, UnusableTotals},
     copy::build_row,
@@ -21,6 +22,13 @@ use crate::Book;
 
 /// The columns of `read_changes` before a row's cells: its kind and its subject.
 const CELL_OFFSET: usize = 2;
+
+/// The cursor stays valid, so a later read succeeds once the bank has completed or corrected the loan.
+#[derive(Debug, thiserror::Error)]
+#[error(
+    "a changed loan differs from control_relation, so the relation omits, repeats or alters it"
+)]
+pub struct SubtotalMismatch;
 
 pub struct Cursor {
     /// The text of a `pg_snapshot`.
@@ -52,6 +60,30 @@ impl Changes {
         self.rows.len()
     }
 
+    /// As in a book, an amount's sum can be over the rows or over the loans. NULL counts as 0.
+    fn matches_subtotal(&self, subtotal: &SimpleQueryRow) -> bool {
+        let loans = self.group_rows();
+        let parse_cell = |text: &str| parse_units(text).unwrap_or(0);
+        let get_expected = |index| subtotal.get(CELL_OFFSET + index).map_or(0, parse_cell);
+        let sum_cells = |index: usize, rows_per_loan| {
+            let rows = loans
+                .values()
+                .flat_map(|rows| rows.iter().take(rows_per_loan));
+            rows.fold(0_i128, |sum, cells| {
+                sum.saturating_add(parse_cell(cells[index]))
+            })
+        };
+        let row_count: usize = loans.values().map(Vec::len).sum();
+        get_expected(1) == row_count as i128 * UNITS_PER_CENT
+            && [1, usize::MAX].into_iter().any(|rows_per_loan| {
+                // `parse_units` truncates each cell by less than one unit.
+                (1..HOLDER_OFFSET).all(|index| {
+                    get_expected(1 + index).abs_diff(sum_cells(index, rows_per_loan))
+                        <= row_count as u128
+                })
+            })
+    }
+
     /// Returns the cells of all current rows of each changed loan.
     fn group_rows(&self) -> HashMap<&str, Vec<Vec<&str>>> {
         // Under a type such as citext, several logged IDs can find the same rows, whose ID has another text.
@@ -73,7 +105,8 @@ impl Changes {
 }
 
 impl Cursor {
-    /// Reads the changes in one round trip. After an error that is not transient, the book needs a snapshot.
+    /// Reads the changes in one round trip. After an error that is neither transient nor a
+    /// [`SubtotalMismatch`], the book needs a snapshot.
     pub async fn read_changes(
         &self,
         host: &Host,
@@ -101,10 +134,12 @@ impl Cursor {
             "a table, a view, a trigger or the server has changed"
         );
         let (mut snapshot, mut rows, mut control_rows) = (None, Vec::new(), Vec::new());
+        let mut subtotal = None;
         for row in all_rows {
             match row.get(0) {
                 Some("loan") => rows.push(row),
                 Some("control") => control_rows.push(row),
+                Some("subtotal") => subtotal = Some(row),
                 Some("snapshot") => snapshot = row.get(1).map(String::from),
                 _ => match (row.get(1))
                     .and_then(|index| self.reload_causes.get(index.parse::<usize>().ok()?))
@@ -114,14 +149,19 @@ impl Cursor {
                 },
             }
         }
-        Ok(Changes {
+        let changes = Changes {
             snapshot: snapshot.context("the server returned no snapshot")?,
             rows,
             control: (self.control_query.as_ref())
                 .map(|query| query.parse_rows(&control_rows))
                 .transpose()?,
             started_at,
-        })
+        };
+        ensure!(
+            subtotal.is_none_or(|row| changes.matches_subtotal(&row)),
+            SubtotalMismatch
+        );
+        Ok(changes)
     }
 
     /// `changes` must have been read with this cursor or an earlier one. After an error, `book` is unusable.

@@ -10,7 +10,7 @@ use tokio_postgres::SimpleQueryRow;
 
 use super::{
     catalog::{Column, Relation},
-    columns::{Columns, UNITS_PER_CENT, parse_cents, parse_units},
+    columns::{Columns, LoanColumns, UNITS_PER_CENT, parse_cents, parse_units},
     timing::MAX_AS_OF_LEAD,
 };
 use crate::{AMOUNT_COLUMNS, Book, ControlRecord, check_age};
@@ -23,6 +23,8 @@ pub struct ControlQuery {
     /// Returns `'control'`, the transaction's time and the record, in as many columns as `read_changes` has.
     pub text: String,
     relation_name: String,
+    /// Set if the relation has a `loan_id`: the same record, of only the loans in the relation `changed`.
+    pub changed_loans_query: Option<String>,
 }
 
 pub struct Control {
@@ -50,7 +52,11 @@ pub fn parse_milliseconds(text: &str) -> Option<Timestamp> {
 }
 
 impl ControlQuery {
-    pub fn new(relation: &Relation, columns: Vec<Column>, cell_count: usize) -> Result<Self> {
+    pub fn new(
+        relation: &Relation,
+        columns: Vec<Column>,
+        loan_columns: &LoanColumns,
+    ) -> Result<Self> {
         let mut columns = Columns(columns);
         let as_of = columns.take_column("as_of")?;
         ensure!(
@@ -59,28 +65,31 @@ impl ControlQuery {
             as_of.type_name
         );
         columns.take_column("row_count")?;
-        let mut cells = vec![
-            format_milliseconds("source.as_of"),
-            "source.row_count::text".into(),
-        ];
-        cells.extend(
-            columns
-                .take_amounts()?
-                .into_iter()
-                .map(|amount| amount + "::text"),
-        );
-        cells.resize(cell_count, "NULL::text".into());
-        let (now, cells, relation_name) = (
+        let sums = [vec!["source.row_count".into()], columns.take_amounts()?].concat();
+        let loan_id = columns.take_column("loan_id").ok();
+        let [min, sum] = match &loan_id {
+            None => ["", ""],
+            Some(column) if column.type_name == loan_columns.loan_id_type => ["min", "sum"],
+            Some(column) => bail!(
+                "the column loan_id has the type {}, expected {}",
+                column.type_name,
+                loan_columns.loan_id_type
+            ),
+        };
+        let mut cells = vec![format_milliseconds(&format!("{min}(source.as_of)"))];
+        cells.extend(sums.iter().map(|cell| format!("{sum}({cell})::text")));
+        cells.resize(loan_columns.cells.len(), "NULL::text".into());
+        let (now, cells, name) = (
             format_milliseconds("now()"),
             cells.join(", "),
-            relation.name.clone(),
-        );
-        let text = format!(
-            "(SELECT 'control'::text, {now}, {cells} FROM {relation_name} AS source LIMIT 2)"
+            &relation.name,
         );
         Ok(Self {
-            text,
-            relation_name,
+            text: format!("(SELECT 'control'::text, {now}, {cells} FROM {name} AS source LIMIT 2)"),
+            relation_name: name.clone(),
+            changed_loans_query: loan_id.map(|_| {
+                format!("SELECT 'subtotal', NULL, {cells} FROM (SELECT DISTINCT id FROM changed) AS changed, LATERAL (SELECT * FROM {name} AS control WHERE control.loan_id = changed.id OFFSET 0) AS source")
+            }),
         })
     }
 

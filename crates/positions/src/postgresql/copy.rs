@@ -2,16 +2,17 @@
 
 use std::{borrow::Cow, pin::pin, sync::mpsc, thread};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use futures::TryStreamExt;
 use parking_lot::Mutex;
 
 use super::{
     columns::{HOLDER_OFFSET, parse_cents, parse_units},
     connection::Connection,
-    control::UnusableTotals,
+    control::{Control, UnusableTotals},
     error::QueryError,
     layout::Layout,
+    timing::SNAPSHOT_TIMEOUT,
 };
 use crate::{Book, BookBuilder, BookError, BookRules, LoanKey, LoanRow};
 
@@ -19,19 +20,19 @@ const CHUNK_BYTE_COUNT: usize = 1 << 18;
 /// Two keep up with one backend.
 const PARSER_THREAD_COUNT: usize = 2;
 
-/// Blocks its thread, so it needs a runtime of its own.
+/// Returns the book and its control record. Blocks its thread, so it needs a runtime of its own.
 pub async fn copy_book(
     connection: &Connection,
     layout: &Layout,
     rules: BookRules,
-) -> Result<(Book, UnusableTotals)> {
+) -> Result<(Book, UnusableTotals, Control)> {
     let (cells, relation_name) = (&layout.columns.cells, &layout.relation.name);
     let (sender, receiver) = mpsc::sync_channel(4 * PARSER_THREAD_COUNT);
     let cell_count = cells.len();
     let builder = thread::spawn(move || build_book(receiver, rules, cell_count));
     let query = format!("SELECT {} FROM {relation_name} AS source", cells.join(", "));
     let mut lines = pin!(connection.start_copy(&query).await?);
-    let mut chunk = Vec::new();
+    let (mut chunk, mut is_complete) = (Vec::new(), true);
     while let Some(line) = lines.try_next().await.map_err(QueryError::from)? {
         if chunk.len() + line.len() > CHUNK_BYTE_COUNT
             && (sender.send(std::mem::replace(
@@ -40,6 +41,7 @@ pub async fn copy_book(
             )))
             .is_err()
         {
+            is_complete = false;
             break;
         }
         chunk.extend_from_slice(&line);
@@ -47,9 +49,25 @@ pub async fn copy_book(
     // If the builder has stopped, its error follows.
     _ = sender.send(chunk);
     drop(sender);
-    let (builder, unusable_totals) = builder.join().expect("the builder does not panic")?;
-    match builder.finish() {
-        Ok(book) => Ok((book, unusable_totals)),
+    // The server sums the loans while the builder sorts them.
+    let control_rows = match is_complete {
+        true => {
+            connection
+                .run_statements(&layout.control_query.text, SNAPSHOT_TIMEOUT)
+                .await?
+        }
+        false => Vec::new(),
+    };
+    let (result, unusable_totals) = builder.join().expect("the builder does not panic")?;
+    match result {
+        Ok(book) if book.is_empty() => {
+            bail!("it has no rows; a bank without loans sets source = \"none\"")
+        }
+        Ok(book) => Ok((
+            book,
+            unusable_totals,
+            layout.control_query.parse_rows(&control_rows)?,
+        )),
         Err(error) => Err(name_loan(connection, relation_name, error).await?.into()),
     }
 }
@@ -91,7 +109,7 @@ fn build_book(
     chunks: mpsc::Receiver<Vec<u8>>,
     rules: BookRules,
     cell_count: usize,
-) -> Result<(BookBuilder, UnusableTotals)> {
+) -> Result<(Result<Book, BookError>, UnusableTotals)> {
     let (builder, chunks) = (BookBuilder::new(rules), Mutex::new(Some(chunks)));
     let unusable_totals = Mutex::new(UnusableTotals::default());
     let receive_chunk = || chunks.lock().as_ref()?.recv().ok();
@@ -116,7 +134,7 @@ fn build_book(
         (parsers.into_iter())
             .try_for_each(|parser| parser.join().expect("the parser does not panic"))
     })?;
-    Ok((builder, unusable_totals.into_inner()))
+    Ok((builder.finish(), unusable_totals.into_inner()))
 }
 
 /// `cells` are in the order of [`super::columns::LoanColumns`], with an empty text for NULL.

@@ -18,6 +18,7 @@ pub struct Layout {
     pub columns: LoanColumns,
     pub dependencies: Vec<Dependency>,
     pub control_query: ControlQuery,
+    control_dependencies: Vec<Dependency>,
     /// The control relation reads none of the loans' tables, so it shows rows that those have lost.
     pub has_independent_control: bool,
 }
@@ -37,12 +38,9 @@ impl Layout {
         let [relation, control] = resolve_relations(connection, config).await?;
         let columns = LoanColumns::new(relation.list_columns(connection).await?, config)
             .context(relation.name.clone())?;
-        let control_query = ControlQuery::new(
-            &control,
-            control.list_columns(connection).await?,
-            columns.cells.len(),
-        )
-        .context(control.name.clone())?;
+        let control_query =
+            ControlQuery::new(&control, control.list_columns(connection).await?, &columns)
+                .context(control.name.clone())?;
         let dependencies = relation.list_dependencies(connection).await?;
         if let Some(table) =
             (dependencies.iter()).find(|table| table.kind == ObjectKind::UnloggedTable)
@@ -55,9 +53,11 @@ impl Layout {
             })
             .map(|table| table.oid)
             .collect();
+        let control_dependencies = control.list_dependencies(connection).await?;
         let mut has_independent_control = true;
-        for object in
-            (control.list_dependencies(connection).await?.iter()).filter(|object| !object.is_copied)
+        for object in control_dependencies
+            .iter()
+            .filter(|object| !object.is_copied)
         {
             ensure!(
                 (object.kind, object.oid) != (ObjectKind::View, relation.oid),
@@ -73,8 +73,22 @@ impl Layout {
             columns,
             dependencies,
             control_query,
+            control_dependencies,
             has_independent_control,
         })
+    }
+
+    /// Returns what must be followed: also a control relation that has a row for each loan.
+    pub fn list_followed_objects(&self) -> Vec<&Dependency> {
+        let has_loan_rows = self.control_query.changed_loans_query.is_some();
+        let mut keys = HashSet::new();
+        (self.dependencies.iter())
+            .chain(self.control_dependencies.iter().filter(|_| has_loan_rows))
+            .filter(|object| {
+                !object.is_copied
+                    && keys.insert((object.kind.is_function(), object.oid, object.root_oid))
+            })
+            .collect()
     }
 
     /// Fails if the relation may be a copy, and the control record cannot show that it is whole and current.

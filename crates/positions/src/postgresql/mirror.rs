@@ -18,7 +18,7 @@ use super::{
     PostgresqlError, SourceContext,
     barrier::{ActiveBook, Barrier, Fault},
     change_log::prune_changes,
-    changes::{Changes, Cursor},
+    changes::{Changes, Cursor, SubtotalMismatch},
     connection::{Connection, format_settings},
     copy::find_loan_id,
     error::{is_cancellation, is_transient},
@@ -30,6 +30,16 @@ use crate::{Book, BookRules, BookStatistics, LoanKey};
 
 /// More changed rows are applied outside the runtime's threads.
 const MAX_INLINE_ROW_COUNT: usize = 100;
+
+const SNAPSHOT_METRIC: &str = "bulwark_agent_postgresql_snapshots_total";
+const MISMATCH_METRIC: &str = "bulwark_agent_postgresql_snapshot_mismatches_total";
+
+/// Every agent exports the counters from its start, whatever its source.
+pub fn register_counters() {
+    for name in [SNAPSHOT_METRIC, MISMATCH_METRIC] {
+        counter!(name).increment(0);
+    }
+}
 
 /// The result of the last health check. The list is empty only before the first.
 pub type HostList = Result<Vec<HealthyHost>, PostgresqlError>;
@@ -84,8 +94,8 @@ impl Mirror {
             load_started_at: Instant::now(),
             next_load_at: Instant::now(),
             background_tasks: JoinSet::new(),
-            snapshot_count: counter!("bulwark_agent_postgresql_snapshots_total"),
-            mismatch_count: counter!("bulwark_agent_postgresql_snapshot_mismatches_total"),
+            snapshot_count: counter!(SNAPSHOT_METRIC),
+            mismatch_count: counter!(MISMATCH_METRIC),
         }
     }
 
@@ -194,6 +204,21 @@ impl Mirror {
         let is_complete = result.is_ok();
         match result {
             Ok(()) => self.barrier.complete_read(read_number),
+            // A bank can book a loan in several transactions, for which checks wait.
+            Err(error) if error.is::<SubtotalMismatch>() => {
+                let deadline =
+                    (self.barrier.progress.borrow().fault.as_ref()).map(|fault| fault.deadline);
+                let duration =
+                    deadline.map_or(LOOKUP_TIMEOUT, |deadline| deadline - Instant::now());
+                self.publish_fault(error.into(), duration);
+                sleep(if duration.is_zero() {
+                    RETRY_DELAY
+                } else {
+                    MIN_READ_INTERVAL
+                })
+                .await;
+                self.barrier.demand.notify_one();
+            }
             Err(error) if is_transient(&error) && !is_cancellation(&error) => {
                 self.publish_fault(error.into(), Duration::ZERO);
                 sleep(RETRY_DELAY).await;

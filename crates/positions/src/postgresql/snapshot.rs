@@ -144,14 +144,13 @@ async fn read_snapshot(
         notes.push("the control relation reads the loans' own tables, so it cannot show that those are half loaded".into());
     }
 
-    let statements = format!(
-        "SAVEPOINT catalog; {DISABLE_INDEXES}; {}",
-        layout.control_query.text
-    );
-    let control_rows = connection
-        .run_statements(&statements, SNAPSHOT_TIMEOUT)
+    connection
+        .run_statements(
+            &format!("SAVEPOINT catalog; {DISABLE_INDEXES}"),
+            SNAPSHOT_TIMEOUT,
+        )
         .await?;
-    let (mut book, unusable_totals) =
+    let (mut book, unusable_totals, mut control) =
         (copy_book(&connection, &layout, rules).await).context(layout.relation.name.clone())?;
     connection
         .run_statements("ROLLBACK TO catalog", SNAPSHOT_TIMEOUT)
@@ -166,12 +165,6 @@ async fn read_snapshot(
         .run_statements("COMMIT", SNAPSHOT_TIMEOUT)
         .await?;
 
-    ensure!(
-        !book.is_empty(),
-        "{} has no rows; a bank without loans sets source = \"none\"",
-        layout.relation.name
-    );
-    let mut control = layout.control_query.parse_rows(&control_rows)?;
     layout.check_copies(control.has_stored_as_of())?;
     ensure!(
         control.has_stored_as_of() || !host.may_be_copy,
@@ -197,8 +190,9 @@ async fn read_snapshot(
             expiry,
         ),
         Some((fingerprint_query, fingerprint, reload_causes)) => {
-            let compares_totals =
-                layout.has_independent_control && !config.compare_totals_at_snapshots_only;
+            let compares_totals = layout.has_independent_control
+                && layout.control_query.changed_loans_query.is_none()
+                && !config.compare_totals_at_snapshots_only;
             let mut cursor = Cursor {
                 snapshot,
                 schema: config.change_log_schema.clone(),

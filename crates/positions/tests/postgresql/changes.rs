@@ -89,7 +89,10 @@ fn joined_and_united_tables_are_followed_by_their_keys() {
                 JOIN customers ON customers.id = customer
               UNION ALL SELECT 'C' || id, borrower, balance, payment FROM \"Cards\") AS united"
         ),
-        derive_control("(TABLE loans UNION ALL TABLE \"Cards\") AS united")
+        derive_control(
+            "(SELECT 'L' || id AS id, greatest((SELECT count(*) FROM holders WHERE loan = id), 1) AS holder_count, balance, payment FROM loans
+              UNION ALL SELECT 'C' || id, 1, balance, payment FROM \"Cards\") AS united"
+        ).replace("1 AS row_count", "holder_count AS row_count")
     ));
     let source = server.install_and_follow(
         r#"[tables]

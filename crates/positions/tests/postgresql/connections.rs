@@ -73,9 +73,9 @@ fn pooler_in_transaction_mode_keeps_no_state_and_gets_no_cancel_request() {
 
 #[test]
 fn lookups_of_a_locked_table_share_the_connections() {
-    let server = Server::start_followed();
+    let server = Server::start();
     server.run_sql(&store_control("loans"));
-    let source = server.open_source(FOLLOW);
+    let source = server.install_and_follow(FOLLOW);
     source.assert_balance(DEBTOR, DEBT);
     let lock = server.begin_transaction("LOCK totals");
     source.assert_refused("a table is locked");

@@ -65,7 +65,9 @@ fn primary_that_ran_unreachable_throughout_a_promotion_is_not_ignored() {
 fn as_of_of_the_booking_system_bounds_a_drill() {
     let (primary, promoted, connection, source) = start_pair();
     primary.run_sql(&store_control("loans"));
-    promoted.wait_until_true("SELECT as_of < now() FROM bulwark_control");
+    primary.install_change_log(FOLLOW).unwrap();
+    promoted
+        .wait_until_true("SELECT definition ->> 'control' IS NULL FROM bulwark.change_log_state");
     primary.set_agent_access(false);
     promoted.run_pg_ctl("promote");
     let source = source.restart(&connection, &format!("{FOLLOW}max_age_seconds = 2"));

@@ -101,6 +101,39 @@ fn view_that_merges_drops_or_repeats_loans_is_refused() {
 }
 
 #[test]
+fn new_loan_that_the_view_excludes_is_refused_at_once() {
+    let server = Server::start();
+    server.run_sql(&format!(
+        "CREATE TABLE holders AS SELECT id FROM loans; CREATE TABLE cards (LIKE loans); {} {}",
+        define_view("loans JOIN holders USING (id)"),
+        derive_control("(TABLE loans UNION ALL TABLE cards) l")
+    ));
+    let source = server.install_and_follow(&format!("{FOLLOW}tables.holders.loan_id = 'id'"));
+    source.assert_balance(APPLICANT, 0);
+    server.run_sql(NEW_LOAN);
+    source.assert_refused(MISMATCH);
+    server.run_sql("INSERT INTO holders VALUES (4)");
+    source.assert_balance(APPLICANT, NEW_DEBT);
+    server.run_sql("INSERT INTO cards VALUES (5, '300000003', 1, 1)");
+    source.assert_refused(MISMATCH);
+}
+
+#[test]
+fn totals_that_no_read_can_compare_need_a_setting() {
+    let server = Server::start();
+    server.run_sql(&format!(
+        "DROP VIEW bulwark_control; CREATE VIEW bulwark_control AS {}",
+        format_totals("loans")
+    ));
+    server
+        .open_source(FOLLOW)
+        .assert_refused("give it a row for each loan");
+    server
+        .install_and_follow("compare_totals_at_snapshots_only = true")
+        .assert_balance(DEBTOR, DEBT);
+}
+
+#[test]
 fn id_in_any_type_and_spelling_has_its_debt() {
     let server = Server::start();
     for expression in [
@@ -279,7 +312,7 @@ fn faults_that_the_totals_share_equal_right_books() {
             server.reset_book();
             server.run_sql(statements);
             server.run_sql(
-                "TABLE loans ORDER BY id; SELECT to_jsonb(c) - 'as_of' FROM bulwark_control c",
+                "TABLE loans ORDER BY id; SELECT to_jsonb(c) - 'as_of' FROM bulwark_control c ORDER BY loan_id",
             )
         });
         assert_eq!(faulty, right);

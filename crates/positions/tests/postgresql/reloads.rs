@@ -160,12 +160,12 @@ fn read_that_waits_for_a_truncated_table_deletes_no_loan() {
 
 #[test]
 fn half_loaded_table_is_refused_at_once() {
-    let server = Server::start_followed();
+    let server = Server::start();
     server.run_sql(&format!(
         "CREATE TABLE original AS TABLE loans; {}",
         store_control("loans")
     ));
-    let source = server.open_source(FOLLOW);
+    let source = server.install_and_follow(FOLLOW);
     for removal in ["DELETE FROM loans", "TRUNCATE loans"] {
         source.assert_balance(DEBTOR, DEBT);
         server.run_sql(&format!(
@@ -184,15 +184,15 @@ fn emptied_table_is_refused_with_any_totals() {
     let source = server.open_source(FOLLOW);
     source.assert_balance(DEBTOR, DEBT);
     server.run_sql("DELETE FROM loans");
-    source.assert_refused("bulwark_loans has no rows");
+    source.assert_refused("bulwark_loans: it has no rows");
 }
 
 #[test]
 fn totals_can_be_compared_at_snapshots_only() {
-    let server = Server::start_followed();
+    let server = Server::start();
     server.run_sql(&store_control("loans"));
     let settings = format!("{FOLLOW}compare_totals_at_snapshots_only = true");
-    let source = server.open_source(&settings);
+    let source = server.install_and_follow(&settings);
     source.assert_balance(APPLICANT, 0);
     server.run_sql(NEW_LOAN);
     source.assert_balance(APPLICANT, NEW_DEBT);

@@ -98,7 +98,7 @@ fn materialized_view_needs_a_stored_as_of() {
     source.assert_refused("store as_of with the copy");
     server.run_sql(
         &derive_control("copied AS c (id, borrower, balance, variable, payment)")
-            .replace("now()", "min(refreshed_at)"),
+            .replace("now()", "refreshed_at"),
     );
     source.wait_until_refused("max_age_seconds");
     server.run_sql(NEW_LOAN);
@@ -162,7 +162,7 @@ fn unsubscribed_partition_of_a_logical_replica_is_refused() {
     let source = subscriber.open_source(SNAPSHOTS);
     // A replicated heartbeat does not show that every table is replicated.
     source.assert_refused("store the totals of the original");
-    subscriber.run_sql("CREATE OR REPLACE VIEW bulwark_control AS TABLE totals");
+    subscriber.run_sql(USE_STORED_TOTALS);
     source.assert_balance(DEBTOR, DEBT);
     for server in [&subscriber, &publisher] {
         server.run_sql("CREATE TABLE second PARTITION OF book DEFAULT");

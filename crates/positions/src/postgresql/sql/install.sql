@@ -67,7 +67,7 @@ BEGIN
     SELECT table_index, key FROM changes WHERE key IS NULL OR table_index <> ALL (ARRAY[{mapped_indexes}]::int[]){mapped_changes};
 END $bulwark$;
 
--- The current rows of those loans, or the index of a table whose change needs a snapshot.
+-- The current rows of those loans with their control totals, or the index of a table whose change needs a snapshot.
 CREATE FUNCTION {schema}.read_changes(pg_snapshot) RETURNS TABLE (kind text, subject text, {cell_declarations})
 LANGUAGE plpgsql STABLE SET enable_seqscan = off SET plan_cache_mode = force_generic_plan AS $bulwark$
 DECLARE
@@ -82,11 +82,11 @@ BEGIN
         RETURN NEXT;
     ELSIF loan_ids IS NOT NULL THEN
         RETURN QUERY
-        SELECT 'loan', changed.id::text, current_rows.*
-        FROM unnest(loan_ids::{loan_id_type}[]) AS changed (id)
+        WITH changed (id) AS (SELECT unnest(loan_ids::{loan_id_type}[]))
+        SELECT 'loan', changed.id::text, current_rows.* FROM changed
         LEFT JOIN LATERAL (
             SELECT {cells} FROM {relation} AS source WHERE source.loan_id = changed.id OFFSET 0
-        ) AS current_rows ({cell_names}) ON true;
+        ) AS current_rows ({cell_names}) ON true{subtotal};
     END IF;
 END $bulwark$;
 

@@ -23,31 +23,34 @@ pub const CUSTOMER: &str = "200000001";
 pub const APPLICANT: &str = "300000003";
 pub const NEW_LOAN: &str = "INSERT INTO loans VALUES (4, '300000003', 700, 7)";
 pub const NEW_DEBT: u64 = 700;
+pub const USE_STORED_TOTALS: &str =
+    "DROP VIEW bulwark_control; CREATE VIEW bulwark_control AS TABLE totals;";
 pub const FOLLOW: &str = "tables.loans.loan_id = 'id'\n";
 pub const SNAPSHOTS: &str =
     "mode = 'snapshots'\nmax_age_seconds = 3600\nsnapshot_interval_seconds = 1\n";
 
 /// Returns the SQL that defines `bulwark_loans`. `rows` has the columns of the table `loans`.
 pub fn define_view(rows: &str) -> String {
+    replace_view("bulwark_loans", "borrower AS borrower_id", rows)
+}
+
+fn replace_view(name: &str, columns: &str, rows: &str) -> String {
     format!(
-        "DROP VIEW IF EXISTS bulwark_loans; CREATE VIEW bulwark_loans AS SELECT id AS loan_id, borrower AS borrower_id, \
+        "DROP VIEW IF EXISTS {name}; CREATE VIEW {name} AS SELECT id AS loan_id, {columns}, \
          balance AS balance_cents, 0 AS variable_rate_balance_cents, payment AS monthly_payment_cents FROM {rows};"
     )
 }
 
-fn format_totals(rows: &str) -> String {
+pub fn format_totals(rows: &str) -> String {
     format!(
         "SELECT now() AS as_of, count(*) AS row_count, sum(balance)::numeric AS balance_cents, \
          0 AS variable_rate_balance_cents, sum(payment)::numeric AS monthly_payment_cents FROM {rows}"
     )
 }
 
-/// Returns the SQL that makes `bulwark_control` compute the totals of `rows` whenever it is read.
+/// Returns the SQL that makes `bulwark_control` list the amounts of each of `rows`.
 pub fn derive_control(rows: &str) -> String {
-    format!(
-        "CREATE OR REPLACE VIEW bulwark_control AS {};",
-        format_totals(rows)
-    )
+    replace_view("bulwark_control", "now() AS as_of, 1 AS row_count", rows)
 }
 
 /// Returns the SQL that stores the current totals of `rows` in the table `totals`.
@@ -60,7 +63,7 @@ pub fn store_totals(rows: &str) -> String {
 
 /// Returns the SQL that also makes `bulwark_control` read that table.
 pub fn store_control(rows: &str) -> String {
-    store_totals(rows) + "CREATE OR REPLACE VIEW bulwark_control AS TABLE totals;"
+    store_totals(rows) + USE_STORED_TOTALS
 }
 
 impl Server {
