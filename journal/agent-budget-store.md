@@ -57,3 +57,5 @@ The audit log, the sealing and the requests between agents are not in these figu
 
 The store alone takes 35,000 to 45,000 such synced charges per second with 2,048 in progress, and reopens in 1.3 to 1.6 s with millions of budgets
 (`cargo test -p bulwark-agent --lib measure_charges -- --ignored --nocapture`, on a busy 32-core machine).
+
+[The journal](agent-journal.md) has since replaced this mechanism.

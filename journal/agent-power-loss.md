@@ -59,3 +59,5 @@ The design is model-reviewed. The review found that the floor, and every bucket 
 earlier than their own. A clock that was behind at boot then drained them when it was corrected. Dates now never decrease, and the
 reservation is dated again every six hours, so such a clock costs at most that much of the floor. A bucket that is *first* charged
 under the wrong clock still drains. The audit log's change of date syncs on the runtime's thread, once a day.
+
+[The journal](agent-journal.md) has since replaced this mechanism.

@@ -24,3 +24,5 @@ One file of 880,000 generated records, with Zipf submitters and no repeated borr
 - **Retention counts dates with records, not the clock.** A clock that steps forward by years would otherwise delete the whole log. So an agent that
   was idle keeps its records for longer than the setting says.
 - **It is off by default**, since a record cannot be restored.
+
+[The journal](agent-journal.md) has since replaced this mechanism.

@@ -23,3 +23,5 @@ splits the link, repeated the open file, so a file returns only if `audit/` has 
 
 **What remains.** The agent cannot know what was copied. A removal after the next date's first line looks like that of a file that was copied after midnight, and a
 truncation leaves nothing to return. `record_between_a_copy_before_midnight_and_a_removal_after_it_is_kept` is expected to fail.
+
+[The journal](agent-journal.md) has since replaced this mechanism.

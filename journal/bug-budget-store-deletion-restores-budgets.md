@@ -35,3 +35,5 @@ look the same. The agent could only exhaust every budget, and then no consortium
 
 The loss of a root secret restores the budgets too, as an independent model tester found. The store and the audit log have only digests under that secret, so no count
 can be recovered, and the same choice remains. `loss_of_the_root_secret_restores_no_query` is expected to fail.
+
+[The journal](agent-journal.md) has since replaced this mechanism.

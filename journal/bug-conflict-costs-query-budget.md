@@ -18,3 +18,5 @@ Looking for the saved job before every collection was rejected: it adds a linear
 enclose the saved job's.
 
 **Open.** `charge_covers_no_deadline_between_those_of_its_contributions` is expected to fail. A charge would have to list its deadlines, which has not been tried.
+
+[The journal](agent-journal.md) has since replaced this mechanism.

@@ -27,11 +27,9 @@ def _is_refunded(history: History, exchange: Exchange, time: float) -> bool:
 
 def _compute_min_budget(record: Record, time: float) -> int:
     """Returns the number of queries that a submitter must get before a refusal at `time`."""
-    budget = record.query_budget
-    if not any(event.kind == "fault" and event.time < time for event in record.events):
-        return budget
-    # A crash may charge `reserved_query_count`, and an agent's share may be unreachable.
-    return budget - max(budget // 5, budget >= 2) if record.agents_per_bank == 1 else 1
+    has_fault = any(event.kind == "fault" and event.time < time for event in record.events)
+    # An agent that fails while it is detached leaves its sibling only a fixed share.
+    return 1 if has_fault and record.agents_per_bank > 1 else record.query_budget
 
 
 def _may_be_unleased(history: History, job_id: str) -> bool:

@@ -99,6 +99,11 @@ class Process:
         result = await asyncio.to_thread(subprocess.run, command, capture_output=True, text=True)
         return str(json.loads(result.stdout)["fingerprint"]) if result.stdout else ""
 
+    async def run_journal_command(self, name: str) -> bytes:
+        """Returns the output of `bulwark journal NAME` for this agent, even if it fails."""
+        command = [self._command[0], "journal", name, str(self.data_directory)]
+        return (await asyncio.to_thread(subprocess.run, command, capture_output=True)).stdout
+
     def replace_topology(self, content: str) -> None:
         """Renames a new file over the old one, which `bulwark up` links into every directory."""
         self.topology_file.with_suffix(".next").write_text(content)
@@ -204,16 +209,6 @@ class Cluster:
             if not processes or time.monotonic() > deadline:
                 return processes
             await asyncio.sleep(POLL_INTERVAL_SECONDS)
-
-    async def is_ready_but_for_budget(self, agent: Process) -> bool:
-        """Returns whether /readyz succeeds, or names the query budget as the only fault."""
-        url = f"{agent.admin_url.rstrip('/')}/readyz"
-        try:
-            async with self._session.get(url, timeout=ADMIN_TIMEOUT) as response:
-                pattern = "not ready: degraded\nquery budget: .*\n"
-                return response.ok or bool(re.fullmatch(pattern, await response.text()))
-        except (aiohttp.ClientError, TimeoutError):
-            return False
 
     async def _get_page(self, process: Process, name: str) -> str | None:
         url = f"{process.admin_url.rstrip('/')}/{name}"

@@ -12,13 +12,12 @@ from random import Random
 from typing import TypeVar, get_args
 
 from .cluster import (
-    POLL_INTERVAL_SECONDS,
     RECOVERY_TIMEOUT_SECONDS,
     Cluster,
     Process,
     stop_processes,
 )
-from .leaks import find_leaks, measure_bytes, read_contributions
+from .leaks import find_leaks, list_contributions, measure_bytes
 from .record import EventKind
 from .recorder import Recorder, WebhookFault
 
@@ -193,7 +192,8 @@ class FaultInjector:
         for path in process.data_directory.iterdir():
             byte_count = record.scanned_bytes.get(path.name, 0) + measure_bytes(path)
             record.scanned_bytes[path.name] = byte_count
-        if lines := read_contributions(process.data_directory / "audit"):
+        if process.name.startswith("bank:"):
+            lines = list_contributions(await process.run_journal_command("export"))
             record.audited_contributions.setdefault(process.name.split(":")[1], []).extend(lines)
         for root in process.data_directory, process.log_file:
             for leak in await asyncio.to_thread(list, find_leaks(root, self._patterns)):
@@ -221,8 +221,9 @@ class FaultInjector:
                 await self.inject_fault(action, targets, damaged, Random(random.random()), duration)
                 if is_corrupt_agent:
                     await self._confirm_book(targets[0], bank)
-                    await self.wait_for_recovery([item for item in processes if item != damaged[0]])
-                    await self._reset_query_budget(damaged[0])
+                    await damaged[0].run_journal_command("accept-loss")
+                    await self.wait_for_recovery(processes)
+                    self._corrupted.discard(damaged[0])
                     self._recorder.add_event("outage_end", bank)
                 else:
                     await self.wait_for_recovery(processes)
@@ -231,19 +232,6 @@ class FaultInjector:
         """Acts as the bank's operator. With a corrupt book-baseline.json, an agent needs this."""
         path = self._positions_directory / f"{bank}.csv"
         Path(f"{path}.confirm").write_text(await agent.compute_book_fingerprint(path))
-
-    async def _reset_query_budget(self, agent: Process) -> None:
-        """Acts as the bank's operator. With a corrupt budget, an agent refuses to contribute."""
-        async with asyncio.timeout(RECOVERY_TIMEOUT_SECONDS):
-            while not await self._cluster.is_ready_but_for_budget(agent):
-                await asyncio.sleep(POLL_INTERVAL_SECONDS)
-        await asyncio.sleep(1)
-        await stop_processes([agent], signal.SIGTERM)
-        await self.scan_files(agent)
-        shutil.rmtree(agent.data_directory / "query-budget")
-        self._corrupted.discard(agent)
-        agent.restart()
-        await self.wait_for_recovery([agent])
 
     def _select_damaged(self, processes: list[Process], count: int) -> list[Process]:
         corrupted = [process for process in processes if process in self._corrupted]

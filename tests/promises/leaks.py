@@ -64,10 +64,6 @@ def measure_bytes(root: Path) -> int:
     return total
 
 
-def read_contributions(directory: Path) -> list[str]:
-    """Returns "SUBMITTER JOB_ID" of each contribution in an audit log, which may be corrupt."""
-    return [
-        b" ".join(match).decode()
-        for path in directory.glob("*.jsonl")
-        for match in CONTRIBUTION_PATTERN.findall(path.read_bytes())
-    ]
+def list_contributions(audit_log: bytes) -> list[str]:
+    """Returns "SUBMITTER JOB_ID" of each contribution in an exported audit log."""
+    return [b" ".join(match).decode() for match in CONTRIBUTION_PATTERN.findall(audit_log)]

@@ -391,7 +391,7 @@ WRONG_RECORDS: dict[str, Callable[[], Record]] = {
     "budget exceeded": exceed_budget,
     "budget exhausted early": lambda: refuse_for_budget(3),
     "budget exhausted early without a fault": lambda: refuse_for_budget(4, has_fault=False),
-    "budget exhausted by a crash": lambda: refuse_for_budget(1, query_budget=3),
+    "budget exhausted by a crash": lambda: refuse_for_budget(2, query_budget=3),
     "budget unused and refused": lambda: refuse_for_budget(0, agents_per_bank=2),
     "budget kept for signed failures": lambda: refuse_after_signed_failures(700),
     "budget not refunded": lambda: refuse_after_failures(5.1),
@@ -415,9 +415,9 @@ def test_correct_record_passes_after_saving(tmp_path: Path) -> None:
 
 
 def test_records_at_the_limits_pass() -> None:
-    assert "budget" not in find_violations(History(refuse_for_budget(4)))
+    assert "budget" not in find_violations(History(refuse_for_budget(5)))
     assert "budget" not in find_violations(History(refuse_after_failures(4.9)))
-    assert "budget" not in find_violations(History(refuse_for_budget(2, query_budget=3)))
+    assert "budget" not in find_violations(History(refuse_for_budget(3, query_budget=3)))
     assert "budget" not in find_violations(History(refuse_for_budget(1, agents_per_bank=2)))
     assert "budget" not in find_violations(History(refuse_after_signed_failures(900)))
     assert "inputs" not in find_violations(History(expire_job("inputs", EXPIRED)))

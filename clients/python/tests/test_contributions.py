@@ -1,8 +1,9 @@
 """What a bank contributes, and when it refuses."""
 
 import json
-import shutil
+import os
 import signal
+import subprocess
 from contextlib import suppress
 from typing import Any
 
@@ -54,16 +55,8 @@ def test_sum_above_the_maximum_is_a_signed_failure(cluster: Cluster, bank: Bank)
     verify_job(job, bank.client.get_jwks())
 
 
-def reset_query_budget(bank: Bank) -> None:
-    """Restarts the agent without the reserved queries that an earlier test's crash has charged."""
-    bank.stop_agent()
-    shutil.rmtree(bank.data_directory / "query-budget")
-    bank.start_agent()
-
-
 def test_query_budget_survives_a_crash_and_is_audited(cluster: Cluster, bank: Bank) -> None:
     contributor, borrower_id = cluster.banks[4], generate_id()
-    reset_query_budget(contributor)
     keys = [generate_id() for _ in range(20)]
     for key in keys + keys:
         job = run_check(bank.client, contributor.id, borrower_id=borrower_id, idempotency_key=key)
@@ -74,12 +67,9 @@ def test_query_budget_survives_a_crash_and_is_audited(cluster: Cluster, bank: Ba
     assert run_check(cluster.banks[1].client, contributor.id, borrower_id=borrower_id).verdict
 
     response = contributor.http.post("/v1/borrower-digest", json={"borrower_id": borrower_id})
-    records = [
-        json.loads(line)
-        for path in (contributor.data_directory / "audit").iterdir()
-        for line in path.read_text().splitlines()
-        if response.json()["borrower_digest"] in line
-    ]
+    command = [os.environ["BULWARK_BINARY"], "journal", "export", str(contributor.data_directory)]
+    lines = subprocess.check_output(command, text=True).splitlines()
+    records = [json.loads(line) for line in lines if response.json()["borrower_digest"] in line]
     assert {(record["submitter"], record["outcome"]) for record in records} == {
         ("bank-00", "contributed"),
         ("bank-00", "budget_exhausted"),
@@ -89,9 +79,7 @@ def test_query_budget_survives_a_crash_and_is_audited(cluster: Cluster, bank: Ba
         assert path.is_dir() or borrower_id.encode() not in path.read_bytes()
 
 
-def test_crash_charges_the_reserved_queries_and_a_graceful_stop_does_not(
-    cluster: Cluster, bank: Bank
-) -> None:
+def test_neither_a_crash_nor_a_graceful_stop_charges_a_query(cluster: Cluster, bank: Bank) -> None:
     contributor = cluster.banks[5]
 
     def assert_budget(expected_count: int) -> None:
@@ -101,11 +89,10 @@ def test_crash_charges_the_reserved_queries_and_a_graceful_stop_does_not(
         assert_refused(bank, contributor, "query budget", borrower_id=borrower_id)
 
     with contributor.stop_with_settings(query_budget={"max_query_count": 5}):
-        reset_query_budget(contributor)
-        for signal_number, expected_count in [(signal.SIGTERM, 5), (signal.SIGKILL, 4)]:
+        for signal_number in signal.SIGTERM, signal.SIGKILL:
             contributor.stop_agent(signal_number)
             contributor.start_agent()
-            assert_budget(expected_count)
+            assert_budget(5)
 
 
 def test_second_policy_runs_once_the_contributor_has_approved_it(

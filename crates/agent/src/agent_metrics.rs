@@ -29,7 +29,7 @@ pub struct AgentMetrics {
     /// Jobs that the ledger refused after their contributions were collected.
     pub discarded_collections: Counter,
     contributions: Counter,
-    /// Contributions that waited for the disk.
+    /// Contributions to other banks, each of which waited for the sync of its charge.
     pub synced_contributions: Counter,
     /// Contributions of a position that makes the job fail.
     pub unusable_contributions: Counter,

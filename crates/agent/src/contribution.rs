@@ -8,8 +8,9 @@ mod server;
 mod siblings;
 mod uses;
 
-use std::{pin::pin, sync::Arc, time::Duration};
+use std::{sync::Arc, time::Duration};
 
+use bulwark_journal::{JobRequest, Query};
 use bulwark_messages::{
     agent_api::{ContributionRequest, ContributionResponse},
     ledger_api::GroupStatus,
@@ -21,72 +22,55 @@ use bulwark_types::{
 };
 use tokio::time::Instant;
 
-use self::charging::BudgetRequest;
+use self::budget_keys::derive_budget_keys;
 pub use self::{
-    answer::answer_request, digests::BorrowerDigests, server::serve_agents,
-    siblings::update_budget_share_forever,
+    answer::answer_request,
+    digests::BorrowerDigests,
+    server::serve_agents,
+    siblings::{hand_over_budget, share_budget_forever},
 };
 use crate::{
     agent::Agent,
     candidates::{find_operated_candidate, has_usable_group, list_independent_groups},
-    contributor::{
-        Refusal,
-        budget::{UnsyncedCharge, Uptime},
-        lookups::Padding,
-    },
+    contributor::Refusal,
     readers::ALL_MEMBERS_MASK,
     shard::{Shard, ShardView},
     submit_error::PolicyUnavailable,
 };
 
-/// A power loss takes this much uptime at most from the restoration of budgets.
-const BUDGET_TIME_SAVE_INTERVAL: Duration = Duration::from_secs(600);
 const HEALTH_CHECK_INTERVAL: Duration = Duration::from_millis(500);
 const DIRECTORY_TIMEOUT: Duration = Duration::from_millis(1500);
 /// How far two banks' estimates of ledger time can differ.
 const MAX_CLOCK_DIFFERENCE_MS: u64 = 2000;
 
-/// Returns no charge for the bank's own job, since it can read its own book without probing.
-/// Adds the waits for this agent's own storage to `storage_time`.
+/// Sets `query` once the request is valid, unless it is the bank's own, which can read its book without
+/// probing. Adds the waits for this agent's own storage to `storage_time`.
 async fn build_contribution(
     agent: &Agent,
     sender: BankId,
     request: &ContributionRequest,
+    query: &mut Option<Query>,
     storage_time: &mut Duration,
-) -> Result<(ContributionResponse, Option<UnsyncedCharge>), Refusal> {
+) -> Result<ContributionResponse, Refusal> {
     let header = &request.header;
     check_request(agent, sender, request)?;
     let topology = agent.get_topology();
     let schemes = &(topology.settings.get_id_schemes().cloned()).unwrap_or_default();
     let borrower_id = &topology.settings.parse_borrower_id(&request.borrower_id)?;
     let ledger_time = check_deadline(agent, header).await?;
-    let deadline =
-        Instant::now() + Duration::from_millis(header.deadline.get_ms_since(ledger_time));
-    if sender == agent.bank {
-        let contribution = seal_position(
-            agent,
-            header,
-            borrower_id,
-            deadline,
-            Padding::None,
-            storage_time,
-        );
-        return Ok((contribution.await?, None));
+    if sender != agent.bank {
+        check_candidates(agent, header).await?;
+        *query = Some(Query {
+            keys: derive_budget_keys(agent, sender, borrower_id, schemes),
+            request: JobRequest {
+                job_id: header.get_submission_id(),
+                deadline: header.deadline,
+                since: ledger_time,
+                history: None,
+            },
+        });
     }
-    check_candidates(agent, header).await?;
-    // Without a unit the source is not read, so its response time tells nothing either. The unit is
-    // charged last, so that a request that gets no contribution costs nothing.
-    let mut budget_request = BudgetRequest::new(agent, header, borrower_id, schemes, ledger_time);
-    budget_request.check_budget(storage_time).await?;
-    let padding = match agent.contributor.lookup_limiter {
-        None => Padding::None,
-        Some(_) if budget_request.count_lookup(storage_time).await? => Padding::Short,
-        Some(_) => Padding::Long,
-    };
-    let contribution =
-        seal_position(agent, header, borrower_id, deadline, padding, storage_time).await?;
-    let charge = budget_request.charge_budget(storage_time);
-    Ok((contribution, charge.await?))
+    seal_position(agent, header, borrower_id, storage_time).await
 }
 
 /// Returns a lower bound on ledger time. A request that waited out a pause of this agent must not use
@@ -237,22 +221,17 @@ async fn seal_position(
     agent: &Agent,
     header: &JobHeader,
     borrower_id: &BorrowerId,
-    deadline: Instant,
-    padding: Padding,
     storage_time: &mut Duration,
 ) -> Result<ContributionResponse, Refusal> {
     let reader_masks = check_readers(agent, header).await?;
     let contributor = &agent.contributor;
-    let lookup = pin!(agent.look_up_position(borrower_id, agent.get_job_shard(header.job_id).id));
-    let (position, claim) = match &contributor.lookup_limiter {
-        Some(limiter) => (limiter
-            .run_lookup(header.submitter, deadline, padding, lookup)
-            .await)
-            .ok_or(Refusal::DeadlinePassed)?,
-        // The book is in memory, so the only wait is for its loader, whoever the borrower is.
-        None => (contributor.delay_meter.measure_wait(storage_time, lookup)).await,
-    }
-    .map_err(|error| contributor.log_error(error, Refusal::SourceUnavailable))?;
+    // The book is in memory, so no wait depends on the borrower.
+    let lookup = agent.look_up_position(borrower_id, agent.get_job_shard(header.job_id).id);
+    let (position, claim) = (contributor
+        .delay_meter
+        .measure_wait(storage_time, lookup)
+        .await)
+        .map_err(|error| contributor.log_error(error, Refusal::SourceUnavailable))?;
     // The job's failure names no bank, so only this one learns that it is at fault.
     if !position.is_usable() {
         agent.metrics.unusable_contributions.increment(1);
@@ -276,20 +255,5 @@ pub async fn report_contribution_health_forever(agent: Arc<Agent>, readiness: Re
         tokio::time::sleep(HEALTH_CHECK_INTERVAL).await;
         readiness.set_fault("reachability", agent.reachability.describe_fault());
         agent.contributor.report_health(&readiness).await;
-    }
-}
-
-/// Compresses the audit log's full files, and applies its retention.
-pub async fn maintain_audit_log_forever(agent: Arc<Agent>) {
-    agent.contributor.audit_log.maintain_files_forever().await;
-}
-
-/// Periodically saves the time by which budgets are restored.
-pub async fn save_budget_time_forever(agent: Arc<Agent>) {
-    loop {
-        tokio::time::sleep(BUDGET_TIME_SAVE_INTERVAL).await;
-        if let Err(error) = agent.contributor.budget.save_time(Uptime::now()).await {
-            tracing::warn!(%error, "cannot save the query budget's time");
-        }
     }
 }

@@ -1,93 +1,86 @@
-//! What a bank keeps in order to contribute: its positions, query budgets and audit log.
+//! What a bank keeps in order to contribute: its positions and its journal.
 
-pub mod audit;
-pub mod budget;
 mod delay;
 mod former_format;
-mod group_commit;
-pub mod lookups;
+mod journal_thread;
 mod refusal;
 
-use std::{path::Path, sync::Arc, time::Duration};
+use std::sync::Arc;
 
-use bulwark_node::Readiness;
-use bulwark_types::{outage::MIN_DOWN_DELAY, topology::ClusterSettings};
-use parking_lot::Mutex;
-use tokio::time::{Instant, timeout};
+use bulwark_journal::{Limits, Settings};
+use bulwark_node::{NodeContext, Readiness};
+use bulwark_types::{ids::AgentId, outage::MIN_DOWN_DELAY};
+use tokio::{sync::watch, time::timeout};
 
-use self::{
-    audit::AuditLog,
-    budget::{BudgetError, QueryBudget, QueryHistory, Uptime},
-    delay::DelayMeter,
-    former_format::FormerFormat,
-    lookups::LookupLimiter,
-};
-pub use self::{audit::format_date, refusal::Refusal};
-use crate::{
-    config::{AgentConfig, PositionSourceConfig, QueryBudgetConfig},
-    log_limit::LogLimit,
-    positions::PositionSource,
-};
+use self::{delay::DelayMeter, former_format::FormerFormat, journal_thread::JournalThread};
+pub use self::{journal_thread::JournalUnavailable, refusal::Refusal};
+use crate::{config::AgentConfig, log_limit::LogLimit, positions::PositionSource};
 
-const BUDGET_DIRECTORY: &str = "query-budget";
-const AUDIT_DIRECTORY: &str = "audit";
-/// Only a request tests the audit log, so its error counts for this long.
-const AUDIT_FAULT_LIFETIME: Duration = Duration::from_secs(10);
+/// What the tasks that share the budget with the bank's other agents wait for.
+#[derive(Default)]
+pub struct SiblingSignals {
+    /// A charge awaits an exchange.
+    pub exchange_needed: watch::Sender<()>,
+    /// A register in the shards may need a write.
+    pub register_needed: watch::Sender<()>,
+    /// A sibling or a shard has answered or failed, which can decide a waiting request.
+    pub state_changed: watch::Sender<()>,
+}
 
 /// The bank's positions, and the records of who asked for them.
 pub struct Contributor {
     pub positions: Arc<PositionSource>,
-    /// `None` for a source in memory, whose lookups use no connection and take no measurable time.
-    pub lookup_limiter: Option<LookupLimiter>,
-    pub budget: QueryBudget,
+    pub journal: JournalThread,
+    pub signals: SiblingSignals,
     /// `None` unless an earlier release has counted queries under a declared ID format.
     pub former_format: Option<FormerFormat>,
-    pub audit_log: AuditLog,
     pub delay_meter: DelayMeter,
     pub error_log: LogLimit,
-    last_audit_error: Mutex<Option<(Instant, String)>>,
 }
 
 impl Contributor {
-    /// An agent that `is_added` to a running bank cannot know who has used up their budgets.
-    pub async fn open(
+    /// A journal that cannot be opened refuses every request, and is tried again later.
+    pub fn open(
+        id: AgentId,
         config: &AgentConfig,
-        budget_share: QueryBudgetConfig,
-        is_added: bool,
         positions: Arc<PositionSource>,
-        data_directory: &Path,
-        settings: &ClusterSettings,
+        context: &NodeContext,
     ) -> anyhow::Result<Self> {
-        let budget_directory = data_directory.join(BUDGET_DIRECTORY);
-        let audit_directory = data_directory.join(AUDIT_DIRECTORY);
-        let history = QueryHistory {
-            audit_directory: audit_directory.clone(),
-            watermark_path: budget_directory.with_extension("watermark"),
-            is_added_agent: is_added,
+        let (data_directory, topology) = (
+            &context.config.data_directory,
+            context.topology.borrow().clone(),
+        );
+        // The budget stores of b509b2b and earlier releases have no watermark.
+        let is_upgrade = data_directory.join("query-budget/version").exists()
+            && !data_directory.join("query-budget.watermark").exists();
+        let format_path = data_directory.join("query-budget/former-format");
+        let former_format =
+            FormerFormat::open(&format_path, is_upgrade.then_some(&topology.settings));
+        let fingerprint =
+            (context.root_secret.borrow()).derive_bytes("bulwark v1 journal fingerprint", &[]);
+        let settings = Settings {
+            limits: Limits {
+                max_query_count: config.query_budget.max_query_count,
+                window_seconds: config.query_budget.window_seconds,
+                agent_index: id.index,
+                agent_count: id.index + 1,
+            },
+            is_added_agent: topology.is_added_agent(id),
+            key_fingerprint: u64::from_le_bytes(std::array::from_fn(|index| fingerprint[index])),
+            retention_days: config.audit_retention_days,
         };
-        // Earlier releases wrote no watermark.
-        let is_upgrade = (budget_directory.read_dir())
-            .is_ok_and(|mut entries| entries.next().is_some())
-            && !history.watermark_path.exists();
-        // Inside the store, so that an added agent's copy has it.
-        let format_path = budget_directory.join("former-format");
-        let former_format = FormerFormat::open(&format_path, is_upgrade.then_some(settings));
-        let has_database = matches!(config.positions, PositionSourceConfig::Postgresql(_));
         Ok(Self {
             positions,
+            journal: JournalThread::start(
+                data_directory.clone(),
+                settings,
+                id.bank,
+                context.topology.clone(),
+            )?,
+            signals: SiblingSignals::default(),
             former_format,
-            lookup_limiter: has_database.then(LookupLimiter::default),
-            budget: QueryBudget::open_or_rebuild(
-                &budget_directory,
-                history,
-                budget_share,
-                Uptime::now(),
-            )
-            .await,
-            audit_log: AuditLog::start(audit_directory, config.audit_retention_days)?,
             delay_meter: DelayMeter::default(),
             error_log: LogLimit::default(),
-            last_audit_error: Mutex::default(),
         })
     }
 
@@ -99,35 +92,17 @@ impl Contributor {
         refusal
     }
 
-    pub fn log_budget_error(&self, error: BudgetError) -> Refusal {
-        self.log_error(
-            format_args!("query budget: {error}"),
-            Refusal::StorageFailed,
-        )
-    }
-
-    pub fn log_audit_error(&self, error: impl std::fmt::Display) -> Refusal {
-        *self.last_audit_error.lock() = Some((Instant::now(), error.to_string()));
-        self.log_error(format_args!("audit log: {error}"), Refusal::StorageFailed)
-    }
-
-    /// Sets or clears the faults of the audit log and the query budget.
+    /// Sets or clears the faults of the journal and the query budget.
     pub async fn report_health(&self, readiness: &Readiness) {
-        let describe_stall = || format!("its disk has not answered within {MIN_DOWN_DELAY:?}");
-        let audit_error = (self.last_audit_error.lock().clone())
-            .filter(|(time, _)| time.elapsed() < AUDIT_FAULT_LIFETIME)
-            .map(|(_, cause)| cause);
-        let audit_stall = (self.audit_log.get_write_delay() > MIN_DOWN_DELAY).then(describe_stall);
-        readiness.set_fault("audit log", audit_stall.or(audit_error));
-        let cause = (timeout(MIN_DOWN_DELAY, self.budget.describe_fault(Uptime::now())).await)
-            .unwrap_or_else(|_| Some(describe_stall()));
-        readiness.set_fault("query budget", cause);
-    }
-
-    /// Syncs the query budget, and refuses all later requests of other banks.
-    pub async fn close(&self) {
-        if let Err(error) = self.budget.close(Uptime::now()).await {
-            tracing::warn!(%error, "cannot close the query budget");
+        let request = self
+            .journal
+            .run_without_sync(|journal| Ok(journal.describe_fault()));
+        if let Ok(result) = timeout(MIN_DOWN_DELAY, request).await {
+            readiness.set_fault("journal", self.journal.describe_error());
+            readiness.set_fault("query budget", result.ok().flatten());
+        } else {
+            let cause = self.journal.describe_error();
+            readiness.set_fault("journal", cause.or(Some("its queue is too long".into())));
         }
     }
 }

@@ -18,6 +18,7 @@ use bulwark_types::{
     job::Job,
     outage::OutageStatement,
     policy::PolicySet,
+    sibling_register::{SiblingRegister, SiblingWrite},
 };
 
 /// Covers a change of leader several times over. A long poll gets its wait on top.
@@ -281,6 +282,15 @@ impl Ledger {
     pub async fn get_summary(&self) -> Result<ShardSummary, LedgerError> {
         let response = self.send_request(BankRequest::GetShardSummary, REQUEST_TIMEOUT);
         expect_variant!(response.await?, ShardSummary)
+    }
+
+    /// Applies `write` unless it is outdated, and returns the bank's register.
+    pub async fn swap_sibling_register(
+        &self,
+        write: Option<SiblingWrite>,
+    ) -> Result<SiblingRegister, LedgerError> {
+        let response = self.send_request(BankRequest::SwapSiblingRegister(write), BUDGET_TIMEOUT);
+        expect_variant!(response.await?, SiblingRegister)
     }
 
     pub async fn get_group_keys(&self) -> Result<Vec<(GroupId, PublicKey)>, LedgerError> {

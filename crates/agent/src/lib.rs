@@ -1,7 +1,7 @@
 //! A bank's agent: the HTTP API, position sources, contributions and webhooks.
 //!
 //! It is the only process that handles the bank's plaintext. It keeps no job state, so it can
-//! restart at any time; its data directory holds the query budget, the audit log and a few small records.
+//! restart at any time; its data directory holds its journal and a few small records.
 
 mod agent;
 mod agent_metrics;
@@ -37,7 +37,7 @@ mod submit_error;
 mod tls;
 mod validation;
 
-use bulwark_node::{agent_config as config, durable_file, log_limit};
+use bulwark_node::{agent_config as config, log_limit};
 use bulwark_positions as positions;
 pub use credentials::is_valid_token;
 pub use http::build_openapi;

@@ -23,8 +23,7 @@ use crate::{
     books::exchange_books_forever,
     callbacks::{Webhook, deliver_callbacks, report_webhook_forever, restore_pause},
     contribution::{
-        maintain_audit_log_forever, report_contribution_health_forever, save_budget_time_forever,
-        serve_agents, update_budget_share_forever,
+        hand_over_budget, report_contribution_health_forever, serve_agents, share_budget_forever,
     },
     contributor::Contributor,
     credentials::{Credentials, parse_agent_table},
@@ -40,7 +39,7 @@ use crate::{
 /// How long readiness waits for the connections to other agents, of which some may be paused.
 const CONNECTION_TIMEOUT: Duration = Duration::from_secs(2);
 /// How long a stopping agent contributes while its callbacks drain. With 3 s for the API's requests and
-/// 1 s for the last contributions, that leaves 1 s of a process's 10 s to close the query budget.
+/// 1 s for the last contributions, that leaves 1 s of a process's 10 s to close the journal.
 const LAST_CONTRIBUTIONS_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Runs the agent of `context` until its shutdown.
@@ -53,21 +52,9 @@ pub async fn run(mut context: NodeContext) -> anyhow::Result<()> {
     let base_directory = &context.config_directory;
     let webhook_setting = config.get_webhook_setting()?;
     let webhook = Webhook::new(&config, base_directory, credentials.clone())?.map(Arc::new);
-    let settings = context.topology.borrow().settings.clone();
     let positions = Arc::new(PositionSource::open(&config.positions, &context).await?);
     config.query_budget.validate()?;
-    let agent_count = context.topology.borrow().get_agent_count(id.bank);
-    let is_added = context.topology.borrow().is_added_agent(id);
-    let budget_share = config.query_budget.compute_share(id.index, agent_count);
-    let contributor = Contributor::open(
-        &config,
-        budget_share,
-        is_added,
-        positions.clone(),
-        &context.config.data_directory,
-        &settings,
-    )
-    .await?;
+    let contributor = Contributor::open(id, &config, positions.clone(), &context)?;
     contributor.report_health(&context.readiness).await;
     let agent = Arc::new(Agent::new(id, &context, contributor));
     let router = build_router(agent.clone(), credentials.clone());
@@ -85,13 +72,10 @@ pub async fn run(mut context: NodeContext) -> anyhow::Result<()> {
         background_tasks.spawn(restore_pause(&agent.callback_holds, data_directory, url));
     }
     background_tasks.spawn(credentials.follow_table(context.agent_table));
-    background_tasks.spawn(save_budget_time_forever(agent.clone()));
-    background_tasks.spawn(update_budget_share_forever(
+    background_tasks.spawn(share_budget_forever(
         agent.clone(),
-        config.query_budget,
-        agent_count,
+        context.topology.clone(),
     ));
-    background_tasks.spawn(maintain_audit_log_forever(agent.clone()));
     background_tasks.spawn(positions.report_health_forever(context.readiness.clone()));
     background_tasks.spawn(report_contribution_health_forever(
         agent.clone(),
@@ -141,8 +125,9 @@ pub async fn run(mut context: NodeContext) -> anyhow::Result<()> {
     let early_result = timeout(LAST_CONTRIBUTIONS_TIMEOUT, &mut dispatchers).await;
     stop_serving.cancel();
     agent_server.await?;
+    hand_over_budget(&agent).await;
     background_tasks.shutdown().await;
-    agent.contributor.close().await;
+    agent.contributor.journal.close().await;
     let mut shard_tasks = match early_result {
         Ok(result) => result?,
         Err(_) => dispatchers.await?,

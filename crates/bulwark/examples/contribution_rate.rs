@@ -241,7 +241,7 @@ async fn run_benchmark(arguments: Arguments) -> Result<()> {
     cluster.stop().await;
     let data_directory = cluster.get_process(get_agent())?.data_directory;
     let request_count = 2 * arguments.seconds * arguments.rates.iter().sum::<u32>();
-    for name in ["audit", "query-budget"] {
+    for name in ["journal", "journal/index"] {
         let entries = walkdir::WalkDir::new(data_directory.join(name)).into_iter();
         let byte_count: u64 = (entries.flatten().flat_map(|entry| entry.metadata()))
             .map(|metadata| metadata.len())

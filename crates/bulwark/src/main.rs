@@ -7,6 +7,7 @@ mod book;
 mod checks;
 mod dashboard;
 mod demo;
+mod journal;
 mod no_book;
 mod node;
 mod provision;
@@ -63,6 +64,9 @@ enum Command {
     /// Validate a CSV book, or switch an agent to a new one.
     #[command(subcommand)]
     Book(book::BookCommand),
+    /// Export an agent's audit log, or accept the loss of its records.
+    #[command(subcommand)]
+    Journal(journal::JournalCommand),
     /// Create or recover a ledger replica's storage.
     #[command(subcommand)]
     Ledger(node::LedgerCommand),
@@ -111,6 +115,7 @@ fn run_command(command: Command) -> anyhow::Result<ExitCode> {
         Command::Install(arguments) => provision::install_bundle(&arguments)?,
         Command::Rotate(command) => rotate::run_rotate_command(command)?,
         Command::Book(command) => book::run_book_command(command)?,
+        Command::Journal(command) => journal::run_journal_command(command)?,
         Command::Ledger(command) => node::run_ledger_command(command)?,
     }
     Ok(ExitCode::SUCCESS)

@@ -70,21 +70,18 @@ pub fn write_file(path: &Path, content: &str, access: Access) -> Result<(), Depl
     };
     let directory = path.parent().unwrap_or(path);
     fs::create_dir_all(directory).with_path(directory)?;
-    let mut file = tempfile::NamedTempFile::new_in(directory).with_path(directory)?;
     let mode = previous.as_ref().map_or(access as u32, MetadataExt::mode);
-    if let Some(previous) = previous {
-        // The owner need not be in a group that has no access, and could then not assign it.
-        let group = (mode & GROUP_PERMISSION_MASK != 0).then_some(previous.gid());
-        fchown(file.as_file(), Some(previous.uid()), group).with_path(path)?;
-    }
-    // Set after creation, so that the umask cannot hide a public file from the service's user.
-    (file.as_file().set_permissions(Permissions::from_mode(mode))).with_path(path)?;
-    file.write_all(content.as_bytes()).with_path(path)?;
-    file.as_file().sync_all().with_path(path)?;
-    file.persist(path).with_path(path)?;
-    File::open(directory)
-        .and_then(|directory| directory.sync_all())
-        .with_path(directory)
+    let write_content = |file: &mut File| {
+        if let Some(previous) = previous {
+            // The owner need not be in a group that has no access, and could then not assign it.
+            let group = (mode & GROUP_PERMISSION_MASK != 0).then_some(previous.gid());
+            fchown(&*file, Some(previous.uid()), group)?;
+        }
+        // Set after creation, so that the umask cannot hide a public file from the service's user.
+        file.set_permissions(Permissions::from_mode(mode))?;
+        file.write_all(content.as_bytes())
+    };
+    bulwark_storage::replace_shared_file(path, write_content).with_path(path)
 }
 
 /// Replaces `path` atomically with `value` as JSON.

@@ -2,9 +2,10 @@
 
 use std::time::Duration;
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::ledger_api::{CallbackId, ContributionSpan};
+use crate::ledger_api::CallbackId;
 use bulwark_types::{
     ids::{GroupId, ShardId},
     job::{JobHeader, SealedInput},
@@ -17,8 +18,8 @@ use bulwark_types::{
 pub enum AgentRequest {
     /// Answered with a [`ContributionReply`].
     Contribute(ContributionRequest),
-    /// Between the agents of one bank. Answered with the adopted `Vec<ContributionSpan>`.
-    AdoptCharges(ChargeAdoption),
+    /// Between the agents of one bank. An encoded `ExchangeMessage` of the journal, answered with another.
+    ExchangeJournals(Bytes),
     /// A message that asks for a `Probe`.
     RequestProbe,
     /// A message that shows that the sender can connect to the receiver, which has asked for it.
@@ -48,15 +49,6 @@ impl CallbackHold {
             callbacks,
         }
     }
-}
-
-/// Asks an agent to answer for the jobs that it has charged too, so that the sender can refund them.
-#[derive(Clone, Serialize, Deserialize)]
-pub struct ChargeAdoption {
-    /// Identifies the submitter and the borrower in the bank's query budget.
-    pub bucket_key: [u8; 18],
-    /// The sender's charges.
-    pub spans: Vec<ContributionSpan>,
 }
 
 /// Asks a bank for its sealed position. The sender must be `header.submitter`.

@@ -22,6 +22,7 @@ use bulwark_types::{
     job::{BlockRange, InputLocation, Job, JobHeader, JobManifest, Lease, SignedResult},
     outage::OutageStatement,
     record::RecordId,
+    sibling_register::{SiblingRegister, SiblingWrite},
     time::Timestamp,
 };
 
@@ -147,6 +148,9 @@ pub enum BankRequest {
     GetAccount,
     /// Reads how far back the absence of a job is proof, linearizably. Answered with `HistoryBounds`.
     GetHistoryBounds,
+    /// Applies a write to the register of the caller's bank, if there is one and it is not outdated.
+    /// Answered with `SiblingRegister`, linearizably.
+    SwapSiblingRegister(Option<SiblingWrite>),
     /// Asks, linearizably, whether the caller's contributions to another bank's jobs can have been
     /// evaluated. Answered with `ContributionUses`, in the order of `spans`.
     CheckContributions {
@@ -281,6 +285,8 @@ pub enum BankResponse {
     Account(Account),
     /// The period for which the shard knows every job.
     HistoryBounds(HistoryBounds),
+    /// Which agents of the caller's bank contribute without which.
+    SiblingRegister(SiblingRegister),
     /// What became of each span.
     ContributionUses(Vec<ContributionUse>),
     /// The request took effect.

@@ -233,50 +233,17 @@ pub struct QueryBudgetConfig {
     pub max_query_count: u32,
     /// The time in which an exhausted budget is fully restored, at a constant rate.
     pub window_seconds: u32,
-    /// The level up to which a budget is charged without an `fsync`, and to which a crash or a power
-    /// loss therefore raises every budget. The default is a fifth of `max_query_count`, and at
-    /// least 1 if that leaves a query.
-    ///
-    /// With 0, every contribution to another bank waits until its charge is on disk. That costs CPU
-    /// and latency (journal/agent-power-loss.md), so choose it only if a crash must cost no budget.
+    /// Has no effect, since every charge is synced. The files of 1ae7cd0 and earlier releases can have it.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub reserved_query_count: Option<u32>,
 }
 
 impl QueryBudgetConfig {
-    /// Returns `reserved_query_count` or its default.
-    pub fn get_reserved_query_count(&self) -> u32 {
-        let default_count = (self.max_query_count / 5).max((self.max_query_count > 1).into());
-        self.reserved_query_count.unwrap_or(default_count)
-    }
-
-    /// Returns the part of this budget that the agent with `index` has among its bank's `agent_count`.
-    /// The parts add up to the whole, and the lower indexes have the remainder.
-    pub fn compute_share(&self, index: u8, agent_count: u8) -> Self {
-        let (index, agent_count) = (u32::from(index), u32::from(agent_count.max(index + 1)));
-        let divide = |count| count / agent_count + u32::from(index < count % agent_count);
-        let max_query_count = divide(self.max_query_count);
-        // A share keeps a query after a crash, if the whole budget does.
-        let is_all_reserved = self.reserved_query_count == Some(self.max_query_count);
-        let max_reserved_count = max_query_count.saturating_sub((!is_all_reserved).into());
-        Self {
-            max_query_count,
-            window_seconds: self.window_seconds,
-            reserved_query_count: (self.reserved_query_count)
-                .map(|count| divide(count).min(max_reserved_count)),
-        }
-    }
-
     /// Fails if the settings contradict each other.
     pub fn validate(&self) -> anyhow::Result<()> {
         ensure!(
             self.window_seconds > 0,
             "agent.query_budget.window_seconds must be at least 1"
-        );
-        ensure!(
-            self.get_reserved_query_count() <= self.max_query_count,
-            "agent.query_budget.reserved_query_count must be at most max_query_count, which is {}",
-            self.max_query_count
         );
         Ok(())
     }

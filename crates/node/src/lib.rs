@@ -7,7 +7,6 @@ mod config_file;
 mod context;
 mod data_directory;
 mod database_files;
-pub mod durable_file;
 mod http;
 mod identity;
 pub mod log_limit;

@@ -17,6 +17,7 @@ pub mod salted_shares;
 #[cfg(feature = "openapi")]
 mod schemas;
 pub mod shard_settings;
+pub mod sibling_register;
 pub mod slot_table;
 pub mod subject;
 mod submission_id;

@@ -7,13 +7,14 @@ use std::{
 };
 
 use bulwark_messages::agent_api::CallbackHold;
+use bulwark_storage::replace_file;
 use bulwark_types::time::Timestamp;
 use serde::{Deserialize, Serialize};
 use tokio::{task::spawn_blocking, time::Instant};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::webhook::MAX_PAUSE;
-use crate::{callback_holds::CallbackHolds, durable_file::replace_file};
+use crate::callback_holds::CallbackHolds;
 
 #[derive(Serialize, Deserialize)]
 struct SavedPause {

@@ -4,6 +4,7 @@
 //! Invariant: the budget of a borrower does not depend on the submitted spelling, so no spelling
 //! selects an empty bucket.
 
+use bulwark_journal::{BudgetKeys, build_bucket_key};
 use bulwark_types::{
     borrower_id::{BorrowerId, IdSchemes, build_free_form_key_text, canonicalize_id},
     ids::BankId,
@@ -12,19 +13,7 @@ use itertools::Itertools;
 use zeroize::Zeroizing;
 
 use super::digests::{hash_schemes, reduce_key_text};
-use crate::{
-    agent::Agent,
-    contributor::budget::{BucketKey, build_bucket_key},
-};
-
-pub struct BudgetKeys {
-    pub key: BucketKey,
-    pub inherited_keys: Vec<BucketKey>,
-    pub spelled_keys: Vec<BucketKey>,
-    pub former_keys: Vec<BucketKey>,
-    pub reduced_key: BucketKey,
-    pub format_hash: Option<u32>,
-}
+use crate::agent::Agent;
 
 /// Derives the keys of the queries of `submitter` about `borrower_id`, which `schemes` has parsed.
 pub fn derive_budget_keys(

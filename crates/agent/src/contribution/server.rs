@@ -1,12 +1,12 @@
 //! Serves the requests of other agents.
 //!
-//! One task has them all, so no request wakes another thread or competes for a lock, and a batch is
-//! whatever has arrived. A request that waits, as for a slow lookup, delays no other.
+//! One task has them all, so no request wakes another thread or competes for a lock. A request that
+//! waits, as for the journal's sync, delays no other.
 
 use std::{iter, pin::pin, sync::Arc, time::Duration};
 
 use bulwark_messages::agent_api::{AgentRequest, ContributionReply, ContributionResponse};
-use bulwark_transport::{Inbox, Incoming, Responder};
+use bulwark_transport::{Inbox, Incoming};
 use bulwark_types::{ids::NodeId, wire};
 use futures::{StreamExt, stream::FuturesUnordered};
 use tokio::{
@@ -15,10 +15,10 @@ use tokio::{
 };
 use tokio_util::sync::CancellationToken;
 
-use super::{answer::Answer, siblings::adopt_charges};
+use super::{answer::build_reply, siblings::answer_exchange};
 use crate::{agent::Agent, contributor::Refusal, probes::send_probe};
 
-/// Well above a valid request, so that a request in progress holds little memory.
+/// Well above another bank's valid request, so that a request in progress holds little memory.
 const MAX_REQUEST_BYTES: usize = 2048;
 /// The thread's other tasks run after this many requests, which take a few milliseconds.
 const MAX_BATCH_COUNT: usize = 128;
@@ -42,19 +42,12 @@ pub async fn serve_agents(agent: Arc<Agent>, inbox: Inbox, stop: CancellationTok
 
 async fn serve_batches(agent: &Agent, inbox: Inbox, stop: &CancellationToken) {
     let (mut inbox, mut stopped) = (Some(inbox), pin!(stop.cancelled()));
-    let (mut preparations, mut syncs) = (FuturesUnordered::new(), FuturesUnordered::new());
+    let mut requests = FuturesUnordered::new();
     let mut request_count = 0;
     loop {
-        let mut batches = (&mut preparations).ready_chunks(MAX_BATCH_COUNT);
         tokio::select! {
             biased;
-            Some(()) = syncs.next() => {}
-            Some(batch) = batches.next() => {
-                let batch = Vec::from_iter(Vec::into_iter(batch).flatten());
-                if !batch.is_empty() {
-                    syncs.push(sync_and_reply(agent, batch));
-                }
-            }
+            Some(_) = requests.next() => {}
             // A caller whose request is dropped asks the bank's next agent, or this one after its restart.
             () = &mut stopped, if inbox.is_some() => inbox = None,
             Some(first) = async { inbox.as_mut()?.recv().await } => {
@@ -65,7 +58,7 @@ async fn serve_batches(agent: &Agent, inbox: Inbox, stop: &CancellationToken) {
                 let others = iter::from_fn(|| inbox.as_mut()?.try_recv());
                 for incoming in iter::once(first).chain(others).take(MAX_BATCH_COUNT) {
                     request_count += 1;
-                    preparations.push(prepare_answer(agent, incoming));
+                    requests.push(serve_request(agent, incoming));
                 }
             }
             else => return,
@@ -73,25 +66,8 @@ async fn serve_batches(agent: &Agent, inbox: Inbox, stop: &CancellationToken) {
     }
 }
 
-async fn sync_and_reply(agent: &Agent, batch: Vec<(Answer, Responder)>) {
-    let (mut answers, responders): (Vec<_>, Vec<_>) = batch.into_iter().unzip();
-    Answer::record_all(agent, &mut answers).await;
-    let (unsynced, finished): (Vec<_>, Vec<_>) = iter::zip(answers, responders)
-        .partition(|(answer, _)| answer.get_unsynced_charge().is_some());
-    send_replies(agent, finished);
-    let (mut answers, responders): (Vec<_>, Vec<_>) = unsynced.into_iter().unzip();
-    Answer::sync_all(agent, &mut answers).await;
-    send_replies(agent, iter::zip(answers, responders));
-}
-
-fn send_replies(agent: &Agent, batch: impl IntoIterator<Item = (Answer, Responder)>) {
-    for (answer, responder) in batch {
-        responder.respond(wire::encode(&answer.finish(agent)));
-    }
-}
-
-/// Returns `None` for anything but a contribution request, which it answers itself.
-async fn prepare_answer(agent: &Agent, incoming: Incoming) -> Option<(Answer, Responder)> {
+/// Returns `None` if it sends no response.
+async fn serve_request(agent: &Agent, incoming: Incoming) -> Option<()> {
     let Incoming {
         from: NodeId::Agent(sender),
         payload,
@@ -104,17 +80,15 @@ async fn prepare_answer(agent: &Agent, incoming: Incoming) -> Option<(Answer, Re
     if sender.bank != agent.bank {
         agent.reachability.record_contact();
     }
-    let request = (payload.len() <= MAX_REQUEST_BYTES).then(|| wire::decode(&payload));
+    let request = (payload.len() <= MAX_REQUEST_BYTES || sender.bank == agent.bank)
+        .then(|| wire::decode(&payload));
     drop(payload);
     let response = match request.and_then(Result::ok) {
         Some(AgentRequest::Contribute(request)) => {
-            return Some((
-                Answer::prepare(agent, sender.bank, request).await,
-                responder,
-            ));
+            wire::encode(&build_reply(agent, sender.bank, request).await)
         }
-        Some(AgentRequest::AdoptCharges(request)) => {
-            wire::encode(&adopt_charges(agent, sender, &request).await?)
+        Some(AgentRequest::ExchangeJournals(request)) if sender.bank == agent.bank => {
+            answer_exchange(agent, sender, &request).await?
         }
         Some(AgentRequest::HoldCallbacks(hold)) if sender.bank == agent.bank => {
             agent.callback_holds.record_hold(&hold);
@@ -125,7 +99,7 @@ async fn prepare_answer(agent: &Agent, incoming: Incoming) -> Option<(Answer, Re
             return None;
         }
         Some(AgentRequest::Probe) => return None,
-        Some(AgentRequest::HoldCallbacks(_)) | None => {
+        Some(AgentRequest::ExchangeJournals(_) | AgentRequest::HoldCallbacks(_)) | None => {
             let failure = Refusal::InvalidRequest("it is malformed").into();
             wire::encode(&ContributionReply::from(ContributionResponse::Refused(
                 failure,
@@ -133,5 +107,5 @@ async fn prepare_answer(agent: &Agent, incoming: Incoming) -> Option<(Answer, Re
         }
     };
     responder.respond(response);
-    None
+    Some(())
 }

@@ -1,158 +1,252 @@
-//! What a bank's agents do to share one query budget. No contribution depends on another agent's answer.
+//! The requests by which a bank's agents share one query budget. The journal makes every decision, and no
+//! timeout here affects more than how long a contribution waits.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    sync::Arc,
-    time::Duration,
-};
+use std::{collections::BTreeSet, pin::pin, sync::Arc};
 
-use bulwark_messages::{
-    agent_api::{AgentRequest, ChargeAdoption},
-    ledger_api::{ContributionSpan, ContributionUse},
+use bulwark_journal::{
+    Release, Ticket,
+    timing::{
+        DETACHMENT_TIMEOUT, EXCHANGE_INTERVAL, EXCHANGE_TIMEOUT, HANDOVER_TIMEOUT,
+        REGISTER_INTERVAL, RELEASE_TIMEOUT, RETRY_DELAY,
+    },
 };
+use bulwark_messages::agent_api::AgentRequest;
 use bulwark_transport::Channel;
 use bulwark_types::{
-    ids::{AgentId, NodeId},
+    ids::{AgentId, BankId, NodeId, ShardId},
+    topology::Topology,
     wire,
 };
-use futures::future::join_all;
-
-use super::uses::fetch_uses;
-use crate::{
-    agent::Agent,
-    config::QueryBudgetConfig,
-    contributor::budget::{BucketKey, RefundableCharge, Uptime, get_submitter},
+use bytes::Bytes;
+use tokio::{
+    sync::watch,
+    task::JoinSet,
+    time::{Instant, sleep, timeout, timeout_at},
 };
 
-/// Delays only the answer to a submitter that has no unit left at this agent.
-const ADOPTION_TIMEOUT: Duration = Duration::from_millis(500);
+use super::charging::refund_unused_charges;
+use crate::{
+    agent::Agent,
+    contributor::{JournalUnavailable, Refusal},
+};
 
-#[derive(Default)]
-pub struct Adoption {
-    pub spans: Vec<ContributionSpan>,
-    /// Whether every agent with a lower index has answered.
-    pub is_complete: bool,
+/// Returns once the contribution of `ticket` may leave. After a refusal, its charge is withdrawn.
+pub async fn wait_for_release(
+    agent: &Agent,
+    submitter: BankId,
+    ticket: Ticket,
+) -> Result<(), Refusal> {
+    let result = wait_for_decision(agent, submitter, ticket).await;
+    if result.is_err() {
+        (agent
+            .contributor
+            .journal
+            .run_without_sync(move |journal| journal.withdraw_charge(ticket)))
+        .await?;
+    }
+    result
 }
 
-/// Returns those of `spans` that an agent with a lower index has charged too, and now answers for.
-/// A unit only ever moves to a lower index, so one agent always keeps it.
-pub async fn find_adopted_spans(
+async fn wait_for_decision(
     agent: &Agent,
-    key: &BucketKey,
-    spans: &[ContributionSpan],
-) -> Adoption {
-    let Some(Ok(shard)) = spans.first().map(|span| agent.find_job_shard(span.job_id)) else {
-        return Adoption::default();
-    };
-    let ask_sibling = async |sibling| {
-        let request = wire::encode(&AgentRequest::AdoptCharges(ChargeAdoption {
-            bucket_key: *key,
-            spans: spans.to_vec(),
-        }));
+    submitter: BankId,
+    ticket: Ticket,
+) -> Result<(), Refusal> {
+    let (journal, signals) = (&agent.contributor.journal, &agent.contributor.signals);
+    let (deadline, mut changes) = (
+        Instant::now() + RELEASE_TIMEOUT,
+        signals.state_changed.subscribe(),
+    );
+    signals.exchange_needed.send_replace(());
+    let mut has_asked_for_refunds = false;
+    loop {
+        let refusal = match (journal
+            .run_without_sync(move |journal| journal.decide_release(ticket)))
+        .await?
+        {
+            Release::Granted => return Ok(()),
+            Release::Exhausted => return Err(Refusal::BudgetExhausted),
+            Release::AwaitsSibling => Refusal::LedgerUnavailable,
+            Release::AwaitsDetachment => {
+                signals.register_needed.send_replace(());
+                Refusal::LedgerUnavailable
+            }
+            Release::AwaitsFence { has_share } => {
+                signals.register_needed.send_replace(());
+                // A refund can make room in the share, whether or not the fence succeeds.
+                if !std::mem::replace(&mut has_asked_for_refunds, true) {
+                    let charges = journal.run_without_sync(move |journal| {
+                        journal.list_refundable_charges(&ticket.key)
+                    });
+                    refund_unused_charges(agent, submitter, ticket.key, charges.await?).await?;
+                    continue;
+                }
+                if has_share {
+                    Refusal::BudgetExhausted
+                } else {
+                    Refusal::NoBudgetUnits
+                }
+            }
+        };
+        if Instant::now() >= deadline {
+            return Err(refusal);
+        }
+        drop(timeout_at(deadline, changes.changed()).await);
+    }
+}
+
+/// Answers the `request` of the authenticated `sibling`.
+pub async fn answer_exchange(agent: &Agent, sibling: AgentId, request: &[u8]) -> Option<Bytes> {
+    let request = wire::decode(request).ok()?;
+    let response = (agent.contributor.journal)
+        .run_without_sync(move |journal| journal.answer_exchange(sibling.index, request));
+    Some(wire::encode(&response.await.ok()?))
+}
+
+/// Returns `None` if the sibling or the journal fails.
+async fn exchange_until_complete(agent: &Agent, sibling: AgentId) -> Option<()> {
+    let journal = &agent.contributor.journal;
+    loop {
+        let start = journal.run_without_sync(move |journal| journal.start_exchange(sibling.index));
+        let (request, pending) = start.await.ok()?;
+        let request = wire::encode(&AgentRequest::ExchangeJournals(wire::encode(&request)));
         let call = (agent.network).call(
             NodeId::Agent(sibling),
             Channel::Agent,
             request,
-            ADOPTION_TIMEOUT,
+            EXCHANGE_TIMEOUT,
         );
-        wire::decode::<Vec<ContributionSpan>>(&call.await.ok()?).ok()
-    };
-    let siblings = (0..agent.id.index)
-        .map(|index| AgentId { index, ..agent.id })
-        .filter(|&sibling| shard.late_agents.get_agent_delay(sibling) < ADOPTION_TIMEOUT);
-    let answers = Vec::from_iter(
-        join_all(siblings.map(ask_sibling))
-            .await
-            .into_iter()
-            .flatten(),
-    );
-    Adoption {
-        spans: answers.concat(),
-        is_complete: answers.len() == usize::from(agent.id.index),
-    }
-}
-
-/// Answers the `request` of the authenticated `sender` with the spans that this agent adopts.
-/// Returns `None` if the ledger or the store fails, since the sender takes any answer as final.
-pub async fn adopt_charges(
-    agent: &Agent,
-    sender: AgentId,
-    request: &ChargeAdoption,
-) -> Option<Vec<ContributionSpan>> {
-    if sender.bank != agent.bank || sender.index <= agent.id.index {
-        return Some(Vec::new());
-    }
-    let topology = agent.get_topology();
-    let get_shard_id = |span: &ContributionSpan| topology.get_job_shard(span.job_id);
-    let fetch_history = async |shard_id| {
-        let history = agent.shards.get(shard_id).ok()?.ledger.get_history_bounds();
-        Some((shard_id, history.await.ok()?))
-    };
-    let shard_ids = BTreeSet::from_iter(request.spans.iter().map(get_shard_id));
-    let histories: BTreeMap<_, _> = (join_all(shard_ids.into_iter().map(fetch_history)).await)
-        .into_iter()
-        .collect::<Option<_>>()?;
-    let spans =
-        Vec::from_iter((request.spans.iter()).map(|span| (*span, histories[&get_shard_id(span)])));
-    let budget = &agent.contributor.budget;
-    let mut adopted_spans = (budget
-        .adopt_charges(&request.bucket_key, &spans, Uptime::now())
-        .await)
-        .ok()?;
-    adopted_spans.extend(
-        find_repeated_failures(agent, request)
-            .await
-            .into_iter()
-            .flatten(),
-    );
-    Some(adopted_spans)
-}
-
-/// Returns the spans of `request` that ended in `input_out_of_range`, if this agent keeps the unit of such a job.
-async fn find_repeated_failures(
-    agent: &Agent,
-    request: &ChargeAdoption,
-) -> Option<Vec<ContributionSpan>> {
-    let find_failures = async |charges: Vec<RefundableCharge>| {
-        let (uses, _) = fetch_uses(agent, get_submitter(&request.bucket_key), &charges).await;
-        let failures =
-            (charges.iter().zip(uses)).filter(|&(_, usage)| usage == ContributionUse::OutOfRange);
-        Some(Vec::from_iter(failures.map(|(charge, _)| charge.span)))
-            .filter(|spans| !spans.is_empty())
-    };
-    let charges = (request.spans.iter()).map(|&span| RefundableCharge {
-        span,
-        first_deadline: span.since,
-    });
-    let spans = find_failures(charges.collect()).await?;
-    let own_charges =
-        (agent.contributor.budget).list_refundable_charges(&request.bucket_key, Uptime::now());
-    find_failures(own_charges.await.ok()?)
-        .await
-        .and(Some(spans))
-}
-
-/// Reduces this agent's share of `budget` whenever its bank has more agents than `agent_count`.
-pub async fn update_budget_share_forever(
-    agent: Arc<Agent>,
-    budget: QueryBudgetConfig,
-    mut agent_count: u8,
-) {
-    loop {
-        agent_count = agent.wait_for_agent_count_above(agent_count).await;
-        let share = budget.compute_share(agent.id.index, agent_count);
-        tracing::info!(
-            agent_count,
-            share.max_query_count,
-            "the share of the query budget has changed"
-        );
-        if let Err(error) = agent
-            .contributor
-            .budget
-            .change_config(share, Uptime::now())
-            .await
-        {
-            tracing::error!(%error, "cannot reopen the query budget");
+        let response = wire::decode(&call.await.ok()?).ok()?;
+        let finish =
+            journal.run_without_sync(move |journal| journal.finish_exchange(pending, response));
+        if finish.await.ok()? {
+            return Some(());
         }
     }
+}
+
+async fn set_responsive(agent: &Agent, sibling: AgentId, is_responsive: bool) {
+    let update = agent.contributor.journal.run_without_sync(move |journal| {
+        let has_changed = journal.set_responsive(sibling.index, is_responsive);
+        Ok(has_changed || (is_responsive && !journal.is_attached()))
+    });
+    let signals = &agent.contributor.signals;
+    if let Ok(true) = update.await {
+        signals.register_needed.send_replace(());
+    }
+    signals.state_changed.send_replace(());
+}
+
+async fn exchange_journals_forever(agent: Arc<Agent>, sibling: AgentId) {
+    let mut requests = agent.contributor.signals.exchange_needed.subscribe();
+    loop {
+        requests.mark_unchanged();
+        let mut exchange = pin!(exchange_until_complete(&agent, sibling));
+        let result = timeout(DETACHMENT_TIMEOUT, &mut exchange).await;
+        set_responsive(&agent, sibling, result == Ok(Some(()))).await;
+        match result {
+            Ok(Some(())) => drop(timeout(EXCHANGE_INTERVAL, requests.changed()).await),
+            Ok(None) => sleep(RETRY_DELAY).await,
+            Err(_) => {
+                exchange.await;
+                agent.contributor.signals.state_changed.send_replace(());
+            }
+        }
+    }
+}
+
+/// Reads the bank's register in `shard`, and writes it until it needs no change. Returns whether it wrote.
+async fn update_register(
+    agent: &Agent,
+    shard: ShardId,
+    mut records_sequence: bool,
+) -> Result<bool, JournalUnavailable> {
+    let (journal, mut has_read, mut has_written) = (&agent.contributor.journal, false, false);
+    loop {
+        let plan = journal.run_without_sync(move |journal| {
+            Ok(journal.plan_register_write(shard, records_sequence))
+        });
+        let write = plan.await?;
+        if write.is_none() && has_read {
+            return Ok(has_written);
+        }
+        let request = async {
+            agent
+                .shards
+                .get(shard)?
+                .ledger
+                .swap_sibling_register(write)
+                .await
+        };
+        let response = request.await;
+        let has_failed = response.is_err();
+        let update = journal.run_without_sync(move |journal| {
+            match response {
+                Ok(register) => journal.record_register(shard, register),
+                Err(_) => journal.record_shard_failure(shard),
+            }
+            Ok(())
+        });
+        update.await?;
+        if has_failed {
+            return Ok(false);
+        }
+        agent.contributor.signals.state_changed.send_replace(());
+        (has_read, has_written, records_sequence) = (true, write.is_some(), false);
+    }
+}
+
+async fn update_register_forever(agent: Arc<Agent>, shard: ShardId) {
+    let (mut requests, mut due_at) = (
+        agent.contributor.signals.register_needed.subscribe(),
+        Instant::now(),
+    );
+    loop {
+        requests.mark_unchanged();
+        let is_due = Instant::now() >= due_at;
+        if is_due {
+            due_at = Instant::now() + REGISTER_INTERVAL;
+        }
+        if !matches!(update_register(&agent, shard, is_due).await, Ok(true)) {
+            sleep(RETRY_DELAY).await;
+        }
+        drop(timeout_at(due_at, requests.changed()).await);
+    }
+}
+
+/// Runs a task for each sibling in any revision of `topology` and, if there is one, for each shard.
+pub async fn share_budget_forever(agent: Arc<Agent>, mut topology: watch::Receiver<Arc<Topology>>) {
+    let (mut tasks, mut siblings, mut shards) = (JoinSet::new(), BTreeSet::new(), BTreeSet::new());
+    loop {
+        let revision = topology.borrow_and_update().clone();
+        for sibling in revision.list_bank_agents(agent.bank) {
+            if sibling != agent.id && siblings.insert(sibling) {
+                tasks.spawn(exchange_journals_forever(agent.clone(), sibling));
+            }
+        }
+        for &shard in revision.shards.keys() {
+            if !siblings.is_empty() && shards.insert(shard) {
+                tasks.spawn(update_register_forever(agent.clone(), shard));
+            }
+        }
+        if topology.changed().await.is_err() {
+            return std::future::pending().await;
+        }
+    }
+}
+
+/// Gives a stopping agent's siblings its last charges, so that they can use the whole budget without it.
+pub async fn hand_over_budget(agent: &Agent) {
+    let (journal, signals) = (&agent.contributor.journal, &agent.contributor.signals);
+    let mut changes = signals.state_changed.subscribe();
+    signals.exchange_needed.send_replace(());
+    let attachment = async {
+        while let Ok(false) = journal
+            .run_without_sync(|journal| Ok(journal.is_attached()))
+            .await
+        {
+            drop(changes.changed().await);
+        }
+    };
+    drop(timeout(HANDOVER_TIMEOUT, attachment).await);
 }

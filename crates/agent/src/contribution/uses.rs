@@ -2,34 +2,43 @@
 
 use std::collections::BTreeMap;
 
-use bulwark_messages::ledger_api::{ContributionSpan, ContributionUse};
+use bulwark_journal::Charge;
+use bulwark_messages::ledger_api::{ContributionUse, MAX_CONTRIBUTION_SPAN_COUNT};
 use bulwark_types::ids::BankId;
-use futures::future::join_all;
+use futures::future::{join_all, try_join_all};
 
-use crate::{
-    agent::Agent, contributor::budget::RefundableCharge, ledger::LedgerError, shard::Shard,
-};
+use crate::{agent::Agent, ledger::LedgerError, shard::Shard};
 
-/// Asks about the deadlines of each charge's own contributions, since a job with the same ID and an
-/// earlier deadline is another request's. The history must be complete from the charge's `since`.
+/// Asks about the deadlines of each charge's own contributions, since a job with the same ID and another
+/// deadline is another request's. The history must be complete from the charge's `since`.
 async fn fetch_shard_uses(
     shard: &Shard,
     submitter: BankId,
-    charges: Vec<RefundableCharge>,
+    charges: Vec<&Charge>,
 ) -> Result<Vec<ContributionUse>, LedgerError> {
-    let spans = Vec::from_iter(charges.iter().map(|charge| ContributionSpan {
-        since: charge.first_deadline,
-        ..charge.span
+    use ContributionUse::{OutOfRange, Pending, PossiblyUsed, Unused};
+    let spans = Vec::from_iter(charges.iter().flat_map(|charge| charge.list_spans()));
+    let requests = Vec::from_iter(
+        (spans.chunks(MAX_CONTRIBUTION_SPAN_COUNT))
+            .map(|spans| shard.ledger.check_contributions(submitter, spans)),
+    );
+    let mut span_uses = try_join_all(requests).await?.concat().into_iter();
+    let mut uses = Vec::from_iter(charges.iter().map(|charge| {
+        let uses = Vec::from_iter(
+            charge
+                .list_spans()
+                .map(|_| span_uses.next().unwrap_or(Pending)),
+        );
+        ([PossiblyUsed, Pending, OutOfRange].into_iter())
+            .find(|usage| uses.contains(usage))
+            .unwrap_or(Unused)
     }));
-    let mut uses = shard.ledger.check_contributions(submitter, &spans).await?;
-    let has_no_verdict = |usage: &ContributionUse| {
-        matches!(usage, ContributionUse::Unused | ContributionUse::OutOfRange)
-    };
+    let has_no_verdict = |usage: &ContributionUse| matches!(usage, Unused | OutOfRange);
     if uses.iter().any(has_no_verdict) {
         let complete_since = shard.ledger.get_history_bounds().await?.complete_since;
         for (usage, charge) in uses.iter_mut().zip(charges) {
-            if has_no_verdict(usage) && complete_since > charge.span.since {
-                *usage = ContributionUse::PossiblyUsed;
+            if has_no_verdict(usage) && complete_since > charge.since {
+                *usage = PossiblyUsed;
             }
         }
     }
@@ -41,21 +50,21 @@ async fn fetch_shard_uses(
 pub async fn fetch_uses(
     agent: &Agent,
     submitter: BankId,
-    charges: &[RefundableCharge],
+    charges: &[Charge],
 ) -> (Vec<ContributionUse>, Option<LedgerError>) {
     let (topology, mut shard_indexes) = (agent.get_topology(), BTreeMap::<_, Vec<_>>::new());
     // The submitter can have the record of a move before this agent has.
     let has_added_shard = (topology.shards.keys()).any(|id| !topology.shard_table.contains(id));
     for (index, charge) in charges.iter().enumerate() {
-        if let Ok(shard) = agent.find_job_shard(charge.span.job_id)
-            && ((shard.get_ledger_time()).is_none_or(|time| time > charge.span.last_deadline)
+        if let Ok(shard) = agent.find_job_shard(charge.job_id)
+            && ((shard.get_ledger_time()).is_none_or(|time| time > charge.get_last_deadline())
                 || has_added_shard)
         {
             shard_indexes.entry(shard.id).or_default().push(index);
         }
     }
     let responses = join_all(shard_indexes.iter().map(|(shard_id, indexes)| {
-        let charges = indexes.iter().map(|&index| charges[index]).collect();
+        let charges = indexes.iter().map(|&index| &charges[index]).collect();
         fetch_shard_uses(&agent.shards[shard_id], submitter, charges)
     }));
     let (mut uses, mut last_error) = (vec![ContributionUse::Pending; charges.len()], None);

@@ -9,6 +9,8 @@ use bulwark_types::{
     subject::SubjectError,
 };
 
+use super::JournalUnavailable;
+
 /// The submitter receives the message, so no variant depends on what the bank knows of the borrower.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
 pub enum Refusal {
@@ -30,8 +32,10 @@ pub enum Refusal {
     DeadlinePassed,
     #[error("the query budget for this borrower is exhausted")]
     BudgetExhausted,
-    #[error("the agent that answered has no share of the query budget yet")]
-    NoBudgetShare,
+    #[error("none of its query budgets has a unit yet")]
+    NoBudgetUnits,
+    #[error("the agent that answered must first get the charges of the bank's other agents")]
+    CatchingUp,
     #[error("its position source is unavailable")]
     SourceUnavailable,
     #[error("it cannot record the request")]
@@ -67,7 +71,7 @@ impl Refusal {
 
     /// Returns whether the submitter has not caused this, so that the agent signs an outage statement.
     pub fn has_statement(&self) -> bool {
-        self.get_reason().is_outage() || self.is_mismatch() || *self == Self::NoBudgetShare
+        self.get_reason().is_outage() || self.is_mismatch() || *self == Self::NoBudgetUnits
     }
 
     pub fn get_reason(&self) -> ContributionFailureReason {
@@ -85,13 +89,19 @@ impl Refusal {
             | Self::MissingShard(_) => ContributionFailureReason::InvalidCandidates,
             Self::OperatedCandidate(_) => ContributionFailureReason::OperatedCandidate,
             Self::DeadlinePassed => ContributionFailureReason::DeadlinePassed,
-            Self::BudgetExhausted | Self::NoBudgetShare => {
+            Self::BudgetExhausted | Self::NoBudgetUnits => {
                 ContributionFailureReason::BudgetExhausted
             }
             Self::SourceUnavailable => ContributionFailureReason::SourceUnavailable,
-            Self::StorageFailed => ContributionFailureReason::StorageFailed,
+            Self::StorageFailed | Self::CatchingUp => ContributionFailureReason::StorageFailed,
             Self::LedgerUnavailable => ContributionFailureReason::LedgerUnavailable,
         }
+    }
+}
+
+impl From<JournalUnavailable> for Refusal {
+    fn from(_: JournalUnavailable) -> Self {
+        Self::StorageFailed
     }
 }
 

@@ -9,6 +9,7 @@ use axum::{
     http::{Uri, Version, header},
     response::IntoResponse,
 };
+use bulwark_journal::format_date;
 use bulwark_messages::document::{FeeState, JobDocument};
 use bulwark_types::time::{Timestamp, deserialize_bound};
 use futures::{Stream, StreamExt, TryStreamExt, stream};
@@ -22,7 +23,6 @@ use super::{
 };
 use crate::{
     agent::Agent,
-    contributor::format_date,
     history::{Cursor, Page, read_page},
     ledger::LedgerError,
     validation::{FieldError, check_reference},

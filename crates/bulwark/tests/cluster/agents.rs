@@ -1,6 +1,6 @@
 //! A bank with two agents: either one serves, and together they keep one budget and one outbox.
 
-use std::{fs, time::Duration};
+use std::{fs, path::Path, process::Command, time::Duration};
 
 use bulwark_deploy::{ClusterOptions, LocalCluster, Signal};
 use bulwark_types::ids::{BankId, NodeId};
@@ -9,9 +9,9 @@ use serde_json::{Value, json};
 use crate::{
     budget::{count_verdicts, exhaust_budget_of_one_bank},
     support::{
-        CSV_HEADER, QUERY_COUNT, TIMEOUT, Workspace, build_small_options,
+        BINARY, CSV_HEADER, QUERY_COUNT, TIMEOUT, Workspace, build_small_options,
         desk::{Desk, assert_approved, build_request},
-        fetch_metric, parse_node, run_successfully, wait_until,
+        fetch_metric, parse_node, run_successfully, wait_for_fault, wait_until,
         webhook::Webhook,
     },
 };
@@ -43,17 +43,19 @@ pub async fn start_agent(cluster: &LocalCluster, agent: NodeId) {
         .unwrap();
 }
 
+/// Returns the output of `bulwark journal export`, which must find no gap.
+pub fn export_audit_log(data_directory: &Path) -> String {
+    let output = (Command::new(BINARY)
+        .args(["journal", "export"])
+        .arg(data_directory)
+        .output())
+    .unwrap();
+    assert!(output.status.success(), "{output:?}");
+    String::from_utf8(output.stdout).unwrap()
+}
+
 pub fn read_audit_log(cluster: &LocalCluster, agent: NodeId) -> String {
-    let files = fs::read_dir(
-        cluster
-            .get_process(agent)
-            .unwrap()
-            .data_directory
-            .join("audit"),
-    );
-    (files.into_iter().flatten())
-        .map(|file| fs::read_to_string(file.unwrap().path()).unwrap())
-        .collect()
+    export_audit_log(&cluster.get_process(agent).unwrap().data_directory)
 }
 
 #[tokio::test]
@@ -73,22 +75,19 @@ async fn failover_gives_no_more_queries_than_the_budget_and_at_least_one() {
         build_result(QUERY_COUNT - 1)
     );
 
-    for (agent, other_share) in agents
-        .into_iter()
-        .zip([QUERY_COUNT / 2, QUERY_COUNT.div_ceil(2)])
-    {
-        let borrower_id = &format!("asked-with-a-share-of-{other_share}");
+    for (index, agent) in agents.into_iter().enumerate() {
+        let borrower_id = &format!("asked-without-agent-{index}");
         cluster.stop_process(agent).await;
         let key = format!("during {agent}");
         assert_eq!(
             exhaust_budget_of_one_bank(&desk, &key, borrower_id).await,
-            build_result(other_share)
+            build_result(QUERY_COUNT)
         );
         start_agent(&cluster, agent).await;
         let key = format!("after {agent}");
         assert_eq!(
             exhaust_budget_of_one_bank(&desk, &key, borrower_id).await,
-            build_result(QUERY_COUNT - other_share)
+            build_result(0)
         );
     }
 
@@ -138,14 +137,47 @@ async fn retry_that_reaches_the_second_agent_costs_no_second_unit() {
     })
     .await;
     start_agent(&cluster, agents[0]).await;
-    let (mut verdict_count, started_at) = (0, std::time::Instant::now());
-    // After its deadline, the ledger would refund the retry's unit.
-    wait_until("the first agent adopts the charge", async || {
-        verdict_count += count_verdicts(&desk, &key).await;
-        verdict_count >= QUERY_COUNT - 1 || started_at.elapsed() > Duration::from_secs(8)
-    })
+    assert_eq!(count_verdicts(&desk, &key).await, QUERY_COUNT - 1);
+}
+
+#[tokio::test]
+async fn lost_disk_restores_no_query_and_a_crash_takes_none_while_a_sibling_has_the_journal() {
+    let workspace = Workspace::acquire().await;
+    let cluster = workspace.start_cluster(build_options()).await;
+    let ([desk, _], [first, second]) = (connect_desks(&cluster, 0), LENDER_AGENTS.map(parse_node));
+    assert_eq!(count_verdicts(&desk, "b-1").await, QUERY_COUNT);
+    let process = cluster.get_process(first).unwrap();
+    cluster.stop_process(first).await;
+    cluster.pause_process(second).unwrap();
+    fs::remove_dir_all(&process.data_directory).unwrap();
+    cluster.spawn_process(first).unwrap();
+    wait_for_fault(&process.admin_url, "degraded\nquery budget: ").await;
+    assert_eq!(
+        exhaust_budget_of_one_bank(&desk, "alone", "b-1").await,
+        (0, "storage_failed".into())
+    );
+
+    cluster.signal_process(second, Signal::CONT).unwrap();
+    cluster.wait_until_ready(TIMEOUT).await.unwrap();
+    cluster.kill_process(second).unwrap();
+    assert_eq!(count_verdicts(&desk, "b-1").await, 0);
+    assert_eq!(count_verdicts(&desk, "b-2").await, QUERY_COUNT);
+
+    // The second agent is fenced, and lacks those charges.
+    cluster.kill_process(first).unwrap();
+    cluster.spawn_process(second).unwrap();
+    wait_for_fault(
+        &cluster.get_process(second).unwrap().admin_url,
+        "degraded\nquery budget: ",
+    )
     .await;
-    assert_eq!(verdict_count, QUERY_COUNT - 1);
+    assert_eq!(
+        exhaust_budget_of_one_bank(&desk, "fenced", "b-2").await,
+        (0, "storage_failed".into())
+    );
+    start_agent(&cluster, first).await;
+    cluster.wait_until_ready(TIMEOUT).await.unwrap();
+    assert_eq!(count_verdicts(&desk, "b-2").await, 0);
 }
 
 #[tokio::test]
@@ -177,10 +209,15 @@ async fn bank_is_missing_only_if_none_of_its_agents_can_answer() {
             .get_process(agent)
             .unwrap()
             .data_directory
-            .join("audit");
+            .join("journal");
         drop(fs::remove_dir_all(&directory));
         fs::write(directory, "").unwrap();
-        start_agent(&cluster, agent).await;
+        cluster.spawn_process(agent).unwrap();
+        wait_for_fault(
+            &cluster.get_process(agent).unwrap().admin_url,
+            "degraded\njournal: ",
+        )
+        .await;
     };
 
     for agent in agents {

@@ -61,7 +61,7 @@ async fn no_contribution_leaves_before_its_audit_line_is_synced() {
     let result = exhaust_budget_of_one_bank(&desk, "during", "b-2").await;
     assert_eq!(result, (0, "no_answer".into()));
     let admin_url = cluster.get_process(agent).unwrap().admin_url;
-    wait_for_fault(&admin_url, "degraded\naudit log: ").await;
+    wait_for_fault(&admin_url, "degraded\njournal: ").await;
 
     set_disk_stalled(false);
     cluster.wait_until_ready(TIMEOUT).await.unwrap();

@@ -13,12 +13,13 @@ use serde_json::{Value, json};
 use tokio::task::JoinSet;
 
 use crate::{
+    agents::read_audit_log,
     known_bugs::run_on_cluster,
     membership::{generate_keys, plan_agent, revise_topology},
     revisions::install_selectively,
     support::{
-        BINARY, CSV_HEADER, QUERY_COUNT, TIMEOUT, Workspace, build_client, build_small_options,
-        connect_desk,
+        BINARY, CSV_HEADER, QUERY_COUNT, TIMEOUT, Workspace, assert_refused, build_client,
+        build_small_options, connect_desk,
         desk::{Desk, assert_approved, build_request},
         fetch_metric, parse_node, run_successfully, wait_for_fault, wait_until,
     },
@@ -198,39 +199,6 @@ async fn unusable_amount_costs_one_unit_in_total_and_an_unreadable_book_none() {
     assert_eq!(exhaust_budget(&desk, "new", "b-2").await, expected);
 }
 
-/// See `journal/bug-unusable-row-costs-one-unit.md`.
-#[tokio::test]
-#[should_panic(expected = "S26: a job that failed as input_out_of_range has kept its unit")]
-async fn unusable_amount_costs_no_budget() {
-    const TIMEOUT_MS: u64 = 10_000;
-    let directory = tempfile::tempdir().unwrap();
-    let replace_book = |payment: &str| {
-        let path = directory.path().join("book.new");
-        let rows = format!("b-1,100,0,{payment}\nb-2,1,0,1\nb-3,1,0,1\n");
-        fs::write(&path, format!("{CSV_HEADER}{rows}")).unwrap();
-        fs::rename(path, directory.path().join("bank-01.csv")).unwrap();
-    };
-    replace_book("");
-    let options = ClusterOptions {
-        positions_directory: Some(directory.path().to_owned()),
-        ..build_small_options()
-    };
-    let verdict_count = run_on_cluster(options, async |cluster| {
-        let (desk, mut request) = (connect_desk(cluster), build_request("b-1"));
-        request["timeout_ms"] = json!(TIMEOUT_MS);
-        let document = desk.run_check("unusable", &request).await;
-        assert_eq!(document.error, Some(FailureReason::InputOutOfRange));
-        replace_book("1");
-        tokio::time::sleep(Duration::from_millis(TIMEOUT_MS + 2000)).await;
-        count_verdicts(&desk, "b-1").await
-    })
-    .await;
-    assert_eq!(
-        verdict_count, QUERY_COUNT,
-        "S26: a job that failed as input_out_of_range has kept its unit"
-    );
-}
-
 #[tokio::test]
 async fn all_spellings_share_one_budget_and_one_audit_digest() {
     let workspace = Workspace::acquire().await;
@@ -247,10 +215,7 @@ async fn all_spellings_share_one_budget_and_one_audit_digest() {
         .bearer_auth(bank.api_token.expose())
         .json(&json!({"borrower_id": "B-7"}));
     let response: Value = query.send().await.unwrap().json().await.unwrap();
-    let process = cluster.get_process(parse_node("bank:bank-01")).unwrap();
-    let text: String = (fs::read_dir(process.data_directory.join("audit")).unwrap())
-        .map(|entry| fs::read_to_string(entry.unwrap().path()).unwrap())
-        .collect();
+    let text = read_audit_log(&cluster, parse_node("bank:bank-01"));
     assert!(text.lines().count() >= QUERY_COUNT);
     for line in text.lines() {
         let record: Value = serde_json::from_str(line).unwrap();
@@ -295,28 +260,38 @@ async fn change_of_the_id_format_restores_no_query() {
         let result = exhaust_budget_of_one_bank(&desk, spelling, spelling).await;
         assert_eq!(result, (0, "budget_exhausted".into()));
     }
-    restart_without_directory(&cluster, "query-budget").await;
+    restart_without_directory(&cluster, "journal/index").await;
     let result = exhaust_budget_of_one_bank(&desk, "rebuilt", "123456789").await;
     assert_eq!(result, (0, "budget_exhausted".into()));
 }
 
-/// An added agent gets a copy of `query-budget/` alone.
 #[tokio::test]
 async fn upgraded_budget_store_contains_its_id_format() {
     let (workspace, mut options) = (Workspace::acquire().await, build_small_options());
     options.settings.borrower_id_format =
         serde_json::from_value(json!({"pattern": "[0-9]{3}-[0-9]{2}-[0-9]{4}"})).unwrap();
-    let cluster = workspace.start_cluster(options.clone()).await;
-    let agent = parse_node("bank:bank-01");
-    cluster.stop_process(agent).await;
-    // Release b509b2b wrote no watermark.
-    let data_directory = cluster.get_process(agent).unwrap().data_directory;
-    std::fs::remove_file(data_directory.join("query-budget.watermark")).unwrap();
-    let format_path = data_directory.join("query-budget/former-format");
-    assert!(!format_path.exists());
-    start_agent(&cluster, agent).await;
-    let saved_format = serde_json::from_slice(&std::fs::read(format_path).unwrap()).ok();
-    assert_eq!(saved_format, options.settings.borrower_id_format);
+    let cluster = LocalCluster::create(&workspace.join("cluster"), &options).unwrap();
+    let archive = concat!(
+        env!("CARGO_MANIFEST_DIR"),
+        "/../../tests/released/b509b2b/cluster.tar.gz"
+    );
+    let mut command = std::process::Command::new("tar");
+    command.args([
+        "--no-same-owner",
+        "-xzf",
+        archive,
+        "./cluster/bank-01/data/query-budget",
+    ]);
+    assert!(command.current_dir(&*workspace).status().unwrap().success());
+    cluster.start(Launcher::new(BINARY), TIMEOUT).await.unwrap();
+    let read_format = |bank| {
+        let path = workspace.join(format!("cluster/{bank}/data/query-budget/former-format"));
+        serde_json::from_slice(&fs::read(path).ok()?).ok()
+    };
+    assert_eq!(
+        ["bank-01", "bank-02"].map(read_format),
+        [options.settings.borrower_id_format, None]
+    );
 }
 
 #[tokio::test]
@@ -342,7 +317,7 @@ async fn replacement_of_the_budget_store_restores_no_query() {
     assert_eq!(count_verdicts(&desk, "b-1").await, QUERY_COUNT);
     cluster.stop_process(agent).await;
     let directory = cluster.get_process(agent).unwrap().data_directory;
-    fs::remove_dir_all(directory.join("query-budget")).unwrap();
+    fs::remove_dir_all(directory.join("journal/index")).unwrap();
     start_agent(&cluster, agent).await;
     assert_eq!(count_verdicts(&desk, "b-2").await, QUERY_COUNT);
     assert_eq!(count_verdicts(&desk, "b-1").await, 0);
@@ -365,9 +340,7 @@ async fn loss_of_the_data_directory_restores_no_query() {
     );
 }
 
-/// See `journal/bug-budget-store-deletion-restores-budgets.md`.
 #[tokio::test]
-#[should_panic(expected = "LEAK20: a new root secret has restored the budget")]
 async fn loss_of_the_root_secret_restores_no_query() {
     let verdict_count = run_on_cluster(build_small_options(), async |cluster| {
         let (desk, agent) = (connect_desk(cluster), parse_node("bank:bank-01"));
@@ -382,13 +355,18 @@ async fn loss_of_the_root_secret_restores_no_query() {
             directory.join("bank-01/data"),
         )
         .unwrap();
-        start_agent(cluster, agent).await;
+        cluster.spawn_process(agent).unwrap();
+        wait_for_fault(
+            &cluster.get_process(agent).unwrap().admin_url,
+            "degraded\nquery budget: ",
+        )
+        .await;
         count_verdicts(&desk, "b-1").await
     })
     .await;
     assert_eq!(
         verdict_count, 0,
-        "LEAK20: a new root secret has restored the budget"
+        "a new root secret has restored the budget"
     );
 }
 
@@ -442,18 +420,44 @@ async fn damaged_journal_restores_no_query() {
     let (query_count, _) = exhaust_budget(&desk, "old", "b-1").await;
     assert_eq!(query_count, QUERY_COUNT);
     for agent in ["bank:bank-01", "bank:bank-02"].map(parse_node) {
-        cluster.stop_process(agent).await;
-        let directory = cluster.get_process(agent).unwrap().data_directory;
-        let path = directory.join("query-budget/0.jnl");
+        cluster.kill_process(agent).unwrap();
+        let directory = cluster
+            .get_process(agent)
+            .unwrap()
+            .data_directory
+            .join("journal");
+        fs::remove_dir_all(directory.join("index")).unwrap();
+        let path = fs::read_dir(directory)
+            .unwrap()
+            .next()
+            .unwrap()
+            .unwrap()
+            .path();
         let mut bytes = fs::read(&path).unwrap();
-        bytes[0] ^= 1;
+        let middle = bytes.len() / 2;
+        bytes[middle] ^= 1;
         fs::write(path, bytes).unwrap();
         cluster.spawn_process(agent).unwrap();
         let admin_url = cluster.get_process(agent).unwrap().admin_url;
         wait_for_fault(&admin_url, "degraded\nquery budget: ").await;
     }
-    let expected = (0, "storage_failed".into());
+    let expected = (0, "budget_exhausted".into());
     assert_eq!(exhaust_budget(&desk, "new", "b-1").await, expected);
+    for bank in ["bank-01", "bank-02"] {
+        run_successfully(
+            &workspace,
+            &format!("journal accept-loss cluster/{bank}/data"),
+        )
+        .await;
+        assert_refused(
+            &workspace,
+            &format!("journal export cluster/{bank}/data"),
+            &["is damaged from byte"],
+        )
+        .await;
+    }
+    cluster.wait_until_ready(TIMEOUT).await.unwrap();
+    assert_eq!(exhaust_budget(&desk, "other", "b-2").await.0, QUERY_COUNT);
 }
 
 #[tokio::test]
@@ -498,9 +502,18 @@ async fn wall_clock_step_restores_no_query() {
     let (query_count, _) = exhaust_budget(&desk, "other", "b-2").await;
     assert_eq!(query_count, QUERY_COUNT);
 
-    // The audit log has one file for each date, which shows that the agent saw a step.
-    let directory = cluster.get_process(agents[0]).unwrap().data_directory;
-    assert!(fs::read_dir(directory.join("audit")).unwrap().count() >= 2);
+    // The dates of the audit lines show that the agent saw a step.
+    let get_date = |line| {
+        serde_json::from_str::<Value>(line).unwrap()["time"]
+            .as_str()
+            .unwrap()[..10]
+            .to_owned()
+    };
+    let audit_log = read_audit_log(&cluster, agents[0]);
+    assert_ne!(
+        audit_log.lines().next().map(get_date),
+        audit_log.lines().last().map(get_date)
+    );
 }
 
 #[tokio::test]

@@ -5,7 +5,7 @@ use std::{fs, path::Path, time::Duration};
 use bulwark_deploy::{ClusterOptions, LocalCluster, Signal};
 use bulwark_messages::document::JobDocument;
 use bulwark_types::{
-    ids::{BankId, NodeId},
+    ids::{AgentId, BankId, NodeId},
     verdict::Verdict,
 };
 use rustix::fs::{CWD, Mode, mkfifoat};
@@ -280,17 +280,19 @@ async fn bank_whose_book_hangs_is_missing() {
 async fn bank_whose_budget_store_fails_or_hangs_is_missing_and_not_ready() {
     let fixture = Fixture::start(build_small_options()).await;
     let (cluster, agent) = (&fixture.cluster, NodeId::Agent(LENDER.into()));
-    let path = (cluster.get_process(agent).unwrap().data_directory).join("query-budget/checkpoint");
+    let path = (cluster.get_process(agent).unwrap().data_directory).join("journal/index/manifest");
     cluster.stop_process(agent).await;
+    // A link to itself cannot be opened.
     fs::remove_file(&path).unwrap();
+    std::os::unix::fs::symlink(&path, &path).unwrap();
     cluster.spawn_process(agent).unwrap();
     fixture.assert_lender_missing().await;
-    // The next attempt to open the store keeps its lock, as a stalled sync does.
+    // The next attempt to open the journal blocks its thread, as a stalled sync does.
     replace_with_fifo(&path);
     tokio::time::sleep(Duration::from_secs(1)).await;
     assert!(has_waited(&fixture.assert_lender_missing().await));
     let admin_url = cluster.get_process(agent).unwrap().admin_url;
-    wait_for_fault(&admin_url, "degraded\nquery budget: ").await;
+    wait_for_fault(&admin_url, "degraded\njournal: ").await;
 }
 
 #[tokio::test]
@@ -301,10 +303,23 @@ async fn bank_whose_running_agent_has_no_share_of_the_budget_is_missing() {
         ..build_small_options()
     };
     let fixture = Fixture::start(options).await;
-    fixture
-        .cluster
-        .stop_process(NodeId::Agent(LENDER.into()))
-        .await;
+    let [first, second] = [0, 1].map(|index| {
+        NodeId::Agent(AgentId {
+            bank: LENDER,
+            index,
+        })
+    });
+    // The first agent stops while it is detached, so the second cannot fence it.
+    fixture.cluster.stop_process(second).await;
+    assert_eq!(
+        fixture
+            .run_check("b-1", TIMEOUT_MS)
+            .await
+            .missing_contributors,
+        Some(Vec::new())
+    );
+    fixture.cluster.stop_process(first).await;
+    crate::agents::start_agent(&fixture.cluster, second).await;
     fixture.assert_lender_missing().await;
 }
 

@@ -397,31 +397,11 @@ async fn an_added_agent_mints_no_query() {
     cluster.spawn_process(added).unwrap();
     cluster.wait_until_ready(TIMEOUT).await.unwrap();
     assert_eq!(count_queries("b-1").await, 0);
-    assert_eq!(count_queries("b-2").await, QUERY_COUNT.div_ceil(2));
+    assert_eq!(count_queries("b-2").await, QUERY_COUNT);
 
-    // With a copy of the first agent's counts, the added one has its share of an unused budget.
-    let [source, destination] = [first, added].map(|node| {
-        cluster
-            .get_process(node)
-            .unwrap()
-            .data_directory
-            .join("query-budget")
-    });
-    for node in [first, added] {
-        cluster.stop_process(node).await;
-    }
-    fs::remove_dir_all(&destination).unwrap();
-    let copy_status = std::process::Command::new("cp")
-        .arg("-a")
-        .args([source, destination])
-        .status();
-    assert!(copy_status.unwrap().success());
-    for node in [first, added] {
-        cluster.spawn_process(node).unwrap();
-    }
-    cluster.wait_until_ready(TIMEOUT).await.unwrap();
+    cluster.stop_process(first).await;
     assert_eq!(count_queries("b-1").await, 0);
-    assert!(count_queries("b-2").await <= QUERY_COUNT / 2);
+    assert_eq!(count_queries("b-2").await, 0);
     assert_eq!(count_queries("b-3").await, QUERY_COUNT);
 }
 

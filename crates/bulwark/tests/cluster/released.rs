@@ -313,9 +313,7 @@ async fn check_cluster_jobs(workspace: Workspace, answers: Answers) {
 
 /// Counts the contributions in the audit log of `bank-01` whose digest is in `digests`.
 fn count_contributions(workspace: &Workspace, digests: &str) -> usize {
-    let files = fs::read_dir(workspace.join("cluster/bank-01/data/audit")).unwrap();
-    let text =
-        String::from_iter(files.map(|file| fs::read_to_string(file.unwrap().path()).unwrap()));
+    let text = crate::agents::export_audit_log(&workspace.join("cluster/bank-01/data"));
     (text.lines())
         .map(|line| serde_json::from_str::<Value>(line).unwrap())
         .filter(|record| record["outcome"] == "contributed")

@@ -20,9 +20,7 @@ use crate::{
         format_directory_names, generate_keys, get_directory_name, plan_agent, run_authority,
     },
     policies::install_new_version,
-    revisions::{
-        generate_check, install_selectively, plan_group, start_process, wait_for_missing_banks,
-    },
+    revisions::{generate_check, install_selectively, plan_group, wait_for_missing_banks},
     support::{
         QUERY_COUNT, Workspace, authority::run_authority_when_ready, build_small_options,
         connect_desk, desk::Desk, fetch_metric, fetch_readiness, parse_node, run_successfully,
@@ -153,7 +151,7 @@ impl Rollout<'_> {
         }
     }
 
-    async fn copy_budget_store(&self, source_name: &str, destination: NodeId) {
+    async fn copy_journal(&self, source_name: &str, destination: NodeId) {
         let data_directory = self
             .cluster
             .get_process(destination)
@@ -161,7 +159,7 @@ impl Rollout<'_> {
             .data_directory;
         fs::create_dir_all(&data_directory).unwrap();
         let mut command = Command::new("cp");
-        (command.args(["-a", &format!("{source_name}/data/query-budget")]))
+        (command.args(["-a", &format!("{source_name}/data/journal")]))
             .arg(data_directory)
             .current_dir(self.cluster.get_directory());
         assert!(command.status().await.unwrap().success());
@@ -169,13 +167,10 @@ impl Rollout<'_> {
 
     async fn add_agent(&mut self) {
         let bank = BankId(if self.late_operator == 5 { 6 } else { 5 });
-        let [first, second] = [0, 1].map(|index| NodeId::Agent(AgentId { bank, index }));
+        let second = NodeId::Agent(AgentId { bank, index: 1 });
         let plan = self.cluster.plan_process(second).unwrap();
         let request = generate_keys(self.cluster, vec![plan], "").await;
         self.revise_topology(&format!("add {request}")).await;
-        self.cluster.stop_process(first).await;
-        self.copy_budget_store(&bank.to_string(), second).await;
-        start_process(self.cluster, first).await;
         self.spawn_process(second).await;
     }
 
@@ -198,7 +193,7 @@ impl Rollout<'_> {
         let request = generate_keys(cluster, vec![plan], &options).await;
         self.revise_topology(&format!("replace {request}")).await;
         if let NodeId::Agent(_) = node {
-            self.copy_budget_store(&former_name, node).await;
+            self.copy_journal(&former_name, node).await;
         }
         self.spawn_process(node).await;
     }

@@ -171,6 +171,7 @@ define_stored_types! {
     struct Bank = state::bank::Bank {
         account: Account, live_bytes: u64, pruned_count: u64, entry_count: u64, outbox: Vec<(u64, u64)>,
     } defaults {
+        sibling_register: Default::default(),
         webhooks: Default::default(),
         withdrawn_sequences: Default::default(),
         book: bulwark_types::book::BookRecord::default(),

@@ -1,7 +1,9 @@
 //! Format version 5, the newest. It can change until a release has written it.
 
 use bulwark_messages::ledger_api;
-use bulwark_types::{book, ids, job, policy, record::SignedRecord, reference, slot_table, subject};
+use bulwark_types::{
+    book, ids, job, policy, record::SignedRecord, reference, sibling_register, slot_table, subject,
+};
 use bytes::Bytes;
 
 use super::convert::{FromStored, ToStored, define_stored_types};
@@ -12,6 +14,11 @@ define_stored_types! {
 
     struct EpochId = ids::EpochId { term: u64, sequence: u32 };
     struct WorkerId = ids::WorkerId { group: u16, member: u8 };
+
+    enum SiblingMode = sibling_register::SiblingMode { Attached, Detached, Fenced };
+    struct SiblingRow = sibling_register::SiblingRow { sequence: u64, modes: [SiblingMode; 8] };
+    struct SiblingWrite = sibling_register::SiblingWrite { expected_version: u64, row: SiblingRow };
+    struct SiblingRegister = sibling_register::SiblingRegister { version: u64, rows: Vec<(u8, SiblingRow)> };
 
     struct PolicyId = policy::PolicyId { name: String, version: u32 };
     struct JobSubject = subject::JobSubject {
@@ -107,6 +114,7 @@ define_stored_types! {
     };
     enum Command = command::Command {
         Submit(submission: Submission),
+        SwapSiblingRegister { bank: u16, agent_index: u8, write: SiblingWrite },
         AcknowledgeCallbacks { bank: u16, sequences: Vec<u64> },
         Redeliver(record: JobRecord),
         RegisterKey { group: u16, key: GroupKey },
@@ -180,6 +188,7 @@ define_stored_types! {
     };
     struct Bank = state::bank::Bank {
         account: Account, live_bytes: u64, pruned_count: u64, entry_count: u64, outbox: Vec<(u64, u64)>,
+        sibling_register: SiblingRegister,
         webhooks: Vec<(u8, bool)>,
         redeliveries: Vec<(u64, u64)>,
         withdrawn_sequences: Vec<u64>,

@@ -91,6 +91,9 @@ impl Ledger {
             BankRequest::Redeliver(job_id) => {
                 wrap_job(self.redeliver_callback(JobKey { bank, job_id }).await?)
             }
+            BankRequest::SwapSiblingRegister(write) => {
+                BankResponse::SiblingRegister(self.swap_sibling_register(agent, write).await?)
+            }
             BankRequest::GetHistoryBounds => {
                 BankResponse::HistoryBounds(self.read_history_bounds().await?)
             }

@@ -21,6 +21,7 @@ mod policies;
 mod record;
 mod retention;
 mod settings;
+mod sibling_registers;
 mod submit;
 mod validation;
 mod worker_keys;

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bulwark_messages::ledger_api::Account;
-use bulwark_types::book::BookRecord;
+use bulwark_types::{book::BookRecord, sibling_register::SiblingRegister};
 
 use super::{Parameters, range_set::RangeSet, recovery::Decision};
 
@@ -19,6 +19,8 @@ pub(crate) struct Bank {
     pub withdrawn_sequences: BTreeSet<u64>,
     /// For each redelivery in the outbox, the bank sequence number of its job's own entry.
     pub redeliveries: BTreeMap<u64, u64>,
+    /// Which of the bank's agents contribute without which.
+    pub sibling_register: SiblingRegister,
     /// For the index of each agent that has reported, whether it has had a webhook that it has not disabled.
     pub webhooks: BTreeMap<u8, bool>,
     pub book: BookRecord,

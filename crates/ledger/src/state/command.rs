@@ -9,6 +9,7 @@ use bulwark_messages::ledger_api::{GroupKey, GroupRecord, GroupReport, JobRecord
 use bulwark_types::{
     book::{BookClaim, BookReport},
     ids::{BankId, FencingToken, GroupId, ShardId, WorkerId},
+    sibling_register::SiblingWrite,
     slot_table::ForwardingRule,
     time::Timestamp,
 };
@@ -20,6 +21,15 @@ use crate::state::{LoggedJob, LoggedRecord, Parameters, PolicyInForce, RuleCopy,
 pub enum Command {
     /// Admits a job and holds its fee.
     Submit(Submission),
+    /// Replaces an agent's row in its bank's register, unless the write is outdated.
+    SwapSiblingRegister {
+        /// The register's owner.
+        bank: BankId,
+        /// The index of the agent that sent the write.
+        agent_index: u8,
+        /// The row, and the version that the agent has read.
+        write: SiblingWrite,
+    },
     /// Removes callbacks from a bank's outbox.
     AcknowledgeCallbacks {
         /// The outbox's owner.

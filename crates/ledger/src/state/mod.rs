@@ -199,6 +199,15 @@ impl LedgerState {
                 self.banks.entry(bank).or_default().book = record;
                 CommandResult::Done
             }
+            Command::SwapSiblingRegister {
+                bank,
+                agent_index,
+                write,
+            } => {
+                (self.banks.entry(bank).or_default().sibling_register)
+                    .apply_write(agent_index, write);
+                CommandResult::Done
+            }
             Command::DiscardCallbacks { bank, end_sequence } => {
                 (self.banks.entry(bank).or_default()).discard_callbacks(end_sequence);
                 CommandResult::Done

@@ -304,7 +304,7 @@ pub fn write_json_file(path: &Path, value: &impl Serialize) -> Result<(), CsvErr
         if fs::read(path).is_ok_and(|stored| stored == bytes) {
             return Ok(());
         }
-        bulwark_node::durable_file::replace_file(path, &bytes)
+        bulwark_storage::replace_file(path, &bytes)
     };
     write_file().map_err(|error| CsvError::new(path, format!("cannot write the file: {error}")))
 }

@@ -6,7 +6,7 @@ use anyhow::{Result, ensure};
 use serde::{Deserialize, Serialize};
 
 use super::connection::{DatabaseId, ServerState};
-use bulwark_node::durable_file::replace_file;
+use bulwark_storage::replace_file;
 
 /// In the agent's data directory.
 pub const FILE_NAME: &str = "postgresql-timelines.json";

@@ -1,14 +1,10 @@
 //! The files with the worker's key share and seed tables.
 
-use std::{
-    fs::{self, File},
-    io::{ErrorKind, Write},
-    os::unix::fs::OpenOptionsExt,
-    path::Path,
-};
+use std::{fs, io::ErrorKind, path::Path};
 
 use anyhow::{Context, Result};
 use bulwark_signing::check_key_file_version;
+use bulwark_storage::replace_private_file;
 use zeroize::Zeroizing;
 
 const FILE_NAME: &str = "key-share";
@@ -51,20 +47,7 @@ pub(super) fn store_seed_tables(data_directory: &Path, content: &[u8]) -> Result
 /// Replaces the file atomically and durably. Only the owner can read it.
 pub(super) fn replace_file(data_directory: &Path, file_name: &str, content: &[u8]) -> Result<()> {
     let path = data_directory.join(file_name);
-    let temporary_path = path.with_extension("new");
-    let write_file = || {
-        let mut file = File::options()
-            .write(true)
-            .create(true)
-            .truncate(true)
-            .mode(0o600)
-            .open(&temporary_path)?;
-        file.write_all(content)?;
-        file.sync_all()?;
-        fs::rename(&temporary_path, &path)?;
-        File::open(data_directory)?.sync_all()
-    };
-    write_file().with_context(|| format!("cannot write {}", path.display()))
+    replace_private_file(&path, content).with_context(|| format!("cannot write {}", path.display()))
 }
 
 #[cfg(test)]

@@ -1,0 +1,317 @@
+//! The query budgets: a leaky bucket for each pair of submitter and borrower. No I/O and no clock.
+//!
+//! The table changes only through [`BudgetRecord`]s, so replaying the records rebuilds it.
+
+mod bucket;
+mod level;
+mod peak;
+
+use bulwark_types::{
+    ids::{BankId, Digest},
+    time::Timestamp,
+};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+
+pub use self::{
+    bucket::{Bucket, Charge, ChargeState, Denial, JobRequest},
+    level::{Level, Limits},
+    peak::Peak,
+};
+use crate::error::Result;
+
+/// A submitter and the first 16 bytes of a borrower's digest.
+pub type BucketKey = [u8; 18];
+
+/// Returns the key of the budget of `submitter` for the borrower with `borrower_digest`.
+pub fn build_bucket_key(submitter: BankId, borrower_digest: Digest) -> BucketKey {
+    let mut key = BucketKey::default();
+    key[..2].copy_from_slice(&submitter.0.to_be_bytes());
+    key[2..].copy_from_slice(&borrower_digest.0[..16]);
+    key
+}
+
+/// The keys under which one submitter's queries about one borrower can have been counted.
+#[derive(Debug, Clone, Default)]
+pub struct BudgetKeys {
+    /// Derived from the borrower's key.
+    pub key: BucketKey,
+    /// The keys without a declared format that differ from `key`, from the newest. Several borrowers
+    /// can share one, so the first bucket found is copied to `key`, and stays.
+    pub inherited_keys: Vec<BucketKey>,
+    /// The keys of other spellings, under which a3fc69a may have counted queries.
+    pub spelled_keys: Vec<BucketKey>,
+    /// The keys under which b509b2b may have counted queries, with leading zeros or another ID format.
+    pub former_keys: Vec<BucketKey>,
+    /// Derived from the borrower's key without what a scheme can add to it or remove from it.
+    pub reduced_key: BucketKey,
+    /// Identifies the schemes under which `key` was derived.
+    pub format_hash: Option<u32>,
+}
+
+/// One submitter's request about one borrower.
+#[derive(Debug, Clone)]
+pub struct Query {
+    /// Select the budget.
+    pub keys: BudgetKeys,
+    /// The job to charge.
+    pub request: JobRequest,
+}
+
+/// A kind of value in the table. Holds and further budgets are further kinds.
+pub trait Entry: Serialize + DeserializeOwned {
+    const KIND: u8;
+}
+
+impl Entry for Bucket {
+    const KIND: u8 = 0;
+}
+
+impl Entry for Peak {
+    const KIND: u8 = 1;
+}
+
+/// Where the entries are kept.
+pub trait Table {
+    fn read_entry<T: Entry>(&self, key: &BucketKey) -> Result<Option<T>>;
+    fn write_entry<T: Entry>(&mut self, key: &BucketKey, entry: &T);
+}
+
+/// One change of the table. The order of the variants and fields is the stored format.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub enum BudgetRecord {
+    /// Merges `charge` into the bucket of `key`, and raises the peak of `reduced_key`, or else of `key`.
+    Charge {
+        key: BucketKey,
+        reduced_key: Option<BucketKey>,
+        format_hash: Option<u32>,
+        charge: Charge,
+    },
+    /// Merges settled, imported or copied charges into a bucket.
+    Bucket(BucketKey, Bucket),
+    /// Replaces a peak.
+    Peak(BucketKey, Peak),
+}
+
+impl BudgetRecord {
+    /// Returns the record that creates the entry with `kind`, `key` and the encoding `value`.
+    pub fn from_entry(kind: u8, key: BucketKey, value: &[u8]) -> Option<Self> {
+        match kind {
+            Bucket::KIND => Some(Self::Bucket(key, postcard::from_bytes(value).ok()?)),
+            Peak::KIND => Some(Self::Peak(key, postcard::from_bytes(value).ok()?)),
+            _ => None,
+        }
+    }
+
+    /// Returns whether any of the record's queries can count at `time`.
+    pub fn is_live(&self, time: Timestamp, limits: Limits) -> bool {
+        match self {
+            Self::Charge { .. } => true,
+            Self::Bucket(_, bucket) => bucket.is_live(time, limits),
+            Self::Peak(_, peak) => {
+                (peak.level.drain_until(time, limits.get_capacity())).query_count > 0.0
+            }
+        }
+    }
+
+    /// Converts the record to a budget clock that is `offset_ms` ahead.
+    pub fn shift_time(&mut self, offset_ms: i64) {
+        match self {
+            Self::Charge { charge, .. } => charge.floor.shift_time(offset_ms),
+            Self::Bucket(_, bucket) => bucket.shift_time(offset_ms),
+            Self::Peak(_, peak) => peak.shift_time(offset_ms),
+        }
+    }
+}
+
+/// The budgets at one budget time.
+pub struct Budgets<'a, T> {
+    pub table: &'a mut T,
+    /// Gets the record of each change.
+    pub records: &'a mut Vec<BudgetRecord>,
+    pub limits: Limits,
+    /// The current budget time, and a lower bound on every bucket's level.
+    pub floor: Level,
+}
+
+impl<T: Table> Budgets<'_, T> {
+    fn read_or_default<E: Entry + Default>(&self, key: &BucketKey) -> Result<E> {
+        Ok(self.table.read_entry(key)?.unwrap_or_default())
+    }
+
+    fn get_level(&self, bucket: &Bucket) -> Level {
+        Level {
+            query_count: bucket.count_queries(self.floor.time, self.limits),
+            ..self.floor
+        }
+    }
+
+    /// `bucket` is the current one of `key`.
+    fn merge_bucket(&mut self, key: &BucketKey, bucket: &mut Bucket, other: Bucket) -> bool {
+        let has_changed = bucket.merge_bucket(&other, self.limits);
+        if has_changed {
+            self.table.write_entry(key, bucket);
+            self.records.push(BudgetRecord::Bucket(*key, other));
+        }
+        has_changed
+    }
+
+    /// `bucket` and `peak` are the current ones of `keys`.
+    fn merge_charge(
+        &mut self,
+        keys: &BudgetKeys,
+        mut bucket: Bucket,
+        mut peak: Peak,
+        charge: Charge,
+    ) {
+        if !bucket.merge_charge(&charge, self.limits) {
+            return;
+        }
+        peak.change_format(keys.format_hash);
+        peak.record_level(
+            &keys.key,
+            self.get_level(&bucket),
+            self.limits.get_capacity(),
+        );
+        self.table.write_entry(&keys.key, &bucket);
+        self.table.write_entry(&keys.reduced_key, &peak);
+        self.records.push(BudgetRecord::Charge {
+            key: keys.key,
+            reduced_key: (keys.reduced_key != keys.key).then_some(keys.reduced_key),
+            format_hash: keys.format_hash,
+            charge,
+        });
+    }
+
+    /// Applies a record of the log or of an import.
+    pub fn apply_record(&mut self, record: BudgetRecord) -> Result<()> {
+        match record {
+            BudgetRecord::Charge {
+                key,
+                reduced_key,
+                format_hash,
+                charge,
+            } => {
+                let keys = BudgetKeys {
+                    key,
+                    reduced_key: reduced_key.unwrap_or(key),
+                    format_hash,
+                    ..BudgetKeys::default()
+                };
+                let peak = self.read_or_default(&keys.reduced_key)?;
+                self.merge_charge(&keys, self.read_or_default(&key)?, peak, charge);
+            }
+            BudgetRecord::Bucket(key, other) => {
+                self.merge_bucket(&key, &mut self.read_or_default(&key)?, other);
+            }
+            BudgetRecord::Peak(key, peak) => {
+                self.table.write_entry(&key, &peak);
+                self.records.push(record);
+            }
+        }
+        Ok(())
+    }
+
+    /// Applies a sibling's record. Each agent derives its own peaks, so it copies only a missing one.
+    pub fn apply_sibling_record(&mut self, record: BudgetRecord) -> Result<()> {
+        match record {
+            BudgetRecord::Peak(key, _) if self.table.read_entry::<Peak>(&key)?.is_some() => Ok(()),
+            record => self.apply_record(record),
+        }
+    }
+
+    /// Reads the bucket of `keys`, with the counts under the keys of earlier releases. A key is a digest
+    /// of an ID, so only a query can convert it.
+    fn load_bucket(&mut self, keys: &BudgetKeys) -> Result<Bucket> {
+        let mut bucket: Bucket = self.read_or_default(&keys.key)?;
+        for key in &keys.inherited_keys {
+            if bucket.charges.is_empty() {
+                self.merge_bucket(&keys.key, &mut bucket, self.read_or_default(key)?);
+            }
+        }
+        for key in keys.spelled_keys.iter().filter(|&key| *key != keys.key) {
+            let mut charges = self.read_or_default::<Bucket>(key)?.charges;
+            charges.retain(|charge| matches!(charge.state, ChargeState::Carried(_)));
+            self.merge_bucket(&keys.key, &mut bucket, charges.into());
+        }
+        Ok(bucket)
+    }
+
+    /// Until the first charge under a format, the buckets of `keys.former_keys` count towards the peak.
+    fn load_peak(&mut self, keys: &BudgetKeys) -> Result<Peak> {
+        let stored: Option<Peak> = self.table.read_entry(&keys.reduced_key)?;
+        let has_format = stored.is_some_and(|peak| peak.format_hash == keys.format_hash);
+        let mut peak = stored.unwrap_or_default();
+        peak.change_format(keys.format_hash);
+        for key in keys.former_keys.iter().filter(|_| !has_format) {
+            if let Some(bucket) = self.table.read_entry(key)? {
+                peak.record_level(key, self.get_level(&bucket), self.limits.get_capacity());
+                peak.make_former();
+                self.apply_record(BudgetRecord::Peak(keys.reduced_key, peak))?;
+            }
+        }
+        Ok(peak)
+    }
+
+    /// Decides on `query`, and with `is_committed` counts it. A new charge gets `sequence`. Returns the
+    /// sequence number of the charge that pays for the query.
+    pub fn charge_query(
+        &mut self,
+        Query { keys, request }: &Query,
+        sequence: u64,
+        is_committed: bool,
+    ) -> Result<Result<u64, Denial>> {
+        let (bucket, peak) = (self.load_bucket(keys)?, self.load_peak(keys)?);
+        let capacity = self.limits.get_capacity();
+        let floor = (self.floor).raise_to(peak.get_inherited_level(&keys.key), capacity);
+        Ok(
+            match bucket.build_charge(request, sequence, floor, self.limits) {
+                Ok(charge) => {
+                    let sequence = charge.sequence;
+                    if is_committed {
+                        self.merge_charge(keys, bucket, peak, charge);
+                    }
+                    Ok(sequence)
+                }
+                // The submitter's own queries must not read as an outage.
+                Err(Denial::Exhausted(_))
+                    if !capacity.can_hold(self.floor.query_count + 1.0)
+                        && self.get_level(&bucket).query_count == 0.0 =>
+                {
+                    Err(Denial::NoUnits)
+                }
+                Err(denial) => Err(denial),
+            },
+        )
+    }
+
+    /// Counts a query of an earlier release's audit log, up to the capacity.
+    pub fn import_query(&mut self, keys: &BudgetKeys, sequence: u64) -> Result<()> {
+        let (bucket, peak) = (self.load_bucket(keys)?, self.load_peak(keys)?);
+        let capacity = self.limits.get_capacity();
+        let floor = (self.floor).raise_to(peak.get_inherited_level(&keys.key), capacity);
+        let level = floor.raise_to(self.get_level(&bucket), capacity);
+        let query_count = (capacity.query_count - level.query_count).clamp(0.0, 1.0);
+        let charge = Charge::build_carried(sequence, self.limits.agent_index, floor, query_count);
+        self.merge_charge(keys, bucket, peak, charge);
+        Ok(())
+    }
+
+    /// Applies the ledger's `answers`, which say whether each charge is unused, to the bucket of `key`.
+    /// Returns the number of refunded charges.
+    pub fn settle_charges(
+        &mut self,
+        key: &BucketKey,
+        answers: Vec<(Charge, bool)>,
+    ) -> Result<usize> {
+        let (mut bucket, mut refunded_count) = (self.read_or_default(key)?, 0);
+        for (mut charge, is_unused) in answers {
+            charge.state = match is_unused {
+                true => ChargeState::Refunded,
+                false => ChargeState::Final,
+            };
+            let has_changed = self.merge_bucket(key, &mut bucket, vec![charge].into());
+            refunded_count += usize::from(has_changed && is_unused);
+        }
+        Ok(refunded_count)
+    }
+}

@@ -1,0 +1,257 @@
+//! Copies budget records between the journals of two siblings.
+//!
+//! A request and its response each carry one page of the sender's log, from the receiver's cursor. A
+//! receiver without a valid cursor first gets a scan of the sender's index. Records that change the
+//! receiver's budgets are synced to its own log before it reports the new cursor.
+
+use bulwark_types::time::Timestamp;
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    budget::{BudgetRecord, Level},
+    error::Result,
+    journal::Journal,
+    record::Record,
+    run::Key,
+    segment::{Item, Position},
+};
+
+/// A charge takes at most 250 bytes, so a page fits a message of 1 MiB.
+const MAX_PAGE_CHARGE_COUNT: usize = 3000;
+
+/// How much of a journal a sibling has.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Cursor {
+    /// The entries up to a key, as they were at the position or later.
+    Scan(Position, Option<Key>),
+    /// All records before the position, and a number of the budget records of the frame there.
+    Log(Position, usize),
+}
+
+impl Cursor {
+    fn includes(self, other: Self) -> bool {
+        match (self, other) {
+            (Self::Scan(position, key), Self::Scan(other, other_key)) => {
+                position == other && key >= other_key
+            }
+            (Self::Log(position, count), Self::Log(other, other_count)) => {
+                (position.segment, position.salt) == (other.segment, other.salt)
+                    && (position.offset, count) >= (other.offset, other_count)
+            }
+            _ => false,
+        }
+    }
+}
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+struct Page {
+    /// `None` is the start of a scan.
+    start: Option<Cursor>,
+    end: Cursor,
+    /// Whether `end` is the end of the sender's log.
+    is_last: bool,
+    records: Vec<BudgetRecord>,
+}
+
+fn count_charges(record: &BudgetRecord) -> usize {
+    match record {
+        BudgetRecord::Bucket(_, bucket) => 1 + bucket.charges.len(),
+        _ => 1,
+    }
+}
+
+/// A request or a response between two siblings.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct ExchangeMessage {
+    /// The sender's budget time, from which the receiver computes the age of each charge.
+    time: Timestamp,
+    sequence: u64,
+    unconfirmed_sequence: u64,
+    is_catching_up: bool,
+    floor: Level,
+    /// How much of the receiver's journal the sender has on disk.
+    cursor: Option<Cursor>,
+    /// `None` until the sender knows the receiver's cursor.
+    page: Option<Page>,
+}
+
+/// What [`Journal::finish_exchange`] must know of the request.
+#[derive(Debug, Clone, Copy)]
+pub struct PendingExchange {
+    sibling_index: u8,
+    sequence: u64,
+    /// The end of the log, if the request's page reaches it.
+    end: Option<Cursor>,
+}
+
+impl Journal {
+    /// Extends `page` from its end. Returns false if that cursor is not one of this log.
+    fn fill_page(&self, page: &mut Page) -> Result<bool> {
+        let mut charge_count = 0;
+        let (mut position, mut skipped_count) = match page.end {
+            Cursor::Log(position, count) => (position, count),
+            Cursor::Scan(position, after) => {
+                for entry in self.index.scan_entries(after) {
+                    let (key, value) = entry?;
+                    let record = BudgetRecord::from_entry(key.kind, key.bucket_key, &value);
+                    charge_count += record.as_ref().map_or(1, count_charges);
+                    page.records.extend(
+                        record.filter(|record| record.is_live(self.clock.time, self.limits)),
+                    );
+                    if charge_count >= MAX_PAGE_CHARGE_COUNT {
+                        page.end = Cursor::Scan(position, Some(key));
+                        return Ok(true);
+                    }
+                }
+                (position, 0)
+            }
+        };
+        let mut open_segment = None;
+        while position != self.log.get_end() && charge_count < MAX_PAGE_CHARGE_COUNT {
+            if open_segment.is_none() {
+                open_segment = (self.log.open_segment(position.segment, position.offset)?)
+                    .filter(|segment| position.offset == 0 || segment.position == position);
+            }
+            let Some(segment) = &mut open_segment else {
+                return Ok(false);
+            };
+            position = segment.position;
+            let frame = match segment.read_item()? {
+                Item::Frame(frame) => frame,
+                Item::End => {
+                    (position.segment, position.offset, open_segment) =
+                        (position.segment + 1, 0, None);
+                    continue;
+                }
+                Item::Damage | Item::Tail => return Ok(false),
+            };
+            let records = frame.records.into_iter().flat_map(|record| match record {
+                Record::Budgets(records) => records,
+                Record::Requests(..) | Record::State(_) => Vec::new(),
+            });
+            for (index, record) in records.enumerate().skip(std::mem::take(&mut skipped_count)) {
+                if charge_count >= MAX_PAGE_CHARGE_COUNT {
+                    page.end = Cursor::Log(position, index);
+                    return Ok(true);
+                }
+                charge_count += count_charges(&record);
+                page.records.push(record);
+            }
+            // Frames without charges count too, since reading them delays other requests.
+            (position, charge_count) = (segment.position, charge_count + 1);
+        }
+        (page.end, page.is_last) = (Cursor::Log(position, 0), position == self.log.get_end());
+        Ok(true)
+    }
+
+    fn read_page(&mut self, mut start: Option<Cursor>) -> Result<Page> {
+        loop {
+            let mut page = Page {
+                start,
+                end: start.unwrap_or(Cursor::Scan(self.log.get_end(), None)),
+                is_last: false,
+                records: Vec::new(),
+            };
+            // A new scan reads no segment, so it succeeds.
+            if self.fill_page(&mut page)? {
+                return Ok(page);
+            }
+            start = None;
+        }
+    }
+
+    fn build_message(&mut self, sibling_index: u8) -> Result<ExchangeMessage> {
+        self.sync_rows()?;
+        // Each message of the sibling renews its cursor, so no page is read again for one that is down.
+        let sibling_cursor = self.sibling_cursors.remove(&sibling_index);
+        Ok(ExchangeMessage {
+            time: self.clock.time,
+            sequence: self.sequence,
+            unconfirmed_sequence: self.siblings.get_unconfirmed_sequence(),
+            is_catching_up: self.state.pending_floor.is_some(),
+            floor: self.state.floor,
+            cursor: (self.state.siblings.get(&sibling_index)).and_then(|sibling| sibling.cursor),
+            page: sibling_cursor
+                .map(|cursor| self.read_page(cursor))
+                .transpose()?,
+        })
+    }
+
+    /// Returns whether this journal now has all that the sender had.
+    fn apply_message(&mut self, sibling_index: u8, mut message: ExchangeMessage) -> Result<bool> {
+        // The message's delay makes its charges younger, never older.
+        let offset_ms = self.clock.time.0.wrapping_sub(message.time.0) as i64;
+        message.floor.shift_time(offset_ms);
+        self.sequence = self.sequence.max(message.sequence);
+        self.sibling_cursors.insert(sibling_index, message.cursor);
+        (self.siblings).record_message(
+            sibling_index,
+            message.unconfirmed_sequence,
+            message.is_catching_up,
+        );
+        let sibling = self.state.siblings.entry(sibling_index).or_default();
+        if sibling.floor.query_count != message.floor.query_count {
+            (sibling.floor, self.has_state_changed) = (message.floor, true);
+        }
+        sibling.floor.time = sibling.floor.time.max(message.floor.time);
+        let Some(page) = message.page else {
+            return Ok(false);
+        };
+        let is_contiguous = (page.start)
+            .is_none_or(|start| sibling.cursor.is_some_and(|cursor| cursor.includes(start)));
+        if !is_contiguous {
+            return Ok(false);
+        }
+        // The cursor is saved with the next frame. Until then, a crash only repeats records.
+        (sibling.cursor, self.has_cursor_changed) = (Some(page.end), true);
+        for mut record in page.records {
+            record.shift_time(offset_ms);
+            self.get_budgets().apply_sibling_record(record)?;
+        }
+        Ok(page.is_last)
+    }
+
+    /// Returns a request for the sibling with `sibling_index`.
+    pub fn start_exchange(
+        &mut self,
+        sibling_index: u8,
+    ) -> Result<(ExchangeMessage, PendingExchange)> {
+        let message = self.build_message(sibling_index)?;
+        let pending = PendingExchange {
+            sibling_index,
+            sequence: message.sequence,
+            end: (message.page.as_ref()).and_then(|page| page.is_last.then_some(page.end)),
+        };
+        Ok((message, pending))
+    }
+
+    /// Applies and syncs a sibling's `request`, and returns the response.
+    pub fn answer_exchange(
+        &mut self,
+        sibling_index: u8,
+        request: ExchangeMessage,
+    ) -> Result<ExchangeMessage> {
+        self.apply_message(sibling_index, request)?;
+        self.build_message(sibling_index)
+    }
+
+    /// Applies the `response`. Returns whether the exchange was complete; otherwise another one continues it.
+    pub fn finish_exchange(
+        &mut self,
+        pending: PendingExchange,
+        response: ExchangeMessage,
+    ) -> Result<bool> {
+        let is_delivered =
+            (response.cursor.zip(pending.end)).is_some_and(|(cursor, end)| cursor.includes(end));
+        let is_complete = self.apply_message(pending.sibling_index, response)? && is_delivered;
+        if is_complete {
+            (self.siblings).record_confirmation(
+                pending.sibling_index,
+                pending.sequence,
+                self.sequence,
+            );
+            self.try_finish_catch_up();
+        }
+        Ok(is_complete)
+    }
+}

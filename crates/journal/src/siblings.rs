@@ -1,0 +1,461 @@
+//! When an agent of a bank with several may send a contribution that it has charged. No I/O and no clock.
+//!
+//! Two agents are no quorum, so the shards arbitrate, through one compare-and-swap register for each bank.
+//! Agent X *releases* a charge once one of these holds for each sibling Y:
+//!
+//! 1. *Confirmed*: an exchange that began after the charge gave Y all of X's journal, and X all of Y's.
+//! 2. *Fenced*: **every** shard has applied X's `Fenced` while Y was `Attached` to X there.
+//! 3. *Detached*: **some** shard has applied X's `Detached` while Y had not fenced X there, and X's fixed
+//!    share holds its own charges and its siblings' excess over their shares.
+//!
+//! X returns to `Attached` only after Y has confirmed every charge that X released without it.
+//!
+//! # Why no budget is exceeded
+//!
+//! "Every shard" and "some shard" intersect, and each register is linearizable. So while X has fenced Y,
+//! Y releases nothing without X; and Y was `Attached`, so X has all that Y released before. For any two
+//! released charges of X and Y, then, either one's agent counted the other when it decided, or both agents
+//! were detached and stayed within their shares, which add up to the budget. No step depends on a timeout.
+//!
+//! If concurrent charges simply counted each other, a race for the last unit would refuse both. So a
+//! charge counts only those with a lower Lamport timestamp: a higher one is decided later, or after an
+//! exchange that shows it this one. The exception is a charge that was released unconfirmed, so each
+//! exchange reports the highest such timestamp, and charges up to it always count.
+//!
+//! A row also has its agent's sequence number. An agent whose journal is below it has lost charges, and
+//! neither charges nor confirms anything until it has exchanged with every sibling.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use bulwark_types::{
+    MAX_AGENT_COUNT,
+    ids::ShardId,
+    sibling_register::{
+        SiblingMode::{self, Attached, Detached, Fenced},
+        SiblingRegister, SiblingRow, SiblingWrite,
+    },
+};
+
+use crate::budget::{Bucket, BucketKey, Level, Limits};
+
+type Modes = [SiblingMode; MAX_AGENT_COUNT as usize];
+
+/// A durable charge whose contribution must wait for [`Release::Granted`].
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Ticket {
+    /// Identifies the budget.
+    pub key: BucketKey,
+    pub(crate) sequence: u64,
+    /// Whether an older charge of this agent pays, so that `sequence` gives it no priority.
+    pub(crate) is_retry: bool,
+}
+
+/// The decision on a [`Ticket`].
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Release {
+    /// The contribution may leave.
+    Granted,
+    /// A sibling has taken the last unit first.
+    Exhausted,
+    /// A responsive sibling has yet to confirm the charge.
+    AwaitsSibling,
+    /// A sibling is unresponsive, and no shard has let this agent detach from it yet.
+    AwaitsDetachment,
+    /// The agent is detached and beyond its share, so it needs a confirmation or a fence.
+    AwaitsFence {
+        /// Whether the share is above 0.
+        has_share: bool,
+    },
+}
+
+struct Link {
+    /// The sibling has every charge up to this sequence number.
+    confirmed_sequence: Option<u64>,
+    /// No charge with a higher sequence number was released without this sibling.
+    unconfirmed_sequence: u64,
+    /// No charge with a higher sequence number was released under a fence.
+    fenced_sequence: u64,
+    is_responsive: bool,
+    /// Raised only when a charge needs it, since a detached agent that crashes cannot be fenced.
+    requested_mode: SiblingMode,
+    /// Whether the sibling itself had to catch up, in any exchange since this agent's start.
+    was_catching_up: bool,
+    /// Whether its last message said so.
+    is_catching_up: bool,
+    has_exchanged: bool,
+}
+
+struct ShardState {
+    /// As last read.
+    register: SiblingRegister,
+    /// The modes that this shard lets the agent rely on.
+    granted_modes: Modes,
+    /// The write in progress, and the modes that it grants.
+    pending_write: Option<(SiblingWrite, Modes)>,
+}
+
+pub struct Siblings {
+    agent_index: u8,
+    /// The journal's sequence number at this start.
+    restored_sequence: u64,
+    /// Whether a shard or all siblings have had the chance to show that the journal is outdated.
+    is_verified: bool,
+    /// Charges up to this sequence number count in every decision.
+    priority_sequence: u64,
+    links: BTreeMap<u8, Link>,
+    /// `None` until the shard has answered.
+    shards: BTreeMap<ShardId, Option<ShardState>>,
+    /// The shards whose last request has failed.
+    failed_shards: BTreeSet<ShardId>,
+}
+
+fn get_mode(register: &SiblingRegister, agent_index: u8, sibling_index: u8) -> Option<SiblingMode> {
+    (register.rows.get(&agent_index)).map(|row| row.modes[usize::from(sibling_index)])
+}
+
+impl Siblings {
+    pub fn new(limits: Limits, restored_sequence: u64) -> Self {
+        Self {
+            agent_index: limits.agent_index,
+            restored_sequence,
+            is_verified: limits.agent_count == 1,
+            priority_sequence: 0,
+            links: BTreeMap::new(),
+            shards: BTreeMap::new(),
+            failed_shards: BTreeSet::new(),
+        }
+    }
+
+    /// Adds the missing siblings of `limits`. Each may lack any charge up to `sequence`.
+    pub fn add_siblings(&mut self, limits: Limits, sequence: u64) {
+        for index in limits.list_siblings() {
+            self.links.entry(index).or_insert(Link {
+                confirmed_sequence: None,
+                unconfirmed_sequence: sequence,
+                fenced_sequence: sequence,
+                is_responsive: true,
+                requested_mode: Attached,
+                was_catching_up: false,
+                is_catching_up: false,
+                has_exchanged: false,
+            });
+        }
+    }
+
+    /// Records that the journal has caught up at `sequence`. How it released its former charges is unknown.
+    pub fn record_catch_up(&mut self, sequence: u64) {
+        for link in self.links.values_mut() {
+            (link.unconfirmed_sequence, link.fenced_sequence) = (sequence, sequence);
+        }
+    }
+
+    pub fn add_shard(&mut self, shard: ShardId) {
+        self.shards.entry(shard).or_default();
+    }
+
+    pub fn is_verified(&self) -> bool {
+        self.is_verified
+    }
+
+    /// Returns the highest sequence number of a charge that may have been released unconfirmed.
+    pub fn get_unconfirmed_sequence(&self) -> u64 {
+        (self
+            .links
+            .values()
+            .map(|link| link.unconfirmed_sequence)
+            .max())
+        .unwrap_or(0)
+    }
+
+    /// Records what any message of the sibling with `index` says about it.
+    pub fn record_message(&mut self, index: u8, unconfirmed_sequence: u64, is_catching_up: bool) {
+        self.priority_sequence = self.priority_sequence.max(unconfirmed_sequence);
+        if let Some(link) = self.links.get_mut(&index) {
+            link.was_catching_up |= is_catching_up;
+            link.is_catching_up = is_catching_up;
+        }
+    }
+
+    /// Records a complete exchange, which began at `sent_sequence` and has ended at `sequence`.
+    pub fn record_confirmation(&mut self, index: u8, sent_sequence: u64, sequence: u64) {
+        if let Some(link) = self.links.get_mut(&index) {
+            // An outdated journal gives its charges timestamps below those of released ones.
+            if link.confirmed_sequence.is_none() {
+                self.priority_sequence = self.priority_sequence.max(sequence);
+            }
+            link.has_exchanged = true;
+            // Until it has caught up, a sibling may lack charges that it has released itself.
+            if !link.is_catching_up {
+                link.confirmed_sequence = link.confirmed_sequence.max(Some(sent_sequence));
+            }
+        }
+        self.is_verified |= self.has_exchanged_with_all();
+    }
+
+    /// Records whether the sibling with `index` confirms charges in time. Returns whether that is a change.
+    pub fn set_responsive(&mut self, index: u8, is_responsive: bool) -> bool {
+        let Some(link) = self.links.get_mut(&index) else {
+            return false;
+        };
+        let is_responsive = is_responsive && !link.is_catching_up;
+        if is_responsive {
+            link.requested_mode = Attached;
+        }
+        std::mem::replace(&mut link.is_responsive, is_responsive) != is_responsive
+    }
+
+    pub fn has_exchanged_with_all(&self) -> bool {
+        (self.links.values()).all(|link| link.has_exchanged)
+    }
+
+    fn list_registers(&self) -> impl Iterator<Item = &SiblingRegister> {
+        self.shards.values().flatten().map(|shard| &shard.register)
+    }
+
+    /// Returns whether a sibling had every charge that this agent released before its start, or `None`
+    /// until every shard has answered. The agent writes no row while it catches up.
+    pub fn was_replicated(&self) -> Option<bool> {
+        let has_every_charge = |(&index, link): (&u8, &Link)| {
+            !link.was_catching_up
+                && (self.list_registers())
+                    .all(|register| get_mode(register, self.agent_index, index) == Some(Attached))
+        };
+        (self.links.is_empty() || self.has_read_all_shards())
+            .then(|| self.links.iter().any(has_every_charge))
+    }
+
+    /// Returns whether no shard has a row of this agent.
+    pub fn is_first_start(&self) -> bool {
+        self.has_read_all_shards()
+            && (self.list_registers())
+                .all(|register| !register.rows.contains_key(&self.agent_index))
+    }
+
+    fn has_read_all_shards(&self) -> bool {
+        !self.shards.is_empty() && self.shards.values().all(Option::is_some)
+    }
+
+    fn get_granted_mode(&self, index: u8) -> SiblingMode {
+        let modes = self.shards.values().map(|shard| {
+            (shard.as_ref()).map_or(Attached, |shard| shard.granted_modes[usize::from(index)])
+        });
+        match modes.clone().min() {
+            Some(Fenced) => Fenced,
+            _ => modes.max().unwrap_or(Attached).min(Detached),
+        }
+    }
+
+    /// Returns a sibling that has fenced this agent in every shard that has answered. One that confirms
+    /// charges counts only with `includes_responsive`.
+    pub fn find_fencing_sibling(&self, includes_responsive: bool) -> Option<u8> {
+        let has_fenced = |index| {
+            let modes =
+                (self.list_registers()).map(|register| get_mode(register, index, self.agent_index));
+            modes.min() == Some(Some(Fenced))
+        };
+        let is_unresponsive =
+            |link: &Link| !link.is_responsive || link.confirmed_sequence.is_none();
+        (self.links.iter()).find_map(|(&index, link)| {
+            ((includes_responsive || is_unresponsive(link)) && has_fenced(index)).then_some(index)
+        })
+    }
+
+    /// Returns whether this agent and each sibling are attached to each other, as far as it has read.
+    pub fn is_attached(&self) -> bool {
+        let pairs = (self.links.keys())
+            .flat_map(|&index| [(self.agent_index, index), (index, self.agent_index)]);
+        (self.list_registers()).all(|register| {
+            pairs
+                .clone()
+                .all(|(from, to)| get_mode(register, from, to) == Some(Attached))
+        })
+    }
+
+    /// Decides on `ticket`, whose budget is `bucket`. `floor` has the budget time.
+    pub fn decide_release(
+        &mut self,
+        ticket: Ticket,
+        bucket: &Bucket,
+        floor: Level,
+        limits: Limits,
+    ) -> Release {
+        let last_sequence = if ticket.is_retry {
+            u64::MAX
+        } else {
+            ticket.sequence
+        };
+        let priority_sequence = self.priority_sequence.max(self.get_unconfirmed_sequence());
+        let last_id = (last_sequence, self.agent_index).max((priority_sequence, u8::MAX));
+        let query_count = bucket.count_selected(floor.time, limits, |charge| {
+            (charge.sequence, charge.origin) <= last_id
+        });
+        // The exchange may have brought a sibling's floor.
+        let min_count = if ticket.is_retry {
+            0.0
+        } else {
+            floor.query_count + 1.0
+        };
+        if !limits.get_capacity().can_hold(query_count.max(min_count)) {
+            return Release::Exhausted;
+        }
+        let unconfirmed = Vec::from_iter(self.links.iter().filter_map(|(&index, link)| {
+            // While the sibling is responsive, a remaining grant is not used, so that it can be returned.
+            let mode = match link.requested_mode {
+                Attached => Attached,
+                _ => self.get_granted_mode(index),
+            };
+            (link.confirmed_sequence < Some(ticket.sequence)).then_some((index, mode))
+        }));
+        let release = match unconfirmed.iter().map(|&(_, mode)| mode).min() {
+            Some(Attached) => {
+                let mut release = Release::AwaitsSibling;
+                for link in self.links.values_mut().filter(|link| !link.is_responsive) {
+                    (link.requested_mode, release) =
+                        (link.requested_mode.max(Detached), Release::AwaitsDetachment);
+                }
+                return release;
+            }
+            Some(Detached) if !bucket.is_within_share(last_id.0, floor.time, limits) => {
+                Release::AwaitsFence {
+                    has_share: limits.compute_share(self.agent_index).query_count > 0.0,
+                }
+            }
+            _ => Release::Granted,
+        };
+        for (index, mode) in unconfirmed {
+            let link = self
+                .links
+                .get_mut(&index)
+                .expect("the index is that of a link");
+            match release {
+                Release::Granted => {
+                    link.unconfirmed_sequence = link.unconfirmed_sequence.max(ticket.sequence);
+                    if mode == Fenced {
+                        link.fenced_sequence = link.unconfirmed_sequence;
+                    }
+                }
+                _ => link.requested_mode = Fenced,
+            }
+        }
+        release
+    }
+
+    /// Returns the mode for the sibling with `index` to write to `register`, and the mode that this grants.
+    fn plan_mode(&self, register: &SiblingRegister, index: u8) -> (SiblingMode, SiblingMode) {
+        // An added shard starts with the strictest mode of the others.
+        let own_modes =
+            (self.list_registers()).filter_map(|other| get_mode(other, self.agent_index, index));
+        let mut current =
+            (get_mode(register, self.agent_index, index).or(own_modes.max())).unwrap_or(Detached);
+        let Some(link) = self.links.get(&index) else {
+            return (current, Attached);
+        };
+        let has_row_elsewhere =
+            (self.list_registers()).any(|other| other.rows.contains_key(&index));
+        let sibling_mode = get_mode(register, index, self.agent_index);
+        let mut requested = link.requested_mode;
+        let is_sibling_detached = (self.list_registers())
+            .any(|other| get_mode(other, index, self.agent_index) > Some(Attached));
+        // A fence in only some shards would deny the sibling its share, and give this agent nothing.
+        if is_sibling_detached || !self.failed_shards.is_empty() {
+            if link.confirmed_sequence >= Some(link.fenced_sequence) {
+                current = current.min(Detached);
+            }
+            requested = requested.min(current.max(Detached));
+        }
+        let granted = match (sibling_mode, requested) {
+            (Some(Attached), requested) => requested,
+            (Some(Detached), requested) => requested.min(Detached),
+            (Some(Fenced), _) => Attached,
+            // The sibling may not know this shard, and may have fenced this agent in the others.
+            (None, _) if has_row_elsewhere || !self.has_read_all_shards() => Attached,
+            // The sibling has never run, but an earlier release may have used its share.
+            (None, requested) => requested.min(Detached),
+        };
+        let can_attach = link.requested_mode == Attached
+            && sibling_mode.is_some()
+            && link.confirmed_sequence >= Some(link.unconfirmed_sequence);
+        (
+            if can_attach {
+                Attached
+            } else {
+                current.max(granted)
+            },
+            granted,
+        )
+    }
+
+    /// Returns the write that `shard` needs, if any. `sequence` is durable, and is written by itself only
+    /// with `records_sequence`. The caller has one request in progress for each shard.
+    pub fn plan_write(
+        &mut self,
+        shard: ShardId,
+        sequence: u64,
+        records_sequence: bool,
+    ) -> Option<SiblingWrite> {
+        let register = &self.shards.get(&shard)?.as_ref()?.register;
+        let current = register.rows.get(&self.agent_index).copied();
+        if current.is_none() && !self.has_read_all_shards() {
+            return None;
+        }
+        let plans: [_; MAX_AGENT_COUNT as usize] =
+            std::array::from_fn(|index| self.plan_mode(register, index as u8));
+        let (modes, granted_modes) = (plans.map(|plan| plan.0), plans.map(|plan| plan.1));
+        let write = SiblingWrite {
+            expected_version: register.version,
+            row: SiblingRow { sequence, modes },
+        };
+        let state = self.shards.get_mut(&shard)?.as_mut()?;
+        // A grant ends before its return is sent, since that can be applied without an answer. For the
+        // same reason a new grant always needs a write, which makes any delayed one outdated.
+        state.granted_modes =
+            std::array::from_fn(|index| state.granted_modes[index].min(granted_modes[index]));
+        let is_needed = state.granted_modes != granted_modes
+            || current.is_none_or(|row| {
+                row.modes != modes || (records_sequence && row.sequence != sequence)
+            });
+        state.pending_write = is_needed.then_some((write, granted_modes));
+        is_needed.then_some(write)
+    }
+
+    pub fn record_shard_failure(&mut self, shard: ShardId) {
+        self.failed_shards.insert(shard);
+    }
+
+    /// Records the `register` that `shard` had after the last planned write. Returns whether it shows
+    /// that the journal is outdated.
+    pub fn record_register(&mut self, shard: ShardId, register: SiblingRegister) -> bool {
+        let (previous, row) = (
+            self.shards.remove(&shard).flatten(),
+            register.rows.get(&self.agent_index),
+        );
+        let is_outdated =
+            previous.is_none() && row.is_some_and(|row| row.sequence > self.restored_sequence);
+        let mut granted_modes = [Attached; MAX_AGENT_COUNT as usize];
+        if let Some(mut previous) = previous {
+            if let Some((write, modes)) = previous.pending_write {
+                previous.register.apply_write(self.agent_index, write);
+                if previous.register == register {
+                    previous.granted_modes = modes;
+                }
+            }
+            // A restored shard can have lost the row.
+            if let Some(row) = row {
+                granted_modes = std::array::from_fn(|index| {
+                    previous.granted_modes[index].min(row.modes[index])
+                });
+            }
+        }
+        self.is_verified = true;
+        self.failed_shards.remove(&shard);
+        self.shards.insert(
+            shard,
+            Some(ShardState {
+                register,
+                granted_modes,
+                pending_write: None,
+            }),
+        );
+        is_outdated
+    }
+}

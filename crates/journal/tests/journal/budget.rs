@@ -1,0 +1,260 @@
+//! What costs a unit, and what restores one.
+
+use bulwark_journal::{Denial, Outcome, Query, Uptime};
+use bulwark_messages::ledger_api::HistoryBounds;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use crate::support::*;
+
+#[test]
+fn budget_is_per_pair_counts_retries_once_and_is_exact_after_any_stop() {
+    for is_closed in [true, false] {
+        let mut agent = TestAgent::start();
+        for query in [
+            build_query(1, 1),
+            build_query(1, 1),
+            build_retry(1, 1, 5),
+            build_query(2, 2),
+            build_query(2, 3),
+        ] {
+            agent.charge_query(query).unwrap();
+        }
+        if is_closed {
+            agent.stop();
+        }
+        agent.restart();
+        let mut other_submitter = build_query(1, 0);
+        other_submitter.keys.key[1] += 1;
+        assert_eq!(agent.exhaust_budget_of(other_submitter), 3);
+        assert_eq!(
+            [1, 2, 3].map(|borrower| agent.exhaust_budget(borrower)),
+            [2, 1, 3]
+        );
+        assert_eq!(agent.charge_query(build_retry(1, 1, 9)), Ok(None));
+    }
+}
+
+#[test]
+fn denied_row_does_not_affect_its_batch_and_a_refusal_costs_nothing() {
+    let mut agent = TestAgent::start();
+    let mut rows = [(1, 0), (1, 1), (1, 2), (1, 3), (1, 4), (1, 5), (2, 6)]
+        .map(|(borrower, job)| build_row(build_query(borrower, job)));
+    for index in [0, 5] {
+        rows[index].audit.outcome = Outcome::SourceUnavailable;
+    }
+    let decisions = agent.get_journal().append_rows(&rows).unwrap();
+    assert_eq!(
+        Vec::from_iter(decisions.iter().map(Result::is_ok)),
+        [true, true, true, true, false, false, true]
+    );
+    assert_eq!(agent.export_lines().0.len(), 5);
+}
+
+#[test]
+fn uptime_restores_queries_across_a_restart_and_neither_a_reboot_nor_the_wall_clock_does() {
+    let mut agent = TestAgent::start();
+    assert_eq!(agent.exhaust_budget(1), 3);
+    agent.advance_time(UNIT_MS - 1);
+    assert_eq!(agent.exhaust_budget(1), 0);
+    agent.advance_time(1);
+    assert_eq!(agent.exhaust_budget(1), 1);
+    agent.journal = None;
+    agent.advance_time(2 * UNIT_MS);
+    agent.restart();
+    assert_eq!(agent.exhaust_budget(1), 2);
+    for (boot_id, elapsed_ms) in [(2, 100 * UNIT_MS), (2, 0)] {
+        agent.now.wall_time = agent.now.wall_time.add_ms(100 * UNIT_MS);
+        agent.now.uptime = Uptime {
+            boot_id,
+            elapsed_ms,
+        };
+        agent.restart();
+        assert_eq!(agent.exhaust_budget(1), 0);
+        agent.advance_time(UNIT_MS);
+        assert_eq!(agent.exhaust_budget(1), 1);
+    }
+}
+
+#[test]
+fn idle_uptime_outlasts_a_power_loss() {
+    let mut agent = TestAgent::start();
+    assert_eq!(agent.exhaust_budget(1), 3);
+    agent.restart();
+    agent.advance_time(UNIT_MS);
+    agent.get_journal().maintain_files().unwrap();
+    agent.now.uptime.boot_id += 1;
+    agent.restart();
+    assert_eq!(agent.exhaust_budget(1), 1);
+}
+
+#[test]
+fn retry_is_free_only_while_the_ledger_remembers_every_job_with_its_id() {
+    for (complete_since, retention_ms, expected_count) in [
+        (LEDGER_TIME, Some(3005), 2),
+        (LEDGER_TIME.add_ms(1), None, 1),
+        (LEDGER_TIME, Some(3004), 1),
+    ] {
+        let (mut agent, mut retry) = (TestAgent::start(), build_retry(1, 1, 5));
+        agent.charge_query(build_query(1, 1)).unwrap();
+        retry.request.history = None;
+        assert_eq!(agent.charge_query(retry.clone()), Err(Denial::NeedsHistory));
+        retry.request.history = Some(HistoryBounds {
+            complete_since,
+            retention_ms,
+        });
+        agent.charge_query(retry).unwrap();
+        assert_eq!(agent.exhaust_budget(1), expected_count);
+    }
+}
+
+#[test]
+fn refund_outlasts_a_crash_and_does_not_apply_after_a_further_retry() {
+    let mut agent = TestAgent::start();
+    for job in 0..3 {
+        agent.charge_query(build_retry(1, job, 5)).unwrap();
+    }
+    let charges = agent.list_refundable_charges(1);
+    agent.charge_query(build_retry(1, 0, 6)).unwrap();
+    agent.charge_query(build_retry(1, 1, 4)).unwrap();
+    agent.restart();
+    assert_eq!(
+        [0, 1, 2, 2].map(|index| agent.refund_charge(1, &charges[index])),
+        [0, 0, 1, 0]
+    );
+    agent.get_journal().sync_rows().unwrap();
+    agent.restart();
+    assert_eq!(agent.exhaust_budget(1), 1);
+}
+
+#[test]
+fn charge_covers_no_deadline_between_those_of_its_contributions() {
+    for request_count in [2, 8, 100] {
+        let mut agent = TestAgent::start();
+        for index in 0..request_count {
+            agent.charge_query(build_retry(1, 1, 2 * index)).unwrap();
+        }
+        assert_eq!(agent.exhaust_budget(1), 2);
+        let spans = Vec::from_iter(agent.list_refundable_charges(1)[0].list_spans());
+        for delay_ms in 0..2 * request_count - 1 {
+            let deadline = build_retry(1, 1, delay_ms).request.deadline;
+            let is_covered =
+                (spans.iter()).any(|span| (span.since..=span.last_deadline).contains(&deadline));
+            // From the eighth on, the deadlines form one range.
+            assert_eq!(is_covered, delay_ms % 2 == 0 || delay_ms > 14);
+        }
+    }
+}
+
+#[test]
+fn refunds_leave_the_level_of_the_leased_jobs_alone() {
+    for seed in 0..20 {
+        let mut rng = ChaCha8Rng::seed_from_u64(seed);
+        let (mut agent, mut reference) = (TestAgent::start(), TestAgent::start());
+        for _ in 0..12 {
+            let duration_ms = rng.random_range(0..2 * UNIT_MS);
+            agent.advance_time(duration_ms);
+            reference.advance_time(duration_ms);
+            agent.exhaust_budget(1);
+            for charge in agent.list_refundable_charges(1) {
+                let is_unused = rng.random();
+                (agent
+                    .get_journal()
+                    .settle_charges(&build_key(1), vec![(charge, is_unused)]))
+                .unwrap();
+                if !is_unused {
+                    reference
+                        .charge_query(build_query(1, rng.random()))
+                        .unwrap();
+                }
+            }
+        }
+        assert_eq!(
+            agent.exhaust_budget(1),
+            reference.exhaust_budget(1),
+            "seed {seed}"
+        );
+    }
+}
+
+#[test]
+fn bucket_has_a_bounded_size_and_counts_the_jobs_that_it_drops() {
+    let mut agent = TestAgent::create();
+    agent.settings.limits.max_query_count = 300;
+    agent.restart();
+    assert_eq!(agent.exhaust_budget(1), 300);
+    agent.restart();
+    assert_eq!(agent.list_refundable_charges(1).len(), 32);
+    agent.advance_time(UNIT_MS);
+    assert_eq!(agent.exhaust_budget(1), 100);
+}
+
+fn build_formatted_query(borrower: u32, format_hash: Option<u32>) -> Query {
+    let mut query = build_query(borrower, 0);
+    (query.keys.reduced_key, query.keys.format_hash) = (build_key(0), format_hash);
+    query
+}
+
+#[test]
+fn budget_continues_across_formats_and_stays_separate_within_one() {
+    let mut agent = TestAgent::start();
+    agent.charge_query(build_formatted_query(1, None)).unwrap();
+    agent.restart();
+    let counts = [(2, Some(1)), (3, Some(1)), (4, Some(2))]
+        .map(|(borrower, hash)| agent.exhaust_budget_of(build_formatted_query(borrower, hash)));
+    assert_eq!(counts, [2, 2, 0]);
+    assert_eq!(
+        agent.charge_query(build_formatted_query(4, Some(2))),
+        Err(Denial::Exhausted(Vec::new()))
+    );
+}
+
+#[test]
+fn budget_continues_from_an_inherited_or_former_bucket() {
+    let mut agent = TestAgent::start();
+    agent.charge_query(build_query(1, 1)).unwrap();
+    let (mut inheriting, mut reformatted) = (build_query(2, 0), build_formatted_query(3, Some(1)));
+    inheriting.keys.inherited_keys = vec![build_key(9), build_key(1)];
+    reformatted.keys.former_keys = vec![build_key(9), build_key(1)];
+    for query in [inheriting, reformatted] {
+        agent.charge_query(query.clone()).unwrap();
+        agent.restart();
+        assert_eq!(agent.exhaust_budget_of(query), 1);
+    }
+    assert_eq!(agent.exhaust_budget(1), 2);
+}
+
+#[test]
+fn merges_keep_every_live_budget_and_remove_the_restored_ones() {
+    const BORROWER_COUNT: u32 = 1000;
+    let mut agent = TestAgent::start();
+    // Each start writes one run.
+    let charge_borrowers = |agent: &mut TestAgent, first: u32, job| {
+        let rows =
+            (first..first + BORROWER_COUNT).map(|borrower| build_row(build_query(borrower, job)));
+        agent
+            .get_journal()
+            .append_rows(&Vec::from_iter(rows))
+            .unwrap();
+        agent.restart();
+    };
+    let merge_runs = |agent: &mut TestAgent| loop {
+        agent.get_journal().maintain_files().unwrap();
+        if let [path] = &agent.list_files("run")[..] {
+            return path.metadata().unwrap().len();
+        }
+        std::thread::sleep(std::time::Duration::from_millis(1));
+    };
+    charge_borrowers(&mut agent, 0, 1);
+    let first_length = merge_runs(&mut agent);
+    agent.advance_time(UNIT_MS);
+    charge_borrowers(&mut agent, BORROWER_COUNT, 1);
+    assert!(merge_runs(&mut agent) < first_length * 11 / 10);
+    charge_borrowers(&mut agent, BORROWER_COUNT * 3 / 2, 2);
+    merge_runs(&mut agent);
+    agent.restart();
+    for borrower in 0..3 * BORROWER_COUNT {
+        let expected_count = [3, 3, 2, 1, 2, 3][(2 * borrower / BORROWER_COUNT) as usize];
+        assert_eq!(agent.exhaust_budget(borrower), expected_count, "{borrower}");
+    }
+}

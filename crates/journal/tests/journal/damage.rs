@@ -1,0 +1,220 @@
+//! No fault of the files restores a query or silently loses an audit line, and a crash costs no query.
+
+use std::{collections::BTreeSet, fs};
+
+use bulwark_journal::{Denial, request_loss_acceptance};
+
+use crate::support::*;
+
+/// Exhausts borrower 1 in a closed segment, and borrower 2 in the open one.
+fn start_with_history() -> TestAgent {
+    let mut agent = TestAgent::start();
+    assert_eq!(agent.exhaust_budget(1), 3);
+    agent.restart();
+    assert_eq!(agent.exhaust_budget(2), 3);
+    agent
+}
+
+/// Returns how many queries the borrowers 1 to 3 get. Like the agent, it reopens the journal after an error.
+fn count_remaining_queries(agent: &mut TestAgent) -> [usize; 3] {
+    agent
+        .try_restart()
+        .or_else(|_| agent.try_restart())
+        .unwrap();
+    [1, 2, 3].map(|borrower| {
+        let rows = [1, 2, 3].map(|job| build_row(build_query(borrower, job)));
+        let decisions = agent.get_journal().append_rows(&rows).unwrap_or_else(|_| {
+            agent.restart();
+            agent.get_journal().append_rows(&rows).unwrap()
+        });
+        decisions.iter().filter(|decision| decision.is_ok()).count()
+    })
+}
+
+#[test]
+fn no_damage_to_a_file_restores_a_query_or_silently_loses_a_line() {
+    for is_closed in [true, false] {
+        let mut agent = start_with_history();
+        if is_closed {
+            agent.stop();
+        }
+        agent.journal = None;
+        let (backup, expected_lines) = (agent.create_backup(), agent.export_lines().0);
+        assert_eq!(expected_lines.len(), 6);
+        for (path, content) in &backup {
+            let flip_bit = |index: usize| {
+                let mut content = content.clone();
+                content[index] ^= 1 << (index % 8);
+                content
+            };
+            let variants = (0..content.len())
+                .flat_map(|index| [Some(flip_bit(index)), Some(content[..index].to_vec())]);
+            for (index, variant) in variants.chain([None]).enumerate() {
+                agent.restore_backup(&backup);
+                variant
+                    .map_or_else(|| fs::remove_file(path), |content| fs::write(path, content))
+                    .unwrap();
+                let (lines, gaps) = agent.export_lines();
+                assert!(
+                    lines == expected_lines || !gaps.is_empty(),
+                    "{path:?}, variant {index}"
+                );
+                // Only the open segment has charges that no other file has.
+                let counts = count_remaining_queries(&mut agent);
+                let is_only_copy = path
+                    .extension()
+                    .is_some_and(|extension| extension == "open");
+                assert!(
+                    counts == [0, 0, 3] || (is_only_copy && counts == [0; 3]),
+                    "{path:?}, variant {index}: {counts:?}"
+                );
+            }
+        }
+    }
+}
+
+#[test]
+fn torn_tail_costs_no_query_and_is_no_gap() {
+    let mut agent = start_with_history();
+    let backup = agent.create_backup();
+    let path = agent.list_files("open").remove(0);
+    let synced_length = fs::read(&path).unwrap().len();
+    agent.charge_query(build_query(3, 9)).unwrap();
+    let content = fs::read(&path).unwrap();
+    for length in synced_length..content.len() {
+        let mut without_start = content.clone();
+        without_start[synced_length..=length].fill(0xaa);
+        for torn in [content[..length].to_vec(), without_start] {
+            agent.restore_backup(&backup);
+            fs::write(&path, torn).unwrap();
+            assert_eq!(count_remaining_queries(&mut agent), [0, 0, 3]);
+            let (lines, gaps) = agent.export_lines();
+            assert_eq!((lines.len(), gaps), (9, Vec::new()));
+        }
+    }
+}
+
+#[test]
+fn damaged_frame_hides_no_other_line_and_stays_reported() {
+    let mut agent = start_with_history();
+    agent.journal = None;
+    let path = agent.list_files("open").remove(0);
+    let mut content = fs::read(&path).unwrap();
+    let middle = content.len() / 2;
+    content[middle] ^= 1;
+    fs::write(path, content).unwrap();
+    agent.restart();
+    let (lines, gaps) = agent.export_lines();
+    assert!(
+        lines.len() == 5 && gaps.len() == 1 && gaps[0].contains("is damaged from byte"),
+        "{gaps:?}"
+    );
+}
+
+#[test]
+fn deleted_or_outdated_directory_exhausts_budgets_until_time_or_the_operator_restores_them() {
+    for is_deleted in [true, false] {
+        let mut agent = TestAgent::start();
+        agent.stop();
+        let mut backup = agent.create_backup();
+        agent.restart();
+        assert_eq!(agent.exhaust_budget(1), 3);
+        let head_path = agent.get_path("journal.head");
+        backup.retain(|_| !is_deleted);
+        backup.push((head_path.clone(), fs::read(head_path).unwrap()));
+        agent.restore_backup(&backup);
+        for _ in 0..2 {
+            agent.restart();
+            assert_eq!(agent.charge_query(build_query(1, 1)), Err(Denial::NoUnits));
+            assert!(
+                agent
+                    .get_journal()
+                    .describe_fault()
+                    .unwrap()
+                    .contains("accept-loss")
+            );
+        }
+        agent.advance_time(UNIT_MS);
+        assert_eq!(
+            (
+                agent.exhaust_budget(1),
+                agent.get_journal().describe_fault()
+            ),
+            (1, None)
+        );
+        request_loss_acceptance(agent.directory.path()).unwrap();
+        agent.get_journal().maintain_files().unwrap();
+        agent.restart();
+        assert_eq!(agent.exhaust_budget(2), 3);
+    }
+}
+
+#[test]
+fn rebuilt_index_counts_a_missing_segment_only_within_the_window() {
+    for (elapsed_ms, expected_counts) in [(UNIT_MS, [1, 1]), (3 * UNIT_MS, [3, 2])] {
+        let mut agent = TestAgent::start();
+        assert_eq!(agent.exhaust_budget(1), 3);
+        agent.restart();
+        agent.advance_time(elapsed_ms);
+        agent.charge_query(build_query(2, 1)).unwrap();
+        agent.stop();
+        fs::remove_file(&agent.list_files("segment")[0]).unwrap();
+        fs::remove_dir_all(agent.get_path("journal/index")).unwrap();
+        agent.restart();
+        assert_eq!(
+            [1, 2].map(|borrower| agent.exhaust_budget(borrower)),
+            expected_counts
+        );
+    }
+}
+
+#[test]
+fn other_root_secret_restores_no_query() {
+    let mut agent = TestAgent::start();
+    agent.settings.key_fingerprint += 1;
+    agent.restart();
+    assert_eq!(agent.charge_query(build_query(1, 1)), Err(Denial::NoUnits));
+}
+
+#[test]
+fn second_process_cannot_open_the_journal() {
+    let mut agent = TestAgent::start();
+    let _journal = agent.journal.take();
+    assert!(
+        agent
+            .try_restart()
+            .unwrap_err()
+            .to_string()
+            .contains("journal.head")
+    );
+}
+
+#[test]
+fn removed_open_segment_returns_with_all_of_its_lines() {
+    let mut agent = TestAgent::start();
+    agent.charge_query(build_query(1, 1)).unwrap();
+    fs::remove_file(&agent.list_files("open")[0]).unwrap();
+    agent.charge_query(build_query(1, 2)).unwrap();
+    agent.get_journal().maintain_files().unwrap();
+    agent.charge_query(build_query(1, 3)).unwrap();
+    agent.restart();
+    let (lines, gaps) = agent.export_lines();
+    let job_ids = BTreeSet::from_iter(lines.iter().map(|line| line["job_id"].as_str()));
+    assert_eq!((lines.len(), job_ids.len(), gaps), (3, 3, Vec::new()));
+    assert_eq!(
+        [1, 2].map(|borrower| agent.exhaust_budget(borrower)),
+        [0, 3]
+    );
+}
+
+#[test]
+fn truncation_under_a_running_agent_is_reported_and_changes_no_budget() {
+    let mut agent = start_with_history();
+    fs::write(&agent.list_files("open")[0], "").unwrap();
+    agent.charge_query(build_query(3, 9)).unwrap();
+    assert_eq!(count_remaining_queries(&mut agent), [0, 0, 2]);
+    assert_eq!(
+        agent.export_lines().1,
+        ["segment 1 is missing or has no valid header"]
+    );
+}

@@ -1,0 +1,270 @@
+//! A seeded model of real journals under crashes, lost disks, added shards, arbitrary timeouts, and
+//! messages that are lost, late or repeated. `SIMULATION_SEEDS=START..END` selects the seeds.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use bulwark_journal::{ExchangeMessage, PendingExchange, Release, Ticket};
+use bulwark_types::{
+    ids::ShardId,
+    sibling_register::{SiblingRegister, SiblingWrite},
+};
+use rand::{Rng, SeedableRng, seq::IteratorRandom};
+use rand_chacha::ChaCha8Rng;
+
+use crate::{siblings::TestBank, support::*};
+
+const STEP_COUNT: u32 = 3000;
+/// Each borrower is asked about for twice this many steps.
+const STEPS_PER_BORROWER: u32 = 60;
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Peer {
+    Agent(usize),
+    Shard(usize),
+}
+
+#[derive(Clone)]
+enum Payload {
+    Request(ExchangeMessage, PendingExchange),
+    Response(ExchangeMessage, PendingExchange),
+    Write(Option<SiblingWrite>),
+    Register(SiblingRegister),
+}
+
+/// The caller's index, its peer, and the number of the call.
+type Call = (usize, Peer, u32);
+
+struct Model {
+    bank: TestBank,
+    rng: ChaCha8Rng,
+    messages: Vec<(Call, Payload)>,
+    /// The number of the call whose response each caller awaits.
+    open_calls: BTreeMap<(usize, Peer), u32>,
+    cut_links: BTreeSet<(usize, Peer)>,
+    /// The shards in each agent's topology.
+    shard_counts: Vec<usize>,
+    /// With the agent's index, the borrower and the job.
+    tickets: Vec<(usize, Ticket, u32, u32)>,
+    released_jobs: BTreeMap<u32, BTreeSet<u32>>,
+}
+
+impl Model {
+    fn choose_link(&mut self) -> (usize, Peer) {
+        let index = self.rng.random_range(0..self.bank.agents.len());
+        let siblings = (0..self.bank.agents.len()).filter(|&sibling| sibling != index);
+        let peers = siblings
+            .map(Peer::Agent)
+            .chain((0..self.shard_counts[index]).map(Peer::Shard));
+        (index, peers.choose(&mut self.rng).unwrap())
+    }
+
+    fn start_call(&mut self, step: u32) {
+        let (index, peer) = self.choose_link();
+        let is_waiting = self.open_calls.contains_key(&(index, peer));
+        if is_waiting && self.rng.random_bool(0.7) {
+            return;
+        }
+        let journal = self.bank.agents[index].get_journal();
+        let payload = match peer {
+            Peer::Agent(sibling) => {
+                if is_waiting {
+                    journal.set_responsive(sibling as u8, false);
+                }
+                let (request, pending) = journal.start_exchange(sibling as u8).unwrap();
+                Payload::Request(request, pending)
+            }
+            Peer::Shard(shard) => {
+                if is_waiting {
+                    journal.record_shard_failure(ShardId(shard as u16));
+                }
+                Payload::Write(
+                    journal.plan_register_write(ShardId(shard as u16), self.rng.random_bool(0.1)),
+                )
+            }
+        };
+        self.open_calls.insert((index, peer), step);
+        self.messages.push(((index, peer, step), payload));
+    }
+
+    fn deliver_message(&mut self) {
+        let Some(message_index) = (0..self.messages.len()).choose(&mut self.rng) else {
+            return;
+        };
+        let (call @ (index, peer, number), payload) = self.messages[message_index].clone();
+        let is_cut = self.cut_links.contains(&(index, peer));
+        if self.rng.random_bool(if is_cut { 0.3 } else { 0.9 }) {
+            self.messages.swap_remove(message_index);
+        }
+        if is_cut {
+            return;
+        }
+        let (Peer::Agent(target) | Peer::Shard(target)) = peer;
+        match payload {
+            Payload::Request(request, pending) => {
+                let response = self.bank.agents[target]
+                    .get_journal()
+                    .answer_exchange(index as u8, request);
+                return self
+                    .messages
+                    .push((call, Payload::Response(response.unwrap(), pending)));
+            }
+            Payload::Write(write) => {
+                let register = &mut self.bank.registers[target];
+                write.inspect(|&write| register.apply_write(index as u8, write));
+                return self
+                    .messages
+                    .push((call, Payload::Register(register.clone())));
+            }
+            _ if self.open_calls.get(&(index, peer)) != Some(&number) => return,
+            Payload::Response(response, pending) => {
+                let journal = self.bank.agents[index].get_journal();
+                if journal.finish_exchange(pending, response).unwrap() {
+                    journal.set_responsive(target as u8, self.rng.random_bool(0.9));
+                }
+            }
+            Payload::Register(register) => self.bank.agents[index]
+                .get_journal()
+                .record_register(ShardId(target as u16), register),
+        }
+        self.open_calls.remove(&(index, peer));
+    }
+
+    fn request_contribution(&mut self, step: u32) {
+        let index = self.choose_link().0;
+        let borrower = step / STEPS_PER_BORROWER + self.rng.random_range(0..2);
+        let job = self.rng.random_range(0..12);
+        let query = build_retry(borrower, job, self.rng.random_range(0..2));
+        if let Ok(Some(ticket)) = self.bank.agents[index].charge_query(query) {
+            self.tickets.push((index, ticket, borrower, job));
+        }
+    }
+
+    fn decide_releases(&mut self) {
+        self.tickets.retain(|&(index, ticket, borrower, job)| {
+            let journal = self.bank.agents[index].get_journal();
+            match self
+                .rng
+                .random_bool(0.5)
+                .then(|| journal.decide_release(ticket).unwrap())
+            {
+                Some(Release::Granted) => {
+                    self.released_jobs.entry(borrower).or_default().insert(job);
+                }
+                release if release != Some(Release::Exhausted) && self.rng.random_bool(0.97) => {
+                    return true;
+                }
+                _ => journal.withdraw_charge(ticket).unwrap(),
+            }
+            false
+        });
+    }
+
+    fn crash_agent(&mut self) {
+        let (index, peer) = self.choose_link();
+        // A disk is lost only while a sibling has its journal.
+        if let Peer::Agent(sibling) = peer {
+            self.bank.exchange_journals(sibling, index);
+            self.bank.agents[sibling].get_journal().sync_rows().unwrap();
+            self.bank.agents[index].restore_backup(&Vec::new());
+        }
+        self.bank.restart_agent(index);
+        self.shard_counts[index] = self.bank.registers.len();
+        self.open_calls.retain(|link, _| link.0 != index);
+        self.tickets.retain(|ticket| ticket.0 != index);
+    }
+
+    fn change_partition(&mut self) {
+        let (index, agent_count) = (self.choose_link().0, self.bank.agents.len());
+        self.cut_links = (0..self.rng.random_range(0..3))
+            .map(|_| self.choose_link())
+            .collect();
+        if self.rng.random_bool(0.6) {
+            let links = (0..agent_count)
+                .flat_map(|other| [(index, Peer::Agent(other)), (other, Peer::Agent(index))]);
+            self.cut_links.extend(links);
+            self.cut_links
+                .extend((0..self.rng.random_range(0..6)).map(|shard| (index, Peer::Shard(shard))));
+        }
+    }
+
+    fn change_topology(&mut self) {
+        if self.bank.registers.len() < 3 && self.rng.random_bool(0.2) {
+            self.bank.registers.push(SiblingRegister::default());
+        }
+        let index = self.choose_link().0;
+        self.bank.install_topology(index);
+        self.shard_counts[index] = self.bank.registers.len();
+    }
+}
+
+/// Returns the number of budgets that were used up.
+fn run_seed(seed: u64) -> usize {
+    let mut rng = ChaCha8Rng::seed_from_u64(seed);
+    let (agent_count, shard_count) = (rng.random_range(2..=3), rng.random_range(1..=2));
+    let max_count = rng.random_range(1..=4);
+    let mut model = Model {
+        bank: TestBank::start(agent_count, shard_count, max_count as u32),
+        rng,
+        messages: Vec::new(),
+        open_calls: BTreeMap::new(),
+        cut_links: BTreeSet::new(),
+        shard_counts: vec![shard_count; agent_count.into()],
+        tickets: Vec::new(),
+        released_jobs: BTreeMap::new(),
+    };
+    for step in 0..STEP_COUNT {
+        match model.rng.random_range(0..1000) {
+            0..3 => model.crash_agent(),
+            3..5 => model.change_topology(),
+            5..15 => model.change_partition(),
+            15..130 => model.request_contribution(step),
+            130..280 => model.decide_releases(),
+            280..500 => model.start_call(step),
+            _ => model.deliver_message(),
+        }
+    }
+    let Model {
+        mut bank,
+        released_jobs,
+        ..
+    } = model;
+    bank.running_shard_count = bank.registers.len();
+    (0..agent_count.into()).for_each(|index| bank.install_topology(index));
+    bank.settle();
+    let survivor = seed as usize % bank.agents.len();
+    for (_, agent) in bank
+        .agents
+        .iter_mut()
+        .enumerate()
+        .filter(|(index, _)| *index != survivor)
+    {
+        agent.journal = None;
+    }
+    assert_eq!(
+        bank.exhaust_budget(survivor, u32::MAX),
+        max_count,
+        "seed {seed}: an unused budget has shrunk"
+    );
+    for (&borrower, jobs) in &released_jobs {
+        let count = jobs.len() + bank.exhaust_budget(survivor, borrower);
+        assert!(
+            count <= max_count,
+            "seed {seed}: borrower {borrower} got {count} of {max_count} queries"
+        );
+    }
+    (released_jobs.values())
+        .filter(|jobs| jobs.len() == max_count)
+        .count()
+}
+
+#[test]
+fn no_crash_partition_or_lost_disk_exceeds_a_budget() {
+    let range = std::env::var("SIMULATION_SEEDS").unwrap_or("0..200".into());
+    let (start, end) = range.split_once("..").unwrap();
+    let seeds = start.parse().unwrap()..end.parse::<u64>().unwrap();
+    let exhausted_count: usize = seeds.clone().map(run_seed).sum();
+    assert!(
+        exhausted_count > 5 * seeds.count(),
+        "only {exhausted_count} budgets were used up"
+    );
+}

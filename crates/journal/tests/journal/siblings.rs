@@ -1,0 +1,387 @@
+//! One budget for a bank's agents, in scenarios whose messages arrive at once or never.
+
+use std::fs;
+
+use bulwark_journal::{Denial, Query, Release};
+use bulwark_types::{ids::ShardId, sibling_register::SiblingRegister};
+
+use crate::support::*;
+
+pub struct TestBank {
+    pub agents: Vec<TestAgent>,
+    pub registers: Vec<SiblingRegister>,
+    /// Agents that reach no sibling.
+    pub isolated_agents: Vec<usize>,
+    /// The shards from this index on are down.
+    pub running_shard_count: usize,
+    job_count: u32,
+}
+
+impl TestBank {
+    pub fn start(agent_count: u8, shard_count: usize, max_query_count: u32) -> Self {
+        let create_agent = |index| {
+            let mut agent = TestAgent::create();
+            let limits = &mut agent.settings.limits;
+            (
+                limits.agent_index,
+                limits.agent_count,
+                limits.max_query_count,
+            ) = (index, agent_count, max_query_count);
+            agent
+        };
+        let mut bank = Self {
+            agents: (0..agent_count).map(create_agent).collect(),
+            registers: vec![SiblingRegister::default(); shard_count],
+            isolated_agents: Vec::new(),
+            running_shard_count: shard_count,
+            job_count: 1 << 20,
+        };
+        (0..agent_count.into()).for_each(|index| bank.restart_agent(index));
+        // The agents' budget clocks differ.
+        bank.agents[0].advance_time(7 * UNIT_MS);
+        bank.settle();
+        bank
+    }
+
+    pub fn install_topology(&mut self, index: usize) {
+        let (agent_count, shards) = (
+            self.agents.len() as u8,
+            (0..self.registers.len() as u16).map(ShardId),
+        );
+        self.agents[index]
+            .get_journal()
+            .set_topology(agent_count, shards);
+    }
+
+    pub fn restart_agent(&mut self, index: usize) {
+        self.agents[index].restart();
+        self.install_topology(index);
+    }
+
+    /// Returns the number of calls.
+    pub fn exchange_journals(&mut self, from: usize, to: usize) -> usize {
+        let mut call_count = 1;
+        loop {
+            let (request, pending) = self.agents[from]
+                .get_journal()
+                .start_exchange(to as u8)
+                .unwrap();
+            let response = self.agents[to]
+                .get_journal()
+                .answer_exchange(from as u8, request)
+                .unwrap();
+            assert!(postcard::to_stdvec(&response).unwrap().len() < 1 << 20);
+            if self.agents[from]
+                .get_journal()
+                .finish_exchange(pending, response)
+                .unwrap()
+            {
+                return call_count;
+            }
+            call_count += 1;
+        }
+    }
+
+    /// Does what the tasks of one agent do.
+    fn run_tasks(&mut self, index: usize) {
+        for sibling in (0..self.agents.len()).filter(|&sibling| sibling != index) {
+            let is_reachable = self.agents[sibling].journal.is_some()
+                && [index, sibling]
+                    .iter()
+                    .all(|index| !self.isolated_agents.contains(index));
+            if is_reachable {
+                self.exchange_journals(index, sibling);
+            }
+            self.agents[index]
+                .get_journal()
+                .set_responsive(sibling as u8, is_reachable);
+        }
+        let journal = self.agents[index].get_journal();
+        for shard in self.running_shard_count..self.registers.len() {
+            journal.record_shard_failure(ShardId(shard as u16));
+        }
+        for _ in 0..3 {
+            for (shard, register) in (0..)
+                .map(ShardId)
+                .zip(&mut self.registers[..self.running_shard_count])
+            {
+                journal.sync_rows().unwrap();
+                if let Some(write) = journal.plan_register_write(shard, true) {
+                    register.apply_write(index as u8, write);
+                }
+                journal.record_register(shard, register.clone());
+            }
+        }
+    }
+
+    pub fn settle(&mut self) {
+        for index in (0..self.agents.len()).cycle().take(3 * self.agents.len()) {
+            if self.agents[index].journal.is_some() {
+                self.run_tasks(index);
+            }
+        }
+    }
+
+    /// Returns whether the agent with `index` contributes.
+    fn request_contribution(&mut self, index: usize, query: Query) -> bool {
+        let Ok(Some(ticket)) = self.agents[index].charge_query(query.clone()) else {
+            return false;
+        };
+        for _ in 0..4 {
+            if self.agents[index]
+                .get_journal()
+                .decide_release(ticket)
+                .unwrap()
+                == Release::Granted
+            {
+                return true;
+            }
+            self.run_tasks(index);
+        }
+        self.agents[index]
+            .get_journal()
+            .withdraw_charge(ticket)
+            .unwrap();
+        false
+    }
+
+    /// Returns how many new jobs about `borrower` the agent with `index` contributes to.
+    pub fn exhaust_budget(&mut self, index: usize, borrower: u32) -> usize {
+        let request_contribution = |_: &usize| {
+            self.job_count += 1;
+            self.request_contribution(index, build_query(borrower, self.job_count))
+        };
+        (0..).take_while(request_contribution).count()
+    }
+}
+
+#[test]
+fn crash_of_either_agent_leaves_the_other_the_whole_unused_budget() {
+    for (crashed, survivor) in [(0, 1), (1, 0)] {
+        let mut bank = TestBank::start(2, 2, 3);
+        assert!(bank.request_contribution(crashed, build_query(1, 1)));
+        bank.agents[crashed].journal = None;
+        assert_eq!(
+            [1, 2].map(|borrower| bank.exhaust_budget(survivor, borrower)),
+            [2, 3]
+        );
+        bank.restart_agent(crashed);
+        bank.settle();
+        bank.agents[survivor].journal = None;
+        assert_eq!(
+            [1, 2, 3].map(|borrower| bank.exhaust_budget(crashed, borrower)),
+            [0, 0, 3]
+        );
+        bank.agents[crashed].advance_time(UNIT_MS);
+        assert_eq!(bank.exhaust_budget(crashed, 2), 1);
+    }
+}
+
+#[test]
+fn fixed_shares_apply_while_a_shard_is_down_too_or_both_agents_answer() {
+    for running_shard_count in [1, 2] {
+        let mut bank = TestBank::start(2, 2, 3);
+        (bank.running_shard_count, bank.isolated_agents) = (running_shard_count, vec![0]);
+        if running_shard_count == 2 {
+            assert!((0..2).all(|index| bank.request_contribution(index, build_query(9, 1))));
+        }
+        assert_eq!(
+            [(0, 1), (1, 1), (1, 2)].map(|(index, borrower)| bank.exhaust_budget(index, borrower)),
+            [2, 1, 1]
+        );
+        // Each share is restored at its own rate.
+        let mut count_restored_queries = || {
+            bank.agents
+                .iter_mut()
+                .for_each(|agent| agent.advance_time(UNIT_MS / 2));
+            bank.exhaust_budget(0, 1) + bank.exhaust_budget(1, 1)
+        };
+        assert_eq!((0..12).map(|_| count_restored_queries()).sum::<usize>(), 6);
+        assert_eq!(bank.exhaust_budget(1, 3), 1);
+        bank.isolated_agents.clear();
+        bank.settle();
+        assert_eq!(bank.exhaust_budget(1, 3), 2);
+    }
+}
+
+#[test]
+fn large_budget_stays_exact_after_both_agents_have_used_their_shares() {
+    let mut bank = TestBank::start(2, 1, 200);
+    bank.isolated_agents = vec![0];
+    bank.settle();
+    for job in 0..150 {
+        assert!(bank.request_contribution(job as usize % 2, build_query(1, job)));
+    }
+    bank.isolated_agents.clear();
+    bank.settle();
+    assert_eq!(bank.exhaust_budget(0, 1), 50);
+}
+
+#[test]
+fn agent_that_reaches_neither_a_sibling_nor_a_shard_contributes_nothing() {
+    let mut bank = TestBank::start(2, 1, 3);
+    bank.running_shard_count = 0;
+    assert_eq!(bank.exhaust_budget(0, 1), 3);
+    bank.isolated_agents = vec![0];
+    assert_eq!(bank.exhaust_budget(0, 2), 0);
+}
+
+#[test]
+fn fenced_emptied_outdated_or_damaged_agent_catches_up_before_it_contributes() {
+    for fault in ["fenced", "emptied", "outdated", "damaged"] {
+        let mut bank = TestBank::start(2, 2, 3);
+        let backup = bank.agents[0].create_backup();
+        if fault == "fenced" {
+            bank.agents[0].journal = None;
+        }
+        assert_eq!(bank.exhaust_budget(usize::from(fault == "fenced"), 1), 3);
+        bank.settle();
+        let agent = &mut bank.agents[0];
+        agent.journal = None;
+        match fault {
+            "emptied" => agent.restore_backup(&Vec::new()),
+            "outdated" => agent.restore_backup(&backup),
+            "damaged" => agent
+                .list_files("open")
+                .iter()
+                .for_each(|path| fs::remove_file(path).unwrap()),
+            _ => {}
+        }
+        bank.isolated_agents = vec![0];
+        for _ in 0..2 {
+            bank.restart_agent(0);
+            bank.settle();
+            assert_eq!(
+                bank.agents[0].charge_query(build_query(1, 1)),
+                Err(Denial::CatchingUp),
+                "{fault}"
+            );
+        }
+        bank.isolated_agents.clear();
+        bank.settle();
+        bank.agents[1].journal = None;
+        assert_eq!(
+            [1, 2].map(|borrower| bank.exhaust_budget(0, borrower)),
+            [0, 3],
+            "{fault}"
+        );
+    }
+}
+
+#[test]
+fn loss_of_charges_that_no_sibling_had_exhausts_the_budgets_of_all_agents() {
+    let mut bank = TestBank::start(2, 1, 3);
+    bank.agents[1].journal = None;
+    assert_eq!(bank.exhaust_budget(0, 1), 3);
+    bank.agents[0].journal = None;
+    bank.agents[0]
+        .list_files("open")
+        .iter()
+        .for_each(|path| fs::remove_file(path).unwrap());
+    (0..2).for_each(|index| bank.restart_agent(index));
+    bank.settle();
+    assert_eq!([0, 1].map(|index| bank.exhaust_budget(index, 1)), [0, 0]);
+}
+
+#[test]
+fn restarted_agent_with_a_current_journal_needs_no_sibling() {
+    let mut bank = TestBank::start(2, 1, 3);
+    assert!(bank.request_contribution(1, build_query(1, 1)));
+    bank.agents[1].journal = None;
+    bank.restart_agent(0);
+    bank.settle();
+    assert_eq!(bank.exhaust_budget(0, 1), 2);
+}
+
+#[test]
+fn added_agent_gets_every_budget_in_pages() {
+    const BORROWER_COUNT: u32 = 4000;
+    let mut bank = TestBank::start(1, 1, 3);
+    let charge_borrowers = |bank: &mut TestBank, job| {
+        let rows = Vec::from_iter(
+            (0..BORROWER_COUNT).map(|borrower| build_row(build_query(borrower, job))),
+        );
+        bank.agents[0].get_journal().append_rows(&rows).unwrap();
+    };
+    charge_borrowers(&mut bank, 1);
+    bank.restart_agent(0);
+    let mut agent = TestAgent::create();
+    (
+        agent.settings.limits.agent_index,
+        agent.settings.limits.agent_count,
+    ) = (1, 2);
+    agent.settings.is_added_agent = true;
+    bank.agents.push(agent);
+    bank.restart_agent(1);
+    bank.isolated_agents = vec![1];
+    bank.run_tasks(1);
+    assert_eq!(
+        bank.agents[1].charge_query(build_query(1, 1)),
+        Err(Denial::CatchingUp)
+    );
+    bank.isolated_agents.clear();
+    bank.install_topology(0);
+    assert!(bank.exchange_journals(1, 0) > 2);
+    charge_borrowers(&mut bank, 2);
+    assert!(bank.exchange_journals(1, 0) > 1);
+    bank.settle();
+    bank.agents[0].journal = None;
+    assert!((0..BORROWER_COUNT).all(|borrower| bank.exhaust_budget(1, borrower) == 1));
+}
+
+#[test]
+fn job_costs_one_unit_whichever_agents_it_reaches_and_either_refunds_it() {
+    let mut bank = TestBank::start(2, 1, 3);
+    let tickets = [0, 1].map(|index| {
+        bank.agents[index]
+            .charge_query(build_query(1, 1))
+            .unwrap()
+            .unwrap()
+    });
+    bank.settle();
+    for (agent, ticket) in bank.agents.iter_mut().zip(tickets) {
+        assert_eq!(
+            agent.get_journal().decide_release(ticket).unwrap(),
+            Release::Granted
+        );
+    }
+    assert!(bank.request_contribution(0, build_query(1, 2)));
+    assert_eq!(bank.exhaust_budget(0, 1), 1);
+    bank.agents[0].journal = None;
+    assert!(bank.request_contribution(1, build_retry(1, 2, 5)));
+    let mut charges = bank.agents[1].list_refundable_charges(1);
+    charges.retain(|charge| charge.job_id == build_job_id(2));
+    let refund_and_count = |charge| {
+        bank.agents[1].refund_charge(1, charge);
+        bank.exhaust_budget(1, 1)
+    };
+    assert_eq!(Vec::from_iter(charges.iter().map(refund_and_count)), [0, 1]);
+}
+
+#[test]
+fn race_for_the_last_units_grants_exactly_those() {
+    let mut bank = TestBank::start(3, 1, 3);
+    let tickets = Vec::from_iter((0..9).map(|job| {
+        let index = job as usize % 3;
+        (
+            index,
+            bank.agents[index]
+                .charge_query(build_query(1, job))
+                .unwrap()
+                .unwrap(),
+        )
+    }));
+    bank.settle();
+    let releases = (tickets.into_iter()).map(|(index, ticket)| {
+        bank.agents[index]
+            .get_journal()
+            .decide_release(ticket)
+            .unwrap()
+    });
+    assert_eq!(
+        releases
+            .filter(|&release| release == Release::Granted)
+            .count(),
+        3
+    );
+}

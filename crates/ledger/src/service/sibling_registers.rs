@@ -1,0 +1,34 @@
+//! The compare-and-swap register through which a bank's agents share their query budget.
+
+use bulwark_types::{
+    ids::AgentId,
+    sibling_register::{SiblingRegister, SiblingWrite},
+};
+
+use super::{Ledger, RequestError};
+use crate::command::Command;
+
+impl Ledger {
+    /// Applies `write` unless it is outdated, and returns the register of the bank of `agent`, linearizably.
+    pub(super) async fn swap_sibling_register(
+        &self,
+        agent: AgentId,
+        write: Option<SiblingWrite>,
+    ) -> Result<SiblingRegister, RequestError> {
+        let (bank, agent_index) = (agent.bank, agent.index);
+        match write.map(|write| Command::SwapSiblingRegister {
+            bank,
+            agent_index,
+            write,
+        }) {
+            Some(command) => self.propose_command(command).await.map(drop)?,
+            None => self.replica.wait_for_linearizable_read().await.map(drop)?,
+        }
+        let state = &self.shared.core.lock().state;
+        Ok((state
+            .banks
+            .get(&bank)
+            .map(|bank| bank.sibling_register.clone()))
+        .unwrap_or_default())
+    }
+}

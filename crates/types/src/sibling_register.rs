@@ -1,0 +1,57 @@
+//! What a shard stores for the agents of one bank, so that they agree on who may answer without whom.
+//!
+//! The shard only compares and swaps the value. The `journal` crate has the rules for changing it.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+use crate::MAX_AGENT_COUNT;
+
+/// What an agent declares about one sibling.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum SiblingMode {
+    /// The sibling has every charge for which the agent has contributed.
+    Attached,
+    /// The agent may contribute without the sibling, within its fixed share.
+    Detached,
+    /// The agent may contribute without the sibling, and the sibling may not without the agent.
+    Fenced,
+}
+
+/// The declarations of one agent. Only that agent changes them.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SiblingRow {
+    /// The agent's journal has reached this sequence number, so one below it is an outdated copy.
+    pub sequence: u64,
+    /// By the sibling's index.
+    pub modes: [SiblingMode; MAX_AGENT_COUNT as usize],
+}
+
+/// The rows of one bank in one shard.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SiblingRegister {
+    /// The number of applied writes.
+    pub version: u64,
+    /// By the agent's index.
+    pub rows: BTreeMap<u8, SiblingRow>,
+}
+
+/// Replaces the caller's row if no other write has been applied since it read the register.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SiblingWrite {
+    /// The `version` that the caller has read.
+    pub expected_version: u64,
+    /// The caller's new row.
+    pub row: SiblingRow,
+}
+
+impl SiblingRegister {
+    /// Applies the `write` of the agent with `agent_index`, unless its `expected_version` is outdated.
+    pub fn apply_write(&mut self, agent_index: u8, write: SiblingWrite) {
+        if write.expected_version == self.version {
+            self.version += 1;
+            self.rows.insert(agent_index, write.row);
+        }
+    }
+}

@@ -1,0 +1,59 @@
+# One journal in place of the budget store and the audit log
+
+## Problem
+
+Up to 1ae7cd0, an agent wrote each request twice: a charge in a fjall store and a line of JSON. Keeping the two consistent took a reservation, a checkpoint, a
+watermark, a chain of commit numbers, an index of audit files, a hard link and a rebuild. A crash still took one of three queries from every budget for 10 days,
+and shipping the open audit file could lose lines. Every answer already waited for the audit line's sync, so a charge in the same write costs no further sync.
+
+## Design
+
+- **Log.** One frame for each sync holds the audit rows and the budget records of a batch. A batch has its policy digest once. Holds and a second budget
+  would be further variants of `Record` and further kinds of `Entry`.
+- **Budget rules** (`budget.rs`) see a `Table` trait and a time. Every change is a record, and applying a record twice has no effect. That one property
+  gives crash recovery, a repeatable import and the exchange between siblings.
+- **Index.** A memory table of 32 MiB, and immutable runs. Keys are uniform hashes, so a run needs no search structure in memory: the hash selects a
+  64-byte slot with a Bloom filter and an offset.
+
+| Option for the index | Memory at a billion budgets | Result |
+|---|---|---|
+| A hash table in memory | 10 GB at 10 bytes each, which holds no job ID or deadline, so no refund | Not built |
+| Sorted runs with filters in memory | 2.5 GB for two entries of 10 bits each, and growing | Not built |
+| fjall as a disposable index | Bounded | Not built. It brings its own journal, so each charge is written twice, and the former store needed a chain of commits because fjall takes damage for the journal's end. |
+| Runs with filters in the file | Two memory tables | Chosen. A lookup costs one `pread` for each run. |
+
+## Torn tail or damage
+
+A checksum cannot tell a last frame that was never synced from one that was synced and then damaged. `journal.head` records the synced position after each sync, and is itself synced
+every 500 ms. It replaces the former watermark, and is the one piece of that machinery that could not go.
+
+| Option | Why not |
+|---|---|
+| A commit frame after each sync | A truncation removes it together with the frame before it. |
+| The position in the segment's header | Every sync writes a second page, and a deleted or restored segment takes its header along. |
+| Syncing the head before each answer | A second sync in series |
+
+What remains undetected is a power loss together with damage to the very last frame of its final 500 ms.
+
+## Lost records
+
+The former design refused all requests until an operator deleted the store, and had the audit log as a second copy. Here the index is the second copy, at most 60 s
+behind. A gap in the log after the index counts as if it had exhausted every budget. That is safe, but takes a sole agent's bank out for 10 days, so `journal accept-loss`
+lets its operator choose otherwise. A replaced root secret gets the same treatment, since the journal records a fingerprint of the secret.
+
+**Loss of all of `data/` without a sibling stays open.** The shards could detect it, as they do for siblings. But two histories that differ only in their borrowers look the same outside the agent,
+so the only safe answer is that 10-day outage, during which no consortium-wide check is approved, after any disk failure at any of 60 banks. A real fix needs a copy of the journal
+outside the bank or on a second disk, which is not built.
+
+**One unit for `input_out_of_range` is a limit.** Take a submitter that asks about a borrower and gets that failure. It has learned that a contributor knows the borrower. If the unit is refunded, the same
+submitter can ask about every ID, as often as it likes, and watch who becomes a customer. So no rule gives both "such a failure is free" and "a submitter learns about a borrower only for budget".
+
+## What went wrong
+
+- Charges are summed in the order of their times. A store of a3fc69a can be dated in the future, and new charges then drained before it: the test got 31 queries in place of 1. Future levels now come first.
+- Making each retry its own charge would have let 32 retries push the job's unit out of the refundable ones. A charge lists its deadlines instead, which also refunds conflicting requests whose deadlines enclose
+  the saved job's. From the eighth deadline on they form a range, since a bucket's size must be bounded.
+- The budget is no longer checked before the lookup. That check hid a database's response time from an exhausted submitter, and every source is now an index in memory.
+
+## Measurements
+
