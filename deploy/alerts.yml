@@ -94,6 +94,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: The former key shares are still valid. All five members must run and have the revision.
+      - alert: BulwarkRecordRefused
+        expr: increase(bulwark_refused_records_total[2m]) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: A peer has a cluster record of another branch or signing key. Install the newest bundle.
       - alert: BulwarkHandshakesFail
         expr: increase(bulwark_transport_failed_handshakes_total[2m]) > 0
         for: 5m

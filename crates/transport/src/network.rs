@@ -6,7 +6,11 @@ use std::{
     time::Duration,
 };
 
-use bulwark_types::{ids::NodeId, topology::Topology, wire::MIN_WIRE_VERSION};
+use bulwark_types::{
+    ids::{NodeId, ReplicaId},
+    topology::Topology,
+    wire::{self, MIN_WIRE_VERSION},
+};
 use bytes::Bytes;
 use parking_lot::RwLock;
 use tokio::{net::TcpListener, runtime::Handle, sync::watch, task::AbortHandle, time::Instant};
@@ -20,6 +24,8 @@ use crate::{
     outbound::run_link,
     tcp_state::TcpState,
 };
+
+const RECORD_EXCHANGE_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// One process's connections. Dropping the last clone closes them and the listener.
 #[derive(Clone)]
@@ -114,6 +120,16 @@ impl Network {
     /// Returns this process's cluster records.
     pub fn get_records(&self) -> &RecordStore {
         &self.0.records
+    }
+
+    /// Runs [`RecordStore::exchange_records`] with `replica`.
+    pub async fn exchange_records(&self, replica: ReplicaId) -> Option<()> {
+        let call = |request| {
+            let (peer, payload) = (NodeId::Ledger(replica), wire::encode(&request));
+            let call = self.call(peer, Channel::Ledger, payload, RECORD_EXCHANGE_TIMEOUT);
+            async { wire::decode(&call.await.ok()?).ok() }
+        };
+        self.get_records().exchange_records(call).await
     }
 
     /// Returns this process's name.

@@ -3,19 +3,9 @@
 //! Invariant: the newest record is only ever replaced by a successor. One from a peer must also be signed
 //! with a key of the installed record, so only the process's own operator can make it trust another key.
 
-use std::time::Duration;
-
 use bulwark_messages::ledger_api::{LedgerRequest, LedgerResponse, RecordOffer};
-use bulwark_types::{
-    ids::{NodeId, ReplicaId},
-    record::{RecordError, RecordId, SignedRecord},
-    wire,
-};
+use bulwark_types::record::{RecordError, RecordId, SignedRecord};
 use tokio::sync::watch;
-
-use crate::{Channel, Network};
-
-const EXCHANGE_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// The records of one process. Clones share them.
 #[derive(Debug, Clone)]
@@ -114,18 +104,6 @@ impl RecordStore {
             call(LedgerRequest::ExchangeRecords(answer)).await?;
         }
         Some(())
-    }
-}
-
-impl Network {
-    /// Runs [`RecordStore::exchange_records`] with `replica`.
-    pub async fn exchange_records(&self, replica: ReplicaId) -> Option<()> {
-        let call = |request| {
-            let (peer, payload) = (NodeId::Ledger(replica), wire::encode(&request));
-            let call = self.call(peer, Channel::Ledger, payload, EXCHANGE_TIMEOUT);
-            async { wire::decode(&call.await.ok()?).ok() }
-        };
-        self.get_records().exchange_records(call).await
     }
 }
 

@@ -32,6 +32,7 @@ use bulwark_consensus::AppliedEntry;
 use bulwark_messages::ledger_api::ShardTotals;
 use bulwark_types::{
     ids::{BankId, FencingToken, GroupId, ShardId},
+    record::LoggedFacts,
     slot_table::ForwardingRule,
     time::Timestamp,
 };
@@ -163,6 +164,25 @@ impl LedgerState {
         let certified_time = self.entry_times.front().map_or(self.time, |entry| entry.1);
         self.entry_times.push_back((self.index, self.time));
         certified_time
+    }
+
+    /// Like [`Self::get_logged_facts`], after the `commands` that follow this state. Those that change a
+    /// fact depend on no other command, and not on ledger time.
+    pub(crate) fn replay_logged_facts(mut self, commands: Vec<Command>) -> LoggedFacts {
+        for command in commands {
+            match command {
+                Command::Submit(_) => self.totals.admitted_count += 1,
+                Command::RegisterKey { .. }
+                | Command::SetPolicy { .. }
+                | Command::AddForwardingRule(_)
+                | Command::RestoreForwardingRules { .. }
+                | Command::StoreRuleCopy { .. } => {
+                    drop(self.apply_command(command, &mut Vec::new()))
+                }
+                _ => {}
+            }
+        }
+        self.get_logged_facts()
     }
 
     fn apply_command(&mut self, command: Command, events: &mut Vec<Event>) -> CommandResult {

@@ -11,7 +11,6 @@ use bulwark_types::{
 };
 
 use super::LedgerState;
-use crate::command::Command;
 
 /// A record, with what the shard's operators have approved of it.
 #[derive(Debug, Clone, PartialEq)]
@@ -64,25 +63,6 @@ impl LedgerState {
             has_jobs: self.totals.admitted_count > 0,
         }
     }
-
-    /// Like [`Self::get_logged_facts`], after the `commands` that follow this state. Those that change a
-    /// fact depend on no other command, and not on ledger time.
-    pub(crate) fn replay_logged_facts(mut self, commands: Vec<Command>) -> LoggedFacts {
-        for command in commands {
-            match command {
-                Command::Submit(_) => self.totals.admitted_count += 1,
-                Command::RegisterKey { .. }
-                | Command::SetPolicy { .. }
-                | Command::AddForwardingRule(_)
-                | Command::RestoreForwardingRules { .. }
-                | Command::StoreRuleCopy { .. } => {
-                    drop(self.apply_command(command, &mut Vec::new()))
-                }
-                _ => {}
-            }
-        }
-        self.get_logged_facts()
-    }
 }
 
 #[cfg(test)]
@@ -98,7 +78,7 @@ mod tests {
 
     use super::*;
     use crate::{
-        command::CommandResult,
+        command::{Command, CommandResult},
         testing::{TestLog, apply_default_policy, build_job},
     };
 
