@@ -5,6 +5,7 @@
 
 mod builder;
 mod entries;
+mod partition;
 mod table;
 mod totals;
 
@@ -58,7 +59,7 @@ impl BookStatistics {
 pub struct Book {
     rules: BookRules,
     amount_rules: AmountRules,
-    /// Sorted, and partitioned by loan.
+    /// Partitioned and sorted by loan, and sorted within each loan.
     holdings: Table<Holding>,
     /// One for each attributed holding. Sorted by tag, and partitioned by borrower.
     links: Table<Link>,
@@ -128,7 +129,7 @@ impl Book {
     /// Lists the loans of `borrower`, of confusable IDs, and of the few others that have the same tag.
     fn list_linked_loans(&self, borrower: &BorrowerKey) -> impl Iterator<Item = LoanKey> {
         let hash = borrower.get_hash();
-        let (links, tag) = (&self.links.get_partition(hash).0, Link::compute_tag(hash));
+        let (links, tag) = (self.links.get_partition(hash), Link::compute_tag(hash));
         let links = links[links.partition_point(|link| link.tag < tag)..].iter();
         (links.take_while(move |link| link.tag == tag)).map(|link| link.loan)
     }
@@ -149,8 +150,7 @@ impl Book {
     }
 
     fn find_holdings(&self, loan: LoanKey) -> &[Holding] {
-        (self.holdings.get_partition(loan.get_partition_hash()))
-            .find_entries(loan, |holding| holding.loan)
+        (self.holdings.get_partition(loan.get_hash())).find_entries(loan, |holding| holding.loan)
     }
 
     /// Returns whether the book has `loan_id` with a positive balance that counts for all its holders.
@@ -194,9 +194,9 @@ impl Book {
             let attributed = holdings.iter().filter(|holding| holding.is_attributed());
             Vec::from_iter(attributed.map(|holding| holding.borrower.get_hash()))
         });
-        let partition = self.holdings.get_partition_mut(loan.get_partition_hash());
+        let partition = self.holdings.get_partition_mut(loan.get_hash());
         let range = partition.find_range(loan, |holding| holding.loan);
-        partition.prepare_insertion(holdings.len().saturating_sub(range.len()))?;
+        partition.reserve(holdings.len().saturating_sub(range.len()))?;
         if hashes != former_hashes {
             replace_links(&mut self.links, loan, &former_hashes, &hashes)?;
         }
@@ -232,8 +232,8 @@ impl Book {
         other: &'a Self,
     ) -> impl Iterator<Item = LoanKey> + 'a {
         let pairs = self.holdings.0.iter().zip(&other.holdings.0);
-        pairs.filter(|(a, b)| a.0 != b.0).flat_map(|(a, b)| {
-            let mut loans = Vec::from_iter(a.0.iter().chain(&b.0).map(|holding| holding.loan));
+        pairs.filter(|(a, b)| a[..] != b[..]).flat_map(|(a, b)| {
+            let mut loans = Vec::from_iter(a.iter().chain(b.iter()).map(|holding| holding.loan));
             loans.sort();
             loans.dedup();
             loans.retain(|&loan| self.find_holdings(loan) != other.find_holdings(loan));
@@ -281,7 +281,7 @@ impl Book {
         &self.statistics
     }
 
-    /// Returns the size of the index's allocations.
+    /// Returns the size of the index's entries.
     pub fn get_memory_bytes(&self) -> usize {
         self.holdings.get_memory_bytes() + self.links.get_memory_bytes()
     }
@@ -299,14 +299,12 @@ fn replace_links(
     hashes: &[u64],
 ) -> Result<(), BookError> {
     for &hash in hashes {
-        links
-            .get_partition_mut(hash)
-            .prepare_insertion(hashes.len())?;
+        links.get_partition_mut(hash).reserve(hashes.len())?;
     }
     for &hash in former_hashes {
         let partition = links.get_partition_mut(hash);
         let index = (partition.find_range(Link::compute_tag(hash), |link| link.tag))
-            .find(|&index| partition.0[index].loan == loan)
+            .find(|&index| partition[index].loan == loan)
             .expect("each attributed holding has a link");
         partition.replace_range(index..index + 1, &[]);
     }

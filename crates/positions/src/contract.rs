@@ -11,6 +11,7 @@ use bulwark_types::{
     time::Timestamp,
     topology::ClusterSettings,
 };
+use bytemuck::{Pod, Zeroable};
 use xxhash_rust::xxh3::xxh3_128_with_seed;
 
 /// The column that identifies a loan within its bank.
@@ -72,8 +73,8 @@ pub struct ControlRecord {
 }
 
 /// 80 bits of a hash of a `loan_id`. The seed is random, so keys are comparable only within one process.
-#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
-#[repr(C, packed(2))]
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Pod, Zeroable)]
+#[repr(C, packed)]
 pub struct LoanKey {
     high: u64,
     low: u16,
@@ -94,9 +95,9 @@ impl LoanKey {
         }
     }
 
-    /// Returns the bits that select the key's partition.
-    pub(crate) fn get_partition_hash(self) -> u64 {
-        self.low.into()
+    /// Returns 64 uniform bits of the key.
+    pub(crate) fn get_hash(self) -> u64 {
+        self.high
     }
 }
 
@@ -150,7 +151,7 @@ pub enum BookError {
     #[error("the book has more rows than max_row_count, which is {0}")]
     TooManyRows(usize),
     #[error("the book does not fit in memory: {0}")]
-    Memory(#[from] std::collections::TryReserveError),
+    Memory(std::io::ErrorKind),
     #[error("{0}")]
     Settings(String),
 }

@@ -177,6 +177,7 @@ impl CsvBook {
         // A file without that column is refused below, together with all else that it lacks.
         rules.require_unique_loans &= header.loan_index.is_some();
         let builder = BookBuilder::new(rules.clone());
+        builder.reserve_rows(byte_count / preamble.line_bytes)?;
         let summary = input.parse_rows(&preamble, &rules, || {
             RowSink::Writer(builder.create_writer())
         })?;

@@ -8,9 +8,10 @@ use std::{
 use aws_lc_rs::digest::{SHA256, digest};
 use bulwark_sealing::VALUE_COUNT;
 use bulwark_types::borrower_id::is_invisible;
+use bytemuck::{Pod, Zeroable};
 use parking_lot::Mutex;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_128};
-use zeroize::{DefaultIsZeroes, Zeroizing};
+use zeroize::Zeroizing;
 
 use super::{
     Book, BookStatistics, add_excess,
@@ -18,7 +19,8 @@ use super::{
         AmountRules, Holding, Link, PackedAmounts, check_loan, find_excess, find_loan_fault,
         parse_row,
     },
-    table::{PARTITION_COUNT, Partition, SharedTable, Table},
+    partition::Partition,
+    table::{PARTITION_COUNT, SharedTable, Table},
     totals::Totals,
 };
 use crate::{
@@ -28,12 +30,12 @@ use crate::{
 };
 
 /// The holdings that a writer collects before it locks the shared tables. Fewer need no second thread.
-const BATCH_HOLDING_COUNT: usize = 1 << 15;
+const BATCH_HOLDING_COUNT: usize = 1 << 13;
 const MAX_LISTED_LOAN_COUNT: usize = 100;
 
 /// A holding as the statistics of borrowers need it. Only its [`Link`] is kept.
-#[derive(Clone, Copy, Default)]
-#[repr(C, packed(4))]
+#[derive(Clone, Copy, Pod, Zeroable)]
+#[repr(C, packed)]
 struct BorrowerRow {
     borrower_hash: u64,
     /// Of the cell of a free-form ID, and otherwise 0.
@@ -41,8 +43,6 @@ struct BorrowerRow {
     loan: LoanKey,
     amounts: PackedAmounts,
 }
-
-impl DefaultIsZeroes for BorrowerRow {}
 
 /// What writers find beside the entries.
 #[derive(Default)]
@@ -84,6 +84,13 @@ impl BookBuilder {
             writer_count: AtomicUsize::new(0),
             summary: Mutex::default(),
         }
+    }
+
+    /// Allocates for about `row_count` rows at once, which makes a large load faster and its peak lower.
+    pub fn reserve_rows(&self, row_count: usize) -> Result<(), BookError> {
+        let entry_count = row_count.min(self.rules.max_row_count);
+        self.holdings.reserve_entries(entry_count)?;
+        Ok(self.borrower_rows.reserve_entries(entry_count)?)
     }
 
     /// Returns a writer for one thread.
@@ -128,11 +135,10 @@ impl BookBuilder {
             let mut summary = PartitionSummary::default();
             while let index @ ..PARTITION_COUNT = next_index.fetch_add(1, Ordering::Relaxed) {
                 let borrower_rows = std::mem::take(&mut *self.borrower_rows.0[index].lock());
-                *links.0[index].lock() = summary.add_borrowers(borrower_rows, amount_rules);
+                *links.0[index].lock() = summary.add_borrowers(borrower_rows, amount_rules)?;
                 let holdings = &mut *self.holdings.0[index].lock();
-                holdings.reallocate(holdings.0.len())?;
-                holdings.0.sort_unstable_by_key(|holding| holding.loan);
-                for loan in holdings.0.chunk_by_mut(|a, b| a.loan == b.loan) {
+                holdings.sort_unstable_by_key(|holding| holding.loan);
+                for loan in holdings.chunk_by_mut(|a, b| a.loan == b.loan) {
                     loan.sort_unstable();
                     check_loan(&rules, loan)?;
                     summary.has_repeated_loans |= find_loan_fault(loan).is_some();
@@ -185,9 +191,9 @@ impl PartitionSummary {
         &mut self,
         mut rows: Partition<BorrowerRow>,
         amount_rules: AmountRules,
-    ) -> Partition<Link> {
-        rows.0.sort_unstable_by_key(|row| row.borrower_hash);
-        for rows in (rows.0).chunk_by(|a, b| { a.borrower_hash } == { b.borrower_hash }) {
+    ) -> Result<Partition<Link>, BookError> {
+        rows.sort_unstable_by_key(|row| row.borrower_hash);
+        for rows in rows.chunk_by(|a, b| { a.borrower_hash } == { b.borrower_hash }) {
             let mut sum = Position::default();
             for row in rows {
                 sum.add_position(&amount_rules.build_position(row.amounts));
@@ -202,11 +208,12 @@ impl PartitionSummary {
                 false => self.unusable_borrower_count += 1,
             }
         }
-        Partition(Vec::from_iter(
-            rows.0
-                .iter()
-                .map(|row| Link::new(row.borrower_hash, row.loan)),
-        ))
+        let mut links = Partition::default();
+        links.reserve(rows.len())?;
+        for row in rows.iter() {
+            links.append_entries(&[Link::new(row.borrower_hash, row.loan)])?;
+        }
+        Ok(links)
     }
 
     fn add_usable_sums(&mut self, amounts: [u64; VALUE_COUNT]) {
@@ -260,8 +267,7 @@ impl RowWriter<'_> {
         self.row_holdings.clear();
         parse_row(rules, loan, row, assumptions, &mut self.row_holdings)?;
         for &(holding, holder_index) in &self.row_holdings {
-            self.holdings
-                .push_entry(loan.get_partition_hash(), holding)?;
+            self.holdings.push_entry(loan.get_hash(), holding)?;
             if holding.is_attributed() {
                 let borrower_hash = holding.borrower.get_hash();
                 let borrower_row = BorrowerRow {

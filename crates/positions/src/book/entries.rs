@@ -1,10 +1,9 @@
 //! The entries of the index: 54 bytes for each pair of a loan and a holder, whatever the length of their IDs.
 
-use std::hash::{Hash, Hasher};
-
 use bulwark_sealing::VALUE_COUNT;
 use bulwark_types::{MAX_AMOUNT_CENTS, borrower_id::BorrowerKey};
-use zeroize::DefaultIsZeroes;
+use bytemuck::{Pod, Zeroable};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::{
     contract::{BookError, BookRules, LoanFault, LoanKey, LoanRow},
@@ -22,7 +21,8 @@ const _: () = assert!(MAX_AMOUNT_CENTS < MAX_STORED_CENTS as u64);
 const _: () = assert!(size_of::<Holding>() + size_of::<Link>() == 54);
 
 /// The signed amounts of a row, clamped to [`MAX_STORED_CENTS`], and four flags.
-#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Pod, Zeroable)]
+#[repr(C)]
 pub struct PackedAmounts([u8; PACKED_BYTES]);
 
 impl PackedAmounts {
@@ -90,15 +90,14 @@ impl AmountRules {
 }
 
 /// One holder of one loan.
-#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Pod, Zeroable)]
+#[repr(C)]
 pub struct Holding {
-    pub loan: LoanKey,
     /// The default key, which no ID has, if the holder's ID is unreadable.
     pub borrower: BorrowerKey,
+    pub loan: LoanKey,
     pub amounts: PackedAmounts,
 }
-
-impl DefaultIsZeroes for Holding {}
 
 impl Holding {
     pub fn is_attributed(&self) -> bool {
@@ -106,21 +105,21 @@ impl Holding {
     }
 
     pub fn compute_hash(&self) -> u64 {
-        let mut hasher = std::hash::DefaultHasher::new();
-        self.hash(&mut hasher);
-        hasher.finish()
+        let seed = self
+            .loan
+            .get_hash()
+            .wrapping_mul(self.borrower.get_hash() | 1);
+        xxh3_64_with_seed(&self.amounts.0, seed)
     }
 }
 
 /// Leads from a borrower to a loan. Borrowers can share a `tag`, so the loan's holdings decide.
-#[derive(Clone, Copy, Default)]
-#[repr(C, packed(2))]
+#[derive(Clone, Copy, Pod, Zeroable)]
+#[repr(C, packed)]
 pub struct Link {
     pub tag: u32,
     pub loan: LoanKey,
 }
-
-impl DefaultIsZeroes for Link {}
 
 impl Link {
     pub fn new(borrower_hash: u64, loan: LoanKey) -> Self {

@@ -16,6 +16,8 @@ use crate::{
 const DELIMITERS: [u8; 4] = *b",;\t|";
 /// Excel's first line `sep=;`, without the delimiter.
 const DELIMITER_DECLARATION: &str = "sep=";
+/// The length of `1,0,0,0` and a line break.
+const MIN_ROW_BYTES: usize = 8;
 /// Records searched for the header, which a title can precede.
 const MAX_HEADER_RECORD_COUNT: usize = 20;
 
@@ -45,6 +47,8 @@ pub struct Preamble {
     pub as_of_lines: Vec<(usize, Timestamp)>,
     /// The row number of the header.
     pub row: usize,
+    /// The mean length of the first lines.
+    pub line_bytes: usize,
     /// The offset after the header.
     pub end: usize,
 }
@@ -140,6 +144,7 @@ impl Header {
             header,
             as_of_lines,
             row: chunk.get_row(reader.start),
+            line_bytes: (chunk.text.len() / chunk.get_row(chunk.text.len())).max(MIN_ROW_BYTES),
             end: reader.end,
         })
     }

@@ -2,6 +2,7 @@
 
 use std::fmt;
 
+use bytemuck::{Pod, Zeroable};
 use sha2::{Digest, Sha256};
 use zeroize::Zeroize;
 
@@ -11,7 +12,8 @@ const IDENTITY_LENGTH: usize = 12;
 ///
 /// A key text of up to 11 bytes is stored as it is, and a longer one as 95 bits of its SHA-256. So no
 /// submitter can construct an ID with its own query budget and another borrower's position.
-#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Zeroize)]
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Zeroize, Pod, Zeroable)]
+#[repr(C)]
 pub struct BorrowerKey {
     identity: [u32; IDENTITY_LENGTH / 4],
     /// Tells apart free-form IDs with one key text. It is 0 under declared schemes.
