@@ -57,6 +57,11 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: A snapshot has corrected a change that the PostgreSQL change log did not name.
+      - alert: BulwarkUnattributedLoans
+        expr: bulwark_agent_book_unattributed_loans > 0
+        labels: {severity: warning}
+        annotations:
+          summary: Checks miss the debt of loans whose holder has an unreadable ID.
       - alert: BulwarkCallbacksPending
         expr: min_over_time(bulwark_ledger_pending_callbacks[5m]) > max_over_time(bulwark_ledger_pending_callbacks[5m] offset 10m)
         for: 2m

@@ -50,6 +50,7 @@ SERIES = {
         "7x17 0x2",
         "0x17 1x2",
     ),
+    "BulwarkUnattributedLoans": ("bulwark_agent_book_unattributed_loans", "0x20", "1x20"),
     "BulwarkCallbacksPending": (
         "bulwark_ledger_pending_callbacks",
         "3 9 4 0 8 3 9 4 0 8 3 9 4 2 8 3 9 4 5 8 9",

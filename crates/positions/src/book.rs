@@ -67,8 +67,8 @@ pub struct Book {
     excesses: HashMap<LoanKey, [i128; VALUE_COUNT]>,
     /// Of the free-form IDs that were built from several spellings, which may be several people.
     conflicting_hashes: HashSet<u64>,
-    /// Whether several loans of a plain book have one `loan_id`.
-    has_repeated_loans: bool,
+    /// What `require_unique_loans` would have refused in a plain book.
+    pub(crate) repeated_loan: Option<BookError>,
     totals: Totals,
     statistics: BookStatistics,
     /// Of the usable borrowers' positions, as built.
@@ -173,7 +173,7 @@ impl Book {
         }
         let mut holdings = Vec::from_iter(parsed.into_iter().map(|(holding, _)| holding));
         holdings.sort_unstable();
-        check_loan(&self.rules, &holdings).map_err(|error| error.with_loan_id(loan_id))?;
+        check_loan(&holdings).map_err(|error| error.with_loan_id(loan_id))?;
 
         let (former, mut totals) = (self.find_holdings(loan), self.totals);
         totals.add_totals(
@@ -223,7 +223,7 @@ impl Book {
         &self,
         totals: [Option<i128>; VALUE_COUNT],
     ) -> Result<(), BookError> {
-        self.totals.check_sums(totals, !self.has_repeated_loans)
+        self.totals.check_sums(totals, self.repeated_loan.is_none())
     }
 
     /// Lists the loans that only one of the books has, or whose rows differ.

@@ -29,8 +29,9 @@ use bulwark_types::{
 use parking_lot::Mutex;
 
 use self::{
+    as_of::AS_OF_COLUMN,
     chunks::RowError,
-    header::Preamble,
+    header::{Preamble, normalize_name},
     id_cell::{is_rounded_number, list_rounded_numbers},
     pass::CsvInput,
     profile::{Contents, MIN_DESCRIBED_ROW_COUNT},
@@ -184,6 +185,10 @@ impl CsvBook {
         summary.check_text(config, &rules.id_schemes)?;
         let book = (builder.finish_with_assumptions(summary.get_valid_assumptions()))
             .map_err(|error| name_loan(&mut input, &preamble, &rules, error))?;
+        // A file with `as_of` was written for the contract, so its `loan_id` identifies loans.
+        if let Some(error) = summary.as_of.and(book.repeated_loan.clone()) {
+            return Err(name_loan(&mut input, &preamble, &rules, error));
+        }
         if is_plain && !header.undeclared_indexes.is_empty() {
             input.visit_rows(&preamble, &rules, &|record| {
                 plain_columns::check_cells(&book, header, record.fields, record.row.holders[0])
@@ -191,7 +196,7 @@ impl CsvBook {
             })?;
         }
         summary.check_controls(config, &book)?;
-        let contract_gaps = list_contract_gaps(&preamble, &summary);
+        let contract_gaps = list_contract_gaps(&preamble, &summary, &book);
         let mut causes = Vec::from_iter(format_contract_gaps(&contract_gaps).filter(|_| !is_plain));
         if config.requires_id_format() && !rules.id_schemes.is_declared() {
             causes.push(MISSING_SCHEMES_CAUSE.into());
@@ -357,9 +362,11 @@ fn name_loan(
 }
 
 /// Returns an instruction for each part of the contract that a file lacks.
-fn list_contract_gaps(preamble: &Preamble, summary: &Summary) -> Vec<String> {
+fn list_contract_gaps(preamble: &Preamble, summary: &Summary, book: &Book) -> Vec<String> {
+    // The column `as_of` is undeclared only in a plain book, which does not read it.
+    let is_as_of = |name: &String| normalize_name(name) == normalize_name(AS_OF_COLUMN);
     let names = (preamble.undeclared_names.iter())
-        .filter(|name| !name.is_empty() || summary.has_unnamed_values);
+        .filter(|name| !is_as_of(name) && (!name.is_empty() || summary.has_unnamed_values));
     let names = Vec::from_iter(BTreeSet::from_iter(names.take(MAX_LISTED_COLUMN_COUNT)));
     let declaration = format!(
         "declare the columns {names:?} in [agent.positions]: in co_borrower_columns if a column names a further holder of the loan, and otherwise in ignored_columns"
@@ -368,6 +375,10 @@ fn list_contract_gaps(preamble: &Preamble, summary: &Summary) -> Vec<String> {
         (
             preamble.header.loan_index.is_some(),
             "add the column loan_id, with an ID for each loan that is unique in the bank",
+        ),
+        (
+            book.repeated_loan.is_none(),
+            "give each loan its own loan_id, and each of its holders one row",
         ),
         (names.is_empty(), &declaration),
         (
@@ -379,7 +390,7 @@ fn list_contract_gaps(preamble: &Preamble, summary: &Summary) -> Vec<String> {
             "add a row count, a line TRL,N where N is the number of loans' rows",
         ),
         (
-            summary.as_of.is_some(),
+            summary.as_of.is_some() || preamble.undeclared_names.iter().any(is_as_of),
             "add a line as_of,TIME with the time up to which the book has every booking, such as 2027-01-09T02:00:00Z",
         ),
     ];

@@ -117,7 +117,7 @@ impl PositionSource {
     /// Returns the error that a lookup would get now, if any.
     async fn check_health(&self) -> Result<(), PositionError> {
         match &self.0 {
-            Backend::Empty => {}
+            Backend::Empty => crate::BookStatistics::default().export_metrics(),
             Backend::Csv(file) => file.check_health().await?,
             Backend::Postgresql(source) => source.check_health().await?,
         }

@@ -27,10 +27,10 @@ use crate::support::{
 const AGENT: &str = "bank:bank-01";
 const SECOND_AGENT: &str = "bank:bank-01:1";
 /// The amounts of a borrower who must be declined.
-const DEBT: &str = "40000000,0,300000";
+pub const DEBT: &str = "40000000,0,300000";
 
 #[derive(Debug, PartialEq)]
-enum Outcome {
+pub enum Outcome {
     Approved,
     Declined,
     /// The signed failure `input_out_of_range`.
@@ -41,14 +41,14 @@ enum Outcome {
 use Outcome::*;
 
 /// A cluster in which the test writes the book of `bank-01`.
-struct Fixture {
-    cluster: LocalCluster,
+pub struct Fixture {
+    pub cluster: LocalCluster,
     path: PathBuf,
-    workspace: Workspace,
+    pub workspace: Workspace,
 }
 
 impl Fixture {
-    async fn start(options: ClusterOptions) -> Self {
+    pub async fn start(options: ClusterOptions) -> Self {
         let workspace = Workspace::acquire().await;
         let path = workspace.join("bank-01.csv");
         fs::write(&path, format!("{CSV_HEADER}Total,0,0,0\n")).unwrap();
@@ -107,7 +107,7 @@ impl Fixture {
         fs::write(path, format!("{CSV_HEADER}{borrower_id},{DEBT}\n")).unwrap();
     }
 
-    fn replace_book(&self, text: &str) {
+    pub fn replace_book(&self, text: &str) {
         let temporary_path = self.path.with_extension("new");
         fs::write(&temporary_path, text).unwrap();
         fs::rename(temporary_path, &self.path).unwrap();
@@ -117,7 +117,7 @@ impl Fixture {
         self.replace_book(&format!("{CSV_HEADER}{rows}\n"));
     }
 
-    fn get_config_file(&self) -> PathBuf {
+    pub fn get_config_file(&self) -> PathBuf {
         self.cluster
             .get_process(parse_node(AGENT))
             .unwrap()
@@ -125,7 +125,7 @@ impl Fixture {
     }
 
     /// Restarts the agent with the TOML `settings` added to `[agent.positions]`.
-    async fn add_settings(&self, settings: &str) {
+    pub async fn add_settings(&self, settings: &str) {
         let (path, source) = (self.get_config_file(), "source = \"csv\"");
         let text = fs::read_to_string(&path).unwrap();
         fs::write(path, text.replace(source, &format!("{source}\n{settings}"))).unwrap();
@@ -134,7 +134,7 @@ impl Fixture {
         self.cluster.wait_until_ready(TIMEOUT).await.unwrap();
     }
 
-    async fn run_check(&self, borrower_id: &str) -> Outcome {
+    pub async fn run_check(&self, borrower_id: &str) -> Outcome {
         let (desk, request) = (connect_desk(&self.cluster), build_request(borrower_id));
         let key = rand::random::<u64>().to_string();
         let response = desk.build_submission(&key, &request).send().await.unwrap();
@@ -159,7 +159,7 @@ impl Fixture {
         }
     }
 
-    async fn wait_for_readiness(&self, status: u16, expected: &str) {
+    pub async fn wait_for_readiness(&self, status: u16, expected: &str) {
         self.wait_for_agent_readiness(AGENT, status, expected).await;
     }
 
@@ -182,7 +182,7 @@ impl Fixture {
         self.wait_for_readiness(503, cause).await;
     }
 
-    async fn wait_for_metric(&self, name: &str, is_expected: impl Fn(f64) -> bool) {
+    pub async fn wait_for_metric(&self, name: &str, is_expected: impl Fn(f64) -> bool) {
         let has_value =
             async || is_expected(fetch_metric(&self.cluster, parse_node(AGENT), name).await);
         wait_until(name, has_value).await;

@@ -8,6 +8,7 @@ mod agents;
 mod audit;
 mod backup;
 mod book_agreement;
+mod book_contract;
 mod books;
 mod borrower_ids;
 mod budget;

@@ -15,10 +15,7 @@ use zeroize::Zeroizing;
 
 use super::{
     Book, BookStatistics, add_excess,
-    entries::{
-        AmountRules, Holding, Link, PackedAmounts, check_loan, find_excess, find_loan_fault,
-        parse_row,
-    },
+    entries::{AmountRules, Holding, Link, PackedAmounts, check_loan, find_excess, parse_row},
     partition::Partition,
     table::{PARTITION_COUNT, SharedTable, Table},
     totals::Totals,
@@ -56,7 +53,7 @@ struct RowSummary {
 #[derive(Default)]
 struct PartitionSummary {
     totals: Totals,
-    has_repeated_loans: bool,
+    repeated_loan: Option<BookError>,
     borrower_count: usize,
     unusable_borrower_count: usize,
     usable_sums: [u64; VALUE_COUNT],
@@ -90,7 +87,7 @@ impl BookBuilder {
     pub fn reserve_rows(&self, row_count: usize) -> Result<(), BookError> {
         let entry_count = row_count.min(self.rules.max_row_count);
         self.holdings.reserve_entries(entry_count)?;
-        Ok(self.borrower_rows.reserve_entries(entry_count)?)
+        self.borrower_rows.reserve_entries(entry_count)
     }
 
     /// Returns a writer for one thread.
@@ -140,8 +137,9 @@ impl BookBuilder {
                 holdings.sort_unstable_by_key(|holding| holding.loan);
                 for loan in holdings.chunk_by_mut(|a, b| a.loan == b.loan) {
                     loan.sort_unstable();
-                    check_loan(&rules, loan)?;
-                    summary.has_repeated_loans |= find_loan_fault(loan).is_some();
+                    if let Err(error) = check_loan(loan) {
+                        summary.repeated_loan = Some(error);
+                    }
                     let excess = rows.excesses.get(&loan[0].loan);
                     (summary.totals).add_totals(&Totals::from_loan(loan, excess, amount_rules), 1);
                 }
@@ -151,6 +149,12 @@ impl BookBuilder {
         let mut summary = PartitionSummary::default();
         for result in results {
             summary.merge(result?);
+        }
+        if let Some(error) = summary
+            .repeated_loan
+            .take_if(|_| rules.require_unique_loans)
+        {
+            return Err(error);
         }
         let totals = summary.totals;
         rows.unattributed_loans.sort_unstable();
@@ -179,7 +183,7 @@ impl BookBuilder {
             links: links.into_table(),
             excesses: rows.excesses,
             conflicting_hashes: summary.conflicting_hashes,
-            has_repeated_loans: summary.has_repeated_loans,
+            repeated_loan: summary.repeated_loan,
             totals,
         })
     }
@@ -224,7 +228,7 @@ impl PartitionSummary {
 
     fn merge(&mut self, other: Self) {
         self.totals.add_totals(&other.totals, 1);
-        self.has_repeated_loans |= other.has_repeated_loans;
+        self.repeated_loan = self.repeated_loan.take().or(other.repeated_loan);
         self.borrower_count += other.borrower_count;
         self.unusable_borrower_count += other.unusable_borrower_count;
         self.add_usable_sums(other.usable_sums);
@@ -320,9 +324,7 @@ impl RowWriter<'_> {
             return Err(BookError::TooManyRows(max_row_count));
         }
         builder.holdings.append_batch(&mut self.holdings)?;
-        Ok(builder
-            .borrower_rows
-            .append_batch(&mut self.borrower_rows)?)
+        builder.borrower_rows.append_batch(&mut self.borrower_rows)
     }
 
     /// Hands the remaining rows to the builder.

@@ -179,7 +179,7 @@ pub fn parse_row(
 }
 
 /// Returns why the sorted `holdings` with one key are not those of one loan, if they are not.
-pub fn find_loan_fault(holdings: &[Holding]) -> Option<LoanFault> {
+fn find_loan_fault(holdings: &[Holding]) -> Option<LoanFault> {
     holdings.windows(2).find_map(|pair| {
         if pair[0].borrower == pair[1].borrower && pair[0].is_attributed() {
             Some(LoanFault::RepeatedHolder)
@@ -190,9 +190,9 @@ pub fn find_loan_fault(holdings: &[Holding]) -> Option<LoanFault> {
     })
 }
 
-/// Fails if `rules` require unique loans, and the sorted `holdings` with one key are not those of one loan.
-pub fn check_loan(rules: &BookRules, holdings: &[Holding]) -> Result<(), BookError> {
-    match find_loan_fault(holdings).filter(|_| rules.require_unique_loans) {
+/// Fails if the sorted `holdings` with one key are not those of one loan.
+pub fn check_loan(holdings: &[Holding]) -> Result<(), BookError> {
+    match find_loan_fault(holdings) {
         Some(fault) => Err(BookError::for_loan(holdings[0].loan, fault)),
         None => Ok(()),
     }

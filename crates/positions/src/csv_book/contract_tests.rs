@@ -126,6 +126,18 @@ fn repeated_loan_is_named_with_its_rows_although_the_totals_include_it() {
         let text = build_text("", &format!("L1,b-1,987,0,1\nL2,b-2,1,0,0\n{last_row}"));
         assert_refused(parse_text(&text, ""), expected);
         assert_refused(parse_text(&text, ""), r#"(loan_id "L1")"#);
+        assert_refused(parse_text(&text, "require_totals = false"), expected);
+        let plain = parse_text(
+            &text[..text.find("as_of").unwrap()],
+            "require_totals = false",
+        );
+        assert!(
+            plain
+                .unwrap()
+                .describe_contract_gaps()
+                .unwrap()
+                .contains("its own loan_id")
+        );
     }
     let text = build_text("", "L1,b-1,987,0,1\nL3,B-01,987,0,1");
     assert_eq!(
