@@ -66,6 +66,7 @@ SERIES = {
     ),
     "BulwarkKeyRefreshPending": ("bulwark_worker_is_key_refresh_pending", "0x17 1x2", "1x20"),
     "BulwarkHandshakesFail": ("bulwark_transport_failed_handshakes_total", "0x17 1x2", "0+1x20"),
+    "BulwarkRecordRefused": ("bulwark_refused_records_total", "0x17 1x2", "0+1x20"),
 }
 SUCCEEDED = 'bulwark_ledger_terminal_jobs_total{state="succeeded"}'
 
