@@ -22,3 +22,5 @@ unchanged ID would hide that loss, and `docs/operations.md` promises a new one f
 
 An attempt omitted the recovery of a shard that has admitted no job. It passed that test and failed `a_recovery_of_an_unused_shard_leaves_cursors_valid`, which asserts the
 promised new ID for the same run. No code passes both, so it was undone.
+
+**After 1ae7cd0.** `declared-recovery.md` settles what this entry left open, and `test-successors-recovery.md` names the tests.

@@ -58,3 +58,5 @@ discards it, because one peer's later ballot can be of an abandoned recovery.
 
 **Limit.** The newer process is still forgotten if all peers that know it restart before their first snapshot or before that write ends. Replicas of b509b2b count both
 processes, which no new code can prevent. `a_copy_completes_no_majority_before_the_first_snapshot` is expected to fail.
+
+**After 1ae7cd0.** `declared-recovery.md` settles what this entry left open, and `test-successors-recovery.md` names the tests.

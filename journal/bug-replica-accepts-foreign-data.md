@@ -38,3 +38,5 @@ The configured data directory is no reference either: the systemd unit passes an
 It passed the test below, but also refused the cluster's own data of b509b2b (`a_backup_reports_the_time_of_its_contents`), and was undone.
 So `ledger backup` and `restore` cannot tell another cluster's copy of the same shard, and five restores of it agree with each other.
 `ledger_data_of_an_earlier_release_is_refused_in_another_cluster` shows that, and is expected to fail.
+
+**After 1ae7cd0.** `declared-recovery.md` settles what this entry left open, and `test-successors-recovery.md` names the tests.

@@ -27,3 +27,5 @@ probably recover that shard, and nothing marks a recovery.
 Recognizing a copy by its inodes does not help: a current disk that was moved to another volume has new ones too, and a rolled-back file system has the former ones.
 
 `forced_recovery_from_rolled_back_disks_expires_no_decided_job` shows the expiry, and is expected to fail.
+
+**After 1ae7cd0.** `declared-recovery.md` settles what this entry left open, and `test-successors-recovery.md` names the tests.

@@ -11,3 +11,5 @@ from a newer backup. The 20 keys had 28 to 31 charged jobs.
 loses a job of the backup. To refuse the newer backup loses all of its jobs. No change was attempted.
 
 **Test.** `a_second_restore_gives_no_key_a_second_fee` in `crates/ledger/tests/shard/recovery.rs` is expected to fail.
+
+**After 1ae7cd0.** `declared-recovery.md` settles what this entry left open, and `test-successors-recovery.md` names the tests.

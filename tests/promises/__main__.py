@@ -36,6 +36,7 @@ SCENARIOS = {
     "overload": Scenario(scenarios.run_with_overload),
     "exclusion": Scenario(scenarios.run_with_absent_replica),
     "forced-recovery": Scenario(scenarios.run_forced_recovery),
+    "recovery-under-load": Scenario(scenarios.run_recovery_under_load),
     "restore": Scenario(scenarios.run_restore),
     "retention": Scenario(scenarios.run_with_retention),
     "books": Scenario(scenarios.run_with_book_changes),

@@ -25,11 +25,12 @@ from .history import (
     Job,
     canonicalize_request,
     list_asked_banks,
+    list_documents,
     parse_time,
 )
 from .lookup_checks import check_feeds, check_key_lookups, check_references
 from .oracle import MODULUS, compute_commitments, derive_mask, encode_verdict
-from .record import Callback, Exchange, Json, Record
+from .record import MAX_TIMEOUT_MS, Callback, Exchange, Json, Record
 
 MIN_ON_TIME_FRACTION = 0.99
 MAX_FAILOVER_SECONDS = 0.5
@@ -51,6 +52,8 @@ OVERLOAD_PHASES = ("two_down", "burst", "overload", "overload_by_one_bank")
 OVERLOADING_BANK = "bank-00"
 # Phases whose timeouts outlast their faults, so only a defect can expire a job.
 LONG_TIMEOUT_PHASES = ("inputs", "seed_tables", "growth", "rotation")
+# By this long after a decision, a later entry has certified it.
+CERTIFICATION_SECONDS = 1
 FEES = {"succeeded": "charged", "failed": "refunded", "expired": "refunded"}
 EXPECTED_STATUSES = {
     "submit": (202, 422, 424, 429),
@@ -59,7 +62,34 @@ EXPECTED_STATUSES = {
 }
 
 
+def check_lost_outcomes(history: History) -> Iterator[str]:
+    """Only a live job of a recovery's copy is lost. It stays so, with one result at most."""
+    traffic = history.lost_traffic
+    refusals = sorted((x for x in traffic.exchanges if x.status == 410), key=lambda x: -x.ended_at)
+    observations = [
+        (item.started_at, item.ended_at, document)
+        for item in traffic.exchanges
+        if item.status in (200, 202)
+        for document in list_documents(item)
+    ] + [(0, item.received_at, json.loads(item.body)) for item in traffic.callbacks]
+    for job_id, refusal in {item.response["job_id"]: item for item in refusals}.items():
+        own = [item for item in observations if item[2]["job_id"] == job_id]
+        results = [document for _, _, document in own if document["fee"] != "held"]
+        end_times = [parse_time(x.get("decided_at", x["deadline"])) for _, _, x in own]
+        latest = min([refusal.ended_at, *(time + CERTIFICATION_SECONDS for time in end_times)])
+        if not any(
+            event.kind == "recovery" and latest - MAX_TIMEOUT_MS / 1000 * 2 < event.time < latest
+            for event in traffic.events
+        ):
+            yield f"job {job_id} has lost its outcome, and was live in no recovery's copy"
+        if any(result != results[0] for result in results):
+            yield f"lost job {job_id} has several results"
+        if any(started_at > refusal.ended_at for started_at, _, _ in own):
+            yield f"job {job_id} was served after it had lost its outcome"
+
+
 def check_durability(history: History) -> Iterator[str]:
+    yield from check_lost_outcomes(history)
     for exchange in history.list_exchanges("read", "redeliver"):
         job = history.jobs.get(exchange.subject)
         is_owner = job and job.bank == exchange.bank

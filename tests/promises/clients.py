@@ -186,11 +186,17 @@ class Clients:
         while True:
             exchange = await self.recorder.send_request(route, bank, subject, body)
             self._remember_job(exchange)
-            if exchange.status in statuses or exchange.is_over_budget:
+            if exchange.status in statuses or exchange.status == 410 or exchange.is_over_budget:
                 return
             if exchange.ended_at > deadline:
                 raise TimeoutError(f"{route} at {bank} still returns {exchange.response}")
             await asyncio.sleep(RETRY_INTERVAL_SECONDS)
+
+    async def read_recent_jobs(self, since: float) -> None:
+        """Reads each job that may have been live at `since`, and forgets those that are lost."""
+        for item in list(self._acknowledged):
+            if since - 1 < item.ended_at + item.timeout_seconds and item.started_at < since:
+                await self.retry_request("read", item.bank, item.response["job_id"])
 
     def _draw_key(self) -> str:
         return f"key-{next(self._key_numbers)}"
@@ -228,6 +234,8 @@ class Clients:
         if exchange.route == "submit" and exchange.status == 202:
             self.submitters[exchange.response["job_id"]] = exchange.bank
             self._acknowledged.append(exchange)
+        elif exchange.status == 410:
+            self.submitters.pop(exchange.response["job_id"], None)
 
     async def submit(self, bank: str, key: str, body: Json, agent: int | None = None) -> Exchange:
         exchange = await self.recorder.send_request("submit", bank, key, body, agent=agent)

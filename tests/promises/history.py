@@ -6,7 +6,15 @@ from collections import defaultdict
 from dataclasses import dataclass, field, replace
 from datetime import datetime
 
-from .record import DEFAULT_TIMEOUT_MS, ERASED_PHASE, Callback, Exchange, Json, Record
+from .record import (
+    DEFAULT_TIMEOUT_MS,
+    ERASED_PHASE,
+    MAX_TIMEOUT_MS,
+    Callback,
+    Exchange,
+    Json,
+    Record,
+)
 
 STATE_RANKS = {"queued": 0, "leased": 1, "succeeded": 2, "failed": 2, "expired": 2}
 TERMINAL_RANK = 2
@@ -59,6 +67,64 @@ def _remove_erased_jobs(record: Record) -> Record:
     return replace(record, exchanges=kept, callbacks=callbacks)
 
 
+def _split_lost_jobs(record: Record) -> tuple[Record, Record]:
+    """Returns the traffic without the jobs that a 410 names, and the traffic of those jobs."""
+    job_ids = {item.response["job_id"] for item in record.exchanges if item.status == 410}
+    submissions = [
+        item
+        for item in record.exchanges
+        if item.route == "submit"
+        and item.status in (202, 410)
+        and item.response["job_id"] in job_ids
+    ]
+    subjects = {(x.bank, name) for x in submissions for name in (x.subject, x.response["job_id"])}
+    lost = [
+        item
+        for item in record.exchanges
+        if (item.bank, item.subject) in subjects or item.status == 410
+    ]
+    recovery_times = [event.time for event in record.events if event.kind == "recovery"]
+
+    def may_count_lost_job(exchange: Exchange) -> bool:
+        since = max((time for time in recovery_times if time < exchange.started_at), default=0)
+        return exchange.route in ("account", "statement") and any(
+            since < item.started_at < exchange.ended_at
+            and item.route == "submit"
+            and item.status != 410
+            and any(exchange.started_at < time for time in recovery_times)
+            for item in lost
+        )
+
+    def remove_documents(exchange: Exchange) -> Exchange:
+        """A page from after a job's recovery keeps it, so that the job shows as unacknowledged."""
+        if exchange.route not in PAGE_ROUTES or exchange.status != 200:
+            return exchange
+        jobs = [
+            job
+            for job in exchange.response["jobs"]
+            if job["job_id"] not in job_ids
+            or not any(
+                0 < time - exchange.started_at < MAX_TIMEOUT_MS / 1000 for time in recovery_times
+            )
+        ]
+        return replace(exchange, response={**exchange.response, "jobs": jobs})
+
+    kept = [
+        remove_documents(item)
+        for item in record.exchanges
+        if (item.bank, item.subject) not in subjects
+        and item.status != 410
+        and not may_count_lost_job(item)
+    ]
+    callbacks: dict[bool, list[Callback]] = {False: [], True: []}
+    for callback in record.callbacks:
+        callbacks[json.loads(callback.body)["job_id"] in job_ids].append(callback)
+    return (
+        replace(record, exchanges=kept, callbacks=callbacks[False]),
+        replace(record, exchanges=lost, callbacks=callbacks[True]),
+    )
+
+
 @dataclass
 class Observation:
     """A job document that was current at some time from `started_at` to `ended_at`."""
@@ -104,7 +170,8 @@ class Job:
 
 class History:
     def __init__(self, record: Record) -> None:
-        self.record = record = _remove_erased_jobs(record)
+        record, self.lost_traffic = _split_lost_jobs(_remove_erased_jobs(record))
+        self.record = record
         self.submissions: dict[tuple[str, str], list[Exchange]] = defaultdict(list)
         self.jobs: dict[str, Job] = {}
         # Documents of jobs that no 202 named.

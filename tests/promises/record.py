@@ -23,14 +23,22 @@ Route = Literal[
     "list",
 ]
 EventKind = Literal[
-    "fault", "change", "exit", "not_ready", "leak", "leader", "outage_start", "outage_end"
+    "fault",
+    "change",
+    "exit",
+    "not_ready",
+    "leak",
+    "leader",
+    "outage_start",
+    "outage_end",
+    "recovery",
 ]
 
 FORMAT_VERSION = 4
 DEFAULT_TIMEOUT_MS = 3000
 MAX_TIMEOUT_MS = 60_000
 UNLIMITED_QUERY_BUDGET = 2**32 - 1
-# Every disk that holds a job of this phase is erased before a forced recovery.
+# Every disk that holds a job of this phase is erased before a recovery.
 ERASED_PHASE = "erased"
 
 
@@ -80,7 +88,7 @@ class Event:
     """A fault, or something that the recorder observed outside the HTTP API.
 
     The `detail` of an `outage_start` or `outage_end` is the agent that is stopped, isolated or
-    damaged, as `format_agent_name` returns it.
+    damaged, as `format_agent_name` returns it. A `recovery` has the time at which its copy ends.
     """
 
     time: float

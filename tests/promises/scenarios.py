@@ -1,10 +1,12 @@
 """Scenarios that each replace the default phases of a run."""
 
 import asyncio
+import re
 import shutil
 import signal
 from collections.abc import AsyncIterator
 from contextlib import asynccontextmanager
+from functools import partial
 from random import Random
 
 from .books import INVALID_CHANGES, VALID_CHANGES, BookWriter
@@ -14,6 +16,7 @@ from .faults import FAULT_DURATIONS_SECONDS, shuffle_forever
 from .record import DEFAULT_TIMEOUT_MS, ERASED_PHASE
 from .run import GROUP_COUNT, Run
 
+BACKUP = "../shard-backup"
 RETENTION_SECONDS = 1
 # An action, the number of the four replicas that it restarts, and the number of disks it damages.
 EXCLUSION_FAULTS = (
@@ -150,8 +153,58 @@ async def generate_undelivered_load(run: Run, phase: str, duration_fraction: flo
     await wait_for_gauge(run, run.cluster.list_processes("ledger:"), "bulwark_ledger_live_jobs", 0)
 
 
+async def back_up_longest_log(run: Run, replicas: list[Process]) -> None:
+    """Backs up the one of the stopped `replicas` whose last entry is the latest."""
+    positions = []
+    for replica in replicas:
+        output = await run.run_command("ledger", "inspect", f"--config={replica.config_file}")
+        positions.append([int(text) for text in re.findall(r"(?:epoch|term|index) (\d+)", output)])
+    source = replicas[positions.index(max(positions))]
+    await run.run_command(
+        "ledger", "backup", f"--config={source.config_file}", f"--output={BACKUP}"
+    )
+
+
+async def declare_recovery(run: Run, founders: list[Process]) -> None:
+    """Restores the stopped `founders` from the backup, in a new epoch, and deletes the backup."""
+    consents = [f"{BACKUP}/consent-{index}.json" for index in range(len(founders))]
+    for replica, consent in zip(founders, consents, strict=True):
+        replica.data_directory.mkdir(exist_ok=True)
+        arguments = f"--config={replica.config_file}", f"--backup={BACKUP}", f"--output={consent}"
+        await run.run_command("ledger", "consent", *arguments, "--accept-data-loss")
+    await run.run_command("authority", "recover-shard", "--directory=authority", "0", *consents)
+    await run.install_revision(run.cluster.processes)
+    for replica in founders:
+        await run.run_command(
+            "ledger", "restore", f"--config={replica.config_file}", f"--backup={BACKUP}"
+        )
+    shutil.rmtree(run.options.directory / "cluster" / BACKUP)
+
+
+async def recover_intact_majority(run: Run, random: Random, _duration: float) -> None:
+    """Three intact logs have every acknowledged job, so only the live ones lose their outcomes."""
+    replicas = random.sample(run.cluster.list_processes("ledger:"), 5)
+    await asyncio.sleep(random.uniform(1, 3))
+    await stop_processes(replicas)
+    stopped_at = run.recorder.get_time()
+    run.recorder.add_event("recovery", ", ".join(item.name for item in replicas[:3]))
+    await back_up_longest_log(run, replicas[:3])
+    await declare_recovery(run, replicas[:3])
+    for started in replicas[:3], replicas[3:]:
+        for replica in started:
+            replica.restart()
+        await run.faults.wait_for_recovery(started)
+    await run.clients.read_recent_jobs(stopped_at)
+
+
+async def run_recovery_under_load(run: Run) -> None:
+    """Declares a recovery from three intact disks while jobs are live."""
+    await run.run_with_faults("forced_majority", partial(recover_intact_majority, run), 0.9)
+    await run_after_recovery(run)
+
+
 async def run_forced_recovery(run: Run) -> None:
-    """Forces a recovery from two older disks, whose outboxes have undelivered callbacks."""
+    """Declares a recovery from two older disks, whose outboxes have undelivered callbacks."""
     replicas = run.random.sample(run.cluster.list_processes("ledger:"), 5)
     older, erased = replicas[:2], replicas[2:]
     await generate_undelivered_load(run, "kept", 0.3)
@@ -160,13 +213,13 @@ async def run_forced_recovery(run: Run) -> None:
     await stop_processes(older)
     run.start_phase(ERASED_PHASE)
     await run.clients.generate_load(run.options.rate, 0.3 * run.options.duration, is_varied=False)
-    await run.faults.inject_fault("wipe", erased, erased, run.random, 0)
-    for replica in older:
-        replica.restart()
+    await stop_processes(erased)
+    for replica in erased:
+        await run.faults.damage_disk(run.random, "wipe", replica)
+    await back_up_longest_log(run, older)
+    await declare_recovery(run, replicas[:3])
     for replica in replicas:
-        await run.run_command(
-            "ledger", "force-recovery", f"--config={replica.config_file}", "--accept-data-loss"
-        )
+        replica.restart()
     await run.faults.wait_for_recovery(replicas)
     run.start_phase("after_forced_recovery")
     # New callbacks reuse the erased jobs' outbox numbers while the old ones are delivered.
@@ -178,13 +231,11 @@ async def run_forced_recovery(run: Run) -> None:
 async def run_restore(run: Run) -> None:
     """Erases all five disks, and restores a backup whose outbox has undelivered callbacks."""
     replicas, workers = map(run.cluster.list_processes, ["ledger:", "worker:"])
-    source, backup = run.random.choice(replicas), run.options.directory / "shard-backup"
+    source = run.random.choice(replicas)
     await generate_undelivered_load(run, "kept", 0.3)
     await run.cluster.wait_for_replication()
     await stop_processes([source], signal.SIGTERM)
-    await run.run_command(
-        "ledger", "backup", f"--config={source.config_file}", f"--output={backup}"
-    )
+    await back_up_longest_log(run, [source])
     source.restart()
     run.start_phase(ERASED_PHASE)
     await run.clients.generate_load(run.options.rate, 0.3 * run.options.duration, is_varied=False)
@@ -192,9 +243,7 @@ async def run_restore(run: Run) -> None:
     await stop_processes(replicas)
     for replica in replicas:
         await run.faults.damage_disk(run.random, "wipe", replica)
-        arguments = f"--config={replica.config_file}", f"--backup={backup}", "--accept-data-loss"
-        await run.run_command("ledger", "restore", *arguments)
-    shutil.rmtree(backup)
+    await declare_recovery(run, replicas[:3])
     await stop_processes(workers, signal.SIGTERM)
     for process in workers + replicas:
         process.restart()

@@ -3,6 +3,7 @@
 import asyncio
 import ctypes
 import mmap
+import shutil
 import signal
 import subprocess
 from functools import partial
@@ -13,12 +14,18 @@ from urllib.parse import urlsplit
 from .cluster import Process, stop_processes
 from .faults import FAULT_DURATIONS_SECONDS, shuffle_forever
 from .run import Run
-from .scenarios import run_forced_recovery, run_restore, run_with_absent_replica, wait_for_gauge
+from .scenarios import (
+    BACKUP,
+    back_up_longest_log,
+    recover_intact_majority,
+    run_forced_recovery,
+    run_restore,
+    run_with_absent_replica,
+    wait_for_gauge,
+)
 
 SHIM_DIRECTORY = Path(__file__).parents[2] / "crates/harness/src/faults"
 ROUND_SECONDS = 20
-# A forced replica waits until each missing peer has been silent for 10 s.
-FORCED_FLOOR_SECONDS = 13
 CLOCK_PAUSE_MS = 3000
 MAX_CORRECT_OFFSET_MS = 20
 # Each is too far from a correct clock to move ledger time within the skew bound.
@@ -129,45 +136,21 @@ async def pause_clocks(process: Process, control: ShimControl, *, stops_wall_clo
     process.send_signal(signal.SIGCONT)
 
 
-async def force_recovery(run: Run, replicas: list[Process]) -> None:
-    # The command fails until a replica has opened its storage.
-    await asyncio.sleep(2)
-    run.recorder.add_event("fault", f"force {', '.join(item.name for item in replicas)}")
-    for replica in replicas:
-        await run.run_command(
-            "ledger", "force-recovery", f"--config={replica.config_file}", "--accept-data-loss"
-        )
-
-
-async def force_intact_majority(run: Run, random: Random, _duration: float) -> None:
-    """Three intact logs have every acknowledged job."""
-    replicas = random.sample(run.cluster.list_processes("ledger:"), 5)
-    await asyncio.sleep(random.uniform(1, 3))
-    await stop_processes(replicas)
-    for replica in replicas[:3]:
-        replica.restart()
-    await force_recovery(run, replicas[:3])
-    await run.faults.wait_for_recovery(replicas[:3])
-    for replica in replicas[3:]:
-        replica.restart()
-
-
-async def abandon_forced_replica(run: Run, random: Random, _duration: float) -> None:
-    """A wiped replica is forced alone, and returns after the others have recovered without loss."""
-    forced, *others = random.sample(run.cluster.list_processes("ledger:"), 5)
-    await stop_processes([forced])
-    await run.faults.damage_disk(random, "wipe", forced)
+async def abandon_recovery(run: Run, random: Random, _duration: float) -> None:
+    """One replica consents alone, and returns empty after the others have restarted."""
+    consenting, *others = random.sample(run.cluster.list_processes("ledger:"), 5)
+    await stop_processes([consenting])
     await wait_for_gauge(run, others, "bulwark_ledger_has_excluded_replica", 1)
     await stop_processes(others)
-    for replica in forced, *others[:2]:
-        replica.restart()
-    await force_recovery(run, [forced])
-    await asyncio.sleep(FORCED_FLOOR_SECONDS)
-    await stop_processes([forced])
-    for replica in others[2:]:
+    await back_up_longest_log(run, [consenting, *others[:2]])
+    arguments = f"--backup={BACKUP}", f"--output={BACKUP}/consent.json", "--accept-data-loss"
+    await run.run_command("ledger", "consent", f"--config={consenting.config_file}", *arguments)
+    shutil.rmtree(run.options.directory / "cluster" / BACKUP)
+    for replica in others:
         replica.restart()
     await run.faults.wait_for_recovery(others)
-    forced.restart()
+    await run.faults.damage_disk(random, "wipe", consenting)
+    consenting.restart()
 
 
 async def run_random_rounds(run: Run) -> None:
@@ -182,8 +165,8 @@ async def run_random_rounds(run: Run) -> None:
             )
         ]
         * 2,
-        partial(run.run_with_faults, "forced_majority", partial(force_intact_majority, run), 1),
-        partial(run.run_with_faults, "abandoned_force", partial(abandon_forced_replica, run), 1.2),
+        partial(run.run_with_faults, "forced_majority", partial(recover_intact_majority, run), 1),
+        partial(run.run_with_faults, "abandoned_force", partial(abandon_recovery, run), 1.2),
         partial(run_with_absent_replica, run),
         partial(run_forced_recovery, run),
         partial(run_restore, run),
@@ -193,7 +176,7 @@ async def run_random_rounds(run: Run) -> None:
         for run_round in shuffle_forever(Random(run.random.random()), rounds):
             await run_round()
             await run.faults.replace_corrupt_disks(run.random)
-            # A copy from a former history would be fenced, and would need an operator.
+            # A copy from a former epoch would only be set aside.
             await run.faults.back_up_all()
             if run.recorder.get_time() > end_time:
                 break

@@ -317,6 +317,9 @@ OTHER_REQUEST = {**REQUEST, "borrower_id": "c"}
 APPROVAL = dict.fromkeys(VERDICT, True)
 OTHER_KEY = Ed25519PrivateKey.from_private_bytes(bytes([1] * 32))
 WRONG_RECORDS: dict[str, Callable[[], Record]] = {
+    "P1 outcome lost without a recovery": lambda: add_exchange(
+        "read", 105, 410, {"job_id": EXPIRED["job_id"]}
+    ),
     "P1 lost job": lambda: add_exchange("read", 100.2, 404, {}),
     "P1 missing from an export": lambda: add_exchange("export", 111, 200, []),
     "P1 admitted again": lambda: add_exchange(

@@ -49,7 +49,12 @@ def test_query_budgets_hold_while_agents_restart(tmp_path: Path) -> None:
 
 
 @pytest.mark.parametrize(
-    "scenario", [scenarios.run_with_absent_replica, scenarios.run_forced_recovery]
+    "scenario",
+    [
+        scenarios.run_with_absent_replica,
+        scenarios.run_forced_recovery,
+        scenarios.run_recovery_under_load,
+    ],
 )
 def test_shard_recovery_keeps_promises(
     tmp_path: Path, scenario: Callable[[Run], Awaitable[None]]

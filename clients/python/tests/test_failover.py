@@ -16,7 +16,7 @@ from typing import Any
 import pytest
 from support import WebhookReceiver, generate_id, run_check, start_cluster, submit_check
 
-from bulwark_client import ApiError, Client, OutcomeUnknownError
+from bulwark_client import ApiError, Client, OutcomeLostError, OutcomeUnknownError
 
 
 def test_client_leaves_a_paused_or_dead_agent(tmp_path: Path, receiver: WebhookReceiver) -> None:
@@ -166,6 +166,12 @@ def test_refusal_of_a_read_is_final_after_an_unknown_outcome(agents: list[FixedA
 def test_conflict_is_final_after_an_unknown_outcome(agents: list[FixedAgent]) -> None:
     agents[0].status, agents[1].status, agents[1].code = 503, 422, "idempotency_conflict"
     with connect_client(agents) as client, pytest.raises(ApiError):
+        submit_check(client, "bank-01")
+
+
+def test_lost_outcome_is_final_after_an_unknown_outcome(agents: list[FixedAgent]) -> None:
+    agents[0].status, agents[1].status, agents[1].code = 503, 410, "outcome_lost"
+    with connect_client(agents) as client, pytest.raises(OutcomeLostError):
         submit_check(client, "bank-01")
 
 

@@ -73,7 +73,7 @@ impl Agent {
             bank,
             secret: context.root_secret.clone(),
             network: context.network.clone(),
-            shards: Shards::new(&topology, &context.network),
+            shards: Shards::new(&topology, &context.network, &context.config.data_directory),
             contributor,
             book_agreement: watch::Sender::new(BookAgreement::new(&secret, id.index)),
             reachability: Reachability::default(),

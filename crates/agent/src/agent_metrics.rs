@@ -99,7 +99,9 @@ impl AgentMetrics {
         let counter = match result {
             Ok(_) => &self.accepted_submissions,
             Err(SubmitError::Moved) => return,
-            Err(SubmitError::Conflict) => &self.conflicting_submissions,
+            Err(SubmitError::Conflict | SubmitError::OutcomeLost(_)) => {
+                &self.conflicting_submissions
+            }
             Err(SubmitError::Overloaded { .. }) => {
                 counts.overloaded_count += 1;
                 &self.overloaded_submissions

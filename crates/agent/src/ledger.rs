@@ -6,8 +6,9 @@ use bulwark_messages::{
     heartbeat::{AgentReport, Heartbeat, HeartbeatResponse},
     ledger_api::{
         Account, BOOK_POLL_WAIT_MS, BankRequest, BankResponse, CallbackClaim, CallbackId,
-        CallbackPage, CallbackPoll, CallbackRole, ContributionSpan, ContributionUse, Directory,
-        HistoryBounds, JobBatch, JobRecord, JobScan, LedgerResponse, ShardSummary, WebhookSetting,
+        CallbackPage, CallbackPoll, CallbackRole, CommittedEntry, ContributionSpan,
+        ContributionUse, Directory, HistoryBounds, JobBatch, JobRecord, JobScan, LedgerResponse,
+        ShardSummary, WebhookSetting,
     },
     worker_keys::ShardConfiguration,
 };
@@ -29,6 +30,13 @@ const BUDGET_TIMEOUT: Duration = Duration::from_millis(1500);
 /// Longer than any job waits for a bank. An earlier repeat would make a slow bank look fast.
 const HEARTBEAT_TIMEOUT: Duration = Duration::from_secs(45);
 
+/// A job was live in the copy from which its shard was recovered.
+#[derive(Debug, Clone, Copy, thiserror::Error)]
+#[error(
+    "a recovery has lost the outcome of job {0}, which is not charged; a result that arrived earlier stays valid, and a new check needs a new Idempotency-Key"
+)]
+pub struct OutcomeLost(pub JobId);
+
 /// A request has no usable response.
 #[derive(Debug, Clone, thiserror::Error)]
 pub enum LedgerError {
@@ -49,9 +57,16 @@ pub enum LedgerError {
     #[error("this agent's topology has no shard {0}; install the newest revision")]
     UnknownShard(ShardId),
     #[error(
-        "a shard has been restored or forcibly recovered since the previous page, and may have lost jobs; list again without a cursor"
+        "a shard has been recovered since the previous page, and may have lost jobs; list again without a cursor"
     )]
     HistoryChanged,
+    #[error(transparent)]
+    OutcomeLost(#[from] OutcomeLost),
+    #[error(
+        "the shard lacks an entry that this agent has seen committed ({}, at {}), so it may have lost jobs; its operators must declare a recovery",
+        .0.position, .0.time
+    )]
+    EntryLost(CommittedEntry),
 }
 
 /// The ledger's final answer to a job.
@@ -98,6 +113,12 @@ macro_rules! expect_variant {
 fn expect_bank_response(response: LedgerResponse) -> Result<BankResponse, LedgerError> {
     match response {
         LedgerResponse::Bank(BankResponse::Moved) => Err(LedgerError::Moved),
+        LedgerResponse::Bank(BankResponse::OutcomeLost(job_id)) => Err(OutcomeLost(job_id).into()),
+        LedgerResponse::EntryLost(entry) => {
+            let error = LedgerError::EntryLost(entry);
+            tracing::error!(%error, "serving nothing from a shard");
+            Err(error)
+        }
         LedgerResponse::Bank(response) => Ok(response),
         LedgerResponse::Rejected(reason) => Err(LedgerError::Rejected(reason)),
         _ => Err(LedgerError::UnexpectedResponse),

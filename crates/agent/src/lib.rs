@@ -36,6 +36,7 @@ mod submission;
 mod submit_error;
 mod tls;
 mod validation;
+mod witness;
 
 use bulwark_node::{agent_config as config, log_limit};
 use bulwark_positions as positions;

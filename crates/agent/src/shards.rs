@@ -3,29 +3,33 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     ops::Index,
+    path::{Path, PathBuf},
     sync::OnceLock,
 };
 
-use bulwark_transport::{LedgerClient, Network, RecordStore};
+use bulwark_transport::{Network, RecordStore};
 use bulwark_types::{ids::MAX_ADDED_SHARD, ids::ShardId, topology::Topology};
 use futures::future::try_join_all;
 
 use crate::{
     ledger::{Ledger, LedgerError},
     shard::Shard,
+    witness::connect_ledger,
 };
 
 /// A shard is *used* if it can have jobs: the slot table gives it keys, or has done so.
 pub struct Shards {
+    data_directory: PathBuf,
     /// Every number that a shard can have, so that a reference outlives the addition of another shard.
     slots: BTreeMap<ShardId, OnceLock<Box<Shard>>>,
     records: RecordStore,
 }
 
 impl Shards {
-    pub fn new(topology: &Topology, network: &Network) -> Self {
+    pub fn new(topology: &Topology, network: &Network, data_directory: &Path) -> Self {
         let ids = (topology.shards.keys().copied()).chain((0..=MAX_ADDED_SHARD.0).map(ShardId));
         let shards = Self {
+            data_directory: data_directory.into(),
             slots: ids.map(|id| (id, OnceLock::new())).collect(),
             records: network.get_records().clone(),
         };
@@ -37,7 +41,11 @@ impl Shards {
     pub fn connect_shards(&self, topology: &Topology, network: &Network) {
         for (&id, slot) in (self.slots.iter()).filter(|(id, _)| topology.shards.contains_key(id)) {
             slot.get_or_init(|| {
-                Shard::new(id, Ledger(LedgerClient::new(network.clone(), id))).into()
+                Shard::new(
+                    id,
+                    Ledger(connect_ledger(network, id, &self.data_directory)),
+                )
+                .into()
             });
         }
     }

@@ -4,7 +4,7 @@ use bulwark_admission::{NoCredit, RETRY_AFTER_MS};
 use bulwark_messages::agent_api::ContributionFailureReason;
 use bulwark_types::ids::{BankId, GroupId};
 
-use crate::ledger::LedgerError;
+use crate::ledger::{LedgerError, OutcomeLost};
 
 /// This bank cannot run a check under a policy.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
@@ -22,6 +22,8 @@ pub enum PolicyUnavailable {
 pub enum SubmitError {
     #[error("the key was already used with another request body")]
     Conflict,
+    #[error(transparent)]
+    OutcomeLost(OutcomeLost),
     #[error("the cluster cannot finish the check before its deadline")]
     Overloaded { retry_after_ms: u32 },
     #[error("contributor {bank} {cause}")]
@@ -65,6 +67,7 @@ impl From<LedgerError> for SubmitError {
     fn from(error: LedgerError) -> Self {
         match error {
             LedgerError::Moved => Self::Moved,
+            LedgerError::OutcomeLost(error) => Self::OutcomeLost(error),
             error => Self::Unknown(error.to_string()),
         }
     }

@@ -73,7 +73,7 @@ pub fn adopt_cluster(directory: &Path, mut copies: Vec<ShardCopy>) -> anyhow::Re
             bulwark_consensus::has_storage(&directory),
             "{name} is neither a replica's data directory nor a backup"
         );
-        bulwark_ledger::check_identity(&directory, shard, &topology)?;
+        bulwark_ledger::check_released_identity(&directory, &topology)?;
         let (time, shard_facts) = match bulwark_ledger::read_logged_facts(&directory) {
             Ok(copy) => copy,
             // A shard tolerates damaged replicas, and the adoption fails if a shard has no other copy.

@@ -197,7 +197,10 @@ impl AgentClient {
                 .await
                 .unwrap_or_default();
             let detail = problem["detail"].as_str().unwrap_or("no detail");
-            let suffix = match effect == Effect::Unknown && !status.is_server_error() {
+            let suffix = match effect == Effect::Unknown
+                && !status.is_server_error()
+                && status != StatusCode::GONE
+            {
                 true => "; another attempt may have saved the check, so retry with the same key",
                 false => "",
             };

@@ -9,7 +9,7 @@ use bulwark_deploy::{
     Authority, DeployError, JoinRequest, Plan, PublicBundle, RotationRequest, files,
 };
 use bulwark_types::{
-    ids::{BankId, GroupId, NodeId},
+    ids::{BankId, GroupId, NodeId, ShardId},
     policy::Policy,
     record::MemberRole,
 };
@@ -115,6 +115,16 @@ pub enum AuthorityCommand {
         #[arg(value_name = "POLICY.json")]
         policy: PathBuf,
     },
+    /// Declare a shard's next epoch, from the backup to which three of its operators have consented.
+    RecoverShard {
+        #[command(flatten)]
+        location: Location,
+        /// The shard's number.
+        shard: u16,
+        /// The outputs of `bulwark ledger consent`. The replicas of the first three start the epoch.
+        #[arg(required = true, value_name = "CONSENT.json")]
+        consents: Vec<PathBuf>,
+    },
     /// Publish a plan's [settings].
     Configure {
         #[command(flatten)]
@@ -202,6 +212,7 @@ pub fn run_authority_command(command: AuthorityCommand) -> anyhow::Result<()> {
         | Resync { location, .. }
         | Activate { location, .. }
         | Deactivate { location, .. }
+        | RecoverShard { location, .. }
         | Remove { location, .. }
         | Replace { location, .. }
         | Rebalance { location, .. }
@@ -257,6 +268,9 @@ pub fn run_authority_command(command: AuthorityCommand) -> anyhow::Result<()> {
         ActivatePolicy { status, policy, .. } => {
             activate_policy(&authority, &status, &Policy::load(&policy)?)?
         }
+        RecoverShard {
+            shard, consents, ..
+        } => recover_shard(&authority, ShardId(shard), &consents)?,
         Configure { plan, .. } => configure_settings(&authority, Plan::load(&plan)?)?,
         RefreshShares { groups, .. } => {
             authority.refresh_key_shares(&Vec::from_iter(groups.into_iter().map(GroupId)))?
@@ -273,6 +287,24 @@ pub fn run_authority_command(command: AuthorityCommand) -> anyhow::Result<()> {
         Resume { group, .. } => authority.set_group_draining(GroupId(group), false)?,
     }
     print_revision("published", &authority.bundle)
+}
+
+fn recover_shard(authority: &Authority, shard: ShardId, paths: &[PathBuf]) -> anyhow::Result<()> {
+    let consents = paths.iter().map(|path| files::read_json(path));
+    authority.declare_recovery(shard, &consents.collect::<Result<Vec<_>, _>>()?)?;
+    let record = authority.bundle.read_record()?;
+    let epoch = record.get_epoch(shard);
+    let recovery = record
+        .find_recovery(shard, epoch)
+        .context("the record lacks the recovery")?;
+    let copy = recovery.get_copy();
+    println!(
+        "declared epoch {epoch} of shard {shard} from copy {}\nIt serves once replicas {:?} run. Tell the banks that jobs decided from {} on may be lost.",
+        copy.digest,
+        recovery.list_founders(),
+        copy.complete_before
+    );
+    Ok(())
 }
 
 fn check_root_secret(authority: &Authority, request: &JoinRequest) -> anyhow::Result<()> {

@@ -8,6 +8,7 @@ mod checks;
 mod dashboard;
 mod demo;
 mod journal;
+mod ledger;
 mod no_book;
 mod node;
 mod provision;
@@ -69,7 +70,7 @@ enum Command {
     Journal(journal::JournalCommand),
     /// Create or recover a ledger replica's storage.
     #[command(subcommand)]
-    Ledger(node::LedgerCommand),
+    Ledger(ledger::LedgerCommand),
 }
 
 fn main() -> ExitCode {
@@ -116,7 +117,7 @@ fn run_command(command: Command) -> anyhow::Result<ExitCode> {
         Command::Rotate(command) => rotate::run_rotate_command(command)?,
         Command::Book(command) => book::run_book_command(command)?,
         Command::Journal(command) => journal::run_journal_command(command)?,
-        Command::Ledger(command) => node::run_ledger_command(command)?,
+        Command::Ledger(command) => ledger::run_ledger_command(command)?,
     }
     Ok(ExitCode::SUCCESS)
 }

@@ -11,15 +11,15 @@ use openraft::storage::{EntryResponder, RaftStateMachine};
 use openraft::{EntryPayload, Membership, RaftSnapshotBuilder};
 use tokio::sync::Mutex;
 
-use crate::history::{describe_recovery, get_ballot_history};
 use crate::queue::CommandQueue;
+use crate::released_recovery::find_recovery;
 use crate::shared::Shared;
 use crate::types::{
-    AppliedState, Ballot, Batch, Entry, LogId, Snapshot, Types, convert_to_term, measure_entry,
+    AppliedState, Batch, Entry, LogId, Snapshot, Types, convert_to_term, measure_entry,
 };
 use crate::{
-    AppliedEntry, Certification, Config, RecoveryMark, ReplicaIndex, RestoreSource, SnapshotFuture,
-    StateMachine, StateMachineError, StateSummary,
+    AppliedEntry, Certification, Config, ReplicaIndex, RestoreSource, SnapshotFuture, StateMachine,
+    StateMachineError,
 };
 
 /// Entries of this size in all are applied beside replication. That pays for two thread switches,
@@ -32,7 +32,6 @@ type Result<T> = std::result::Result<T, StateMachineError>;
 /// A [`StateMachine`] and its command queue without their type parameters.
 trait Application: Send {
     fn apply_entry(&mut self, entry: AppliedEntry) -> BoxFuture<'_, Result<()>>;
-    fn summarize_state(&self) -> StateSummary;
     fn build_snapshot(&mut self) -> SnapshotFuture;
     fn restore_snapshot(&mut self, source: RestoreSource) -> BoxFuture<'_, Result<()>>;
 }
@@ -51,10 +50,6 @@ impl<S: StateMachine> Application for (S, Arc<CommandQueue<S::Response>>) {
             self.1.complete_batch(&seed, responses.into_iter().map(Ok));
             Ok(())
         })
-    }
-
-    fn summarize_state(&self) -> StateSummary {
-        self.0.summarize_state()
     }
 
     fn build_snapshot(&mut self) -> SnapshotFuture {
@@ -113,13 +108,6 @@ impl Machine {
     fn set_restored(&mut self, snapshot: &Snapshot) {
         self.shared.log.lock().lineage = snapshot.lineage.clone();
         self.set_applied(snapshot.applied);
-        self.publish_summary();
-    }
-
-    fn publish_summary(&self) {
-        let history = get_ballot_history(self.applied.batch_ballot);
-        let summary = self.application.summarize_state();
-        *self.shared.state_summary.lock() = (history, summary);
     }
 
     fn set_applied(&mut self, applied: AppliedState) {
@@ -150,9 +138,6 @@ impl Machine {
         if let EntryPayload::Normal(batch) = entry.payload {
             let exclusion = batch.get_exclusion();
             let entry = self.convert_batch(entry.log_id, batch)?;
-            if self.applied.batch_ballot.is_none() {
-                self.shared.log.lock().lineage.origin = entry.seed.first_chunk().copied();
-            }
             // Set first, so that a tick requested inside `apply` certifies this entry.
             self.set_applied(AppliedState {
                 last_log_id,
@@ -160,9 +145,7 @@ impl Machine {
                 batch_ballot: ballot,
                 exclusion,
             });
-            self.application.apply_entry(entry).await?;
-            self.publish_summary();
-            return Ok(());
+            return self.application.apply_entry(entry).await;
         }
         self.set_applied(AppliedState {
             last_log_id,
@@ -173,31 +156,18 @@ impl Machine {
         Ok(())
     }
 
-    /// Returns the recovery whose first batch has `ballot`. It includes the loss of an earlier history
-    /// that ended with blank entries only, and so never reached the state machine.
-    fn find_new_recovery(&self, ballot: Ballot) -> Option<RecoveryMark> {
-        let applied_history = get_ballot_history(self.applied.batch_ballot);
-        let describe_if_new = |ballot| {
-            describe_recovery(self.shared.config.shard_number, ballot)
-                .filter(|_| get_ballot_history(Some(ballot)) != applied_history)
-        };
-        let mark = describe_if_new(ballot)?;
-        let log = self.shared.log.lock();
-        let earlier_marks = log.lineage.list_ballots().map_while(describe_if_new);
-        let loss = (std::iter::once(mark).chain(earlier_marks)).find(|mark| mark.is_lossy);
-        Some(RecoveryMark {
-            id: mark.id,
-            ..loss.unwrap_or(mark)
-        })
-    }
-
     fn convert_batch(&self, log_id: LogId, batch: Batch) -> Result<AppliedEntry> {
         let time_ms = batch.time_ms.max(self.applied.time_ms);
         Ok(AppliedEntry {
             index: log_id.index,
             term: convert_to_term(log_id.leader_id, self.shared.config.replica_count),
             is_first_of_term: self.applied.batch_ballot != Some(log_id.leader_id),
-            recovery: self.find_new_recovery(log_id.leader_id),
+            recovery: find_recovery(
+                self.shared.config.identity.shard,
+                &self.shared.log.lock().lineage,
+                self.applied.batch_ballot,
+                log_id.leader_id,
+            ),
             time_ms,
             seed: batch.seed,
             certification: Certification {

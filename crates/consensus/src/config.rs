@@ -2,11 +2,20 @@
 
 use std::time::Duration;
 
-use crate::{ReplicaIndex, StartError};
+use crate::{Identity, ReplicaIndex, StartError};
 
 /// The interval after an entry with two commands. It grows with the square root of their number,
 /// which makes it proportional to the rate of commands: 4 ms at 1,000 per second.
 const INTERVAL_SCALE: Duration = Duration::from_millis(2);
+
+/// What replication needs of the declaration of an epoch.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct EpochStart {
+    /// The term of the last entry of the copy from which the epoch starts.
+    pub copy_term: u64,
+    /// The majority that starts the epoch without the other replicas, with bit `i` for replica `i`.
+    pub founder_mask: u8,
+}
 
 /// Settings of one replica. All replicas of a shard use the same values, except `replica_index`.
 #[derive(Clone, Debug)]
@@ -15,8 +24,10 @@ pub struct Config {
     pub replica_index: ReplicaIndex,
     /// The number of replicas in the shard.
     pub replica_count: u8,
-    /// Makes the IDs of simultaneous recoveries differ between shards.
-    pub shard_number: u16,
+    /// The log that the replica belongs to.
+    pub identity: Identity,
+    /// How the epoch of `identity` began, unless it is the first.
+    pub epoch_start: Option<EpochStart>,
     /// The largest difference between ledger time and true time that callers allow for.
     pub clock_skew_bound: Duration,
     /// The longest time between an entry's application and the snapshot that covers it.
@@ -41,7 +52,8 @@ impl Config {
         Self {
             replica_index,
             replica_count,
-            shard_number: 0,
+            identity: Identity::default(),
+            epoch_start: None,
             clock_skew_bound: Duration::from_millis(100),
             snapshot_interval: Duration::from_secs(30),
             snapshot_threshold_bytes: 64 << 20,

@@ -2,7 +2,7 @@
 
 use std::io;
 
-use crate::{MAX_COMMAND_BYTES, ReplicaIndex, StateMachineError};
+use crate::{Identity, MAX_COMMAND_BYTES, ReplicaIndex, StateMachineError};
 
 /// This replica is not the leader, or could not confirm that it is.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -38,6 +38,22 @@ pub enum StartError {
     /// `initialize` found existing storage.
     #[error("the data directory already holds replication storage")]
     AlreadyInitialized,
+    /// The disk belongs to another log.
+    #[error("the data belongs to {actual}, expected {expected}")]
+    OtherIdentity {
+        /// The disk's identity.
+        actual: Identity,
+        /// The replica's identity.
+        expected: Identity,
+    },
+    /// The disk has a log and no identity. The application must check it, and then write one.
+    #[error("the data names no cluster")]
+    MissingIdentity,
+    /// See [`crate::StoredIdentity::has_left`].
+    #[error(
+        "the replica has left epoch {0}, since its operator consented to a recovery; install the record that declares it"
+    )]
+    LeftEpoch(u32),
     /// A file was written by another version of the storage format.
     #[error("replication file {0} has an unsupported format version; this build reads v1")]
     UnsupportedFormat(String),

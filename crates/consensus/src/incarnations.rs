@@ -15,12 +15,8 @@ pub(crate) struct Incarnations {
     floor_incarnation: Option<u64>,
     /// The highest known incarnation of each index.
     newest: Vec<u64>,
-    /// What the previous boot stored, until this one knows that its disk is of the current history.
-    stored: Vec<u64>,
     /// The peers that have probed this process since it was superseded.
     probers: BTreeSet<ReplicaIndex>,
-    /// Whether this boot found a log. It may then have forgotten a process that still runs.
-    pub is_restart: bool,
 }
 
 fn get_random_bits(boot_id: u64) -> u64 {
@@ -32,23 +28,20 @@ fn compute_successor(incarnation: u64, boot_id: u64) -> u64 {
 }
 
 impl Incarnations {
-    /// `stored` has the incarnations that the previous boot stored, or is empty. In that case,
+    /// `newest` has the incarnations that the previous boot stored, or is empty. In that case,
     /// `wall_time` usually puts the first incarnation above those of earlier boots.
-    pub fn new(config: &Config, wall_time: Duration, boot_id: u64, mut stored: Vec<u64>) -> Self {
+    pub fn new(config: &Config, wall_time: Duration, boot_id: u64, mut newest: Vec<u64>) -> Self {
         let own_index = usize::from(config.replica_index);
-        let mut newest = vec![0; config.replica_count.into()];
-        stored.resize(newest.len(), 0);
+        newest.resize(config.replica_count.into(), 0);
         let own = ((wall_time.as_millis() as u64) << RANDOM_BIT_COUNT | get_random_bits(boot_id))
-            .max(compute_successor(stored[own_index], boot_id));
+            .max(compute_successor(newest[own_index], boot_id));
         newest[own_index] = own;
         Self {
             own_index,
             own,
             floor_incarnation: None,
             newest,
-            stored,
             probers: BTreeSet::new(),
-            is_restart: false,
         }
     }
 
@@ -59,29 +52,17 @@ impl Incarnations {
         incarnations
     }
 
-    /// Returns what the next boot must know.
-    pub fn list_for_storage(&self) -> Vec<u64> {
-        let pairs = self.list_incarnations().into_iter().zip(&self.stored);
-        pairs.map(|(known, stored)| known.max(*stored)).collect()
-    }
-
-    /// Removes and returns the incarnations that the previous boot stored.
-    pub fn take_stored(&mut self) -> Vec<u64> {
-        std::mem::replace(&mut self.stored, vec![0; self.newest.len()])
-    }
-
-    /// Returns whether any of `incarnations` may supersede another.
+    /// Returns whether any of `incarnations` is new.
     pub fn merge_incarnations(&mut self, incarnations: &[u64]) -> bool {
         let mut has_changed = false;
         for (newest, incarnation) in self.newest.iter_mut().zip(incarnations) {
-            has_changed |= (self.is_restart || *newest != 0) && incarnation > newest;
+            has_changed |= incarnation > newest;
             *newest = (*newest).max(*incarnation);
         }
         has_changed
     }
 
-    /// Returns whether a message's `incarnations` have a superseded one for `index`. An earlier release
-    /// sends none.
+    /// Returns whether a message's `incarnations` have a superseded one for `index`.
     pub fn is_outdated(&self, incarnations: &[u64], index: ReplicaIndex) -> bool {
         let index = usize::from(index);
         (incarnations.get(index)).is_some_and(|incarnation| *incarnation < self.newest[index])

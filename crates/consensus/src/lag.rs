@@ -40,13 +40,6 @@ impl LogReports {
         !(self.list_reports(REPORT_LIFETIME / 2)).any(|report| report.replica_index == leader)
     }
 
-    /// Returns the last log ID in the newest report of peer `index`.
-    pub fn find_last_log_id(&self, index: ReplicaIndex) -> Option<LogId> {
-        (self.list_reports(REPORT_LIFETIME))
-            .rfind(|report| report.replica_index == index)?
-            .last_log_id
-    }
-
     /// Returns the lag of a follower of `leader` whose log ends at `last_log_id`.
     pub fn find_lag(
         &self,

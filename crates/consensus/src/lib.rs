@@ -13,7 +13,6 @@ mod epochs;
 mod error;
 mod exclusion;
 mod handover;
-mod history;
 mod incarnations;
 mod lag;
 mod latency;
@@ -28,6 +27,7 @@ mod queue;
 mod reader;
 mod recent_peak;
 mod recovery;
+mod released_recovery;
 mod replica;
 mod runtime;
 mod shared;
@@ -37,25 +37,25 @@ mod status;
 mod storage;
 mod types;
 
-pub use config::Config;
+pub use config::{Config, EpochStart};
 pub use environment::{
     Clock, Disk, Environment, Executor, Membership, Network, NetworkError, SegmentCounts,
     SystemClock, TokioExecutor,
 };
 pub use error::{NotLeader, ProposeError, StartError};
 pub use queue::Urgency;
+pub use released_recovery::RecoveryMark;
 pub use replica::Replica;
 pub use state_machine::{
-    AppliedEntry, Certification, RecoveryMark, RestoreSource, SnapshotFuture, StateMachine,
-    StateMachineError, StateSummary,
+    AppliedEntry, Certification, RestoreSource, SnapshotFuture, StateMachine, StateMachineError,
 };
 pub use status::{Fence, Lag, Role, Statistics, Status};
 pub use storage::{
-    FORCE_MARKER, FileDisk, INTACT_MARKER, OUTAGE_FILE, RESTORE_MARKER, SET_ASIDE_PREFIX,
-    STORAGE_DIRECTORY, StoredLog, decode_frame, encode_frame, force_recovery, has_storage,
-    initialize, is_intact, is_unreadable_data, lock_intact_storage, lock_storage, read_snapshot,
-    read_stored_log, record_data_loss, reinstate_storage,
+    FileDisk, INTACT_MARKER, Identity, SET_ASIDE_PREFIX, STORAGE_DIRECTORY, StoredIdentity,
+    StoredLog, decode_frame, encode_frame, has_storage, initialize, is_intact, is_unreadable_data,
+    lock_intact_storage, lock_storage, read_stored_log, reinstate_storage, start_epoch,
 };
+pub use types::Position;
 
 /// The position of a replica in its shard, from 0 to `replica_count - 1`.
 pub type ReplicaIndex = u8;

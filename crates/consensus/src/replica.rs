@@ -19,7 +19,6 @@ use crate::election::{build_raft_config, run_elections};
 use crate::epochs::Epochs;
 use crate::exclusion::Exclusion;
 use crate::handover::hand_over_leadership;
-use crate::history::describe_recovery;
 use crate::incarnations::Incarnations;
 use crate::latency::Latencies;
 use crate::leader_monitor::monitor_leadership;
@@ -37,8 +36,9 @@ use crate::storage::{
     store_incarnations,
 };
 use crate::{
-    Config, Disk, Environment, Lag, Network, NotLeader, ProposeError, RecoveryMark, ReplicaIndex,
-    RestoreSource, Role, StartError, StateMachine, StateMachineError, Statistics, Status,
+    Config, Disk, Environment, Identity, Lag, Network, NotLeader, Position, ProposeError,
+    ReplicaIndex, RestoreSource, Role, StartError, StateMachine, StateMachineError, Statistics,
+    Status, StoredIdentity,
 };
 
 const MAX_OBSOLETE_FILES: usize = 16;
@@ -77,7 +77,7 @@ impl<R: Send + 'static> Replica<R> {
         config.validate()?;
         let raft_config = build_raft_config(&config)?;
         let disk = environment.disk.clone();
-        let loaded = restore_from_disk(&*disk, &mut state_machine).await?;
+        let loaded = restore_from_disk(&*disk, config.identity, &mut state_machine).await?;
         let shared = start_storage(config, environment, network, loaded);
         shared.tasks.spawn_task(monitor_clocks(shared.clone()));
 
@@ -173,17 +173,22 @@ impl<R: Send + 'static> Replica<R> {
         self.0.shared.status.subscribe()
     }
 
-    /// Returns the ID of the last forced recovery or restore before the current leader's term. It
-    /// may have lost acknowledged writes.
-    pub fn get_forced_recovery_id(&self) -> Option<u64> {
-        (self.get_recovery_mark().map(|mark| mark.id)).or(self.0.shared.recovery.lock().forced_id)
+    /// Returns a committed entry, which the state machine has not passed.
+    pub fn get_applied_position(&self) -> Position {
+        let shared = &self.0.shared;
+        let log_id = shared.log.lock().applied.last_log_id;
+        (log_id.map(|id| Position::new(id, shared.config.replica_count))).unwrap_or_default()
     }
 
-    /// Returns the recovery that started the history of the current leader's term.
-    pub fn get_recovery_mark(&self) -> Option<RecoveryMark> {
+    /// Returns whether the entries up to [`Self::get_applied_position`] include `position`.
+    pub fn has_applied(&self, position: Position) -> bool {
         let shared = &self.0.shared;
-        let ballot = shared.leadership.lock().get_live_ballot()?;
-        describe_recovery(shared.config.shard_number, ballot)
+        let (log_id, log) = (
+            position.to_log_id(shared.config.replica_count),
+            shared.log.lock(),
+        );
+        (log.applied.last_log_id).is_some_and(|applied| applied.index >= log_id.index)
+            && !log.lineage.contradicts_entry(log_id)
     }
 
     /// Returns why this replica cannot complete a majority now, if it cannot. While the answer is in
@@ -270,12 +275,41 @@ impl<R: Send + 'static> Replica<R> {
     }
 }
 
+/// Loads `disk` if it has the identity `expected`, or is new.
+async fn open_storage(disk: &dyn Disk, expected: Identity) -> Result<Loaded, LoadError> {
+    let stored = StoredIdentity::read_from(disk).await?;
+    if let Some(StoredIdentity {
+        identity: actual,
+        has_left,
+    }) = stored
+    {
+        if actual != expected {
+            return Err(LoadError::Fatal(StartError::OtherIdentity {
+                actual,
+                expected,
+            }));
+        } else if has_left {
+            return Err(LoadError::Fatal(StartError::LeftEpoch(actual.epoch)));
+        }
+    }
+    let loaded = load_storage(disk).await?;
+    if stored.is_none() {
+        if loaded.get_last_log_id().is_some() {
+            return Err(LoadError::Fatal(StartError::MissingIdentity));
+        }
+        StoredIdentity::from(expected).write_to(disk).await?;
+    }
+    loaded.truncate_torn_frame(disk).await?;
+    Ok(loaded)
+}
+
 /// Restores `state_machine`. Corrupt storage is set aside, and the replica starts empty.
 async fn restore_from_disk(
     disk: &dyn Disk,
+    identity: Identity,
     state_machine: &mut impl StateMachine,
 ) -> Result<Loaded, StartError> {
-    let corruption = match load_storage(disk).await {
+    let corruption = match open_storage(disk, identity).await {
         Ok(loaded) => {
             let source = loaded
                 .snapshot
@@ -297,19 +331,21 @@ async fn restore_from_disk(
         "setting the storage aside and recovering from peers"
     );
     set_aside_storage(disk).await?;
+    StoredIdentity::from(identity).write_to(disk).await?;
     state_machine.restore(RestoreSource::Empty).await?;
     Ok(Loaded::default())
 }
 
-/// Runs until a write fails. No message waits for it.
+/// Runs until a write fails.
 async fn store_incarnation_changes(
     shared: Arc<Shared>,
     disk: Arc<dyn Disk>,
 ) -> std::io::Result<()> {
     loop {
         shared.incarnation_change.notified().await;
-        let incarnations = shared.incarnations.lock().list_for_storage();
-        store_incarnations(&*disk, incarnations).await?;
+        let incarnations = shared.incarnations.lock().list_incarnations();
+        store_incarnations(&*disk, &incarnations).await?;
+        shared.stored_incarnations.send_replace(incarnations);
     }
 }
 
@@ -341,10 +377,8 @@ fn start_storage(
     let leadership = Leadership::default();
     let ledger_clock = LedgerClock::new(&config, ClockReading::new(&*clock));
     let boot_id = random.random();
-    let mut incarnations =
+    let incarnations =
         Incarnations::new(&config, clock.get_wall_time(), boot_id, loaded.incarnations);
-    let is_restart = covered.is_some() || !loaded.entries.is_empty();
-    incarnations.is_restart = is_restart;
     let shared = Arc::new(Shared {
         booted_at,
         network,
@@ -353,12 +387,12 @@ fn start_storage(
         metrics: Default::default(),
         recovery: Mutex::new(RecoveryState {
             is_intact: loaded.is_intact,
-            is_restored: loaded.is_restored,
-            ..Default::default()
+            log_floor: None,
         }),
         epochs: Mutex::new(Epochs::new(boot_id)),
         incarnations: Mutex::new(incarnations),
         incarnation_change: Default::default(),
+        stored_incarnations: Default::default(),
         random: Mutex::new(random),
         members: Default::default(),
         peer_states: Default::default(),
@@ -376,7 +410,6 @@ fn start_storage(
         },
         write_queue,
         applied_index: Default::default(),
-        state_summary: Default::default(),
         bytes_since_snapshot: Default::default(),
         retained_index: Default::default(),
         ledger_clock: Mutex::new(ledger_clock),
@@ -386,10 +419,8 @@ fn start_storage(
     });
     let (obsolete_files, mut names) = mpsc::channel(MAX_OBSOLETE_FILES);
     shared.spawn_essential(writer.run(obsolete_files));
-    if is_restart {
-        // This boot supersedes the one that wrote the log.
-        shared.incarnation_change.notify_one();
-    }
+    // This boot supersedes the previous one.
+    shared.incarnation_change.notify_one();
     let storing = store_incarnation_changes(shared.clone(), disk.clone());
     let removing = async move {
         while let Some(name) = names.recv().await {

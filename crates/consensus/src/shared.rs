@@ -29,7 +29,7 @@ use crate::membership::Members;
 use crate::runtime::TaskGroup;
 use crate::storage::{Log, SnapshotStore, WriteQueue};
 use crate::types::{Ballot, LogId, Types};
-use crate::{Clock, Config, Fence, Network, NotLeader, ReplicaIndex, StateSummary, Status};
+use crate::{Clock, Config, Fence, Network, NotLeader, ReplicaIndex, Status};
 
 /// What recovery has established.
 #[derive(Clone, Copy, Default)]
@@ -38,19 +38,6 @@ pub(crate) struct RecoveryState {
     pub log_floor: Option<LogId>,
     /// Whether [`crate::INTACT_MARKER`] existed at boot, or has been created since.
     pub is_intact: bool,
-    /// Whether [`crate::RESTORE_MARKER`] exists.
-    pub is_restored: bool,
-    /// The ID of the last forced recovery under a release without histories.
-    pub forced_id: Option<u64>,
-    /// The end of the time in which this replica tells its peers that it was forced.
-    pub announced_until: Option<Instant>,
-    pub is_exclusion_overridden: bool,
-}
-
-impl RecoveryState {
-    pub fn is_announced(&self) -> bool {
-        Some(Instant::now()) < self.announced_until
-    }
 }
 
 /// What the trailer of a peer's last message says.
@@ -58,8 +45,6 @@ impl RecoveryState {
 pub(crate) struct PeerState {
     /// Why the peer cannot share this replica's log.
     pub fence: Option<Fence>,
-    /// It runs a release without histories.
-    pub is_earlier_release: bool,
     /// The replicas that answer its probes.
     pub reachable_mask: u8,
 }
@@ -77,8 +62,10 @@ pub(crate) struct Shared {
     pub recovery: Mutex<RecoveryState>,
     pub epochs: Mutex<Epochs>,
     pub incarnations: Mutex<Incarnations>,
-    /// Signals that an incarnation has been superseded, so that `incarnations` must be stored.
+    /// Signals that `incarnations` must be stored.
     pub incarnation_change: Notify,
+    /// The incarnations that this boot has made durable.
+    pub stored_incarnations: watch::Sender<Vec<u64>>,
     pub members: Mutex<Members>,
     pub peer_states: Mutex<BTreeMap<ReplicaIndex, PeerState>>,
     pub log_reports: Mutex<LogReports>,
@@ -95,8 +82,6 @@ pub(crate) struct Shared {
     pub snapshots: SnapshotStore,
     /// The index of the entry being applied, or of the last one applied. It is committed.
     pub applied_index: AtomicU64,
-    /// The history of the last entry that the state machine has finished, and its state after that.
-    pub state_summary: Mutex<(u64, StateSummary)>,
     pub bytes_since_snapshot: AtomicU64,
     /// Compaction has asked Raft to purge the entries below this index.
     pub retained_index: AtomicU64,
@@ -137,8 +122,7 @@ impl Shared {
 
     /// Returns whether this replica may count the vote of peer `index`, or send it entries.
     pub fn is_counted(&self, index: ReplicaIndex) -> bool {
-        let excluded = self.log.lock().get_exclusion().get_index();
-        excluded != Some(index) || self.recovery.lock().is_exclusion_overridden
+        self.log.lock().get_exclusion().get_index() != Some(index)
     }
 
     pub fn get_peer_state(&self, index: ReplicaIndex) -> PeerState {

@@ -4,7 +4,7 @@ use bytes::Bytes;
 use futures::future::BoxFuture;
 use serde::{Deserialize, Serialize};
 
-use crate::ReplicaIndex;
+use crate::{RecoveryMark, ReplicaIndex};
 
 /// The leader's statement that a majority held a log prefix at a given time.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -12,18 +12,6 @@ pub struct Certification {
     /// Every entry up to this index was committed when the leader read `time_ms`.
     pub commit_index: u64,
     /// Ledger time, read after `commit_index` was observed.
-    pub time_ms: u64,
-}
-
-/// A forced recovery or a restore.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct RecoveryMark {
-    /// Differs from the ID of every other recovery.
-    pub id: u64,
-    /// Whether committed entries may be missing: it was a restore, or had no majority of intact disks.
-    pub is_lossy: bool,
-    /// The ledger time at which the recovery began. It loses no later entry. The log has such entries
-    /// if the shard recovered without the forced replica, whose ballot it took afterwards.
     pub time_ms: u64,
 }
 
@@ -36,7 +24,7 @@ pub struct AppliedEntry {
     pub term: u64,
     /// Whether this is the first entry of its term that the state machine sees.
     pub is_first_of_term: bool,
-    /// Set if this is the first entry that the state machine sees after a recovery.
+    /// Set if this is the first entry that the state machine sees after a recovery under 1ae7cd0.
     pub recovery: Option<RecoveryMark>,
     /// Ledger time in milliseconds since the Unix epoch. It never decreases.
     pub time_ms: u64,
@@ -68,16 +56,6 @@ pub enum RestoreSource {
     },
 }
 
-/// What replication must know of the application's state.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct StateSummary {
-    /// A key and its value, which never changes in one shard. Replicas with different values of one
-    /// key refuse each other.
-    pub fingerprint: Option<(u16, [u8; 8])>,
-    /// Whether a release without histories reaches this state from the same entries.
-    pub supports_earlier_release: bool,
-}
-
 /// A failure of the state machine.
 #[derive(Clone, Debug, thiserror::Error)]
 pub enum StateMachineError {
@@ -107,11 +85,6 @@ pub trait StateMachine: Send + 'static {
         &mut self,
         entry: AppliedEntry,
     ) -> impl Future<Output = Result<Vec<Self::Response>, StateMachineError>> + Send;
-
-    /// Describes the current state. It is called after each `apply` and `restore`.
-    fn summarize_state(&self) -> StateSummary {
-        StateSummary::default()
-    }
 
     /// Captures the state as of the last applied entry, and returns without blocking.
     ///

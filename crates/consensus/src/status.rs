@@ -20,12 +20,12 @@ pub enum Role {
 pub enum Fence {
     /// The replica has committed an entry that the shard's log lacks.
     #[error(
-        "the data directory holds entries that the shard's log lacks, as after a forced recovery or a restore; stop the replica, move the directory away, and start the replica with an empty one"
+        "the data directory holds entries that the shard's log lacks, as after the rollback of three disks; back it up, and recover the shard"
     )]
     Diverged,
-    /// The logs of a majority began with another entry.
+    /// A majority has another [`crate::Identity`].
     #[error(
-        "the data directory holds the log of another shard than its peers; start the replica with its own directory, or with an empty one"
+        "most peers are in another epoch or cluster; install the newest record, or start the replica with an empty data directory"
     )]
     Foreign,
     /// A newer configuration gives the replica's index to another process.

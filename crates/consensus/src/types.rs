@@ -31,6 +31,36 @@ pub(crate) fn convert_to_term(ballot: Ballot, replica_count: u8) -> u64 {
     ballot.term * u64::from(replica_count) + u64::from(ballot.node_id)
 }
 
+/// Returns the ballot of the first entry of an epoch. See [`crate::EpochStart::copy_term`].
+pub(crate) fn compute_first_ballot(copy_term: u64, replica_count: u8) -> Ballot {
+    let term = copy_term / u64::from(replica_count) + 1;
+    Ballot { term, node_id: 0 }
+}
+
+/// Identifies an entry within one [`crate::Identity`]. A later entry compares higher.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Position {
+    /// The term of the leader that appended the entry.
+    pub term: u64,
+    /// The log index.
+    pub index: u64,
+}
+
+impl Position {
+    pub(crate) fn new(log_id: LogId, replica_count: u8) -> Self {
+        Self {
+            term: convert_to_term(log_id.leader_id, replica_count),
+            index: log_id.index,
+        }
+    }
+
+    pub(crate) fn to_log_id(self, replica_count: u8) -> LogId {
+        let count = u64::from(replica_count);
+        let (term, node_id) = (self.term / count, (self.term % count) as u8);
+        LogId::new(Ballot { term, node_id }, self.index)
+    }
+}
+
 /// The commands of one log entry, with the leader's stamp.
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Batch {
@@ -129,8 +159,8 @@ pub(crate) struct AppliedState {
 /// Identifies the applied entries, also those that only a snapshot covers.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Lineage {
-    /// From the seed of the shard's first batch. `None` if an earlier release compacted that.
-    pub origin: Option<[u8; 8]>,
+    /// Unused. Snapshots of 1ae7cd0 have it.
+    origin: Option<[u8; 8]>,
     /// The first known entry of each leader, in order.
     first_log_ids: Vec<LogId>,
 }

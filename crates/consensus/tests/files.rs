@@ -7,8 +7,8 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use bulwark_consensus::{
-    Config, MAX_COMMAND_BYTES, OUTAGE_FILE, ProposeError, Role, StartError, force_recovery,
-    initialize,
+    Config, FileDisk, Identity, MAX_COMMAND_BYTES, ProposeError, Role, StartError, StoredIdentity,
+    initialize, read_stored_log, start_epoch,
 };
 use bytes::Bytes;
 use support::{REPLICA_COUNT, Shard, wait_until};
@@ -78,34 +78,54 @@ async fn a_whole_shard_restart_keeps_acknowledged_writes() {
 }
 
 #[tokio::test]
-async fn a_forced_majority_recovers_without_the_others() {
+async fn a_replica_starts_only_with_its_own_identity_and_keeps_other_data() {
     let (shard, position) = create_written_shard().await;
-    for index in 0..REPLICA_COUNT {
-        shard.stop_replica(index).await;
-    }
-    for index in 0..3 {
-        shard.start_replica(index).await.unwrap();
-        assert!(
-            force_recovery(&shard.get_data_directory(index))
-                .await
-                .unwrap()
-        );
-    }
-    assert!(write_command(&shard, b"command").await > position);
-    assert!(list_files(&shard, 0, "force").is_empty());
-}
-
-#[tokio::test]
-async fn only_a_running_replica_with_an_outage_can_be_forced() {
-    let (shard, _) = create_written_shard().await;
-    wait_for_recovery(&shard).await;
-    let directory = shard.get_data_directory(0);
-    assert!(!force_recovery(&directory).await.unwrap());
     shard.stop_replica(0).await;
-    tokio::time::pause();
-    let error = force_recovery(&directory).await.unwrap_err();
-    assert!(error.to_string().contains("no replica runs"));
-    assert!(list_files(&shard, 0, "force").is_empty());
+    let disk = FileDisk::open_unlocked(&shard.get_data_directory(0)).unwrap();
+    let own = StoredIdentity::read_from(&disk).await.unwrap().unwrap();
+    for identity in [
+        Identity {
+            cluster_id: [1; 16],
+            ..own.identity
+        },
+        Identity {
+            shard: 1,
+            ..own.identity
+        },
+        Identity {
+            epoch: 1,
+            ..own.identity
+        },
+        Identity {
+            recovery_id: 1,
+            ..own.identity
+        },
+    ] {
+        StoredIdentity::from(identity)
+            .write_to(&disk)
+            .await
+            .unwrap();
+        let error = shard.start_replica(0).await.err().unwrap();
+        assert!(matches!(error, StartError::OtherIdentity { .. }), "{error}");
+    }
+    let left = StoredIdentity {
+        has_left: true,
+        ..own
+    };
+    left.write_to(&disk).await.unwrap();
+    assert!(matches!(
+        shard.start_replica(0).await,
+        Err(StartError::LeftEpoch(0))
+    ));
+    fs::remove_file(list_files(&shard, 0, "epoch").remove(0)).unwrap();
+    assert!(matches!(
+        shard.start_replica(0).await,
+        Err(StartError::MissingIdentity)
+    ));
+    own.write_to(&disk).await.unwrap();
+    shard.start_replica(0).await.unwrap();
+    assert!(list_files(&shard, 0, "corrupt-").is_empty());
+    assert!(write_command(&shard, b"command").await > position);
 }
 
 #[tokio::test]
@@ -221,7 +241,6 @@ async fn replicas_that_started_too_early_can_be_initialized() {
     }
     for index in 0..REPLICA_COUNT {
         shard.start_replica(index).await.unwrap();
-        wait_until(|| fs::metadata(get_storage(index).join(OUTAGE_FILE)).ok()).await;
         let error = initialize(&shard.get_data_directory(index)).unwrap_err();
         assert!(error.to_string().contains("is running"), "{error}");
         shard.stop_replica(index).await;
@@ -231,4 +250,21 @@ async fn replicas_that_started_too_early_can_be_initialized() {
         shard.start_replica(index).await.unwrap();
     }
     write_command(&shard, b"command").await;
+}
+
+#[tokio::test]
+async fn the_first_entry_of_an_epoch_replaces_the_entries_that_are_not_kept() {
+    let (shard, _) = create_written_shard().await;
+    let has_entries = || shard.replicas.read()[&0].get_statistics().applied_index >= 5;
+    wait_until(|| has_entries().then_some(())).await;
+    shard.stop_replica(0).await;
+    let disk = FileDisk::open_unlocked(&shard.get_data_directory(0)).unwrap();
+    let copy_term = start_epoch(&disk, REPLICA_COUNT, Identity::default(), "first".into(), 0).await;
+    let log = read_stored_log(&disk, REPLICA_COUNT).await.unwrap();
+    let position = log.last_position.unwrap();
+    assert_eq!(
+        (position.index, log.commands),
+        (1, vec![Bytes::from("first")])
+    );
+    assert!(position.term > copy_term.unwrap());
 }

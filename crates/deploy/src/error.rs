@@ -30,6 +30,9 @@ pub enum DeployError {
     /// The copies of the shards' logs give no valid first record.
     #[error(transparent)]
     Adoption(#[from] AdoptionError),
+    /// The consents do not permit a recovery.
+    #[error(transparent)]
+    Recovery(#[from] bulwark_types::record::RecoveryError),
     /// A key or certificate cannot be created.
     #[error(transparent)]
     Certificate(#[from] bulwark_transport::IdentityError),

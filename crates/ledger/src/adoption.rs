@@ -2,21 +2,43 @@
 
 use std::path::Path;
 
-use anyhow::Result;
-use bulwark_consensus::{lock_intact_storage, read_stored_log};
-use bulwark_types::{record::LoggedFacts, time::Timestamp};
-use tokio::runtime::Builder;
+use anyhow::{Result, ensure};
+use bulwark_consensus::{STORAGE_DIRECTORY, decode_frame, lock_intact_storage};
+use bulwark_types::{record::LoggedFacts, time::Timestamp, topology::Topology};
 
-use crate::{command::Command, state::LedgerState};
+use crate::{command::Command, state::LedgerState, verification::read_log};
 
 /// Returns the ledger time of the last committed entry in `directory`, and the facts of all its entries.
 pub fn read_logged_facts(directory: &Path) -> Result<(Timestamp, LoggedFacts)> {
-    // Reading would wait for a running replica's lock.
-    drop(lock_intact_storage(directory)?);
-    let log = (Builder::new_current_thread().build()?).block_on(read_stored_log(directory))?;
+    let _lock = lock_intact_storage(directory)?;
+    let log = read_log(directory)?;
     let snapshot = log.snapshot.as_deref().map(LedgerState::decode);
     let commands = log.commands.iter().map(|bytes| Command::decode(bytes));
     let facts = (snapshot.transpose()?.unwrap_or_default())
         .replay_logged_facts(commands.collect::<Result<_, _>>()?);
     Ok((Timestamp(log.committed_time_ms), facts))
+}
+
+/// Fails if 1ae7cd0 has listed public keys in `directory`, and `topology` has none of them. Before its
+/// adoption a cluster has no ID, so nothing else shows that a copy is another cluster's.
+pub fn check_released_identity(directory: &Path, topology: &Topology) -> Result<()> {
+    const FRAME_SALT: u32 = 2;
+    let data = std::fs::read(directory.join(STORAGE_DIRECTORY).join("identity.v1"));
+    let stored = decode_frame::<(u16, Vec<[u8; 32]>)>(FRAME_SALT, &data.unwrap_or_default());
+    let members = topology.groups.values().flat_map(|group| &group.members);
+    let mut public_keys = (topology.banks.values().map(|bank| bank.verifying_key.0))
+        .chain(
+            topology
+                .shards
+                .values()
+                .flatten()
+                .map(|replica| replica.tls_key_digest.0),
+        )
+        .chain(members.map(|member| member.sealing_key.0));
+    ensure!(
+        stored.is_none_or(|((_, keys), _)| public_keys.any(|key| keys.contains(&key))),
+        "{} holds the data of another cluster: the topology has none of its keys",
+        directory.display()
+    );
+    Ok(())
 }

@@ -1,28 +1,35 @@
-//! Copies a stopped replica's log and terminal jobs to a backup, and back. `docs/operations.md` has
+//! Copies a stopped replica's log and terminal jobs to a backup, and back. `docs/recovery.md` has
 //! the procedure and states what a restore loses.
 
 use std::{
     collections::BTreeMap,
-    fs::{self, DirBuilder, File},
+    fs::{self, File},
     io,
-    os::unix::fs::{DirBuilderExt, MetadataExt, PermissionsExt, chown},
+    ops::Deref,
+    os::unix::fs::PermissionsExt,
     path::{Path, PathBuf},
 };
 
 use anyhow::{Context, Result, ensure};
 use bulwark_consensus::{
-    SET_ASIDE_PREFIX, STORAGE_DIRECTORY, lock_intact_storage, record_data_loss,
+    FileDisk, SET_ASIDE_PREFIX, STORAGE_DIRECTORY, has_storage, lock_intact_storage,
 };
 use bulwark_types::{
     ids::{Digest, ShardId},
+    record::ShardCopy,
     time::Timestamp,
 };
 use serde::{Deserialize, Serialize};
 use walkdir::WalkDir;
 
 use crate::{
-    store::{CORRUPT_MARKER, STORE_DIRECTORY},
-    verification::verify_directory,
+    data_directory::{
+        RELEASED_RESTORE_MARKER, block_on, create_directory, enter_epoch, lock_stopped_replica,
+        restore_ownership,
+    },
+    epoch::ShardEpochs,
+    store::{CORRUPT_MARKER, STORE_DIRECTORY, remove_directory},
+    verification::{read_log, verify_directory},
 };
 
 const MANIFEST_FILE: &str = "backup.json";
@@ -45,12 +52,6 @@ struct BackupManifest {
     files: BTreeMap<PathBuf, Digest>,
 }
 
-fn create_directory(path: &Path) -> Result<File> {
-    let created = DirBuilder::new().recursive(true).mode(0o700).create(path);
-    (created.and_then(|()| File::open(path)))
-        .with_context(|| format!("cannot create {}", path.display()))
-}
-
 /// The root of a new volume counts as empty.
 fn create_empty_directory(path: &Path) -> Result<File> {
     let directory = create_directory(path)?;
@@ -62,15 +63,6 @@ fn create_empty_directory(path: &Path) -> Result<File> {
             path.display()
         );
     }
-    Ok(directory)
-}
-
-/// Keeps [`restore_backup`] out of a replica's `data_directory` until the result is dropped. The lock of
-/// the log does not, once an operator has emptied the directory.
-pub(crate) fn lock_data_directory(data_directory: &Path) -> Result<File> {
-    let directory = create_directory(data_directory)?;
-    (directory.try_lock_shared())
-        .with_context(|| format!("a restore of {} is in progress", data_directory.display()))?;
     Ok(directory)
 }
 
@@ -131,14 +123,13 @@ fn hash_files(directory: &Path) -> Result<BTreeMap<PathBuf, Digest>> {
     Ok(files)
 }
 
-/// Backs up the stopped replica of `shard` in `data_directory` to the new `backup_directory`, and
-/// returns the ledger time before which the backup has every decision.
+/// Backs up the stopped replica in `data_directory` to the new `backup_directory`.
 pub fn create_backup(
-    shard: ShardId,
+    epochs: ShardEpochs,
     data_directory: &Path,
     backup_directory: &Path,
     now: Timestamp,
-) -> Result<Timestamp> {
+) -> Result<ShardCopy> {
     let lock = lock_intact_storage(data_directory)
         .with_context(|| format!("cannot back up {}", data_directory.display()))?;
     ensure!(
@@ -146,7 +137,14 @@ pub fn create_backup(
         "the terminal jobs in {} are corrupt; back up another replica",
         data_directory.display()
     );
+    block_on(epochs.read_identity(&FileDisk::open_unlocked(data_directory)?))
+        .with_context(|| format!("cannot back up {}", data_directory.display()))?;
     create_empty_directory(backup_directory)?;
+    // A replica that has never run has no store.
+    if !data_directory.join(STORE_DIRECTORY).try_exists()? {
+        create_directory(&data_directory.join(STORE_DIRECTORY))?;
+        restore_ownership(data_directory, STORE_DIRECTORY)?;
+    }
     let partial_copy = scopeguard::guard(DIRECTORIES, |names| {
         for name in names {
             fs::remove_dir_all(backup_directory.join(name)).ok();
@@ -158,7 +156,7 @@ pub fn create_backup(
     // The replica may start while the copy is verified.
     drop(lock);
     // Opening the copy changes its files, so it comes before their hashes.
-    let time = verify_directory(backup_directory).with_context(|| {
+    verify_directory(backup_directory).with_context(|| {
         format!(
             "the copy of {} fails its verification; back up another replica",
             data_directory.display()
@@ -166,7 +164,7 @@ pub fn create_backup(
     })?;
     let manifest = BackupManifest {
         format_version: FORMAT_VERSION,
-        shard,
+        shard: epochs.shard,
         created_at: now,
         files: hash_files(backup_directory)?,
     };
@@ -174,7 +172,7 @@ pub fn create_backup(
     fs::write(&path, serde_json::to_vec_pretty(&manifest)?)?;
     sync_path(&path).and_then(|()| sync_path(backup_directory))?;
     scopeguard::ScopeGuard::into_inner(partial_copy);
-    Ok(time)
+    describe_backup(epochs, backup_directory, &manifest)
 }
 
 fn read_manifest(backup_directory: &Path) -> Result<BackupManifest> {
@@ -188,28 +186,31 @@ fn read_manifest(backup_directory: &Path) -> Result<BackupManifest> {
     Ok(manifest)
 }
 
-/// Fills the empty `data_directory` of a replica of `shard` from `backup_directory`. The shard then
-/// logs the restore as it does a forced recovery. Returns the time that [`create_backup`] does.
-pub fn restore_backup(
-    shard: ShardId,
-    data_directory: &Path,
+fn describe_backup(
+    epochs: ShardEpochs,
+    directory: &Path,
+    manifest: &BackupManifest,
+) -> Result<ShardCopy> {
+    let digest = Digest(blake3::hash(&serde_json::to_vec(&manifest.files)?).into());
+    block_on(epochs.describe_copy(&FileDisk::open_unlocked(directory)?, digest))
+}
+
+/// Checks `directory`, which is `backup_directory` or a copy of its files, against the manifest, and describes it.
+fn check_backup(
+    epochs: ShardEpochs,
     backup_directory: &Path,
-) -> Result<Timestamp> {
+    directory: &Path,
+) -> Result<ShardCopy> {
     let name = backup_directory.display();
     let manifest = read_manifest(backup_directory)
         .with_context(|| format!("{name} has no valid {MANIFEST_FILE}"))?;
     ensure!(
-        manifest.shard == shard,
-        "{name} is a backup of shard {}, and the replica belongs to shard {shard}",
-        manifest.shard
+        manifest.shard == epochs.shard,
+        "{name} is a backup of shard {}, and the replica belongs to shard {}",
+        manifest.shard,
+        epochs.shard
     );
-    let lock = create_empty_directory(data_directory)?;
-    (lock.try_lock()).context("the replica or another restore is running; stop it first")?;
-    let staging_directory = scopeguard::guard(data_directory.join(STAGING_DIRECTORY), |path| {
-        fs::remove_dir_all(path).ok();
-    });
-    copy_directories(DIRECTORIES, backup_directory, &staging_directory, |_| true)?;
-    let files = hash_files(&staging_directory)?;
+    let files = hash_files(directory)?;
     for path in manifest.files.keys().chain(files.keys()) {
         ensure!(
             files.get(path) == manifest.files.get(path),
@@ -217,22 +218,78 @@ pub fn restore_backup(
             path.display()
         );
     }
-    let time = verify_directory(&staging_directory)
+    describe_backup(epochs, directory, &manifest)
+        .with_context(|| format!("cannot use the backup {name}"))
+}
+
+/// Checks the hashes of the backup in `backup_directory`, and describes it. It writes nothing.
+pub fn inspect_backup(epochs: ShardEpochs, backup_directory: &Path) -> Result<ShardCopy> {
+    check_backup(epochs, backup_directory, backup_directory)
+}
+
+/// Copies a backup to [`STAGING_DIRECTORY`], and reads all of it. Dropping the returned path removes the copy.
+pub(crate) fn stage_backup(
+    epochs: ShardEpochs,
+    data_directory: &Path,
+    backup_directory: &Path,
+) -> Result<(impl Deref<Target = PathBuf> + use<>, ShardCopy)> {
+    let name = backup_directory.display();
+    read_manifest(backup_directory)
+        .with_context(|| format!("{name} has no valid {MANIFEST_FILE}"))?;
+    let staging_directory = scopeguard::guard(data_directory.join(STAGING_DIRECTORY), |path| {
+        fs::remove_dir_all(path).ok();
+    });
+    remove_directory(&staging_directory)?;
+    copy_directories(DIRECTORIES, backup_directory, &staging_directory, |_| true)?;
+    let copy = check_backup(epochs, backup_directory, &staging_directory)?;
+    verify_directory(&staging_directory)
         .with_context(|| format!("the backup {name} is damaged"))?;
-    record_data_loss(&staging_directory)?;
-    // The caller may be root, and the replica another user.
-    let owner = data_directory.metadata()?.uid();
-    for entry in WalkDir::new(&*staging_directory) {
-        chown(entry?.path(), Some(owner), None).with_context(|| {
-            format!(
-                "cannot give the files to the owner of {}",
-                data_directory.display()
-            )
-        })?;
+    Ok((staging_directory, copy))
+}
+
+/// Gives the stopped replica in `data_directory` the copy from which the present epoch starts.
+pub fn restore_backup(
+    epochs: ShardEpochs,
+    data_directory: &Path,
+    backup_directory: &Path,
+) -> Result<ShardCopy> {
+    let (name, shard, epoch) = (backup_directory.display(), epochs.shard, epochs.get_epoch());
+    let copy = inspect_backup(epochs, backup_directory)?;
+    epochs.record.check_copy(shard, &copy)?;
+    ensure!(
+        (epochs.record.find_recovery(shard, epoch))
+            .is_some_and(|recovery| *recovery.get_copy() == copy),
+        "revision {} of the cluster record declares no recovery of shard {shard} from {name}; three operators must run \
+         `bulwark ledger consent`, and the authority `bulwark authority recover-shard`; then install its bundle",
+        epochs.record.revision
+    );
+    epochs.record.verify_recovery(shard, epochs.topology)?;
+    let _lock = lock_stopped_replica(data_directory)?;
+    if has_storage(data_directory) {
+        enter_epoch(epochs, data_directory)
+            .with_context(|| format!("cannot use {}", data_directory.display()))?;
     }
+    // Replacing a log of the present epoch would roll the replica back.
+    ensure!(
+        !has_storage(data_directory)
+            || read_log(data_directory).is_ok_and(|log| log.last_position.is_none()),
+        "{} already has a log of epoch {epoch}, or an unreadable one; start the replica",
+        data_directory.display()
+    );
+    let (staging_directory, staged_copy) = stage_backup(epochs, data_directory, backup_directory)?;
+    ensure!(staged_copy == copy, "{name} has changed");
+    let disk = FileDisk::open_unlocked(&staging_directory)?;
+    block_on(bulwark_consensus::Disk::remove_file(
+        &disk,
+        RELEASED_RESTORE_MARKER,
+    ))?;
+    block_on(epochs.start_epoch(&disk))?;
+    restore_ownership(data_directory, STAGING_DIRECTORY)?;
+    fs::remove_file(data_directory.join(CORRUPT_MARKER)).ok();
     for name in DIRECTORIES {
+        remove_directory(&data_directory.join(name))?;
         fs::rename(staging_directory.join(name), data_directory.join(name))?;
         sync_path(data_directory)?;
     }
-    Ok(time)
+    Ok(copy)
 }

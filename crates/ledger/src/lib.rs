@@ -7,8 +7,9 @@
 mod admission;
 mod adoption;
 mod backup;
+mod data_directory;
+mod epoch;
 mod format;
-mod identity;
 mod inputs;
 mod machine;
 mod peer;
@@ -21,10 +22,11 @@ pub mod store;
 pub mod testing;
 mod verification;
 
-pub use adoption::read_logged_facts;
-pub use backup::{create_backup, restore_backup};
+pub use adoption::{check_released_identity, read_logged_facts};
+pub use backup::{create_backup, inspect_backup, restore_backup};
+pub use data_directory::{Inspection, consent_to_recovery, inspect_replica};
+pub use epoch::{EpochError, ShardEpochs};
 pub use format::FormatError;
-pub use identity::check_identity;
 pub use inputs::INPUT_DIRECTORY;
 pub use reinstatement::reinstate_data;
 pub use server::{initialize, run};

@@ -15,7 +15,7 @@ use std::{
 
 use bulwark_consensus::{
     AppliedEntry, Network, ReplicaIndex, RestoreSource, SnapshotFuture, StateMachine,
-    StateMachineError, StateSummary,
+    StateMachineError,
 };
 use bulwark_types::{
     ids::{BankId, GroupId},
@@ -167,12 +167,6 @@ impl Shared {
     }
 }
 
-/// See [`StateSummary::fingerprint`].
-fn compute_fingerprint(state: &LedgerState) -> Option<(u16, [u8; 8])> {
-    let (group, key) = state.list_group_keys().next()?;
-    Some((group.0, *key.0.first_chunk()?))
-}
-
 impl Machine {
     pub fn new(shared: Arc<Shared>, network: Arc<dyn Network>) -> Self {
         Self {
@@ -198,23 +192,6 @@ impl Machine {
             Ok(())
         };
         self.shared.record_corruption(discard.await)
-    }
-
-    /// Refuses the `state` of another cluster from `replica_index`. A replica of b509b2b names no
-    /// fingerprint in its messages, so only its snapshot shows whose data it has.
-    fn check_group_keys(
-        &self,
-        state: &LedgerState,
-        replica_index: ReplicaIndex,
-    ) -> Result<(), StateMachineError> {
-        // No entry changes or removes a key, so every later state of this shard has it.
-        let first_key = self.shared.core.lock().state.list_group_keys().next();
-        match first_key.filter(|first| state.list_group_keys().all(|key| key != *first)) {
-            Some((group, _)) => Err(StateMachineError::PeerUnavailable(format!(
-                "replica {replica_index} holds another cluster's data: its snapshot lacks the key of group {group}; start it with its own directory, or with an empty one"
-            ))),
-            None => Ok(()),
-        }
     }
 
     async fn fetch_missing_entries(
@@ -258,7 +235,7 @@ impl StateMachine for Machine {
         let mut events = Vec::new();
         let mut senders = Vec::new();
         let commands = Command::decode_entry(&entry)?;
-        if entry.recovery.is_some() {
+        if entry.recovery.is_some() || matches!(commands[..], [Command::StartEpoch { .. }]) {
             self.discard_unapplied_entries().await?;
         }
         let mut guard = self.shared.core.lock();
@@ -293,14 +270,6 @@ impl StateMachine for Machine {
         Ok(results)
     }
 
-    fn summarize_state(&self) -> StateSummary {
-        let state = &self.shared.core.lock().state;
-        StateSummary {
-            fingerprint: compute_fingerprint(state),
-            supports_earlier_release: state.get_parameters().version < 5,
-        }
-    }
-
     fn build_snapshot(&mut self) -> SnapshotFuture {
         let state = self.shared.core.lock().state.clone();
         let shared = self.shared.clone();
@@ -332,7 +301,6 @@ impl StateMachine for Machine {
                 replica_index,
             } => {
                 let state = LedgerState::decode(&snapshot)?;
-                self.check_group_keys(&state, replica_index)?;
                 if state.get_recovery_id() != self.fetched_recovery_id {
                     self.discard_unapplied_entries().await?;
                     self.fetched_recovery_id = state.get_recovery_id();

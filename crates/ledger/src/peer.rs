@@ -21,8 +21,6 @@ pub(crate) enum PeerRequest {
     FetchEntries(Range<u64>),
     /// Asks whether the replica is a caught-up voter.
     GetVoterStatus,
-    /// Asks for the ID of the replica's last forced recovery.
-    GetForcedRecoveryId,
     /// Asks for the newest version that the replica's build supports.
     GetVersion,
     /// Tells the leader that the caller has these jobs' inputs on disk. Answered with `Done`.
@@ -42,7 +40,6 @@ pub(crate) enum PeerResponse {
     /// Each entry is in its stored form.
     Entries(Vec<Bytes>),
     VoterStatus(bool),
-    ForcedRecoveryId(Option<u64>),
     Version(u8),
     Done,
     HasInputs(bool),

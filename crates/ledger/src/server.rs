@@ -15,6 +15,7 @@ use bulwark_transport::{Channel, Inbox, Incoming, Network};
 use bulwark_types::{
     REPLICA_COUNT,
     ids::{NodeId, ReplicaId, ShardId},
+    record::SignedRecord,
     topology::Topology,
     wire,
 };
@@ -27,8 +28,8 @@ use tokio::{
 };
 
 use crate::{
-    ClusterView, INPUT_DIRECTORY, Ledger, LedgerOptions,
-    identity::{check_identity, write_identity},
+    ClusterView, INPUT_DIRECTORY, Ledger, LedgerOptions, ShardEpochs,
+    data_directory::{enter_epoch, lock_data_directory},
     store::DiskStore,
 };
 
@@ -111,7 +112,7 @@ pub fn initialize(data_directory: &Path) -> Result<()> {
 /// Replication runs on the current runtime. Clients get another, so that their requests never queue
 /// ahead of a heartbeat, and replication wakes no thread that would only look for work to steal.
 pub async fn run(context: NodeContext) -> Result<()> {
-    let _lock = crate::backup::lock_data_directory(&context.config.data_directory)?;
+    let _lock = lock_data_directory(&context.config.data_directory)?;
     let client_runtime = Builder::new_multi_thread()
         .worker_threads(CLIENT_THREAD_COUNT)
         .thread_name("ledger-clients")
@@ -133,7 +134,7 @@ async fn serve_replica(mut context: NodeContext, client_runtime: &Handle) -> Res
     {
         return Ok(());
     }
-    let ledger = start_ledger(&context, shard, replica).await?;
+    let (ledger, epoch) = start_ledger(&context, shard, replica).await?;
     let mut clients = JoinSet::new();
     for mut inbox in client_inboxes {
         let ledger = ledger.clone();
@@ -148,7 +149,7 @@ async fn serve_replica(mut context: NodeContext, client_runtime: &Handle) -> Res
             result = ledger.run_maintenance() => result,
             () = context.shutdown.cancelled() => Ok(()),
             never = check_policies_forever(&ledger, &context.readiness) => match never {},
-            Err(error) = record_identity(&ledger, &context.config.data_directory, shard, context.topology.clone()) => Err(format!("{error:#}")),
+            message = wait_for_epoch_end(shard, epoch, context.records.subscribe(), context.topology.clone()) => Err(message),
             never = report_connections_forever(&ledger, &context.network, &context.topology) => match never {},
             never = publish_readiness(&ledger, &context.readiness) => match never {},
         };
@@ -165,21 +166,35 @@ async fn serve_replica(mut context: NodeContext, client_runtime: &Handle) -> Res
     result
 }
 
+/// Returns the replica and its epoch.
 async fn start_ledger(
     context: &NodeContext,
     shard: ShardId,
     replica: ReplicaIndex,
-) -> Result<Arc<Ledger>> {
+) -> Result<(Arc<Ledger>, u32)> {
     let directory = context.config.data_directory.clone();
     let topology = context.topology.borrow().clone();
+    let record = context.records.get_record();
     let open_storage = move || {
-        check_identity(&directory, shard, &topology)?;
+        let epochs = ShardEpochs {
+            shard,
+            record: &record,
+            topology: &topology,
+        };
+        let config = Config::new(replica, REPLICA_COUNT as u8);
+        let config = epochs.configure_epoch(config, enter_epoch(epochs, &directory)?);
         // The environment's lock on the directory covers the store too.
         let environment = Environment::open(&directory)?;
         let input_disk = FileDisk::open_subdirectory(&directory, INPUT_DIRECTORY)?;
-        anyhow::Ok((environment, input_disk, DiskStore::open(&directory)?))
+        anyhow::Ok((
+            config,
+            environment,
+            input_disk,
+            DiskStore::open(&directory)?,
+        ))
     };
-    let (environment, input_disk, store) = (tokio::task::spawn_blocking(open_storage).await?)
+    let (config, environment, input_disk, store) = (tokio::task::spawn_blocking(open_storage)
+        .await?)
         .with_context(|| format!("cannot open {}", context.config.data_directory.display()))?;
     let (topology, policies) = (context.topology.clone(), context.policies.clone());
     let skew_bound_ms = topology.borrow().settings.clock_skew_bound_ms;
@@ -191,11 +206,13 @@ async fn start_ledger(
             topology: context.topology.clone(),
         })
     };
+    let epoch = config.identity.epoch;
+    metrics::gauge!("bulwark_ledger_epoch").set(epoch);
     let options = LedgerOptions {
         shard,
         config: Config {
             clock_skew_bound: Duration::from_millis(skew_bound_ms),
-            ..Config::new(replica, REPLICA_COUNT as u8)
+            ..config
         },
         environment,
         network: build_network(Channel::Raft),
@@ -208,27 +225,35 @@ async fn start_ledger(
             policies: policies.borrow().clone(),
         }),
     };
-    Ok(Ledger::start(options).await?)
+    Ok((Ledger::start(options).await?, epoch))
 }
 
-/// Claims `data_directory` once the peers have accepted its contents, and follows changes of keys.
-async fn record_identity(
-    ledger: &Ledger,
-    data_directory: &Path,
+/// Returns the message with which the replica exits.
+async fn wait_for_epoch_end(
     shard: ShardId,
-    mut topology: watch::Receiver<Arc<Topology>>,
-) -> Result<Infallible> {
-    let mut status = ledger.watch_status();
-    while !ledger.is_voter() {
-        status.changed().await?;
-    }
+    epoch: u32,
+    mut records: watch::Receiver<SignedRecord>,
+    mut topologies: watch::Receiver<Arc<Topology>>,
+) -> String {
     loop {
-        let (directory, current) = (
-            data_directory.to_owned(),
-            topology.borrow_and_update().clone(),
-        );
-        tokio::task::spawn_blocking(move || write_identity(&directory, shard, &current)).await??;
-        topology.changed().await?;
+        let record = &records.borrow_and_update().clone();
+        let topology = &topologies.borrow_and_update().clone();
+        if (ShardEpochs {
+            shard,
+            record,
+            topology,
+        })
+        .has_ended(epoch)
+        {
+            return format!(
+                "a recovery has ended epoch {epoch}; start the replica again to join the next one"
+            );
+        }
+        tokio::select! {
+            Ok(()) = records.changed() => {}
+            Ok(()) = topologies.changed() => {}
+            else => std::future::pending().await,
+        }
     }
 }
 

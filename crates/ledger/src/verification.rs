@@ -3,26 +3,29 @@
 use std::path::Path;
 
 use anyhow::Result;
-use bulwark_consensus::read_stored_log;
-use bulwark_types::time::Timestamp;
-use tokio::runtime::Builder;
+use bulwark_consensus::{FileDisk, StoredLog, read_stored_log};
+use bulwark_types::{REPLICA_COUNT, time::Timestamp};
 
 use crate::{
     command::Command,
-    state::LedgerState,
+    data_directory::block_on,
+    epoch::decode_snapshot,
     store::{DiskStore, TerminalStore},
 };
+
+/// Reads the log in `directory`, in which no replica runs.
+pub(crate) fn read_log(directory: &Path) -> Result<StoredLog> {
+    block_on(read_stored_log(
+        &FileDisk::open_unlocked(directory)?,
+        REPLICA_COUNT as u8,
+    ))
+}
 
 /// Opens `directory` as a boot does, and reads every terminal job. Returns the ledger time before
 /// which it has every decision of its shard.
 pub(crate) fn verify_directory(directory: &Path) -> Result<Timestamp> {
-    let log = (Builder::new_current_thread().build()?).block_on(read_stored_log(directory))?;
-    let state = log
-        .snapshot
-        .as_deref()
-        .map(LedgerState::decode)
-        .transpose()?
-        .unwrap_or_default();
+    let log = read_log(directory)?;
+    let state = decode_snapshot(&log)?;
     let mut retained = state.get_retained_sequences();
     let store = DiskStore::open(directory)?;
     store.check_end(retained.clone())?;

@@ -750,3 +750,120 @@ fn long_timeout_extends_the_retention_of_no_later_job() {
         "the retention exceeds 5000 ms"
     );
 }
+
+impl Scenario {
+    fn turn_on_version(&mut self, version: u8) {
+        let parameters = Parameters {
+            version,
+            ..self.0.state.get_parameters()
+        };
+        (self.0).append_entry(1, &[Command::SetParameters(parameters)]);
+    }
+
+    /// Applies the entry that a restore appends, to a decoded snapshot. Returns its terminal entries.
+    fn start_epoch(&mut self) -> Vec<TerminalEntry> {
+        self.0.state = LedgerState::decode(&self.0.state.encode()).expect("a snapshot decodes");
+        (self.0.commit_lag, self.0.is_new_term) = (u64::MAX, true);
+        (self.0).append_entry(0, &[Command::StartEpoch { recovery_id: 7 }]);
+        (self.0.commit_lag, self.0.is_new_term) = (0, true);
+        self.list_terminal_entries()
+    }
+
+    fn decide_job(&mut self, delay_ms: u64) -> TerminalEntry {
+        self.append_tick(delay_ms);
+        self.list_terminal_entries().remove(0)
+    }
+
+    fn list_terminal_entries(&self) -> Vec<TerminalEntry> {
+        Vec::from_iter(self.0.events.iter().filter_map(|event| match event {
+            Event::Terminal(entry) => Some(TerminalEntry::clone(entry)),
+            _ => None,
+        }))
+    }
+}
+
+#[test]
+fn a_new_epoch_keeps_the_keys_of_live_jobs_without_a_fee_or_a_callback() {
+    let mut scenario = Scenario::new();
+    scenario.report(GROUPS[0], |report| report.offer.max_lease_count = 1);
+    let retry = scenario.build_submit(2, 600_000);
+    for number in 0..3 {
+        scenario.submit_job(number, 3000);
+    }
+    // One job has an uncertified result, one a lease, and one is queued.
+    scenario.complete_lease(&scenario.list_leases(GROUPS[0])[0]);
+    let entries = scenario.start_epoch();
+    assert_eq!(scenario.append_tick(60_000), []);
+    assert_eq!(
+        scenario.0.append_entry(0, &[retry]),
+        [CommandResult::PossibleDuplicate]
+    );
+    let state = &scenario.0.state;
+    assert_eq!(
+        entries.iter().filter(|entry| state.is_lost(entry)).count(),
+        3
+    );
+    assert_eq!((state.count_callbacks(), state.get_recovery_id()), (0, 7));
+    assert_eq!(state.get_account(BANK), Default::default());
+    assert_eq!(state.measure_live_bytes(BANK), (0, 0));
+    assert!(!state.is_at_epoch_start() && !GROUPS.into_iter().any(|group| state.has_jobs(group)));
+}
+
+#[test]
+fn a_new_epoch_loses_exactly_the_uncertified_decisions() {
+    for (version, is_certified) in [(5, false), (5, true), (6, false), (6, true)] {
+        let (mut scenario, lease) = Scenario::start_lease(3000);
+        scenario.turn_on_version(version);
+        scenario.complete_lease(&lease);
+        let entry = scenario.decide_job(1);
+        if is_certified {
+            scenario.append_tick(1);
+        }
+        assert_eq!(scenario.start_epoch(), []);
+        let state = &scenario.0.state;
+        assert_eq!(state.is_lost(&entry), !is_certified);
+        assert_eq!(state.count_callbacks(), u64::from(is_certified));
+        assert_eq!(
+            state.get_account(BANK).charged_count,
+            u64::from(is_certified)
+        );
+    }
+}
+
+/// A false report must not refund the jobs that were decided without an outage.
+#[test]
+fn a_reported_rollback_loses_only_the_decisions_of_jobs_that_were_live_across_an_outage() {
+    for (reporter, lost_count) in [(BANK, 1), (BankId(1), 0)] {
+        let (mut scenario, lease) = Scenario::start_lease(3000);
+        scenario.turn_on_version(6);
+        let time = scenario.0.now;
+        scenario.complete_lease(&lease);
+        let succeeded = scenario.decide_job(1);
+        scenario.submit_job(100, 3000);
+        scenario.0.is_new_term = true;
+        let expired = scenario.decide_job(60_000);
+        (scenario.0).append_entry(
+            1,
+            &[Command::RecordLostEntry {
+                bank: reporter,
+                time,
+            }],
+        );
+        assert!(!scenario.0.state.is_lost(&expired));
+        scenario.start_epoch();
+        let state = &scenario.0.state;
+        assert_eq!(
+            [&succeeded, &expired].map(|entry| state.is_lost(entry)),
+            [false, lost_count == 1]
+        );
+        let account = state.get_account(BANK);
+        assert_eq!(
+            (account.charged_count, account.refunded_count),
+            (1, 1 - lost_count)
+        );
+        assert_eq!(
+            (state.count_callbacks(), state.get_lost_entry_time(reporter)),
+            (2 - lost_count, None)
+        );
+    }
+}

@@ -21,7 +21,7 @@ use bulwark_types::{
     },
     job::{BlockRange, InputLocation, Job, JobHeader, JobManifest, Lease, SignedResult},
     outage::OutageStatement,
-    record::RecordId,
+    record::{LogPosition, RecordId},
     sibling_register::{SiblingRegister, SiblingWrite},
     time::Timestamp,
 };
@@ -40,6 +40,9 @@ pub enum LedgerRequest {
     /// A request of an agent to the leader, which first logs the named record or a successor of it.
     /// Answered with [`LedgerResponse::RecordMismatch`] if it has neither.
     Bank(RecordId, BankRequest),
+    /// Like `Bank`, with the newest entry that the agent has seen. Answered with
+    /// [`LedgerResponse::Witnessed`] or [`LedgerResponse::EntryLost`].
+    Witnessed(Option<CommittedEntry>, RecordId, BankRequest),
     /// Answered by any replica with [`LedgerResponse::Record`].
     ExchangeRecords(RecordOffer),
     /// A request of a worker to the leader.
@@ -70,6 +73,10 @@ pub enum LedgerResponse {
     Record(RecordOffer),
     /// The response to a [`BankRequest`].
     Bank(BankResponse),
+    /// Like `Bank`, with an entry up to which the log has all that the response shows.
+    Witnessed(CommittedEntry, BankResponse),
+    /// The shard lacks this entry of its epoch, and the request had no effect.
+    EntryLost(CommittedEntry),
     /// The response to a [`GroupRequest`].
     Group(GroupResponse),
     /// The response to [`LedgerRequest::StoreInputs`].
@@ -91,9 +98,21 @@ pub struct RecordOffer {
     pub record: Option<String>,
 }
 
+/// An entry that a shard has committed.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct CommittedEntry {
+    /// Its position.
+    pub position: LogPosition,
+    /// Its ledger time, or that of its predecessor.
+    pub time: Timestamp,
+}
+
 /// The leader of one Raft term.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LeaderHint {
+    /// The number of the shard's declared recoveries. Terms are ordered within one epoch.
+    #[serde(default)]
+    pub epoch: u32,
     /// The Raft term.
     pub term: u64,
     /// The leader's index in the shard.
@@ -266,6 +285,8 @@ pub enum BankResponse {
     },
     /// The bank has no job with this ID.
     NotFound,
+    /// A recovery has lost the outcome of this job. It replaces `Job` and `Conflict`.
+    OutcomeLost(JobId),
     /// A job with this ID has another `request_digest`.
     Conflict,
     /// The job was not saved, because it could not finish in time.

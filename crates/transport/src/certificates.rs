@@ -12,7 +12,7 @@ use rcgen::{
     ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair, KeyUsagePurpose, PKCS_ED25519, PublicKeyData,
 };
 use rustls::{
-    pki_types::{CertificateDer, pem::PemObject},
+    pki_types::{CertificateDer, PrivatePkcs8KeyDer, pem::PemObject},
     server::ParsedCertificate,
 };
 use zeroize::Zeroizing;
@@ -113,6 +113,14 @@ pub fn build_request(node: NodeId, key: &KeyPair) -> Result<KeyAndRequest, Ident
 pub fn compute_key_digest(certificate_pem: &str) -> Result<Digest, IdentityError> {
     let certificate = parse_certificate("certificate", certificate_pem)?;
     Ok(hash_public_key(&ParsedCertificate::try_from(&certificate)?))
+}
+
+/// Returns each private key in `key_pem`, in PKCS #8.
+pub fn decode_private_keys(key_pem: &[u8]) -> Result<Vec<Zeroizing<Vec<u8>>>, IdentityError> {
+    PrivatePkcs8KeyDer::pem_slice_iter(key_pem)
+        .map(|key| key.map(|key| key.secret_pkcs8_der().to_vec().into()))
+        .collect::<Result<_, _>>()
+        .map_err(|error| IdentityError::Pem("TLS key", error.into()))
 }
 
 pub(crate) fn hash_public_key(certificate: &ParsedCertificate<'_>) -> Digest {

@@ -10,7 +10,7 @@ use std::{
 };
 
 use bulwark_messages::ledger_api::{
-    BankRequest, GroupRequest, LeaderHint, LedgerRequest, LedgerResponse,
+    BankRequest, CommittedEntry, GroupRequest, LeaderHint, LedgerRequest, LedgerResponse,
 };
 use bulwark_types::{
     REPLICA_COUNT,
@@ -71,10 +71,12 @@ struct LeaderTracker {
     network: Network,
     shard: ShardId,
     /// The last leader that each replica named. Keeping them apart lets the term decrease after
-    /// an operator has restored the shard from older disks.
+    /// the disks of a majority were rolled back.
     hints: Mutex<[Option<LeaderHint>; REPLICA_COUNT]>,
     leader: watch::Sender<Option<LeaderHint>>,
     holders: HolderSelector,
+    /// The newest entry that a response has named.
+    seen_entry: watch::Sender<Option<CommittedEntry>>,
 }
 
 impl LeaderTracker {
@@ -91,14 +93,21 @@ impl LeaderTracker {
         }
         let mut hints = self.hints.lock();
         hints[usize::from(replica)] = Some(hint);
-        let newest = hints.iter().flatten().copied().max_by_key(|hint| hint.term);
+        let newest = hints
+            .iter()
+            .flatten()
+            .copied()
+            .max_by_key(|hint| (hint.epoch, hint.term));
         self.leader
             .send_if_modified(|leader| std::mem::replace(leader, newest) != newest);
     }
 
     /// Returns the mask of the replicas that have not named the newest leader.
     fn get_outdated_mask(&self) -> u8 {
-        let terms = self.hints.lock().map(|hint| hint.map(|hint| hint.term));
+        let terms = self
+            .hints
+            .lock()
+            .map(|hint| hint.map(|hint| (hint.epoch, hint.term)));
         let is_outdated = |&index: &usize| Some(&terms[index]) < terms.iter().max();
         (0..REPLICA_COUNT)
             .filter(is_outdated)
@@ -179,6 +188,7 @@ impl LedgerClient {
             network,
             shard,
             hints: Mutex::default(),
+            seen_entry: watch::Sender::new(None),
             leader: watch::Sender::new(None),
         });
         let tasks = (0..REPLICA_COUNT as u8)
@@ -204,8 +214,21 @@ impl LedgerClient {
         }
     }
 
+    /// Returns a receiver of the newest committed entry that this client has seen.
+    pub fn watch_seen_entry(&self) -> watch::Receiver<Option<CommittedEntry>> {
+        self.tracker.seen_entry.subscribe()
+    }
+
+    /// Makes every later request of a bank fail with `EntryLost` if the shard lacks `entry`.
+    pub fn record_seen_entry(&self, entry: CommittedEntry) {
+        self.tracker
+            .seen_entry
+            .send_if_modified(|seen| std::mem::replace(seen, Some(entry).max(*seen)) < Some(entry));
+    }
+
     fn build_bank_request(&self, request: BankRequest) -> LedgerRequest {
-        LedgerRequest::Bank(self.tracker.network.get_records().get_id(), request)
+        let seen = *self.tracker.seen_entry.borrow();
+        LedgerRequest::Witnessed(seen, self.tracker.network.get_records().get_id(), request)
     }
 
     /// Like [`Self::request`]. The leader answers once it has logged this process's cluster record.
@@ -380,6 +403,10 @@ impl LedgerClient {
             LedgerResponse::RecordMismatch => {
                 drop(timeout_at(deadline, self.exchange_records()).await);
                 Err(AttemptError::RecordMismatch)
+            }
+            LedgerResponse::Witnessed(entry, response) => {
+                self.record_seen_entry(entry);
+                Ok(LedgerResponse::Bank(response))
             }
             LedgerResponse::OutcomeUnknown => Err(AttemptError::LeadershipLost),
             response => Ok(response),

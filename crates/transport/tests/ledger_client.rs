@@ -27,6 +27,7 @@ impl Replica {
     fn start(cluster: &TestNetwork, index: u8) -> Self {
         let (network, mut inbox) = cluster.start_node(parse_node(&format!("ledger:0:{index}")));
         let (leader, leader_receiver) = watch::channel(LeaderHint {
+            epoch: 0,
             term: 1,
             replica: 0,
         });
@@ -64,6 +65,7 @@ impl Replica {
 
 const DONE: LedgerResponse = LedgerResponse::Bank(BankResponse::Done);
 const NEW_LEADER: LeaderHint = LeaderHint {
+    epoch: 0,
     term: 2,
     replica: 1,
 };

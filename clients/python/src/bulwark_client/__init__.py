@@ -5,6 +5,7 @@ from .errors import (
     ApiError,
     BulwarkError,
     InvalidArgumentError,
+    OutcomeLostError,
     OutcomeUnknownError,
     VerificationError,
 )
@@ -20,6 +21,7 @@ __all__ = [
     "FeeTotals",
     "InvalidArgumentError",
     "Job",
+    "OutcomeLostError",
     "OutcomeUnknownError",
     "PolicyId",
     "Statement",

@@ -14,7 +14,13 @@ from urllib.parse import quote
 
 import httpx
 
-from .errors import ApiError, BulwarkError, InvalidArgumentError, OutcomeUnknownError
+from .errors import (
+    ApiError,
+    BulwarkError,
+    InvalidArgumentError,
+    OutcomeLostError,
+    OutcomeUnknownError,
+)
 from .models import Account, Application, Job, Statement, select_fields
 
 _WAIT_MS = 10_000
@@ -226,6 +232,8 @@ class Client:
                     return document
                 else:
                     refusal = ApiError(response.status_code, _parse_problem(response))
+                    if refusal.code == "outcome_lost":
+                        raise OutcomeLostError(refusal.status, _parse_problem(response))
                     # Only a conflict shows that an earlier attempt can no longer be saved.
                     is_final_read = method == "GET" and refusal.status != 429
                     if is_final_read or refusal.code == "idempotency_conflict":

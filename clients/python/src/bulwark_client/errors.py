@@ -21,6 +21,14 @@ class ApiError(BulwarkError):
         self.retry_after_ms: int | None = problem.get("retry_after_ms")
 
 
+class OutcomeLostError(ApiError):
+    """A recovery has lost the outcome of job `job_id`. It is not charged, and keeps its key."""
+
+    def __init__(self, status: int, problem: Mapping[str, Any]) -> None:
+        super().__init__(status, problem)
+        self.job_id: str | None = problem.get("job_id")
+
+
 class InvalidArgumentError(BulwarkError, ValueError):
     """An argument is unusable, so nothing was sent. The message never has its value."""
 

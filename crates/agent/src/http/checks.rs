@@ -73,6 +73,7 @@ fn build_found_document(agent: &Agent, record: Option<JobRecord>) -> Result<JobD
         (status = 202, body = JobDocument, description = "The job is saved."),
         (status = 400, description = "The body is not JSON, or the key is missing."),
         (status = 408, description = "The body did not arrive within 10 s."),
+        (status = 410, description = "A recovery has lost the outcome of job `job_id`, which is not charged."),
         (status = 413, description = "The body exceeds 16 KiB."),
         (status = 422, description = "`field` is invalid, or the key was used with another body."),
         (status = 424, description = "The contributor `bank` did not answer, or refused, for `reason`, and the check cannot go ahead without it."),
@@ -171,6 +172,7 @@ pub struct WaitParameters {
         (status = 200, body = JobDocument, description = "The job."),
         (status = 400, description = "`wait_ms` is malformed."),
         (status = 404, description = "This bank has no such job."),
+        (status = 410, description = "A recovery has lost the outcome of job `job_id`, which is not charged."),
     )
 )]
 pub async fn get_check(
@@ -199,6 +201,7 @@ pub async fn get_check(
     responses(
         (status = 202, body = JobDocument, description = "The callback is in the outbox."),
         (status = 404, description = "This bank has no such job."),
+        (status = 410, description = "A recovery has lost the outcome of job `job_id`, which is not charged."),
         (status = 409, description = "The job is not terminal yet."),
     )
 )]

@@ -5,11 +5,15 @@ use axum::{
     response::{IntoResponse, Response},
 };
 use bulwark_messages::agent_api::ContributionFailureReason;
-use bulwark_types::ids::BankId;
+use bulwark_types::ids::{BankId, JobId};
 use serde::Serialize;
 use utoipa::ToSchema;
 
-use crate::{ledger::LedgerError, submit_error::SubmitError, validation::FieldError};
+use crate::{
+    ledger::{LedgerError, OutcomeLost},
+    submit_error::SubmitError,
+    validation::FieldError,
+};
 
 pub const PROBLEM_CONTENT_TYPE: &str = "application/problem+json";
 const MAX_DETAIL_LENGTH: usize = 500;
@@ -25,6 +29,7 @@ pub enum ProblemCode {
     RequestTimeout,
     JobNotTerminal,
     HistoryChanged,
+    OutcomeLost,
     BodyTooLarge,
     InvalidField,
     IdempotencyConflict,
@@ -43,6 +48,7 @@ impl ProblemCode {
             Self::MethodNotAllowed => StatusCode::METHOD_NOT_ALLOWED,
             Self::RequestTimeout => StatusCode::REQUEST_TIMEOUT,
             Self::JobNotTerminal | Self::HistoryChanged => StatusCode::CONFLICT,
+            Self::OutcomeLost => StatusCode::GONE,
             Self::BodyTooLarge => StatusCode::PAYLOAD_TOO_LARGE,
             Self::InvalidField | Self::IdempotencyConflict => StatusCode::UNPROCESSABLE_ENTITY,
             Self::ContributorFailed => StatusCode::FAILED_DEPENDENCY,
@@ -75,6 +81,9 @@ pub struct Problem {
     /// Why `bank` has not contributed. Every 424 has it.
     #[serde(skip_serializing_if = "Option::is_none")]
     reason: Option<ContributionFailureReason>,
+    /// The job whose outcome is lost. Every 410 has it.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    job_id: Option<JobId>,
     /// A finer `Retry-After`.
     #[serde(skip_serializing_if = "Option::is_none")]
     retry_after_ms: Option<u32>,
@@ -92,6 +101,7 @@ impl Problem {
             field: None,
             bank: None,
             reason: None,
+            job_id: None,
             retry_after_ms: None,
         }
     }
@@ -118,9 +128,21 @@ impl From<FieldError> for Problem {
     }
 }
 
+impl From<OutcomeLost> for Problem {
+    fn from(error: OutcomeLost) -> Self {
+        Self {
+            job_id: Some(error.0),
+            ..Self::new(ProblemCode::OutcomeLost, error)
+        }
+    }
+}
+
 impl From<LedgerError> for Problem {
     fn from(error: LedgerError) -> Self {
-        Self::new(ProblemCode::Unavailable, error)
+        match error {
+            LedgerError::OutcomeLost(error) => error.into(),
+            error => Self::new(ProblemCode::Unavailable, error),
+        }
     }
 }
 
@@ -131,6 +153,7 @@ impl From<SubmitError> for Problem {
                 ProblemCode::IdempotencyConflict,
                 FieldError::new("Idempotency-Key", error.to_string()),
             ),
+            SubmitError::OutcomeLost(error) => error.into(),
             SubmitError::Overloaded { retry_after_ms } => {
                 Self::from_overload(error, retry_after_ms)
             }

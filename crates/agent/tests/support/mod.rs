@@ -48,6 +48,7 @@ use tokio::{
 pub const LEDGER_START_TIME: Timestamp = Timestamp(1_000_000_000);
 pub const JOB_TIMEOUT_MS: u64 = 60_000;
 const LEADER: LeaderHint = LeaderHint {
+    epoch: 0,
     term: 1,
     replica: 0,
 };
@@ -285,23 +286,24 @@ async fn serve_ledger(
             LedgerRequest::WatchLeader { known_term: 0, .. } => {
                 responder.respond(wire::encode(&LedgerResponse::Leader(Some(LEADER))));
             }
-            LedgerRequest::Bank(_, request @ BankRequest::GetDirectory) => {
+            LedgerRequest::Witnessed(_, _, request @ BankRequest::GetDirectory) => {
                 let time = LEDGER_START_TIME.add_ms(started_at.elapsed().as_millis() as u64);
                 LedgerCall { request, responder }.respond(build_directory(
                     time,
                     is_group_1_available.load(Ordering::Relaxed),
                 ));
             }
-            LedgerRequest::Bank(
+            LedgerRequest::Witnessed(
+                _,
                 _,
                 request @ (BankRequest::GetConfiguration { .. } | BankRequest::ReportPolicies(_)),
             ) => {
                 LedgerCall { request, responder }.respond(BankResponse::Done);
             }
-            LedgerRequest::Bank(_, request @ BankRequest::Heartbeat(_)) => {
+            LedgerRequest::Witnessed(_, _, request @ BankRequest::Heartbeat(_)) => {
                 drop(heartbeats.send(LedgerCall { request, responder }));
             }
-            LedgerRequest::Bank(_, request)
+            LedgerRequest::Witnessed(_, _, request)
                 if !matches!(request, BankRequest::ReportWebhook(_)) =>
             {
                 drop(calls.send(LedgerCall { request, responder }));

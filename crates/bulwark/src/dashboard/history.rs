@@ -172,7 +172,11 @@ mod tests {
     fn build_status(counters: Option<[u64; 3]>) -> ClusterStatus {
         let directory = counters.map(|[term, succeeded_count, overloaded_count]| Directory {
             ledger_time: Timestamp(0),
-            leader: LeaderHint { term, replica: 0 },
+            leader: LeaderHint {
+                epoch: 0,
+                term,
+                replica: 0,
+            },
             voter_mask: 0,
             submissions: SubmissionCounts {
                 overloaded_count,

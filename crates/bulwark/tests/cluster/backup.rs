@@ -8,11 +8,13 @@ use bulwark_types::ids::{GroupId, ShardId};
 use serde_json::Value;
 
 use crate::{
-    membership::add_group,
+    membership::{add_group, install_revision},
     support::{
         QUERY_COUNT, TIMEOUT, Workspace, assert_refused, build_small_options, connect_desk,
         desk::{Desk, assert_approved, build_request},
-        parse_node, run_successfully, wait_until,
+        parse_node,
+        recovery::declare_recovery,
+        run_successfully, wait_until,
         webhook::Webhook,
     },
 };
@@ -99,34 +101,14 @@ async fn check_restore(restarts_added_group: bool) {
         cluster.kill_process(replica).unwrap();
     }
     cluster.pause_process(replicas[0]).unwrap();
-    let build_restore = |index, backup| {
-        format!("ledger restore --config cluster/ledger-0-{index}/node.toml --backup {backup}")
-    };
-    let confirm = |command| format!("{command} --accept-data-loss");
-    assert_refused(
-        &workspace,
-        &build_restore(0, "backup"),
-        &["--accept-data-loss"],
-    )
-    .await;
-    assert_refused(
-        &workspace,
-        &confirm(build_restore(0, "backup")),
-        &["is not empty"],
-    )
-    .await;
+    let consent = "ledger consent --config cluster/ledger-0-0/node.toml --backup backup --output consent.json --accept-data-loss";
     let volume = cluster.get_process(replicas[0]).unwrap().data_directory;
     for entry in fs::read_dir(&volume).unwrap() {
         let path = entry.unwrap().path();
         (fs::remove_dir_all(&path).or_else(|_| fs::remove_file(&path))).unwrap();
     }
     fs::create_dir(volume.join("lost+found")).unwrap();
-    assert_refused(
-        &workspace,
-        &confirm(build_restore(0, "backup")),
-        &["is running"],
-    )
-    .await;
+    assert_refused(&workspace, consent, &["is running"]).await;
     cluster.kill_process(replicas[0]).unwrap();
     for &replica in &replicas[1..] {
         fs::remove_dir_all(cluster.get_process(replica).unwrap().data_directory).unwrap();
@@ -134,11 +116,17 @@ async fn check_restore(restarts_added_group: bool) {
     let marker = workspace.join("backup/raft/intact.v1");
     fs::write(&marker, "damage").unwrap();
     let parts = ["is damaged", "intact.v1"];
-    assert_refused(&workspace, &confirm(build_restore(0, "backup")), &parts).await;
+    assert_refused(&workspace, consent, &parts).await;
     fs::write(&marker, "").unwrap();
-    for index in 0..replicas.len() {
-        run_successfully(&workspace, &confirm(build_restore(index, "backup"))).await;
-    }
+    declare_recovery(cluster.get_directory(), 0, "../backup", [0, 1, 2]).await;
+    let restore =
+        "ledger restore --config cluster/ledger-0-0/node.toml --backup backup --accept-data-loss";
+    fs::write(&marker, "damage").unwrap();
+    assert_refused(&workspace, restore, &parts).await;
+    fs::write(&marker, "").unwrap();
+    // The other replicas copy the state from this one.
+    run_successfully(&workspace, restore).await;
+    install_revision(&cluster, &replicas).await;
     // A group that is not restarted keeps its higher term and its triples.
     if restarts_added_group {
         for member in 0..5 {
@@ -153,7 +141,7 @@ async fn check_restore(restarts_added_group: bool) {
 
     assert_eq!(desk.run_check("kept", &build_request("kept")).await, kept);
     let read = desk.build_read(&format!("/v1/checks/{live_id}"));
-    let is_kept = read.send().await.unwrap().status() != 404;
+    let is_kept = read.send().await.unwrap().status() != 410;
     if is_kept {
         assert_eq!(desk.wait_until_terminal(live_id).await, decided);
     }

@@ -21,7 +21,9 @@ use crate::{
         BINARY, CSV_HEADER, QUERY_COUNT, TIMEOUT, Workspace, assert_refused, build_client,
         build_small_options, connect_desk,
         desk::{Desk, assert_approved, build_request},
-        fetch_metric, parse_node, run_successfully, wait_for_fault, wait_until,
+        fetch_metric, parse_node,
+        recovery::{back_up_replica, recover_shard},
+        run_successfully, wait_for_fault, wait_until,
     },
 };
 
@@ -517,7 +519,7 @@ async fn wall_clock_step_restores_no_query() {
 }
 
 #[tokio::test]
-async fn jobs_that_a_forced_recovery_lost_keep_their_units_and_their_keys_cost_again() {
+async fn jobs_that_a_recovery_lost_keep_their_units_and_their_keys_cost_again() {
     let workspace = Workspace::acquire().await;
     let cluster = workspace.start_cluster(build_small_options()).await;
     let desk = connect_desk(&cluster);
@@ -530,20 +532,8 @@ async fn jobs_that_a_forced_recovery_lost_keep_their_units_and_their_keys_cost_a
     for index in 0..3 {
         desk.run_check(&format!("lost {index}"), &request).await;
     }
-    for &replica in &replicas[2..] {
-        cluster.kill_process(replica).unwrap();
-        let directory = cluster.get_process(replica).unwrap().data_directory;
-        fs::remove_dir_all(directory).unwrap();
-    }
-    for (index, &replica) in replicas.iter().enumerate() {
-        let command = format!(
-            "ledger force-recovery --config cluster/ledger-0-{index}/node.toml --accept-data-loss"
-        );
-        cluster.spawn_process(replica).unwrap();
-        let directory = cluster.get_process(replica).unwrap().data_directory;
-        wait_until("the log exists", async || directory.join("raft").exists()).await;
-        run_successfully(&workspace, &command).await;
-    }
+    back_up_replica(&cluster, 0, 1, "backup").await;
+    recover_shard(&cluster, 0, "backup").await;
     cluster.wait_until_ready(TIMEOUT).await.unwrap();
     tokio::time::sleep(Duration::from_secs(5)).await;
     let expected = (QUERY_COUNT - 3, "budget_exhausted".into());

@@ -1,4 +1,4 @@
-//! Data directories, backups and processes that do not belong to a shard's current history.
+//! Data directories, backups and processes that do not belong to a shard's current epoch.
 
 use std::{
     fs,
@@ -11,7 +11,10 @@ use bulwark_types::ids::NodeId;
 
 use crate::support::{
     BINARY, TIMEOUT, Workspace, assert_refused, build_small_options, connect_desk,
-    desk::build_request, fetch_metric, parse_node, run_successfully, wait_until,
+    desk::build_request,
+    fetch_metric, parse_node,
+    recovery::{declare_recovery, restore_shard},
+    run_successfully, wait_until,
 };
 
 async fn wait_for_snapshot(cluster: &LocalCluster, replica: NodeId) {
@@ -41,17 +44,11 @@ async fn data_of_another_shard_or_cluster_is_refused() {
     let arguments =
         "--config cluster/ledger-0-0/node.toml --data-directory cluster/ledger-1-0/data";
     let cause = ["holds the data of shard 1"];
-    for has_identity in [true, false] {
-        assert_refused(&workspace, &format!("node {arguments}"), &cause).await;
-        let backup = format!("ledger backup {arguments} --output mislabelled");
-        assert_refused(&workspace, &backup, &cause).await;
-        if has_identity {
-            let backup = "ledger backup --config cluster/ledger-1-0/node.toml --output backup";
-            run_successfully(&workspace, backup).await;
-            // Earlier releases wrote none.
-            fs::remove_file(workspace.join("cluster/ledger-1-0/data/raft/identity.v1")).unwrap();
-        }
-    }
+    assert_refused(&workspace, &format!("node {arguments}"), &cause).await;
+    let backup = format!("ledger backup {arguments} --output mislabelled");
+    assert_refused(&workspace, &backup, &cause).await;
+    let backup = "ledger backup --config cluster/ledger-1-0/node.toml --output backup";
+    run_successfully(&workspace, backup).await;
 
     let _other = LocalCluster::create(&workspace.join("other"), &options).unwrap();
     for command in [
@@ -90,7 +87,7 @@ async fn key_share_of_an_earlier_release_is_refused_in_another_cluster() {
 }
 
 #[tokio::test]
-async fn a_replica_from_before_a_restore_is_fenced() {
+async fn a_replica_from_before_a_restore_keeps_its_files_and_joins_the_new_epoch() {
     let workspace = Workspace::acquire().await;
     let cluster = workspace.start_cluster(build_small_options()).await;
     let desk = connect_desk(&cluster);
@@ -112,26 +109,34 @@ async fn a_replica_from_before_a_restore_is_fenced() {
     for replica in replicas {
         cluster.kill_process(replica).unwrap();
     }
-    for (index, &replica) in replicas[..4].iter().enumerate() {
+    for &replica in &replicas[..4] {
         fs::remove_dir_all(cluster.get_process(replica).unwrap().data_directory).unwrap();
-        let arguments = format!("--config cluster/ledger-0-{index}/node.toml --accept-data-loss");
-        let restore = format!("ledger restore {arguments} --backup backup");
-        run_successfully(&workspace, &restore).await;
+    }
+    let record_file = workspace.join("cluster/ledger-0-4/cluster-record.json");
+    let former_files = [record_file.with_file_name("topology.json"), record_file]
+        .map(|path| (fs::read(&path).unwrap(), path));
+    restore_shard(cluster.get_directory(), 0, "../backup", [0, 1, 2]).await;
+    for (content, path) in former_files {
+        fs::remove_file(&path)
+            .and_then(|()| fs::write(&path, content))
+            .unwrap();
+    }
+    for &replica in &replicas[..4] {
         cluster.spawn_process(replica).unwrap();
-        run_successfully(&workspace, &format!("ledger force-recovery {arguments}")).await;
     }
     cluster.wait_until_ready(TIMEOUT).await.unwrap();
     let kept = desk.run_check("kept", &build_request("kept")).await;
 
+    // It starts in the former epoch, and gets the declaration from an agent.
+    let node = "node --config cluster/ledger-0-4/node.toml";
+    assert_refused(&workspace, node, &["a recovery has ended epoch 0"]).await;
     cluster.spawn_process(former).unwrap();
-    let url = cluster.get_process(former).unwrap().admin_url + "/readyz";
-    wait_until("the former replica names its fence", async || {
-        let Ok(response) = crate::support::build_client().get(&url).send().await else {
-            return false;
-        };
-        (response.text().await.unwrap()).contains("entries that the shard's log lacks")
-    })
-    .await;
+    cluster.wait_until_ready(TIMEOUT).await.unwrap();
+    assert!(
+        workspace
+            .join("cluster/ledger-0-4/data/epoch-0/raft/snapshot.v1")
+            .exists()
+    );
     for &replica in &replicas[..4] {
         cluster.restart_process(replica).unwrap();
         (cluster.wait_until_process_ready(replica, TIMEOUT).await).unwrap();
@@ -162,21 +167,15 @@ async fn commands_leave_files_that_the_replica_can_use() {
     run_script(
         r#""$0" ledger backup $1 --output backup
         find backup -type f -exec chmod 400 {} +
-        "$0" ledger restore $1 --data-directory restored --backup backup --accept-data-loss"#,
+        rm -r cluster/ledger-0-*/data"#,
+    )
+    .await;
+    declare_recovery(cluster.get_directory(), 0, "../backup", [0, 1, 2]).await;
+    run_script(
+        r#""$0" ledger restore $1 --data-directory restored --backup backup --accept-data-loss"#,
     )
     .await;
     let file = directory.join("raft/intact.v1").metadata().unwrap();
     let owner = directory.metadata().unwrap().uid();
     assert_eq!((file.mode() & 0o777, file.uid()), (0o600, owner));
-
-    // A running replica would consume the marker at once, so this test holds its lock instead.
-    let lock = fs::File::open(directory.join("raft")).unwrap();
-    lock.lock().unwrap();
-    fs::write(directory.join("raft/outage.v1"), [1; 8]).unwrap();
-    run_script(
-        r#"umask 077; "$0" ledger force-recovery $1 --data-directory restored --accept-data-loss"#,
-    )
-    .await;
-    let marker = directory.join("raft/force-recovery.v1").metadata().unwrap();
-    assert_eq!(marker.mode() & 0o777, 0o644);
 }

@@ -20,7 +20,9 @@ use crate::{
         desk::{Desk, assert_approved, build_request},
         fetch_readiness,
         load::Load,
-        parse_node, run_successfully, wait_for_fault, wait_until,
+        parse_node,
+        recovery::{back_up_replica, recover_shard, restore_shard},
+        run_successfully, wait_for_fault, wait_until,
         webhook::Webhook,
     },
 };
@@ -222,10 +224,13 @@ async fn a_shard_that_has_recovered_without_a_replica_serves_while_another_is_ad
     for replica in replicas {
         cluster.kill_process(replica).unwrap();
     }
-    for (index, &replica) in replicas[..3].iter().enumerate() {
+    back_up_replica(&cluster, 0, 0, "backup").await;
+    for &replica in &replicas[1..3] {
+        std::fs::remove_dir_all(cluster.get_process(replica).unwrap().data_directory).unwrap();
+    }
+    restore_shard(directory, 0, "backup", [0, 1, 2]).await;
+    for &replica in &replicas[..3] {
         cluster.spawn_process(replica).unwrap();
-        let arguments = format!("--config ledger-0-{index}/node.toml --accept-data-loss");
-        run_successfully(directory, &format!("ledger force-recovery {arguments}")).await;
     }
     assert!(is_key_free(&desk, "unused").await);
     let requests = generate_keys(&cluster, plan_shard(&cluster, 1), "").await;
@@ -298,11 +303,8 @@ async fn restore_from_before_a_slot_move(outdated_count: usize) {
     }
     for replica in list_replicas(0) {
         std::fs::remove_dir_all(cluster.get_process(replica).unwrap().data_directory).unwrap();
-        let name = get_directory_name(&cluster, replica);
-        let arguments =
-            format!("ledger restore --config {name}/node.toml --backup backup --accept-data-loss");
-        run_successfully(directory, &arguments).await;
     }
+    restore_shard(directory, 0, "backup", [0, 1, 2]).await;
     for &replica in &list_replicas(0)[..outdated_count] {
         std::fs::write(get_topology_path(replica), &first_revision).unwrap();
     }
@@ -402,10 +404,12 @@ async fn a_recovery_of_an_unused_shard_leaves_cursors_valid() {
         if let NodeId::Ledger(_) = node {
             let directory = cluster.get_process(node).unwrap().data_directory;
             bulwark_consensus::initialize(&directory).unwrap();
-            bulwark_consensus::record_data_loss(&directory).unwrap();
+        } else {
+            cluster.spawn_process(node).unwrap();
         }
-        cluster.spawn_process(node).unwrap();
     }
+    back_up_replica(&cluster, 1, 0, "backup").await;
+    recover_shard(&cluster, 1, "backup").await;
     rebalance_slots(&cluster).await;
     wait_until("the recovered shard is used", async || {
         desk.fetch_json::<Value>("/v1/account").await["recovery_id"].is_string()

@@ -15,6 +15,7 @@ mod budget;
 mod callbacks;
 mod commands;
 mod consortium;
+mod declared_recovery;
 mod fencing;
 mod growth;
 mod history;

@@ -20,7 +20,9 @@ use crate::support::{
     authority::{run_authority_when_ready, save_status},
     build_client, build_small_options, connect_desk,
     desk::{Desk, assert_approved, build_request},
-    fetch_readiness, parse_node, run_successfully, wait_for_fault, wait_until,
+    fetch_readiness, parse_node,
+    recovery::restore_shard,
+    run_successfully, wait_for_fault, wait_until,
 };
 
 const NEW_VERSION: u32 = 3;
@@ -350,13 +352,10 @@ async fn restore_from_before_a_rollout(cluster: &LocalCluster, deletes_former_fi
     }
 
     cluster.kill_all_processes();
-    for (index, replica) in replicas.into_iter().enumerate() {
+    for replica in replicas {
         fs::remove_dir_all(cluster.get_process(replica).unwrap().data_directory).unwrap();
-        let restore = format!(
-            "ledger restore --config ledger-0-{index}/node.toml --backup backup --accept-data-loss"
-        );
-        run_successfully(directory, &restore).await;
     }
+    restore_shard(directory, 0, "backup", [0, 1, 2]).await;
 }
 
 fn spawn_all_but_one_bank(cluster: &LocalCluster) {

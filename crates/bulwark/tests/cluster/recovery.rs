@@ -10,7 +10,9 @@ use tokio::task::JoinSet;
 use crate::support::{
     TIMEOUT, Workspace, assert_refused, build_small_options, connect_desk,
     desk::{assert_approved, build_request},
-    fetch_metric, fetch_readiness, parse_node, run_successfully,
+    fetch_metric, fetch_readiness, parse_node,
+    recovery::{back_up_replica, recover_shard, restore_shard},
+    run_successfully,
     up::{Up, send_signal},
     wait_until,
     webhook::Webhook,
@@ -72,14 +74,16 @@ async fn acknowledged_jobs_survive_sigkill_of_every_process() {
 }
 
 #[tokio::test]
-async fn a_shard_with_missing_replicas_resumes_only_when_forced() {
+async fn a_shard_with_missing_replicas_resumes_only_after_a_declared_recovery() {
     let workspace = Workspace::acquire().await;
     let cluster = workspace.start_cluster(build_small_options()).await;
     let desk = connect_desk(&cluster);
-    let finished = desk.run_check("finished", &build_request("finished")).await;
     let replicas: Vec<NodeId> = (0..5)
         .map(|index| parse_node(&format!("ledger:0:{index}")))
         .collect();
+    let finished = desk.run_check("finished", &build_request("finished")).await;
+    // A listing commits an entry, which certifies the decision.
+    desk.fetch_json::<serde_json::Value>("/v1/checks").await;
     for &replica in &replicas {
         cluster.kill_process(replica).unwrap();
     }
@@ -88,28 +92,52 @@ async fn a_shard_with_missing_replicas_resumes_only_when_forced() {
     }
     tokio::time::sleep(Duration::from_secs(3)).await;
 
-    for (index, &replica) in replicas[..3].iter().enumerate() {
+    for &replica in &replicas[..3] {
         let admin_url = cluster.get_process(replica).unwrap().admin_url;
         assert_ne!(fetch_readiness(&admin_url).await, Some(true));
-        let command = format!("ledger force-recovery --config cluster/ledger-0-{index}/node.toml");
+    }
+    let (directory, mut ends) = (cluster.get_directory(), Vec::new());
+    for (index, &replica) in (0..3).zip(&replicas) {
+        cluster.stop_process(replica).await;
+        let output = run_successfully(
+            directory,
+            &format!("ledger inspect --config ledger-0-{index}/node.toml"),
+        )
+        .await;
+        let words = output.lines().nth(1).unwrap().split([' ', ',']);
+        ends.push((
+            Vec::from_iter(words.filter_map(|word| word.parse::<u64>().ok())),
+            index,
+        ));
+    }
+    back_up_replica(&cluster, 0, ends.iter().max().unwrap().1, "backup").await;
+    let consent = "ledger consent --config ledger-0-0/node.toml --backup backup";
+    for (arguments, expected_parts) in [
+        (
+            "--output consent.json",
+            ["loses every job", "--accept-data-loss"],
+        ),
+        (
+            "--output consent.json --accept-data-loss --data-directory missing",
+            ["missing does not exist", "--data-directory"],
+        ),
+        (
+            "--output missing/consent.json --accept-data-loss",
+            ["cannot create", "consent.json"],
+        ),
+    ] {
         assert_refused(
-            &workspace,
-            &command,
-            &["the write is lost", "--accept-data-loss"],
+            directory,
+            &format!("{consent} {arguments}"),
+            &expected_parts,
         )
         .await;
     }
-    assert_refused(
-        &workspace,
-        "ledger force-recovery --config cluster/ledger-0-0/node.toml --data-directory missing --accept-data-loss",
-        &["missing does not exist", "--data-directory"],
-    )
-    .await;
-    for index in 0..3 {
-        let command = format!(
-            "ledger force-recovery --config cluster/ledger-0-{index}/node.toml --accept-data-loss"
-        );
-        run_successfully(&workspace, &command).await;
+    let force = "ledger force-recovery --config ledger-0-0/node.toml --accept-data-loss";
+    assert_refused(directory, force, &["ledger consent"]).await;
+    restore_shard(directory, 0, "backup", [0, 1, 2]).await;
+    for &replica in &replicas[..3] {
+        cluster.spawn_process(replica).unwrap();
     }
     cluster.wait_until_ready(TIMEOUT).await.unwrap();
     assert_eq!(desk.wait_until_terminal(finished.job_id).await, finished);
@@ -120,7 +148,7 @@ async fn a_shard_with_missing_replicas_resumes_only_when_forced() {
 }
 
 #[tokio::test]
-async fn forced_recovery_from_older_disks_loses_only_the_old_jobs() {
+async fn recovery_from_older_disks_loses_only_the_old_jobs() {
     let workspace = Workspace::acquire().await;
     let webhook = Webhook::start().await;
     let mut options = build_small_options();
@@ -143,42 +171,23 @@ async fn forced_recovery_from_older_disks_loses_only_the_old_jobs() {
         cluster.kill_process(replica).unwrap();
     }
     run_checks("lost").await;
-    for &replica in &replicas[2..] {
-        cluster.kill_process(replica).unwrap();
-        let data_directory = cluster.get_process(replica).unwrap().data_directory;
-        std::fs::remove_dir_all(&data_directory).unwrap();
-        std::fs::create_dir(&data_directory).unwrap();
-    }
-    for (index, &replica) in replicas.iter().enumerate() {
-        cluster.spawn_process(replica).unwrap();
-        let admin_url = cluster.get_process(replica).unwrap().admin_url;
-        wait_until("the replica listens", async || {
-            fetch_readiness(&admin_url).await.is_some()
-        })
-        .await;
-        let command = format!(
-            "ledger force-recovery --config cluster/ledger-0-{index}/node.toml --accept-data-loss"
-        );
-        run_successfully(&workspace, &command).await;
-    }
+    back_up_replica(&cluster, 0, 1, "backup").await;
+    recover_shard(&cluster, 0, "backup").await;
     cluster.wait_until_ready(TIMEOUT).await.unwrap();
     run_checks("new").await;
 }
 
 #[tokio::test]
-async fn a_forced_recovery_does_not_apply_to_a_later_outage() {
+async fn a_declared_recovery_does_not_apply_to_a_later_outage() {
     let workspace = Workspace::acquire().await;
     let cluster = workspace.start_cluster(build_small_options()).await;
     let desk = connect_desk(&cluster);
     let replicas = [0, 1, 2, 3, 4].map(|index| parse_node(&format!("ledger:0:{index}")));
     let (rolled_back, holders) = (replicas[0], &replicas[3..]);
-    let mut outputs = Vec::new();
-    for index in 0..3 {
-        let command = format!(
-            "ledger force-recovery --config cluster/ledger-0-{index}/node.toml --accept-data-loss"
-        );
-        outputs.push(run_successfully(&workspace, &command).await);
-    }
+    cluster.stop_process(rolled_back).await;
+    back_up_replica(&cluster, 0, 0, "copy").await;
+    recover_shard(&cluster, 0, "copy").await;
+    cluster.wait_until_ready(TIMEOUT).await.unwrap();
 
     // A paused process is a consistent source for the backup.
     let directory = cluster.get_process(rolled_back).unwrap().data_directory;
@@ -210,9 +219,6 @@ async fn a_forced_recovery_does_not_apply_to_a_later_outage() {
     }
     cluster.wait_until_ready(TIMEOUT).await.unwrap();
     assert_eq!(desk.wait_until_terminal(finished.job_id).await, finished);
-    for output in outputs {
-        assert!(output.contains("nothing was forced"), "{output}");
-    }
 }
 
 const EXCLUSION_METRIC: &str = "bulwark_ledger_has_excluded_replica";

@@ -20,8 +20,9 @@ use serde::Deserialize;
 use serde_json::{Value, json};
 
 use crate::support::{
-    Workspace, assert_refused, build_client,
+    Workspace, assert_refused, build_client, build_small_options,
     desk::{Desk, assert_approved, build_request},
+    recovery::restore_shard,
     run_successfully,
     up::Up,
     wait_until,
@@ -219,36 +220,85 @@ async fn a_shard_that_a_release_has_set_aside_is_reinstated() {
 
 const BACKUP_COMMAND: &str = "ledger backup --config cluster/ledger-0-0/node.toml --output backup";
 
-/// Restores all replicas from `backup/`, and returns the last command's output.
+async fn adopt_fixture(release: &str) -> (Workspace, Answers) {
+    let (workspace, answers) = extract_fixture(release).await;
+    run_successfully(&workspace, "authority adopt --directory cluster/authority").await;
+    // The certificates of a fixture may have expired.
+    run_successfully(&workspace, "authority renew --directory cluster/authority").await;
+    let names = [0, 1, 2, 3, 4]
+        .map(|index| format!("cluster/ledger-0-{index}"))
+        .join(" ");
+    run_successfully(
+        &workspace,
+        &format!("install --bundle cluster/authority/public {names}"),
+    )
+    .await;
+    (workspace, answers)
+}
+
+/// Erases all replicas, recovers the shard from `backup/`, and returns the last command's output.
 async fn restore_replicas(workspace: &Workspace) -> String {
-    let mut output = String::new();
     for index in 0..5 {
         fs::remove_dir_all(workspace.join(format!("cluster/ledger-0-{index}/data"))).unwrap();
-        let arguments = format!(
-            "ledger restore --config cluster/ledger-0-{index}/node.toml --backup backup --accept-data-loss"
-        );
-        output = run_successfully(workspace, &arguments).await;
     }
-    output
+    restore_shard(&workspace.join("cluster"), 0, "../backup", [0, 1, 2]).await
+}
+
+#[tokio::test]
+async fn released_ledger_data_is_refused_in_another_shard() {
+    let (workspace, _) = adopt_fixture("1ae7cd0/grown").await;
+    let arguments =
+        "--config cluster/ledger-0-0/node.toml --data-directory cluster/ledger-1-0/data";
+    for command in ["node", "ledger backup --output mislabelled"] {
+        let command = format!("{command} {arguments}");
+        assert_refused(&workspace, &command, &["holds the data of shard 1"]).await;
+    }
+}
+
+/// The data of those releases names no cluster. The last two have no `identity.v1` either.
+#[tokio::test]
+async fn released_ledger_data_is_refused_in_another_cluster() {
+    for release in ["1ae7cd0", "b509b2b", "1cbca2c"] {
+        let foreign = tempfile::tempdir().unwrap();
+        let data_directory = foreign.path().join("data");
+        let (workspace, _) = extract_fixture(release).await;
+        fs::rename(workspace.join("cluster/ledger-0-0/data"), &data_directory).unwrap();
+        drop(workspace);
+        let (workspace, _) = adopt_fixture("b509b2b/redelivered").await;
+        let _created =
+            LocalCluster::create(&workspace.join("created"), &build_small_options()).unwrap();
+        for cluster in ["cluster", "created"] {
+            for command in ["node", "ledger backup --output foreign-backup"] {
+                let command = format!(
+                    "{command} --config {cluster}/ledger-0-0/node.toml --data-directory {}",
+                    data_directory.display()
+                );
+                assert_refused(&workspace, &command, &["another cluster", "group keys"]).await;
+                fs::remove_file(data_directory.join("cluster-record.json")).ok();
+            }
+        }
+    }
 }
 
 #[tokio::test]
 async fn a_released_backup_is_restored_whole() {
-    let (workspace, answers) = extract_fixture("b509b2b").await;
-    restore_replicas(&workspace).await;
-    let (up, _webhook) = start_fixture(&workspace).await;
-    for job in answers
-        .jobs
-        .iter()
-        .filter(|job| job.callback_body.is_some())
-    {
-        check_job(&up, job, &answers.jwks).await;
+    for release in ["b509b2b", "1ae7cd0"] {
+        let (workspace, answers) = adopt_fixture(release).await;
+        restore_replicas(&workspace).await;
+        let (up, _webhook) = start_fixture(&workspace).await;
+        for job in answers
+            .jobs
+            .iter()
+            .filter(|job| job.callback_body.is_some())
+        {
+            check_job(&up, job, &answers.jwks).await;
+        }
     }
 }
 
 #[tokio::test]
 async fn a_backup_reports_the_time_of_its_contents() {
-    let (workspace, answers) = extract_fixture("b509b2b/redelivered").await;
+    let (workspace, answers) = adopt_fixture("b509b2b/redelivered").await;
     let output = run_successfully(&workspace, BACKUP_COMMAND).await;
     let time = output.split_whitespace().last().unwrap();
     let parse_time = |value| serde_json::from_value::<Timestamp>(value).unwrap();
@@ -263,7 +313,7 @@ async fn a_backup_reports_the_time_of_its_contents() {
 
 #[tokio::test]
 async fn a_damaged_table_is_neither_backed_up_nor_restored() {
-    let (workspace, _) = extract_fixture("b509b2b").await;
+    let (workspace, _) = adopt_fixture("b509b2b").await;
     // The release hashed whatever it copied.
     let backup_directory = workspace.join("backup");
     let table = damage_table(&backup_directory.join("terminal"));
@@ -276,8 +326,9 @@ async fn a_damaged_table_is_neither_backed_up_nor_restored() {
         .unwrap();
     manifest["files"][name] = json!(blake3::hash(&fs::read(&table).unwrap()).to_string());
     fs::write(manifest_path, manifest.to_string()).unwrap();
-    let restore = "ledger restore --config cluster/ledger-0-0/node.toml --data-directory new --backup backup --accept-data-loss";
-    assert_refused(&workspace, restore, &["the terminal store is corrupt"]).await;
+    fs::create_dir(workspace.join("new")).unwrap();
+    let consent = "ledger consent --config cluster/ledger-0-0/node.toml --data-directory new --backup backup --output consent.json --accept-data-loss";
+    assert_refused(&workspace, consent, &["the terminal store is corrupt"]).await;
 
     fs::remove_dir_all(&backup_directory).unwrap();
     damage_table(&workspace.join("cluster/ledger-0-0/data/terminal"));

@@ -17,7 +17,9 @@ use crate::{
     support::{
         QUERY_COUNT, TIMEOUT, Workspace, build_small_options, connect_desk,
         desk::{Desk, assert_approved, build_request},
-        fetch_readiness, parse_node, run_successfully, wait_for_fault, wait_until,
+        fetch_readiness, parse_node,
+        recovery::recover_shard,
+        run_successfully, wait_for_fault, wait_until,
     },
 };
 
@@ -190,17 +192,7 @@ async fn a_restore_keeps_a_member_bank_a_member_and_an_added_bank_inactive() {
     start_process(&cluster, member).await;
     cluster.spawn_process(added_agent).unwrap();
 
-    for (index, replica) in replicas.into_iter().enumerate() {
-        cluster.kill_process(replica).unwrap();
-        fs::remove_dir_all(cluster.get_process(replica).unwrap().data_directory).unwrap();
-        let restore = format!(
-            "ledger restore --config ledger-0-{index}/node.toml --backup backup --accept-data-loss"
-        );
-        run_successfully(directory, &restore).await;
-    }
-    for replica in replicas {
-        cluster.spawn_process(replica).unwrap();
-    }
+    recover_shard(&cluster, 0, "backup").await;
     let document = wait_for_missing_banks(&desk, &[]).await;
     assert_eq!(document.contributors.unwrap(), [0, 1, 2, 3].map(BankId));
 }

@@ -39,25 +39,23 @@ pub(super) async fn call_peer<T: Reply>(
     request: &Request,
     timeout: Duration,
 ) -> Result<T, NetworkError> {
-    Ok(exchange_messages(shared, index, request, None, timeout)
-        .await?
-        .0)
+    exchange_messages(shared, index, request, None, timeout).await
 }
 
-/// Like [`call_peer`], but also sends `lineage`, and returns the trailer of the response.
-pub(super) async fn exchange_messages<T: Reply>(
+/// Like [`call_peer`], but also sends `lineage`.
+async fn exchange_messages<T: Reply>(
     shared: &Shared,
     index: ReplicaIndex,
     request: &Request,
     lineage: Option<Lineage>,
     timeout: Duration,
-) -> Result<(T, Trailer), NetworkError> {
+) -> Result<T, NetworkError> {
     let request_trailer = Trailer {
         lineage,
         ..build_trailer(shared)
     };
     let ballot = request.get_collecting_ballot();
-    ballot.map_or(Ok(()), |ballot| check_ballot(shared, index, ballot))?;
+    ballot.map_or(Ok(()), |ballot| check_ballot(shared, ballot))?;
     let payload = encode_message(&shared.config, request, &request_trailer);
     shared.contacts.lock().record_call(index);
     let response = shared.network.call(index, payload, timeout).await?;
@@ -70,7 +68,7 @@ pub(super) async fn exchange_messages<T: Reply>(
             "the response of replica {index} does not fit its request"
         )));
     }
-    Ok((reply, trailer))
+    Ok(reply)
 }
 
 impl From<NetworkError> for RPCError<Types> {
@@ -217,7 +215,7 @@ impl Client {
                 self.shared.config.get_disk_timeout(),
             );
             self.check_recipient(&request)?;
-            let (reply, _) =
+            let reply =
                 exchange_messages(&self.shared, self.target, &request, lineage, timeout).await?;
             range = match reply {
                 SnapshotReply::Finished(vote) => return Ok(vote),

@@ -5,7 +5,6 @@ use std::time::Duration;
 use parking_lot::MutexGuard;
 
 use super::message::{Refusal, Trailer};
-use crate::history::{describe_recovery, get_ballot_history, get_log_history};
 use crate::membership::Members;
 use crate::shared::{PeerState, Shared};
 use crate::types::Ballot;
@@ -21,21 +20,15 @@ fn lock_members(shared: &Shared) -> MutexGuard<'_, Members> {
 }
 
 pub(super) fn build_trailer(shared: &Shared) -> Trailer {
-    let origin = shared.log.lock().lineage.origin;
-    let fingerprint = shared.state_summary.lock().1.fingerprint;
     let is_diverged = shared.leadership.lock().is_diverged;
-    let is_restored = shared.recovery.lock().is_restored;
     let (clock, reading) = shared.lock_ledger_clock();
-    let time = Some(clock.read_message_time(reading));
+    let time = clock.read_message_time(reading);
     drop(clock);
     let incarnations = shared.incarnations.lock().list_incarnations();
     Trailer {
         time,
         reachable_mask: shared.compute_answer_mask(REACHABILITY_WINDOW),
-        is_restored,
-        is_absent: false,
-        origin,
-        fingerprint,
+        identity: shared.config.identity,
         is_diverged,
         membership: lock_members(shared).newest.clone(),
         incarnations,
@@ -43,20 +36,16 @@ pub(super) fn build_trailer(shared: &Shared) -> Trailer {
     }
 }
 
-/// Records the `trailer` of any message of peer `index`, and refuses another shard's data.
+/// Records the `trailer` of any message of peer `index`, and refuses another identity.
 pub(super) fn record_trailer(
     shared: &Shared,
     index: ReplicaIndex,
     trailer: &Trailer,
 ) -> Result<(), Refusal> {
-    let origins = shared.log.lock().lineage.origin.zip(trailer.origin);
-    let fingerprints = (shared.state_summary.lock().1.fingerprint).zip(trailer.fingerprint);
-    let is_foreign = origins.is_some_and(|(own, other)| own != other)
-        || fingerprints.is_some_and(|(own, other)| own.0 == other.0 && own.1 != other.1);
+    let is_foreign = trailer.identity != shared.config.identity;
     let state = PeerState {
         fence: (is_foreign.then_some(Fence::Foreign))
             .or(trailer.is_diverged.then_some(Fence::Diverged)),
-        is_earlier_release: trailer.is_absent,
         reachable_mask: trailer.reachable_mask,
     };
     let previous = shared.peer_states.lock().insert(index, state);
@@ -64,7 +53,7 @@ pub(super) fn record_trailer(
         if previous.unwrap_or_default().fence != state.fence {
             tracing::error!(
                 index,
-                "this replica and a peer hold the logs of different shards"
+                own = %shared.config.identity, peer = %trailer.identity, "a peer has another identity"
             );
         }
         return Err(Refusal::Diverged);
@@ -73,10 +62,8 @@ pub(super) fn record_trailer(
     if (shared.incarnations.lock()).merge_incarnations(&trailer.incarnations) {
         shared.incarnation_change.notify_one();
     }
-    if let Some(time) = trailer.time {
-        let (mut clock, reading) = shared.lock_ledger_clock();
-        clock.record_message_time(index, time, reading);
-    }
+    let (mut clock, reading) = shared.lock_ledger_clock();
+    clock.record_message_time(index, trailer.time, reading);
     Ok(())
 }
 
@@ -106,32 +93,8 @@ fn check_members(
     (!is_refused).then_some(()).ok_or(Refusal::Malformed)
 }
 
-/// Returns whether peer `index` may neither follow nor lead under `ballot`. An earlier release sees no
-/// recovery, so it joins a lossy history only once the first entry has had no effect that it would miss.
-pub(super) fn needs_upgrade(shared: &Shared, index: ReplicaIndex, ballot: Ballot) -> bool {
-    let history = get_ballot_history(Some(ballot));
-    let (applied_history, summary) = *shared.state_summary.lock();
-    // After a boot the state can precede `history`. An entry of it in the peer's log shows that the peer has joined.
-    let may_join = || match applied_history == history {
-        true => summary.supports_earlier_release,
-        false => get_log_history(shared.log_reports.lock().find_last_log_id(index)) == history,
-    };
-    describe_recovery(shared.config.shard_number, ballot).is_some_and(|mark| mark.is_lossy)
-        && shared.get_peer_state(index).is_earlier_release
-        && !may_join()
-}
-
-/// Checks that a request under `ballot` may be sent to peer `index`. Call it after [`build_trailer`].
-pub(super) fn check_ballot(
-    shared: &Shared,
-    index: ReplicaIndex,
-    ballot: Ballot,
-) -> Result<(), NetworkError> {
-    if needs_upgrade(shared, index, ballot) {
-        return Err(NetworkError(format!(
-            "replica {index} must be upgraded to join a shard that has lost entries"
-        )));
-    }
+/// Checks that a request under `ballot` may be sent. Call it after [`build_trailer`].
+pub(super) fn check_ballot(shared: &Shared, ballot: Ballot) -> Result<(), NetworkError> {
     if !shared.incarnations.lock().has_floor() {
         return Err(Refusal::Recovering.into());
     }

@@ -15,7 +15,7 @@ use crate::exclusion::Exclusion;
 use crate::latency::Health;
 use crate::ledger_clock::MessageTime;
 use crate::types::{AppliedState, Ballot, Lineage, LogId, Types, Vote, encode_after};
-use crate::{Config, Membership, NetworkError, ReplicaIndex};
+use crate::{Config, Identity, Membership, NetworkError, ReplicaIndex};
 
 /// Not 0, with which the application's own peer requests start.
 const MESSAGE_TAG: u8 = 2;
@@ -56,28 +56,19 @@ impl Request {
     }
 }
 
-/// Describes the sender of a request or a response. Earlier releases send none, and ignore it.
-#[derive(Default, Serialize, Deserialize)]
+/// Describes the sender of a request or a response.
+#[derive(Serialize, Deserialize)]
 pub(super) struct Trailer {
-    /// The message had none, so its sender runs an earlier release.
-    #[serde(skip)]
-    pub is_absent: bool,
-    /// See [`Lineage::origin`].
-    pub origin: Option<[u8; 8]>,
-    /// See [`crate::StateSummary::fingerprint`].
-    pub fingerprint: Option<(u16, [u8; 8])>,
+    pub identity: Identity,
     /// The sender counts no process that this revision has replaced.
     pub membership: Membership,
     /// See [`crate::incarnations::Incarnations::list_incarnations`].
     pub incarnations: Vec<u64>,
     /// The sender cannot take the shard's entries. See [`crate::Fence::Diverged`].
     pub is_diverged: bool,
-    /// The sender's disk is from a backup, and it has no floor yet.
-    pub is_restored: bool,
     /// The replicas that answer the sender's probes.
     pub reachable_mask: u8,
-    /// `None` only if `is_absent`.
-    pub time: Option<MessageTime>,
+    pub time: MessageTime,
     /// That of the snapshot, if the message is its last chunk.
     pub lineage: Option<Lineage>,
 }
@@ -122,11 +113,6 @@ pub(crate) struct Report {
     pub is_recovered: bool,
     /// Its storage is not known to have lost anything.
     pub is_intact: bool,
-    /// An operator has just forced its recovery.
-    pub is_forced: bool,
-    /// Sent as [`Trailer::is_restored`].
-    #[serde(skip)]
-    pub is_restored: bool,
     pub(super) health: Health,
 }
 
@@ -203,18 +189,8 @@ pub(super) fn decode_message<T: DeserializeOwned>(
     config: &Config,
     data: &[u8],
 ) -> Result<(T, Trailer), Refusal> {
-    let decode_payload = |payload| match postcard::take_from_bytes(payload).ok()? {
-        (message, []) => Some((
-            message,
-            Trailer {
-                is_absent: true,
-                ..Trailer::default()
-            },
-        )),
-        (message, rest) => Some((message, postcard::from_bytes(rest).ok()?)),
-    };
     data.strip_prefix(&[MESSAGE_TAG, config.replica_count])
-        .and_then(decode_payload)
+        .and_then(|payload| postcard::from_bytes(payload).ok())
         .ok_or(Refusal::Malformed)
 }
 

@@ -6,7 +6,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use tokio::time::Instant;
 
-use super::client::exchange_messages;
+use super::client::call_peer;
 use super::fencing::find_fence;
 use super::message::{Report, Request};
 use crate::ReplicaIndex;
@@ -35,8 +35,6 @@ pub(crate) fn build_report(shared: &Shared) -> Report {
         has_floor,
         is_recovered,
         is_intact: recovery.is_intact,
-        is_forced: recovery.is_announced(),
-        is_restored: recovery.is_restored,
         health,
     }
 }
@@ -85,10 +83,9 @@ async fn probe_peer(
         is_relayed,
     };
     let sent_at = Instant::now();
-    let (mut report, trailer) = exchange_messages::<Report>(shared, index, &request, None, timeout)
+    let report = call_peer::<Report>(shared, index, &request, timeout)
         .await
         .ok()?;
-    report.is_restored = trailer.is_restored;
     if report.replica_index != index {
         tracing::error!(
             expected = index,

@@ -11,9 +11,9 @@ use openraft::LogIdOptionExt;
 use openraft::raft::{AppendEntriesRequest, TransferLeaderRequest, VoteRequest};
 use serde::Serialize;
 use tokio::sync::Mutex;
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout};
 
-use super::fencing::{build_trailer, check_collector, needs_upgrade, record_trailer};
+use super::fencing::{build_trailer, check_collector, record_trailer};
 use super::message::{
     AppendReply, Refusal, Report, Request, Trailer, VoteReply, decode_message, encode_message,
 };
@@ -25,13 +25,7 @@ use super::validation::merge_commits;
 use crate::ReplicaIndex;
 use crate::applier::{Machine, Raft};
 use crate::shared::Shared;
-use crate::types::{LogId, Types, Vote};
-
-/// Returns whether the leader with `vote` is known to hold this shard's log. An earlier release names
-/// no origin, so only a `commit` under its own ballot shows that.
-fn is_accepted_leader(trailer: &Trailer, vote: Vote, commit: Option<LogId>) -> bool {
-    !trailer.is_absent || commit.is_some_and(|log_id| log_id.leader_id == vote.leader_id)
-}
+use crate::types::Types;
 
 pub(crate) struct Server {
     shared: Arc<Shared>,
@@ -82,18 +76,24 @@ impl Server {
                 boot_id,
                 is_recovered,
                 is_relayed,
-            } => self.encode_response(Ok(self.handle_probe(
-                from_index,
-                boot_id,
-                is_recovered,
-                is_relayed,
-            ))),
+            } => {
+                // No later boot of this replica may count a process that the sender has superseded.
+                let index = usize::from(from_index);
+                let is_stored =
+                    |stored: &Vec<u64>| stored.get(index) >= trailer.incarnations.get(index);
+                let mut stored = self.shared.stored_incarnations.subscribe();
+                let limit = self.shared.config.get_disk_timeout();
+                if timeout(limit, stored.wait_for(is_stored)).await.is_err() {
+                    return self.encode_response::<()>(Err(Refusal::DiskStalled));
+                }
+                let report = self.handle_probe(from_index, boot_id, is_recovered, is_relayed);
+                self.encode_response(Ok(report))
+            }
             Request::Append(request) => {
                 let received_at = Instant::now();
-                let is_accepted = is_accepted_leader(&trailer, request.vote, request.leader_commit);
-                let reply = self.handle_append(request, is_accepted).await;
+                let reply = self.handle_append(request).await;
                 let reply = reply.map(|reply| (reply, received_at.elapsed()));
-                self.encode_response(check_sender().and(self.record_divergence(reply, is_accepted)))
+                self.encode_response(check_sender().and(self.record_divergence(reply)))
             }
             Request::Vote {
                 request,
@@ -103,11 +103,9 @@ impl Server {
                 self.encode_response(check_sender().and(reply))
             }
             Request::Snapshot(chunk) => {
-                let is_accepted =
-                    is_accepted_leader(&trailer, chunk.vote, chunk.applied.last_log_id);
                 let reply = (self.get_raft())
                     .and_then(|raft| self.snapshots.handle_chunk(raft, chunk, lineage));
-                self.encode_response(check_sender().and(self.record_divergence(reply, is_accepted)))
+                self.encode_response(check_sender().and(self.record_divergence(reply)))
             }
             Request::TransferLeader(request) => {
                 self.encode_response(self.handle_transfer(request).await)
@@ -115,19 +113,9 @@ impl Server {
         }
     }
 
-    fn record_divergence<T>(
-        &self,
-        reply: Result<T, Refusal>,
-        is_leader_accepted: bool,
-    ) -> Result<T, Refusal> {
-        match reply {
-            Err(Refusal::Diverged) if is_leader_accepted => {
-                (self.shared).update_leadership(|leadership| leadership.is_diverged = true);
-            }
-            Err(Refusal::Diverged) => tracing::warn!(
-                "a leader of an earlier release contradicts committed entries; check whether it holds another cluster's data"
-            ),
-            _ => {}
+    fn record_divergence<T>(&self, reply: Result<T, Refusal>) -> Result<T, Refusal> {
+        if let Err(Refusal::Diverged) = reply {
+            (self.shared).update_leadership(|leadership| leadership.is_diverged = true);
         }
         reply
     }
@@ -189,20 +177,13 @@ impl Server {
             spawn_probe(&self.shared, index, Some(Instant::now()), false);
         }
         let mut report = build_report(&self.shared);
-        if self.shared.leadership.lock().is_diverged {
-            report.is_intact = false;
-            // Before Raft starts it has promised nothing in this boot, and so equals an empty disk.
-            if !report.has_floor && self.raft.get().is_none() {
-                (report.ballot, report.stored_ballot, report.last_log_id) = (None, None, None);
-            }
-        }
+        report.is_intact &= !self.shared.leadership.lock().is_diverged;
         report
     }
 
     async fn handle_append(
         &self,
         mut request: AppendEntriesRequest<Types>,
-        is_leader_accepted: bool,
     ) -> Result<AppendReply, Refusal> {
         let (raft, config) = (self.get_raft()?, &self.shared.config);
         (self
@@ -224,20 +205,6 @@ impl Server {
         let grows_log = request.entries.last().map(|entry| entry.log_id.index) > last_index;
         if grows_log && can_compact && self.shared.is_log_full() {
             return Err(Refusal::LogFull);
-        }
-        // Raft would truncate the log at a conflicting `prev_log_id`, which may be another cluster's.
-        let is_conflicting = |log_id: &LogId| {
-            (self.shared.log.lock().find_log_id(log_id.index)).is_some_and(|own| own != *log_id)
-        };
-        if !is_leader_accepted && let Some(log_id) = request.prev_log_id.filter(is_conflicting) {
-            (request.prev_log_id, request.leader_commit) = (None, None);
-            request.entries.clear();
-            let result = (raft.append_entries(request).await).map_err(|_| Refusal::Stopped)?;
-            self.sequencer.record_conflict();
-            return Ok(match result {
-                Ok(_) => AppendReply::Conflict(log_id, None),
-                Err(_) => result.into(),
-            });
         }
         // Raft remembers a commit beyond its log, and would apply a wrong one up to its index.
         request.leader_commit = request.leader_commit.min(request.last_log_id());
@@ -277,9 +244,7 @@ impl Server {
     ) -> Result<VoteReply, Refusal> {
         let raft = self.get_raft()?;
         let candidate = request.vote.leader_id.node_id;
-        if request.last_log_id < self.shared.recovery.lock().log_floor
-            || needs_upgrade(&self.shared, candidate, request.vote.leader_id)
-        {
+        if request.last_log_id < self.shared.recovery.lock().log_floor {
             return Err(Refusal::Recovering);
         }
         let response = if is_pre_vote {

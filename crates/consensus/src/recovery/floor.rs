@@ -2,9 +2,8 @@
 
 use crate::Config;
 use crate::exclusion::Exclusion;
-use crate::history::{get_ballot_history, get_log_history};
 use crate::peer::Report;
-use crate::types::{Ballot, LogId};
+use crate::types::{Ballot, LogId, compute_first_ballot};
 
 /// An upper bound on every promise of this replica's earlier boots that any quorum can count.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -15,59 +14,43 @@ pub(super) struct Floor {
 
 /// Returns the floor, if `peers` suffice. Each must be from one round of probes, under an epoch
 /// that was known before the round began.
-pub(super) fn compute_floor(
-    config: &Config,
-    own: &Report,
-    peers: &[Report],
-    is_forced: bool,
-) -> Option<Floor> {
+pub(super) fn compute_floor(config: &Config, own: &Report, peers: &[Report]) -> Option<Floor> {
     let majority = config.get_majority();
     let reports = || peers.iter().chain([own]);
     let intact_count = reports().filter(|report| report.is_intact).count();
     let log_id = peers.iter().filter_map(|report| report.last_log_id).max();
-    let is_joining = has_common_ballot(peers, log_id, majority);
-    let is_sufficient = is_joining
-        || (peers.len() == config.list_peers().count() && intact_count >= majority)
-        || (has_all_but_excluded(config, own, peers) && intact_count + 1 >= majority)
-        || (is_forced && reports().count() >= majority && intact_count > 0);
-    let select_ballot = |report: &Report| match is_joining && is_abandoned(report, peers) {
-        true => report.last_log_id.map(|log_id| log_id.leader_id),
-        false => report.ballot,
-    };
+    let is_polled = has_common_ballot(peers, log_id, majority)
+        || (peers.len() == config.list_peers().count() && intact_count >= majority);
+    let is_sufficient = apply_founding_rule(config, own, peers).unwrap_or(is_polled)
+        || (has_all_but_excluded(config, own, peers) && intact_count + 1 >= majority);
     is_sufficient.then(|| Floor {
-        ballot: reports().filter_map(select_ballot).max(),
+        ballot: reports().filter_map(|report| report.ballot).max(),
         log_id,
     })
 }
 
-/// Whether the ballot of a booting replica's `report` is of a history that neither its log nor any of
-/// `peers` with a floor has reached. If those are a majority, that history has elected no leader.
-fn is_abandoned(report: &Report, peers: &[Report]) -> bool {
-    let history = get_ballot_history(report.ballot);
-    !report.has_floor
-        && history > get_log_history(report.last_log_id)
-        && (peers.iter()).all(|peer| !peer.has_floor || history > get_ballot_history(peer.ballot))
-}
-
-/// Whether `peers` include a majority with one ballot, which a replica joins without being forced.
-pub(super) fn is_majority_running(config: &Config, peers: &[Report]) -> bool {
-    let log_id = peers.iter().filter_map(|report| report.last_log_id).max();
-    has_common_ballot(peers, log_id, config.get_majority())
-}
-
-/// Whether a majority of the shard has intact disks that are not from a backup.
-pub(super) fn has_original_majority(config: &Config, own: &Report, peers: &[Report]) -> bool {
-    let originals =
-        (peers.iter().chain([own])).filter(|report| report.is_intact && !report.is_restored);
-    originals.count() >= config.get_majority()
-}
-
-/// Whether this replica's disk has a commit, or an entry of a leader, that `peers` do not know.
-/// If [`is_majority_running`], they know all of their own history.
-pub(super) fn is_contradicted(own: &Report, committed: Option<LogId>, peers: &[Report]) -> bool {
-    let leader = own.last_log_id.map(|log_id| log_id.leader_id);
-    peers.iter().all(|peer| peer.last_log_id < committed)
-        || peers.iter().all(|peer| peer.ballot < leader)
+/// The first election of a declared epoch is among its founders alone, so all of them know of it. Until
+/// then they need no other replica, and no other has a floor. Returns `None` if the other rules decide.
+fn apply_founding_rule(config: &Config, own: &Report, peers: &[Report]) -> Option<bool> {
+    let start = config.epoch_start?;
+    let first_ballot = Some(compute_first_ballot(start.copy_term, config.replica_count));
+    let compute_mask = |is_selected: &dyn Fn(&Report) -> bool| {
+        (peers
+            .iter()
+            .chain([own])
+            .filter(|report| is_selected(report)))
+        .fold(0u8, |mask, report| mask | 1 << report.replica_index)
+    };
+    let copy_mask =
+        compute_mask(&|report| report.last_log_id.map(|id| id.leader_id) >= first_ballot);
+    let unused_mask = compute_mask(&|report| report.ballot <= first_ballot);
+    let voter_mask = compute_mask(&|report| report.stored_ballot > first_ballot);
+    let has_voted = voter_mask == start.founder_mask || voter_mask & !start.founder_mask != 0;
+    let is_founder = start.founder_mask >> own.replica_index & 1 == 1;
+    if copy_mask == 0 || !(is_founder || has_voted) {
+        return Some(false);
+    }
+    (!has_voted && start.founder_mask & !unused_mask == 0).then_some(true)
 }
 
 /// Whether one peer is missing, and the longest reported log has fully excluded it.

@@ -1,41 +1,34 @@
 //! [`Disk`] on the file system, and the operator's functions on a data directory.
 
-use std::fs::{self, File, OpenOptions, Permissions};
+use std::fs::{self, File, OpenOptions};
 use std::io;
 use std::ops::Range;
-use std::os::unix::fs::{FileExt, PermissionsExt};
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::BoxFuture;
 use rustix::io::Errno;
-use tokio::time::{Instant, sleep};
+use tokio::time::Instant;
 
 use super::load::{SET_ASIDE_PREFIX, is_data_file};
-use super::snapshot::decode_snapshot;
-use super::{
-    FORCE_MARKER, INTACT_MARKER, NO_OUTAGE, OUTAGE_FILE, OutageId, RESTORE_MARKER, SNAPSHOT_FILE,
-};
+use super::{INTACT_MARKER, SNAPSHOT_FILE};
 use crate::{Disk, Environment, StartError, SystemClock, TokioExecutor};
 
 /// The subdirectory of a data directory that holds the log.
 pub const STORAGE_DIRECTORY: &str = "raft";
-/// How long [`force_recovery`] waits for a replica to open its storage.
-const BOOT_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// Creates one replica's storage in `data_directory/raft`. Call it once for each replica of a new
 /// shard, and never for a replacement machine, which starts with an empty directory.
 pub fn initialize(data_directory: &Path) -> Result<(), StartError> {
     let directory = Directory::create(data_directory, STORAGE_DIRECTORY)?;
     let lock = lock_storage(data_directory);
-    // A replica that started too early has written only that file.
-    if directory
-        .list_files()?
-        .iter()
-        .any(|name| name != OUTAGE_FILE)
-    {
+    // A replica that started too early has written none of these.
+    let is_used = |name: &String| {
+        name == INTACT_MARKER || name.starts_with(SET_ASIDE_PREFIX) || is_data_file(name)
+    };
+    if directory.list_files()?.iter().any(is_used) {
         return Err(StartError::AlreadyInitialized);
     }
     // A replica reads the marker only at its boot.
@@ -46,12 +39,6 @@ pub fn initialize(data_directory: &Path) -> Result<(), StartError> {
 /// Returns whether a replica has been initialized or started in `data_directory`.
 pub fn has_storage(data_directory: &Path) -> bool {
     data_directory.join(STORAGE_DIRECTORY).exists()
-}
-
-/// Returns the state machine's snapshot in `data_directory`, if there is a readable one.
-pub fn read_snapshot(data_directory: &Path) -> Option<Bytes> {
-    let data = fs::read(data_directory.join(STORAGE_DIRECTORY).join(SNAPSHOT_FILE)).ok()?;
-    Some(decode_snapshot(&data)?.application_state)
 }
 
 /// Returns whether the replica in `data_directory` was initialized or has completed its recovery.
@@ -106,53 +93,6 @@ pub fn is_unreadable_data(error: &io::Error) -> bool {
         Errno::from_io_error(error),
         Some(Errno::IO | Errno::BADMSG | Errno::UCLEAN)
     )
-}
-
-/// Makes the stopped replica in `data_directory` start a new history, or join that of its peers.
-pub fn record_data_loss(data_directory: &Path) -> io::Result<()> {
-    let directory = Directory::open(data_directory.join(STORAGE_DIRECTORY))?;
-    directory.write_file(&directory.path.join(RESTORE_MARKER), 0, &[])
-}
-
-/// Permits the running replica to end its current outage with any majority of the shard, and returns
-/// whether it has an outage. Acknowledged writes are lost if no replica of that majority holds them.
-///
-/// It waits for a replica that is starting, and fails if none runs in `data_directory`.
-pub async fn force_recovery(data_directory: &Path) -> io::Result<bool> {
-    let path = data_directory.join(STORAGE_DIRECTORY);
-    let deadline = Instant::now() + BOOT_TIMEOUT;
-    while Instant::now() < deadline {
-        match read_outage_id(&path) {
-            Ok(Some(NO_OUTAGE)) => return Ok(false),
-            Ok(Some(id)) => {
-                write_force_marker(&Directory::open(path)?, id)?;
-                return Ok(true);
-            }
-            Err(error) if error.kind() != io::ErrorKind::NotFound => return Err(error),
-            _ => sleep(BOOT_TIMEOUT / 200).await,
-        }
-    }
-    Err(io::Error::other(
-        "no replica runs in this data directory; start it, and then force its recovery",
-    ))
-}
-
-/// The replica may run as another user than the caller, so it never sees the marker with the
-/// caller's umask.
-fn write_force_marker(directory: &Directory, id: OutageId) -> io::Result<()> {
-    let path = directory.path.join(FORCE_MARKER);
-    let temporary_path = path.with_extension("tmp");
-    directory.write_file(&temporary_path, 0, &id)?;
-    fs::set_permissions(&temporary_path, Permissions::from_mode(0o644))?;
-    fs::rename(temporary_path, path)
-}
-
-/// Returns the contents of [`OUTAGE_FILE`] in `path`, once a running replica has written it.
-fn read_outage_id(path: &Path) -> io::Result<Option<OutageId>> {
-    if File::open(path)?.try_lock().is_ok() {
-        return Ok(None);
-    }
-    Ok(fs::read(path.join(OUTAGE_FILE))?.try_into().ok())
 }
 
 struct Directory {
@@ -217,6 +157,12 @@ impl FileDisk {
         Self::open_subdirectory(data_directory, STORAGE_DIRECTORY)
     }
 
+    /// Opens the existing `data_directory/raft` of a backup, or under the caller's [`lock_storage`].
+    pub fn open_unlocked(data_directory: &Path) -> io::Result<Self> {
+        Directory::open(data_directory.join(STORAGE_DIRECTORY))
+            .map(|directory| Self(directory.into()))
+    }
+
     /// Opens `data_directory/name`, and creates it if it does not exist. If another process holds
     /// it, this waits for that process to exit.
     pub fn open_subdirectory(data_directory: &Path, name: &str) -> io::Result<Self> {
@@ -226,7 +172,7 @@ impl FileDisk {
             directory.handle.lock()?;
         }
         // Also syncs what the previous process created and did not sync.
-        directory.remove_file(&directory.path.join(OUTAGE_FILE))?;
+        directory.handle.sync_all()?;
         Ok(Self(Arc::new(directory)))
     }
 

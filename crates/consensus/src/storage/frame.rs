@@ -3,10 +3,13 @@
 //! Layout, little-endian: payload length (`u64`), payload CRC-32, header CRC-32, payload. The
 //! header's CRC starts from a salt, so that a command cannot contain a valid frame.
 
+use std::io;
+
 use bytes::Buf;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
+use crate::Disk;
 use crate::types::encode_after;
 
 const HEADER_BYTES: usize = 16;
@@ -43,4 +46,36 @@ pub fn decode_frame<T: DeserializeOwned>(salt: u32, data: &[u8]) -> Option<(T, u
         postcard::from_bytes(payload).ok()?,
         HEADER_BYTES + payload.len(),
     ))
+}
+
+/// Replaces file `name` with the frame of `value`, atomically.
+pub(super) async fn replace_frame_file(
+    disk: &dyn Disk,
+    name: &str,
+    salt: u32,
+    value: &impl Serialize,
+) -> io::Result<()> {
+    let temporary_name = name.replace(super::FORMAT_SUFFIX, ".tmp");
+    // Any rest of a longer temporary file follows the frame, and is never read.
+    (disk.write_file(&temporary_name, 0, encode_frame(salt, value).into())).await?;
+    disk.rename_file(&temporary_name, name).await
+}
+
+/// Returns the value of [`replace_frame_file`], or `None` if file `name` does not exist.
+pub(super) async fn read_frame_file<T: DeserializeOwned>(
+    disk: &dyn Disk,
+    name: &str,
+    salt: u32,
+) -> io::Result<Option<T>> {
+    if !disk.list_files().await?.iter().any(|other| other == name) {
+        return Ok(None);
+    }
+    let build_error = || {
+        io::Error::new(
+            io::ErrorKind::InvalidData,
+            format!("{name} fails its checksum"),
+        )
+    };
+    let (value, _) = decode_frame(salt, &disk.read_file(name).await?).ok_or_else(build_error)?;
+    Ok(Some(value))
 }

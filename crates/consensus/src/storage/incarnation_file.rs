@@ -2,25 +2,20 @@
 
 use std::io;
 
-use super::frame::{decode_frame, encode_frame};
+use super::frame::{read_frame_file, replace_frame_file};
 use crate::Disk;
 
-const INCARNATION_FILE: &str = "incarnations.v1";
+pub(super) const INCARNATION_FILE: &str = "incarnations.v1";
 const FRAME_SALT: u32 = 3;
 
-/// Returns the stored incarnations by replica index, if the file is among `names` and is intact.
-pub(super) async fn load_incarnations(disk: &dyn Disk, names: &[String]) -> Vec<u64> {
-    if !names.iter().any(|name| name == INCARNATION_FILE) {
-        return Vec::new();
-    }
-    let data = disk.read_file(INCARNATION_FILE).await.unwrap_or_default();
-    decode_frame(FRAME_SALT, &data).unwrap_or_default().0
+/// Returns the stored incarnations by replica index, if the file is intact.
+pub(super) async fn load_incarnations(disk: &dyn Disk) -> Vec<u64> {
+    let stored = read_frame_file(disk, INCARNATION_FILE, FRAME_SALT).await;
+    stored.ok().flatten().unwrap_or_default()
 }
 
-/// Overwrites the stored incarnations.
-pub(crate) async fn store_incarnations(disk: &dyn Disk, incarnations: Vec<u64>) -> io::Result<()> {
-    let frame = encode_frame(FRAME_SALT, &incarnations);
-    disk.write_file(INCARNATION_FILE, 0, frame.into()).await
+pub(crate) async fn store_incarnations(disk: &dyn Disk, incarnations: &[u64]) -> io::Result<()> {
+    replace_frame_file(disk, INCARNATION_FILE, FRAME_SALT, &incarnations).await
 }
 
 #[cfg(test)]
@@ -35,7 +30,6 @@ mod tests {
         std::fs::create_dir_all(path).unwrap();
         let disk = FileDisk::open(directory.path()).unwrap();
         assert!(disk.read_file(INCARNATION_FILE).await.is_err());
-        let names = [INCARNATION_FILE.to_owned()];
-        assert!(load_incarnations(&disk, &names).await.is_empty());
+        assert!(load_incarnations(&disk).await.is_empty());
     }
 }

@@ -9,8 +9,8 @@ use super::frame::decode_frame;
 use super::incarnation_file::load_incarnations;
 use super::segment::{Record, Segment};
 use super::snapshot::decode_snapshot;
-use super::{FORMAT_SUFFIX, INTACT_MARKER, RESTORE_MARKER, SNAPSHOT_FILE};
-use crate::types::{Ballot, Entry, Snapshot};
+use super::{FORMAT_SUFFIX, INTACT_MARKER, SNAPSHOT_FILE};
+use crate::types::{Ballot, Entry, LogId, Snapshot};
 use crate::{Disk, StartError};
 
 /// Starts the name of each file of the last damaged log and snapshot.
@@ -20,7 +20,6 @@ pub const SET_ASIDE_PREFIX: &str = "corrupt-";
 #[derive(Default)]
 pub(crate) struct Loaded {
     pub is_intact: bool,
-    pub is_restored: bool,
     pub incarnations: Vec<u64>,
     pub ballot: Option<Ballot>,
     pub snapshot: Option<Snapshot>,
@@ -44,6 +43,15 @@ impl From<io::Error> for LoadError {
     }
 }
 
+impl From<LoadError> for io::Error {
+    fn from(error: LoadError) -> Self {
+        match error {
+            LoadError::Corrupt(reason) => Self::new(io::ErrorKind::InvalidData, reason),
+            LoadError::Fatal(error) => Self::other(error),
+        }
+    }
+}
+
 pub(crate) async fn load_storage(disk: &dyn Disk) -> Result<Loaded, LoadError> {
     let names = disk.list_files().await?;
     if let Some(name) = names.iter().find(|name| has_other_version(name)) {
@@ -53,15 +61,13 @@ pub(crate) async fn load_storage(disk: &dyn Disk) -> Result<Loaded, LoadError> {
     }
     let mut loaded = Loaded {
         is_intact: names.iter().any(|name| name == INTACT_MARKER),
-        is_restored: names.iter().any(|name| name == RESTORE_MARKER),
+        incarnations: load_incarnations(disk).await,
         ..Loaded::default()
     };
     if names.iter().any(|name| name == SNAPSHOT_FILE) {
         let snapshot = decode_snapshot(&disk.read_file(SNAPSHOT_FILE).await?)
             .ok_or_else(|| LoadError::Corrupt(format!("{SNAPSHOT_FILE} fails its checksum")))?;
         loaded.snapshot = Some(snapshot);
-        // Without a snapshot, peers cannot tell another shard's disk, whose incarnations would supersede theirs.
-        loaded.incarnations = load_incarnations(disk, &names).await;
     }
     let segments = list_segments(&names);
     for segment in &segments {
@@ -120,6 +126,25 @@ fn list_segments(names: &[String]) -> Vec<Segment> {
 }
 
 impl Loaded {
+    pub fn get_last_log_id(&self) -> Option<LogId> {
+        let covered = self
+            .snapshot
+            .as_ref()
+            .and_then(|snapshot| snapshot.applied.last_log_id);
+        self.entries.back().map(|entry| entry.log_id).or(covered)
+    }
+
+    /// Also syncs frames that the previous process wrote and did not sync.
+    pub async fn truncate_torn_frame(&self, disk: &dyn Disk) -> io::Result<()> {
+        match self.segments.back() {
+            Some(last) => {
+                disk.truncate_file(&last.format_name(), last.used_bytes)
+                    .await
+            }
+            None => Ok(()),
+        }
+    }
+
     /// Only the last frame of the last segment can be torn, because a frame is written after the
     /// previous one is durable. Any other invalid frame is corruption.
     async fn replay_segment(
@@ -145,10 +170,6 @@ impl Loaded {
             return Err(LoadError::Corrupt(format!(
                 "{name} fails its checksum at byte {offset}"
             )));
-        }
-        if is_last {
-            // Also syncs frames that the previous process wrote and did not sync.
-            disk.truncate_file(&name, offset as u64).await?;
         }
         (segment.used_bytes, segment.file_bytes) = (offset as u64, offset as u64);
         self.segments.push_back(segment);

@@ -69,12 +69,12 @@ impl Log {
     }
 
     /// Returns the newest entry that Raft or the state machine cannot give up. `committed` can be a
-    /// later entry of another history, and so does not imply this one.
+    /// later entry of a diverged log, and so does not imply this one.
     pub fn get_local_commit(&self) -> Option<LogId> {
         self.locally_committed.max(self.applied.last_log_id)
     }
 
-    /// Forgets a commit from before `ballot` that this log lacks. A forced recovery may have lost
+    /// Forgets a commit from before `ballot` that this log lacks. Three rolled-back disks may have lost
     /// that entry, and the leader of `ballot` then replaces it.
     pub fn forget_missing_commit(&mut self, ballot: Ballot) {
         if let Some(log_id) = self.committed.filter(|log_id| log_id.leader_id < ballot)

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::hash::{DefaultHasher, Hash, Hasher};
 
-use bulwark_consensus::{AppliedEntry, RecoveryMark};
+use bulwark_consensus::AppliedEntry;
 use bytes::Buf;
 use serde::{Deserialize, Serialize};
 
@@ -12,12 +12,20 @@ pub const SKEW_BOUND_MS: u64 = 100;
 /// The state of the simulated application.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct State {
+    pub epoch: u32,
     pub index: u64,
     pub command_count: u64,
     term: u64,
     pub time_ms: u64,
     /// A hash of all applied entries.
     pub digest: u64,
+}
+
+/// Returns the epoch that `entry` starts. Every other command has at least 8 bytes.
+pub fn find_new_epoch(entry: &AppliedEntry) -> Option<u32> {
+    Some(u32::from_le_bytes(
+        entry.commands.first()?[..].try_into().ok()?,
+    ))
 }
 
 impl State {
@@ -56,6 +64,7 @@ impl State {
         )
             .hash(&mut hasher);
         Self {
+            epoch: find_new_epoch(entry).unwrap_or(self.epoch),
             index: entry.index,
             command_count: self.command_count + entry.commands.len() as u64,
             term: entry.term,
@@ -80,11 +89,11 @@ pub struct Checker {
     pub unknown_count: u64,
     pub read_count: u64,
     pub peer_restore_count: u64,
-    /// While set, the next history may lack the entries after this index.
+    /// While set, the next epoch may lack the entries after this index.
     kept_index: Option<u64>,
-    /// The digests of the states that a new history has lost.
+    /// The digests of the states that a new epoch has lost.
     lost_digests: BTreeSet<u64>,
-    pub recovery_ids: BTreeSet<u64>,
+    pub epoch: u32,
     /// Whether a replica may boot from a snapshot that this shard never had.
     pub has_foreign_disk: bool,
 }
@@ -97,31 +106,27 @@ impl Checker {
             .unwrap_or_default()
     }
 
-    /// Lets the next forced recovery or restore lose the entries after `kept_index`.
+    /// Lets the next epoch lose the entries after `kept_index`.
     pub fn permit_loss(&mut self, kept_index: u64) {
         self.kept_index = Some(kept_index);
     }
 
     /// Continues the history from `previous`.
-    fn check_recovery(&mut self, previous: State, mark: RecoveryMark) {
+    fn check_recovery(&mut self, previous: State, epoch: u32) {
         self.check_state(previous);
         let kept_index = self.kept_index.take();
         let lost_states = self.states.split_off(&(previous.index + 1));
         assert!(
-            lost_states.is_empty()
-                || (mark.is_lossy && kept_index.is_some_and(|index| index <= previous.index)),
-            "VIOLATION: {mark:?} lost the entries after index {}",
+            lost_states.is_empty() || kept_index.is_some_and(|index| index <= previous.index),
+            "VIOLATION: epoch {epoch} lost the entries after index {}",
             previous.index
         );
-        assert!(
-            lost_states.is_empty() || previous.time_ms < mark.time_ms,
-            "VIOLATION: {mark:?} lost entries, and does not follow the kept {previous:?}"
-        );
+        self.epoch = epoch;
         (self.lost_digests).extend(lost_states.values().map(|(state, _)| state.digest));
         self.observed_position = self.observed_position.min(previous.command_count);
     }
 
-    /// Checks a state from a replica's own disk, which may be of a former history.
+    /// Checks a state from a replica's own disk, which may be of a former epoch.
     pub fn check_local_state(&self, state: State) {
         if !self.has_foreign_disk && !self.lost_digests.contains(&state.digest) {
             self.check_state(state);
@@ -140,10 +145,12 @@ impl Checker {
         now_ms: u64,
     ) -> State {
         let state = previous.apply_entry(entry);
-        if let Some(mark) = entry.recovery
-            && self.recovery_ids.insert(mark.id)
-        {
-            self.check_recovery(previous, mark);
+        if state.epoch > self.epoch {
+            self.check_recovery(previous, state.epoch);
+        }
+        // A replica of a former epoch may still apply what that epoch had committed.
+        if self.lost_digests.contains(&state.digest) {
+            return state;
         }
         if self.states.contains_key(&entry.index) {
             self.check_state(state);
@@ -155,6 +162,10 @@ impl Checker {
             "VIOLATION: the logs fork before index {}",
             entry.index
         );
+        if state.epoch > previous.epoch {
+            self.states.insert(entry.index, (state, now_ms));
+            return state;
+        }
         // The stamp was read after the commands arrived and the certified prefix was committed.
         let certified = self
             .states

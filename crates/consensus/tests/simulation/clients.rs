@@ -44,7 +44,7 @@ impl World {
             return;
         };
         let (world, expected_minimum) = (self.clone(), self.checker.lock().observed_position);
-        let recovery_ids = self.checker.lock().recovery_ids.clone();
+        let epoch = self.checker.lock().epoch;
         let read = async move {
             if world.conditions.lock().is_history_unchecked() {
                 return replica.wait_for_linearizable_read().await.unwrap_or(());
@@ -52,9 +52,9 @@ impl World {
             if let Some(time_ms) = replica.get_ledger_time() {
                 check_time(time_ms, world.get_time_ms(), world.get_time_ms());
             }
-            // Like the ledger, this serves no read that began before the recovery was logged.
+            // `expected_minimum` does not hold for a later epoch.
             if replica.wait_for_linearizable_read().await.is_ok()
-                && (replica.get_forced_recovery_id()).is_none_or(|id| recovery_ids.contains(&id))
+                && world.lock_node(index).state.epoch <= epoch
             {
                 let position = world.lock_node(index).state.command_count;
                 world.checker.lock().check_read(expected_minimum, position);

@@ -285,7 +285,7 @@ fn uncommitted_exclusion() {
 
 #[test]
 fn three_empty_disks_of_four_wait_for_the_operator() {
-    run_trace(|world, l, [e, a, b, _]| async move {
+    run_trace(|world, l, [e, a, b, c]| async move {
         exclude_replica(&world, l, e).await;
         for index in [l, a, b] {
             world.restart_with_files(index, Files::new());
@@ -296,16 +296,17 @@ fn three_empty_disks_of_four_wait_for_the_operator() {
                 .into_iter()
                 .all(|index| world.has_role(index, Role::Recovering))
         );
-        world.force_recovery(l).await;
+        world.heal_links();
+        world.recover_from_survivors([l, a, c]).await;
     });
 }
 
 /// L and A stay away. B and C keep running, and E either restarts or only becomes reachable.
 #[test]
-fn a_forced_majority_counts_its_excluded_member() {
+fn a_new_epoch_counts_its_excluded_member() {
     for (seed, is_restarted) in (0..6).zip([true, false].into_iter().cycle()) {
         simulate(seed, |world| async move {
-            let (l, [e, a, b, _]) = world.converge_shard().await;
+            let (l, [e, a, b, c]) = world.converge_shard().await;
             exclude_replica(&world, l, e).await;
             [l, a]
                 .into_iter()
@@ -317,18 +318,8 @@ fn a_forced_majority_counts_its_excluded_member() {
             sleep_ms(5000).await;
             assert_eq!(world.find_leader(), None);
 
-            let forced = if is_restarted { e } else { b };
-            let get_recovery_id = || world.get_replica(forced)?.get_forced_recovery_id();
-            assert_eq!(get_recovery_id(), None);
-            world.force_recovery(forced).await;
-            world.write_until_acknowledged().await;
-            sleep_ms(15_000).await;
-            assert!(world.write_to(world.find_leader().expect("a leader")).await);
-
-            let recovery_id = get_recovery_id().expect("the ID of the forced recovery");
-            world.restart_replica(forced);
+            world.recover_from_survivors([e, b, c]).await;
             world.converge_shard().await;
-            assert_eq!(get_recovery_id(), Some(recovery_id));
         });
     }
 }

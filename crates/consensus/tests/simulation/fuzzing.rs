@@ -39,7 +39,8 @@ async fn run_corrupted_shard(world: Arc<World>) -> u64 {
         assert_ne!(status.role, Role::Stopped, "{status:?}");
         let (replica, probe) = (
             world.get_replica(index).expect("a running replica"),
-            Bytes::from_static(&PROBE_REQUEST),
+            // Zeros are a trailer with the default identity.
+            Bytes::from([&PROBE_REQUEST[..], &[0; 64]].concat()),
         );
         let call = async move { replica.handle_peer_request((index + 1) % 5, probe).await };
         let response = world

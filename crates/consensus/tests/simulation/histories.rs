@@ -1,327 +1,18 @@
-//! Forced recoveries, restores, former and foreign disks, and replaced replicas.
+//! Replaced replicas, and two processes with one key.
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use bulwark_consensus::{Fence, RESTORE_MARKER, Replica, ReplicaIndex, Role};
+use bulwark_consensus::{Fence, Replica, ReplicaIndex, Role};
 
 use bulwark_simulation_runtime::{Files, SimulatedDisk, sleep_ms};
-use tokio::sync::Notify;
 
 use crate::network::Action::{Deliver, Drop, Hold};
 use crate::network::Kind::{Probe, Replication, Response};
-use crate::random_faults::{Summary, check_seeds, read_seed_range_or, summarize_run};
-use crate::recovery_traces::run_trace;
 use crate::world::{ALL, REPLICA_COUNT, World, simulate};
 
-fn get_fence(world: &World, index: ReplicaIndex) -> Option<Fence> {
+pub fn get_fence(world: &World, index: ReplicaIndex) -> Option<Fence> {
     world.get_status(index)?.fence
-}
-
-fn get_recovery_id(world: &World) -> Option<u64> {
-    (world.get_replica(world.find_leader()?)?).get_forced_recovery_id()
-}
-
-async fn force_replicas(world: &World, indexes: &[ReplicaIndex]) {
-    for &index in indexes {
-        world.force_recovery(index).await;
-    }
-}
-
-/// Restarts the leader `election_count` times, and writes under each successor.
-async fn change_leaders(world: &Arc<World>, election_count: u64) {
-    for _ in 0..election_count {
-        world.write_until_acknowledged().await;
-        if let Some(leader) = world.find_leader() {
-            world.restart_replica(leader);
-            (world.wait_until("the leader rejoins", || world.is_recovered(leader))).await;
-        }
-    }
-    world.write_until_acknowledged().await;
-}
-
-/// Only A has a write on an intact disk, and it pauses when all five have been forced.
-#[test]
-fn a_forced_recovery_waits_for_a_holder_that_pauses_after_the_command() {
-    run_trace(|world, l, [a, b, c, d]| async move {
-        world.crash_replica(b);
-        assert!(world.write_to(l).await);
-        sleep_ms(100).await;
-        for index in [l, c, d] {
-            world.restart_with_files(index, Files::new());
-        }
-        world.start_replica(b);
-        sleep_ms(500).await;
-        force_replicas(&world, &ALL).await;
-        sleep_ms(100).await;
-        world.scheduler.set_paused(a, true);
-        sleep_ms(30_000).await;
-        world.scheduler.set_paused(a, false);
-    });
-}
-
-#[test]
-fn a_forced_recovery_waits_for_a_holder_that_boots_slowly() {
-    run_trace(|world, l, [a, b, c, d]| async move {
-        world.crash_replica(b);
-        assert!(world.write_to(l).await);
-        sleep_ms(100).await;
-        world.crash_replica(a);
-        for index in [l, c, d] {
-            world.restart_with_files(index, Files::new());
-        }
-        world.start_replica(b);
-        sleep_ms(100).await;
-        force_replicas(&world, &[l, b, c, d]).await;
-        sleep_ms(6000).await;
-    });
-}
-
-#[test]
-fn three_forced_empty_replicas_get_the_log_of_unforced_ones() {
-    run_trace(|world, l, [a, b, c, d]| async move {
-        for index in [b, c, d] {
-            world.restart_with_files(index, Files::new());
-        }
-        for index in [l, a] {
-            world.restart_replica(index);
-        }
-        force_replicas(&world, &[b, c, d]).await;
-    });
-}
-
-/// The four take a floor with an entry that only L has, and L then fails.
-#[test]
-fn a_replica_that_waits_for_a_lost_log_can_be_forced() {
-    run_trace(|world, l, followers| async move {
-        world.set_filter(|_, _, kind| match kind {
-            Probe | Response => Deliver,
-            _ => Drop,
-        });
-        assert!(!world.write_to(l).await);
-        (ALL.into_iter()).for_each(|index| world.restart_replica(index));
-        sleep_ms(500).await;
-        world.crash_replica(l);
-        sleep_ms(100).await;
-        world.heal_links();
-        sleep_ms(3000).await;
-        assert_eq!(world.find_leader(), None);
-        force_replicas(&world, &followers[..3]).await;
-        world.write_until_acknowledged().await;
-    });
-}
-
-#[test]
-fn a_second_command_gives_up_a_holder_that_failed_after_the_first() {
-    run_trace(|world, l, [a, b, c, d]| async move {
-        world.crash_replica(b);
-        assert!(world.write_to(l).await);
-        sleep_ms(100).await;
-        for index in [l, c, d] {
-            world.restart_with_files(index, Files::new());
-        }
-        world.start_replica(b);
-        sleep_ms(500).await;
-        force_replicas(&world, &[b, c, d]).await;
-        sleep_ms(100).await;
-        world.crash_replica(a);
-        sleep_ms(30_000).await;
-        assert_eq!(world.find_leader(), None);
-        world.checker.lock().permit_loss(0);
-        force_replicas(&world, &[b, c, d]).await;
-        world.write_until_acknowledged().await;
-    });
-}
-
-#[test]
-fn a_forced_recovery_under_a_surviving_leader_has_an_id_at_once() {
-    run_trace(|world, _, followers| async move {
-        for index in followers {
-            world.restart_with_files(index, Files::new());
-        }
-        force_replicas(&world, &followers).await;
-        world.converge_shard().await;
-        assert!(get_recovery_id(&world).is_some());
-    });
-}
-
-/// D pauses in a round of probes, and takes its forced floor after the others have recovered.
-#[test]
-fn a_replica_that_pauses_in_its_forced_poll_starts_no_second_history() {
-    run_trace(|world, l, followers @ [a, .., d]| async move {
-        let probe_sent = Arc::new(Notify::new());
-        let notifier = probe_sent.clone();
-        world.set_filter(move |from, to, kind| {
-            if (from, to, kind) == (d, a, Probe) {
-                notifier.notify_waiters();
-            }
-            if from == l || to == l { Drop } else { Deliver }
-        });
-        (followers.into_iter()).for_each(|index| world.restart_replica(index));
-        sleep_ms(3000).await;
-        force_replicas(&world, &followers).await;
-        sleep_ms(3000).await;
-        probe_sent.notified().await;
-        // The round has three answers, and waits for L's.
-        sleep_ms(30).await;
-        world.scheduler.set_paused(d, true);
-        world.write_until_acknowledged().await;
-        let first_id = get_recovery_id(&world);
-        sleep_ms(3000).await;
-        world.scheduler.set_paused(d, false);
-        sleep_ms(3000).await;
-        world.write_until_acknowledged().await;
-        assert_eq!(get_recovery_id(&world), first_id);
-    });
-}
-
-/// D has a command, and pauses until the recovered shard is in an election.
-#[test]
-fn a_command_from_before_a_recovery_starts_no_second_history() {
-    run_trace(|world, l, followers @ [.., d]| async move {
-        world.crash_replica(l);
-        (followers.into_iter()).for_each(|index| world.restart_replica(index));
-        sleep_ms(3000).await;
-        force_replicas(&world, &followers).await;
-        sleep_ms(1000).await;
-        world.scheduler.set_paused(d, true);
-        world.write_until_acknowledged().await;
-        let first_id = get_recovery_id(&world);
-        sleep_ms(3000).await;
-        world.restart_replica(world.find_leader().expect("a leader"));
-        world.scheduler.set_paused(d, false);
-        sleep_ms(5000).await;
-        world.converge_shard().await;
-        assert_eq!(get_recovery_id(&world), first_id);
-    });
-}
-
-/// D takes a forced floor and stops. The other four then recover with an empty disk in its place.
-#[test]
-fn a_replica_that_returns_from_an_abandoned_force_starts_no_history() {
-    run_trace(|world, l, followers @ [.., d]| async move {
-        world.crash_replica(l);
-        (followers.into_iter()).for_each(|index| world.restart_replica(index));
-        sleep_ms(3000).await;
-        world.force_recovery(d).await;
-        (world.wait_until("D has a floor", || world.is_recovered(d))).await;
-        let forced_files = world.copy_files(d);
-        world.restart_with_files(d, Files::new());
-        world.converge_shard().await;
-        world.restart_with_files(d, forced_files);
-        world.converge_shard().await;
-        assert_eq!(get_recovery_id(&world), None);
-    });
-}
-
-/// A lossy recovery would cost the ledger its live jobs.
-/// The restored history elects a leader, and ends before the state machine has seen it.
-#[test]
-fn a_forced_recovery_after_an_unfinished_restore_reports_the_loss() {
-    run_trace(|world, l, [a, b, c, d]| async move {
-        let mut backup = world.copy_files(l);
-        backup.insert(RESTORE_MARKER.into(), Vec::new());
-        assert!(world.write_to(l).await);
-        (ALL.into_iter()).for_each(|index| world.crash_replica(index));
-        world.checker.lock().permit_loss(0);
-        world.set_filter(|_, _, kind| if kind == Replication { Drop } else { Deliver });
-        for index in [l, a, b] {
-            world.restart_with_files(index, backup.clone());
-        }
-        sleep_ms(1000).await;
-        force_replicas(&world, &[l, a, b]).await;
-        sleep_ms(15_000).await;
-
-        for index in [l, a, b] {
-            world.restart_replica(index);
-        }
-        sleep_ms(1000).await;
-        world.heal_links();
-        force_replicas(&world, &[l, a, b]).await;
-        world.write_until_acknowledged().await;
-        for index in [c, d] {
-            world.restart_with_files(index, Files::new());
-        }
-    });
-}
-
-#[test]
-fn a_restored_minority_starts_no_history() {
-    run_trace(|world, l, [a, b, ..]| async move {
-        let mut backup = world.copy_files(a);
-        backup.insert(RESTORE_MARKER.into(), Vec::new());
-        assert!(world.write_to(l).await);
-        world.restart_with_files(a, backup.clone());
-        world.converge_shard().await;
-        (ALL.into_iter()).for_each(|index| world.crash_replica(index));
-        for index in [a, b] {
-            world.restart_with_files(index, backup.clone());
-        }
-        world.converge_shard().await;
-        assert_eq!(get_recovery_id(&world), None);
-    });
-}
-
-/// Returns the disk of a shard with a longer log and a higher term than a new one.
-fn create_foreign_files(snapshot_interval: Duration) -> Files {
-    simulate(100, move |world| async move {
-        world.config.lock().snapshot_interval = snapshot_interval;
-        world.converge_shard().await;
-        change_leaders(&world, 10).await;
-        sleep_ms(1000).await;
-        world.copy_files(0)
-    })
-}
-
-/// Without a snapshot the disk names no origin, like one of an earlier release.
-#[test]
-fn a_running_majority_contradicts_a_foreign_disk_without_an_origin() {
-    let files = create_foreign_files(Duration::from_secs(3600));
-    simulate(0, |world| async move {
-        let (l, [a, ..]) = world.converge_shard().await;
-        let term = world.get_term(l);
-        world.restart_with_files(a, files);
-        sleep_ms(5000).await;
-        assert_eq!(get_fence(&world, a), Some(Fence::Diverged));
-        assert!(world.write_to(l).await && world.get_term(l) == term);
-        let statistics = world.get_replica(l).expect("a leader").get_statistics();
-        assert_eq!(statistics.excluded_index, Some(a));
-    });
-}
-
-/// An open bug: see `journal/bug-replica-accepts-foreign-data.md`.
-#[test]
-#[should_panic(expected = "VIOLATION: replicas differ")]
-fn a_foreign_disk_without_an_origin_replaces_no_log_when_all_replicas_restart() {
-    let files = create_foreign_files(Duration::from_secs(3600));
-    simulate(0, |world| async move {
-        world.config.lock().snapshot_interval = Duration::from_secs(3600);
-        world.converge_shard().await;
-        (ALL.into_iter()).for_each(|index| world.restart_replica(index));
-        world.restart_with_files(0, files);
-        sleep_ms(5000).await;
-    });
-}
-
-#[test]
-fn a_disk_of_another_shard_is_fenced() {
-    let foreign_files = create_foreign_files(Duration::from_millis(300));
-    for (seed, restarted_count) in [(0, 1), (1, 1), (2, 5), (3, 5)] {
-        let files = foreign_files.clone();
-        simulate(seed, |world| async move {
-            world.converge_shard().await;
-            sleep_ms(4000).await;
-            world.checker.lock().has_foreign_disk = true;
-            let own_files = world.copy_files(0);
-            (0..restarted_count).for_each(|index| world.restart_replica(index));
-            world.restart_with_files(0, files.clone());
-            sleep_ms(5000).await;
-            assert_eq!(get_fence(&world, 0), Some(Fence::Foreign));
-            assert_eq!(world.copy_files(0)["snapshot.v1"], files["snapshot.v1"]);
-            world.restart_with_files(0, own_files);
-            world.converge_shard().await;
-        });
-    }
 }
 
 /// A has been replaced, and only B knows. So L, A and B are no majority.
@@ -436,9 +127,7 @@ fn a_copy_completes_no_majority_after_all_its_peers_restart() {
     (0..5).for_each(|seed| restart_peers_of_paused_copy(seed, Duration::from_millis(300)));
 }
 
-/// An open bug: see `journal/bug-replaced-replica-still-counts.md`.
 #[test]
-#[should_panic(expected = "VIOLATION: replicas differ")]
 fn a_copy_completes_no_majority_before_the_first_snapshot() {
     (0..5).for_each(|seed| restart_peers_of_paused_copy(seed, Duration::from_secs(3600)));
 }
@@ -528,9 +217,7 @@ fn two_superseded_replicas_reclaim_their_indexes_beside_one_peer() {
         world.heal_links();
         sleep_ms(1000).await;
         assert_eq!([a, b].map(|index| get_fence(&world, index)), [None; 2]);
-        force_replicas(&world, &[l, a, b]).await;
-        sleep_ms(15_000).await;
-        world.write_until_acknowledged().await;
+        world.recover_from_survivors([l, a, b]).await;
     });
 }
 
@@ -556,23 +243,23 @@ fn a_former_disk_supersedes_no_replica_of_a_restored_shard() {
         world.config.lock().snapshot_interval = Duration::from_millis(300);
         let (l, [a, b, c, d]) = world.converge_shard().await;
         sleep_ms(1000).await;
-        let mut backup = world.copy_files(l);
-        backup.insert(RESTORE_MARKER.into(), Vec::new());
+        let backup = world.copy_files(l);
         for index in [l, a, b] {
             boot_with_fast_clock(&world, index).await;
         }
-        let former_files = world.copy_files(c);
+        let (former_files, former_config) = (world.copy_files(c), world.config.lock().clone());
         (ALL.into_iter()).for_each(|index| world.crash_replica(index));
         world.checker.lock().permit_loss(0);
-        (ALL.into_iter()).for_each(|index| world.restart_with_files(index, backup.clone()));
+        let files = world.declare_epoch([l, a, b], backup).await;
+        (ALL.into_iter()).for_each(|index| world.join_epoch(index, files.clone()));
         world.converge_shard().await;
         world.crash_replica(d);
         world.crash_replica(c);
         world.write_until_acknowledged().await;
+        world.lock_node(c).config = Some(former_config);
         world.restart_with_files(c, former_files);
         sleep_ms(3000).await;
         assert_eq!([l, a, b].map(|index| world.is_recovered(index)), [true; 3]);
-        // The first boot has raised the former disk's ballot.
         world.restart_replica(c);
         for _ in 0..3000 {
             sleep_ms(1).await;
@@ -583,7 +270,7 @@ fn a_former_disk_supersedes_no_replica_of_a_restored_shard() {
 
 /// Only the disk of L has the incarnations of A and B, which return with empty disks.
 #[test]
-fn stored_incarnations_cancel_no_forced_recovery() {
+fn stored_incarnations_cancel_no_declared_recovery() {
     for command_delay_ms in [100, 3000] {
         simulate(0, move |world| async move {
             world.config.lock().snapshot_interval = Duration::from_millis(300);
@@ -598,10 +285,7 @@ fn stored_incarnations_cancel_no_forced_recovery() {
                 world.restart_with_files(index, Files::new());
             }
             sleep_ms(command_delay_ms).await;
-            force_replicas(&world, &[l, a, b]).await;
-            sleep_ms(15_000).await;
-            assert_eq!([l, a, b].map(|index| world.is_recovered(index)), [true; 3]);
-            world.write_until_acknowledged().await;
+            world.recover_from_survivors([l, a, b]).await;
         });
     }
 }
@@ -631,108 +315,41 @@ fn the_process_that_the_peers_call_supersedes_its_copy() {
     }
 }
 
-/// Loses the shard's newest entries in a restore or a forced recovery, and then starts the absent
-/// replicas with their former disks.
-async fn lose_history(world: &Arc<World>) {
-    let random = &world.random;
-    let mut indexes = ALL;
-    rand::seq::SliceRandom::shuffle(&mut indexes[..], &mut *random.lock_rng());
-    let (present, absent) = indexes.split_at(random.draw_in(3..=5) as usize);
-    let kept_index = world.lock_node(present[0]).state.index;
-    // An applied entry need not be on this disk yet.
-    sleep_ms(200).await;
-    let mut backup = world.copy_files(present[0]);
-    change_leaders(world, random.draw_in(0..=4)).await;
-    sleep_ms(random.draw_in(0..=1500)).await;
-
-    // An absent replica is either down or cut off.
-    let isolated = absent.to_vec();
-    world.cut_links(move |from, to| isolated.contains(&from) != isolated.contains(&to));
-    for index in ALL {
-        if present.contains(&index) || random.draw_bool(0.5) {
-            world.crash_replica(index);
-        }
-    }
-    sleep_ms(1100).await;
-    world.checker.lock().permit_loss(kept_index);
-    let is_restore = random.draw_bool(0.5);
-    if is_restore {
-        backup.insert(RESTORE_MARKER.into(), Vec::new());
-    }
-    let copy_count = if is_restore { random.draw_in(1..=5) } else { 1 };
-    for (position, &index) in (0..).zip(present) {
-        let files = if position < copy_count {
-            backup.clone()
-        } else {
-            Files::new()
-        };
-        world.restart_with_files(index, files);
-        sleep_ms(random.pick_from(&[0, 0, 1500])).await;
-    }
-    sleep_ms(500).await;
-    let forced_count = random.draw_in(3..=present.len() as u64) as usize;
-    for &index in present.iter().rev().take(forced_count) {
-        world.force_recovery(index).await;
-        sleep_ms(random.pick_from(&[0, 0, 100, 6000])).await;
-    }
-    let is_serving =
-        || present.iter().all(|&index| world.is_recovered(index)) && world.find_leader().is_some();
-    world.wait_until("the shard serves", is_serving).await;
-    world.write_until_acknowledged().await;
-    sleep_ms(random.pick_from(&[300, 1000, 8000])).await;
-    world.write_until_acknowledged().await;
-    let recovery_count = world.checker.lock().recovery_ids.len();
-
-    world.heal_links();
-    for &index in absent {
-        if is_restore && random.draw_bool(0.3) {
-            world.restart_with_files(index, backup.clone());
-        }
-        world.start_replica(index);
-    }
-    sleep_ms(random.draw_in(0..=2000)).await;
-    if let Some(leader) = world.find_leader() {
-        world.scheduler.set_paused(leader, true);
-        sleep_ms(random.draw_in(0..=1000)).await;
-        world.scheduler.set_paused(leader, false);
-    }
-    world.write_until_acknowledged().await;
-    let time_ms = world.checker.lock().get_last_state().time_ms;
-    for &index in absent {
-        let has_joined = || world.lock_node(index).state.time_ms >= time_ms;
-        let is_settled = || has_joined() || get_fence(world, index).is_some();
-        (world.wait_until("a former replica joins or is fenced", is_settled)).await;
-        if !has_joined() {
-            world.restart_with_files(index, Files::new());
-        }
-    }
-    world.converge_shard().await;
-    assert_eq!(
-        world.checker.lock().recovery_ids.len(),
-        recovery_count,
-        "VIOLATION: a late replica started a history"
-    );
-}
-
-async fn run_random_histories(world: Arc<World>) -> Summary {
-    let random = &world.random;
-    world.config.lock().snapshot_interval =
-        Duration::from_millis(random.pick_from(&[300, 2000, 30_000]));
-    world.conditions.lock().max_delay_ms = random.pick_from(&[1, 8, 40]);
-    for index in ALL {
-        world.get_disk(index).state.lock().max_latency_ms = random.pick_from(&[0, 2, 20]);
-    }
-    world.converge_shard().await;
-    world.start_load(random.pick_from(&[40, 300]));
-    for _ in 0..2 {
-        let recovery_count = world.checker.lock().recovery_ids.len();
-        lose_history(&world).await;
-        assert!(world.checker.lock().recovery_ids.len() > recovery_count);
-    }
-    summarize_run(&world)
-}
-
+/// The peers lose power as soon as the copy has its floor.
 #[test]
-fn random_histories_keep_every_invariant() {
-    check_seeds(read_seed_range_or(0..30), run_random_histories);
+fn an_incarnation_is_durable_before_its_probe_is_answered() {
+    simulate(0, |world| async move {
+        let (l, [a, b, c, d]) = world.converge_shard().await;
+        sleep_ms(100).await;
+        let read_stored = |index| {
+            let data = world
+                .copy_files(index)
+                .remove("incarnations.v1")
+                .expect("a file");
+            bulwark_consensus::decode_frame::<Vec<u64>>(3, &data)
+                .expect("a frame")
+                .0[usize::from(a)]
+        };
+        let former = read_stored(l);
+        world.scheduler.set_paused(a, true);
+        for index in [l, b, c, d] {
+            world.get_disk(index).state.lock().max_latency_ms = 600;
+        }
+        let copy = start_copy(&world, a).await;
+        world
+            .wait_until("the copy has a floor", || {
+                copy.watch_status().borrow().term > 0
+            })
+            .await;
+        [l, b, c, d]
+            .into_iter()
+            .for_each(|index| world.crash_replica(index));
+        assert!(
+            [l, b, c, d]
+                .into_iter()
+                .filter(|&index| read_stored(index) > former)
+                .count()
+                >= 3
+        );
+    });
 }

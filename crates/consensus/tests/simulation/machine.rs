@@ -8,7 +8,7 @@ use bulwark_consensus::{
 
 use bulwark_simulation_runtime::{is_on_majority, sleep_ms};
 
-use crate::checker::State;
+use crate::checker::{State, find_new_epoch};
 use crate::world::World;
 
 #[derive(Clone, Copy, Default)]
@@ -38,8 +38,11 @@ impl StateMachine for Machine {
         }
         let previous = self.0.lock_node(self.1).state;
         let is_new = entry.index > self.0.checker.lock().get_last_state().index;
+        // A restore puts entries on a disk without a write that the disk records.
+        let is_restored = previous.epoch < self.0.config.lock().identity.epoch
+            || find_new_epoch(&entry).is_some();
         assert!(
-            !is_new || is_on_majority(&self.0.disks, &entry.seed),
+            !is_new || is_restored || is_on_majority(&self.0.disks, &entry.seed),
             "VIOLATION: index {} was applied before a majority had it on disk",
             entry.index
         );

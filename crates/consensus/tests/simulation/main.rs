@@ -5,6 +5,7 @@
 
 mod checker;
 mod clients;
+mod declared_recovery;
 mod exclusion_traces;
 mod fuzzing;
 mod histories;

@@ -63,7 +63,7 @@ pub struct Conditions {
     /// The chance that a message is replaced by a corrupted copy. Above 0, no history is checked.
     pub corruption_probability: f64,
     pub corrupted_count: u64,
-    /// Set for a forced recovery that loses writes. No history is checked after that.
+    /// Set for faults beyond the assumptions. No history is checked after that.
     pub is_data_loss_accepted: bool,
     /// If set, it replaces the delays above.
     pub links: Option<Links>,

@@ -13,9 +13,8 @@ const FOLLOWER: ReplicaIndex = 0;
 const LEADER: ReplicaIndex = 1;
 /// Above the terms that the shard reaches by itself.
 const TERM: u64 = 50;
-/// `Ok(AppendReply::Matched(_))`, `Ok(AppendReply::Conflict(..))` and `Err(Refusal::Diverged)`, after the header.
+/// `Ok(AppendReply::Matched(_))` and `Err(Refusal::Diverged)`, after the header.
 const MATCHED: [u8; 2] = [0, 0];
-const CONFLICT: [u8; 2] = [0, 1];
 const DIVERGED: [u8; 2] = [1, 6];
 
 /// A term of `LEADER` and an index.
@@ -38,6 +37,8 @@ async fn send_entries(
         previous.map(build_log_id),
         entries,
         commit.map(build_log_id),
+        // A trailer with the default identity, in which every field is empty or zero.
+        [[0u8; 32]; 2],
     );
     let request = postcard::to_stdvec(&request).expect("a serializable request");
     let replica = world.get_replica(FOLLOWER).expect("a running replica");
@@ -128,34 +129,17 @@ fn a_request_that_overtakes_another_waits_for_it() {
     });
 }
 
-/// The requests have no trailer, like those of b509b2b. A fence tells the operator to empty the directory.
 #[test]
-fn a_leader_of_an_earlier_release_fences_a_follower_only_after_its_own_commit() {
+fn a_leader_that_contradicts_a_commit_fences_the_follower() {
     simulate(0, |world| async move {
         prepare_follower(&world).await;
-        let previous = Some((TERM, 3));
-        for (commit, expected) in [(None, None), (previous, Some(Fence::Diverged))] {
-            assert_eq!(
-                send_entries(&world, TERM, previous, &[], commit).await,
-                DIVERGED
-            );
-            assert_eq!(
-                world.get_status(FOLLOWER).expect("a status").fence,
-                expected
-            );
-        }
-    });
-}
-
-#[test]
-fn a_leader_of_an_earlier_release_removes_no_entry_without_a_common_one() {
-    simulate(0, |world| async move {
-        prepare_follower(&world).await;
-        for (previous, expected) in [((TERM, 5), CONFLICT), ((TERM - 1, 5), MATCHED)] {
-            assert_eq!(
-                send_entries(&world, TERM, Some(previous), &[], None).await,
-                expected
-            );
-        }
+        assert_eq!(
+            send_entries(&world, TERM, Some((TERM, 3)), &[], None).await,
+            DIVERGED
+        );
+        assert_eq!(
+            world.get_status(FOLLOWER).expect("a status").fence,
+            Some(Fence::Diverged)
+        );
     });
 }

@@ -305,7 +305,7 @@ fn a_polled_peer_below_its_log_floor() {
 
 #[test]
 fn three_empty_disks_wait_for_the_operator() {
-    run_trace(|world, l, [a, b, _, _]| async move {
+    run_trace(|world, l, [a, b, c, _]| async move {
         [l, a, b]
             .into_iter()
             .for_each(|index| world.restart_with_files(index, Files::new()));
@@ -315,37 +315,14 @@ fn three_empty_disks_wait_for_the_operator() {
                 .into_iter()
                 .all(|index| world.has_role(index, Role::Recovering))
         );
-        world.force_recovery(l).await;
-    });
-}
-
-/// A's backup has the marker of an outage that has ended. L and B, the other holders of a write, are down.
-#[test]
-fn a_marker_forces_one_outage_only() {
-    run_trace(|world, l, [a, b, c, d]| async move {
-        ALL.into_iter().for_each(|index| world.crash_replica(index));
-        world.start_replica(a);
-        sleep_ms(100).await;
-        world.force_recovery(a).await;
-        let backup = world.copy_files(a);
-        world.converge_shard().await;
-
-        world.cut_links(move |from, to| [c, d].contains(&from) != [c, d].contains(&to));
-        world.write_until_acknowledged().await;
-        [l, b]
-            .into_iter()
-            .for_each(|index| world.crash_replica(index));
-        world.restart_with_files(a, backup);
-        world.heal_links();
-        sleep_ms(10_000).await;
-        assert!(world.has_role(a, Role::Recovering));
+        world.recover_from_survivors([l, a, c]).await;
     });
 }
 
 /// D learns that a write is committed, but never receives it. Every holder then loses its disk, and
-/// the forced shard needs D for its majority.
+/// the recovered shard needs D for its majority.
 #[test]
-fn a_forced_recovery_replaces_a_commit_that_a_survivor_lacks() {
+fn a_declared_recovery_replaces_a_commit_that_a_survivor_lacks() {
     for seed in 0..5 {
         simulate(seed, |world| async move {
             let (l, [a, b, c, d]) = world.converge_shard().await;
@@ -361,11 +338,10 @@ fn a_forced_recovery_replaces_a_commit_that_a_survivor_lacks() {
             [l, b]
                 .into_iter()
                 .for_each(|index| world.crash_replica(index));
-            world.conditions.lock().is_data_loss_accepted = true;
+            world.checker.lock().permit_loss(0);
             world.restart_with_files(a, Files::new());
-            world.force_recovery(a).await;
             world.heal_links();
-            world.write_until_acknowledged().await;
+            world.recover_from_survivors([a, c, d]).await;
         });
     }
 }
@@ -373,9 +349,17 @@ fn a_forced_recovery_replaces_a_commit_that_a_survivor_lacks() {
 #[test]
 fn empty_directories_never_create_a_shard() {
     simulate(0, |world| async move {
+        let initialized = world.copy_files(0);
+        world.declare_epoch([0, 1, 2], initialized.clone()).await;
         for index in ALL {
-            world.restart_with_files(index, Files::new());
-            world.force_recovery(index).await;
+            world.join_epoch(
+                index,
+                if index < 2 {
+                    Files::new()
+                } else {
+                    initialized.clone()
+                },
+            );
         }
         sleep_ms(10_000).await;
         assert!(

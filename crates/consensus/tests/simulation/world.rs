@@ -4,7 +4,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bulwark_consensus::{
-    Clock, Config, Environment, FORCE_MARKER, OUTAGE_FILE, Replica, ReplicaIndex, Role, Status,
+    Clock, Config, Environment, EpochStart, Replica, ReplicaIndex, Role, Status, StoredIdentity,
+    read_stored_log, start_epoch,
 };
 use parking_lot::{Mutex, MutexGuard};
 use rand::Rng;
@@ -33,6 +34,8 @@ pub struct Node {
     pub clock_offset_ms: i64,
     /// If set, the node has a second revision, in which this replica has another key.
     pub replaced_index: Option<ReplicaIndex>,
+    /// If set, the node boots with this instead of [`World::config`].
+    pub config: Option<Config>,
 }
 
 pub struct World {
@@ -157,7 +160,7 @@ impl World {
     ) -> impl Future<Output = Replica<u64>> + use<> {
         let config = Config {
             replica_index: index,
-            ..self.config.lock().clone()
+            ..(self.lock_node(index).config.clone()).unwrap_or_else(|| self.config.lock().clone())
         };
         let environment = Environment {
             booted_at: Instant::now(),
@@ -203,12 +206,85 @@ impl World {
         self.start_replica(index);
     }
 
-    /// Does what `bulwark ledger force-recovery` does.
-    pub async fn force_recovery(&self, index: ReplicaIndex) {
-        let read_id = || (self.copy_files(index).remove(OUTAGE_FILE)).filter(|id| id.len() == 8);
-        (self.wait_until("the replica has booted", || read_id().is_some())).await;
-        let id = read_id().expect("an ID");
-        (self.get_disk(index).state.lock().files).insert(FORCE_MARKER.into(), id);
+    pub fn create_disk(&self, files: Files) -> SimulatedDisk {
+        let disk = SimulatedDisk::new(self.random.clone());
+        disk.state.lock().files = files;
+        disk
+    }
+
+    /// Stops replica `index`, and does to its disk what `bulwark ledger consent` does.
+    pub async fn leave_epoch(&self, index: ReplicaIndex) {
+        self.crash_replica(index);
+        let identity = self.config.lock().identity;
+        let stored = StoredIdentity {
+            identity,
+            has_left: true,
+        };
+        stored
+            .write_to(self.get_disk(index))
+            .await
+            .expect("a writable disk");
+    }
+
+    /// Lets `founders` leave the epoch, and declares the next one from `copy`. Returns the restored
+    /// files. Until [`Self::join_epoch`], each replica keeps the former configuration.
+    pub async fn declare_epoch(&self, founders: [ReplicaIndex; 3], copy: Files) -> Files {
+        for index in founders {
+            self.leave_epoch(index).await;
+        }
+        let mut config = self.config.lock().clone();
+        for index in ALL {
+            self.lock_node(index)
+                .config
+                .get_or_insert_with(|| config.clone());
+        }
+        config.identity.epoch += 1;
+        let (disk, command) = (
+            self.create_disk(copy),
+            config.identity.epoch.to_le_bytes().to_vec(),
+        );
+        let copy_term = start_epoch(
+            &disk,
+            REPLICA_COUNT,
+            config.identity,
+            command.into(),
+            u64::MAX,
+        )
+        .await;
+        config.epoch_start = Some(EpochStart {
+            copy_term: copy_term.expect("a readable copy"),
+            founder_mask: founders.iter().map(|index| 1 << index).sum(),
+        });
+        *self.config.lock() = config;
+        disk.state.lock().files.clone()
+    }
+
+    /// Boots replica `index` on `files`, in the newest epoch.
+    pub fn join_epoch(self: &Arc<Self>, index: ReplicaIndex, files: Files) {
+        self.lock_node(index).config = None;
+        self.restart_with_files(index, files);
+    }
+
+    /// Starts a new epoch on `founders` from the longest of their intact logs, and writes in it.
+    /// The other replicas then join with empty disks.
+    pub async fn recover_from_survivors(self: &Arc<Self>, founders: [ReplicaIndex; 3]) {
+        ALL.into_iter().for_each(|index| self.crash_replica(index));
+        let mut longest = None;
+        for index in founders {
+            let log = read_stored_log(self.get_disk(index), REPLICA_COUNT)
+                .await
+                .expect("a readable disk");
+            longest = longest.max(log.is_intact.then_some((log.last_position, index)));
+        }
+        let copy = self.copy_files(longest.expect("an intact disk").1);
+        let files = self.declare_epoch(founders, copy).await;
+        founders
+            .into_iter()
+            .for_each(|index| self.join_epoch(index, files.clone()));
+        self.write_until_acknowledged().await;
+        for index in ALL.into_iter().filter(|index| !founders.contains(index)) {
+            self.join_epoch(index, Files::new());
+        }
     }
 
     pub fn set_filter(

@@ -8,7 +8,7 @@ use std::{collections::BTreeMap, path::Path};
 use bulwark_types::{
     ids::{ClusterId, NodeId, ShardId},
     policy::PolicyFile,
-    record::{ActivePolicy, AuthorityKey, ClusterRecord, LoggedFacts},
+    record::{ActivePolicy, AuthorityKey, ClusterRecord, Consent, LoggedFacts},
     topology::Topology,
 };
 
@@ -65,6 +65,18 @@ impl Authority {
             if record.policies.is_empty() {
                 activate_first_policy(record, self.bundle.read_initial_policy()?);
             }
+            Ok(Certificates::new())
+        })
+    }
+
+    /// Declares the next epoch of `shard`, from the copy that `consents` name.
+    pub fn declare_recovery(
+        &self,
+        shard: ShardId,
+        consents: &[Consent],
+    ) -> Result<(), DeployError> {
+        self.publish_revision(|topology, record| {
+            record.declare_recovery(shard, consents, topology)?;
             Ok(Certificates::new())
         })
     }

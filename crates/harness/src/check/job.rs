@@ -160,6 +160,8 @@ impl JobChecker<'_> {
                 (_, 429) if !has_retry_after => {
                     self.report(Rule::ValidResponse, "429 without Retry-After")
                 }
+                // No fault schedule declares a recovery.
+                (_, 410) => self.report(Rule::DurableJob, "has lost its outcome in a recovery"),
                 (_, 429 | 503) | (true, 424) | (false, 404) => {}
                 _ => {
                     let (operation, body) = (exchange.operation, String::from_utf8_lossy(body));

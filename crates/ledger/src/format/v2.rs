@@ -159,6 +159,8 @@ define_stored_types! {
     } defaults {
         sibling_register: Default::default(),
         webhooks: Default::default(),
+        lost_sequences: Default::default(),
+        lost_entry_time: None,
         withdrawn_sequences: Default::default(),
         book: bulwark_types::book::BookRecord::default(),
         redeliveries: Default::default(),
@@ -192,6 +194,7 @@ define_stored_types! {
         forwarding_rules: Vec::new(),
         live_aliases: Default::default(),
         recent_aliases: std::collections::VecDeque::new(),
+        resumed_decisions: std::collections::VecDeque::new(),
         uncertified_decisions: std::collections::VecDeque::new(),
         rule_copies: Default::default(),
         slot_changes: Vec::new(),

@@ -173,6 +173,8 @@ define_stored_types! {
     } defaults {
         sibling_register: Default::default(),
         webhooks: Default::default(),
+        lost_sequences: Default::default(),
+        lost_entry_time: None,
         withdrawn_sequences: Default::default(),
         book: bulwark_types::book::BookRecord::default(),
         redeliveries: Default::default(),
@@ -209,6 +211,7 @@ define_stored_types! {
         record: None,
         live_aliases: Default::default(),
         recent_aliases: std::collections::VecDeque::new(),
+        resumed_decisions: std::collections::VecDeque::new(),
         uncertified_decisions: std::collections::VecDeque::new(),
         rule_copies: Default::default(),
         slot_changes: Vec::new(),

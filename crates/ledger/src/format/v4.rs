@@ -116,7 +116,7 @@ define_stored_types! {
         MoveEntries { first_sequence: u64, entries: Vec<TerminalEntry> },
         ReportBook { bank: u16, report: BookStamp } defaults { agent_index: 0, required_agent_count: 0 },
         ExpireEntries { bank: u16, sequences: Vec<u64> },
-    } without { SetRecord };
+    } without { StartEpoch, RecordLostEntry, SetRecord };
 
     struct TerminalEntry = state::TerminalEntry {
         sequence: u64,
@@ -174,7 +174,7 @@ define_stored_types! {
         redeliveries: Vec<(u64, u64)>,
         withdrawn_sequences: Vec<u64>,
         book: Option<BookStamp>,
-    } defaults { sibling_register: Default::default() };
+    } defaults { lost_sequences: Default::default(), lost_entry_time: None, sibling_register: Default::default() };
     struct Forwarding = slot_table::ForwardingRule {
         target: u16, share_ppm: u32; last_cutoff: u64, end_sequence: Option<u64>
     };
@@ -211,7 +211,7 @@ define_stored_types! {
         uncertified_decisions: Vec<Decision>,
         rule_copies: Vec<(u16, RuleCopy)>,
         ; forwarding_recovery_id: u64, settings: Option<ShardSettings>, settings_recovery_id: u64
-    } defaults { record: None, slot_changes: Vec::new() };
+    } defaults { resumed_decisions: Default::default(), record: None, slot_changes: Vec::new() };
 }
 
 #[derive(serde::Serialize, serde::Deserialize)]

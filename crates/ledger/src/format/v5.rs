@@ -124,6 +124,8 @@ define_stored_types! {
         SetParameters(parameters: Parameters),
         SetPolicy { name: String, previous_version: Option<u32>, policy: PolicyInForce },
         RecordForcedRecoveries(ids: Vec<u64>),
+        StartEpoch { recovery_id: u64 },
+        RecordLostEntry { bank: u16, time: u64 },
         AddForwardingRule(rule: ForwardingRule),
         SetWebhook { bank: u16, agent_index: u8, has_webhook: bool },
         DiscardCallbacks { bank: u16, end_sequence: u64 },
@@ -192,6 +194,8 @@ define_stored_types! {
         webhooks: Vec<(u8, bool)>,
         redeliveries: Vec<(u64, u64)>,
         withdrawn_sequences: Vec<u64>,
+        lost_sequences: Vec<u64>,
+        lost_entry_time: Option<u64>,
         book: BookRecord,
     };
     struct SlotChange = state::slots::SlotChange { revision: u64, last_cutoff: u64, end_sequence: Option<u64> };
@@ -226,6 +230,7 @@ define_stored_types! {
         live_aliases: Vec<(JobKey, JobKey)>,
         recent_aliases: Vec<(u64, JobKey)>,
         uncertified_decisions: Vec<Decision>,
+        resumed_decisions: Vec<Decision>,
         rule_copies: Vec<(u16, RuleCopy)>,
         slot_changes: Vec<SlotChange>,
         record: Option<LoggedRecord>,

@@ -3,8 +3,7 @@
 use std::time::Duration;
 
 use bulwark_consensus::{NetworkError, RecoveryMark};
-use bulwark_messages::ledger_api::GroupKey;
-use bulwark_types::{ids::PublicKey, wire};
+use bulwark_types::wire;
 use bytes::Bytes;
 use futures::future::BoxFuture;
 use rand::{Rng, SeedableRng, seq::IndexedRandom};
@@ -166,7 +165,9 @@ async fn expire_job(machine: &mut Machine, log: &mut TestLog, number: u64) -> Ar
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_recovery_removes_the_stored_entries_that_it_has_lost() {
-    for is_from_snapshot in [false, true] {
+    for (is_from_snapshot, is_released) in
+        [(false, false), (true, false), (false, true), (true, true)]
+    {
         let [directory, leader_directory] = [(); 2].map(|()| TempDir::new().unwrap());
         let mut machine = open_machine(&directory);
         let snapshot = machine.build_snapshot().await.unwrap();
@@ -186,8 +187,12 @@ async fn a_recovery_removes_the_stored_entries_that_it_has_lost() {
         } else {
             &mut machine
         };
-        let mut entry = log.build_next_entry(0, &[Command::RecordForcedRecoveries(vec![7])]);
-        entry.recovery = Some(RecoveryMark {
+        let command = match is_released {
+            true => Command::RecordForcedRecoveries(vec![7]),
+            false => Command::StartEpoch { recovery_id: 7 },
+        };
+        let mut entry = log.build_next_entry(0, &[command]);
+        entry.recovery = is_released.then_some(RecoveryMark {
             id: 7,
             is_lossy: true,
             time_ms: entry.time_ms,
@@ -267,32 +272,4 @@ async fn a_recovery_fetches_the_entries_of_an_unfinished_transfer_again() {
     machine.network = Arc::new(Sender(Some(leader.shared)));
     machine.restore(source).await.unwrap();
     check_entries(&machine, &[kept]).await;
-}
-
-#[tokio::test]
-async fn a_snapshot_without_the_first_group_key_is_refused() {
-    let build_snapshot = |keys: &[(u16, u8)]| {
-        let commands = keys.iter().map(|&(group, byte)| Command::RegisterKey {
-            group: GroupId(group),
-            key: GroupKey {
-                public_key: PublicKey([byte; 32]),
-                public_key_package: Bytes::new(),
-            },
-        });
-        let mut log = TestLog::default();
-        log.append_entry(0, &Vec::from_iter(commands));
-        RestoreSource::Peer {
-            snapshot: log.state.encode(),
-            replica_index: 1,
-        }
-    };
-    let directory = TempDir::new().unwrap();
-    let mut machine = open_machine(&directory);
-    machine.restore(build_snapshot(&[(1, 1)])).await.unwrap();
-    for keys in [&[][..], &[(0, 2)], &[(1, 2)], &[(0, 1), (1, 2)]] {
-        let error = machine.restore(build_snapshot(keys)).await.unwrap_err();
-        assert!(error.to_string().contains("another cluster's data"));
-    }
-    let later_snapshot = build_snapshot(&[(0, 3), (1, 1)]);
-    machine.restore(later_snapshot).await.unwrap();
 }

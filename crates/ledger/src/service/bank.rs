@@ -114,6 +114,7 @@ impl Ledger {
     ) -> Result<Directory, RequestError> {
         let ledger_time = self.get_leader_time()?;
         let leader = LeaderHint {
+            epoch: self.config.identity.epoch,
             term,
             replica: self.config.replica_index,
         };

@@ -1,102 +1,28 @@
 //! What a contributor may learn for its query budget: whether a contribution can have been evaluated.
 //!
-//! A job's absence shows that only from `complete_since` on, which retention and forced recoveries
-//! raise. A leader's term shows a recovery. One under an earlier release is known only to the replicas
-//! that made it, so each leader also asks its peers.
+//! A job's absence shows that only from `complete_since` on, which retention and recoveries raise.
 
-use std::{convert::Infallible, time::Duration};
-
-use bulwark_consensus::Role;
 use bulwark_messages::ledger_api::{
     ContributionSpan, ContributionUse, HistoryBounds, JobState, MAX_CONTRIBUTION_SPAN_COUNT,
     ShardSummary,
 };
 use bulwark_types::{ids::BankId, job::JobHeader};
-use futures::future::try_join_all;
-use tokio::time::sleep;
 
 use super::{
     Ledger, RequestError,
     history::Lookup,
     validation::{check_count, require},
 };
-use crate::{
-    command::Command,
-    peer::{PeerRequest, PeerResponse, call_peer},
-    state::JobKey,
-};
-
-const POLL_TIMEOUT: Duration = Duration::from_millis(500);
-const POLL_RETRY_DELAY: Duration = Duration::from_millis(100);
+use crate::state::JobKey;
 
 impl Ledger {
-    /// Logs the replicas' forced recoveries, once in each term that this replica leads.
-    pub(super) async fn record_forced_recoveries(&self) -> Infallible {
-        let mut status = self.status.clone();
-        loop {
-            let polled_term = *self.polled_term.borrow();
-            let new_term = status
-                .wait_for(|status| status.role == Role::Leader && status.term != polled_term)
-                .await
-                .map(|status| status.term);
-            let Ok(term) = new_term else {
-                return std::future::pending().await;
-            };
-            match self.poll_forced_recoveries().await {
-                Ok(()) => drop(self.polled_term.send_replace(term)),
-                Err(_) => sleep(POLL_RETRY_DELAY).await,
-            }
-        }
-    }
-
-    /// Waits until the state has the recovery `id`. Before that, a response could lease triples that a
-    /// lost lease has used, or omit lost jobs without a sign.
-    pub(super) async fn record_recovery(&self, id: Option<u64>) -> Result<(), RequestError> {
-        let is_new = |id: &u64| !(self.shared.core.lock().state.forced_recovery_ids).contains(id);
-        if let Some(id) = id.filter(is_new) {
-            (self.propose_command(Command::RecordForcedRecoveries(vec![id]))).await?;
+    /// Waits until the state reflects every acknowledged write, and has the time of its last recovery.
+    async fn wait_for_current_history(&self) -> Result<(), RequestError> {
+        self.replica.wait_for_linearizable_read().await?;
+        if self.shared.core.lock().state.is_at_epoch_start() {
+            self.commit_current_time().await?;
         }
         Ok(())
-    }
-
-    /// Waits for every peer that answers, since a forced replica's vote may have elected this leader.
-    async fn poll_forced_recoveries(&self) -> Result<(), RequestError> {
-        let replica_count = self.config.replica_count;
-        let poll_replica = async |index| {
-            let id = if index == self.config.replica_index {
-                self.replica.get_forced_recovery_id()
-            } else {
-                let request = PeerRequest::GetForcedRecoveryId;
-                match call_peer(&*self.network, index, request, POLL_TIMEOUT).await {
-                    PeerResponse::ForcedRecoveryId(id) => id,
-                    _ => return Ok(false),
-                }
-            };
-            self.record_recovery(id).await?;
-            Ok::<_, RequestError>(true)
-        };
-        let answers = try_join_all((0..replica_count).map(poll_replica)).await?;
-        let answer_count = answers
-            .into_iter()
-            .filter(|&has_answered| has_answered)
-            .count();
-        (answer_count > usize::from(replica_count / 2))
-            .then_some(())
-            .ok_or(RequestError::OutcomeUnknown)
-    }
-
-    /// Waits until the state reflects every acknowledged write and every forced recovery.
-    async fn wait_for_current_history(&self) -> Result<(), RequestError> {
-        let term = self.status.borrow().term;
-        let (mut polled_term, mut status) = (self.polled_term.subscribe(), self.status.clone());
-        tokio::select! {
-            biased;
-            _ = polled_term.wait_for(|&polled_term| polled_term == term) => {}
-            _ = status.wait_for(|status| status.role != Role::Leader || status.term != term) => {}
-        }
-        self.replica.wait_for_linearizable_read().await?;
-        let is_polled = self.status.borrow().term == *self.polled_term.borrow();
-        is_polled.then_some(()).ok_or(RequestError::NotLeader)
     }
 
     pub(super) async fn read_history_bounds(&self) -> Result<HistoryBounds, RequestError> {
@@ -169,7 +95,7 @@ impl Ledger {
                 && (span.since..=span.last_deadline).contains(&header.deadline)
         };
         let usage = match self.look_up_job(JobKey { bank, job_id }).await? {
-            Lookup::Live { record, .. } | Lookup::Terminal(record)
+            Lookup::Live { record, .. } | Lookup::Terminal(record) | Lookup::Lost(record)
                 if has_contribution(&record.header) =>
             {
                 ContributionUse::PossiblyUsed

@@ -27,6 +27,8 @@ pub(super) enum Lookup {
     Terminal(JobRecord),
     /// Terminal, and no group has opened its verdict.
     Unopened(JobRecord),
+    /// A recovery has lost its outcome, so the record's state means nothing.
+    Lost(JobRecord),
     /// The job is not live, and has no retained entry below `checked_sequence`.
     Absent {
         checked_sequence: u64,
@@ -54,6 +56,9 @@ impl Ledger {
             match entry {
                 Some(entry) if retained.contains(&entry.sequence) => {
                     let entry = Arc::unwrap_or_clone(entry);
+                    if self.is_lost(&entry) {
+                        return Ok(Lookup::Lost(entry.record));
+                    }
                     return Ok(match entry.has_no_opened_verdict {
                         true => Lookup::Unopened(entry.record),
                         false => Lookup::Terminal(entry.record),
@@ -70,6 +75,10 @@ impl Ledger {
         }
     }
 
+    fn is_lost(&self, entry: &TerminalEntry) -> bool {
+        self.shared.core.lock().state.is_lost(entry)
+    }
+
     fn is_withdrawn(&self, entry: &TerminalEntry) -> bool {
         self.shared.core.lock().state.is_withdrawn(entry)
     }
@@ -84,8 +93,10 @@ impl Ledger {
         key: JobKey,
         wait_ms: u32,
     ) -> Result<Option<JobRecord>, RequestError> {
-        let record = self.read_job(key, wait_ms).await?;
-        Ok(record.filter(|record| record.header.job_id == key.job_id))
+        match self.read_job(key, wait_ms).await {
+            Err(RequestError::OutcomeLost(job_id)) if job_id != key.job_id => Ok(None),
+            result => Ok(result?.filter(|record| record.header.job_id == key.job_id)),
+        }
     }
 
     /// Reads job `key` linearizably. It waits up to `wait_ms` for the terminal state, and without
@@ -99,6 +110,9 @@ impl Ledger {
         let mut is_confirmed = false;
         loop {
             let wake_time = match self.look_up_job(key).await? {
+                Lookup::Lost(record) => {
+                    return Err(RequestError::OutcomeLost(record.header.job_id));
+                }
                 Lookup::Unopened(record) => return Ok(Some(record)),
                 // A terminal state is final, so reading it needs no proof of leadership.
                 Lookup::Terminal(record) => return Ok(Some(record)),
@@ -211,6 +225,7 @@ impl Ledger {
             let digest = (entry.record.header.reference.as_ref()).map(|reference| reference.digest);
             !entry.is_redelivery
                 && !self.is_withdrawn(entry)
+                && !self.is_lost(entry)
                 && (reference_digest.is_none() || digest == reference_digest)
         };
         let (mut batch, mut skipped_count) = (JobBatch::default(), 0);

@@ -35,7 +35,6 @@ impl Ledger {
             never = self.repair_inputs() => match never {},
             never = self.request_ticks() => match never {},
             never = self.enforce_retention() => match never {},
-            never = self.record_forced_recoveries() => match never {},
             never = self.adapt_parameters() => match never {},
             never = self.follow_revisions() => match never {},
             never = self.monitor_health() => match never {},

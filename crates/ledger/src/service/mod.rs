@@ -24,6 +24,7 @@ mod settings;
 mod sibling_registers;
 mod submit;
 mod validation;
+mod witness;
 mod worker_keys;
 
 use std::{
@@ -35,10 +36,12 @@ use bulwark_consensus::{
     Clock, Config, Disk, Environment, Executor, Network, NotLeader, ProposeError, Replica,
     ReplicaIndex, Role, StartError, Status, Urgency,
 };
-use bulwark_messages::ledger_api::{GroupRequest, LeaderHint, LedgerRequest, LedgerResponse};
+use bulwark_messages::ledger_api::{
+    BankResponse, GroupRequest, LeaderHint, LedgerRequest, LedgerResponse,
+};
 use bulwark_transport::RecordStore;
 use bulwark_types::{
-    ids::{NodeId, ShardId},
+    ids::{JobId, NodeId, ShardId},
     policy::PolicySet,
     subject::SubjectError,
     time::Timestamp,
@@ -125,8 +128,6 @@ pub struct Ledger {
     callback_leases: callback_leases::CallbackLeases,
     /// Changes whenever this replica, as leader, has logged a report of a book.
     book_changes: watch::Sender<()>,
-    /// The last term in which this replica, as leader, has logged its peers' forced recoveries.
-    polled_term: watch::Sender<u64>,
     store_failure: watch::Sender<Option<StoreError>>,
 }
 
@@ -135,6 +136,7 @@ pub struct Ledger {
 enum RequestError {
     NotLeader,
     OutcomeUnknown,
+    OutcomeLost(JobId),
     Rejected(String),
     Store(StoreError),
 }
@@ -171,11 +173,6 @@ fn compute_wait_deadline(wait_ms: u32) -> Instant {
     Instant::now() + Duration::from_millis(wait_ms.min(MAX_WAIT_MS).into())
 }
 
-fn build_leader_hint(status: &Status) -> Option<LeaderHint> {
-    let term = status.term;
-    status.leader.map(|replica| LeaderHint { term, replica })
-}
-
 impl Ledger {
     /// Restores the replica from its disk and starts replication. It does not wait for peers.
     pub async fn start(options: LedgerOptions) -> Result<Arc<Self>, StartError> {
@@ -185,10 +182,7 @@ impl Ledger {
         let executor = options.environment.executor.clone();
         let clock = options.environment.clock.clone();
         let replica = Replica::start(
-            Config {
-                shard_number: options.shard.0,
-                ..options.config.clone()
-            },
+            options.config.clone(),
             options.environment,
             options.network.clone(),
             machine,
@@ -223,7 +217,6 @@ impl Ledger {
             key_reports: Default::default(),
             bank_probes: absences::BankProbes::create_shared(),
             callback_leases: Default::default(),
-            polled_term: watch::Sender::default(),
             store_failure: watch::Sender::default(),
         }))
     }
@@ -253,13 +246,12 @@ impl Ledger {
                 self.replica.wait_for_ledger_time().await;
             }
         }
-        let needs_history =
-            !is_for_holder && matches!(request, LedgerRequest::Bank(..) | LedgerRequest::Group(_));
+        let needs_history = !is_for_holder
+            && matches!(
+                request,
+                LedgerRequest::Bank(..) | LedgerRequest::Witnessed(..) | LedgerRequest::Group(_)
+            );
         if needs_history && let Err(error) = self.commit_min_version().await {
-            return self.convert_error(error);
-        }
-        let recovery_id = self.replica.get_forced_recovery_id();
-        if needs_history && let Err(error) = self.record_recovery(recovery_id).await {
             return self.convert_error(error);
         }
         let result = match (caller, request) {
@@ -283,6 +275,9 @@ impl Ledger {
             (NodeId::Agent(agent), LedgerRequest::Bank(record_id, request)) => {
                 self.serve_bank(agent, record_id, request).await
             }
+            (NodeId::Agent(agent), LedgerRequest::Witnessed(seen, record_id, request)) => {
+                self.serve_witness(agent, seen, record_id, request).await
+            }
             (NodeId::Agent(agent), LedgerRequest::StoreInputs(job)) => {
                 self.store_inputs(agent.bank, &job).await
             }
@@ -293,31 +288,29 @@ impl Ledger {
                 "the role of {caller} is not authorized for this request"
             ))),
         };
-        let is_other_recovery = |id| Some(id) != recovery_id;
-        match result {
-            Ok(_)
-                if needs_history
-                    && self
-                        .replica
-                        .get_forced_recovery_id()
-                        .is_some_and(is_other_recovery) =>
-            {
-                LedgerResponse::OutcomeUnknown
-            }
-            Ok(response) => response,
-            Err(error) => self.convert_error(error),
-        }
+        result.unwrap_or_else(|error| self.convert_error(error))
+    }
+
+    fn build_leader_hint(&self, status: &Status) -> Option<LeaderHint> {
+        Some(LeaderHint {
+            epoch: self.config.identity.epoch,
+            term: status.term,
+            replica: status.leader?,
+        })
     }
 
     fn convert_error(&self, error: RequestError) -> LedgerResponse {
         match error {
             RequestError::NotLeader => {
-                let hint = build_leader_hint(&self.status.borrow());
+                let hint = self.build_leader_hint(&self.status.borrow());
                 LedgerResponse::NotLeader(
                     hint.filter(|hint| hint.replica != self.config.replica_index),
                 )
             }
             RequestError::OutcomeUnknown => LedgerResponse::OutcomeUnknown,
+            RequestError::OutcomeLost(job_id) => {
+                LedgerResponse::Bank(BankResponse::OutcomeLost(job_id))
+            }
             RequestError::Rejected(reason) => {
                 metrics::counter!("bulwark_ledger_rejected_requests_total").increment(1);
                 LedgerResponse::Rejected(reason)
@@ -343,9 +336,6 @@ impl Ledger {
         let respond = async move {
             let response = match wire::decode(&request[1..]) {
                 Ok(PeerRequest::GetVoterStatus) => PeerResponse::VoterStatus(ledger.is_voter()),
-                Ok(PeerRequest::GetForcedRecoveryId) => {
-                    PeerResponse::ForcedRecoveryId(ledger.replica.get_forced_recovery_id())
-                }
                 Ok(PeerRequest::GetInstallation) => {
                     PeerResponse::Installation(ledger.build_installation())
                 }
@@ -410,7 +400,8 @@ impl Ledger {
         let change = receiver.wait_for(|status| status.term > known_term && is_known(status));
         drop(timeout_at(compute_wait_deadline(wait_ms), change).await);
         let status = self.status.borrow();
-        build_leader_hint(&status).filter(|_| is_known(&status))
+        self.build_leader_hint(&status)
+            .filter(|_| is_known(&status))
     }
 
     fn require_leadership(&self) -> Result<(), RequestError> {

@@ -135,10 +135,10 @@ impl Ledger {
         check_inputs(job)?;
         if !job.header.has_unique_id() {
             // The ID derives from the key alone, so a lost job may have had it.
-            let is_lossy = (self.replica.get_recovery_mark()).is_some_and(|mark| mark.is_lossy);
+            let recovery_id = self.shared.core.lock().state.get_recovery_id();
             require!(
-                !is_lossy,
-                "the shard has been restored or forced to recover, so a job needs a unique ID"
+                recovery_id == 0,
+                "the shard has been recovered, so a job needs a unique ID"
             );
         }
         let digest = job.compute_digest();

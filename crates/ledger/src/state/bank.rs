@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bulwark_messages::ledger_api::Account;
-use bulwark_types::{book::BookRecord, sibling_register::SiblingRegister};
+use bulwark_types::{book::BookRecord, sibling_register::SiblingRegister, time::Timestamp};
 
 use super::{Parameters, range_set::RangeSet, recovery::Decision};
 
@@ -17,6 +17,10 @@ pub(crate) struct Bank {
     pub outbox: RangeSet,
     /// The unpruned entries that read as absent: a recovery has withdrawn them, or their retention has ended.
     pub withdrawn_sequences: BTreeSet<u64>,
+    /// The unpruned entries whose outcome a recovery has lost.
+    pub lost_sequences: BTreeSet<u64>,
+    /// See [`super::LedgerState::get_lost_entry_time`].
+    pub lost_entry_time: Option<Timestamp>,
     /// For each redelivery in the outbox, the bank sequence number of its job's own entry.
     pub redeliveries: BTreeMap<u64, u64>,
     /// Which of the bank's agents contribute without which.
@@ -48,8 +52,7 @@ impl Bank {
         }
     }
 
-    /// Reverses the settlement of `decision`, and cancels its callback.
-    pub fn withdraw_decision(&mut self, decision: Decision) {
+    pub fn reverse_settlement(&mut self, decision: Decision) {
         let account = &mut self.account;
         if decision.is_charged {
             account.charged_count -= 1;
@@ -58,8 +61,24 @@ impl Bank {
             account.refunded_count -= 1;
             account.refunded_cents -= decision.fee_cents;
         }
-        self.outbox.remove_value(decision.bank_sequence, u32::MAX);
-        self.withdrawn_sequences.insert(decision.bank_sequence);
+    }
+
+    /// Cancels the callbacks of entry `sequence`, and marks it as lost. Returns false if it was no longer readable.
+    pub fn lose_outcome(&mut self, sequence: u64) -> bool {
+        let redeliveries = self
+            .redeliveries
+            .extract_if(.., |_, original| *original == sequence);
+        for callback in redeliveries.map(|(callback, _)| callback).chain([sequence]) {
+            self.outbox.remove_value(callback, u32::MAX);
+        }
+        sequence > self.pruned_count
+            && !self.withdrawn_sequences.contains(&sequence)
+            && self.lost_sequences.insert(sequence)
+    }
+
+    /// A recovery may have lost the report of a webhook, so each agent must report again that it has none.
+    pub fn forget_absent_webhooks(&mut self) {
+        self.webhooks.retain(|_, has_webhook| *has_webhook);
     }
 
     /// Returns the bank sequence number of the new callback.
@@ -106,6 +125,7 @@ impl Bank {
         self.pruned_count =
             (first_sequence.saturating_sub(1)).clamp(self.pruned_count, self.entry_count);
         self.discard_callbacks(self.pruned_count + 1);
+        (self.lost_sequences).retain(|&sequence| sequence > self.pruned_count);
         (self.withdrawn_sequences).retain(|&sequence| sequence > self.pruned_count);
     }
 }

@@ -84,6 +84,18 @@ pub enum Command {
     },
     /// Records the IDs of replicas' forced recoveries. A new one may have lost any earlier job.
     RecordForcedRecoveries(Vec<u64>),
+    /// The only command of the entry that a restore appends to its copy.
+    StartEpoch {
+        /// See [`bulwark_types::record::ClusterRecord::get_recovery_id`].
+        recovery_id: u64,
+    },
+    /// An agent has seen a committed entry that this log lacks.
+    RecordLostEntry {
+        /// The agent's bank.
+        bank: BankId,
+        /// The entry's ledger time.
+        time: Timestamp,
+    },
     /// Admits no further job that the rule covers, unless a rule with its target exists. Only replayed.
     AddForwardingRule(ForwardingRule),
     /// Records whether an agent delivers callbacks.

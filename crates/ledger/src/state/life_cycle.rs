@@ -6,7 +6,7 @@ use bulwark_admission::EndedJob;
 use bulwark_messages::ledger_api::{JobRecord, JobState};
 use bulwark_types::job::Outcome;
 
-use super::{Event, JobKey, LedgerState, job::LiveJob, recovery::Decision};
+use super::{Event, JobKey, LedgerState, job::LiveJob};
 use crate::{
     command::{CommandResult, Submission},
     state::TerminalEntry,
@@ -120,16 +120,7 @@ impl LedgerState {
             is_deferrable: self.is_deferrable(job.cutoff, job.admitted_at),
         }));
         self.append_terminal_entry(job.build_record(state), Some(&job), events);
-        if self.parameters.version >= 5 {
-            self.uncertified_decisions.push_back(Decision {
-                index: self.index,
-                decided_at: self.time,
-                bank: key.bank,
-                bank_sequence: self.banks[&key.bank].entry_count,
-                fee_cents: job.fee_cents,
-                is_charged,
-            });
-        }
+        self.record_decision(&job, is_charged);
     }
 
     /// Updates the totals, and returns whether `state` is a success.

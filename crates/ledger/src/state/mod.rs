@@ -68,6 +68,8 @@ pub struct LedgerState {
     pub(crate) provisional: VecDeque<(u64, JobKey)>,
     /// The decisions of the entries after the newest certified one, from version 5 on.
     pub(crate) uncertified_decisions: VecDeque<Decision>,
+    /// The newest decisions of jobs that were live across an outage or a change of leader, from version 6 on.
+    pub(crate) resumed_decisions: VecDeque<Decision>,
     pub(crate) groups: BTreeMap<GroupId, Group>,
     pub(crate) banks: BTreeMap<BankId, Bank>,
     pub(crate) live_bytes: u64,
@@ -131,6 +133,9 @@ impl LedgerState {
         self.index = entry.index;
         self.time = Timestamp(entry.time_ms);
         self.seed = entry.seed;
+        if self.is_at_epoch_start() {
+            self.complete_since = self.time;
+        }
         let commit_index = entry.certification.commit_index;
         let former_commit_time = self.entry_times.front().map(|entry| entry.1);
         let certified_time = self.record_entry_time(commit_index);
@@ -144,7 +149,7 @@ impl LedgerState {
             }
         }
         if let Some(recovery) = entry.recovery {
-            self.start_history(recovery, former_commit_time);
+            self.replay_recovery(recovery, former_commit_time);
         }
         (self.uncertified_decisions).retain(|decision| decision.index > commit_index);
         self.certify_results(commit_index, events);
@@ -283,6 +288,16 @@ impl LedgerState {
                 entries,
             } => {
                 self.move_entries(first_sequence, entries, events);
+                CommandResult::Done
+            }
+            Command::StartEpoch { recovery_id } => {
+                self.start_epoch(recovery_id, events);
+                CommandResult::Done
+            }
+            Command::RecordLostEntry { bank, time } => {
+                let lost_time =
+                    (self.banks.entry(bank).or_default().lost_entry_time).get_or_insert(time);
+                *lost_time = time.min(*lost_time);
                 CommandResult::Done
             }
             Command::RecordForcedRecoveries(ids) => {

@@ -1,9 +1,18 @@
-//! The first entry after a restore or a forced recovery.
+//! The first entry of an epoch.
+//!
+//! Invariant: a job keeps its outcome only if no lost entry can have given it another. Every other job
+//! of the copy keeps its key, has no fee and no callback, and reads as lost.
 
 use bulwark_consensus::RecoveryMark;
+use bulwark_messages::ledger_api::JobState;
 use bulwark_types::{ids::BankId, time::Timestamp};
 
-use super::{LedgerState, TerminalEntry, job::LiveJob};
+use super::{Event, LedgerState, TerminalEntry, bank::Bank, job::LiveJob};
+
+/// The first entry of an epoch has its copy's time. The second replaces this value with its own.
+const PENDING_TIME: Timestamp = Timestamp(u64::MAX);
+/// Several seconds of a shard's decisions.
+const MAX_RESUMED_DECISION_COUNT: usize = 16_384;
 
 /// The terminal transition of one job, by the log entry with `index`.
 #[derive(Debug, Clone, Copy, PartialEq)]
@@ -17,9 +26,81 @@ pub(crate) struct Decision {
 }
 
 impl LedgerState {
-    /// Call it before the entry certifies or expires any job. `former_commit_time` is the time of the
-    /// newest entry that the former history has logged as committed.
-    pub(super) fn start_history(
+    /// Notes the decision of `job`, whose entry was the last to be appended, for a later recovery.
+    pub(super) fn record_decision(&mut self, job: &LiveJob, is_charged: bool) {
+        let bank = job.job.header.submitter;
+        let decision = Decision {
+            index: self.index,
+            decided_at: self.time,
+            bank,
+            bank_sequence: self.banks[&bank].entry_count,
+            fee_cents: job.fee_cents,
+            is_charged,
+        };
+        if self.parameters.version >= 5 {
+            self.uncertified_decisions.push_back(decision);
+        }
+        if self.parameters.version >= 6 && job.admitted_at < self.resumed_at {
+            if self.resumed_decisions.len() == MAX_RESUMED_DECISION_COUNT {
+                self.resumed_decisions.pop_front();
+            }
+            self.resumed_decisions.push_back(decision);
+        }
+    }
+
+    pub(super) fn start_epoch(&mut self, recovery_id: u64, events: &mut Vec<Event>) {
+        // A lost entry may have decided any live job, and its bank may have that result.
+        self.provisional.clear();
+        for key in Vec::from_iter(self.jobs.keys().copied()) {
+            let (job, decided_at) = (self.remove_job(key), self.time);
+            self.append_terminal_entry(
+                job.build_record(JobState::Expired { decided_at }),
+                Some(&job),
+                events,
+            );
+            let bank = self.banks.entry(key.bank).or_default();
+            bank.lose_outcome(bank.entry_count);
+        }
+        // After a silent rollback, the shard has decided the jobs that were live a second time.
+        let mut decisions = std::mem::take(&mut self.resumed_decisions);
+        decisions.retain(|decision| {
+            (self.get_lost_entry_time(decision.bank)).is_some_and(|time| time < decision.decided_at)
+        });
+        // A lost leader may have replaced an uncertified entry, and decided its jobs otherwise.
+        decisions.append(&mut self.uncertified_decisions);
+        for decision in decisions {
+            let bank = self.banks.entry(decision.bank).or_default();
+            if bank.lose_outcome(decision.bank_sequence) {
+                bank.reverse_settlement(decision);
+            }
+        }
+        for bank in self.banks.values_mut() {
+            bank.lost_entry_time = None;
+            bank.forget_absent_webhooks();
+        }
+        self.forced_recovery_ids.insert(recovery_id);
+        self.complete_since = PENDING_TIME;
+    }
+
+    /// Returns whether the newest entry is the first of an epoch.
+    pub fn is_at_epoch_start(&self) -> bool {
+        self.complete_since == PENDING_TIME
+    }
+
+    /// Returns whether a recovery has lost the outcome of the job of `entry`.
+    pub fn is_lost(&self, entry: &TerminalEntry) -> bool {
+        (self.banks.get(&entry.record.header.submitter))
+            .is_some_and(|bank| bank.lost_sequences.contains(&entry.bank_sequence))
+    }
+
+    /// Returns the time of the earliest lost entry that an agent of `bank` has reported in this epoch.
+    pub fn get_lost_entry_time(&self, bank: BankId) -> Option<Timestamp> {
+        self.banks.get(&bank)?.lost_entry_time
+    }
+
+    /// Applies a recovery in a log of 1ae7cd0, before its entry certifies or expires any job.
+    /// `former_commit_time` is the time of the newest entry that was certified before.
+    pub(super) fn replay_recovery(
         &mut self,
         recovery: RecoveryMark,
         former_commit_time: Option<Timestamp>,
@@ -37,14 +118,16 @@ impl LedgerState {
         if is_lossy {
             // An earlier version would expire those jobs, and give the retry of a lost job that job's ID.
             self.parameters.version = self.parameters.version.max(5);
-            // An agent may have reported a webhook since, so each must report again that it has none.
-            for bank in self.banks.values_mut() {
-                bank.webhooks.retain(|_, has_webhook| *has_webhook);
-            }
+            self.banks
+                .values_mut()
+                .for_each(Bank::forget_absent_webhooks);
         }
         // A lost leader may have replaced an uncertified entry, and decided its jobs otherwise.
         while let Some(decision) = self.uncertified_decisions.pop_back_if(|_| is_lossy) {
-            (self.banks.entry(decision.bank).or_default()).withdraw_decision(decision);
+            let bank = self.banks.entry(decision.bank).or_default();
+            bank.reverse_settlement(decision);
+            bank.outbox.remove_value(decision.bank_sequence, u32::MAX);
+            bank.withdrawn_sequences.insert(decision.bank_sequence);
         }
         if self.parameters.version >= 5 {
             self.record_recovery(recovery.id);

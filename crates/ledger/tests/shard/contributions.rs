@@ -1,7 +1,5 @@
 //! What a contributor learns about the use of its contributions.
 
-use std::fs;
-
 use bulwark_ledger::testing::{build_job_id, build_report};
 use bulwark_messages::ledger_api::{
     BankRequest, BankResponse, ContributionSpan,
@@ -48,7 +46,7 @@ async fn get_history_bounds(client: &Client) -> HistoryBounds {
 }
 
 /// Runs `operation` on three replicas, and recovers the shard from the other two.
-async fn lose_in_forced_recovery<T>(client: &Client, operation: impl Future<Output = T>) -> T {
+async fn lose_in_recovery<T>(client: &Client, operation: impl Future<Output = T>) -> T {
     let shard = &client.shard;
     shard.wait_for_voters().await;
     for index in 0..2 {
@@ -57,12 +55,10 @@ async fn lose_in_forced_recovery<T>(client: &Client, operation: impl Future<Outp
     let output = operation.await;
     for index in 2..5 {
         assert_eq!(shard.stop_replica(index).await, Ok(()));
-        fs::remove_dir_all(shard.get_directory(index)).expect("a data directory");
     }
+    shard.declare_recovery(1).await;
     for index in REPLICA_INDEXES {
         shard.start_replica(index).await;
-        let directory = shard.get_directory(index);
-        (bulwark_consensus::force_recovery(&directory).await).expect("a running replica");
     }
     output
 }
@@ -156,7 +152,7 @@ async fn absence_proves_nothing_across_retention() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn absence_is_proof_across_a_restart_and_none_across_a_forced_recovery() {
+async fn absence_is_proof_across_a_restart_and_none_across_a_recovery() {
     let client = Client::create().await;
     let shard = &client.shard;
     let start_time = client.get_directory().await.ledger_time;
@@ -170,7 +166,7 @@ async fn absence_is_proof_across_a_restart_and_none_across_a_forced_recovery() {
     let absent = build_span(1, start_time, start_time.add_ms(1));
     assert_eq!(wait_for_answer(&client, CONTRIBUTOR, absent).await, Unused);
 
-    let lost = lose_in_forced_recovery(&client, submit_leased_job(&client, 0)).await;
+    let lost = lose_in_recovery(&client, submit_leased_job(&client, 0)).await;
     let answer = wait_for_answer(&client, CONTRIBUTOR, lost).await;
     assert_eq!(answer, PossiblyUsed);
     let job = client.get_job(BANK, 0, 0).await;
@@ -198,7 +194,7 @@ async fn contribution_of_a_lost_job_is_not_admitted_again() {
         })
         .await
     };
-    let job = lose_in_forced_recovery(&client, async {
+    let job = lose_in_recovery(&client, async {
         let mut job = client.build_job(0, 60_000).await;
         job.header.assign_unique_id();
         assert!(is_admitted(&job).await);

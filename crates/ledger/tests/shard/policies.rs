@@ -184,10 +184,9 @@ pub async fn restart_shard(client: &Client, is_restore: bool) {
             .stop_replica(index)
             .await
             .expect("a clean stop");
-        if is_restore {
-            bulwark_consensus::record_data_loss(&client.shard.get_directory(index))
-                .expect("a writable directory");
-        }
+    }
+    if is_restore {
+        client.shard.declare_recovery(4).await;
     }
     join_all(REPLICA_INDEXES.map(|index| client.shard.start_replica(index))).await;
 }

@@ -1,18 +1,16 @@
 //! Restarts with an intact, empty, outdated or damaged disk.
 
-use std::{fs, path::Path, sync::Arc};
+use std::{fs, path::Path};
 
-use bulwark_consensus::{Fence, Role, decode_frame, encode_frame};
-use bulwark_ledger::state::LedgerState;
-use bulwark_messages::ledger_api::{BankRequest, BankResponse, GroupRequest, GroupResponse};
-use bulwark_types::{ids::ShardId, time::Timestamp};
+use bulwark_consensus::Role;
+use bulwark_messages::ledger_api::{BankResponse, GroupRequest, GroupResponse};
+use bulwark_types::time::Timestamp;
 use futures::future::join_all;
 
 use crate::policies::restart_shard;
 use crate::support::{
     REPLICA_INDEXES,
     client::{BANK, Client, expect_variant},
-    signer::Signer,
     wait_until,
 };
 
@@ -87,8 +85,8 @@ async fn a_restored_shard_answers_no_group_under_the_former_recovery_id() {
     client.shard.wait_for_voters().await;
     for index in REPLICA_INDEXES {
         assert_eq!(client.shard.stop_replica(index).await, Ok(()));
-        bulwark_consensus::record_data_loss(&client.shard.get_directory(index)).expect("a log");
     }
+    client.shard.declare_recovery(4).await;
     for index in REPLICA_INDEXES {
         client.shard.start_replica(index).await;
         client.shard.stop_maintenance();
@@ -98,31 +96,6 @@ async fn a_restored_shard_answers_no_group_under_the_former_recovery_id() {
         expect_variant!(response, GroupResponse::Group).recovery_id,
         0
     );
-}
-
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn a_recovery_under_an_earlier_release_waits_for_no_added_shard() {
-    let client = Client::create().await;
-    client.shard.wait_for_voters().await;
-    for index in REPLICA_INDEXES {
-        assert_eq!(client.shard.stop_replica(index).await, Ok(()));
-        let path = client
-            .shard
-            .get_directory(index)
-            .join("raft/recovery-id.v1");
-        fs::write(path, 7u64.to_le_bytes()).expect("a writable directory");
-    }
-    {
-        let mut view = client.shard.view.write();
-        let shards = &mut Arc::make_mut(&mut view.topology).shards;
-        shards.insert(ShardId(1), shards[&ShardId(0)].clone());
-    }
-    for index in REPLICA_INDEXES {
-        client.shard.start_replica(index).await;
-    }
-    let response = client.call_as_bank(BANK, BankRequest::GetShardSummary);
-    let summary = expect_variant!(response.await, BankResponse::ShardSummary);
-    assert_eq!(summary.recovery_id, 7);
 }
 
 /// A leader without followers logs a job's expiry. Its successor expires the job at a later time, and
@@ -149,18 +122,14 @@ async fn a_restore_from_a_cut_off_leader_gives_no_second_result() {
 
     for index in REPLICA_INDEXES {
         assert_eq!(shard.stop_replica(index).await, Ok(()));
-        let directory = shard.get_directory(index);
-        fs::remove_dir_all(&directory).expect("a data directory");
-        match index == leader {
-            true => fs::rename(&backup_directory, &directory).expect("a backup"),
-            false => bulwark_ledger::initialize(&directory).expect("a new directory"),
-        }
-        bulwark_consensus::record_data_loss(&directory).expect("a log");
+        fs::remove_dir_all(shard.get_directory(index)).expect("a data directory");
     }
+    fs::rename(&backup_directory, shard.get_directory(leader)).expect("a backup");
+    shard.declare_recovery(leader).await;
     join_all(REPLICA_INDEXES.map(|index| shard.start_replica(index))).await;
     // On a loaded host, the followers can commit the first expiry before they stop.
     let kept = match client.get_job(BANK, 0, 5000).await {
-        BankResponse::NotFound => Vec::new(),
+        BankResponse::OutcomeLost(_) => Vec::new(),
         response => {
             assert_eq!(expect_variant!(response, BankResponse::Job), delivered);
             vec![(1, delivered)]
@@ -169,44 +138,6 @@ async fn a_restore_from_a_cut_off_leader_gives_no_second_result() {
     assert_eq!(client.poll_callbacks(BANK).await, kept);
     assert_eq!(client.list_jobs(0, Timestamp(0)).await, kept);
     assert_eq!(client.get_account().await.refunded_count, kept.len() as u64);
-}
-
-/// Stops every replica, and leaves its snapshot as b509b2b wrote it: without an origin.
-async fn stop_without_origin(client: &Client) {
-    type Ballot = (u64, u8);
-    type ReleasedSnapshot = (Option<(Ballot, u64)>, u64, Option<Ballot>, Vec<u8>, [u8; 2]);
-    for index in REPLICA_INDEXES {
-        let directory = client.shard.get_directory(index);
-        let read_state =
-            || LedgerState::decode(&bulwark_consensus::read_snapshot(&directory)?).ok();
-        wait_until(async || read_state()?.list_group_keys().next()).await;
-    }
-    for index in REPLICA_INDEXES {
-        assert_eq!(client.shard.stop_replica(index).await, Ok(()));
-        let path = client.shard.get_directory(index).join("raft/snapshot.v1");
-        let data = fs::read(&path).expect("a snapshot");
-        let (snapshot, _) = decode_frame::<ReleasedSnapshot>(1, &data).expect("a frame");
-        fs::write(path, encode_frame(1, &snapshot)).expect("a writable file");
-    }
-}
-
-/// All five restart, so no running majority contradicts the directory.
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn a_directory_of_another_cluster_is_fenced_without_an_origin() {
-    let (client, other) =
-        tokio::join!(Client::create(), Client::create_with_signer(Signer::new(2)));
-    tokio::join!(stop_without_origin(&client), stop_without_origin(&other));
-    let directory = client.shard.get_directory(0);
-    fs::remove_dir_all(&directory).expect("a data directory");
-    fs::rename(other.shard.get_directory(0), directory).expect("a data directory");
-    join_all(REPLICA_INDEXES.map(|index| client.shard.start_replica(index))).await;
-    let status = client.shard.get_replica(0).watch_status();
-    let status = wait_until(async || {
-        Some(status.borrow().clone())
-            .filter(|status| status.fence.is_some() || status.role != Role::Recovering)
-    })
-    .await;
-    assert_eq!(status.fence, Some(Fence::Foreign));
 }
 
 /// An agent can build the job from a directory that it read before the shard had version 5.

@@ -1,12 +1,8 @@
 //! Open bugs. Each test asserts the promised behaviour, and is expected to fail at that assertion.
 
-mod disks;
 mod ledger;
 
-use std::time::Duration;
-
 use bulwark_deploy::{ClusterOptions, Launcher, LocalCluster};
-use tokio::time::{sleep, timeout};
 
 use crate::support::{BINARY, TIMEOUT, Workspace};
 
@@ -31,14 +27,4 @@ pub async fn run_on_cluster<T>(
         scenario(cluster).await
     })
     .await
-}
-
-/// Returns whether `is_done` becomes true within `duration`.
-async fn poll_until(duration: Duration, mut is_done: impl AsyncFnMut() -> bool) -> bool {
-    let polling = async {
-        while !is_done().await {
-            sleep(Duration::from_millis(200)).await;
-        }
-    };
-    timeout(duration, polling).await.is_ok()
 }

@@ -108,6 +108,13 @@ impl Desk {
         send_with_retries(self.build_read(path)).await
     }
 
+    pub fn build_redelivery(&self, job_id: JobId) -> RequestBuilder {
+        let url = format!("{}/v1/checks/{job_id}/redeliver", self.bank.url);
+        self.client
+            .post(url)
+            .bearer_auth(self.bank.api_token.expose())
+    }
+
     pub fn build_read(&self, path: &str) -> RequestBuilder {
         let request = self.client.get(format!("{}{path}", self.bank.url));
         request.bearer_auth(self.bank.api_token.expose())

@@ -3,6 +3,7 @@
 pub mod authority;
 pub mod desk;
 pub mod load;
+pub mod recovery;
 pub mod up;
 pub mod webhook;
 

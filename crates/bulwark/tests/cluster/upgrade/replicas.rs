@@ -45,9 +45,13 @@ async fn wait_for_snapshots_with_keys(cluster: &LocalCluster) {
     for replica in list_replicas() {
         let directory = cluster.get_process(replica).unwrap().data_directory;
         wait_until("the snapshot has the first group's key", async || {
-            (bulwark_consensus::read_snapshot(&directory))
-                .map(|snapshot| LedgerState::decode(&snapshot).unwrap())
-                .is_some_and(|state| state.list_group_keys().any(|(group, _)| group.0 == 0))
+            let disk = bulwark_consensus::FileDisk::open_unlocked(&directory).unwrap();
+            (bulwark_consensus::read_stored_log(&disk, 5)
+                .await
+                .ok()
+                .and_then(|log| log.snapshot))
+            .map(|snapshot| LedgerState::decode(&snapshot).unwrap())
+            .is_some_and(|state| state.list_group_keys().any(|(group, _)| group.0 == 0))
         })
         .await;
     }

@@ -19,18 +19,20 @@ use std::{
 use bulwark_consensus::{
     Config, Environment, FileDisk, Network, NetworkError, ReplicaIndex, StartError,
 };
-use bulwark_ledger::{ClusterView, INPUT_DIRECTORY, Ledger, LedgerOptions, store::DiskStore};
+use bulwark_ledger::{
+    ClusterView, INPUT_DIRECTORY, Ledger, LedgerOptions, ShardEpochs, store::DiskStore,
+};
 use bulwark_messages::ledger_api::{BankRequest, LedgerRequest, LedgerResponse};
 use bulwark_sealing::testing::TestCluster;
 use bulwark_transport::{HolderSelector, RecordStore};
 use bulwark_types::{
     REPLICA_COUNT,
-    ids::{BankId, NodeId, ShardId},
+    ids::{BankId, NodeId, ReplicaId, ShardId},
     job::Job,
     outage::OutageStatement,
     policy::{Policy, PolicyFile, PolicySet},
     record::ClusterRecord,
-    testing::{build_first_record, revise_record},
+    testing::{build_first_record, derive_tls_key, pin_replica_keys, revise_record},
     topology::Topology,
 };
 use bytes::Bytes;
@@ -111,10 +113,10 @@ impl Shard {
         let mut policies = PolicySet::default();
         let policy = Policy::new(PolicyFile::default()).expect("a valid policy");
         policies.insert(policy).expect("an empty set");
+        let mut topology = TestCluster::new(10, 2, &mut ChaCha8Rng::seed_from_u64(0)).topology;
+        pin_replica_keys(&mut topology);
         let view = ClusterView {
-            topology: TestCluster::new(10, 2, &mut ChaCha8Rng::seed_from_u64(0))
-                .topology
-                .into(),
+            topology: topology.into(),
             policies: policies.into(),
         };
         let shard = Self {
@@ -151,11 +153,18 @@ impl Shard {
         });
         let input_disk = FileDisk::open_subdirectory(&directory, INPUT_DIRECTORY);
         let network = Arc::new(InProcessNetwork(index, Arc::downgrade(&self.replicas)));
+        let (record, topology) = (self.records.get_record(), self.view.read().topology.clone());
+        let epochs = ShardEpochs {
+            shard: self.id,
+            record: &record,
+            topology: &topology,
+        };
         let options = LedgerOptions {
             shard: self.id,
             config: Config {
                 snapshot_interval: Duration::from_millis(200),
-                ..Config::new(index, REPLICA_INDEXES.end)
+                ..epochs
+                    .configure_epoch(Config::new(index, REPLICA_INDEXES.end), epochs.get_epoch())
             },
             environment,
             network: network.clone(),
@@ -173,6 +182,56 @@ impl Shard {
         let task = tokio::spawn(async move { ledger.run_maintenance().await });
         self.maintenance_tasks.write().insert(index, task);
         Ok(())
+    }
+
+    /// Declares a recovery of the stopped shard from the disk of replica `source`, and erases the others.
+    pub async fn declare_recovery(&self, source: ReplicaIndex) {
+        let (shard, record, topology) = (
+            self.id,
+            &self.records.get_record(),
+            &self.view.read().topology.clone(),
+        );
+        let epochs = ShardEpochs {
+            shard,
+            record,
+            topology,
+        };
+        let open_disk =
+            |index| FileDisk::open(&self.get_directory(index)).expect("a usable directory");
+        let erase_others = || {
+            for index in REPLICA_INDEXES.filter(|&index| index != source) {
+                std::fs::remove_dir_all(self.get_directory(index)).ok();
+            }
+        };
+        erase_others();
+        let copy = epochs
+            .describe_copy(&open_disk(source), Default::default())
+            .await
+            .expect("a log");
+        let mut consents = Vec::new();
+        for replica in (0..3).map(|offset| (source + offset) % REPLICA_INDEXES.end) {
+            let (disk, keys) = (
+                open_disk(replica),
+                [derive_tls_key(ReplicaId { shard, replica })],
+            );
+            consents.push(
+                epochs
+                    .leave_epoch(&disk, replica, copy, &keys)
+                    .await
+                    .expect("a consent"),
+            );
+        }
+        self.install_revision(|topology, record| {
+            record
+                .declare_recovery(shard, &consents, topology)
+                .expect("valid consents");
+        });
+        erase_others();
+        let record = &self.records.get_record();
+        (ShardEpochs { record, ..epochs }
+            .start_epoch(&open_disk(source))
+            .await)
+            .expect("a log");
     }
 
     /// Returns the failure that had stopped the replica, if any.

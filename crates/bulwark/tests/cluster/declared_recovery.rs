@@ -1,0 +1,346 @@
+//! The runbook in `docs/recovery.md`, and what banks see of a recovery.
+
+use std::{collections::BTreeMap, fs, path::Path, process::Command, time::Duration};
+
+use bulwark_deploy::{LocalCluster, Signal};
+use bulwark_messages::document::{DocumentState, JobDocument};
+use bulwark_types::ids::NodeId;
+use serde_json::{Value, json};
+
+use crate::{
+    inputs::submit_to_paused_workers,
+    support::{
+        TIMEOUT, Workspace, assert_refused, build_small_options, connect_desk,
+        desk::{Desk, assert_approved, build_request},
+        parse_node,
+        recovery::{back_up_replica, recover_shard},
+        run_successfully, wait_until,
+        webhook::Webhook,
+    },
+};
+
+const RUNBOOK: &str = include_str!("../../../../docs/recovery.md");
+
+fn list_replicas() -> [NodeId; 5] {
+    [0, 1, 2, 3, 4].map(|index| parse_node(&format!("ledger:0:{index}")))
+}
+
+/// Checks `actual` against `expected`, in which each `<name>` has the same value throughout the runbook.
+fn check_line<'a>(expected: &'a str, actual: &str, values: &mut BTreeMap<&'a str, String>) {
+    let message = format!("expected {expected:?}, got {actual:?}");
+    let mut parts = expected.split(['<', '>']);
+    let mut rest = actual.strip_prefix(parts.next().unwrap()).expect(&message);
+    while let (Some(name), Some(text)) = (parts.next(), parts.next()) {
+        let value;
+        (value, rest) = match text {
+            "" => (rest, ""),
+            _ => rest.split_once(text).expect(&message),
+        };
+        assert_eq!(
+            values.entry(name).or_insert(value.into()),
+            value,
+            "{message}"
+        );
+    }
+    assert_eq!(rest, "", "{message}");
+}
+
+/// Runs every `console` block. `cluster` takes the role of systemd. Returns the value of each placeholder.
+async fn follow_runbook(cluster: &LocalCluster) -> BTreeMap<&'static str, String> {
+    let mut values = BTreeMap::new();
+    let blocks = RUNBOOK
+        .split("```")
+        .filter_map(|text| text.strip_prefix("console"));
+    for step in blocks.flat_map(|block| block.split("\n$ ").skip(1)) {
+        let mut lines = step.lines();
+        let (program, arguments) = lines.next().unwrap().split_once(' ').unwrap();
+        let output = match (program, arguments.split_once(' ').unwrap()) {
+            ("bulwark", _) => run_successfully(cluster.get_directory(), arguments).await,
+            ("systemctl", (action @ ("start" | "stop"), units)) => {
+                for unit in units.split(' ') {
+                    let node =
+                        parse_node(&unit.strip_prefix("bulwark@").unwrap().replace('-', ":"));
+                    match action {
+                        "start" => drop(cluster.spawn_process(node).unwrap()),
+                        _ => cluster.stop_process(node).await,
+                    }
+                }
+                if action == "start" {
+                    cluster.wait_until_ready(TIMEOUT).await.unwrap();
+                }
+                String::new()
+            }
+            _ => panic!("unknown step {step:?}"),
+        };
+        let mut output_lines = output.lines();
+        for expected in lines.clone().take_while(|line| *line != "...") {
+            check_line(
+                expected,
+                output_lines.next().unwrap_or_default(),
+                &mut values,
+            );
+        }
+        assert!(
+            lines.any(|line| line == "...") || output_lines.next().is_none(),
+            "{output}"
+        );
+    }
+    values
+}
+
+async fn fetch_problem(request: reqwest::RequestBuilder) -> (u16, Value) {
+    let response = request.send().await.unwrap();
+    (response.status().as_u16(), response.json().await.unwrap())
+}
+
+/// `job` was submitted by [`submit_to_paused_workers`] with `key`, and has delivered its result.
+async fn assert_outcome_lost(desk: &Desk, webhook: &Webhook, key: &str, job: &JobDocument) {
+    for request in [
+        desk.build_read(&format!("/v1/checks/{}?wait_ms=1000", job.job_id)),
+        desk.build_read(&format!("/v1/checks?idempotency_key={key}")),
+        desk.build_redelivery(job.job_id),
+        desk.build_submission(key, &build_request(key)),
+        desk.build_submission(key, &build_request("another-borrower")),
+    ] {
+        let (status, problem) = fetch_problem(request).await;
+        assert_eq!(
+            (status, &problem["code"]),
+            (410, &json!("outcome_lost")),
+            "{problem}"
+        );
+        assert_eq!(problem["job_id"], json!(job.job_id));
+    }
+    for (_, body) in webhook.list_callbacks(job.job_id) {
+        assert_eq!(serde_json::from_str::<JobDocument>(&body).unwrap(), *job);
+    }
+}
+
+async fn find_key(desk: &Desk, job: &JobDocument) -> String {
+    for key in (1..1000).map(|number| format!("key-{number}")) {
+        let page: Value = desk
+            .fetch_json(&format!("/v1/checks?idempotency_key={key}"))
+            .await;
+        if page["jobs"][0]["job_id"] == json!(job.job_id) {
+            return key;
+        }
+    }
+    panic!("no key has job {}", job.job_id);
+}
+
+fn resume_processes(cluster: &LocalCluster) {
+    for node in cluster.list_running_processes() {
+        cluster.signal_process(node, Signal::CONT).unwrap();
+    }
+}
+
+fn copy_directory(source: &Path, target: &Path) {
+    let status = Command::new("cp").arg("-a").args([source, target]).status();
+    assert!(status.unwrap().success());
+}
+
+async fn start_with_webhook(workspace: &Workspace) -> (LocalCluster, Webhook) {
+    let (webhook, mut options) = (Webhook::start().await, build_small_options());
+    options.set_callback_url(&webhook.url);
+    (workspace.start_cluster(options).await, webhook)
+}
+
+/// Replica 1 stops while a job is live. The job then succeeds on disks that are lost.
+#[tokio::test]
+async fn the_runbook_recovers_a_shard_and_gives_no_live_job_a_second_result() {
+    let workspace = Workspace::acquire().await;
+    let (cluster, webhook) = start_with_webhook(&workspace).await;
+    let (desk, replicas) = (connect_desk(&cluster), list_replicas());
+    let kept = desk.run_check("kept", &build_request("kept")).await;
+    for index in [0, 4] {
+        cluster.kill_process(replicas[index]).unwrap();
+    }
+    let live_id = submit_to_paused_workers(&cluster, 60_000).await[0].job_id;
+    cluster.spawn_process(replicas[4]).unwrap();
+    (cluster.wait_until_process_ready(replicas[4], TIMEOUT).await).unwrap();
+    cluster.kill_process(replicas[1]).unwrap();
+    resume_processes(&cluster);
+    let decided = desk.wait_until_terminal(live_id).await;
+    assert_eq!(decided.state, DocumentState::Succeeded);
+    let key = find_key(&desk, &decided).await;
+    let absent = desk.run_check("absent", &build_request("absent")).await;
+    for &replica in &replicas[2..] {
+        cluster.kill_process(replica).unwrap();
+        fs::remove_dir_all(cluster.get_process(replica).unwrap().data_directory).unwrap();
+    }
+    fs::create_dir(cluster.get_process(replicas[2]).unwrap().data_directory).unwrap();
+    for &replica in &replicas[..2] {
+        cluster.spawn_process(replica).unwrap();
+    }
+
+    let values = follow_runbook(&cluster).await;
+    let parse_index = |name| values[name].parse::<u64>().unwrap();
+    assert!(parse_index("earlier index") < parse_index("index"));
+    assert_eq!(desk.run_check("kept", &build_request("kept")).await, kept);
+    assert_outcome_lost(&desk, &webhook, &key, &decided).await;
+    let command = format!("status {live_id} --directory .");
+    assert_refused(
+        cluster.get_directory(),
+        &command,
+        &["410", "has lost the outcome"],
+    )
+    .await;
+    let account: Value = desk.fetch_json("/v1/account").await;
+    assert!(account["recovery_id"].is_string());
+    let counts = ["held_count", "charged_count", "refunded_count"].map(|name| &account[name]);
+    assert_eq!(json!(counts), json!([0, 1, 0]));
+    let page: Value = desk.fetch_json("/v1/checks").await;
+    assert_eq!(page["jobs"].as_array().unwrap().len(), 1, "{page}");
+    let retry = desk.run_check("absent", &build_request("absent")).await;
+    assert_ne!(retry.job_id, absent.job_id);
+    assert_approved(&retry, &desk.fetch_jwks().await);
+}
+
+/// Three disks return to a time at which a job was live, after its success was delivered.
+#[tokio::test]
+async fn rolled_back_disks_expire_no_decided_job_before_or_after_a_recovery() {
+    const TIMEOUT_MS: u64 = 20_000;
+    let workspace = Workspace::acquire().await;
+    let (cluster, webhook) = start_with_webhook(&workspace).await;
+    let (desk, replicas) = (connect_desk(&cluster), list_replicas());
+    let get_path = |replica| cluster.get_process(replica).unwrap().data_directory;
+    let job_id = submit_to_paused_workers(&cluster, TIMEOUT_MS).await[0].job_id;
+    let deadline = tokio::time::sleep(Duration::from_millis(TIMEOUT_MS + 1000));
+    for &replica in &replicas[..3] {
+        cluster.pause_process(replica).unwrap();
+        copy_directory(
+            &get_path(replica),
+            &get_path(replica).with_extension("copy"),
+        );
+    }
+    resume_processes(&cluster);
+    let decided = desk.wait_until_terminal(job_id).await;
+    assert_eq!(decided.state, DocumentState::Succeeded);
+    let key = find_key(&desk, &decided).await;
+
+    for replica in replicas {
+        cluster.kill_process(replica).unwrap();
+        fs::remove_dir_all(get_path(replica)).unwrap();
+    }
+    deadline.await;
+    cluster.restart_process(parse_node("bank:bank-00")).unwrap();
+    for (index, replica) in replicas.into_iter().enumerate() {
+        if index < 3 {
+            fs::rename(get_path(replica).with_extension("copy"), get_path(replica)).unwrap();
+        }
+        cluster.spawn_process(replica).unwrap();
+    }
+    wait_until("the agent names the loss", async || {
+        let read = desk.build_read(&format!("/v1/checks/{job_id}"));
+        let Ok(response) = read.send().await else {
+            return false;
+        };
+        let (status, body) = (response.status(), response.text().await.unwrap());
+        assert_eq!(
+            status, 503,
+            "VIOLATION: the agent serves a rolled-back shard: {body}"
+        );
+        body.contains("lacks an entry that this agent has seen")
+    })
+    .await;
+    let (status, problem) =
+        fetch_problem(desk.build_submission("new", &build_request("new"))).await;
+    assert_eq!(status, 503, "{problem}");
+
+    // The copy has the expiry and the agent's report.
+    for replica in replicas {
+        (cluster.wait_until_process_ready(replica, TIMEOUT).await).unwrap();
+    }
+    tokio::time::sleep(Duration::from_secs(1)).await;
+    cluster.stop_process(replicas[0]).await;
+    back_up_replica(&cluster, 0, 0, "backup").await;
+    recover_shard(&cluster, 0, "backup").await;
+    cluster.wait_until_ready(TIMEOUT).await.unwrap();
+    let job = desk.run_check("new", &build_request("new")).await;
+    assert_approved(&job, &desk.fetch_jwks().await);
+    let has_callback = async || !webhook.list_callbacks(job.job_id).is_empty();
+    wait_until("the new job has its callback", has_callback).await;
+    assert_outcome_lost(&desk, &webhook, &key, &decided).await;
+}
+
+#[tokio::test]
+async fn only_a_declared_recovery_changes_the_recovery_id_and_none_returns_to_an_abandoned_timeline()
+ {
+    let workspace = Workspace::acquire().await;
+    let cluster = workspace.start_cluster(build_small_options()).await;
+    let (desk, directory, replicas) = (
+        connect_desk(&cluster),
+        cluster.get_directory(),
+        list_replicas(),
+    );
+    let fetch_recovery_id =
+        async || desk.fetch_json::<Value>("/v1/account").await["recovery_id"].take();
+    let back_up = async |name| {
+        cluster.stop_process(replicas[0]).await;
+        back_up_replica(&cluster, 0, 0, name).await;
+    };
+    let build_consent = |index, backup| {
+        format!(
+            "ledger consent --config ledger-0-{index}/node.toml --backup {backup} --output consent.json --accept-data-loss"
+        )
+    };
+    back_up("older").await;
+    cluster.spawn_process(replicas[0]).unwrap();
+    cluster.wait_until_ready(TIMEOUT).await.unwrap();
+    let lost = desk.run_check("key", &build_request("key")).await;
+    back_up("newer").await;
+
+    // A recovery is begun, and abandoned.
+    let restore = "ledger restore --config ledger-0-0/node.toml --backup newer";
+    assert_refused(directory, restore, &["declares no recovery"]).await;
+    assert_refused(directory, &build_consent(1, "newer"), &["is running"]).await;
+    assert_refused(directory, &build_consent(0, "older"), &["after the copy"]).await;
+    run_successfully(directory, &build_consent(0, "newer")).await;
+    assert_refused(
+        directory,
+        "node --config ledger-0-0/node.toml",
+        &["has left epoch 0"],
+    )
+    .await;
+    let declare =
+        "authority recover-shard --directory authority 0 consent.json consent.json consent.json";
+    assert_refused(directory, declare, &["1 of the shard's replicas"]).await;
+    fs::remove_file(directory.join("consent.json")).unwrap();
+    fs::remove_dir_all(directory.join("ledger-0-0/data")).unwrap();
+    cluster.spawn_process(replicas[0]).unwrap();
+    cluster.wait_until_ready(TIMEOUT).await.unwrap();
+    assert_eq!(fetch_recovery_id().await, Value::Null);
+    assert_eq!(desk.wait_until_terminal(lost.job_id).await, lost);
+
+    let mut recovery_ids = vec![Value::Null];
+    for _ in 0..2 {
+        recover_shard(&cluster, 0, "older").await;
+        cluster.wait_until_ready(TIMEOUT).await.unwrap();
+        assert_ne!(
+            desk.run_check("key", &build_request("key")).await.job_id,
+            lost.job_id
+        );
+        let recovery_id = fetch_recovery_id().await;
+        assert!(!recovery_ids.contains(&recovery_id));
+        cluster.stop_process(replicas[0]).await;
+        assert_refused(
+            directory,
+            &build_consent(0, "newer"),
+            &["abandoned timeline"],
+        )
+        .await;
+        assert_refused(directory, restore, &["abandoned timeline"]).await;
+        assert_refused(
+            directory,
+            &restore.replace("newer", "older"),
+            &["already has a log"],
+        )
+        .await;
+        cluster.spawn_process(replicas[0]).unwrap();
+        for &replica in &replicas[1..] {
+            cluster.restart_process(replica).unwrap();
+        }
+        cluster.wait_until_ready(TIMEOUT).await.unwrap();
+        assert_eq!(fetch_recovery_id().await, recovery_id);
+        recovery_ids.push(recovery_id);
+    }
+}

@@ -1,0 +1,47 @@
+//! Reads the recoveries in logs of 1ae7cd0, so that replaying such a log gives the state that it gave there.
+//!
+//! That release put the time of a recovery into the high bits of the term. Nothing changes those bits now.
+
+use crate::types::{Ballot, Lineage};
+
+const TIME_SHIFT: u32 = 20;
+const LOSSY_BIT: u64 = 1 << (TIME_SHIFT - 1);
+const BASE_TIME_SECONDS: u64 = 1_700_000_000;
+const ID_MULTIPLIER: u64 = 0x9e37_79b9_7f4a_7c15;
+
+/// A forced recovery or a restore under 1ae7cd0.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct RecoveryMark {
+    /// Differs from the ID of every other recovery.
+    pub id: u64,
+    /// Whether committed entries may be missing.
+    pub is_lossy: bool,
+    /// The ledger time at which the recovery began. It lost no later entry.
+    pub time_ms: u64,
+}
+
+/// Returns the recovery between the batches with `previous_ballot` and `ballot`. It includes the loss
+/// of an earlier one in `lineage` that was followed by blank entries only.
+pub(crate) fn find_recovery(
+    shard: u16,
+    lineage: &Lineage,
+    previous_ballot: Option<Ballot>,
+    ballot: Ballot,
+) -> Option<RecoveryMark> {
+    let previous_seconds = previous_ballot.map_or(0, |ballot| ballot.term >> TIME_SHIFT);
+    let describe_if_new = |ballot: Ballot| {
+        let seconds = ballot.term >> TIME_SHIFT;
+        (seconds > previous_seconds).then(|| RecoveryMark {
+            id: (seconds << u16::BITS | u64::from(shard)).wrapping_mul(ID_MULTIPLIER),
+            is_lossy: ballot.term & LOSSY_BIT != 0,
+            time_ms: (BASE_TIME_SECONDS + seconds) * 1000,
+        })
+    };
+    let mark = describe_if_new(ballot)?;
+    let earlier_marks = lineage.list_ballots().map_while(describe_if_new);
+    let loss = (std::iter::once(mark).chain(earlier_marks)).find(|mark| mark.is_lossy);
+    Some(RecoveryMark {
+        id: mark.id,
+        ..loss.unwrap_or(mark)
+    })
+}

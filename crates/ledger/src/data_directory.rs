@@ -1,0 +1,162 @@
+//! Applies the steps of [`ShardEpochs`] to a replica's data directory.
+//!
+//! Invariant: the files of an ended epoch are moved to `epoch-N`, and never deleted. They may be the
+//! only copy of the jobs that the recovery has lost.
+
+use std::{
+    fs::{self, DirBuilder, File},
+    os::unix::fs::{DirBuilderExt, MetadataExt, chown},
+    path::Path,
+};
+
+use anyhow::{Context, Result, ensure};
+use bulwark_consensus::{FileDisk, STORAGE_DIRECTORY, has_storage, is_intact, lock_storage};
+use bulwark_storage::sync_directory;
+use bulwark_types::{
+    ids::Digest,
+    record::{Consent, RecoveryError, ShardCopy},
+};
+use tokio::runtime::Builder;
+
+use crate::{
+    backup::stage_backup,
+    epoch::{ShardEpochs, ignore_damage},
+    store::{CORRUPT_MARKER, DAMAGED_DIRECTORY, STORE_DIRECTORY},
+};
+
+/// 1ae7cd0 wrote it at a restore, and removed it once the replica had started its new history.
+pub(crate) const RELEASED_RESTORE_MARKER: &str = "restored.v1";
+
+/// What [`inspect_replica`] finds.
+pub struct Inspection {
+    /// What a backup would hold. Its `digest` is zero.
+    pub copy: ShardCopy,
+    /// Whether the replica was initialized or has caught up. Only then can it be backed up.
+    pub is_intact: bool,
+    /// Whether the operator has consented to a recovery.
+    pub has_left: bool,
+}
+
+/// Runs `future`, which reads or writes a [`FileDisk`], from a thread that may block.
+pub(crate) fn block_on<T, E: Into<anyhow::Error>>(
+    future: impl Future<Output = Result<T, E>>,
+) -> Result<T> {
+    (Builder::new_current_thread().build()?.block_on(future)).map_err(Into::into)
+}
+
+pub(crate) fn create_directory(path: &Path) -> Result<File> {
+    let created = DirBuilder::new().recursive(true).mode(0o700).create(path);
+    (created.and_then(|()| File::open(path)))
+        .with_context(|| format!("cannot create {}", path.display()))
+}
+
+/// Keeps [`lock_stopped_replica`] out of `data_directory` until the result is dropped. The lock of the
+/// log does not, once an operator has emptied the directory.
+pub(crate) fn lock_data_directory(data_directory: &Path) -> Result<File> {
+    let directory = create_directory(data_directory)?;
+    (directory.try_lock_shared())
+        .with_context(|| format!("a recovery of {} is in progress", data_directory.display()))?;
+    Ok(directory)
+}
+
+pub(crate) fn lock_stopped_replica(data_directory: &Path) -> Result<File> {
+    let directory = create_directory(data_directory)?;
+    (directory.try_lock()).context("the replica or another command is running; stop it first")?;
+    Ok(directory)
+}
+
+/// Gives subdirectory `name` to the owner of `data_directory`. The caller may be root, and the replica another user.
+pub(crate) fn restore_ownership(data_directory: &Path, name: &str) -> Result<()> {
+    let owner = data_directory.metadata()?.uid();
+    for entry in walkdir::WalkDir::new(data_directory.join(name)) {
+        chown(entry?.path(), Some(owner), None).with_context(|| {
+            format!(
+                "cannot give the files to the owner of {}",
+                data_directory.display()
+            )
+        })?;
+    }
+    Ok(())
+}
+
+/// Moves the files of `epoch` away. The log is last, so the next call completes an interrupted one.
+fn set_aside_epoch(data_directory: &Path, epoch: u32) -> Result<()> {
+    let mut target = data_directory.join(format!("epoch-{epoch}"));
+    while has_storage(&target) {
+        target.as_mut_os_string().push("-again");
+    }
+    create_directory(&target)?;
+    for name in [
+        CORRUPT_MARKER,
+        DAMAGED_DIRECTORY,
+        STORE_DIRECTORY,
+        STORAGE_DIRECTORY,
+    ] {
+        if data_directory.join(name).try_exists()? {
+            fs::rename(data_directory.join(name), target.join(name))?;
+            sync_directory(&target).and_then(|()| sync_directory(data_directory))?;
+        }
+    }
+    tracing::warn!(epoch, target = %target.display(), "the data of an ended epoch has been moved");
+    Ok(())
+}
+
+/// Prepares `data_directory` for a boot, and returns the epoch in which the replica runs.
+pub(crate) fn enter_epoch(epochs: ShardEpochs, data_directory: &Path) -> Result<u32> {
+    let disk = FileDisk::open(data_directory)?;
+    // Replication sets damaged files aside.
+    let stored = block_on(async { ignore_damage(epochs.read_identity(&disk).await) })?;
+    let Some(stored) = stored.flatten() else {
+        return Ok(epochs.get_epoch());
+    };
+    let epoch = stored.identity.epoch;
+    ensure!(
+        epoch <= epochs.get_epoch(),
+        RecoveryError::UnknownEpoch(epoch)
+    );
+    if epochs.has_ended(epoch) {
+        set_aside_epoch(data_directory, epoch)?;
+        return Ok(epochs.get_epoch());
+    }
+    ensure!(
+        !(data_directory
+            .join(STORAGE_DIRECTORY)
+            .join(RELEASED_RESTORE_MARKER))
+        .try_exists()?,
+        "an earlier release has restored it, and the shard has not run since; declare a recovery from that backup"
+    );
+    if block_on(bulwark_consensus::StoredIdentity::read_from(&disk))?.is_none() {
+        block_on(stored.write_to(&disk))?;
+    }
+    Ok(epoch)
+}
+
+/// Describes the stopped replica in `data_directory`, or returns `None` if it has no storage. It writes nothing.
+pub fn inspect_replica(epochs: ShardEpochs, data_directory: &Path) -> Result<Option<Inspection>> {
+    if !has_storage(data_directory) {
+        return Ok(None);
+    }
+    let _lock = lock_storage(data_directory)?;
+    let disk = FileDisk::open_unlocked(data_directory)?;
+    Ok(Some(Inspection {
+        copy: block_on(epochs.describe_copy(&disk, Digest::default()))?,
+        is_intact: is_intact(data_directory),
+        has_left: block_on(epochs.read_identity(&disk))?.is_some_and(|stored| stored.has_left),
+    }))
+}
+
+/// Runs [`ShardEpochs::leave_epoch`] for the stopped `replica` in `data_directory`, which may be empty.
+pub fn consent_to_recovery(
+    epochs: ShardEpochs,
+    data_directory: &Path,
+    replica: u8,
+    backup_directory: &Path,
+    tls_keys: &[impl AsRef<[u8]>],
+) -> Result<Consent> {
+    let _lock = lock_stopped_replica(data_directory)?;
+    let (_, copy) = stage_backup(epochs, data_directory, backup_directory)?;
+    let disk = FileDisk::open(data_directory)?;
+    let consent = block_on(epochs.leave_epoch(&disk, replica, copy, tls_keys));
+    restore_ownership(data_directory, STORAGE_DIRECTORY)?;
+    consent
+}
