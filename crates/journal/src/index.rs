@@ -232,9 +232,11 @@ impl Index {
                 .expect("only its merge removes a run");
             let replaced = Vec::from_iter(self.runs.splice(start..start + run_ids.len(), [merged]));
             self.write_manifest()?;
-            for run in replaced {
+            for run in &replaced {
                 ignore_absence(fs::remove_file(&run.path)).with_path(&run.path)?;
             }
+            // Closing a removed file frees its blocks, which can take seconds.
+            drop(thread::Builder::new().spawn(move || drop(replaced)));
         }
         let Some(start) = self.find_merge_start() else {
             return Ok(());

@@ -28,7 +28,7 @@ use crate::{
     record::{AuditRow, Frame, Outcome, Record, State},
     segment::Position,
     siblings::{Release, Siblings, Ticket},
-    timing::{CLOCK_SAVE_INTERVAL, FLUSH_INTERVAL},
+    timing::{ATTACHMENT_TIMEOUT, CLOCK_SAVE_INTERVAL, FLUSH_INTERVAL},
 };
 
 const INDEX_DIRECTORY: &str = "index";
@@ -66,6 +66,12 @@ pub fn request_loss_acceptance(data_directory: &Path) -> Result<PathBuf> {
     Ok(path)
 }
 
+fn log_cleanup_error(result: Result<()>) {
+    if let Err(error) = result {
+        tracing::warn!(%error, "cannot rename or remove a file that the journal no longer needs");
+    }
+}
+
 /// An open journal. After any error it must be dropped, since its memory may be ahead of its files.
 pub struct Journal {
     // Dropped before `log`, which holds the lock.
@@ -78,6 +84,8 @@ pub struct Journal {
     pub(crate) clock: BudgetClock,
     pub(crate) sequence: u64,
     synced_sequence: u64,
+    /// Until this budget time, or the first attachment, the agent is not ready while it is detached.
+    attachment_deadline: Option<Timestamp>,
     pub(crate) state: State,
     /// Whether the next sync must write `state`.
     pub(crate) has_state_changed: bool,
@@ -114,6 +122,7 @@ impl Journal {
             clock,
             sequence,
             synced_sequence: 0,
+            attachment_deadline: None,
             state,
             has_state_changed: true,
             has_cursor_changed: false,
@@ -130,6 +139,12 @@ impl Journal {
         }
         journal.clock.time = journal.clock.time.max(crate::clock::START_TIME);
         journal.clock.resume_at(now.uptime);
+        journal.attachment_deadline = Some(
+            journal
+                .clock
+                .time
+                .add_ms(ATTACHMENT_TIMEOUT.as_millis() as u64),
+        );
         if ends_with_gap {
             journal.record_gap();
         }
@@ -150,7 +165,7 @@ impl Journal {
         // The snapshot moves past a gap only together with the state that accounts for it.
         journal.flush_index()?;
         journal.index.finish_flush()?;
-        remove_imported_store(data_directory)?;
+        log_cleanup_error(remove_imported_store(data_directory));
         journal.maintain_files()?;
         Ok(journal)
     }
@@ -419,8 +434,10 @@ impl Journal {
         self.maintain_runs()?;
         let first_open_segment = self.index.snapshot.position.segment;
         if self.first_open_segment.replace(first_open_segment) != Some(first_open_segment) {
-            self.log
-                .close_segments(first_open_segment, self.retention_days)?;
+            log_cleanup_error(
+                self.log
+                    .close_segments(first_open_segment, self.retention_days),
+            );
         }
         self.log.sync_head()
     }
@@ -432,7 +449,7 @@ impl Journal {
         let end = self.log.get_end();
         self.index.start_flush(self.build_snapshot(end))?;
         self.index.finish_flush()?;
-        self.log.close_segments(end.segment, self.retention_days)?;
+        log_cleanup_error(self.log.close_segments(end.segment, self.retention_days));
         self.log.sync_head()
     }
 
@@ -448,13 +465,21 @@ impl Journal {
     }
 
     /// Returns why no query can be charged, or none could if the siblings stopped.
-    pub fn describe_fault(&self) -> Option<String> {
+    pub fn describe_fault(&mut self) -> Option<String> {
         let (floor, capacity) = (self.get_floor().query_count, self.limits.get_capacity());
-        self.describe_catch_up(true).or_else(|| {
-            (floor > 0.0 && !capacity.can_hold(floor + 1.0)).then(|| {
-                "lost records count as if they had exhausted every budget; wait, or run `bulwark journal accept-loss`".into()
-            })
-        })
+        let is_attached = self.siblings.has_read_all_shards() && self.siblings.is_attached();
+        (self.attachment_deadline).take_if(|deadline| is_attached || self.clock.time >= *deadline);
+        if let Some(cause) = self.describe_catch_up(true) {
+            Some(cause)
+        } else if floor > 0.0 && !capacity.can_hold(floor + 1.0) {
+            Some("lost records count as if they had exhausted every budget; wait, or run `bulwark journal accept-loss`".into())
+        } else if self.attachment_deadline.is_some() && self.siblings.are_all_responsive() {
+            Some(
+                "the shards have yet to record that the bank's agents have the same charges".into(),
+            )
+        } else {
+            None
+        }
     }
 
     /// Applies a topology in which the bank has `agent_count` agents, and the ledger has `shards`.

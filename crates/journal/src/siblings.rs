@@ -231,7 +231,13 @@ impl Siblings {
                 .all(|register| !register.rows.contains_key(&self.agent_index))
     }
 
-    fn has_read_all_shards(&self) -> bool {
+    /// Returns false if there is no sibling.
+    pub fn are_all_responsive(&self) -> bool {
+        let is_responsive = |link: &Link| link.is_responsive || link.is_catching_up;
+        !self.links.is_empty() && self.links.values().all(is_responsive)
+    }
+
+    pub fn has_read_all_shards(&self) -> bool {
         !self.shards.is_empty() && self.shards.values().all(Option::is_some)
     }
 

@@ -20,12 +20,15 @@ pub const RELEASE_TIMEOUT: Duration = Duration::from_millis(1500);
 pub const REGISTER_INTERVAL: Duration = Duration::from_secs(1);
 /// The delay after a request to a sibling or a shard that has failed or changed nothing.
 pub const RETRY_DELAY: Duration = Duration::from_millis(50);
+/// How long the readiness of a starting agent waits until it could take over the whole budget.
+pub const ATTACHMENT_TIMEOUT: Duration = Duration::from_secs(10);
 /// How long a stopping agent tries to leave its siblings the whole budget.
 pub const HANDOVER_TIMEOUT: Duration = Duration::from_millis(500);
 
 const _: () = {
     assert!(MAINTENANCE_INTERVAL.as_millis() < FLUSH_INTERVAL.as_millis());
     assert!(FLUSH_INTERVAL.as_millis() <= CLOCK_SAVE_INTERVAL.as_millis());
+    assert!(2 * REGISTER_INTERVAL.as_millis() < ATTACHMENT_TIMEOUT.as_millis());
     // A contribution outlasts the detachment, and two writes to the shards.
     assert!(3 * DETACHMENT_TIMEOUT.as_millis() <= RELEASE_TIMEOUT.as_millis());
     assert!(RELEASE_TIMEOUT.as_millis() < EXCHANGE_TIMEOUT.as_millis());

@@ -255,15 +255,21 @@ impl Bucket {
     }
 
     /// Returns the charge whose unit also pays for `request`. It is this agent's, if it has one.
+    /// A restored unit pays for nothing, so that unused attempts cannot be saved up for a larger burst.
     fn find_covering_charge(
         &self,
         request: &JobRequest,
-        agent_index: u8,
+        time: Timestamp,
+        limits: Limits,
     ) -> Result<Option<&Charge>, Denial> {
+        let (agent_index, window_ms) =
+            (limits.agent_index, 1000 * u64::from(limits.window_seconds));
         let charges = self.charges.iter().filter(|charge| {
             charge.job_id == request.job_id
                 && charge.state != ChargeState::Refunded
                 && !charge.deadline_ranges.is_empty()
+                && time.get_ms_since(charge.floor.time) < window_ms
+                && self.count_queries(time, limits) > 0.0
         });
         // The ledger never forgets a job before its deadline.
         let is_covering = |charge: &&Charge| {
@@ -303,7 +309,7 @@ impl Bucket {
             state: ChargeState::Refundable,
             ..Charge::build_carried(sequence, limits.agent_index, floor, 0.0)
         };
-        match self.find_covering_charge(request, limits.agent_index)? {
+        match self.find_covering_charge(request, floor.time, limits)? {
             Some(own) if own.origin == limits.agent_index => charge = own.clone(),
             Some(other) => {
                 (charge.since, charge.floor) = (other.since, other.floor);

@@ -324,7 +324,10 @@ impl Journal {
                     job_id,
                     since: deadline.subtract_ms(MAX_TIMEOUT_MS),
                     span_ms: MAX_TIMEOUT_MS,
-                    floor: Level::default(),
+                    floor: Level {
+                        query_count: 0.0,
+                        time,
+                    },
                     state: ChargeStateV2::InBase,
                 });
             match &*key {

@@ -109,6 +109,24 @@ fn retry_is_free_only_while_the_ledger_remembers_every_job_with_its_id() {
 }
 
 #[test]
+fn unused_attempt_pays_for_no_retry_once_time_has_restored_its_unit() {
+    for has_later_queries in [false, true] {
+        let mut agent = TestAgent::start();
+        agent.charge_query(build_query(1, 1)).unwrap();
+        agent.advance_time(if has_later_queries {
+            3 * UNIT_MS
+        } else {
+            UNIT_MS
+        });
+        if has_later_queries {
+            agent.charge_query(build_query(1, 2)).unwrap();
+        }
+        agent.charge_query(build_retry(1, 1, 5)).unwrap();
+        assert_eq!(agent.exhaust_budget(1), 2 - u32::from(has_later_queries));
+    }
+}
+
+#[test]
 fn refund_outlasts_a_crash_and_does_not_apply_after_a_further_retry() {
     let mut agent = TestAgent::start();
     for job in 0..3 {

@@ -294,6 +294,18 @@ fn restarted_agent_with_a_current_journal_needs_no_sibling() {
 }
 
 #[test]
+fn returning_agent_is_ready_only_once_it_could_take_over_the_whole_budget() {
+    let mut bank = TestBank::start(2, 1, 3);
+    bank.agents[1].journal = None;
+    assert!(bank.request_contribution(0, build_query(1, 1)));
+    bank.restart_agent(1);
+    bank.run_tasks(1);
+    assert!(bank.agents[1].get_journal().describe_fault().is_some());
+    bank.settle();
+    assert_eq!(bank.agents[1].get_journal().describe_fault(), None);
+}
+
+#[test]
 fn added_agent_gets_every_budget_in_pages() {
     const BORROWER_COUNT: u32 = 4000;
     let mut bank = TestBank::start(1, 1, 3);
