@@ -26,6 +26,7 @@ mod layouts;
 mod leaks;
 mod listeners;
 mod membership;
+mod mixed_changes;
 mod policies;
 mod provisioning;
 mod recovery;
