@@ -183,11 +183,12 @@ impl CsvBook {
             RowSink::Writer(builder.create_writer())
         })?;
         summary.check_text(config, &rules.id_schemes)?;
-        let book = (builder.finish_with_assumptions(summary.get_valid_assumptions()))
-            .map_err(|error| name_loan(&mut input, &preamble, &rules, error))?;
+        let book = (builder.finish_with_assumptions(summary.get_valid_assumptions())).map_err(
+            |error| summary.add_bad_amount(name_loan(&mut input, &preamble, &rules, error)),
+        )?;
         // A file with `as_of` was written for the contract, so its `loan_id` identifies loans.
         if let Some(error) = summary.as_of.and(book.repeated_loan.clone()) {
-            return Err(name_loan(&mut input, &preamble, &rules, error));
+            return Err(summary.add_bad_amount(name_loan(&mut input, &preamble, &rules, error)));
         }
         if is_plain && !header.undeclared_indexes.is_empty() {
             input.visit_rows(&preamble, &rules, &|record| {
@@ -334,15 +335,15 @@ impl CsvBook {
     }
 }
 
-/// Adds the ID and the first rows of the faulty loan to `error`, by reading `input` again.
+/// Describes `error` with the ID and the first rows of its loan, by reading `input` again.
 fn name_loan(
     input: &mut CsvInput<impl Read + Seek + Send>,
     preamble: &Preamble,
     rules: &BookRules,
     error: BookError,
-) -> ReadError {
+) -> String {
     let Some(key) = error.get_unnamed_loan() else {
-        return error.into();
+        return error.to_string();
     };
     let loan_ids = Mutex::new(BTreeMap::new());
     let result = input.visit_rows(preamble, rules, &|record| {
@@ -355,9 +356,9 @@ fn name_loan(
     match (result, loan_ids.values().next()) {
         (Ok(()), Some(loan_id)) => {
             let rows = Vec::from_iter(loan_ids.keys().map(usize::to_string)).join(", ");
-            ReadError::Invalid(format!("rows {rows}: {}", error.with_loan_id(loan_id)))
+            format!("rows {rows}: {}", error.with_loan_id(loan_id))
         }
-        _ => error.into(),
+        _ => error.to_string(),
     }
 }
 

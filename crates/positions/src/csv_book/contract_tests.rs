@@ -147,6 +147,19 @@ fn repeated_loan_is_named_with_its_rows_although_the_totals_include_it() {
 }
 
 #[test]
+fn refusal_names_a_short_row_of_totals_and_the_malformed_amount_of_a_joint_loan() {
+    let text = build_text("", "L1,b-2,987,0,1\nL1,b-3,987,0,1");
+    assert_refused(
+        parse_text(&text.replace("Total,,", "Total,"), ""),
+        "needs a field for each column",
+    );
+    assert_refused(
+        parse_text(&text.replace("b-3,987", "b-3,n/a"), ""),
+        "see also row 3, column balance_cents",
+    );
+}
+
+#[test]
 fn loan_ids_in_another_encoding_stay_distinct() {
     let text = build_text("", "Ä1,b-1,987,0,1\nÖ1,b-1,987,0,1");
     let book = parse_file(&encoding_rs::WINDOWS_1252.encode(&text).0, "", SCHEME, 0);

@@ -147,8 +147,13 @@ impl RowParser<'_> {
         if amounts.iter().any(Result::is_err) && self.parse_known_text(reader, get_row)? {
             return Ok(RecordKind::Other);
         }
-        (header.check_field_count(fields, self.config.requires_totals()))
-            .map_err(|cause| RowError::new(get_row(), cause))?;
+        if let Err(cause) = header.check_field_count(fields, self.config.requires_totals()) {
+            let hint = match is_totals_label(&fields[0].decode_text()) {
+                true => "; a row of totals needs a field for each column, empty if it has no sum",
+                false => "",
+            };
+            return Err(RowError::new(get_row(), cause + hint));
+        }
         let id = fields[header.borrower_index].decode_text();
         let loan_id =
             (header.loan_index).map_or("".into(), |index| fields[index].decode_identifier());

@@ -243,7 +243,7 @@ impl Summary {
             .map_err(|cause| self.add_bad_amount(cause))
     }
 
-    fn add_bad_amount(&self, cause: String) -> ReadError {
+    pub fn add_bad_amount(&self, cause: String) -> ReadError {
         match self.find_bad_amount() {
             Some(amount) => ReadError::Invalid(format!("{cause}; see also {amount}")),
             None => ReadError::Invalid(cause),
