@@ -18,5 +18,6 @@ The cost is one command for each rollout.
 | A time of activation in the record, from which the grace period runs | The record can be installed minutes after it was signed, and submissions in progress would then fail. The period runs from the shard's own log entry. |
 | No grace period: the agent collects again under the new version | A slow collection would miss its deadline. |
 | A grace period after a recovery too | The restored state has the former version, so a dishonest submitter could use it for 15 s more. No submission is in progress at a shard that was down. |
+| Deny the grace period if the activation's revision precedes the recovery's | Built first, and wrong. The next rollout carried the restored version into its own grace period, which the simulator found in 5 of its first 48 seeds. A new epoch now forgets the logged versions. |
 | A policy is unusable until it is activated | Programs that add a policy by copying its file would break, and gain nothing. A policy that the record does not name runs under its lowest installed version. |
 | Such a policy runs under its highest version | The first agent to get version 2 would fail its checks until all others had it. |

@@ -1,5 +1,7 @@
 # One policy version in force
 
+[The cluster record](policy-activation.md) has since replaced the shards' own decision.
+
 ## Problem
 
 Each agent used the highest version in its own directory. A replaced agent had only the first one, and approved what the consortium's version

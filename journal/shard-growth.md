@@ -1,5 +1,7 @@
 # Adding shards to a running cluster
 
+A [slot table](slot-table.md) has since replaced the forwarding rules. The encoding of IDs is still the one chosen here.
+
 ## The problem
 
 `authority add` accepted the processes of a new shard, which then got no jobs, since `shard_table` is fixed. While that shard was down, a restarted agent

@@ -11,6 +11,7 @@ use crate::ledger_api::BankResponse;
 pub fn merge_lookups(responses: impl IntoIterator<Item = BankResponse>) -> BankResponse {
     let compute_priority = |response: &BankResponse| match response {
         BankResponse::NotFound => (0, Timestamp(0)),
+        BankResponse::OutcomeLost(_) => (1, Timestamp(0)),
         BankResponse::Job(record) => (2, record.header.deadline),
         // The route is outdated, so it may lack an owner.
         _ => (3, Timestamp(0)),

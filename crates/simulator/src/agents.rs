@@ -244,11 +244,15 @@ impl Agent {
             .request(BankRequest::GetJob { job_id, wait_ms: 0 })
             .await;
         let response = response.expect("liveness: the shard did not answer");
-        let record = match &response {
-            BankResponse::Job(record) => Some(record),
-            _ => None,
-        };
-        world.jobs.lock().observe_response(start, record);
+        let mut jobs = world.jobs.lock();
+        match &response {
+            BankResponse::Job(record) => jobs.observe_response(start, Some(record)),
+            BankResponse::OutcomeLost(_) => jobs.observe_lost_outcome(job_id),
+            _ => jobs.observe_response(start, None),
+        }
+        if !matches!(response, BankResponse::Job(_)) {
+            jobs.record_absence(job_id);
+        }
         response
     }
 

@@ -5,6 +5,7 @@
 
 mod authority;
 mod desks;
+mod recovery;
 
 use std::{collections::BTreeMap, sync::Arc};
 
@@ -19,7 +20,7 @@ use parking_lot::Mutex;
 use rand::Rng;
 use tokio::sync::Barrier;
 
-use self::desks::KeyHistory;
+use self::{desks::KeyHistory, recovery::Operators};
 use crate::{
     Summary,
     faults::FaultInjector,
@@ -28,7 +29,6 @@ use crate::{
 };
 
 const SHARD_COUNT: u16 = 3;
-const FAULT_PHASE_MS: u64 = 6000;
 const KEY_COUNT: u64 = 90;
 
 /// What the authority changes.
@@ -36,13 +36,14 @@ const KEY_COUNT: u64 = 90;
 pub enum Changes {
     /// Two added shards get slots.
     Growth,
-    /// Slots move in any direction, members join and leave, and policy versions come into force.
+    /// Slots move in any direction, members join and leave, policy versions come into force, and shards recover.
     Mixed,
 }
 
 struct Cluster {
     random: Random,
     changes: Changes,
+    fault_phase_ms: u64,
     /// Whether every saved job must finish.
     is_tolerated: bool,
     worlds: Vec<Arc<World>>,
@@ -50,6 +51,8 @@ struct Cluster {
     records: Mutex<Vec<(SignedRecord, Timestamp)>>,
     /// The `min_slot_revision` of some directory of each shard.
     min_slot_revisions: Mutex<BTreeMap<ShardId, u64>>,
+    /// When the last recovery of each shard ended. While one is in progress, that is the highest time.
+    recovery_ends: Mutex<BTreeMap<ShardId, Timestamp>>,
     keys: Mutex<BTreeMap<JobId, KeyHistory>>,
     /// Separates the phases of the shards and of the clients.
     barrier: Barrier,
@@ -62,19 +65,21 @@ struct Cluster {
 pub fn run_cluster_seed(seed: u64, changes: Changes) -> Summary {
     run_in_virtual_time(async {
         let random = Random::new(seed);
-        let size = match changes {
-            Changes::Growth => random.pick_from(&[(10, 2), (15, 3)]),
-            Changes::Mixed => (7, 1),
+        let (size, fault_phase_ms) = match changes {
+            Changes::Growth => (random.pick_from(&[(10, 2), (15, 3)]), 6000),
+            Changes::Mixed => ((7, 1), 12_000),
         };
         let create_world =
             |shard| World::with_size(random.lock_rng().random(), ShardId(shard), Some(size));
         let worlds = Vec::from_iter((0..SHARD_COUNT).map(create_world).map(Arc::new));
         let cluster = Arc::new(Cluster {
             changes,
+            fault_phase_ms,
             is_tolerated: changes == Changes::Growth && random.draw_bool(0.4),
             records: vec![(worlds[0].first_record.clone(), worlds[0].get_true_time())].into(),
             worlds,
             min_slot_revisions: Mutex::default(),
+            recovery_ends: Mutex::default(),
             keys: Mutex::default(),
             barrier: Barrier::new(usize::from(SHARD_COUNT) + 1),
             random,
@@ -108,8 +113,13 @@ impl Cluster {
 
         (world.scheduler).spawn_task(None, self.clone().poll_shard(world.clone()));
         match self.is_tolerated {
-            true => injector.inject_tolerated_faults(FAULT_PHASE_MS).await,
-            false => injector.inject_arbitrary_faults(FAULT_PHASE_MS).await,
+            true => injector.inject_tolerated_faults(self.fault_phase_ms).await,
+            false if self.changes == Changes::Mixed => {
+                Operators::new(&self, &world)
+                    .inject_faults(self.fault_phase_ms)
+                    .await
+            }
+            false => injector.inject_arbitrary_faults(self.fault_phase_ms).await,
         }
         (world.wait_until("every process recovers", is_recovered)).await;
         self.barrier.wait().await;
@@ -126,11 +136,14 @@ impl Cluster {
             self.submit_key(key_id).await
         };
         let submit_three_times = |&key_id| {
-            let delay_ms = random.draw_in(0..=FAULT_PHASE_MS);
+            let delay_ms = random.draw_in(0..=self.fault_phase_ms);
             join3(
                 submit_later(key_id, delay_ms),
                 submit_later(key_id, delay_ms + random.draw_in(0..=50)),
-                submit_later(key_id, delay_ms + random.draw_in(0..=FAULT_PHASE_MS / 2)),
+                submit_later(
+                    key_id,
+                    delay_ms + random.draw_in(0..=self.fault_phase_ms / 2),
+                ),
             )
         };
         self.barrier.wait().await;

@@ -30,6 +30,8 @@ enum Action {
     SlowDisk,
 }
 
+/// The longest operation of a disk that is not slow.
+const DISK_LATENCY_MS: u64 = 2;
 /// Faults that leave a quorum intact when they hit one process of a group or shard.
 const TOLERATED_ACTIONS: [Action; 6] = [
     Action::Pause,
@@ -153,6 +155,23 @@ impl FaultInjector {
         join_all((0..random.draw_in(3..=30)).map(inject_later)).await;
     }
 
+    /// Ends the faults of an injection that has been cancelled. Those of links end by themselves.
+    pub fn end_faults(&self) {
+        let world = &self.world;
+        world.clock_offsets_ms.lock().clear();
+        for disk in world.disks.iter().chain(&world.input_disks) {
+            disk.state.lock().max_latency_ms = DISK_LATENCY_MS;
+        }
+        for process in 0..world.count_servers() {
+            world.scheduler.set_paused(process, false);
+            // A process may be about to exit after a SIGTERM.
+            if self.busy_processes.lock().contains(&process) {
+                world.crash_process(process);
+            }
+            world.start_process(process);
+        }
+    }
+
     /// Crashes `count` members of every group, permanently.
     pub fn destroy_members(&self, count: usize) {
         for mut members in self.list_quorum_systems().into_iter().skip(1) {
@@ -269,7 +288,7 @@ impl FaultInjector {
         };
         set_latency(self.world.random.pick_from(&[30, 300]));
         sleep_ms(duration_ms).await;
-        set_latency(2);
+        set_latency(DISK_LATENCY_MS);
     }
 
     async fn interrupt_process(&self, action: Action, target: ProcessIndex, duration_ms: u64) {

@@ -13,6 +13,10 @@ pub struct Summary {
     pub expired_count: u64,
     /// Jobs that were never saved.
     pub refused_count: u64,
+    /// Saved jobs whose outcome or key a recovery has lost.
+    pub lost_count: u64,
+    /// Declared recoveries.
+    pub recovery_count: u64,
     /// Leases that reached a worker.
     pub lease_count: u64,
     /// Messages on the network.
@@ -29,6 +33,8 @@ impl AddAssign for Summary {
         self.failed_count += other.failed_count;
         self.expired_count += other.expired_count;
         self.refused_count += other.refused_count;
+        self.lost_count += other.lost_count;
+        self.recovery_count += other.recovery_count;
         self.lease_count += other.lease_count;
         self.message_count += other.message_count;
         self.duration_ms += other.duration_ms;

@@ -323,6 +323,60 @@ async fn restore_from_before_a_slot_move(outdated_count: usize) {
     assert_eq!(desk.run_check(&key, &build_request(&key)).await, job);
 }
 
+/// The backup has jobs whose keys got later ones in the added shard, after retention had deleted the first.
+#[tokio::test]
+async fn a_restored_job_does_not_hide_the_later_job_of_its_key() {
+    let workspace = Workspace::acquire().await;
+    let options = ClusterOptions {
+        group_count: 1,
+        ..build_small_options()
+    };
+    let cluster = workspace.start_cluster(options).await;
+    let (desk, replica) = (connect_desk(&cluster), parse_node("ledger:0:4"));
+    let deleted_jobs = run_checks(&desk, "key").await;
+    let plans = plan_shard(&cluster, 1);
+    let new_nodes = Vec::from_iter(plans.iter().map(|plan| plan.name));
+    let requests = generate_keys(&cluster, plans, "").await;
+    revise_topology(&cluster, &format!("add {requests}")).await;
+    cluster.stop_process(replica).await;
+    back_up_replica(&cluster, 0, 4, "backup").await;
+    cluster.spawn_process(replica).unwrap();
+
+    start_new_processes(&cluster, &new_nodes).await;
+    let set_retention = async |seconds| {
+        let plan = format!("process = []\nsettings.retention_seconds = {seconds}");
+        std::fs::write(cluster.get_directory().join("retention.toml"), plan).unwrap();
+        revise_topology(&cluster, "configure --plan retention.toml").await;
+    };
+    rebalance_slots(&cluster).await;
+    set_retention(1).await;
+    let is_deleted = async || list_jobs(&desk, "v1".into()).await.0.is_empty();
+    wait_until("retention has deleted the jobs", is_deleted).await;
+    set_retention(3600).await;
+    let later_jobs = run_checks(&desk, "key").await;
+
+    recover_shard(&cluster, 0, "backup").await;
+    // The agent's last directory from before the recovery lets it skip shard 0.
+    let agent = parse_node("bank:bank-00");
+    cluster.stop_process(agent).await;
+    start_agent(&cluster, agent).await;
+    let mut moved_count = 0;
+    for (index, (deleted_job, later_job)) in deleted_jobs.into_iter().zip(later_jobs).enumerate() {
+        if cluster.get_topology().get_job_shard(later_job.job_id) == ShardId(1) {
+            moved_count += 1;
+            assert_eq!(
+                desk.wait_until_terminal(deleted_job.job_id).await,
+                deleted_job
+            );
+            let key = format!("key-{index}");
+            assert_eq!(desk.run_check(&key, &build_request(&key)).await, later_job);
+            let page: Value = (desk.fetch_json(&format!("/v1/checks?idempotency_key={key}"))).await;
+            assert_eq!(page["jobs"][0]["job_id"], later_job.job_id.to_string());
+        }
+    }
+    assert_ne!(moved_count, 0);
+}
+
 #[tokio::test]
 async fn a_shard_that_starts_during_a_rollout_takes_the_version_in_force() {
     let workspace = Workspace::acquire().await;

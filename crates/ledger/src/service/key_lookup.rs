@@ -16,21 +16,21 @@ impl Ledger {
         Ok(route.is_err() && matches!(self.look_up_job(key).await?, Lookup::Absent { .. }))
     }
 
-    /// Answers with `Job`, `NotFound`, or `Moved` if the key has moved since `route_revision`.
+    /// Answers with `Job`, `OutcomeLost`, `NotFound`, or `Moved` if the key has moved since `route_revision`.
     pub(super) async fn locate_submission(
         &self,
         key: JobKey,
         route_revision: u64,
     ) -> Result<BankResponse, RequestError> {
         let record = match self.has_left_no_job(key).await? {
-            true => None,
-            false => self.read_job(key, 0).await?,
+            true => Ok(None),
+            false => self.read_job(key, 0).await,
         };
         // The read may have waited for the entry of a move.
         let route = (self.shared.core.lock().state).check_route(key.job_id, route_revision);
         Ok(match route {
             Err(RouteError::Moved(_)) => BankResponse::Moved,
-            _ => record.map_or(BankResponse::NotFound, BankResponse::Job),
+            _ => record?.map_or(BankResponse::NotFound, BankResponse::Job),
         })
     }
 }

@@ -96,15 +96,8 @@ impl Ledger {
         let Some(in_force) = self.shared.core.lock().state.get_policy(&policy.name) else {
             return Ok(());
         };
-        let (record, version) = (self.get_record(), in_force.version);
-        // A restored log repeats the activation, whose grace period has passed.
-        let is_repeated = (record.find_recovery(self.shard, record.get_epoch(self.shard)))
-            .zip(record.policies.get(&policy.name))
-            .is_some_and(|(recovery, active)| active.revision < recovery.revision);
-        let min_version = match is_repeated {
-            true => version,
-            false => in_force.get_min_version(now, subject.consortium_wide),
-        };
+        let version = in_force.version;
+        let min_version = in_force.get_min_version(now, subject.consortium_wide);
         require!(
             policy.version >= min_version,
             "policy {policy} has been replaced by version {version}"

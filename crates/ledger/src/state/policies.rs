@@ -43,16 +43,17 @@ impl LedgerState {
         self.policies.get(name).copied()
     }
 
-    /// Puts the versions of `record` in force. Call it before `record` replaces the logged one.
+    /// Puts the versions of `record` in force. The first record of a shard or an epoch has no grace period.
     pub(super) fn activate_policies(&mut self, record: &ClusterRecord) {
+        let is_first_record = self.policies.is_empty();
         for (name, active) in &record.policies {
             let current = self.get_policy(name);
             if current.is_none_or(|current| current.version != active.version) {
-                let grace_version = match (current, self.get_record()) {
-                    (Some(current), _) => current.get_min_version(self.time, true),
+                let grace_version = match current {
+                    Some(current) => current.get_min_version(self.time, true),
+                    None if is_first_record => active.version,
                     // The previous record did not name the policy, so any version may be in use.
-                    (None, Some(_)) => 0,
-                    (None, None) => active.version,
+                    None => 0,
                 };
                 let policy = PolicyInForce {
                     version: active.version,

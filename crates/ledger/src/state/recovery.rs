@@ -78,6 +78,8 @@ impl LedgerState {
             bank.lost_entry_time = None;
             bank.forget_absent_webhooks();
         }
+        // The copy's versions may have been replaced long ago, and must get no second grace period.
+        self.policies.clear();
         self.forced_recovery_ids.insert(recovery_id);
         self.complete_since = PENDING_TIME;
     }

@@ -11,4 +11,5 @@ mod policies;
 mod recovery;
 mod requests;
 mod settings;
+mod slots;
 mod support;

@@ -190,3 +190,16 @@ pub async fn restart_shard(client: &Client, is_restore: bool) {
     }
     join_all(REPLICA_INDEXES.map(|index| client.shard.start_replica(index))).await;
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn restored_shard_admits_no_replaced_version_and_gives_the_next_rollout_its_grace_period() {
+    let client = Client::create().await;
+    client.shard.wait_for_voters().await;
+    install_versions(&client, &[1, 2, 3, 4]);
+    assert_eq!(list_admitted_versions(&client, true).await, [2]);
+    activate_version(&client, 3);
+    restart_shard(&client, true).await;
+    assert_eq!(list_admitted_versions(&client, true).await, [3]);
+    activate_version(&client, 4);
+    assert_eq!(list_admitted_versions(&client, true).await, [3, 4]);
+}

@@ -11,7 +11,7 @@ use bulwark_types::{
     testing::revise_record,
 };
 
-use super::{Changes, Cluster, FAULT_PHASE_MS, SHARD_COUNT};
+use super::{Changes, Cluster, SHARD_COUNT};
 use crate::world::workload::POLICY_VERSIONS;
 
 /// The banks that leave and return. They operate no worker, and submit no job.
@@ -100,7 +100,7 @@ impl Cluster {
             Changes::Mixed => random.draw_in(3..=12),
         };
         for remaining_count in (0..change_count).rev() {
-            sleep_ms(random.draw_in(0..=2 * FAULT_PHASE_MS / (change_count + 1))).await;
+            sleep_ms(random.draw_in(0..=2 * self.fault_phase_ms / (change_count + 1))).await;
             self.publish_record(|record| match self.changes {
                 _ if remaining_count == 0 => rebalance_slots(record, [1; _]),
                 Changes::Growth => {

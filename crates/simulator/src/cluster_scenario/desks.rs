@@ -21,7 +21,7 @@ use super::{Changes, Cluster, authority::get_policy_version};
 use crate::{
     agents::{Agent, REQUEST_TIMEOUT_MS, check_acknowledgement},
     scenario::DEFAULT_TIMEOUT_MS,
-    world::{AGENT_COUNT, World, workload::ConsortiumCheck},
+    world::{AGENT_COUNT, World, job_checker::Loss, workload::ConsortiumCheck},
 };
 
 /// How long a shard admits a replaced policy version at least.
@@ -83,9 +83,23 @@ impl Cluster {
                     .insert(job_id);
                 earlier_ids.remove(&job_id);
             }
+            Some(BankResponse::OutcomeLost(job_id)) => {
+                self.get_job_world(job_id)
+                    .jobs
+                    .lock()
+                    .observe_lost_outcome(job_id);
+                earlier_ids.remove(&job_id);
+            }
             Some(_) => {}
             None => return,
         }
+        earlier_ids.retain(|&id| {
+            !self
+                .get_job_world(id)
+                .jobs
+                .lock()
+                .is_announced(id, Loss::Key)
+        });
         assert!(
             earlier_ids.is_empty(),
             "P9: a retry of key {key_id} did not get its job {earlier_ids:?}"
@@ -137,14 +151,34 @@ impl Cluster {
         }
     }
 
-    /// A shard may reject a job only for other lenders, or after the grace period of its policy version.
+    /// Returns the policy version that was in force at the last recovery of the shard of `job_id`, or 0.
+    fn get_recovered_version(&self, job_id: JobId) -> u32 {
+        let (shard, epoch) = (self.get_job_world(job_id).shard, self.get_epoch(job_id));
+        let records = self.records.lock();
+        let declaration = records
+            .iter()
+            .find(|(record, _)| epoch > 0 && record.get_epoch(shard) == epoch);
+        declaration.map_or(0, |(record, _)| get_policy_version(record))
+    }
+
+    fn get_epoch(&self, job_id: JobId) -> u32 {
+        self.get_newest_record()
+            .get_epoch(self.get_job_world(job_id).shard)
+    }
+
+    /// A shard may reject a job only for other lenders, or after the grace period of its policy version, which a recovery ends.
     fn check_rejection(&self, header: &JobHeader, version: u32, reason: &str) {
-        let now = self.worlds[0].get_true_time();
+        let world = self.get_job_world(header.job_id);
+        let (now, recovery_end) = (
+            world.get_true_time(),
+            self.recovery_ends.lock().get(&world.shard).copied(),
+        );
         let is_justified = self.records.lock().iter().any(|(record, published_at)| {
             match reason.contains("policy") {
                 true => {
                     get_policy_version(record) > version
-                        && now >= published_at.add_ms(GRACE_PERIOD_MS)
+                        && (now >= published_at.add_ms(GRACE_PERIOD_MS)
+                            || Some(*published_at) <= recovery_end)
                 }
                 false => {
                     ["ask", "member", "lenders"]
@@ -263,6 +297,7 @@ impl Desk<'_> {
             .or_default()
             .attempted_ids)
             .insert(header.job_id);
+        let min_version = cluster.get_recovered_version(header.job_id);
         let submission = (agent.client).submit_job(&job, route.revision, REQUEST_TIMEOUT_MS);
         let response = match submission.await.0? {
             LedgerResponse::Bank(response) => response,
@@ -275,6 +310,11 @@ impl Desk<'_> {
         match &response {
             BankResponse::Job(saved) if saved.header.job_id == header.job_id => {
                 check_acknowledgement(world, &job, saved);
+                assert!(
+                    check.policy_version >= min_version,
+                    "verdict: a recovered shard admitted job {} under a replaced policy version",
+                    header.job_id
+                );
                 cluster.check_contributors(header, record.revision);
             }
             BankResponse::Moved if cluster.changes == Changes::Growth => {

@@ -10,6 +10,7 @@ use bulwark_types::{
     topology::ClusterSettings,
 };
 use bytes::Bytes;
+use tokio::time::Instant;
 
 use crate::{
     Summary,
@@ -24,6 +25,16 @@ pub enum Progress {
     Queued,
     Leased,
     Terminal,
+}
+
+/// How much of a job is lost, or how much the recoveries have announced that they may have lost.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Loss {
+    Nothing,
+    /// The job keeps its key, and answers `OutcomeLost`.
+    Outcome,
+    /// The job is absent, so its key can get another.
+    Key,
 }
 
 /// What was true when a request started, which its response must reflect.
@@ -41,6 +52,11 @@ struct TrackedJob {
     progress: Progress,
     terminal_state: Option<JobState>,
     is_refused: bool,
+    /// When a response first showed the job.
+    seen_at: Option<Instant>,
+    announced_loss: Loss,
+    /// Whether the last read found no job, or no outcome.
+    is_gone: bool,
     has_callback: bool,
     /// The signatures that a majority had on disk at the deadline, by true time.
     timely_signatures: Vec<Bytes>,
@@ -50,6 +66,7 @@ struct TrackedJob {
 pub struct JobChecker {
     jobs: BTreeMap<JobId, TrackedJob>,
     group_keys: BTreeMap<GroupId, PublicKey>,
+    recovery_count: u64,
 }
 
 impl JobChecker {
@@ -70,6 +87,9 @@ impl JobChecker {
             progress: Progress::Absent,
             terminal_state: None,
             is_refused: false,
+            seen_at: None,
+            announced_loss: Loss::Nothing,
+            is_gone: false,
             has_callback: false,
             timely_signatures: Vec::new(),
         };
@@ -89,7 +109,7 @@ impl JobChecker {
         let job = self.get_job(start.job_id);
         let progress = record.map_or(Progress::Absent, |record| job.observe_record(record));
         assert!(
-            progress >= start.progress,
+            progress >= start.progress || (record.is_none() && job.announced_loss == Loss::Key),
             "P7: job {} read as {progress:?} after {:?}",
             start.job_id,
             start.progress
@@ -105,6 +125,43 @@ impl JobChecker {
     /// Checks a job that answers a request for its idempotency key.
     pub fn observe_job(&mut self, record: &JobRecord) {
         self.get_job(record.header.job_id).observe_record(record);
+    }
+
+    /// Records a recovery, at the true time `now`, whose copy has every decision before `complete_before`.
+    pub fn announce_loss(&mut self, complete_before: Timestamp, now: Timestamp) {
+        self.recovery_count += 1;
+        let skew_bound_ms = ClusterSettings::default().clock_skew_bound_ms;
+        let is_in_copy = |seen_at: Instant| {
+            now.add_ms(skew_bound_ms) < complete_before.add_ms(seen_at.elapsed().as_millis() as u64)
+        };
+        for job in self.jobs.values_mut() {
+            let loss =
+                match job.terminal_state {
+                    Some(
+                        JobState::Completed { decided_at, .. } | JobState::Expired { decided_at },
+                    ) if decided_at < complete_before => Loss::Nothing,
+                    _ if job.seen_at.is_some_and(is_in_copy) => Loss::Outcome,
+                    _ => Loss::Key,
+                };
+            job.announced_loss = job.announced_loss.max(loss);
+        }
+    }
+
+    /// Returns whether a recovery has announced at least that `loss` of the job.
+    pub fn is_announced(&mut self, job_id: JobId, loss: Loss) -> bool {
+        self.get_job(job_id).announced_loss >= loss
+    }
+
+    pub fn observe_lost_outcome(&mut self, job_id: JobId) {
+        assert!(
+            self.is_announced(job_id, Loss::Outcome),
+            "P1: job {job_id} has lost its outcome, which no recovery announced"
+        );
+    }
+
+    /// Records that the last read of the job found no outcome, so that it needs no fee and no callback.
+    pub fn record_absence(&mut self, job_id: JobId) {
+        self.get_job(job_id).is_gone = true;
     }
 
     pub fn observe_callback(&mut self, bank: BankId, record: &JobRecord) {
@@ -142,7 +199,7 @@ impl JobChecker {
     pub fn has_all_callbacks(&self) -> bool {
         self.jobs
             .values()
-            .all(|job| job.has_callback || job.progress == Progress::Absent)
+            .all(|job| job.has_callback || job.is_gone || job.progress == Progress::Absent)
     }
 
     /// Checks the final account of `bank`.
@@ -150,7 +207,7 @@ impl JobChecker {
         let jobs = self
             .jobs
             .values()
-            .filter(|job| job.test_job.job.header.submitter == bank);
+            .filter(|job| job.test_job.job.header.submitter == bank && !job.is_gone);
         let (charged, refunded): (Vec<_>, Vec<_>) = jobs.filter_map(|job| job.terminal_state.as_ref()).partition(|state| {
             matches!(state, JobState::Completed { result, .. } if matches!(result.outcome, Outcome::Succeeded { .. }))
         });
@@ -170,14 +227,18 @@ impl JobChecker {
 
     /// Checks every job's final state, and counts the states.
     pub fn check_results(&self, leases: &LeaseChecker, settings: &ClusterSettings) -> Summary {
-        let mut summary = Summary::default();
+        let mut summary = Summary {
+            recovery_count: self.recovery_count,
+            ..Summary::default()
+        };
         for (&job_id, job) in &self.jobs {
+            summary.lost_count += u64::from(job.is_gone && job.seen_at.is_some());
             assert!(
                 !job.is_refused || job.progress == Progress::Absent,
                 "P9: job {job_id} was refused and saved"
             );
             match &job.terminal_state {
-                None => summary.refused_count += 1,
+                None => summary.refused_count += u64::from(job.seen_at.is_none()),
                 Some(JobState::Completed { decided_at, result }) => {
                     let header = &job.test_job.job.header;
                     assert!(
@@ -233,6 +294,7 @@ impl TrackedJob {
                 Progress::Terminal
             }
         };
+        self.seen_at.get_or_insert_with(Instant::now);
         self.progress = self.progress.max(progress);
         progress
     }

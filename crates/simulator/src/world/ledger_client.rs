@@ -44,20 +44,26 @@ impl LedgerClient {
                     Some((LinkFault::Drop | LinkFault::Hold, _))
                 )
         };
-        let statuses = (0..REPLICA_COUNT as u8)
+        let get_hint = |replica| {
+            let status = world.get_replica_status(replica)?;
+            Some((
+                (world.get_replica_epoch(replica), status.term),
+                status.leader?,
+            ))
+        };
+        let hints = (0..REPLICA_COUNT as u8)
             .filter(is_reachable)
-            .filter_map(|replica| world.get_replica_status(replica));
-        statuses
-            .filter_map(|status| Some((status.term, status.leader?)))
-            .max()
-            .map(|(_, leader)| leader)
+            .filter_map(get_hint);
+        hints.max().map(|(_, leader)| leader)
     }
 
     /// Returns the mask of the replicas that have not learned of the newest leader.
     fn get_outdated_mask(&self) -> u8 {
         let get_term = |replica| {
             let status = self.world.get_replica_status(replica)?;
-            status.leader.and(Some(status.term))
+            status
+                .leader
+                .and(Some((self.world.get_replica_epoch(replica), status.term)))
         };
         let replicas = 0..REPLICA_COUNT as u8;
         let newest_term = replicas.clone().filter_map(get_term).max();

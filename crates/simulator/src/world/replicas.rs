@@ -5,7 +5,7 @@ use std::{sync::Arc, time::Duration};
 use bulwark_consensus::{
     Clock, Config, Environment, Network, NetworkError, ReplicaIndex, Role, Status,
 };
-use bulwark_ledger::{ClusterView, Ledger, LedgerOptions, store::MemoryStore};
+use bulwark_ledger::{ClusterView, Ledger, LedgerOptions, ShardEpochs, store::MemoryStore};
 use bulwark_simulation_runtime::{Files, ProcessExecutor, ProcessIndex, SimulatedDisk};
 use bulwark_transport::RecordStore;
 use bulwark_types::{REPLICA_COUNT, record::SignedRecord, topology::Topology};
@@ -25,8 +25,10 @@ pub struct Installation {
 
 #[derive(Default)]
 pub struct ReplicaHost {
-    /// Each restart loses the fetched records.
+    epoch: u32,
     records: Option<RecordStore>,
+    /// The record in the data directory of a replica that is down.
+    saved_record: Option<SignedRecord>,
     ledger: Option<Arc<Ledger>>,
     store: Arc<MemoryStore>,
     is_running: bool,
@@ -34,7 +36,35 @@ pub struct ReplicaHost {
 
 /// The durable contents of a replica's data directory. The default is an empty one.
 #[derive(Default)]
-pub struct DiskImage([Files; 2], MemoryStore);
+pub struct DiskImage {
+    pub log_files: Files,
+    input_files: Files,
+    store: MemoryStore,
+    /// The newest record of the process.
+    record: Option<SignedRecord>,
+}
+
+impl DiskImage {
+    /// Returns the part that a backup has.
+    pub fn into_backup(self) -> Self {
+        Self {
+            input_files: Files::new(),
+            record: None,
+            ..self
+        }
+    }
+}
+
+impl Clone for DiskImage {
+    fn clone(&self) -> Self {
+        Self {
+            log_files: self.log_files.clone(),
+            input_files: self.input_files.clone(),
+            store: self.store.copy_persisted_entries(),
+            record: self.record.clone(),
+        }
+    }
+}
 
 /// The network and the clock of one replica.
 struct ReplicaEnvironment(Arc<World>, ReplicaIndex);
@@ -156,22 +186,89 @@ impl World {
             .count()
     }
 
+    pub fn get_replica_epoch(&self, replica: ReplicaIndex) -> u32 {
+        self.replicas[usize::from(replica)].lock().epoch
+    }
+
     pub fn start_replica(self: &Arc<Self>, replica: ReplicaIndex) {
         let mut host = self.replicas[usize::from(replica)].lock();
         if std::mem::replace(&mut host.is_running, true) {
             return;
         }
+        let records = RecordStore::new(
+            self.installations[usize::from(replica)]
+                .lock()
+                .record
+                .clone(),
+        );
+        if let Some(record) = &host.saved_record {
+            records
+                .offer_record(record)
+                .expect("the records form a chain");
+        }
+        host.records = Some(records.clone());
+        (self.scheduler).spawn_task(Some(replica), self.clone().run_replica(replica, records));
+    }
+
+    /// Runs the replica in the epoch of its disk, and restarts it with an empty one once that has ended.
+    async fn run_replica(self: Arc<Self>, replica: ReplicaIndex, records: RecordStore) {
+        let (shard, topology, record) = (self.shard, &*self.topology, &records.get_record());
+        let epochs = ShardEpochs {
+            shard,
+            record,
+            topology,
+        };
+        let mut epoch = epochs.get_epoch();
+        if epoch > 0 {
+            // Replication sets damaged files aside.
+            let stored = epochs
+                .read_identity(&self.disks[usize::from(replica)])
+                .await;
+            epoch = stored
+                .ok()
+                .flatten()
+                .map_or(epoch, |stored| stored.identity.epoch);
+        }
+        self.replicas[usize::from(replica)].lock().epoch = epoch;
+        let config = epochs.configure_epoch(Config::new(replica, REPLICA_COUNT as u8), epoch);
+        let mut receiver = records.subscribe();
+        let serve = async {
+            let options = self.build_options(replica, config, records);
+            let ledger = Ledger::start(options).await.expect("the replica starts");
+            self.replicas[usize::from(replica)].lock().ledger = Some(ledger.clone());
+            ledger.run_maintenance().await
+        };
+        tokio::select! {
+            biased;
+            _ = receiver.wait_for(|record| ShardEpochs { shard, record, topology }.has_ended(epoch)) => {}
+            result = serve => return result.unwrap_or_else(|failure| panic!("replica {replica} failed: {failure}")),
+        }
+        self.crash_process(replica);
+        let image = DiskImage {
+            record: Some(receiver.borrow().clone()),
+            input_files: self.copy_disk(replica).input_files,
+            ..DiskImage::default()
+        };
+        self.restore_disk(replica, image);
+        self.start_replica(replica);
+    }
+
+    fn build_options(
+        self: &Arc<Self>,
+        replica: ReplicaIndex,
+        config: Config,
+        records: RecordStore,
+    ) -> LedgerOptions {
         let environment = Arc::new(ReplicaEnvironment(self.clone(), replica));
         let installation = self.installations[usize::from(replica)].clone();
-        let records = RecordStore::new(installation.lock().record.clone());
         let policies = self.policies.clone();
-        let options = LedgerOptions {
+        LedgerOptions {
             shard: self.shard,
             config: Config {
                 snapshot_interval: Duration::from_millis(
                     self.random.pick_from(&[300, 2000, 30_000]),
                 ),
-                ..Config::new(replica, REPLICA_COUNT as u8)
+                ..config
             },
             environment: Environment {
                 booted_at: tokio::time::Instant::now(),
@@ -183,21 +280,13 @@ impl World {
             network: environment.clone(),
             input_network: environment,
             input_disk: Arc::new(self.input_disks[usize::from(replica)].clone()),
-            store: host.store.clone(),
-            records: host.records.insert(records).clone(),
+            store: self.replicas[usize::from(replica)].lock().store.clone(),
+            records,
             get_view: Box::new(move || ClusterView {
                 topology: installation.lock().topology.clone(),
                 policies: policies.clone(),
             }),
-        };
-        let world = self.clone();
-        self.scheduler.spawn_task(Some(replica), async move {
-            let ledger = Ledger::start(options).await.expect("the replica starts");
-            world.replicas[usize::from(replica)].lock().ledger = Some(ledger.clone());
-            if let Err(failure) = ledger.run_maintenance().await {
-                panic!("replica {replica} failed: {failure}");
-            }
-        });
+        }
     }
 
     /// Returns the directories of the replica's log and of its inputs.
@@ -214,23 +303,27 @@ impl World {
     }
 
     pub fn copy_disk(&self, replica: ReplicaIndex) -> DiskImage {
-        let store = self.replicas[usize::from(replica)]
-            .lock()
-            .store
-            .copy_persisted_entries();
-        DiskImage(
-            (self.get_directories(replica)).map(|directory| directory.state.lock().files.clone()),
-            store,
-        )
+        let host = self.replicas[usize::from(replica)].lock();
+        let [log_files, input_files] =
+            (self.get_directories(replica)).map(|directory| directory.state.lock().files.clone());
+        DiskImage {
+            log_files,
+            input_files,
+            store: host.store.copy_persisted_entries(),
+            record: (host.records.as_ref().map(RecordStore::get_record))
+                .or(host.saved_record.clone()),
+        }
     }
 
     /// Replaces the disk of a crashed replica.
-    pub fn restore_disk(&self, replica: ReplicaIndex, DiskImage(files, store): DiskImage) {
+    pub fn restore_disk(&self, replica: ReplicaIndex, image: DiskImage) {
+        let files = [image.log_files, image.input_files];
         for (directory, files) in self.get_directories(replica).into_iter().zip(files) {
             directory.state.lock().files = files;
         }
         *self.replicas[usize::from(replica)].lock() = ReplicaHost {
-            store: store.into(),
+            store: image.store.into(),
+            saved_record: image.record,
             ..ReplicaHost::default()
         };
     }
