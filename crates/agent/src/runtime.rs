@@ -52,6 +52,7 @@ pub async fn run(mut context: NodeContext) -> anyhow::Result<()> {
     let base_directory = &context.config_directory;
     let webhook_setting = config.get_webhook_setting()?;
     let webhook = Webhook::new(&config, base_directory, credentials.clone())?.map(Arc::new);
+    (context.topology.borrow().settings.get_id_schemes()).map_err(Clone::clone)?;
     let positions = Arc::new(PositionSource::open(&config.positions, &context).await?);
     config.query_budget.validate()?;
     let contributor = Contributor::open(id, &config, positions.clone(), &context)?;

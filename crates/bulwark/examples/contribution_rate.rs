@@ -187,7 +187,7 @@ async fn run_benchmark(arguments: Arguments) -> Result<()> {
         )?;
     }
     let options = ClusterOptions {
-        settings: toml::from_str(r#"borrower_id_format.pattern = "b-(0|[1-9][0-9]*)""#)?,
+        settings: toml::from_str(r#"borrower_id_schemes.id.templates = ["b-#{1,18}"]"#)?,
         bank_count: BANK_COUNT,
         group_count: GROUP_COUNT,
         positions_directory: arguments.positions.is_none().then_some(positions_directory),

@@ -20,7 +20,7 @@ pub use self::{
 };
 use crate::{
     GROUP_SIZE, REPLICA_COUNT,
-    borrower_id::{BorrowerIdFormat, ConversionError, IdSchemes},
+    borrower_id::{BorrowerId, BorrowerIdError, BorrowerIdFormat, ConversionError, IdSchemes},
     ids::{
         AgentId, BankId, Digest, GroupId, JobId, NodeId, PublicKey, ReplicaId, ShardId, WorkerId,
     },
@@ -112,14 +112,9 @@ impl ClusterSettings {
     }
 
     /// Parses the ID of a request.
-    pub fn parse_borrower_id(
-        &self,
-        text: &str,
-    ) -> Result<crate::borrower_id::BorrowerId, crate::borrower_id::BorrowerIdError> {
-        match self.borrower_id_schemes.is_declared() {
-            true => self.borrower_id_schemes.parse_request(text),
-            false => crate::borrower_id::BorrowerId::parse(text, self.borrower_id_format.as_ref()),
-        }
+    pub fn parse_borrower_id(&self, text: &str) -> Result<BorrowerId, BorrowerIdError> {
+        let schemes = self.get_id_schemes();
+        (schemes.map_err(|_| BorrowerIdError::UnconvertedPattern)?).parse_request(text)
     }
 
     /// Returns whether either `borrower_id_schemes` or `borrower_id_format` is set.

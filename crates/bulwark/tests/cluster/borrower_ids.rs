@@ -46,12 +46,20 @@ async fn run_check(up: &Up, borrower_id: &str) -> String {
 
 /// Restarts the cluster with a format that has `pattern`.
 async fn declare_format(workspace: &Workspace, up: Up, pattern: &str) -> Up {
+    change_settings(
+        workspace,
+        up,
+        json!({"borrower_id_format": {"pattern": pattern}}),
+    )
+    .await
+}
+
+async fn change_settings(workspace: &Workspace, up: Up, settings: Value) -> Up {
     let processes = up.manifest.processes.clone();
     assert!(up.end_with(Signal::TERM).await.success());
 
     let cluster_directory = workspace.join("cluster");
     let authority = Authority::open(&cluster_directory.join("authority")).unwrap();
-    let settings = json!({"borrower_id_format": {"pattern": pattern}});
     authority
         .change_settings(serde_json::from_value(settings).unwrap())
         .unwrap();
@@ -134,5 +142,76 @@ async fn no_spelling_escapes_the_debt_or_the_stored_budget_under_a_new_format() 
         ("21307552-K", "budget_exhausted"),
     ] {
         assert_eq!(run_check(&up, id).await, expected, "{id}");
+    }
+}
+
+#[tokio::test]
+async fn all_spellings_of_a_scheme_share_their_debt_and_a_budget_that_outlasts_a_change() {
+    let workspace = Workspace::acquire().await;
+    write_book(&workspace, &["112-04567", "AB1234", "198513401235"]);
+    let settings = "[settings.borrower_id_schemes]\naccount.templates = ['999-9{5}']\n\
+                    firm.templates = ['AA9{4}', 'AA-9{4}']\nperson.templates = ['9{12}', '9{8}-9999']";
+    fs::write(workspace.join("settings.toml"), settings).unwrap();
+    let up = Up::start(
+        &workspace,
+        &format!("{OPTIONS} --query-budget 3 --settings settings.toml"),
+    )
+    .await;
+    for (id, expected) in [
+        ("112-04567", "declined"),
+        ("112-4567", "borrower_id"),
+        ("ab-1234", "declined"),
+        ("19851340-1235", "declined"),
+        ("851340-1235", "borrower_id"),
+        ("8513401235", "borrower_id"),
+    ] {
+        assert_eq!(run_check(&up, id).await, expected, "{id}");
+    }
+    let mut settings: Value = toml::from_str(settings).unwrap();
+    settings["settings"]["borrower_id_schemes"]["account"]["templates"] =
+        json!(["999-#{4,5}", "999#{4,5}"]);
+    let up = change_settings(&workspace, up, settings["settings"].take()).await;
+    for (id, expected) in [
+        ("1124567", "declined"),
+        ("112-4567", "declined"),
+        ("11204567", "budget_exhausted"),
+        ("011-24567", "approved"),
+    ] {
+        assert_eq!(run_check(&up, id).await, expected, "{id}");
+    }
+}
+
+#[tokio::test]
+async fn declaration_that_can_split_a_borrower_is_refused() {
+    let directory = tempfile::tempdir().unwrap();
+    for (settings, cause) in [
+        (
+            "borrower_id_format.pattern = '(19|20)?[0-9]{6}-?[0-9]{4}'",
+            "only the full form",
+        ),
+        (
+            "borrower_id_format.pattern = '[0-9]{15}|[0-9]{17}[0-9X]'",
+            "only the full form",
+        ),
+        (
+            "borrower_id_schemes.id.templates = ['9{12}', '9{6}-9999']",
+            "only the full form",
+        ),
+        (
+            "borrower_id_schemes.id.templates = ['#{2,3}#{2,3}']",
+            "\"99999\" has two readings",
+        ),
+    ] {
+        fs::write(
+            directory.path().join("settings.toml"),
+            format!("[settings]\n{settings}"),
+        )
+        .unwrap();
+        assert_refused(
+            directory.path(),
+            "up --directory cluster --settings settings.toml",
+            &[cause],
+        )
+        .await;
     }
 }

@@ -205,11 +205,11 @@ async fn an_invalid_plan_is_refused_with_its_cause() {
         ),
         ("fee_cents", "fee", "unknown field `fee`"),
         (
-            "borrower_id_format",
-            "# borrower_id_format",
+            "borrower_id_schemes",
+            "# borrower_id_schemes",
             "a new cluster needs [settings.borrower_id_schemes]",
         ),
-        ("b-(0|[1-9][0-9]*)", "b-[0-9", "unclosed character class"),
+        ("b-#{1,18}", "b-[0-9", "a nonempty set of characters"),
     ] {
         fs::write(
             directory.join("plan.toml"),

@@ -3,7 +3,7 @@
 //! Query budgets and audit logs store hashes of the result, so a change here is a change of a stored
 //! format. A plain lowercase ID such as `b-123` is its own canonical form.
 
-use std::{borrow::Cow, ops::Range};
+use std::borrow::Cow;
 
 use icu_casemap::CaseMapper;
 use icu_normalizer::ComposingNormalizer;
@@ -20,7 +20,7 @@ const MIN_PUNCTUATED_DIGIT_COUNT: usize = 8;
 const UUID_DIGIT_COUNT: usize = 32;
 const UUID_HYPHEN_OFFSETS: [usize; 4] = [8, 13, 18, 23];
 
-/// Returns the form of `text` that books and budgets compare.
+/// Returns the form in which free-form IDs are compared.
 pub fn canonicalize_spelling(text: &str) -> Result<Cow<'_, str>, BorrowerIdError> {
     let canonical = canonicalize_id(text)?;
     // Db2 exports a decimal without a fraction as `+0001002.`.
@@ -196,7 +196,7 @@ fn canonicalize_number(text: &str) -> Option<Cow<'_, str>> {
     is_number.then(|| trim_leading_zeros(&digits).to_owned().into())
 }
 
-pub(super) fn remove_zero_fraction(text: &str) -> &str {
+fn remove_zero_fraction(text: &str) -> &str {
     match text.rsplit_once(['.', ',']) {
         None => text,
         _ if is_grouped_by_thousands(text) => text,
@@ -205,29 +205,6 @@ pub(super) fn remove_zero_fraction(text: &str) -> &str {
             if is_integer { integer } else { text }
         }
         _ => text,
-    }
-}
-
-/// Splits `id` before its first digit, or else at its end.
-pub(super) fn split_at_number(id: &str) -> (&str, &str) {
-    id.split_at(id.find(|c: char| c.is_ascii_digit()).unwrap_or(id.len()))
-}
-
-/// Returns the offsets of the leading zeros of the number in `id`, as in `b-007` and `01.234.567-K`.
-/// The range is empty if more than a check character follows the number, as in a hexadecimal ID.
-pub(super) fn find_leading_zeros(id: &str) -> Range<usize> {
-    let start = id.bytes().position(|byte| byte.is_ascii_digit());
-    let Some(start) = start.filter(|&start| id.as_bytes()[start] == b'0') else {
-        return 0..0;
-    };
-    let suffix = id[start..].trim_start_matches(|c: char| c.is_ascii_digit());
-    let end = id.len() - suffix.len();
-    // A single separator, as in `01.2345`, more likely delimits two fields.
-    let is_grouped = suffix.bytes().filter(u8::is_ascii_punctuation).count() > 1
-        && remove_grouping(&id[start..]).is_some();
-    match is_grouped || suffix.matches(char::is_alphanumeric).count() <= 1 {
-        true => start..end - trim_leading_zeros(&id[start..end]).len(),
-        false => 0..0,
     }
 }
 

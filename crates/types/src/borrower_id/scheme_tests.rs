@@ -554,6 +554,7 @@ fn pattern_that_can_split_or_merge_borrowers_is_refused_with_what_to_declare() {
         "[0-9]{1,2}-[0-9]{4}",
         "[0-9]{6,7}[A-Z]{2}",
         "[0-9]{3}-?[0-9]{4,5}",
+        "[0-9]{6}/?[0-9]{3,4}",
         "[0-9]{3}-[0-9]{4}|[0-9]{3}-[0-9]{5}",
         "[0-9A-Z]{6,10}",
         // Separators that can move, and a choice of separators.
@@ -568,6 +569,8 @@ fn pattern_that_can_split_or_merge_borrowers_is_refused_with_what_to_declare() {
         r"\w{8}",
         "[A-Z]+-[0-9]+",
         "((a?b?){100}){100}",
+        "[0-9",
+        "a)|(b",
         "",
     ] {
         let error = convert_format(json!({"pattern": pattern})).expect_err(pattern);
