@@ -254,7 +254,12 @@ impl BookAgreement {
             !state.status.is_confirmed && has_read_confirmed_record(state.history_known_from)
         });
         let key_id = self.key_id;
-        let refused_claim = (self.own_books.replaced).and_then(|version| {
+        let is_unreported = |&version: &BookVersion| {
+            (self.find_newest_book()).is_none_or(|book| {
+                book.claim != self.build_refused_file_claim(version, book.claim.as_of)
+            })
+        };
+        let refused_claim = (self.own_books.replaced.filter(is_unreported)).and_then(|version| {
             let as_of = self.check_book(version).ok()?.as_of.add_ms(1);
             Some(self.build_refused_file_claim(version, as_of))
         });
