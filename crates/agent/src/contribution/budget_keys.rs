@@ -26,27 +26,25 @@ pub fn derive_budget_keys(
     let (key_text, submitted) = (borrower_id.as_key_text(), borrower_id.as_submitted());
     let reduced_text = reduce_key_text(key_text);
     let audited = canonicalize_id(submitted).expect("the ID has been parsed");
-    let inherited_texts = list_inherited_texts(borrower_id, schemes);
+    // Of the key text of another borrower, only the queries that an earlier release has counted matter.
+    let (foreign_texts, inherited_texts): (Vec<_>, Vec<_>) =
+        (list_inherited_texts(borrower_id, schemes).into_iter())
+            .filter(|text| **text != key_text)
+            .partition(|text| {
+                schemes.is_declared()
+                    && schemes.parse_cell_with(text, |_, other| other == **text) == Ok(true)
+            });
+    // Release a3fc69a counted each submitted text on its own.
+    let uppercase_text = Zeroizing::new(key_text.to_uppercase());
+    let spelled_texts = ([submitted, &audited, &uppercase_text].into_iter())
+        .chain(foreign_texts.iter().map(|text| text.as_str()))
+        .filter(|&text| text != key_text && inherited_texts.iter().all(|other| **other != text));
     BudgetKeys {
         key: build_key(key_text),
-        inherited_keys: (inherited_texts.iter())
-            .map(|text| text.as_str())
-            .filter(|&text| text != key_text)
-            .unique()
+        inherited_keys: (inherited_texts.iter().map(|text| text.as_str()).unique())
             .map(build_key)
             .collect(),
-        // Release a3fc69a counted each submitted text on its own.
-        spelled_keys: ([
-            submitted,
-            &audited,
-            key_text,
-            &Zeroizing::new(key_text.to_uppercase()),
-        ]
-        .into_iter())
-        .filter(|&text| text != key_text && inherited_texts.iter().all(|other| **other != text))
-        .unique()
-        .map(build_key)
-        .collect(),
+        spelled_keys: spelled_texts.unique().map(build_key).collect(),
         former_keys: (agent.contributor.former_format.iter())
             .flat_map(|former| former.list_former_keys(borrower_id, &reduced_text, schemes))
             .map(|text| build_key(&text))
