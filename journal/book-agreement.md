@@ -43,3 +43,9 @@ A switch needs two passes over the shards. With one, shard 1 can record the book
 | A plain rename at a paused agent, or while it loads the file | To its sibling: a rename; no rename. Only `book switch` confirms. |
 | An old export with a new `as_of`, or a trial cluster's plain file with a new modification time | That; a new export in which those loans are repaid |
 | An `as_of` in the future is accepted once that time has come, if the file is still at `PATH` | That; a book that arrived just then |
+
+## What failed
+
+- A seeded test of 150 random histories passed with each of four conditions removed (the second pass, the order of a relay, and the two conditions on unused shards). Each now has a directed test that fails without it.
+- A sibling activated its staged copy only if that had the newest `as_of`. Copies of a plain file have different times, so it now compares the rows.
+- A refused file first suspended the former book for good, so copying the current book over itself in place took the bank out. The agent that reported the refusal can now withdraw it. The first version of that took its own report for the withdrawal, and reported again without end.

@@ -16,8 +16,13 @@ use tokio::time::timeout;
 
 use crate::support::{
     BINARY, CSV_HEADER, TIMEOUT, Workspace, assert_refused, build_command, build_small_options,
-    connect_desk, desk::build_request, fetch_metric, load::Load, parse_node, run_successfully,
-    wait_for_fault,
+    connect_desk,
+    desk::build_request,
+    fetch_metric,
+    load::Load,
+    parse_node,
+    recovery::{back_up_replica, recover_shard},
+    run_successfully, wait_for_fault, wait_until,
 };
 
 const AGENTS: [&str; 2] = ["bank:bank-01", "bank:bank-01:1"];
@@ -273,7 +278,7 @@ async fn contribution_from_before_a_switch_is_collected_again() {
         .iter()
         .for_each(|&agent| cluster.pause_process(agent).unwrap());
     let check = tokio::spawn(async move { desk.run_check("key", &build_request(DEBTOR_ID)).await });
-    crate::support::wait_until("the bank has sealed its position", async || {
+    wait_until("the bank has sealed its position", async || {
         let counts = AGENTS.map(|name| {
             fetch_metric(
                 cluster,
@@ -303,4 +308,32 @@ async fn switches_under_load_fail_no_check() {
         }
     }
     load.finish().await;
+}
+
+#[tokio::test]
+async fn backup_from_before_a_switch_revives_no_replaced_book() {
+    let (fixture, agent) = (Fixture::start(1, 2).await, parse_node(AGENTS[0]));
+    let (cluster, replica) = (&fixture.cluster, parse_node("ledger:0:2"));
+    run_successfully(
+        &fixture.workspace,
+        &fixture.stage_book(0, &fixture.former_book),
+    )
+    .await;
+    cluster.stop_process(replica).await;
+    back_up_replica(cluster, 0, 2, "backup").await;
+    // A running sibling would learn of the new book, and tell the recovered shard.
+    cluster.stop_process(parse_node(AGENTS[1])).await;
+    let command = fixture.stage_book(0, &format_book(SystemTime::now(), true));
+    run_successfully(&fixture.workspace, &command).await;
+    cluster.kill_process(agent).unwrap();
+    recover_shard(cluster, 0, "backup").await;
+    cluster.spawn_process(parse_node(AGENTS[1])).unwrap();
+    fixture
+        .wait_for_fault(1, "may have missed a newer book")
+        .await;
+    fixture.assert_outcomes("refused").await;
+
+    crate::agents::start_agent(cluster, agent).await;
+    fixture.wait_for_fault(1, "older than another book").await;
+    fixture.assert_outcomes("declined").await;
 }
