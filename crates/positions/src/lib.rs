@@ -20,6 +20,6 @@ pub use contract::{
 };
 pub use csv_book::{CsvBook, CsvError, CsvStatistics};
 pub use csv_file::{BookGuard, CsvFile, get_staged_path};
-pub use position::{AMOUNT_COLUMNS, Position};
+pub use position::{AMOUNT_COLUMNS, Lookup, Position};
 pub use postgresql::{PostgresqlCommands, PostgresqlError, PostgresqlSource};
-pub use source::{Lookup, PositionError, PositionSource};
+pub use source::{PositionError, PositionSource};

@@ -1,7 +1,7 @@
 //! A borrower's debt at one bank. An amount that could not be read is out of range, never zero.
 
 use bulwark_sealing::VALUE_COUNT;
-use bulwark_types::MAX_AMOUNT_CENTS;
+use bulwark_types::{MAX_AMOUNT_CENTS, book::BookVersion};
 use zeroize::ZeroizeOnDrop;
 
 /// The names of a position's amounts, in the order in which they are sealed.
@@ -50,4 +50,12 @@ impl Position {
     pub fn get_amounts(&self) -> [u64; VALUE_COUNT] {
         self.0
     }
+}
+
+/// The answer of a source about one borrower.
+pub struct Lookup {
+    /// Zero if the bank has no record, and [`Position::UNUSABLE`] after any fault that depends on the borrower.
+    pub position: Position,
+    /// Of the book that answered. A source that is always current has none.
+    pub version: Option<BookVersion>,
 }

@@ -10,7 +10,8 @@ use bulwark_types::{
 use tokio::sync::watch;
 
 use crate::{
-    CsvError, CsvFile, Position, PostgresqlError, PostgresqlSource, config::PositionSourceConfig,
+    CsvError, CsvFile, Lookup, Position, PostgresqlError, PostgresqlSource,
+    config::PositionSourceConfig,
 };
 
 const HEALTH_CHECK_INTERVAL: Duration = Duration::from_secs(1);
@@ -25,14 +26,6 @@ pub enum PositionError {
     /// The server is unreachable, or the query fails.
     #[error(transparent)]
     Postgresql(#[from] PostgresqlError),
-}
-
-/// The answer of a source about one borrower.
-pub struct Lookup {
-    /// Zero if the bank has no record, and [`Position::UNUSABLE`] after any fault that depends on the borrower.
-    pub position: Position,
-    /// Of the book that answered. A source that is always current has none.
-    pub version: Option<BookVersion>,
 }
 
 enum Backend {

@@ -961,3 +961,23 @@ async fn activated_book_answers_through_its_switch_but_not_after_another_replace
         }
     }
 }
+
+/// An agent of 1ae7cd0 wrote these files after it had accepted `build_rows(100)` and then `build_rows(101)`.
+#[test]
+fn baseline_and_history_of_1ae7cd0_still_apply() {
+    let fixture = Fixture::new();
+    for name in ["book-baseline.json", "newest-book.json"] {
+        let released_path = format!(
+            "{}/tests/released/1ae7cd0-{name}",
+            env!("CARGO_MANIFEST_DIR")
+        );
+        fs::copy(released_path, fixture.directory.path().join(name)).unwrap();
+    }
+    let loader = &mut fixture.start_loader();
+    fixture.replace_book(&build_rows(100));
+    assert_refused(loader, "an earlier book that has been replaced");
+    fixture.replace_book(&build_rows(102).replace("b-1", "b-2"));
+    assert_refused(loader, "remaining IDs is 0%");
+    fixture.replace_book(&build_rows(102));
+    assert_eq!(get_balance(loader), Ok(102));
+}
