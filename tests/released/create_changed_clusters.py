@@ -6,7 +6,6 @@ README.md in this directory has the command and describes the output.
 import json
 import re
 import shutil
-import signal
 import subprocess
 import tempfile
 import time

@@ -18,7 +18,7 @@ use bulwark_types::{
 };
 use bytes::Bytes;
 
-const RELEASES: [&str; 3] = ["a3fc69a", "1cbca2c", "b509b2b"];
+const RELEASES: [&str; 4] = ["a3fc69a", "1cbca2c", "b509b2b", "1ae7cd0"];
 const GOLDEN_FILE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/format-v5.golden");
 
 fn read_released_file(release: &str, name: &str) -> Vec<u8> {
