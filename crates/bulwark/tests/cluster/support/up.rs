@@ -6,7 +6,7 @@ use bulwark_deploy::{ClusterManifest, Signal};
 use rustix::process::{Pid, kill_process};
 use tokio::{
     io::{AsyncBufReadExt, BufReader},
-    process::Child,
+    process::{Child, Command},
 };
 
 use super::{TIMEOUT, build_command, desk::Desk, wait_until};
@@ -22,7 +22,12 @@ pub struct Up {
 impl Up {
     /// Runs `bulwark up` on `directory/cluster` until it prints its `ready` line.
     pub async fn start(directory: &Path, arguments: &str) -> Self {
-        let mut command = build_command(directory, &format!("up --directory cluster {arguments}"));
+        let command = build_command(directory, &format!("up --directory cluster {arguments}"));
+        Self::spawn(directory, command).await
+    }
+
+    /// Like [`Self::start`], with a `command` of any release.
+    pub async fn spawn(directory: &Path, mut command: Command) -> Self {
         let mut child = command.stdout(Stdio::piped()).spawn().unwrap();
         let mut lines = BufReader::new(child.stdout.as_mut().unwrap()).lines();
         let read_until_ready = async {
