@@ -172,7 +172,7 @@ impl Agent {
     }
 
     /// Returns whether the bank's root secret has replaced a lost one.
-    pub fn has_lost_secret(&self) -> bool {
+    fn has_lost_secret(&self) -> bool {
         (self.get_topology().banks.get(&self.bank))
             .is_some_and(|entry| entry.secret_lost_at.is_some())
     }

@@ -193,6 +193,7 @@ mod tests {
 
     fn build_status(group: u16) -> GroupStatus {
         GroupStatus {
+            public_key: Default::default(),
             group: GroupId(group),
             is_available: true,
             coordinator: 0,

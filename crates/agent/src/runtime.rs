@@ -42,6 +42,15 @@ const CONNECTION_TIMEOUT: Duration = Duration::from_secs(2);
 /// 1 s for the last contributions, that leaves 1 s of a process's 10 s to close the journal.
 const LAST_CONTRIBUTIONS_TIMEOUT: Duration = Duration::from_secs(5);
 
+/// Validates the `[agent]` table of `file` as a start does, except for its source of positions.
+pub fn check_config(file: &bulwark_node::ConfigFile) -> anyhow::Result<()> {
+    let config = parse_agent_table(&file.agent_table)?;
+    config.get_webhook_setting()?;
+    Webhook::new(&config, &file.directory, Credentials::new(&config)?)?;
+    config.query_budget.validate()?;
+    Ok(())
+}
+
 /// Runs the agent of `context` until its shutdown.
 pub async fn run(mut context: NodeContext) -> anyhow::Result<()> {
     let NodeId::Agent(id) = context.config.node else {

@@ -15,7 +15,7 @@ use bulwark_messages::{
     worker_keys::ShardConfiguration,
 };
 use bulwark_types::{
-    ids::{BankId, GroupId, PublicKey, SeedTableId, ShardId},
+    ids::{BankId, GroupId, SeedTableId, ShardId},
     time::Timestamp,
     topology::Topology,
 };
@@ -26,6 +26,7 @@ use tokio::{
 };
 
 use crate::{
+    key_set::KeySet,
     late_agents::LateAgents,
     ledger::{Ledger, LedgerError},
     ledger_clock::LedgerClock,
@@ -66,12 +67,6 @@ impl ShardView {
     }
 }
 
-#[derive(Default)]
-struct KeyCache {
-    keys: Vec<(GroupId, PublicKey)>,
-    read_at: Option<Instant>,
-}
-
 pub struct Shard {
     pub id: ShardId,
     pub ledger: Ledger,
@@ -81,12 +76,13 @@ pub struct Shard {
     pub late_agents: LateAgents,
     /// For the next heartbeat.
     pub unreported_submissions: Mutex<SubmissionCounts>,
-    key_cache: Mutex<KeyCache>,
+    key_set: Arc<KeySet>,
+    keys_read_at: Mutex<Option<Instant>>,
     is_ready: AtomicBool,
 }
 
 impl Shard {
-    pub fn new(id: ShardId, ledger: Ledger) -> Self {
+    pub fn new(id: ShardId, ledger: Ledger, key_set: Arc<KeySet>) -> Self {
         Self {
             id,
             ledger,
@@ -95,7 +91,8 @@ impl Shard {
             credits: CreditPool::default(),
             late_agents: LateAgents::default(),
             unreported_submissions: Mutex::default(),
-            key_cache: Mutex::default(),
+            key_set,
+            keys_read_at: Mutex::default(),
             is_ready: AtomicBool::new(false),
         }
     }
@@ -156,7 +153,15 @@ impl Shard {
         let (sent_at, request_wall_time) = (Instant::now(), SystemTime::now());
         let (directory, clock) = self.fetch_directory().await?;
         let configuration = self.fetch_configuration().await?;
-        let groups = directory.groups;
+        let mut groups = directory.groups;
+        let keys = groups
+            .iter()
+            .map(|status| (status.group, status.public_key))
+            .collect();
+        self.key_set.add_keys(keys).await;
+        // The receipts of a group that has registered another key after a recovery would not verify.
+        let keys = self.key_set.get_keys();
+        groups.retain(|status| keys[&status.group] == status.public_key);
         let is_ready =
             (groups.iter()).any(|group| group.is_available && group.stock_block_count > 0);
         let view = ShardView {
@@ -250,31 +255,24 @@ impl Shard {
         self.refresh_requested.notify_one();
     }
 
-    /// Returns the groups' keys. A key never changes, so the ledger is read only while one is missing.
-    pub async fn get_group_keys(
-        &self,
-        topology: &Topology,
-    ) -> Result<Vec<(GroupId, PublicKey)>, LedgerError> {
-        {
-            let (view, cache) = (self.get_newest_view(), self.key_cache.lock());
-            let has_key = |group| cache.keys.iter().any(|&(other, _)| other == group);
-            // The directory also has the groups of a revision that this agent lacks.
-            let is_complete = topology
-                .list_shard_groups(self.id)
-                .all(|(group, _)| has_key(group))
-                && (view.iter().flat_map(|view| &view.groups)).all(|status| has_key(status.group));
-            let is_usable =
-                |read_at: Instant| is_complete || read_at.elapsed() < KEY_REFRESH_INTERVAL;
-            if cache.read_at.is_some_and(is_usable) {
-                return Ok(cache.keys.clone());
-            }
+    /// Adds the shard's keys to the key set. A key never changes, so the ledger is read only while one is missing.
+    pub async fn fetch_missing_keys(&self, topology: &Topology) -> Result<(), LedgerError> {
+        let keys = self.key_set.get_keys();
+        let is_complete = topology
+            .list_shard_groups(self.id)
+            .all(|(group, _)| keys.contains_key(&group));
+        let is_recent = self
+            .keys_read_at
+            .lock()
+            .is_some_and(|time| time.elapsed() < KEY_REFRESH_INTERVAL);
+        // A directory also has the groups of a revision that this agent lacks.
+        if !(is_recent || is_complete && self.get_newest_view().is_some()) {
+            let read_at = Instant::now();
+            self.key_set
+                .add_keys(self.ledger.get_group_keys().await?)
+                .await;
+            *self.keys_read_at.lock() = Some(read_at);
         }
-        let read_at = Some(Instant::now());
-        let keys = self.ledger.get_group_keys().await?;
-        *self.key_cache.lock() = KeyCache {
-            keys: keys.clone(),
-            read_at,
-        };
-        Ok(keys)
+        Ok(())
     }
 }

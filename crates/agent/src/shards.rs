@@ -4,7 +4,7 @@ use std::{
     collections::{BTreeMap, BTreeSet},
     ops::Index,
     path::{Path, PathBuf},
-    sync::OnceLock,
+    sync::{Arc, OnceLock},
 };
 
 use bulwark_transport::{Network, RecordStore};
@@ -12,6 +12,7 @@ use bulwark_types::{ids::MAX_ADDED_SHARD, ids::ShardId, topology::Topology};
 use futures::future::try_join_all;
 
 use crate::{
+    key_set::KeySet,
     ledger::{Ledger, LedgerError},
     shard::Shard,
     witness::connect_ledger,
@@ -20,6 +21,7 @@ use crate::{
 /// A shard is *used* if it can have jobs: the slot table gives it keys, or has done so.
 pub struct Shards {
     data_directory: PathBuf,
+    pub key_set: Arc<KeySet>,
     /// Every number that a shard can have, so that a reference outlives the addition of another shard.
     slots: BTreeMap<ShardId, OnceLock<Box<Shard>>>,
     records: RecordStore,
@@ -30,6 +32,7 @@ impl Shards {
         let ids = (topology.shards.keys().copied()).chain((0..=MAX_ADDED_SHARD.0).map(ShardId));
         let shards = Self {
             data_directory: data_directory.into(),
+            key_set: KeySet::load(data_directory, network.get_records().clone()).into(),
             slots: ids.map(|id| (id, OnceLock::new())).collect(),
             records: network.get_records().clone(),
         };
@@ -44,6 +47,7 @@ impl Shards {
                 Shard::new(
                     id,
                     Ledger(connect_ledger(network, id, &self.data_directory)),
+                    self.key_set.clone(),
                 )
                 .into()
             });

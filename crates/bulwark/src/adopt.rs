@@ -2,14 +2,17 @@
 
 use std::{
     collections::BTreeMap,
+    fmt,
     path::{Path, PathBuf},
     str::FromStr,
 };
 
-use anyhow::ensure;
+use anyhow::{Context, ensure};
 use bulwark_deploy::{Authority, ProcessDirectory};
 use bulwark_types::{
     ids::{NodeId, ShardId},
+    record::LoggedFacts,
+    time::Timestamp,
     topology::Topology,
 };
 
@@ -54,6 +57,43 @@ fn list_local_copies(
     Ok(copies)
 }
 
+/// The context of an error that is about the copy's files, and not about whose they are.
+#[derive(Debug)]
+struct UnreadableCopy(PathBuf);
+
+impl fmt::Display for UnreadableCopy {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "cannot read {}", self.0.display())
+    }
+}
+
+/// Returns the time and the facts of the copy of `shard` in `directory`.
+pub fn read_copy(
+    directory: &Path,
+    shard: ShardId,
+    topology: &Topology,
+) -> anyhow::Result<(Timestamp, LoggedFacts)> {
+    let name = directory.display();
+    ensure!(
+        topology.shards.contains_key(&shard),
+        "the topology has no shard {shard}"
+    );
+    ensure!(
+        bulwark_consensus::has_storage(directory),
+        "{name} is neither a replica's data directory nor a backup"
+    );
+    bulwark_ledger::check_released_identity(directory, topology)?;
+    let (time, shard_facts) = bulwark_ledger::read_logged_facts(directory)
+        .with_context(|| UnreadableCopy(directory.into()))?;
+    for group in shard_facts.group_keys.keys() {
+        ensure!(
+            (topology.groups.get(group)).is_some_and(|entry| entry.shard == shard),
+            "{name} has a key of group {group}, which does not belong to shard {shard}"
+        );
+    }
+    Ok((time, shard_facts))
+}
+
 /// Has the authority in `directory` adopt the newest of each shard's `copies`. Without any, it uses the
 /// replicas beside `directory`.
 pub fn adopt_cluster(directory: &Path, mut copies: Vec<ShardCopy>) -> anyhow::Result<()> {
@@ -64,30 +104,14 @@ pub fn adopt_cluster(directory: &Path, mut copies: Vec<ShardCopy>) -> anyhow::Re
     }
     let mut facts = BTreeMap::new();
     for ShardCopy { shard, directory } in copies {
-        let name = directory.display();
-        ensure!(
-            topology.shards.contains_key(&shard),
-            "the topology has no shard {shard}"
-        );
-        ensure!(
-            bulwark_consensus::has_storage(&directory),
-            "{name} is neither a replica's data directory nor a backup"
-        );
-        bulwark_ledger::check_released_identity(&directory, &topology)?;
-        let (time, shard_facts) = match bulwark_ledger::read_logged_facts(&directory) {
-            Ok(copy) => copy,
+        let (time, shard_facts) = match read_copy(&directory, shard, &topology) {
             // A shard tolerates damaged replicas, and the adoption fails if a shard has no other copy.
-            Err(error) => {
-                eprintln!("warning: cannot read {name}: {error:#}");
+            Err(error) if error.is::<UnreadableCopy>() => {
+                eprintln!("warning: {error:#}");
                 continue;
             }
+            result => result?,
         };
-        for group in shard_facts.group_keys.keys() {
-            ensure!(
-                (topology.groups.get(group)).is_some_and(|entry| entry.shard == shard),
-                "{name} has a key of group {group}, which does not belong to shard {shard}"
-            );
-        }
         facts.insert((shard, time), shard_facts);
     }
     let newest_facts = facts.into_iter().map(|((shard, _), facts)| (shard, facts));

@@ -9,7 +9,7 @@ use bulwark_deploy::{
     Authority, DeployError, JoinRequest, Plan, PublicBundle, RotationRequest, files,
 };
 use bulwark_types::{
-    ids::{BankId, GroupId, NodeId, ShardId},
+    ids::{BankId, Digest, GroupId, NodeId, ShardId},
     policy::Policy,
     record::MemberRole,
 };
@@ -133,6 +133,15 @@ pub enum AuthorityCommand {
         #[arg(long, value_name = "PLAN.toml")]
         plan: PathBuf,
     },
+    /// Record the fingerprint of a root secret that release b509b2b has rotated.
+    PinRootSecret {
+        #[command(flatten)]
+        location: Location,
+        /// The bank, such as bank-03.
+        bank: BankId,
+        /// The fingerprint that `bulwark check-upgrade` prints at that bank.
+        fingerprint: Digest,
+    },
     /// Stop giving a group new jobs. Its receipts keep verifying.
     Drain {
         #[command(flatten)]
@@ -218,6 +227,7 @@ pub fn run_authority_command(command: AuthorityCommand) -> anyhow::Result<()> {
         | Rebalance { location, .. }
         | ActivatePolicy { location, .. }
         | Configure { location, .. }
+        | PinRootSecret { location, .. }
         | Drain { location, .. }
         | RefreshShares { location, .. }
         | Renew { location, .. }
@@ -283,6 +293,9 @@ pub fn run_authority_command(command: AuthorityCommand) -> anyhow::Result<()> {
         }
         Rotate(RotationStep::Switch(_)) => authority.switch_rotation()?,
         Rotate(RotationStep::Finish(_)) => authority.finish_rotation()?,
+        PinRootSecret {
+            bank, fingerprint, ..
+        } => authority.pin_root_secret(bank, fingerprint)?,
         Drain { group, .. } => authority.set_group_draining(GroupId(group), true)?,
         Resume { group, .. } => authority.set_group_draining(GroupId(group), false)?,
     }

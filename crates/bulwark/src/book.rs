@@ -72,7 +72,7 @@ pub fn run_book_command(command: BookCommand) -> anyhow::Result<()> {
     }
 }
 
-fn read_source_config(file: &ConfigFile) -> anyhow::Result<PositionSourceConfig> {
+pub fn read_source_config(file: &ConfigFile) -> anyhow::Result<PositionSourceConfig> {
     let table = (file.agent_table.clone()).context("the configuration has no [agent] table")?;
     let agent: AgentConfig = convert_toml(table).context("invalid [agent] table")?;
     Ok(agent.positions)
@@ -89,7 +89,7 @@ fn build_database_commands(file: &ConfigFile) -> anyhow::Result<PostgresqlComman
     )?)
 }
 
-async fn check_database(file: &ConfigFile) -> anyhow::Result<()> {
+pub async fn check_database(file: &ConfigFile) -> anyhow::Result<()> {
     let commands = build_database_commands(file)?;
     let topology = read_topology(&file.config.topology_file)?;
     println!("{}", commands.check_database(&topology).await?);
@@ -120,7 +120,7 @@ fn read_topology(path: &Path) -> anyhow::Result<Topology> {
     parse_file().with_context(|| format!("invalid topology file {}", path.display()))
 }
 
-fn check_book(
+pub fn check_book(
     path: &Path,
     node: Option<ConfigFile>,
     topology_file: Option<&Path>,

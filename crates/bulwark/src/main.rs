@@ -4,6 +4,7 @@ mod adopt;
 mod agent_client;
 mod authority;
 mod book;
+mod check_upgrade;
 mod checks;
 mod dashboard;
 mod demo;
@@ -68,6 +69,8 @@ enum Command {
     /// Export an agent's audit log, or accept the loss of its records.
     #[command(subcommand)]
     Journal(journal::JournalCommand),
+    /// Check that a process of the previous release, which may be running, is ready for this one.
+    CheckUpgrade(check_upgrade::CheckUpgradeArguments),
     /// Create or recover a ledger replica's storage.
     #[command(subcommand)]
     Ledger(ledger::LedgerCommand),
@@ -115,6 +118,7 @@ fn run_command(command: Command) -> anyhow::Result<ExitCode> {
         Command::Authority(command) => authority::run_authority_command(command)?,
         Command::Install(arguments) => provision::install_bundle(&arguments)?,
         Command::Rotate(command) => rotate::run_rotate_command(command)?,
+        Command::CheckUpgrade(arguments) => check_upgrade::check_upgrade(&arguments)?,
         Command::Book(command) => book::run_book_command(command)?,
         Command::Journal(command) => journal::run_journal_command(command)?,
         Command::Ledger(command) => ledger::run_ledger_command(command)?,

@@ -1,5 +1,6 @@
 //! The consortium's authority: it issues certificates and the revisions of the topology.
 
+mod keys;
 mod members;
 mod record;
 mod resync;
@@ -246,17 +247,9 @@ impl Authority {
 
     /// Publishes a revision with other settings. The ID format and `require_consortium_wide` stay
     /// as they are if `settings` omits them.
-    pub fn change_settings(&self, mut settings: ClusterSettings) -> Result<(), DeployError> {
+    pub fn change_settings(&self, settings: ClusterSettings) -> Result<(), DeployError> {
         self.revise_topology(|topology| {
-            let current = &mut topology.settings;
-            if !settings.declares_borrower_ids() {
-                settings.borrower_id_schemes = current.borrower_id_schemes.clone();
-                settings.borrower_id_format = current.borrower_id_format.take();
-            }
-            settings.require_consortium_wide = settings
-                .require_consortium_wide
-                .or(current.require_consortium_wide);
-            *current = settings;
+            topology.settings = merge_settings(&topology.settings, settings);
             Ok(BTreeMap::new())
         })
     }
@@ -271,6 +264,18 @@ impl Authority {
             Ok(BTreeMap::new())
         })
     }
+}
+
+/// Returns `settings`, with the borrower IDs and `require_consortium_wide` of `current` if it omits them.
+pub fn merge_settings(current: &ClusterSettings, mut settings: ClusterSettings) -> ClusterSettings {
+    if !settings.declares_borrower_ids() {
+        settings.borrower_id_schemes = current.borrower_id_schemes.clone();
+        settings.borrower_id_format = current.borrower_id_format.clone();
+    }
+    settings.require_consortium_wide = settings
+        .require_consortium_wide
+        .or(current.require_consortium_wide);
+    settings
 }
 
 /// Retires the keys of the process that `request` replaces, and returns its endpoint.

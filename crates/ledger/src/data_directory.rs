@@ -25,7 +25,7 @@ use crate::{
 };
 
 /// 1ae7cd0 wrote it at a restore, and removed it once the replica had started its new history.
-pub(crate) const RELEASED_RESTORE_MARKER: &str = "restored.v1";
+pub const RELEASED_RESTORE_MARKER: &str = "restored.v1";
 
 /// What [`inspect_replica`] finds.
 pub struct Inspection {

@@ -24,7 +24,9 @@ mod verification;
 
 pub use adoption::{check_released_identity, read_logged_facts};
 pub use backup::{create_backup, inspect_backup, restore_backup};
-pub use data_directory::{Inspection, consent_to_recovery, inspect_replica};
+pub use data_directory::{
+    Inspection, RELEASED_RESTORE_MARKER, consent_to_recovery, inspect_replica,
+};
 pub use epoch::{EpochError, ShardEpochs};
 pub use format::FormatError;
 pub use inputs::INPUT_DIRECTORY;

@@ -119,7 +119,7 @@ pub fn build_terminal_entry(sequence: u64) -> TerminalEntry {
             end: JOB_BLOCK_COUNT,
         },
         challenge: job.header.request_digest,
-        admitted_at: Timestamp(0),
+        admission_revision: 0,
         job,
     };
     TerminalEntry {

@@ -525,6 +525,9 @@ pub struct ShardTotals {
 pub struct GroupStatus {
     /// The group.
     pub group: GroupId,
+    /// The key that verifies its receipts.
+    #[serde(default)]
+    pub public_key: PublicKey,
     /// Whether the group's coordinator reports regularly, with a quorum of members.
     pub is_available: bool,
     /// The coordinator's index in the group.
@@ -559,7 +562,8 @@ pub struct GroupHealth {
 pub enum GroupRequest {
     /// Reads the group's key and coordinator, linearizably. Answered with `Group`.
     GetGroup,
-    /// Records the group's key unless it has one. Answered with `Group`.
+    /// Votes for the group's key. A group without one gets the first that three members have sent.
+    /// Answered with `Group`.
     RegisterKey(GroupKey),
     /// Makes the caller the coordinator under term `previous_term + 1`, if the group's term is
     /// `previous_term`. Withdraws the offer and extends the live leases. Answered with `Group`.

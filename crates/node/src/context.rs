@@ -4,7 +4,9 @@ use std::{net::SocketAddr, path::PathBuf, sync::Arc};
 
 use anyhow::{Context, Result};
 use bulwark_transport::{Inbox, Network, RecordStore};
-use bulwark_types::{config::NodeConfig, keys::RootSecret, policy::PolicySet, topology::Topology};
+use bulwark_types::{
+    config::NodeConfig, ids::NodeId, keys::RootSecret, policy::PolicySet, topology::Topology,
+};
 use tokio::{
     net::{TcpListener, TcpSocket},
     sync::watch,
@@ -16,7 +18,6 @@ use crate::{
     identity::{check_keys_forever, watch_identity, watch_root_secret},
     records::watch_records,
     reload::{load_policies, load_topology, watch_path},
-    root_secret_record::check_former_lines,
 };
 
 /// Holds a connection from every client of a shard at once.
@@ -68,7 +69,11 @@ impl NodeContext {
         create_data_directory(&config.data_directory)?;
         let records = watch_records(&config, readiness.clone())?;
         let identity = identity.with_cluster(records.get_record().cluster_id);
-        check_former_lines(&config.data_directory, &root_secret.borrow())?;
+        if let NodeId::Agent(agent) = config.node {
+            records
+                .get_record()
+                .check_root_secret(agent.bank, &root_secret.borrow())?;
+        }
         let listener = bind_listener(config.listen_address).context("invalid listen_address")?;
         let (network, inbox) =
             Network::start(identity, topology.clone(), records.clone(), listener);
@@ -88,6 +93,15 @@ impl NodeContext {
             shutdown: CancellationToken::new(),
         })
     }
+}
+
+/// Validates the topology, the keys and the policies as a start does, on the current Tokio runtime. It writes nothing.
+pub fn check_installed_files(config: &NodeConfig) -> Result<(Arc<Topology>, Arc<RootSecret>)> {
+    let topology = watch_path(config.topology_file.clone(), None, load_topology)?;
+    watch_identity(config.node, &config.identity_directory, topology.clone())?;
+    let root_secret = watch_root_secret(config.node, &config.identity_directory, topology.clone())?;
+    load_policies(&config.policy_directory, None)?;
+    Ok((topology.borrow().clone(), root_secret.borrow().clone()))
 }
 
 /// Listens on `address`, also just after a restart, with a backlog for bursts of connections.

@@ -16,13 +16,12 @@ mod process;
 mod readiness;
 mod records;
 mod reload;
-mod root_secret_record;
 #[cfg(feature = "testing")]
 mod testing;
 mod toml_file;
 
 pub use config_file::{AgentTable, ConfigFile};
-pub use context::{NodeContext, bind_listener};
+pub use context::{NodeContext, bind_listener, check_installed_files};
 pub use data_directory::create_data_directory;
 pub use database_files::check_database_files;
 pub use http::{serve_routes, serve_status_routes};

@@ -159,34 +159,45 @@ async fn a_root_secret_is_reloaded_only_if_it_keeps_the_former_versions_and_is_l
 
 #[tokio::test(start_paused = true)]
 async fn a_restart_needs_the_former_lines_of_a_secret_that_the_previous_release_rotated() {
-    let mut installation = Installation::create();
-    let mut start_with_lines = |digits: &str| {
+    let parse_secret = |digits: &str| {
         let lines = Vec::from_iter(digits.chars().map(|digit| digit.to_string().repeat(64)));
-        let secret: RootSecret = lines.join("\n").parse().unwrap();
+        lines.join("\n").parse::<RootSecret>().unwrap()
+    };
+    // Each start has an empty data directory.
+    let start_with_lines = |digits: &str| {
+        let (mut installation, secret, pinned) = (
+            Installation::create(),
+            parse_secret(digits),
+            parse_secret("345"),
+        );
         installation.replace_file(ROOT_SECRET_FILE, &secret.to_hex());
         let entry = installation.topology.banks.get_mut(&BankId(0)).unwrap();
         entry.verifying_key = secret.derive_verifying_key();
         installation.write_topology(5, 25);
-        let record_path = (installation.directory.path()).join("data/root-secret-keys.v1");
-        (installation.open_context().map(drop)).map_err(|error| (error.to_string(), record_path))
+        let record = revise_record(&build_first_record(&installation.topology), |record| {
+            record.secret_fingerprints =
+                [(pinned.derive_verifying_key(), pinned.compute_fingerprint())].into();
+        });
+        installation.replace_file(RECORD_FILE, &record.to_json());
+        installation
+            .open_context()
+            .map(drop)
+            .map_err(|error| error.to_string())
     };
-    // A rotation, a restart, another rotation, the replacement of a lost secret, and its rotation.
-    for digits in ["12", "12", "123", "4", "45"] {
+    // The second replaces a lost secret.
+    for digits in ["345", "6"] {
         assert_eq!(start_with_lines(digits), Ok(()), "{digits}");
     }
-    for digits in ["5", "65", "657", "645"] {
-        let (error, _) = start_with_lines(digits).unwrap_err();
+    for digits in ["5", "45", "35", "645", "365", "435", "6345"] {
+        let error = start_with_lines(digits).unwrap_err();
         assert!(error.contains("an earlier line of root-secret"), "{error}");
     }
-    assert_eq!(start_with_lines("45"), Ok(()));
-
-    // A damaged record refuses no secret.
-    let (_, record_path) = start_with_lines("5").unwrap_err();
-    let mut record = fs::read(&record_path).unwrap();
-    record[0] ^= 1;
-    fs::write(record_path, record).unwrap();
-    assert_eq!(start_with_lines("45"), Ok(()));
-    assert!(start_with_lines("5").is_err());
+    let error = start_with_lines("657").unwrap_err();
+    let command = format!(
+        "pin-root-secret bank-00 {}",
+        parse_secret("657").compute_fingerprint()
+    );
+    assert!(error.contains(&command), "{error}");
 }
 
 #[tokio::test(start_paused = true)]

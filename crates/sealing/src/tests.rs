@@ -105,7 +105,9 @@ impl Fixture {
     }
 
     fn get_share_keys(&mut self, member: usize, bank: BankId) -> &ShareKeys {
-        (self.unsealers[0][member].get_share_keys(&self.cluster.topology, bank, 0)).unwrap()
+        (self.unsealers[0][member]
+            .get_share_keys(bank, self.cluster.topology.banks[&bank].verifying_key))
+        .unwrap()
     }
 }
 

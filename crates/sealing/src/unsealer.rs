@@ -1,6 +1,6 @@
 //! The worker's side of sealing.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 
 use bulwark_mpc::{field::Fp, range_proof};
 use bulwark_programs::loan;
@@ -17,8 +17,8 @@ use bulwark_types::{
     ids::{BankId, Digest, PublicKey, WorkerId},
     job::Job,
     keys::{AgreementKey, RootSecret},
+    record::ClusterRecord,
     salted_shares::combine_digests,
-    time::Timestamp,
     topology::Topology,
     verdict::INCOMPLETE_OFFSET,
 };
@@ -60,16 +60,9 @@ pub struct InputShares {
 pub struct Unsealer {
     worker: WorkerId,
     sealing_key: AgreementKey,
-    /// By bank and index of its verifying key, which a topology change can replace. `None` if that is invalid.
-    share_keys: HashMap<(BankId, usize), (PublicKey, Option<ShareKeys>)>,
-    /// By bank and verifying key, the keys that revisions have retired. Live jobs can still have them.
-    retired_keys: HashMap<BankId, HashMap<PublicKey, RetiredKey>>,
-}
-
-struct RetiredKey {
-    share_keys: Option<ShareKeys>,
-    /// A job that was admitted before this time was not sealed after the retirement.
-    retired_at: Timestamp,
+    /// By bank and verifying key. `None` if that key is invalid.
+    share_keys: HashMap<(BankId, PublicKey), Option<ShareKeys>>,
+    key_retirements: BTreeMap<PublicKey, u64>,
 }
 
 impl Unsealer {
@@ -79,39 +72,13 @@ impl Unsealer {
             worker,
             sealing_key: secret.derive_agreement_key(),
             share_keys: HashMap::new(),
-            retired_keys: HashMap::new(),
+            key_retirements: BTreeMap::new(),
         }
     }
 
-    /// Remembers the keys that `next` lists as retired, and refuses them for jobs admitted from `now` on.
-    /// A revision of release b509b2b lists none, so those that `previous` has and `next` lacks count too.
-    pub fn record_retired_keys(&mut self, previous: &Topology, next: &Topology, now: Timestamp) {
-        let listed_keys = (next.retired_keys.iter())
-            .flat_map(|(&bank, keys)| keys.iter().map(move |&key| (bank, key)));
-        for (bank, key) in listed_keys.chain(next.list_dropped_keys(previous)) {
-            let context = self.build_key_context(bank, key);
-            let was_accepted = previous.list_unsealing_keys(bank).any(|other| other == key);
-            (self.retired_keys.entry(bank).or_default().entry(key)).or_insert_with(|| RetiredKey {
-                share_keys: context.agree_as_worker(&self.sealing_key),
-                retired_at: match was_accepted {
-                    true => now,
-                    false => Timestamp(0),
-                },
-            });
-        }
-        // A removed bank can return with its keys.
-        for (&bank, keys) in &mut self.retired_keys {
-            keys.retain(|&key, _| next.list_unsealing_keys(bank).all(|other| other != key));
-        }
-    }
-
-    fn build_key_context(&self, bank: BankId, verifying_key: PublicKey) -> KeyContext {
-        KeyContext {
-            bank,
-            verifying_key,
-            worker: self.worker,
-            sealing_key: self.sealing_key.public_key,
-        }
+    /// Takes the revisions at which `record` retires banks' keys.
+    pub fn set_record(&mut self, record: &ClusterRecord) {
+        self.key_retirements.clone_from(&record.key_retirements);
     }
 
     /// Returns this worker's shares of all inputs of `job`, with the verdict mask of `attempt`.
@@ -122,17 +89,17 @@ impl Unsealer {
         job: &Job,
         attempt: u8,
     ) -> Result<InputShares, UnsealError> {
-        self.unseal_leased_job(topology, tables, job, attempt, Timestamp(u64::MAX))
+        self.unseal_leased_job(topology, tables, job, attempt, u64::MAX)
     }
 
-    /// Like [`Self::unseal_job`], and accepts the keys that were retired after `admitted_at`.
+    /// Like [`Self::unseal_job`], and accepts the keys that were retired after `admission_revision`.
     pub fn unseal_leased_job(
         &mut self,
         topology: &Topology,
         tables: &SeedTables,
         job: &Job,
         attempt: u8,
-        admitted_at: Timestamp,
+        admission_revision: u64,
     ) -> Result<InputShares, UnsealError> {
         let header = &job.header;
         let invalid = UnsealError::Invalid(header.submitter);
@@ -155,7 +122,7 @@ impl Unsealer {
             header.submitter,
             &body_digest,
             view.mac,
-            admitted_at,
+            admission_revision,
         )?;
         // Decryption comes first: once it proves the keys right, a wrong MAC proves an alteration.
         let plaintext = (view.decrypt_shares(keys, &binding))
@@ -196,7 +163,7 @@ impl Unsealer {
                 bank,
                 &body_digest,
                 section.get_mac(member),
-                admitted_at,
+                admission_revision,
             )?;
             let context = binding.compute_digest(section.get_prefix());
             let seeds = match section.table_id {
@@ -237,36 +204,41 @@ impl Unsealer {
         bank: BankId,
         body_digest: &Digest,
         mac: &[u8],
-        admitted_at: Timestamp,
+        admission_revision: u64,
     ) -> Result<&ShareKeys, UnsealError> {
-        let retired_key = (self.retired_keys.get(&bank).into_iter().flatten()).find(|(_, key)| {
-            (key.share_keys.as_ref()).is_some_and(|keys| keys.is_valid_mac(body_digest, mac))
+        let mut current_keys = topology.list_unsealing_keys(bank);
+        let entry_key = current_keys.next();
+        let retired_keys = topology.retired_keys.get(&bank).into_iter().flatten();
+        let other_key = current_keys.chain(retired_keys.copied()).find(|&key| {
+            self.get_share_keys(bank, key)
+                .is_ok_and(|keys| keys.is_valid_mac(body_digest, mac))
         });
-        if let Some((&verifying_key, _)) = retired_key {
-            let key = &self.retired_keys[&bank][&verifying_key];
-            return (key.share_keys.as_ref())
-                .filter(|_| admitted_at < key.retired_at)
-                .ok_or(UnsealError::MissingKey(bank));
-        }
-        let is_other_key = (self.get_share_keys(topology, bank, 1))
-            .is_ok_and(|keys| keys.is_valid_mac(body_digest, mac));
-        self.get_share_keys(topology, bank, is_other_key.into())
+        // The record is reloaded apart from the topology, which has retired the key at the latest.
+        let is_accepted = |key: &PublicKey| {
+            topology
+                .list_unsealing_keys(bank)
+                .any(|other| other == *key)
+                || admission_revision < *self.key_retirements.get(key).unwrap_or(&topology.revision)
+        };
+        let key = other_key.or(entry_key).filter(is_accepted);
+        self.get_share_keys(bank, key.ok_or(UnsealError::MissingKey(bank))?)
     }
 
     pub(crate) fn get_share_keys(
         &mut self,
-        topology: &Topology,
         bank: BankId,
-        key_index: usize,
+        verifying_key: PublicKey,
     ) -> Result<&ShareKeys, UnsealError> {
-        let verifying_key = (topology.list_unsealing_keys(bank).nth(key_index))
-            .ok_or(UnsealError::MissingKey(bank))?;
-        let context = self.build_key_context(bank, verifying_key);
-        let (verifying_key, keys) = self.share_keys.entry((bank, key_index)).or_default();
-        if *verifying_key != context.verifying_key {
-            *verifying_key = context.verifying_key;
-            *keys = context.agree_as_worker(&self.sealing_key);
-        }
+        let context = KeyContext {
+            bank,
+            verifying_key,
+            worker: self.worker,
+            sealing_key: self.sealing_key.public_key,
+        };
+        let keys = self
+            .share_keys
+            .entry((bank, verifying_key))
+            .or_insert_with(|| context.agree_as_worker(&self.sealing_key));
         keys.as_ref().ok_or(UnsealError::Invalid(bank))
     }
 }

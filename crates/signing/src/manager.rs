@@ -2,8 +2,8 @@
 //!
 //! Member 0 starts generation sessions while the ledger has no key. It stores its own share last,
 //! after the four others have confirmed theirs, so any key that it has stored is safe to register.
-//! The ledger keeps the first registration; until a member knows it, the member keeps the shares
-//! of its recent sessions.
+//! It then asks them to send that key to the ledger too, which keeps the first key that three members
+//! have sent. Until a member knows that key, it keeps the shares of its recent sessions.
 //!
 //! A restore can lose the registration. So each member stores the registered key before it signs. It
 //! then registers that key whenever the ledger has none, and joins no further generation.
@@ -17,7 +17,7 @@ use std::{
 };
 
 use bulwark_messages::ledger_api::GroupKey;
-use bulwark_types::GROUP_SIZE;
+use bulwark_types::{GROUP_SIZE, ids::PublicKey};
 use bytes::Bytes;
 use rand::{CryptoRng, Rng};
 use serde::{Deserialize, Serialize};
@@ -54,6 +54,8 @@ enum Payload {
     /// The sender's holdings, which ask for the recipient's.
     HoldingsRequest(Holdings),
     HoldingsResponse(Holdings),
+    /// Asks the recipient to register this key too, if it has a share of it and knows no registered key.
+    RegistrationRequest(PublicKey),
 }
 
 impl fmt::Debug for KeyMessage {
@@ -225,7 +227,7 @@ impl KeyManager {
         }
         self.next_retry_ms = now_ms + RETRY_INTERVAL_MS;
         if let Some(key) = (self.registered_key.as_ref()).filter(|_| self.is_registration_lost) {
-            self.actions.push_back(KeyAction::Register(key.clone()));
+            self.request_registration(key.clone());
             return Ok(());
         }
         if let Registration::Present(_) = self.registration {
@@ -235,7 +237,7 @@ impl KeyManager {
             if let Some(key) = self.stored_shares.last().map(KeyShare::get_group_key)
                 && Some(key) != self.distrusted_key.as_ref()
             {
-                self.actions.push_back(KeyAction::Register(key.clone()));
+                self.request_registration(key.clone());
                 return Ok(());
             }
             self.renew_session(None, now_ms, rng)?;
@@ -310,8 +312,24 @@ impl KeyManager {
                 Ok(())
             }
             Payload::HoldingsResponse(holdings) => self.handle_holdings(peer, holdings, rng),
+            Payload::RegistrationRequest(public_key) => {
+                let generated_key =
+                    (self.stored_shares.iter().map(KeyShare::get_group_key)).find(|&key| {
+                        key.public_key == public_key && Some(key) != self.distrusted_key.as_ref()
+                    });
+                let key = self.registered_key.as_ref().or(generated_key);
+                self.actions.extend(key.cloned().map(KeyAction::Register));
+                Ok(())
+            }
             _ => Err(SigningError::InvalidMember(peer)),
         }
+    }
+
+    fn request_registration(&mut self, key: GroupKey) {
+        for peer in list_peers(self.member) {
+            self.send(peer, Payload::RegistrationRequest(key.public_key));
+        }
+        self.actions.push_back(KeyAction::Register(key));
     }
 
     fn send(&mut self, peer: u8, payload: Payload) {

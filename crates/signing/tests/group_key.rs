@@ -16,6 +16,7 @@ struct TestGroup {
     key_files: Vec<Vec<u8>>,
     stored_registered_keys: [Option<GroupKey>; 5],
     registered_key: Option<GroupKey>,
+    votes: [Option<GroupKey>; 5],
     in_flight: Vec<(u8, u8, KeyMessage)>,
     loss_probability: f64,
     /// Of a message waiting for a later step, and so being overtaken.
@@ -35,6 +36,7 @@ impl TestGroup {
             key_files: vec![Vec::new(); 5],
             stored_registered_keys: Default::default(),
             registered_key: None,
+            votes: Default::default(),
             in_flight: Vec::new(),
             loss_probability,
             delay_probability: 0.0,
@@ -91,7 +93,19 @@ impl TestGroup {
                         manager.handle_registered_key(self.registered_key.as_ref())
                     }
                     KeyAction::Register(key) => {
-                        manager.handle_registered_key(Some(self.registered_key.get_or_insert(key)))
+                        self.votes[member] = Some(key.clone());
+                        if self
+                            .votes
+                            .iter()
+                            .flatten()
+                            .filter(|&vote| *vote == key)
+                            .count()
+                            >= 3
+                        {
+                            self.registered_key.get_or_insert(key);
+                            self.votes = Default::default();
+                        }
+                        manager.handle_registered_key(self.registered_key.as_ref())
                     }
                 }
             }

@@ -224,8 +224,8 @@ pub struct Lease<J = Arc<Job>> {
     pub blocks: BlockRange,
     /// With the inputs' digest, seeds the checks' coefficients. Drawn by the ledger after the inputs were sealed.
     pub challenge: Digest,
-    /// The ledger time at which the job was admitted.
-    pub admitted_at: Timestamp,
+    /// The revision of the shard's cluster record when it admitted the job.
+    pub admission_revision: u64,
     /// The job.
     pub job: J,
 }
@@ -239,7 +239,7 @@ impl<J> Lease<J> {
             attempt: self.attempt,
             blocks: self.blocks,
             challenge: self.challenge,
-            admitted_at: self.admitted_at,
+            admission_revision: self.admission_revision,
             job,
         }
     }

@@ -12,7 +12,7 @@ use rand::CryptoRng;
 use zeroize::{ZeroizeOnDrop, Zeroizing};
 
 use crate::{
-    ids::{Digest, JobId, PublicKey},
+    ids::{Digest, JobId, PublicKey, compute_sha256},
     job::JobHeader,
     reference::SealedReference,
     subject::RequestKey,
@@ -77,10 +77,7 @@ impl FromStr for RootSecret {
             secret.has_next_version = next_version.is_some();
             let version: [u8; 32] = hex::FromHex::from_hex(next_version.unwrap_or(line))
                 .map_err(|_| ParseRootSecretError)?;
-            let chained_version = chain_version(version, &secret.versions);
-            if version.starts_with(&chained_version[..CHAINED_MARKER_END])
-                && version != chained_version
-            {
+            if is_chained(version) && version != chain_version(version, &secret.versions) {
                 return Err(ParseRootSecretError);
             }
             secret.versions.push(version);
@@ -109,6 +106,10 @@ fn chain_version(mut version: [u8; 32], former_versions: &[[u8; 32]]) -> [u8; 32
         version[start..].copy_from_slice(&tag[start..]);
     }
     version
+}
+
+fn is_chained(version: [u8; 32]) -> bool {
+    version.starts_with(&chain_version(version, &[])[..CHAINED_MARKER_END])
 }
 
 fn evaluate_prf(version: &[u8; 32], purpose: &'static str, input: &[u8]) -> Zeroizing<[u8; 32]> {
@@ -175,6 +176,18 @@ impl RootSecret {
         (0..self.versions.len()).map(|index| self.derive_version_key(index))
     }
 
+    /// Returns the SHA-256 of the verifying keys of the versions up to the one in use.
+    pub fn compute_fingerprint(&self) -> Digest {
+        let keys = self.list_verifying_keys().take(self.get_active_index() + 1);
+        compute_sha256(&Vec::from_iter(keys.flat_map(|key| key.0)))
+    }
+
+    /// Returns whether the version in use has no checksum of its former ones, since b509b2b added it.
+    pub fn needs_fingerprint(&self) -> bool {
+        let index = self.get_active_index();
+        index > 0 && !is_chained(self.versions[index])
+    }
+
     fn derive_signing_seed(&self, index: usize) -> Zeroizing<[u8; 32]> {
         evaluate_prf(&self.versions[index], "bulwark v1 signing key", &[])
     }
@@ -210,16 +223,13 @@ impl RootSecret {
     }
 
     /// Returns the keyed digest of `canonical_request`. It includes `job_id`, so equal requests
-    /// under different idempotency keys are unlinkable.
+    /// under different idempotency keys are unlinkable. It ends in the tag of the version in use.
     pub fn derive_request_digest(&self, job_id: JobId, canonical_request: &[u8]) -> Digest {
-        self.derive_version_digest(self.get_active_index(), job_id, canonical_request)
-    }
-
-    /// Like [`Self::derive_request_digest`], with a tag even under the first version. A bank that has
-    /// lost another secret uses it, so that [`Self::has_tagged`] tells the jobs of the two apart.
-    pub fn derive_tagged_digest(&self, job_id: JobId, canonical_request: &[u8]) -> Digest {
-        let digest = self.derive_request_digest(job_id, canonical_request);
-        tag_digest(&self.versions[self.get_active_index()], digest)
+        let index = self.get_active_index();
+        tag_digest(
+            &self.versions[index],
+            self.derive_version_digest(index, job_id, canonical_request),
+        )
     }
 
     /// Returns whether `request_digest` has the tag of a version of this secret.
@@ -231,8 +241,8 @@ impl RootSecret {
     pub fn list_request_digests(&self, job_id: JobId, canonical_request: &[u8]) -> Vec<Digest> {
         let derive_digest = |index| self.derive_version_digest(index, job_id, canonical_request);
         (0..self.versions.len())
-            .map(derive_digest)
-            .chain([tag_digest(&self.versions[0], derive_digest(0))])
+            .map(|index| tag_digest(&self.versions[index], derive_digest(index)))
+            .chain([derive_digest(0)])
             .collect()
     }
 
@@ -244,14 +254,10 @@ impl RootSecret {
     ) -> Digest {
         let input = Zeroizing::new([&job_id.0, canonical_request].concat());
         let version = &self.versions[index];
-        let digest = Digest(*evaluate_prf(version, "bulwark v1 request digest", &input));
-        match index {
-            0 => digest,
-            _ => tag_digest(version, digest),
-        }
+        Digest(*evaluate_prf(version, "bulwark v1 request digest", &input))
     }
 
-    /// Returns the index of the version that derived `request_digest`. The first one adds no tag.
+    /// Returns the index of the version that derived `request_digest`. Up to 1ae7cd0, the first one added no tag.
     fn find_version(&self, request_digest: Digest) -> usize {
         (1..self.versions.len())
             .rfind(|&index| tag_digest(&self.versions[index], request_digest) == request_digest)

@@ -18,6 +18,8 @@ pub const RECEIPT_VERSION: u32 = 1;
 pub const RECEIPT_REVISION: u32 = 2;
 
 const ALGORITHM: &str = "EdDSA";
+/// The key set in an agent's data directory.
+pub const KEY_SET_FILE: &str = "jwks.json";
 const KEY_ID_PREFIX: &str = "group-";
 
 #[derive(Serialize, Deserialize)]
@@ -140,6 +142,14 @@ impl Jwks {
         Self {
             keys: groups.into_iter().map(build_key).collect(),
         }
+    }
+
+    /// Iterates over the groups' keys.
+    pub fn list_group_keys(&self) -> impl Iterator<Item = (GroupId, PublicKey)> {
+        self.keys.iter().filter_map(|key| {
+            let group = GroupId(key.kid.strip_prefix(KEY_ID_PREFIX)?.parse().ok()?);
+            Some((group, self.find_key(&key.kid)?))
+        })
     }
 
     fn find_key(&self, key_id: &str) -> Option<PublicKey> {

@@ -5,6 +5,7 @@
 //! See `journal/cluster-record.md`.
 
 mod adoption;
+mod keys;
 mod members;
 mod recovery;
 mod signed;
@@ -17,6 +18,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::{
     adoption::{AdoptionError, LoggedFacts},
+    keys::KeyError,
     members::{Member, MemberRole, NoBookStatement},
     recovery::{Consent, FOUNDER_COUNT, LogPosition, Recovery, RecoveryError, ShardCopy},
     signed::{AuthorityKey, SignedRecord},
@@ -64,6 +66,10 @@ pub struct ClusterRecord {
     pub policies: BTreeMap<String, ActivePolicy>,
     /// The groups' public keys, as far as the authority has recorded them.
     pub group_keys: BTreeMap<GroupId, PublicKey>,
+    /// The revision that retired each former key of a bank. It counts for the jobs admitted before that.
+    pub key_retirements: BTreeMap<PublicKey, u64>,
+    /// By verifying key, the [fingerprint](crate::keys::RootSecret::compute_fingerprint) of each root secret that needs one.
+    pub secret_fingerprints: BTreeMap<PublicKey, Digest>,
 }
 
 /// Names one record. The default names none, and precedes all.
@@ -171,8 +177,11 @@ impl ClusterRecord {
             slots: SlotTable::new(topology.shard_table.clone()),
             policies: BTreeMap::new(),
             group_keys: BTreeMap::new(),
+            key_retirements: BTreeMap::new(),
+            secret_fingerprints: BTreeMap::new(),
         };
         record.copy_settings(topology);
+        record.retire_keys(topology.retired_keys.values().flatten().copied());
         for &bank in topology.banks.keys() {
             record.set_role(bank, MemberRole::Lender);
         }

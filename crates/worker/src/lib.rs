@@ -29,6 +29,6 @@ pub use crate::{
     io::{Counters, LedgerCall, Now, Output, WorkerSetup, WorkerStatus},
     member_set::MemberSet,
     message::Message,
-    runtime::run,
+    runtime::{check_data_directory, run},
     worker::Worker,
 };

@@ -5,7 +5,10 @@ use std::{collections::VecDeque, sync::Arc, time::Duration};
 use bulwark_messages::ledger_api::{GroupRecord, GroupRequest, GroupResponse};
 use bulwark_sealing::{SeedExchange, Unsealer, trim_job};
 use bulwark_signing::{KeyAction, KeyManager, KeyShare};
-use bulwark_types::{GROUP_SIZE, ids::WorkerId, job::Lease, policy::PolicySet, topology::Topology};
+use bulwark_types::{
+    GROUP_SIZE, ids::WorkerId, job::Lease, policy::PolicySet, record::ClusterRecord,
+    topology::Topology,
+};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha20Rng;
 
@@ -86,8 +89,7 @@ impl Worker {
         if !seeds.exchange.has_any_table() {
             keys.distrust_key_file();
         }
-        let mut unsealer = Unsealer::new(id, &secret);
-        unsealer.record_retired_keys(&topology, &topology, Default::default());
+        let unsealer = Unsealer::new(id, &secret);
         let mut rng = ChaCha20Rng::from_seed(seed);
         let context = Context {
             id,
@@ -206,11 +208,16 @@ impl Worker {
 
     /// Replaces the topology.
     pub fn set_topology(&mut self, topology: Arc<Topology>) {
-        (self.participant).replace_topology(&self.context, &topology);
+        self.participant.replace_topology(&topology);
         self.context.topology = topology;
         if let Some(coordinator) = &mut self.coordinator {
             coordinator.check_topology(&self.context);
         }
+    }
+
+    /// Replaces the cluster record.
+    pub fn set_record(&mut self, record: &ClusterRecord) {
+        self.participant.set_record(record);
     }
 
     /// Replaces the approved policies.

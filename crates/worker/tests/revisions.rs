@@ -4,8 +4,15 @@ mod support;
 
 use std::sync::Arc;
 
+use bulwark_ledger::{command::Command, state::LoggedRecord};
 use bulwark_messages::ledger_api::ReleaseReason;
-use bulwark_types::{ids::BankId, job::Outcome, keys::RootSecret, topology::Topology};
+use bulwark_types::{
+    ids::BankId,
+    job::Outcome,
+    keys::RootSecret,
+    testing::{build_first_record, revise_record},
+    topology::Topology,
+};
 use support::{World, to_duration};
 
 const CONTRIBUTOR: BankId = BankId(1);
@@ -54,10 +61,10 @@ fn a_job_that_is_admitted_after_its_key_is_retired_is_released() {
     for uses_seed_tables in [false, true] {
         let mut world = World::start(3, 1);
         world.uses_seed_tables = uses_seed_tables;
-        let key = RootSecret::generate(&mut world.rng).derive_verifying_key();
-        submit_after_revision(&mut world, &[0, 1, 2, 3, 4], |topology| {
-            (topology.banks.entry(CONTRIBUTOR)).and_modify(|entry| entry.verifying_key = key);
-        });
+        let job = world.build_job();
+        retire_key(&mut world);
+        world.submit_job(job);
+        world.run_for(to_duration(1000));
         assert_released(&world);
     }
 }
@@ -90,22 +97,7 @@ fn job_whose_key_is_retired_does_not_fail_after_three_restarts() {
     let mut world = World::start(1, 1);
     world.job_timeout_ms = 60_000;
     let job = world.build_job();
-    let previous = world.cluster.topology.clone();
-    let key = RootSecret::generate(&mut world.rng).derive_verifying_key();
-    world
-        .cluster
-        .topology
-        .banks
-        .get_mut(&CONTRIBUTOR)
-        .expect("a member")
-        .verifying_key = key;
-    world.cluster.topology.record_dropped_keys(&previous);
-    let topology = Arc::new(world.cluster.topology.clone());
-    for offset in 0..5 {
-        world.call_worker(world.get_follower(offset), |worker, _| {
-            worker.set_topology(topology.clone())
-        });
-    }
+    retire_key(&mut world);
     (1..=3).for_each(|offset| world.boot_worker(world.get_follower(offset)));
     world.run_for(to_duration(2000));
     world.submit_job(job);
@@ -128,17 +120,34 @@ fn a_job_succeeds_once_its_third_reader_has_returned() {
     );
 }
 
-/// Has all members retire the key of `CONTRIBUTOR` while the only job has no result.
+/// Has the ledger and all members retire the key of `CONTRIBUTOR` while no job has a result.
 fn retire_key(world: &mut World) {
     assert!(world.ledger.results.is_empty());
-    let mut topology = world.cluster.topology.clone();
+    let previous = world.cluster.topology.clone();
     let key = RootSecret::generate(&mut world.rng).derive_verifying_key();
+    let topology = &mut world.cluster.topology;
     (topology.banks.entry(CONTRIBUTOR)).and_modify(|entry| entry.verifying_key = key);
+    topology.record_dropped_keys(&previous);
+    let record = revise_record(&build_first_record(&previous), |record| {
+        record.retire_keys([previous.banks[&CONTRIBUTOR].verifying_key])
+    });
+    topology.revision = record.revision;
+    let topology = Arc::new(topology.clone());
     for offset in 0..5 {
         world.call_worker(world.get_follower(offset), |worker, _| {
-            worker.set_topology(topology.clone().into())
+            worker.set_record(&record);
+            worker.set_topology(topology.clone())
         });
     }
+    let logged = LoggedRecord {
+        record,
+        approved_revision: 0,
+        asked_banks: Default::default(),
+    };
+    world
+        .ledger
+        .log
+        .append_entry(0, &[Command::SetRecord(logged.into())]);
 }
 
 #[test]
@@ -147,14 +156,13 @@ fn a_job_that_is_leased_before_its_key_is_retired_succeeds() {
         let mut world = World::start(7, 1);
         world.uses_seed_tables = uses_seed_tables;
         world.ledger.lease_filter = Box::new(|polled| polled.leases.is_empty());
-        let job = world.build_job();
+        let (job, next_job) = (world.build_job(), world.build_job());
         world.submit_job(job);
         world.run_for(to_duration(200));
         retire_key(&mut world);
         world.ledger.lease_filter = Box::new(|_| true);
         // The next job's lease shows the coordinator that it has missed one.
-        let job = world.build_job();
-        world.submit_job(job);
+        world.submit_job(next_job);
         world.run_for(to_duration(500));
         assert_eq!(world.ledger.releases, [ReleaseReason::Unsupported]);
         let outcomes = Vec::from_iter(
@@ -183,6 +191,26 @@ fn a_job_that_is_live_while_its_key_is_retired_succeeds() {
         world.run_for(to_duration(1000));
         assert_eq!(world.ledger.releases, []);
         assert_eq!(world.ledger.count_leases(), 2);
+        world.check_verdicts();
+    }
+}
+
+#[test]
+fn a_job_that_is_live_while_its_key_is_retired_succeeds_after_all_members_restart() {
+    for uses_seed_tables in [false, true] {
+        let mut world = World::start(8, 1);
+        (world.uses_seed_tables, world.job_timeout_ms) = (uses_seed_tables, 60_000);
+        world.ledger.lease_filter = Box::new(|polled| polled.leases.is_empty());
+        let job = world.build_job();
+        world.submit_job(job);
+        world.run_for(to_duration(100));
+        retire_key(&mut world);
+        for worker in [0, 1, 2, 3, 4].map(|offset| world.get_follower(offset)) {
+            world.boot_worker(worker);
+        }
+        world.ledger.lease_filter = Box::new(|_| true);
+        world.run_for(to_duration(5000));
+        assert!(!world.ledger.releases.contains(&ReleaseReason::Unsupported));
         world.check_verdicts();
     }
 }

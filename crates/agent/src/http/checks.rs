@@ -90,10 +90,7 @@ pub async fn submit_check(
     let request = read_json::<CheckRequest>(body).await?;
     let job_id = resolve_job_id(&agent, get_idempotency_key(&headers)?).await?;
     let (secret, canonical_request) = (agent.get_secret(), encode_canonically(&request));
-    let digest = match agent.has_lost_secret() {
-        true => secret.derive_tagged_digest(job_id, &canonical_request),
-        false => secret.derive_request_digest(job_id, &canonical_request),
-    };
+    let digest = secret.derive_request_digest(job_id, &canonical_request);
     // The job may have been saved under another version of the root secret.
     let find_repeated_job = async || {
         let digests = secret.list_request_digests(job_id, &canonical_request);

@@ -34,8 +34,9 @@ pub async fn get_jwks(State(agent): State<Arc<Agent>>) -> Result<Json<Jwks>, Pro
     // A ready shard can be used before this agent's record shows it.
     let shards =
         (agent.shards.values()).filter(|shard| shard.is_ready() || used_ids.contains(&shard.id));
-    let reads = Vec::from_iter(shards.map(|shard| shard.get_group_keys(&topology)));
-    Ok(Json(Jwks::new(try_join_all(reads).await?.concat())))
+    let reads = Vec::from_iter(shards.map(|shard| shard.fetch_missing_keys(&topology)));
+    try_join_all(reads).await?;
+    Ok(Json(Jwks::new(agent.shards.key_set.get_keys())))
 }
 
 /// The consortium's members.

@@ -326,6 +326,7 @@ fn build_directory(ledger_time: Timestamp, is_group_1_available: bool) -> BankRe
         groups: Vec::from(
             [(0, true), (1, is_group_1_available)].map(|(group, is_available)| GroupStatus {
                 group: GroupId(group),
+                public_key: Default::default(),
                 is_available,
                 coordinator: 0,
                 stock_block_count: 10_000,

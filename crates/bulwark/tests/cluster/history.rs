@@ -110,6 +110,37 @@ async fn jobs_of_a_lost_root_secret_are_listed_as_unreadable() {
 }
 
 #[tokio::test]
+async fn recording_a_lost_secret_leaves_the_jobs_of_the_present_one_readable() {
+    let directory = tempfile::tempdir().unwrap();
+    let book = format!("{CSV_HEADER}b-1,100,0,\nb-2,1,0,1\nb-3,1,0,1\n");
+    fs::write(directory.path().join("bank-01.csv"), book).unwrap();
+    let options = ClusterOptions {
+        positions_directory: Some(directory.path().to_owned()),
+        ..build_small_options()
+    };
+    let workspace = Workspace::acquire().await;
+    let cluster = &workspace.start_cluster(options).await;
+    let failure = connect_desk(cluster)
+        .run_check("key", &build_request("b-1"))
+        .await;
+    assert_eq!(failure.state, DocumentState::Failed);
+
+    let (directory, agent) = (cluster.get_directory(), parse_node("bank:bank-00"));
+    cluster.stop_process(agent).await;
+    fs::rename(directory.join("bank-00"), directory.join("former")).unwrap();
+    let options = "--root-secret former/identity/root-secret";
+    let request = generate_keys(cluster, vec![plan_agent(cluster, agent)], options).await;
+    revise_topology(cluster, &format!("replace {request} --accept-data-loss")).await;
+    start_agent(cluster, agent).await;
+    assert_eq!(
+        connect_desk(cluster)
+            .wait_until_terminal(failure.job_id)
+            .await,
+        failure
+    );
+}
+
+#[tokio::test]
 async fn failure_that_the_former_agent_gets_after_its_replacement_has_no_wrong_request_key() {
     let directory = tempfile::tempdir().unwrap();
     let book = format!("{CSV_HEADER}b-1,100,0,\nb-2,1,0,1\nb-3,1,0,1\n");

@@ -1,5 +1,7 @@
 //! The cluster directory that each release wrote, under this build. See `tests/released/README.md`.
 
+mod check_upgrade;
+
 use std::{
     collections::BTreeMap,
     fs,
@@ -169,6 +171,13 @@ async fn check_history(up: &Up, answers: &Answers) {
 async fn released_jobs_are_read_retried_and_delivered() {
     for release in RELEASES {
         check_released_jobs(release).await;
+    }
+}
+
+#[tokio::test]
+async fn released_clusters_with_an_added_shard_or_recoveries_open_whole() {
+    for fixture in ["1ae7cd0/grown", "1ae7cd0/recovered"] {
+        check_released_jobs(fixture).await;
     }
 }
 

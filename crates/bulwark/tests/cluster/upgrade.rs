@@ -17,6 +17,7 @@ use serde_json::Value;
 use tokio::process::Command;
 
 use self::load::Load;
+use crate::agents::export_audit_log;
 use crate::support::{
     BINARY, TIMEOUT, Workspace, build_client, connect_desk,
     desk::{Desk, build_request},
@@ -59,6 +60,13 @@ fn get_directory(process: &ProcessManifest) -> &Path {
 /// Takes the changelog's steps up to the start. Returns the time at which the agents were stopped.
 async fn stop_and_prepare(workspace: &Workspace, up: Up) -> Instant {
     let processes = up.manifest.processes.clone();
+    for process in &processes {
+        run_successfully(
+            workspace,
+            &format!("check-upgrade --config {}", process.config_file.display()),
+        )
+        .await;
+    }
 
     let stopped_at = Instant::now();
     let agents = processes
@@ -114,18 +122,26 @@ async fn start_upgraded_cluster(workspace: &Workspace) -> LocalCluster {
     cluster
 }
 
+fn read_released_audit_log(data_directory: &Path) -> String {
+    let files = fs::read_dir(data_directory.join("audit")).unwrap();
+    files
+        .map(|file| fs::read_to_string(file.unwrap().path()).unwrap())
+        .collect()
+}
+
 /// Returns each line of each agent's audit log.
-fn read_audit_lines(manifest: &ClusterManifest) -> BTreeSet<(NodeId, String)> {
+fn read_audit_lines(
+    manifest: &ClusterManifest,
+    read_log: fn(&Path) -> String,
+) -> BTreeSet<(NodeId, String)> {
     let mut lines = BTreeSet::new();
     for agent in manifest
         .processes
         .iter()
         .filter(|process| matches!(process.name, NodeId::Agent(_)))
     {
-        for file in fs::read_dir(agent.data_directory.join("audit")).unwrap() {
-            let text = fs::read_to_string(file.unwrap().path()).unwrap();
-            lines.extend(text.lines().map(|line| (agent.name, line.to_owned())));
-        }
+        let text = read_log(&agent.data_directory);
+        lines.extend(text.lines().map(|line| (agent.name, line.to_owned())));
     }
     lines
 }
@@ -167,7 +183,7 @@ async fn a_loaded_cluster_upgrades_with_one_short_stop_and_loses_nothing() {
 
     load.announce_stop();
     let stopped_at = stop_and_prepare(&workspace, up).await;
-    let released_audit_lines = read_audit_lines(&released_manifest);
+    let released_audit_lines = read_audit_lines(&released_manifest, read_released_audit_log);
     webhook.set_available(true);
     let cluster = start_upgraded_cluster(&workspace).await;
     let manifest = cluster.get_manifest();
@@ -223,7 +239,7 @@ async fn a_loaded_cluster_upgrades_with_one_short_stop_and_loses_nothing() {
     assert_eq!(charged_count, checks.len() + DEBTORS.len() * QUERY_BUDGET);
 
     cluster.stop().await;
-    let audit_lines = read_audit_lines(&manifest);
+    let audit_lines = read_audit_lines(&manifest, export_audit_log);
     assert!(audit_lines.is_superset(&released_audit_lines));
     for check in &checks {
         let (job_id, document) = (check.document.job_id.to_string(), &check.document);
@@ -257,23 +273,11 @@ async fn a_process_of_the_previous_release_is_refused_with_the_cause() {
     assert!(copy.status().await.unwrap().success());
     cluster.start(Launcher::new(BINARY), TIMEOUT).await.unwrap();
     cluster.stop_process(late_replica.name).await;
-    let build_released_command = || {
-        let mut command = Command::new(get_released_binary());
-        command
-            .args(["node", "--config"])
-            .arg(&late_replica.config_file)
-            .kill_on_drop(true);
-        command
-    };
-
-    let output = tokio::time::timeout(TIMEOUT, build_released_command().output()).await;
-    let output = output.unwrap().unwrap();
-    assert!(
-        !output.status.success(),
-        "the previous release has opened upgraded data"
-    );
-
-    let mut command = build_released_command();
+    let mut command = Command::new(get_released_binary());
+    command
+        .args(["node", "--config"])
+        .arg(&late_replica.config_file)
+        .kill_on_drop(true);
     command
         .arg("--data-directory")
         .arg(workspace.join("released-data"));

@@ -127,6 +127,7 @@ impl Authority {
         topology.record_dropped_keys(&previous);
         previous.validate_successor(&topology)?;
         record.copy_settings(&topology);
+        record.retire_keys(topology.list_dropped_keys(&previous).map(|(_, key)| key));
         let record = load_record_key(&self.directory)?.sign_record(record)?;
         record.check_successor(&previous_record)?;
         check_new_keys(&self.directory, &previous, &topology)?;

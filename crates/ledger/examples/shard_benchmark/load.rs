@@ -186,6 +186,11 @@ fn check_completion(record: &JobRecord) -> Result<()> {
 impl Load {
     pub async fn start(cluster: &LocalCluster, retained_count: u64) -> Result<Arc<Self>> {
         for group in (0..GROUP_COUNT).map(GroupId) {
+            for member in [1, 2] {
+                let client = connect_node(cluster, NodeId::Worker(WorkerId { group, member }))?;
+                let key = Signer::new(group.0 as u8).get_group_key();
+                call_as_worker(&client, GroupRequest::RegisterKey(key)).await?;
+            }
             let client = connect_node(cluster, NodeId::Worker(WorkerId { group, member: 0 }))?;
             start_group(client, Signer::new(group.0 as u8)).await?;
         }

@@ -145,7 +145,7 @@ define_stored_types! {
         attempt_counts: [u8; 2],
         grant: Option<Grant>,
         result: Option<SignedResult>,
-    };
+    } defaults { admission_revision: 0 };
     struct LiveLease = state::group::LiveLease {
         key: JobKey, attempt: u8, blocks: BlockRange, challenge: [u8; 32], expires_at: u64,
     };

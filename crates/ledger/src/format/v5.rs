@@ -161,6 +161,7 @@ define_stored_types! {
         job: LoggedJob,
         fee_cents: u64,
         admitted_at: u64,
+        admission_revision: u64,
         cutoff: u64,
         attempt_counts: [u8; 2],
         grant: Option<Grant>,

@@ -51,7 +51,10 @@ impl Ledger {
             }
             GroupRequest::RegisterKey(key) => {
                 check_key(&key)?;
-                self.check_key_is_unique(group, key.public_key)?;
+                self.check_key_owner(group, key.public_key)?;
+                if !self.key_votes.lock().record_vote(worker, &key) {
+                    return self.read_group(group).await.map(LedgerResponse::Group);
+                }
                 Command::RegisterKey { group, key }
             }
             GroupRequest::ClaimCoordinator {
@@ -77,9 +80,19 @@ impl Ledger {
         ))
     }
 
-    /// A key file of an earlier release does not name its group, so its worker cannot check this.
-    fn check_key_is_unique(&self, group: GroupId, key: PublicKey) -> Result<(), RequestError> {
-        for (owner, registered_key) in self.shared.core.lock().state.list_group_keys() {
+    /// Refuses another group's key, which an old key file does not reveal to its worker, and a change of a recorded key.
+    fn check_key_owner(&self, group: GroupId, key: PublicKey) -> Result<(), RequestError> {
+        let record = self.get_record();
+        require!(
+            record
+                .group_keys
+                .get(&group)
+                .is_none_or(|&recorded_key| recorded_key == key),
+            "the cluster record has another key for group {group} than {key}; restore the data directories of three members, or drain the group"
+        );
+        let mut keys = record.group_keys.clone();
+        keys.extend(self.shared.core.lock().state.list_group_keys());
+        for (owner, registered_key) in keys {
             require!(
                 owner == group || registered_key != key,
                 "key {key} belongs to group {owner}; start this worker of group {group} with an empty data directory"

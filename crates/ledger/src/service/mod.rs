@@ -12,6 +12,7 @@ mod history;
 mod input_repair;
 mod inputs;
 mod key_lookup;
+mod key_votes;
 mod lease_polls;
 mod maintenance;
 mod monitoring;
@@ -119,6 +120,7 @@ pub struct Ledger {
     client_counts: parking_lot::Mutex<(u32, u32)>,
     observations: parking_lot::Mutex<monitoring::Observations>,
     policy_reports: parking_lot::Mutex<policies::PolicyReports>,
+    key_votes: parking_lot::Mutex<key_votes::KeyVotes>,
     records: RecordStore,
     /// Held while a record is being logged.
     record_lock: tokio::sync::Mutex<()>,
@@ -211,6 +213,7 @@ impl Ledger {
             client_counts: Default::default(),
             observations: monitoring::Observations::new(Instant::now()).into(),
             policy_reports: Default::default(),
+            key_votes: Default::default(),
             records: options.records,
             record_lock: Default::default(),
             installed_revisions: Default::default(),

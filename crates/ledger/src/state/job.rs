@@ -99,6 +99,8 @@ pub(crate) struct LiveJob {
     pub job: Arc<LoggedJob>,
     pub fee_cents: u64,
     pub admitted_at: Timestamp,
+    /// That of the logged record, or 0 before the first.
+    pub admission_revision: u64,
     pub cutoff: Timestamp,
     /// The attempts that each candidate has used.
     pub attempt_counts: [u8; MAX_CANDIDATE_COUNT],

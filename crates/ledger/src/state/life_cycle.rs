@@ -53,6 +53,7 @@ impl LedgerState {
             job: submission.job,
             fee_cents: submission.fee_cents,
             admitted_at: self.time,
+            admission_revision: self.get_record().map_or(0, |record| record.revision),
             cutoff: submission.cutoff,
             attempt_counts: Default::default(),
             grant: None,

@@ -207,7 +207,7 @@ impl LedgerState {
                 attempt: lease.attempt,
                 blocks: lease.blocks,
                 challenge: lease.challenge,
-                admitted_at: self.jobs[&lease.key].admitted_at,
+                admission_revision: self.jobs[&lease.key].admission_revision,
                 job: self.jobs[&lease.key].job.clone(),
             })
     }
@@ -248,11 +248,15 @@ impl LedgerState {
 
     /// Iterates over the groups that have registered a key, as of ledger time `now`.
     pub fn list_group_statuses(&self, now: Timestamp) -> impl Iterator<Item = GroupStatus> {
-        let registered = self.groups.iter().filter(|(_, group)| group.key.is_some());
-        registered.map(move |(&id, group)| {
+        let registered = self
+            .groups
+            .iter()
+            .filter_map(|(&id, group)| Some((id, group, group.key.as_ref()?)));
+        registered.map(move |(id, group, key)| {
             let load = group.measure_load(Timestamp(u64::MAX));
             GroupStatus {
                 group: id,
+                public_key: key.public_key,
                 is_available: load.has_quorum
                     && (load.stock_block_count > 0 || load.production_blocks_per_second > 0)
                     && self.measure_silence_ms(&load, now) < self.parameters.offer_lifetime_ms,

@@ -259,3 +259,27 @@ async fn concurrent_jobs_beyond_the_backlog_are_refused() {
     // One cold group is assumed to finish 34 jobs in two thirds of the default timeout.
     assert!((1..=35).contains(&saved_count), "{saved_count}");
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_key_is_registered_only_once_three_members_have_sent_it() {
+    let client = Client::create().await;
+    let (forged, generated, group) = (Signer::new(2), Signer::new(3), GroupId(1));
+    let vote = async |member, signer| {
+        client
+            .vote_for_key(WorkerId { group, member }, signer)
+            .await
+    };
+    for (member, signer) in [
+        (0, &forged),
+        (0, &forged),
+        (1, &forged),
+        (0, &forged),
+        (2, &generated),
+        (3, &generated),
+    ] {
+        assert_eq!(vote(member, signer).await, None);
+    }
+    let expected = Some(generated.get_group_key());
+    assert_eq!(vote(4, &generated).await, expected);
+    assert_eq!(vote(2, &forged).await, expected);
+}

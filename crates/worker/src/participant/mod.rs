@@ -18,6 +18,7 @@ use bulwark_types::{
     ids::{Digest, FencingToken},
     job::Lease,
     policy::PolicySet,
+    record::ClusterRecord,
     topology::Topology,
 };
 
@@ -57,9 +58,12 @@ impl Participant {
         }
     }
 
-    pub(crate) fn replace_topology(&mut self, context: &Context, next: &Topology) {
-        (self.unsealer).record_retired_keys(&context.topology, next, context.wall_time);
+    pub(crate) fn replace_topology(&mut self, next: &Topology) {
         self.seeds.exchange.set_topology(next);
+    }
+
+    pub(crate) fn set_record(&mut self, record: &ClusterRecord) {
+        self.unsealer.set_record(record);
     }
 
     pub(crate) fn set_policies(&mut self, policies: Arc<PolicySet>) {
@@ -183,7 +187,7 @@ impl Participant {
                 self.seeds.exchange.get_tables(),
                 &lease.job,
                 lease.attempt,
-                lease.admitted_at,
+                lease.admission_revision,
             )
             .map_err(|error| {
                 tracing::info!(job = %lease.job.header.job_id, %error, "abstaining");

@@ -8,6 +8,7 @@ mod registration_file;
 
 use std::{
     collections::VecDeque,
+    path::Path,
     pin::pin,
     time::{Duration, SystemTime},
 };
@@ -19,7 +20,10 @@ use bulwark_messages::{
 };
 use bulwark_node::NodeContext;
 use bulwark_transport::{Channel, Incoming, LedgerClient};
-use bulwark_types::ids::{NodeId, WorkerId};
+use bulwark_types::{
+    ids::{NodeId, WorkerId},
+    keys::RootSecret,
+};
 use bytes::Bytes;
 use futures::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered};
 use tokio::{
@@ -57,6 +61,13 @@ pub async fn run(context: NodeContext) -> Result<()> {
         config.pool_block_count /= 3;
     }
     Runtime::new(context, config)?.run().await
+}
+
+/// Fails if the files in `directory` would keep `worker` from starting. It writes nothing.
+pub fn check_data_directory(directory: &Path, worker: WorkerId, secret: &RootSecret) -> Result<()> {
+    key_file::load_key(directory)?;
+    RegistrationFile::new(directory, worker, secret.derive_sealing_key()).load_key()?;
+    Ok(())
 }
 
 struct Runtime {
@@ -254,6 +265,7 @@ impl Runtime {
     fn exchange_status(&mut self) {
         let (topology, has_new_topology) = read_current_value(&mut self.node.topology);
         let (policies, has_new_policies) = read_current_value(&mut self.node.policies);
+        self.worker.set_record(&self.node.records.get_record());
         if has_new_topology {
             self.worker.set_topology(topology.clone());
         }

@@ -14,8 +14,9 @@ use bulwark_ledger::testing::{
     apply_default_policy, build_callback_poll, build_job, build_job_id, build_report,
 };
 use bulwark_messages::ledger_api::{
-    Account, BankRequest, BankResponse, CallbackId, CallbackPage, Directory, GroupRequest,
-    GroupResponse, JobRecord, JobScan, JobState, LedgerRequest, LedgerResponse, REPORT_INTERVAL_MS,
+    Account, BankRequest, BankResponse, CallbackId, CallbackPage, Directory, GroupKey,
+    GroupRequest, GroupResponse, JobRecord, JobScan, JobState, LedgerRequest, LedgerResponse,
+    REPORT_INTERVAL_MS,
 };
 use bulwark_transport::HolderSelector;
 use bulwark_types::{
@@ -62,9 +63,11 @@ impl Client {
             signer,
             report_count: AtomicU64::new(0),
         };
-        client
-            .call_as_worker(GroupRequest::RegisterKey(client.signer.get_group_key()))
-            .await;
+        for member in 0..3 {
+            client
+                .vote_for_key(WorkerId { member, ..WORKER }, &client.signer)
+                .await;
+        }
         client
             .call_as_worker(GroupRequest::ClaimCoordinator {
                 previous_term: 0,
@@ -113,6 +116,17 @@ impl Client {
             .shard
             .send_request(NodeId::Worker(WORKER), LedgerRequest::Group(request));
         expect_variant!(response.await, LedgerResponse::Group)
+    }
+
+    /// Returns the key that the group of `worker` has afterwards.
+    pub async fn vote_for_key(&self, worker: WorkerId, signer: &Signer) -> Option<GroupKey> {
+        let request = LedgerRequest::Group(GroupRequest::RegisterKey(signer.get_group_key()));
+        let response = self
+            .shard
+            .send_request(NodeId::Worker(worker), request)
+            .await;
+        let response = expect_variant!(response, LedgerResponse::Group);
+        expect_variant!(response, GroupResponse::Group).key
     }
 
     pub async fn get_directory(&self) -> Box<Directory> {
