@@ -1,7 +1,9 @@
-//! Measures a position source with a large book: load time, memory and lookups. See `docs/csv-books.md`.
+//! Measures a position source with a large book: load time, memory and lookups. See `docs/csv-books.md`
+//! and `docs/postgresql.md`.
 
 mod csv;
 mod measurement;
+mod postgresql;
 mod workload;
 
 use anyhow::Result;
@@ -25,12 +27,14 @@ struct Arguments {
 enum Source {
     /// A CSV file in the temporary directory, and a switch to its successor under load.
     Csv,
+    /// A PostgreSQL server in the temporary directory, with commits and a periodic snapshot.
+    Postgresql(postgresql::Options),
 }
 
-#[tokio::main]
-async fn main() -> Result<()> {
+fn main() -> Result<()> {
     let Arguments { workload, source } = Arguments::parse();
     match source {
-        Source::Csv => csv::run_benchmark(workload).await,
+        Source::Csv => tokio::runtime::Runtime::new()?.block_on(csv::run_benchmark(workload)),
+        Source::Postgresql(options) => postgresql::run_benchmark(workload, options),
     }
 }
