@@ -37,7 +37,7 @@ def test_commands_lead_from_a_query_to_a_usable_source(server: Server, source: S
     connection = server.build_connection()
     former = {"source": "postgresql", "connection": connection, "query": "SELECT", "probes": []}
     with source.contributor.stop_with_settings(positions=former):
-        result = source.run_book_command("check-database")
+        result = source.run_book_command("check")
         assert result.returncode == 1 and "Create the view bulwark_loans" in result.stderr
     with source.contributor.stop_with_settings(positions=build_positions(connection)):
         result = source.run_book_command("check-database")

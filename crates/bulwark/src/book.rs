@@ -28,7 +28,9 @@ const POLL_INTERVAL: Duration = Duration::from_millis(50);
 pub enum BookCommand {
     /// Read a CSV book as an agent does, and print its counts. Fails if any borrower is unusable.
     Check {
-        file: PathBuf,
+        /// Without it, the command is check-database.
+        #[arg(required_unless_present = "config")]
+        file: Option<PathBuf>,
         /// Applies this agent's settings and ID format, and compares the book with its previous one.
         #[arg(long, value_name = "node.toml")]
         config: Option<PathBuf>,
@@ -36,7 +38,7 @@ pub enum BookCommand {
         #[arg(long, value_name = "DIR", requires = "config")]
         data_directory: Option<PathBuf>,
         /// Checks the IDs against this topology's ID schemes.
-        #[arg(long, value_name = "FILE")]
+        #[arg(long, value_name = "FILE", requires = "file")]
         topology: Option<PathBuf>,
     },
     /// Load an agent's PostgreSQL book from each host, and print its counts or why it is refused.
@@ -62,7 +64,12 @@ pub fn run_book_command(command: BookCommand) -> anyhow::Result<()> {
                 }
                 .load_config()
             });
-            check_book(&file, node.transpose()?, topology.as_deref())
+            match file {
+                Some(file) => check_book(&file, node.transpose()?, topology.as_deref()),
+                None => {
+                    crate::runtime::block_on(check_database(&node.context("FILE is missing")??))
+                }
+            }
         }
         BookCommand::CheckDatabase(node) => {
             crate::runtime::block_on(check_database(&node.load_config()?))
@@ -80,7 +87,9 @@ pub fn read_source_config(file: &ConfigFile) -> anyhow::Result<PositionSourceCon
 
 fn build_database_commands(file: &ConfigFile) -> anyhow::Result<PostgresqlCommands> {
     let PositionSourceConfig::Postgresql(config) = read_source_config(file)? else {
-        bail!("agent.positions.source is not \"postgresql\"");
+        bail!(
+            "agent.positions.source is not \"postgresql\"; for a CSV book, run `bulwark book check FILE`"
+        );
     };
     Ok(PostgresqlCommands::new(
         &config,

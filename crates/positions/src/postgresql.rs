@@ -26,7 +26,7 @@ mod tls;
 
 use std::{
     path::{Path, PathBuf},
-    sync::Arc,
+    sync::{Arc, atomic::Ordering},
     time::Duration,
 };
 
@@ -187,6 +187,12 @@ impl PostgresqlSource {
             expiry.export_metrics();
         }
         Ok(())
+    }
+
+    /// Asks for a snapshot before its interval has passed, since another agent has a newer book.
+    pub fn request_snapshot(&self) {
+        self.barrier.is_superseded.store(true, Ordering::Relaxed);
+        self.barrier.demand.notify_one();
     }
 
     /// Returns the version of the book, which has one only in the mode `snapshots`.

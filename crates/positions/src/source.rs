@@ -95,8 +95,10 @@ impl PositionSource {
 
     /// Looks for a staged book at once, since another agent of the bank has switched.
     pub async fn load_staged(&self) {
-        if let Backend::Csv(file) = &self.0 {
-            file.load_staged().await;
+        match &self.0 {
+            Backend::Csv(file) => file.load_staged().await,
+            Backend::Postgresql(source) => source.request_snapshot(),
+            Backend::Empty => {}
         }
     }
 

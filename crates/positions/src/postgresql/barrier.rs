@@ -5,7 +5,7 @@
 
 use std::sync::{
     Arc,
-    atomic::{AtomicU64, Ordering},
+    atomic::{AtomicBool, AtomicU64, Ordering},
 };
 
 use bulwark_types::book::BookVersion;
@@ -42,6 +42,8 @@ pub struct Barrier {
     started_read: AtomicU64,
     /// Asks for a read.
     pub demand: Notify,
+    /// Another agent of the bank has a newer book.
+    pub is_superseded: AtomicBool,
     pub progress: watch::Sender<Progress>,
     pub book: Arc<RwLock<Option<ActiveBook>>>,
 }
@@ -56,6 +58,7 @@ impl Barrier {
             mode,
             started_read: AtomicU64::new(0),
             demand: Notify::new(),
+            is_superseded: AtomicBool::new(false),
             progress: watch::Sender::new(Progress {
                 completed_read: 0,
                 fault: Some(fault),

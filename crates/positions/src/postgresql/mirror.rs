@@ -2,7 +2,10 @@
 //!
 //! A transient error keeps the cursor. Any other discards it, and no read completes until a new snapshot.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::{Arc, atomic::Ordering},
+    time::Duration,
+};
 
 use anyhow::{Context, Error, Result, anyhow};
 use bulwark_types::{book::BookVersions, topology::Topology};
@@ -69,6 +72,8 @@ pub struct Mirror {
     load: Option<Load>,
     load_started_at: Instant,
     next_load_at: Instant,
+    /// Agents whose snapshots supersede each other take at most one early snapshot in each interval.
+    next_early_load_at: Instant,
     background_tasks: JoinSet<()>,
     snapshot_count: Counter,
     mismatch_count: Counter,
@@ -93,6 +98,7 @@ impl Mirror {
             load: None,
             load_started_at: Instant::now(),
             next_load_at: Instant::now(),
+            next_early_load_at: Instant::now(),
             background_tasks: JoinSet::new(),
             snapshot_count: counter!(SNAPSHOT_METRIC),
             mismatch_count: counter!(MISMATCH_METRIC),
@@ -145,6 +151,13 @@ impl Mirror {
                 Some(_) => {}
                 None => self.require_snapshot(anyhow!("the primary has restarted or changed")),
             }
+        }
+        if self.barrier.is_superseded.swap(false, Ordering::Relaxed)
+            && self.load.is_none()
+            && self.next_early_load_at <= Instant::now()
+        {
+            self.next_load_at = Instant::now();
+            self.next_early_load_at = Instant::now() + self.context.snapshot_interval;
         }
         if hosts.is_empty() {
             self.next_load_at = Instant::now() + MIN_READ_INTERVAL;
@@ -208,6 +221,12 @@ impl Mirror {
             Err(error) if error.is::<SubtotalMismatch>() => {
                 let deadline =
                     (self.barrier.progress.borrow().fault.as_ref()).map(|fault| fault.deadline);
+                if deadline
+                    .is_some_and(|deadline| deadline.elapsed() > self.context.snapshot_interval)
+                {
+                    self.require_snapshot(error);
+                    return false;
+                }
                 let duration =
                     deadline.map_or(LOOKUP_TIMEOUT, |deadline| deadline - Instant::now());
                 self.publish_fault(error.into(), duration);

@@ -18,11 +18,12 @@ fn agents_get_one_version_for_one_book() {
     let server = Server::start();
     server.run_sql(&store_control("loans"));
     let get_version = |source: &Source| wait_until(|| source.look_up(DEBTOR)).version.unwrap();
-    let source = server.open_source(SNAPSHOTS);
+    let source = server.open_source("mode = 'snapshots'\nmax_age_seconds = 3600");
     let first = get_version(&source);
     server.run_sql("UPDATE loans SET id = id WHERE id = 1");
     assert_eq!(get_version(&server.open_source(SNAPSHOTS)), first);
     server.run_sql(&format!("{NEW_LOAN}; {}", store_totals("loans")));
+    source.inner.request_snapshot();
     source.wait_for_balance(APPLICANT, NEW_DEBT);
     let second = get_version(&source);
     assert!(second.as_of > first.as_of && second.digest != first.digest);
