@@ -158,5 +158,9 @@ Three other models reviewed the design before it was built.
 ## Measurements
 
 `benchmarks/bank_join.py` added bank 61 at 20 checks/s, with each revision installed over 20 s: 975 of 975 checks were approved at their first attempt. At 1ae7cd0, the documented order made every check incomplete from the first replica's installation until the bank ran.
+A second run, with the check of `--status`, gave 849 of 849.
+
+`mixed_changes` ran seeds 1 to 11 on real processes: 44 recoveries and 8,210 keys, with no second result, no second job and no unannounced loss. The restores announced and lost 2,871 jobs.
+With `skip-earlier-shard.patch` it fails, with six jobs too many.
 
 A wrong guess: the first `resync` kept the newest branch's `lender_until`. Holders of the abandoned branch refused it, rightly, since their installations would have counted as the approval of a removal that they had never seen. It now dates such a change at its own revision.

@@ -81,6 +81,10 @@ impl Ledger {
         };
         let record = match logged.record.select_newer(&own) {
             Err(error @ RecordError::OtherCluster { .. }) => return Err(error.to_string()),
+            // A restored record lacks the slot moves since its copy.
+            Err(error) if logged.record.get_epoch(self.shard) < self.config.identity.epoch => {
+                return Err(error.to_string());
+            }
             // Of two branches, the shard stays on the logged one.
             result => result.unwrap_or(&logged.record),
         };
