@@ -22,6 +22,7 @@ and each fix added an inference.
 pub struct ClusterRecord {
     pub format_version: u32,
     pub cluster_id: ClusterId,                       // 16 random bytes
+    pub is_adopted: bool,                            // its older data names no cluster
     pub revision: u64,                               // that of the topology that was published with it
     pub ancestors: BTreeMap<u64, Digest>,            // of every earlier record, by revision
     pub abandoned_records: BTreeSet<Digest>,         // see "Forks"
