@@ -61,6 +61,8 @@ def print_summary(history: History) -> None:
     print(f"{sum(event.kind == 'fault' for event in record.events)} fault events")
     print(f"submissions by status: {dict(statuses)}")
     print(f"{len(history.jobs)} jobs: {dict(states)}")
+    if lost := {x.response["job_id"] for x in history.lost_traffic.exchanges if x.status == 410}:
+        print(f"{len(lost)} more jobs lost their outcomes in a recovery")
     for phase in dict.fromkeys(exchange.phase for exchange in history.list_exchanges("submit")):
         if (counts := measure_timeliness(history, phase)).offered_count:
             print(f"{phase}: {counts}")

@@ -78,11 +78,12 @@ def _split_lost_jobs(record: Record) -> tuple[Record, Record]:
         and item.response["job_id"] in job_ids
     ]
     subjects = {(x.bank, name) for x in submissions for name in (x.subject, x.response["job_id"])}
-    lost = [
-        item
-        for item in record.exchanges
-        if (item.bank, item.subject) in subjects or item.status == 410
-    ]
+
+    def is_lost(item: Exchange) -> bool:
+        names_job = item.route in ("submit", "read", "redeliver", "find_key")
+        return item.status == 410 or (names_job and (item.bank, item.subject) in subjects)
+
+    lost = [item for item in record.exchanges if is_lost(item)]
     recovery_times = [event.time for event in record.events if event.kind == "recovery"]
 
     def may_count_lost_job(exchange: Exchange) -> bool:
@@ -112,9 +113,7 @@ def _split_lost_jobs(record: Record) -> tuple[Record, Record]:
     kept = [
         remove_documents(item)
         for item in record.exchanges
-        if (item.bank, item.subject) not in subjects
-        and item.status != 410
-        and not may_count_lost_job(item)
+        if not is_lost(item) and not may_count_lost_job(item)
     ]
     callbacks: dict[bool, list[Callback]] = {False: [], True: []}
     for callback in record.callbacks:

@@ -159,6 +159,16 @@ def add_exchange(route: Route, time: float, status: int, response: Any, **change
     return extend_record(build_exchange(route, time, status, response, **changes))
 
 
+RECOVERY = Event(100.45, "recovery", "")
+
+
+def lose_outcome(*items: Exchange | Callback | Event) -> Record:
+    """The job answers 410 at time 105, and the export lacks it."""
+    record = add_exchange("read", 105, 410, {"job_id": "job"})
+    next(item for item in record.exchanges if item.route == "export").response = []
+    return extend_record(*items, record=record)
+
+
 def add_second_job() -> Record:
     """The second job has the first one's signature."""
     return add_exchange("submit", 102, 202, build_success(job_id="other"), subject="other-key")
@@ -317,8 +327,14 @@ OTHER_REQUEST = {**REQUEST, "borrower_id": "c"}
 APPROVAL = dict.fromkeys(VERDICT, True)
 OTHER_KEY = Ed25519PrivateKey.from_private_bytes(bytes([1] * 32))
 WRONG_RECORDS: dict[str, Callable[[], Record]] = {
-    "P1 outcome lost without a recovery": lambda: add_exchange(
-        "read", 105, 410, {"job_id": EXPIRED["job_id"]}
+    "P1 outcome lost without a recovery": lambda: lose_outcome(),
+    "P1 outcome lost after its certification": lambda: lose_outcome(Event(102, "recovery", "")),
+    "P1 lost job served again": lambda: lose_outcome(
+        RECOVERY, build_exchange("read", 106, 200, build_success())
+    ),
+    "P1 lost job with two results": lambda: lose_outcome(RECOVERY, build_callback(EXPIRED, 104)),
+    "P9 lost job charged": lambda: lose_outcome(
+        RECOVERY, build_exchange("account", 106, 200, build_account(charged=1))
     ),
     "P1 lost job": lambda: add_exchange("read", 100.2, 404, {}),
     "P1 missing from an export": lambda: add_exchange("export", 111, 200, []),
@@ -435,6 +451,7 @@ def test_records_at_the_limits_pass() -> None:
     assert not {"P11", "absences"} & find_violations(History(incomplete)).keys()
     refusal = change_book(None, 101, add_exchange("submit", 102, 424, SOURCE_PROBLEM))
     assert "books" not in find_violations(History(refusal))
+    assert not {"P1", "P2", "P9"} & find_violations(History(lose_outcome(RECOVERY))).keys()
     erased = build_exchange("submit", 100, 503, {}, subject="erased", phase=ERASED_PHASE)
     erased_callback = build_callback({**EXPIRED, "job_id": "erased"}, 104)
     assert find_violations(History(extend_record(erased, erased_callback))) == {}

@@ -1,6 +1,10 @@
 //! This bank's requests to one ledger shard, with typed responses.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, LazyLock},
+    time::Duration,
+};
 
 use bulwark_messages::{
     heartbeat::{AgentReport, Heartbeat, HeartbeatResponse},
@@ -12,6 +16,7 @@ use bulwark_messages::{
     },
     worker_keys::ShardConfiguration,
 };
+use bulwark_node::log_limit::LogLimit;
 use bulwark_transport::LedgerClient;
 use bulwark_types::{
     book::{BookReport, BookStatus},
@@ -116,7 +121,10 @@ fn expect_bank_response(response: LedgerResponse) -> Result<BankResponse, Ledger
         LedgerResponse::Bank(BankResponse::OutcomeLost(job_id)) => Err(OutcomeLost(job_id).into()),
         LedgerResponse::EntryLost(entry) => {
             let error = LedgerError::EntryLost(entry);
-            tracing::error!(%error, "serving nothing from a shard");
+            static LOG_LIMIT: LazyLock<LogLimit> = LazyLock::new(LogLimit::default);
+            if LOG_LIMIT.try_acquire() {
+                tracing::error!(%error, "serving nothing from a shard");
+            }
             Err(error)
         }
         LedgerResponse::Bank(response) => Ok(response),

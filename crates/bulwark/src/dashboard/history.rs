@@ -2,7 +2,11 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use bulwark_messages::{document::ClusterStatus, heartbeat::AgentReport, ledger_api::Directory};
+use bulwark_messages::{
+    document::ClusterStatus,
+    heartbeat::AgentReport,
+    ledger_api::{Directory, LeaderHint},
+};
 use bulwark_types::ids::{GroupId, NodeId, ShardId};
 use serde::Serialize;
 
@@ -94,10 +98,11 @@ impl History {
 
     pub fn record_status(&mut self, mut status: ClusterStatus, time_ms: u64) {
         for (&shard, directory) in &mut status.shards {
-            // A deposed leader can still answer. A lower term that persists is a restored shard's.
+            // A deposed leader can still answer. A lower term that persists is a rolled-back shard's.
             directory.take_if(|directory| {
                 self.samples.get(&shard).is_some_and(|sample| {
-                    directory.leader.term < sample.directory.leader.term
+                    let get_order = |leader: LeaderHint| (leader.epoch, leader.term);
+                    get_order(directory.leader) < get_order(sample.directory.leader)
                         && time_ms - sample.time_ms < WINDOW_MS
                 })
             });
@@ -160,10 +165,7 @@ impl History {
 
 #[cfg(test)]
 mod tests {
-    use bulwark_messages::{
-        heartbeat::SubmissionCounts,
-        ledger_api::{LeaderHint, ShardTotals},
-    };
+    use bulwark_messages::{heartbeat::SubmissionCounts, ledger_api::ShardTotals};
     use bulwark_types::time::Timestamp;
 
     use super::*;

@@ -254,6 +254,22 @@ async fn restore_replicas(workspace: &Workspace) -> String {
 }
 
 #[tokio::test]
+async fn a_released_recovery_id_and_its_cursors_stay_valid() {
+    let (workspace, answers) = extract_fixture("1ae7cd0/recovered").await;
+    let (up, _webhook) = start_fixture(&workspace).await;
+    let released_id = answers.accounts[&BankId(0)]["recovery_id"]
+        .as_str()
+        .unwrap();
+    let account: Value = up.desk.fetch_json("/v1/account").await;
+    assert_eq!(account["recovery_id"], released_id);
+    // That release's cursors after the first job, from after and from before its recoveries.
+    for (id, expected) in [(released_id, 200), ("0000000000000000", 409)] {
+        let page = up.desk.build_read(&format!("/v1/checks?cursor=v1-1.{id}"));
+        assert_eq!(page.send().await.unwrap().status(), expected);
+    }
+}
+
+#[tokio::test]
 async fn released_ledger_data_is_refused_in_another_shard() {
     let (workspace, _) = adopt_fixture("1ae7cd0/grown").await;
     let arguments =
