@@ -14,7 +14,8 @@ use std::{
 use bulwark_transport::RecordStore;
 use bulwark_types::{
     ids::{GroupId, PublicKey},
-    receipt::{Jwks, KEY_SET_FILE},
+    receipt::Jwks,
+    record::{KEY_SET_FILE, KeySetFile},
 };
 use parking_lot::Mutex;
 use tokio::task::spawn_blocking;
@@ -70,8 +71,11 @@ impl KeySet {
         if count == *stored_count {
             return;
         }
-        let write =
-            move || bulwark_storage::replace_file(&path, &serde_json::to_vec(&Jwks::new(keys))?);
+        let file = KeySetFile {
+            cluster_id: self.records.get_record().cluster_id,
+            jwks: Jwks::new(keys),
+        };
+        let write = move || bulwark_storage::replace_file(&path, &serde_json::to_vec(&file)?);
         match spawn_blocking(write)
             .await
             .unwrap_or_else(|error| Err(error.into()))

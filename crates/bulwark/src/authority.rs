@@ -2,16 +2,21 @@
 
 mod preconditions;
 
-use std::{fs::File, path::PathBuf, time::Duration};
+use std::{
+    fs::File,
+    path::{Path, PathBuf},
+    time::Duration,
+};
 
 use anyhow::Context;
 use bulwark_deploy::{
-    Authority, DeployError, JoinRequest, Plan, PublicBundle, RotationRequest, files,
+    Authority, DeployError, JoinRequest, Plan, ProcessDirectory, PublicBundle, RotationRequest,
+    files,
 };
 use bulwark_types::{
     ids::{BankId, Digest, GroupId, NodeId, ShardId},
     policy::Policy,
-    record::MemberRole,
+    record::{KEY_SET_FILE, KeySetFile, MemberRole},
 };
 
 use bulwark_transport::certificates::CERTIFICATE_VALIDITY;
@@ -124,6 +129,9 @@ pub enum AuthorityCommand {
         /// The outputs of `bulwark ledger consent`. The replicas of the first three start the epoch.
         #[arg(required = true, value_name = "CONSENT.json")]
         consents: Vec<PathBuf>,
+        /// data/jwks.json of an agent that ran until the outage. It can be repeated. The default is the agents beside --directory.
+        #[arg(long = "key-set", value_name = "FILE")]
+        key_sets: Vec<PathBuf>,
     },
     /// Publish a plan's [settings].
     Configure {
@@ -279,8 +287,15 @@ pub fn run_authority_command(command: AuthorityCommand) -> anyhow::Result<()> {
             activate_policy(&authority, &status, &Policy::load(&policy)?)?
         }
         RecoverShard {
-            shard, consents, ..
-        } => recover_shard(&authority, ShardId(shard), &consents)?,
+            location,
+            shard,
+            consents,
+            key_sets,
+        } => {
+            let key_sets =
+                load_key_sets(&authority, &location.directory, ShardId(shard), key_sets)?;
+            recover_shard(&authority, ShardId(shard), &consents, &key_sets)?
+        }
         Configure { plan, .. } => configure_settings(&authority, Plan::load(&plan)?)?,
         RefreshShares { groups, .. } => {
             authority.refresh_key_shares(&Vec::from_iter(groups.into_iter().map(GroupId)))?
@@ -302,9 +317,48 @@ pub fn run_authority_command(command: AuthorityCommand) -> anyhow::Result<()> {
     print_revision("published", &authority.bundle)
 }
 
-fn recover_shard(authority: &Authority, shard: ShardId, paths: &[PathBuf]) -> anyhow::Result<()> {
+/// Reads the key sets at `paths`, or else those of the agents beside the authority's `directory`. Fails without
+/// any, unless the record has the key of each group of `shard`.
+fn load_key_sets(
+    authority: &Authority,
+    directory: &Path,
+    shard: ShardId,
+    mut paths: Vec<PathBuf>,
+) -> anyhow::Result<Vec<KeySetFile>> {
+    let (topology, record) = (
+        authority.bundle.read_topology()?,
+        authority.bundle.read_record()?,
+    );
+    if paths.is_empty() {
+        paths.extend(topology.list_agents().filter_map(|agent| {
+            let process = ProcessDirectory::new(&directory.join(".."), NodeId::Agent(agent));
+            let data_directory = process
+                .path
+                .join(process.read_config().ok()?.node.data_directory);
+            Some(data_directory.join(KEY_SET_FILE)).filter(|path| path.exists())
+        }));
+    }
+    anyhow::ensure!(
+        !paths.is_empty()
+            || topology
+                .list_shard_groups(shard)
+                .all(|(group, _)| record.group_keys.contains_key(&group)),
+        "the copy may lack a key under which receipts were issued; pass --key-set with data/{KEY_SET_FILE} of an agent that ran until the outage"
+    );
+    Ok(paths
+        .iter()
+        .map(|path| files::read_json(path))
+        .collect::<Result<_, _>>()?)
+}
+
+fn recover_shard(
+    authority: &Authority,
+    shard: ShardId,
+    paths: &[PathBuf],
+    key_sets: &[KeySetFile],
+) -> anyhow::Result<()> {
     let consents = paths.iter().map(|path| files::read_json(path));
-    authority.declare_recovery(shard, &consents.collect::<Result<Vec<_>, _>>()?)?;
+    authority.declare_recovery(shard, &consents.collect::<Result<Vec<_>, _>>()?, key_sets)?;
     let record = authority.bundle.read_record()?;
     let epoch = record.get_epoch(shard);
     let recovery = record

@@ -18,8 +18,6 @@ pub const RECEIPT_VERSION: u32 = 1;
 pub const RECEIPT_REVISION: u32 = 2;
 
 const ALGORITHM: &str = "EdDSA";
-/// The key set in an agent's data directory.
-pub const KEY_SET_FILE: &str = "jwks.json";
 const KEY_ID_PREFIX: &str = "group-";
 
 #[derive(Serialize, Deserialize)]

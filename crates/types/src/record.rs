@@ -18,7 +18,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::{
     adoption::{AdoptionError, LoggedFacts},
-    keys::KeyError,
+    keys::{KEY_SET_FILE, KeyError, KeySetFile},
     members::{Member, MemberRole, NoBookStatement},
     recovery::{Consent, FOUNDER_COUNT, LogPosition, Recovery, RecoveryError, ShardCopy},
     signed::{AuthorityKey, SignedRecord},

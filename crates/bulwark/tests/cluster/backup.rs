@@ -8,12 +8,12 @@ use bulwark_types::ids::{GroupId, ShardId};
 use serde_json::Value;
 
 use crate::{
-    membership::{add_group, install_revision},
+    membership::{add_group, install_revision, revise_topology},
     support::{
         QUERY_COUNT, TIMEOUT, Workspace, assert_refused, build_small_options, connect_desk,
         desk::{Desk, assert_approved, build_request},
         parse_node,
-        recovery::declare_recovery,
+        recovery::{back_up_replica, declare_recovery, recover_shard},
         run_successfully, wait_until,
         webhook::Webhook,
     },
@@ -183,4 +183,111 @@ async fn check_restore(restarts_added_group: bool) {
     for (_, body) in webhook.list_callbacks(live_id) {
         assert_eq!(serde_json::from_str::<JobDocument>(&body).unwrap(), decided);
     }
+}
+
+#[tokio::test]
+async fn a_restore_keeps_the_key_of_a_drained_group_that_the_backup_lacks() {
+    let workspace = Workspace::acquire().await;
+    let options = ClusterOptions {
+        group_count: 1,
+        ..build_small_options()
+    };
+    let cluster = workspace.start_cluster(options).await;
+    let (desk, replica) = (connect_desk(&cluster), parse_node("ledger:0:0"));
+    cluster.stop_process(replica).await;
+    back_up_replica(&cluster, 0, 0, "backup").await;
+    cluster.spawn_process(replica).unwrap();
+    add_group(&cluster, GroupId(1), [20, 21, 22, 23, 24]).await;
+    cluster.wait_until_ready(TIMEOUT).await.unwrap();
+    let jwks = desk.fetch_jwks().await;
+    let mut keys = (0..).map(|index| format!("b-{index}"));
+    wait_until("the added group has signed a receipt", async || {
+        let key = keys.next().unwrap();
+        assert_approved(&desk.run_check(&key, &build_request(&key)).await, &jwks) == GroupId(1)
+    })
+    .await;
+    revise_topology(&cluster, "drain 1").await;
+    let members = [0, 1, 2, 3, 4].map(|index| parse_node(&format!("worker:1:{index}")));
+    let erase_process = |node| {
+        cluster.kill_process(node).unwrap();
+        fs::remove_dir_all(cluster.get_process(node).unwrap().data_directory).unwrap();
+    };
+    members.into_iter().for_each(erase_process);
+    recover_shard(&cluster, 0, "backup").await;
+
+    // An agent needs no installation to keep the key, and one that has lost its key set gets it from the record.
+    let agent = parse_node("bank:bank-00");
+    let assert_key_set = async || {
+        cluster.spawn_process(agent).unwrap();
+        cluster
+            .wait_until_process_ready(agent, TIMEOUT)
+            .await
+            .unwrap();
+        assert_eq!(desk.fetch_jwks().await, jwks);
+        cluster.stop_process(agent).await;
+    };
+    cluster.stop_process(agent).await;
+    assert_key_set().await;
+    for member in members {
+        cluster.spawn_process(member).unwrap();
+    }
+    wait_until("the group's new key is refused", async || {
+        let log = fs::read_to_string(cluster.get_process(members[0]).unwrap().log_file).unwrap();
+        log.contains("the cluster record has another key for group 1")
+    })
+    .await;
+    fs::remove_file(
+        cluster
+            .get_process(agent)
+            .unwrap()
+            .data_directory
+            .join("jwks.json"),
+    )
+    .unwrap();
+    install_revision(&cluster, &[agent]).await;
+    assert_key_set().await;
+}
+
+#[tokio::test]
+async fn a_recovery_needs_a_key_set_of_its_cluster() {
+    let workspace = Workspace::acquire().await;
+    let cluster = workspace.start_cluster(build_small_options()).await;
+    cluster.stop().await;
+    let directory = cluster.get_directory();
+    back_up_replica(&cluster, 0, 0, "backup").await;
+    for index in 0..3 {
+        for name in [format!("ledger-0-{index}"), format!("bank-0{index}")] {
+            fs::rename(directory.join(&name).join("data"), workspace.join(&name)).unwrap();
+            fs::create_dir(directory.join(name).join("data")).unwrap();
+        }
+        let consent = format!(
+            "ledger consent --config ledger-0-{index}/node.toml --backup backup --output {index}.json --accept-data-loss"
+        );
+        run_successfully(directory, &consent).await;
+    }
+    let declare = "authority recover-shard --directory authority 0 0.json 1.json 2.json";
+    assert_refused(directory, declare, &["pass --key-set"]).await;
+
+    let declare = format!("{declare} --key-set ../bank-00/jwks.json");
+    let key_set: Value =
+        serde_json::from_slice(&fs::read(workspace.join("bank-00/jwks.json")).unwrap()).unwrap();
+    for (pointer, value, expected_text) in [
+        ("/cluster_id", "0".repeat(32), "belongs to cluster"),
+        (
+            "/keys/1/x",
+            "A".repeat(43),
+            "disagree on the key of group 1",
+        ),
+    ] {
+        let mut other = key_set.clone();
+        *other.pointer_mut(pointer).unwrap() = value.into();
+        fs::write(directory.join("other.json"), other.to_string()).unwrap();
+        assert_refused(
+            directory,
+            &format!("{declare} --key-set other.json"),
+            &[expected_text],
+        )
+        .await;
+    }
+    run_successfully(directory, &declare).await;
 }

@@ -8,18 +8,18 @@ use std::{
     collections::BTreeSet,
     env, fs,
     path::{Path, PathBuf},
-    time::{Duration, Instant},
+    time::{Duration, Instant, SystemTime},
 };
 
 use bulwark_deploy::{ClusterManifest, Launcher, LocalCluster, ProcessManifest, Signal};
-use bulwark_types::{ids::NodeId, wire::WIRE_VERSION};
+use bulwark_types::{ids::NodeId, time::Timestamp, wire::WIRE_VERSION};
 use serde_json::Value;
 use tokio::process::Command;
 
 use self::load::Load;
 use crate::agents::export_audit_log;
 use crate::support::{
-    BINARY, TIMEOUT, Workspace, build_client, connect_desk,
+    BINARY, TIMEOUT, Workspace, assert_refused, build_client, connect_desk,
     desk::{Desk, build_request},
     fetch_metric, fetch_readiness, parse_node, run_successfully,
     up::{Up, is_running, send_signal},
@@ -116,6 +116,45 @@ async fn stop_and_prepare(workspace: &Workspace, up: Up) -> Instant {
     stopped_at
 }
 
+/// Has `bank-01` prepare a deployment's settings, and an export of `rows` that satisfies the book contract.
+/// Returns each prepared file with the one that it replaces.
+async fn prepare_next_book(
+    workspace: &Workspace,
+    header: &str,
+    rows: &[String],
+) -> Vec<(String, String)> {
+    let loans = String::from_iter(
+        rows.iter()
+            .enumerate()
+            .map(|(index, row)| format!("L-{index},{row}")),
+    );
+    let as_of = serde_json::to_value(Timestamp::from(SystemTime::now())).unwrap();
+    let trailer = format!(
+        "Total,,270000000,0,1200000\nTRL,3\nas_of,{}\n",
+        as_of.as_str().unwrap()
+    );
+    fs::write(
+        workspace.join("next.csv"),
+        [header, &loans, &trailer].concat(),
+    )
+    .unwrap();
+    let mut files = vec![("next.csv".into(), "books/bank-01.csv".into())];
+    for agent in ["bank-01", "bank-01-1"] {
+        let [next, current] = ["next", "node"].map(|name| format!("cluster/{agent}/{name}.toml"));
+        let config = fs::read_to_string(workspace.join(&current)).unwrap();
+        fs::write(
+            workspace.join(&next),
+            config.replace("require_totals = false", ""),
+        )
+        .unwrap();
+        let check = format!("check-upgrade --config {next}");
+        assert_refused(workspace, &check, &["not ready for the upgrade: book"]).await;
+        run_successfully(workspace, &format!("{check} --book next.csv")).await;
+        files.push((next, current));
+    }
+    files
+}
+
 async fn start_upgraded_cluster(workspace: &Workspace) -> LocalCluster {
     let cluster = LocalCluster::open(&workspace.join("cluster")).unwrap();
     cluster.start(Launcher::new(BINARY), TIMEOUT).await.unwrap();
@@ -181,8 +220,12 @@ async fn a_loaded_cluster_upgrades_with_one_short_stop_and_loses_nothing() {
     webhook.set_available(false);
     load.wait_for_checks().await;
 
+    let prepared_files = prepare_next_book(&workspace, &format!("loan_id,{header}"), &rows).await;
     load.announce_stop();
     let stopped_at = stop_and_prepare(&workspace, up).await;
+    for (source, target) in prepared_files {
+        fs::rename(workspace.join(source), workspace.join(target)).unwrap();
+    }
     let released_audit_lines = read_audit_lines(&released_manifest, read_released_audit_log);
     webhook.set_available(true);
     let cluster = start_upgraded_cluster(&workspace).await;

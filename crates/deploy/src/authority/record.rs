@@ -8,7 +8,7 @@ use std::{collections::BTreeMap, path::Path};
 use bulwark_types::{
     ids::{ClusterId, NodeId, ShardId},
     policy::PolicyFile,
-    record::{ActivePolicy, AuthorityKey, ClusterRecord, Consent, LoggedFacts},
+    record::{ActivePolicy, AuthorityKey, ClusterRecord, Consent, KeySetFile, LoggedFacts},
     topology::Topology,
 };
 
@@ -69,14 +69,21 @@ impl Authority {
         })
     }
 
-    /// Declares the next epoch of `shard`, from the copy that `consents` name.
+    /// Declares the next epoch of `shard`, from the copy that `consents` name. It also records the keys of
+    /// `key_sets`, which that copy can lack.
     pub fn declare_recovery(
         &self,
         shard: ShardId,
         consents: &[Consent],
+        key_sets: &[KeySetFile],
     ) -> Result<(), DeployError> {
         self.publish_revision(|topology, record| {
             record.declare_recovery(shard, consents, topology)?;
+            for file in key_sets {
+                record
+                    .add_group_keys(file)
+                    .map_err(|error| DeployError::Invalid(error.to_string()))?;
+            }
             Ok(Certificates::new())
         })
     }

@@ -3,16 +3,35 @@
 //! Invariant: a group's recorded key never changes. The record only restricts the banks' keys, which
 //! come from installed files.
 
+use serde::{Deserialize, Serialize};
+
 use super::ClusterRecord;
 use crate::{
-    ids::{BankId, Digest, GroupId, PublicKey},
+    ids::{BankId, ClusterId, Digest, GroupId, PublicKey},
     keys::RootSecret,
+    receipt::Jwks,
 };
+
+/// The name of the [`KeySetFile`] in an agent's data directory.
+pub const KEY_SET_FILE: &str = "jwks.json";
+
+/// A key set that names its cluster, since a wrong recorded key could never be replaced.
+#[derive(Serialize, Deserialize)]
+pub struct KeySetFile {
+    /// The cluster whose groups have the keys.
+    pub cluster_id: ClusterId,
+    /// The keys.
+    #[serde(flatten)]
+    pub jwks: Jwks,
+}
 
 /// A key contradicts the record.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
 pub enum KeyError {
-    /// The key set belongs to another cluster.
+    /// The key set has another `cluster_id`.
+    #[error("the key set belongs to cluster {0}, expected cluster {1}")]
+    OtherCluster(ClusterId, ClusterId),
+    /// The record has another key for the group, or the key for another group.
     #[error("the key set and the cluster record disagree on the key of group {0}")]
     OtherGroupKey(GroupId),
     /// A line before the one in use is missing or damaged.
@@ -36,12 +55,12 @@ impl ClusterRecord {
             .extend(keys.into_iter().map(|key| (key, self.revision)));
     }
 
-    /// Adds the `keys` that this record lacks.
-    pub fn add_group_keys(
-        &mut self,
-        keys: impl IntoIterator<Item = (GroupId, PublicKey)>,
-    ) -> Result<(), KeyError> {
-        for (group, key) in keys {
+    /// Adds the keys of `file` that this record lacks.
+    pub fn add_group_keys(&mut self, file: &KeySetFile) -> Result<(), KeyError> {
+        if file.cluster_id != self.cluster_id {
+            return Err(KeyError::OtherCluster(file.cluster_id, self.cluster_id));
+        }
+        for (group, key) in file.jwks.list_group_keys() {
             if self
                 .group_keys
                 .iter()
