@@ -49,3 +49,9 @@ A switch needs two passes over the shards. With one, shard 1 can record the book
 - A seeded test of 150 random histories passed with each of four conditions removed (the second pass, the order of a relay, and the two conditions on unused shards). Each now has a directed test that fails without it.
 - A sibling activated its staged copy only if that had the newest `as_of`. Copies of a plain file have different times, so it now compares the rows.
 - A refused file first suspended the former book for good, so copying the current book over itself in place took the bank out. The agent that reported the refusal can now withdraw it. The first version of that took its own report for the withdrawal, and reported again without end.
+- In a 240 s fault run, 5 checks with timeouts of 200 to 671 ms got 424 `source_unavailable` just after a recovery, although their books were valid. My reading of the record is that they waited for the shard to confirm the book. That wait now gives 503.
+
+## Measurement
+
+`book switch` of a book that is already staged, on an idle local cluster with two agents for each bank, in a development build on three cores: 0.23 to 1.05 s for 200 rows, and 0.17 to 0.53 s for a million,
+in four runs each. An idle agent looks at its file once a second.

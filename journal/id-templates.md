@@ -37,6 +37,21 @@ A pattern is expanded to its masks. Masks that differ in the length of the ID's 
 apart, or if one scheme's IDs can be cut out of another's. The exception is plain numbers that are listed as alternatives, which the manual defined as different borrowers.
 The manual's `[0-9]{6}/?[0-9]{3,4}` is refused for the reason in the first table: 1ae7cd0 failed the check of `551011/230` if `551011/0230` had debt, and either conversion would change a verdict.
 
+## Speed
+
+Nanoseconds for one `parse_cell`, in three runs of 200,000 cells, at optimization level 3 on a busy host:
+
+| Template | Cell | ns |
+|---|---|---|
+| `b-#{1,126}` | `b-7` | 73 to 95 |
+| `9{9}` | `000003200` | 117 to 165 |
+| `borrower-9{8}`, which needs SHA-256 | `borrower-00000007` | 272 to 286 |
+| None | `b-7` | 156 to 159 |
+| `9{9}` | `8`, without its zeros | 313 to 473 |
+| `9{9}` | `1007.0` | 1,033 to 1,299 |
+
+Only the last two allocate. 20 million such cells take 6 to 26 s of CPU time, against 1.5 to 6 s for exact ones.
+
 ## What remains
 
 | Case | Two inputs that look the same |

@@ -10,7 +10,7 @@ use bulwark_types::{
 };
 use tokio::time::{sleep, timeout};
 
-use crate::{agent::Agent, shard::Shard};
+use crate::{agent::Agent, contributor::Refusal, shard::Shard};
 
 const RETRY_DELAY: Duration = Duration::from_millis(100);
 /// How long a contribution waits for a shard's first answer, or for the relay that confirms its record.
@@ -25,7 +25,26 @@ pub enum LookupError {
     Book(#[from] BookRefusal),
 }
 
+impl LookupError {
+    /// Returns what the submitter is told.
+    pub fn get_refusal(&self) -> Refusal {
+        match self {
+            Self::Book(BookRefusal::NoAnswer(_)) => Refusal::LedgerUnavailable,
+            _ => Refusal::SourceUnavailable,
+        }
+    }
+}
+
 impl Agent {
+    /// Returns whether a contribution to a job of `shard` would wait for that shard's record of the book.
+    pub fn is_waiting_for_book_record(&self, shard: ShardId) -> bool {
+        let version = (self.contributor.positions.subscribe_versions())
+            .and_then(|versions| versions.borrow().active);
+        version.is_some_and(|version| {
+            is_undecided(self.book_agreement.borrow().claim_book(version, shard))
+        })
+    }
+
     /// Gives the agreement the current book and ledger time. A staged book replaces the active one as
     /// soon as another agent has switched to it.
     pub fn update_book_agreement(&self) {
@@ -92,15 +111,17 @@ impl Agent {
         }
         self.update_book_agreement();
         let mut agreement = self.book_agreement.subscribe();
-        let decision = agreement.wait_for(|agreement| {
-            !matches!(
-                claim_book(agreement),
-                Err(BookRefusal::NoAnswer(_) | BookRefusal::Unconfirmed(_))
-            )
-        });
+        let decision = agreement.wait_for(|agreement| !is_undecided(claim_book(agreement)));
         drop(timeout(CONFIRMATION_TIMEOUT, decision).await);
         claim_book(&self.book_agreement.borrow())
     }
+}
+
+fn is_undecided(claim: Result<BookClaim, BookRefusal>) -> bool {
+    matches!(
+        claim,
+        Err(BookRefusal::NoAnswer(_) | BookRefusal::Unconfirmed(_))
+    )
 }
 
 /// Keeps one exchange with shard `id` open, and replaces it whenever there is more to report.

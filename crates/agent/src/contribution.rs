@@ -231,7 +231,7 @@ async fn seal_position(
         .delay_meter
         .measure_wait(storage_time, lookup)
         .await)
-        .map_err(|error| contributor.log_error(error, Refusal::SourceUnavailable))?;
+        .map_err(|error| contributor.log_error(&error, error.get_refusal()))?;
     // The job's failure names no bank, so only this one learns that it is at fault.
     if !position.is_usable() {
         agent.metrics.unusable_contributions.increment(1);

@@ -364,6 +364,15 @@ impl<'a> Collection<'a> {
                 let detail = String::from_iter(failure.detail.chars().take(MAX_DETAIL_LENGTH));
                 (failure.reason, format!("refused: {detail}"))
             }
+            None if self.repeat_counts.contains_key(&bank)
+                || (bank == self.agent.bank
+                    && self.agent.is_waiting_for_book_record(self.shard.id)) =>
+            {
+                let shard = self.shard.id;
+                return SubmitError::Unknown(format!(
+                    "shard {shard} has yet to accept the book of {bank}"
+                ));
+            }
             None if bank == self.header.submitter => (
                 ContributionFailureReason::SourceUnavailable,
                 "did not read its position source in time".to_owned(),

@@ -183,16 +183,22 @@ impl BookAgreement {
             .get(&shard)
             .ok_or(BookRefusal::NoAnswer(shard))?;
         let claim = self.check_book(version)?;
-        (state.status.is_confirmed.then_some(claim)).ok_or(BookRefusal::Unconfirmed(shard))
+        match state.status.is_confirmed {
+            true => Ok(claim),
+            // This agent's next report may confirm the record.
+            false if self.needs_exchange(shard) => Err(BookRefusal::NoAnswer(shard)),
+            false => Err(BookRefusal::Unconfirmed(shard)),
+        }
     }
 
-    /// Returns why no shard admits `version`, unless one does or none has answered.
+    /// Returns why no shard admits `version`, unless one does or an answer is still to come.
     pub fn find_refusal_of_all_shards(&self, version: BookVersion) -> Option<BookRefusal> {
         let refusals = self
             .shards
             .keys()
             .map(|&shard| self.claim_book(version, shard).err());
-        refusals.reduce(|first, other| other.and(first))?
+        (refusals.reduce(|first, other| other.and(first))?)
+            .filter(|refusal| !matches!(refusal, BookRefusal::NoAnswer(_)))
     }
 
     /// Returns whether another agent has switched to the rows of `staged`, so that it must replace the own book.

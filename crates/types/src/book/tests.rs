@@ -203,6 +203,11 @@ fn only_shard_needs_all_agents_or_a_later_book_after_a_restore() {
             history: 1,
             ..backup
         };
+        world.run_exchange(1, 0);
+        assert_eq!(
+            world.claim_book(1, 0),
+            Err(BookRefusal::NoAnswer(ShardId(0)))
+        );
         world.settle_agents(&[1]);
         assert_eq!(
             world.claim_book(1, 0),
