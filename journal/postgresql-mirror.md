@@ -46,3 +46,34 @@ That was wrong: a new loan that the view's join excludes was approved for up to 
 loans, and reading it only for small books would have protected tests rather than banks. So such a record has a row for each loan, and a read compares the changed loans alone.
 
 A negative balance fails its borrower unless `allow_credit_balances` is set, since debt with a reversed sign looks like a credit.
+
+## Measurements
+
+`load.rs` with 100,000 checks, through the library. The four runs shared four cores. A lookup that got an error was repeated, and its first answer had to be right.
+
+| Server | Connection | Lookups after a commit | Missed | After an error | Faults |
+|---|---|---|---|---|---|
+| 15.18 | direct | 103,102 | 0 | 301 | 84 |
+| 15.18 | PgBouncer | 102,166 | 0 | 260 | 84 |
+| 18.6 | direct | 103,484 | 0 | 297 | 84 |
+| 18.6 | PgBouncer | 112,939 | 0 | 289 | 96 |
+
+Through a whole cluster, on 18.6 behind PgBouncer, at least 5,000 verdicts that each followed a commit were right (`BULWARK_POSTGRESQL_VERDICT_COUNT=5000`).
+
+Ten faults were planted, nine of them together, and nine were caught: accepting a read that began before the check; ignoring transactions in progress, the pruning horizon, `stats_reset`, a trigger's `xmin`,
+a standby's replay time or a former table name; a read under `REPEATABLE READ`; and index scans in a snapshot. Removing a snapshot's `LOCK` was not caught, presumably since the comparison of file nodes after the copy also covers it.
+
+The benchmark ran on a host with a load average of 35 to 190 on 32 cores, so its times vary widely. The targets were a load under 15 s and a p99 under 15 ms.
+
+| Server | Load | p99 | p99 with a snapshot | Database cores | Bytes for each loan | Variant |
+|---|---|---|---|---|---|---|
+| 15 | 15.0 s | 14.4 ms | 1,400 ms | 0.18 | 78, then 102 | The index in the allocator's memory |
+| 15 | 23.8 s | 68.5 ms | 362 ms | 0.20 | 58 | In mappings of its own |
+| 18 | 17.5 s | 48.1 ms | 974 ms | 0.20 | 58 | The same |
+| 15 | 17.1 s | 18.7 ms | 652 ms | 0.18 | 58 | The same |
+| 15 | 19.0 s | 15.8 ms | 118 ms | 0.23 | 58 | Periodic snapshots at nice 10 |
+| 18 | 18.1 s | 38.1 ms | 62 ms | 0.21 | 58 | The same |
+
+- The load misses its target. `COPY` takes 12 s of one backend's CPU time, and the sort follows it. Several backends with one exported snapshot are the next option, and were not tried.
+- A first figure of 0.65 database cores was probably an error of measurement: the snapshot's backend ended within the interval, and its time was counted. A read takes 1.1 ms.
+- An update of all 20 million loans took 188 s with the trigger. It was not measured without.

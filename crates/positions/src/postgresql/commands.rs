@@ -52,8 +52,13 @@ impl PostgresqlCommands {
 
     async fn describe_host(&self, host: HealthyHost, topology: &Topology) -> Result<String> {
         let (address, started_at) = (&self.0.hosts.list[host.index], Instant::now());
-        let mut snapshot =
-            load_snapshot(self.0.clone(), vec![host], self.0.build_rules(topology)?).await?;
+        let mut snapshot = load_snapshot(
+            self.0.clone(),
+            vec![host],
+            self.0.build_rules(topology)?,
+            false,
+        )
+        .await?;
         let statistics = snapshot.book.get_statistics();
         let mut description = format!(
             "{}: usable, with {} loans of {} borrowers; a snapshot takes {:.1?}",

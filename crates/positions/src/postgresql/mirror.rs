@@ -165,7 +165,12 @@ impl Mirror {
             self.load_started_at = Instant::now();
             self.load = Some(Load {
                 read_number: self.barrier.start_read(),
-                future: Box::pin(load_snapshot(self.context.clone(), hosts, rules)),
+                future: Box::pin(load_snapshot(
+                    self.context.clone(),
+                    hosts,
+                    rules,
+                    self.upstream.is_some(),
+                )),
             });
         }
         Ok(())

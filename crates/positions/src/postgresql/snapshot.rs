@@ -33,6 +33,7 @@ const DETECT_DISCONNECTION: &str =
     "SELECT set_config('client_connection_check_interval', '1s', true) WHERE version() ~ 'linux'";
 /// A new book reads changes by itself until a read has fewer, so that no check waits for its backlog.
 const CAUGHT_UP_CHANGE_COUNT: usize = 200;
+const PERIODIC_NICE_INCREMENT: i32 = 10;
 const MAX_CATCH_UP_READ_COUNT: usize = 8;
 
 /// A validated book.
@@ -57,9 +58,14 @@ pub async fn load_snapshot(
     context: Arc<SourceContext>,
     hosts: Vec<HealthyHost>,
     rules: BookRules,
+    is_periodic: bool,
 ) -> Result<Snapshot> {
     let (mut sender, receiver) = oneshot::channel();
     let load = move || {
+        // Checks do not wait for a periodic snapshot. On Linux this applies to one thread and those that it starts.
+        if is_periodic {
+            _ = rustix::process::nice(PERIODIC_NICE_INCREMENT);
+        }
         let result = tokio::runtime::Builder::new_current_thread()
             .enable_all()
             .build()
