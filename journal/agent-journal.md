@@ -57,3 +57,32 @@ submitter can ask about every ID, as often as it likes, and watch who becomes a 
 
 ## Measurements
 
+All figures are from three cores of a shared 32-core host with a load average of 44 to 80 unless stated, so rates and latencies are noisy, and only CPU times are comparable.
+
+**The agent.** `contribution_rate BINARY --row-count 100000 --rates 2000,8000 --seconds 5 --core-count 2`, in the development profile. Each cell is the range of three alternating runs, each
+before and after a crash.
+
+| Build | CPU-µs at 2,000/s | p99 at 2,000/s | CPU-µs at 8,000/s | Completed of 8,000/s | Bytes for each request |
+|---|---|---|---|---|---|
+| 1ae7cd0 | 331 to 447 | 26 to 202 ms | 146 to 175 | 7,030 to 7,852 | 912, before compression |
+| With the journal, and the new books and IDs | 296 to 344 | 12 to 46 ms | 144 to 150 | 7,853 to 7,929 | 330 |
+| The commit before 4deb441 | 371 to 471 | 17 to 88 ms | 156 to 166 | 6,918 to 7,908 | |
+| 4deb441, the journal by itself | 307 to 369 | 9 to 65 ms | 145 to 161 | 6,949 to 7,830 | |
+
+So the journal saves 18% of the CPU time at 2,000/s and 5% at 8,000/s, and shows no gain in the completed rate. An earlier series of the last pair ran at a load average of 100 to 188: 299 to 376 against
+260 to 309 µs, and 145 to 172 against 140 to 168 µs. In one run of it the journal's build completed only 3,873/s, and 22% of those requests passed their deadlines.
+
+**The library.** `journal_rate DIRECTORY 40000000 1024`, with this crate at `opt-level = 3`, on tmpfs, so without the cost of a sync or a disk read. One run:
+
+| Live budgets | Rows/s | Slowest batch | Index files | Peak memory |
+|---|---|---|---|---|
+| 4 million | 78,700 | 151 ms | 7 | 69 MiB |
+| 20 million | 59,300 | 153 ms | 6 | 71 MiB |
+| 28 million | 45,100 | 849 ms | 5 | 71 MiB |
+| 40 million | 42,800 | 266 ms | 11 | 71 MiB |
+
+The log and the index each took 130 bytes for a budget. A start after a crash took 1 s, and 99,751 sampled budgets were all found. The first 900,000 budgets of another run took over 100,000 rows/s. One thread does all lookups,
+so 100,000/s at this size needs them spread over cores. On a disk, batches of 24 gave 15,000 to 22,000 rows/s. The export prints 160,000 lines/s. Importing a store of 1ae7cd0 with 210,000 charges took 5 s.
+
+**Extrapolated, not measured:** a billion budgets take the same memory, 130 GB of index and as much again during a merge, and about four more runs. Their slots take 4 GB. If the page cache holds those, a new borrower needs no disk read;
+otherwise it needs one for each run. Their import would take about seven hours.

@@ -36,4 +36,6 @@ at the rate of its share, and their sum is used.
 | An emptied agent forgot that it had released charges unconfirmed, so older timestamps won against them. | After catching up, all of its charges count as unconfirmed. |
 | With one of two shards down, a fence in the running shard gave its agent nothing, and denied the sibling its share (a scenario test). | An unused fence that cannot be completed is returned. |
 
+The final rule passes 10,200 seeds. The default 200 catch a share that is not enforced, and a fence of a detached sibling.
+
 The model does not restore a shard from a backup. That loses the register, so a fence holds there only once its agent has written it again.

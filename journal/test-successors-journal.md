@@ -32,6 +32,7 @@ Successors without a path are in `crates/journal/tests/journal/`.
 | `damaged_journal_restores_no_query` | It damages the only copy after a crash. The refusal is `budget_exhausted`, and `accept-loss` ends it. |
 | `loss_of_the_root_secret_restores_no_query` | Unmarked. The agent is not ready, so the test waits for its fault. |
 | `unusable_amount_costs_no_budget` (expected to fail) | Removed: `agent-journal.md` shows that no rule can pass it and keep the budget's promise. `unusable_amount_costs_one_unit_in_total_and_an_unreadable_book_none` stays. |
+| `charge_that_waits_for_the_ledger_is_no_delay_of_the_agent` | It has no CSV book, which only got both requests past the former check before the lookup. |
 | `upgraded_budget_store_contains_its_id_format` | It starts from the store that b509b2b wrote. |
 | `test_crash_charges_the_reserved_queries_and_a_graceful_stop_does_not` | `test_neither_a_crash_nor_a_graceful_stop_charges_a_query` |
 | `test_blocked_audit_write_does_not_block_the_api`, `test_blocked_budget_write_does_not_block_the_api` | `test_blocked_journal_write_does_not_block_the_api` |

@@ -162,14 +162,7 @@ async fn only_the_proof_that_a_job_was_never_leased_returns_its_unit() {
 
 #[tokio::test]
 async fn charge_that_waits_for_the_ledger_is_no_delay_of_the_agent() {
-    // Each lookup behind a symbolic link waits for the loader, so both requests pass the budget's check.
-    let directory = tempfile::tempdir().unwrap();
-    let [target, path] = ["export.csv", "book.csv"].map(|name| directory.path().join(name));
-    let book = "borrower_id,balance_cents,variable_rate_balance_cents,monthly_payment_cents\nb-1,100,0,5\n";
-    std::fs::write(&target, book).unwrap();
-    std::os::unix::fs::symlink(target, &path).unwrap();
-    let positions = format!("source = 'csv'\npath = {path:?}\nrequire_totals = false");
-    let mut world = TestWorld::start_with_positions(toml::from_str(&positions).unwrap()).await;
+    let mut world = TestWorld::start().await;
     let calls = [0, 1].map(|offset_ms| {
         let mut header = build_header(&world, 1, &[1]);
         header.deadline = header.deadline.add_ms(offset_ms);

@@ -12,16 +12,17 @@ use bulwark_types::{
 use serde::Serialize;
 
 use crate::{
+    audit_files::{list_audit_files, read_lines},
     error::{Result, WithPath},
-    legacy::copy_audit_files,
     log::{Event, Head, describe_missing_end, describe_missing_segments, read_log, read_segment},
+    position::Position,
     record::{Frame, Outcome, Record},
-    segment::{Position, Segment},
+    segment::Segment,
 };
 
 const AUDIT_LINE_VERSION: u32 = 2;
 /// Names the output in an error.
-pub(crate) const OUTPUT_NAME: &str = "the output";
+const OUTPUT_NAME: &str = "the output";
 
 #[derive(Serialize)]
 struct AuditLine {
@@ -68,6 +69,35 @@ fn write_lines(frame: Frame, output: &mut impl Write) -> io::Result<()> {
         }
     }
     Ok(())
+}
+
+/// Writes the lines of the audit files to `output`, and adds those that are unreadable to `gaps`. Returns
+/// the number of files.
+fn copy_audit_files(
+    data_directory: &Path,
+    output: &mut impl Write,
+    gaps: &mut Vec<String>,
+) -> Result<usize> {
+    let paths = list_audit_files(data_directory)?;
+    // An interrupted compression leaves a file in both forms.
+    for path in paths
+        .iter()
+        .filter(|path| !paths.contains(&path.with_added_extension("zst")))
+    {
+        for line in read_lines(path)? {
+            match line {
+                Ok(line) => (output
+                    .write_all(&line)
+                    .and_then(|()| output.write_all(b"\n")))
+                .with_path(Path::new(OUTPUT_NAME))?,
+                Err(error) => {
+                    gaps.push(format!("cannot read all of {}: {error}", path.display()));
+                    break;
+                }
+            }
+        }
+    }
+    Ok(paths.len())
 }
 
 /// Writes the audit lines of `paths` to `output`. Each path is a segment, or an agent's data directory

@@ -24,9 +24,10 @@ use crate::{
     clock::BudgetClock,
     error::{JournalError, Result, WithPath},
     log::ignore_absence,
+    position::Position,
     record::State,
     run::{EncodedEntry, Key, Run, RunInfo},
-    segment::{Position, list_paths},
+    segment::list_paths,
 };
 
 const MANIFEST_FILE: &str = "manifest";

@@ -1,5 +1,8 @@
 //! Joins the budget rules with the log and the index. Every function can block on the disk.
 
+mod exchange;
+mod import;
+
 use std::{
     collections::BTreeMap,
     fs,
@@ -15,18 +18,18 @@ use bulwark_types::{
     time::Timestamp,
 };
 
+pub use self::exchange::{ExchangeMessage, PendingExchange};
+use self::import::remove_imported_store;
 use crate::{
     budget::{
         Bucket, BucketKey, BudgetRecord, Budgets, Charge, Denial, Level, Limits, Query, Table,
     },
     clock::{BudgetClock, HostTime},
     error::{Result, WithPath},
-    exchange::Cursor,
     index::{Index, Snapshot},
-    legacy::remove_imported_store,
     log::{Event, Head, JOURNAL_DIRECTORY, LogWriter, ignore_absence, read_log},
+    position::{Cursor, Position},
     record::{AuditRow, Frame, Outcome, Record, State},
-    segment::Position,
     siblings::{Release, Siblings, Ticket},
     timing::{ATTACHMENT_TIMEOUT, CLOCK_SAVE_INTERVAL, FLUSH_INTERVAL},
 };
@@ -75,27 +78,27 @@ fn log_cleanup_error(result: Result<()>) {
 /// An open journal. After any error it must be dropped, since its memory may be ahead of its files.
 pub struct Journal {
     // Dropped before `log`, which holds the lock.
-    pub(crate) index: Index,
-    pub(crate) log: LogWriter,
-    pub(crate) limits: Limits,
+    index: Index,
+    log: LogWriter,
+    limits: Limits,
     is_added_agent: bool,
     retention_days: Option<NonZeroUsize>,
     wall_time: Timestamp,
-    pub(crate) clock: BudgetClock,
-    pub(crate) sequence: u64,
+    clock: BudgetClock,
+    sequence: u64,
     synced_sequence: u64,
     /// Until this budget time, or the first attachment, the agent is not ready while it is detached.
     attachment_deadline: Option<Timestamp>,
-    pub(crate) state: State,
+    state: State,
     /// Whether the next sync must write `state`.
-    pub(crate) has_state_changed: bool,
+    has_state_changed: bool,
     /// Whether the next frame should have `state`.
-    pub(crate) has_cursor_changed: bool,
+    has_cursor_changed: bool,
     staged_requests: Vec<Record>,
-    pub(crate) staged_budget_records: Vec<BudgetRecord>,
-    pub(crate) siblings: Siblings,
+    staged_budget_records: Vec<BudgetRecord>,
+    siblings: Siblings,
     /// How much of this journal each sibling last reported to have.
-    pub(crate) sibling_cursors: BTreeMap<u8, Option<Cursor>>,
+    sibling_cursors: BTreeMap<u8, Option<Cursor>>,
     /// The segments before this one have been closed.
     first_open_segment: Option<u64>,
 }
@@ -234,7 +237,7 @@ impl Journal {
         Ok(is_after_gap)
     }
 
-    pub(crate) fn try_finish_catch_up(&mut self) {
+    fn try_finish_catch_up(&mut self) {
         let is_ready = |floor: &Level| {
             self.siblings.has_exchanged_with_all()
                 || (floor.query_count == 0.0
@@ -273,7 +276,7 @@ impl Journal {
         }
     }
 
-    pub(crate) fn get_budgets(&mut self) -> Budgets<'_, Index> {
+    fn get_budgets(&mut self) -> Budgets<'_, Index> {
         Budgets {
             floor: self.get_floor(),
             limits: self.limits,

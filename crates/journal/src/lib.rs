@@ -7,15 +7,15 @@
 //!
 //! `budget` and `siblings` have the rules, without I/O. `log` and `index` have the files.
 
+mod audit_files;
 mod budget;
 mod clock;
 mod error;
-mod exchange;
 mod export;
 mod index;
 mod journal;
-mod legacy;
 mod log;
+mod position;
 mod record;
 mod run;
 mod segment;
@@ -27,8 +27,9 @@ pub use budget::{
 };
 pub use clock::{HostTime, Uptime, format_date};
 pub use error::JournalError;
-pub use exchange::{ExchangeMessage, PendingExchange};
 pub use export::export_audit_lines;
-pub use journal::{Journal, Row, Settings, request_loss_acceptance};
+pub use journal::{
+    ExchangeMessage, Journal, PendingExchange, Row, Settings, request_loss_acceptance,
+};
 pub use record::{AuditRow, Outcome};
 pub use siblings::{Release, Ticket};

@@ -17,11 +17,12 @@ use bulwark_storage::{FileFormat, ReadError, create_directory, replace_shared_fi
 use serde::{Deserialize, Serialize};
 
 use crate::{
+    audit_files::list_dated_audit_files,
     clock::format_date,
     error::{JournalError, Result, WithPath},
-    legacy::list_dated_audit_files,
+    position::Position,
     record::Frame,
-    segment::{CLOSED_EXTENSION, Item, OPEN_EXTENSION, Position, Segment, list_segments},
+    segment::{CLOSED_EXTENSION, Item, OPEN_EXTENSION, Segment, list_segments},
 };
 
 pub const JOURNAL_DIRECTORY: &str = "journal";

@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     budget::{BudgetRecord, Level},
     clock::BudgetClock,
-    exchange::Cursor,
+    position::Cursor,
 };
 
 /// The records of one sync. A frame without records ends its segment.

@@ -15,10 +15,10 @@ use bulwark_storage::{
     FRAME_HEADER_BYTES, FileFormat, ReadError, encode_frame, read_frame_length,
     replace_private_file, split_frame,
 };
-use serde::{Deserialize, Serialize};
 
 use crate::{
     error::{JournalError, Result, WithPath},
+    position::Position,
     record::Frame,
 };
 
@@ -32,14 +32,6 @@ const HEADER_BYTES: u64 = 2 * HEADER_COPY_BYTES as u64;
 const SEARCH_BUFFER_BYTES: usize = 1 << 16;
 pub const OPEN_EXTENSION: &str = "open";
 pub const CLOSED_EXTENSION: &str = "segment";
-
-/// A boundary between two frames. An `offset` of 0 is the start of a segment that need not exist yet.
-#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Position {
-    pub segment: u64,
-    pub salt: u32,
-    pub offset: u64,
-}
 
 pub struct SegmentName {
     pub path: PathBuf,

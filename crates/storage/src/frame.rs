@@ -39,8 +39,11 @@ pub fn write_frame_header(salt: u32, frame: &mut [u8]) {
 
 /// Returns the frame of the postcard encoding of `value`.
 pub fn encode_frame(salt: u32, value: &impl Serialize) -> Vec<u8> {
-    let mut frame = postcard::to_extend(value, vec![0; FRAME_HEADER_BYTES])
-        .expect("postcard encodes every stored type");
+    const REASON: &str = "every encoded sequence has a known length";
+    let size = postcard::serialize_with_flavor(value, postcard::ser_flavors::Size::default());
+    let mut frame = Vec::with_capacity(FRAME_HEADER_BYTES + size.expect(REASON));
+    frame.resize(FRAME_HEADER_BYTES, 0);
+    let mut frame = postcard::to_io(value, frame).expect(REASON);
     write_frame_header(salt, &mut frame);
     frame
 }

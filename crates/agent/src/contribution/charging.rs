@@ -2,13 +2,15 @@
 
 use std::time::Duration;
 
-use bulwark_journal::{BucketKey, Charge, Denial, Row, Ticket, timing::DETACHMENT_TIMEOUT};
-use bulwark_messages::ledger_api::ContributionUse;
-use bulwark_types::{ids::BankId, job::JobHeader};
+use bulwark_journal::{Denial, Row, Ticket, timing::DETACHMENT_TIMEOUT};
+use bulwark_types::job::JobHeader;
 use tokio::time::{Instant, timeout_at};
 
-use super::{siblings::wait_for_release, uses::fetch_uses};
-use crate::{agent::Agent, contributor::Refusal, ledger::LedgerError};
+use super::{
+    siblings::wait_for_release,
+    uses::{log_ledger_error, refund_unused_charges},
+};
+use crate::{agent::Agent, contributor::Refusal};
 
 /// Returns `row` with the journal's decision, which is durable. Adds the wait to `storage_time`.
 pub async fn append_row(
@@ -76,34 +78,4 @@ pub async fn charge_row(
             }
         }
     }
-}
-
-/// Asks the shards about `charges`. Returns the refusal if that frees no unit.
-pub async fn refund_unused_charges(
-    agent: &Agent,
-    submitter: BankId,
-    key: BucketKey,
-    charges: Vec<Charge>,
-) -> Result<Refusal, Refusal> {
-    let (uses, error) = fetch_uses(agent, submitter, &charges).await;
-    // `input_out_of_range` shows that a contributor knows the borrower, and a repeat shows nothing
-    // more. So the last such job keeps its unit, until a later one replaces it.
-    let kept_index = (uses.iter()).rposition(|&usage| usage == ContributionUse::OutOfRange);
-    let answers = Vec::from_iter(
-        (charges.into_iter().zip(uses).enumerate())
-            .filter(|&(index, (_, usage))| {
-                Some(index) != kept_index && usage != ContributionUse::Pending
-            })
-            .map(|(_, (charge, usage))| (charge, usage != ContributionUse::PossiblyUsed)),
-    );
-    let settlement = (agent.contributor.journal)
-        .run_without_sync(move |journal| journal.settle_charges(&key, answers));
-    (agent.metrics.refunded_queries).increment(settlement.await? as u64);
-    Ok(error.map_or(Refusal::BudgetExhausted, |error| {
-        log_ledger_error(agent, error)
-    }))
-}
-
-fn log_ledger_error(agent: &Agent, error: LedgerError) -> Refusal {
-    (agent.contributor).log_error(error, Refusal::LedgerUnavailable)
 }

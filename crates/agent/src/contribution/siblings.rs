@@ -24,7 +24,7 @@ use tokio::{
     time::{Instant, sleep, timeout, timeout_at},
 };
 
-use super::charging::refund_unused_charges;
+use super::uses::refund_unused_charges;
 use crate::{
     agent::Agent,
     contributor::{JournalUnavailable, Refusal},

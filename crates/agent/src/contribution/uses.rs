@@ -1,13 +1,13 @@
-//! Asks the shards what became of the contributions that a budget has charged.
+//! Asks the shards what became of the contributions that a budget has charged, and refunds the unused ones.
 
 use std::collections::BTreeMap;
 
-use bulwark_journal::Charge;
+use bulwark_journal::{BucketKey, Charge};
 use bulwark_messages::ledger_api::{ContributionUse, MAX_CONTRIBUTION_SPAN_COUNT};
 use bulwark_types::ids::BankId;
 use futures::future::{join_all, try_join_all};
 
-use crate::{agent::Agent, ledger::LedgerError, shard::Shard};
+use crate::{agent::Agent, contributor::Refusal, ledger::LedgerError, shard::Shard};
 
 /// Asks about the deadlines of each charge's own contributions, since a job with the same ID and another
 /// deadline is another request's. The history must be complete from the charge's `since`.
@@ -47,7 +47,7 @@ async fn fetch_shard_uses(
 
 /// Returns the use of each of `charges`, and the error of a shard whose charges are therefore pending.
 /// Asks only about those that have ended or whose keys can have moved.
-pub async fn fetch_uses(
+async fn fetch_uses(
     agent: &Agent,
     submitter: BankId,
     charges: &[Charge],
@@ -79,4 +79,34 @@ pub async fn fetch_uses(
         }
     }
     (uses, last_error)
+}
+
+/// Asks the shards about `charges`. Returns the refusal if that frees no unit.
+pub async fn refund_unused_charges(
+    agent: &Agent,
+    submitter: BankId,
+    key: BucketKey,
+    charges: Vec<Charge>,
+) -> Result<Refusal, Refusal> {
+    let (uses, error) = fetch_uses(agent, submitter, &charges).await;
+    // `input_out_of_range` shows that a contributor knows the borrower, and a repeat shows nothing
+    // more. So the last such job keeps its unit, until a later one replaces it.
+    let kept_index = (uses.iter()).rposition(|&usage| usage == ContributionUse::OutOfRange);
+    let answers = Vec::from_iter(
+        (charges.into_iter().zip(uses).enumerate())
+            .filter(|&(index, (_, usage))| {
+                Some(index) != kept_index && usage != ContributionUse::Pending
+            })
+            .map(|(_, (charge, usage))| (charge, usage != ContributionUse::PossiblyUsed)),
+    );
+    let settlement = (agent.contributor.journal)
+        .run_without_sync(move |journal| journal.settle_charges(&key, answers));
+    (agent.metrics.refunded_queries).increment(settlement.await? as u64);
+    Ok(error.map_or(Refusal::BudgetExhausted, |error| {
+        log_ledger_error(agent, error)
+    }))
+}
+
+pub fn log_ledger_error(agent: &Agent, error: LedgerError) -> Refusal {
+    (agent.contributor).log_error(error, Refusal::LedgerUnavailable)
 }

@@ -11,37 +11,13 @@ use crate::{
     budget::{BudgetRecord, Level},
     error::Result,
     journal::Journal,
+    position::Cursor,
     record::Record,
-    run::Key,
-    segment::{Item, Position},
+    segment::Item,
 };
 
 /// A charge takes at most 250 bytes, so a page fits a message of 1 MiB.
 const MAX_PAGE_CHARGE_COUNT: usize = 3000;
-
-/// How much of a journal a sibling has.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Cursor {
-    /// The entries up to a key, as they were at the position or later.
-    Scan(Position, Option<Key>),
-    /// All records before the position, and a number of the budget records of the frame there.
-    Log(Position, usize),
-}
-
-impl Cursor {
-    fn includes(self, other: Self) -> bool {
-        match (self, other) {
-            (Self::Scan(position, key), Self::Scan(other, other_key)) => {
-                position == other && key >= other_key
-            }
-            (Self::Log(position, count), Self::Log(other, other_count)) => {
-                (position.segment, position.salt) == (other.segment, other.salt)
-                    && (position.offset, count) >= (other.offset, other_count)
-            }
-            _ => false,
-        }
-    }
-}
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
 struct Page {

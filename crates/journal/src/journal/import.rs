@@ -1,4 +1,4 @@
-//! Imports the budgets of 1ae7cd0 and earlier releases, and reads their audit files.
+//! Imports the budgets of 1ae7cd0 and earlier releases.
 //!
 //! An import numbers its charges in a fixed order, so it can be repeated after a crash. The store is
 //! removed only once the journal has all of it.
@@ -8,7 +8,6 @@ mod store;
 
 use std::{fs, path::Path};
 
-pub use self::audit::{copy_audit_files, list_dated_audit_files};
 use crate::{
     clock::HostTime,
     error::{Result, WithPath},

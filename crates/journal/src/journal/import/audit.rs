@@ -1,9 +1,9 @@
-//! Reads the audit files of 1ae7cd0 and earlier releases: JSON Lines, some in Zstandard.
+//! Counts the queries in the audit files of an earlier release whose budget store is missing.
 
 use std::{
     collections::BTreeMap,
-    fs::{self, File},
-    io::{self, BufRead, BufReader, ErrorKind, Read, Write},
+    fs,
+    io::{self, ErrorKind},
     path::{Path, PathBuf},
 };
 
@@ -14,15 +14,13 @@ use bulwark_types::{
 use serde::Deserialize;
 
 use crate::{
+    audit_files::{list_audit_files, read_lines},
     budget::{BudgetKeys, Level, build_bucket_key},
     clock::{BudgetClock, START_TIME, Uptime},
     error::{Result, WithPath},
-    export::OUTPUT_NAME,
     journal::Journal,
-    segment::list_paths,
 };
 
-const AUDIT_DIRECTORY: &str = "audit";
 /// Has a line for each audit file that was written, with the times of its first and last record.
 const INDEX_FILE: &str = "audit.index";
 
@@ -40,76 +38,10 @@ struct QueryRecord {
     outcome: String,
 }
 
-/// Lists the audit files in the order of their names.
-fn list_audit_files(data_directory: &Path) -> Result<Vec<PathBuf>> {
-    let mut paths = list_paths(&data_directory.join(AUDIT_DIRECTORY))?;
-    paths.retain(|path| {
-        path.is_file()
-            && (path.extension())
-                .is_some_and(|extension| extension == "jsonl" || extension == "zst")
-    });
-    paths.sort();
-    Ok(paths)
-}
-
-/// Lists the audit files that have the names which the agent gave them, with their dates, from the oldest.
-pub fn list_dated_audit_files(data_directory: &Path) -> Result<Vec<(String, PathBuf)>> {
-    const DATE_SHAPE: &str = "0000-00-00";
-    let parse_date = |path: PathBuf| {
-        let name = path.file_name()?.to_str()?;
-        let shape = name.replace(|character: char| character.is_ascii_digit(), "0");
-        let suffixes = [".jsonl", "-0000000000000.jsonl", "-0000000000000.jsonl.zst"];
-        let is_dated = suffixes.contains(&shape.strip_prefix(DATE_SHAPE)?);
-        is_dated.then_some((name[..DATE_SHAPE.len()].to_owned(), path))
-    };
-    Ok((list_audit_files(data_directory)?
-        .into_iter()
-        .filter_map(parse_date))
-    .collect())
-}
-
-fn read_lines(path: &Path) -> Result<impl Iterator<Item = io::Result<Vec<u8>>> + use<>> {
-    let file = File::open(path).with_path(path)?;
-    let input: Box<dyn Read> = match path.extension() == Some("zst".as_ref()) {
-        true => Box::new(zstd::Decoder::new(file).with_path(path)?),
-        false => Box::new(file),
-    };
-    Ok(BufReader::new(input).split(b'\n'))
-}
-
 /// Skips a truncated line, whose request got no contribution.
 fn read_records(path: &Path) -> Result<impl Iterator<Item = Result<QueryRecord>>> {
     let parse_line = |line: Vec<u8>| serde_json::from_slice(&line).ok();
     Ok(read_lines(path)?.filter_map(move |line| line.with_path(path).map(parse_line).transpose()))
-}
-
-/// Writes the lines of the audit files to `output`, and adds those that are unreadable to `gaps`. Returns
-/// the number of files.
-pub fn copy_audit_files(
-    data_directory: &Path,
-    output: &mut impl Write,
-    gaps: &mut Vec<String>,
-) -> Result<usize> {
-    let paths = list_audit_files(data_directory)?;
-    // An interrupted compression leaves a file in both forms.
-    for path in paths
-        .iter()
-        .filter(|path| !paths.contains(&path.with_added_extension("zst")))
-    {
-        for line in read_lines(path)? {
-            match line {
-                Ok(line) => (output
-                    .write_all(&line)
-                    .and_then(|()| output.write_all(b"\n")))
-                .with_path(Path::new(OUTPUT_NAME))?,
-                Err(error) => {
-                    gaps.push(format!("cannot read all of {}: {error}", path.display()));
-                    break;
-                }
-            }
-        }
-    }
-    Ok(paths.len())
 }
 
 impl Journal {
