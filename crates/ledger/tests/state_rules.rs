@@ -810,6 +810,23 @@ fn a_new_epoch_keeps_the_keys_of_live_jobs_without_a_fee_or_a_callback() {
 }
 
 #[test]
+fn a_new_epoch_leases_no_block_from_before_it() {
+    let mut scenario = Scenario::new();
+    scenario.turn_on_version(6);
+    scenario.offer_stock(GROUPS[0]);
+    scenario.start_epoch();
+    scenario.submit_job(1, 3000);
+    // This report was sent before the recovery.
+    scenario.offer_stock(GROUPS[0]);
+    assert_eq!(scenario.list_leases(GROUPS[0]).len(), 0);
+    scenario
+        .0
+        .append_entry(0, &[scenario.0.build_claim(GROUPS[0])]);
+    scenario.offer_stock(GROUPS[0]);
+    assert_eq!(scenario.list_leases(GROUPS[0]).len(), 1);
+}
+
+#[test]
 fn a_new_epoch_loses_exactly_the_uncertified_decisions() {
     for (version, is_certified) in [(5, false), (5, true), (6, false), (6, true)] {
         let (mut scenario, lease) = Scenario::start_lease(3000);

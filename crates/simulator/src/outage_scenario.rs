@@ -53,6 +53,7 @@ async fn run_phases(world: Arc<World>) -> Summary {
         let job = world.draw_consortium_job(&ConsortiumCheck {
             submission_id,
             submitter: agent.bank,
+            timeout_ms: DEFAULT_TIMEOUT_MS,
             policy_version: world.policy.version,
             asked_banks: world.topology.banks.keys().copied().collect(),
             missing_bank,

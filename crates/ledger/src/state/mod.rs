@@ -134,7 +134,7 @@ impl LedgerState {
         self.time = Timestamp(entry.time_ms);
         self.seed = entry.seed;
         if self.is_at_epoch_start() {
-            self.complete_since = self.time;
+            self.record_epoch_time();
         }
         let commit_index = entry.certification.commit_index;
         let former_commit_time = self.entry_times.front().map(|entry| entry.1);

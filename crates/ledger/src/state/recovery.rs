@@ -5,7 +5,10 @@
 
 use bulwark_consensus::RecoveryMark;
 use bulwark_messages::ledger_api::JobState;
-use bulwark_types::{ids::BankId, time::Timestamp};
+use bulwark_types::{
+    ids::{BankId, EpochId},
+    time::Timestamp,
+};
 
 use super::{Event, LedgerState, TerminalEntry, bank::Bank, job::LiveJob};
 
@@ -82,6 +85,17 @@ impl LedgerState {
         self.policies.clear();
         self.forced_recovery_ids.insert(recovery_id);
         self.complete_since = PENDING_TIME;
+    }
+
+    /// Applies the time of an epoch's second entry, which is the first that follows every lost one.
+    pub(super) fn record_epoch_time(&mut self) {
+        self.complete_since = self.time;
+        // A lost lease may have taken any block that the copy or a delayed report still offers.
+        let term = self.get_min_coordinator_term();
+        for group in self.groups.values_mut() {
+            group.oldest_epoch = EpochId { term, sequence: 0 };
+            group.leased_ends.clear();
+        }
     }
 
     /// Returns whether the newest entry is the first of an epoch.

@@ -276,6 +276,7 @@ impl Desk<'_> {
         let check = ConsortiumCheck {
             submission_id: route.submission_id,
             submitter: agent.bank,
+            timeout_ms: DEFAULT_TIMEOUT_MS,
             policy_version: get_policy_version(&record),
             asked_banks: self.list_contributors(&agent, &record).await?,
             missing_bank: None,
@@ -307,6 +308,7 @@ impl Desk<'_> {
             }
             response => panic!("the ledger answered a submission with {response:?}"),
         };
+        tracing::debug!(shard = %world.shard, job_id = %header.job_id, "{:.60}", format!("{response:?}"));
         match &response {
             BankResponse::Job(saved) if saved.header.job_id == header.job_id => {
                 check_acknowledgement(world, &job, saved);

@@ -14,7 +14,7 @@ use bulwark_types::{
 };
 use rand::{Rng, seq::IteratorRandom};
 
-use crate::{scenario::DEFAULT_TIMEOUT_MS, world::World};
+use crate::world::World;
 
 /// The versions of the policy that every process has installed. The first record has the first in force.
 pub const POLICY_VERSIONS: RangeInclusive<u32> = 2..=5;
@@ -23,6 +23,7 @@ pub const POLICY_VERSIONS: RangeInclusive<u32> = 2..=5;
 pub struct ConsortiumCheck {
     pub submission_id: JobId,
     pub submitter: BankId,
+    pub timeout_ms: u64,
     pub policy_version: u32,
     pub asked_banks: Vec<BankId>,
     pub missing_bank: Option<BankId>,
@@ -202,7 +203,7 @@ impl World {
         let verdict = evaluate_plaintext(&policy.rules, amounts, &positions);
 
         let (rng, mut cluster) = (&mut *random.lock_rng(), self.cluster.lock());
-        let deadline = self.get_true_time().add_ms(DEFAULT_TIMEOUT_MS);
+        let deadline = self.get_true_time().add_ms(check.timeout_ms);
         let mut header = JobHeader {
             submitter,
             contributors: check.asked_banks.clone(),
