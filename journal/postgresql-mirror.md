@@ -76,4 +76,5 @@ The benchmark ran on a host with a load average of 35 to 190 on 32 cores, so its
 
 - The load misses its target. `COPY` takes 12 s of one backend's CPU time, and the sort follows it. Several backends with one exported snapshot are the next option, and were not tried.
 - A first figure of 0.65 database cores was probably an error of measurement: the snapshot's backend ended within the interval, and its time was counted. A read takes 1.1 ms.
-- An update of all 20 million loans took 188 s with the trigger. It was not measured without.
+- An update of all 20 million loans took 188 s with the trigger. It was not measured without. The bank was then missing for 15.0 s with integer IDs on 15, and for 23 s with text IDs on 18, against a target of 15 s.
+- At first only a statement on a reused connection was repeated. On two cores, `connections::closed_or_stalled_connection_fails_no_lookup` then failed with SQLSTATE 57P01, so a new connection now gets a second attempt too.

@@ -73,33 +73,30 @@ impl Host {
         Connection::open(&self.config, self.tls.clone()).await
     }
 
-    /// Runs the read-only `statements` on `connection`, and on a new one if that is absent, closed or
+    /// Runs the read-only `statements` on `connection` or a new one, and on another if that is closed or
     /// silent for [`HEDGE_DELAY`]. The first answer counts. `connection` is set only after a success.
     pub async fn run_hedged(
         &self,
         connection: &mut Option<Connection>,
         statements: &str,
     ) -> Result<Vec<SimpleQueryRow>> {
-        let run_statements = |connection: Connection| async move {
+        let run_statements = |connection: Option<Connection>| async move {
+            let connection = match connection {
+                Some(connection) => connection,
+                None => self.open_connection().await?,
+            };
             let rows = connection.run_statements(statements, READ_TIMEOUT).await?;
             anyhow::Ok((connection, rows))
         };
-        let second = async { run_statements(self.open_connection().await?).await };
-        let (winner, rows) = match connection.take() {
-            None => second.await,
-            Some(connection) => {
-                let delayed = async {
-                    sleep(HEDGE_DELAY).await;
-                    second.await
-                };
-                match select(pin!(run_statements(connection)), pin!(delayed)).await {
-                    Either::Left((Err(error), delayed)) if is_connection_lost(&error) => {
-                        delayed.await
-                    }
-                    Either::Right((Err(_), first)) => first.await,
-                    Either::Left((result, _)) | Either::Right((result, _)) => result,
-                }
-            }
+        let first = pin!(run_statements(connection.take()));
+        let second = pin!(async {
+            sleep(HEDGE_DELAY).await;
+            run_statements(None).await
+        });
+        let (winner, rows) = match select(first, second).await {
+            Either::Left((Err(error), second)) if is_connection_lost(&error) => second.await,
+            Either::Right((Err(_), first)) => first.await,
+            Either::Left((result, _)) | Either::Right((result, _)) => result,
         }?;
         *connection = Some(winner);
         Ok(rows)
