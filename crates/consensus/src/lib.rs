@@ -13,6 +13,7 @@ mod epochs;
 mod error;
 mod exclusion;
 mod handover;
+mod identity;
 mod incarnations;
 mod lag;
 mod latency;
@@ -43,6 +44,7 @@ pub use environment::{
     SystemClock, TokioExecutor,
 };
 pub use error::{NotLeader, ProposeError, StartError};
+pub use identity::Identity;
 pub use queue::Urgency;
 pub use released_recovery::RecoveryMark;
 pub use replica::Replica;
@@ -51,8 +53,8 @@ pub use state_machine::{
 };
 pub use status::{Fence, Lag, Role, Statistics, Status};
 pub use storage::{
-    FileDisk, INTACT_MARKER, Identity, SET_ASIDE_PREFIX, STORAGE_DIRECTORY, StoredIdentity,
-    StoredLog, decode_frame, encode_frame, has_storage, initialize, is_intact, is_unreadable_data,
+    FileDisk, INTACT_MARKER, SET_ASIDE_PREFIX, STORAGE_DIRECTORY, StoredIdentity, StoredLog,
+    decode_frame, encode_frame, has_storage, initialize, is_intact, is_unreadable_data,
     lock_intact_storage, lock_storage, read_stored_log, reinstate_storage, start_epoch,
 };
 pub use types::Position;

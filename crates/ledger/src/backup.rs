@@ -16,7 +16,7 @@ use bulwark_consensus::{
 };
 use bulwark_types::{
     ids::{Digest, ShardId},
-    record::ShardCopy,
+    record::{Consent, ShardCopy},
     time::Timestamp,
 };
 use serde::{Deserialize, Serialize};
@@ -228,7 +228,7 @@ pub fn inspect_backup(epochs: ShardEpochs, backup_directory: &Path) -> Result<Sh
 }
 
 /// Copies a backup to [`STAGING_DIRECTORY`], and reads all of it. Dropping the returned path removes the copy.
-pub(crate) fn stage_backup(
+fn stage_backup(
     epochs: ShardEpochs,
     data_directory: &Path,
     backup_directory: &Path,
@@ -245,6 +245,22 @@ pub(crate) fn stage_backup(
     verify_directory(&staging_directory)
         .with_context(|| format!("the backup {name} is damaged"))?;
     Ok((staging_directory, copy))
+}
+
+/// Runs [`ShardEpochs::leave_epoch`] for the stopped `replica` in `data_directory`, which may be empty.
+pub fn consent_to_recovery(
+    epochs: ShardEpochs,
+    data_directory: &Path,
+    replica: u8,
+    backup_directory: &Path,
+    tls_keys: &[impl AsRef<[u8]>],
+) -> Result<Consent> {
+    let _lock = lock_stopped_replica(data_directory)?;
+    let (_, copy) = stage_backup(epochs, data_directory, backup_directory)?;
+    let disk = FileDisk::open(data_directory)?;
+    let consent = block_on(epochs.leave_epoch(&disk, replica, copy, tls_keys));
+    restore_ownership(data_directory, STORAGE_DIRECTORY)?;
+    consent
 }
 
 /// Gives the stopped replica in `data_directory` the copy from which the present epoch starts.

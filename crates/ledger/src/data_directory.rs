@@ -14,12 +14,11 @@ use bulwark_consensus::{FileDisk, STORAGE_DIRECTORY, has_storage, is_intact, loc
 use bulwark_storage::sync_directory;
 use bulwark_types::{
     ids::Digest,
-    record::{Consent, RecoveryError, ShardCopy},
+    record::{RecoveryError, ShardCopy},
 };
 use tokio::runtime::Builder;
 
 use crate::{
-    backup::stage_backup,
     epoch::{ShardEpochs, ignore_damage},
     store::{CORRUPT_MARKER, DAMAGED_DIRECTORY, STORE_DIRECTORY},
 };
@@ -143,20 +142,4 @@ pub fn inspect_replica(epochs: ShardEpochs, data_directory: &Path) -> Result<Opt
         is_intact: is_intact(data_directory),
         has_left: block_on(epochs.read_identity(&disk))?.is_some_and(|stored| stored.has_left),
     }))
-}
-
-/// Runs [`ShardEpochs::leave_epoch`] for the stopped `replica` in `data_directory`, which may be empty.
-pub fn consent_to_recovery(
-    epochs: ShardEpochs,
-    data_directory: &Path,
-    replica: u8,
-    backup_directory: &Path,
-    tls_keys: &[impl AsRef<[u8]>],
-) -> Result<Consent> {
-    let _lock = lock_stopped_replica(data_directory)?;
-    let (_, copy) = stage_backup(epochs, data_directory, backup_directory)?;
-    let disk = FileDisk::open(data_directory)?;
-    let consent = block_on(epochs.leave_epoch(&disk, replica, copy, tls_keys));
-    restore_ownership(data_directory, STORAGE_DIRECTORY)?;
-    consent
 }

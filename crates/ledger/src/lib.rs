@@ -23,10 +23,8 @@ pub mod testing;
 mod verification;
 
 pub use adoption::{check_released_identity, read_logged_facts};
-pub use backup::{create_backup, inspect_backup, restore_backup};
-pub use data_directory::{
-    Inspection, RELEASED_RESTORE_MARKER, consent_to_recovery, inspect_replica,
-};
+pub use backup::{consent_to_recovery, create_backup, inspect_backup, restore_backup};
+pub use data_directory::{Inspection, RELEASED_RESTORE_MARKER, inspect_replica};
 pub use epoch::{EpochError, ShardEpochs};
 pub use format::FormatError;
 pub use inputs::INPUT_DIRECTORY;

@@ -16,7 +16,7 @@ pub use file_disk::{
     lock_intact_storage, lock_storage, reinstate_storage,
 };
 pub use frame::{decode_frame, encode_frame};
-pub use identity_file::{Identity, StoredIdentity};
+pub use identity_file::StoredIdentity;
 pub(crate) use incarnation_file::store_incarnations;
 pub use load::SET_ASIDE_PREFIX;
 pub(crate) use load::{LoadError, Loaded, load_storage, set_aside_storage};
