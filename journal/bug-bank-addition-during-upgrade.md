@@ -11,3 +11,5 @@ unit of query budget. In the same state a removal gave 503 and a drain 424, for 
 Installing the revision everywhere before the new agent starts avoids the expiries.
 
 **Test.** `a_bank_is_added_while_the_replicas_run_the_previous_release`, which is expected to fail.
+
+**Superseded.** The upgrade from 1ae7cd0 is one planned stop, and a process refuses a peer of any earlier release. See [the tests that went](test-successors-base.md).

@@ -17,3 +17,5 @@ after a recovery has removed a job cannot count: it would expire that job.
 **Test.** `a_restore_with_a_replica_of_the_previous_release_gives_no_second_result` in `crates/bulwark/tests/cluster/upgrade.rs`.
 
 **Cost.** After such a recovery a replica of b509b2b can be out until it is upgraded, and the shard too if that replica has the longest log.
+
+**Superseded.** The upgrade from 1ae7cd0 is one planned stop, and a process refuses a peer of any earlier release. See [the tests that went](test-successors-base.md).

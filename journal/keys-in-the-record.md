@@ -34,8 +34,8 @@ The cost: if a replaced agent keeps contributing under its former key, the jobs 
 ## Root secrets
 
 The topology pins a secret of one line, and a later line has a checksum of the earlier ones, except one that b509b2b added. Only such a file needs a fingerprint, and only its bank
-can supply that. `check-upgrade` compares it with the file that 1ae7cd0 kept. Damage from before that file's first write is beyond any check: the line is 32 random bytes, and no
-release stored anything that identifies it. The bank must compare the file with its backup.
+can supply that. `check-upgrade` compares it with the file that 1ae7cd0 kept. Damage from before that file's first write is not detected at the start: the line is 32 random bytes, and
+no release stored its key. Only a retained job of that line shows the damage, when its verdict fails to unmask. The bank must compare the file with its backup.
 
 ## Lost secrets
 

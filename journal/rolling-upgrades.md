@@ -50,3 +50,5 @@ On four cores of a busy machine, with development builds, the first four runs pa
 failed. The slowest check of each was decided 284, 106, 274 and 116 ms after its request. Eleven later runs passed too, with a slowest check of 367 ms. The run does not force a snapshot transfer between two versions.
 
 A link logged only the first failure of an outage, which in an upgrade is a refused connection. So it hid the missing common version behind it, and now logs that too.
+
+**Superseded.** The upgrade from 1ae7cd0 is one planned stop, and a process refuses a peer of any earlier release. See [the tests that went](test-successors-base.md).

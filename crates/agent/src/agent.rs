@@ -117,7 +117,7 @@ impl Agent {
         Readers {
             topology: self.get_topology(),
             verifying_key: self.lock_sealer().get_verifying_key(),
-            configuration: view.configuration.as_deref(),
+            configuration: &view.configuration,
             statuses: &view.groups,
         }
     }

@@ -126,8 +126,10 @@ pub fn has_usable_group(readers: &Readers, header: &JobHeader) -> bool {
     // The submitter may have to prefer a group that only the leader's topology has.
     let is_unknown_and_independent = |group: &GroupId| {
         !readers.topology.groups.contains_key(group)
-            && (readers.configuration)
-                .and_then(|configuration| configuration.operators.get(group))
+            && readers
+                .configuration
+                .operators
+                .get(group)
                 .is_none_or(|operators| !operators.contains(&header.submitter))
     };
     let (preferred_groups, other_groups): (Vec<_>, Vec<_>) = (readers.statuses.iter())
@@ -228,7 +230,7 @@ mod tests {
             let readers = Readers {
                 topology: topology.clone().into(),
                 verifying_key: Default::default(),
-                configuration: Some(&configuration),
+                configuration: &configuration,
                 statuses: &[0, 1].map(build_status),
             };
             assert_eq!(has_usable_group(&readers, &header), is_expected);
@@ -241,11 +243,20 @@ mod tests {
         let mut topology = TestCluster::new(21, 4, &mut rng).topology;
         let mut statuses = [0, 1, 2, 3].map(build_status);
         edit(&mut topology, &mut statuses);
+        let configuration = ShardConfiguration {
+            settings: ShardSettings::new(
+                &build_first_record(&topology),
+                Default::default(),
+                &topology,
+            ),
+            groups: Default::default(),
+            operators: Default::default(),
+        };
         let query = CandidateQuery {
             readers: &Readers {
                 topology: topology.into(),
                 verifying_key: Default::default(),
-                configuration: None,
+                configuration: &configuration,
                 statuses: &statuses,
             },
             shard: ShardId(0),

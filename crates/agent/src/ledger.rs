@@ -251,12 +251,12 @@ impl Ledger {
     pub async fn get_configuration(
         &self,
         known: Option<Arc<ShardConfiguration>>,
-    ) -> Result<Option<Arc<ShardConfiguration>>, LedgerError> {
+    ) -> Result<Arc<ShardConfiguration>, LedgerError> {
         let known_digest = known.as_deref().map(ShardConfiguration::compute_digest);
         let request = BankRequest::GetConfiguration { known_digest };
         match self.send_request(request, DIRECTORY_TIMEOUT).await? {
-            BankResponse::Done => Ok(known),
-            response => expect_variant!(response, Configuration).map(Some),
+            BankResponse::Done => known.ok_or(LedgerError::UnexpectedResponse),
+            response => expect_variant!(response, Configuration),
         }
     }
 

@@ -21,8 +21,7 @@ pub const ALL_MEMBERS_MASK: u8 = (1 << GROUP_SIZE) - 1;
 pub struct Readers<'a> {
     pub topology: Arc<Topology>,
     pub verifying_key: PublicKey,
-    /// Without one, the shard is taken to have the agent's own files.
-    pub configuration: Option<&'a ShardConfiguration>,
+    pub configuration: &'a ShardConfiguration,
     pub statuses: &'a [GroupStatus],
 }
 
@@ -39,8 +38,7 @@ impl Readers<'_> {
         group: GroupId,
         is_selected: impl Fn(usize, &MemberKeys) -> bool,
     ) -> u8 {
-        let members =
-            (self.configuration).and_then(|configuration| configuration.groups.get(&group));
+        let members = self.configuration.groups.get(&group);
         build_mask(|index| members.is_none_or(|members| is_selected(index, &members[index])))
     }
 
@@ -98,9 +96,6 @@ impl Readers<'_> {
 
     /// Returns whether the shard's revision drains `group`. Submitters and contributors agree on this.
     pub fn is_draining(&self, group: GroupId) -> bool {
-        match self.configuration {
-            Some(configuration) => configuration.settings.draining_groups.contains(&group),
-            None => (self.topology.groups.get(&group)).is_some_and(|entry| entry.is_draining),
-        }
+        self.configuration.settings.draining_groups.contains(&group)
     }
 }

@@ -21,7 +21,7 @@ use crate::{
 /// Names a member bank of `shard` that this agent's topology lacks, and without which the ledger
 /// would admit no consortium-wide check.
 pub fn describe_unreachable_bank(agent: &Agent, shard: &Shard, view: &ShardView) -> Option<String> {
-    let (topology, settings) = (agent.get_topology(), &view.configuration.as_ref()?.settings);
+    let (topology, settings) = (agent.get_topology(), &view.configuration.settings);
     let bank = settings.banks.iter().find(|&&bank| {
         !topology.banks.contains_key(&bank)
             && shard.late_agents.get_agent_delay(bank.into()).is_zero()
@@ -82,7 +82,7 @@ fn sample_connections(agent: &Agent) -> ConnectionSample {
     let topology = agent.get_topology();
     let is_connected =
         |peer| (agent.network).has_outbound_connection(NodeId::Agent(peer), Channel::Agent);
-    let get_configuration = |shard: &Shard| shard.get_newest_view()?.configuration.clone();
+    let get_configuration = |shard: &Shard| Some(shard.get_newest_view()?.configuration.clone());
     let is_required = |shard: &Shard, bank| {
         shard.is_ready()
             && get_configuration(shard)

@@ -50,7 +50,7 @@ pub struct ShardView {
     pub groups: Vec<GroupStatus>,
     pub clock: LedgerClock,
     pub min_slot_revision: u64,
-    pub configuration: Option<Arc<ShardConfiguration>>,
+    pub configuration: Arc<ShardConfiguration>,
     /// Whether the leader has a policy version that is not in force yet.
     pub has_pending_policy: bool,
     /// When the request for the directory was sent.
@@ -137,12 +137,10 @@ impl Shard {
     }
 
     /// Returns the shard's configuration, and takes its cluster record if that has changed.
-    async fn fetch_configuration(&self) -> Result<Option<Arc<ShardConfiguration>>, LedgerError> {
-        let known = (self.get_newest_view()).and_then(|view| view.configuration.clone());
+    async fn fetch_configuration(&self) -> Result<Arc<ShardConfiguration>, LedgerError> {
+        let known = (self.get_newest_view()).map(|view| view.configuration.clone());
         let configuration = self.ledger.get_configuration(known.clone()).await?;
-        if (configuration.as_ref()).map(|current| current.settings.revision)
-            != known.map(|known| known.settings.revision)
-        {
+        if Some(configuration.settings.revision) != known.map(|known| known.settings.revision) {
             self.ledger.0.exchange_records().await;
         }
         Ok(configuration)
@@ -222,7 +220,7 @@ impl Shard {
         sleep(SHORT_REFRESH_INTERVAL).await;
         loop {
             let view = receiver.borrow_and_update().clone();
-            let configuration = view.as_ref().and_then(|view| view.configuration.as_ref());
+            let configuration = view.as_ref().map(|view| &view.configuration);
             let is_removed = |bank: &&BankId| {
                 configuration.is_some_and(|known| !known.settings.banks.contains(bank))
             };

@@ -420,11 +420,10 @@ impl Submission {
 
     /// A consortium-wide check asks the shard's member banks, whichever revision this agent has.
     fn list_contributors(&self, view: &ShardView) -> Vec<BankId> {
-        match &view.configuration {
-            Some(configuration) if self.check.is_consortium_wide => {
-                configuration.settings.banks.iter().copied().collect()
-            }
-            _ => self.check.contributors.clone(),
+        if self.check.is_consortium_wide {
+            view.configuration.settings.banks.iter().copied().collect()
+        } else {
+            self.check.contributors.clone()
         }
     }
 

@@ -19,6 +19,7 @@ use bulwark_messages::{
         BankRequest, BankResponse, Directory, GroupStatus, LeaderHint, LedgerRequest,
         LedgerResponse,
     },
+    worker_keys::ShardConfiguration,
 };
 use bulwark_node::NodeContext;
 use bulwark_node::agent_config::{AgentConfig, PositionSourceConfig};
@@ -27,6 +28,7 @@ use bulwark_transport::{Channel, Inbox, Incoming, Network, Responder, testing::T
 use bulwark_types::{
     ids::{BankId, GroupId, NodeId, ReplicaId, ShardId},
     policy::{Policy, PolicyFile, PolicySet},
+    shard_settings::ShardSettings,
     time::Timestamp,
     wire,
 };
@@ -116,8 +118,16 @@ impl TestWorld {
             replica: 0,
         }));
         let is_group_1_available = Arc::new(AtomicBool::new(false));
+        let topology = context.topology.borrow().clone();
+        let banks = topology.banks.keys().copied().collect();
+        let configuration = ShardConfiguration {
+            settings: ShardSettings::new(&context.records.get_record(), banks, &topology),
+            groups: Default::default(),
+            operators: Default::default(),
+        };
         tokio::spawn(serve_ledger(
             replica,
+            configuration.into(),
             started_at,
             is_group_1_available.clone(),
             sender,
@@ -274,6 +284,7 @@ fn find_free_address() -> SocketAddr {
 /// Answers the agent's background requests, and passes the others to the test.
 async fn serve_ledger(
     (_network, mut inbox): (Network, Inbox),
+    configuration: Arc<ShardConfiguration>,
     started_at: Instant,
     is_group_1_available: Arc<AtomicBool>,
     calls: mpsc::UnboundedSender<LedgerCall>,
@@ -293,12 +304,12 @@ async fn serve_ledger(
                     is_group_1_available.load(Ordering::Relaxed),
                 ));
             }
-            LedgerRequest::Witnessed(
-                _,
-                _,
-                request @ (BankRequest::GetConfiguration { .. } | BankRequest::ReportPolicies(_)),
-            ) => {
+            LedgerRequest::Witnessed(_, _, request @ BankRequest::ReportPolicies(_)) => {
                 LedgerCall { request, responder }.respond(BankResponse::Done);
+            }
+            LedgerRequest::Witnessed(_, _, request @ BankRequest::GetConfiguration { .. }) => {
+                LedgerCall { request, responder }
+                    .respond(BankResponse::Configuration(configuration.clone()));
             }
             LedgerRequest::Witnessed(_, _, request @ BankRequest::Heartbeat(_)) => {
                 drop(heartbeats.send(LedgerCall { request, responder }));

@@ -389,7 +389,13 @@ async fn check_cluster_jobs(workspace: Workspace, answers: Answers) {
 
 /// Counts the contributions in the audit log of `bank-01` whose digest is in `digests`.
 fn count_contributions(workspace: &Workspace, digests: &str) -> usize {
-    let text = crate::agents::export_audit_log(&workspace.join("cluster/bank-01/data"));
+    let directories =
+        ["bank-01", "bank-01-1"].map(|agent| workspace.join(format!("cluster/{agent}/data")));
+    let text: String = directories
+        .iter()
+        .filter(|directory| directory.exists())
+        .map(|directory| crate::agents::export_audit_log(directory))
+        .collect();
     (text.lines())
         .map(|line| serde_json::from_str::<Value>(line).unwrap())
         .filter(|record| record["outcome"] == "contributed")
@@ -402,6 +408,11 @@ async fn released_budgets_and_audit_digests_match() {
     for release in RELEASES {
         check_released_budgets(release).await;
     }
+}
+
+#[tokio::test]
+async fn released_budgets_of_two_agents_under_an_id_format_match() {
+    check_released_budgets("1ae7cd0/formatted").await;
 }
 
 async fn check_released_budgets(release: &str) {

@@ -84,16 +84,6 @@ define_stored_types! {
         Report { worker: WorkerId, report: GroupReport },
         Prune { first_sequence: u64, first_bank_sequences: Vec<(u16, u64)> }
             defaults { limit: Default::default() },
-    } without {
-        SetSettings,
-        SetRecord,
-        SetWebhook,
-        ReportBook, ExpireEntries,
-        DiscardCallbacks,
-        RedeliverEntry,
-        StoreRuleCopy,
-        RestoreForwardingRules,
-        MoveEntries,
     };
 
     struct TerminalEntry = state::TerminalEntry {

@@ -93,16 +93,6 @@ define_stored_types! {
         SetParameters(parameters: Parameters),
         SetPolicy { name: String, previous_version: Option<u32>, policy: PolicyInForce },
         RecordForcedRecoveries(ids: Vec<u64>),
-    } without {
-        SetSettings,
-        SetRecord,
-        SetWebhook,
-        ReportBook, ExpireEntries,
-        DiscardCallbacks,
-        RedeliverEntry,
-        StoreRuleCopy,
-        RestoreForwardingRules,
-        MoveEntries,
     };
 
     struct TerminalEntry = state::TerminalEntry {

@@ -106,16 +106,6 @@ define_stored_types! {
         SetPolicy { name: String, previous_version: Option<u32>, policy: PolicyInForce },
         RecordForcedRecoveries(ids: Vec<u64>),
         AddForwardingRule(rule: ForwardingRule),
-    } without {
-        SetSettings,
-        SetRecord,
-        SetWebhook,
-        ReportBook, ExpireEntries,
-        DiscardCallbacks,
-        RedeliverEntry,
-        StoreRuleCopy,
-        RestoreForwardingRules,
-        MoveEntries,
     };
 
     struct TerminalEntry = state::TerminalEntry {

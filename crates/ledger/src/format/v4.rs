@@ -116,7 +116,7 @@ define_stored_types! {
         MoveEntries { first_sequence: u64, entries: Vec<TerminalEntry> },
         ReportBook { bank: u16, report: BookStamp } defaults { agent_index: 0, required_agent_count: 0 },
         ExpireEntries { bank: u16, sequences: Vec<u64> },
-    } without { StartEpoch, RecordLostEntry, SetRecord };
+    };
 
     struct TerminalEntry = state::TerminalEntry {
         sequence: u64,

@@ -46,7 +46,7 @@ impl Ledger {
             .collect()
     }
 
-    /// A member without a report is down or has wire version 4. It is taken to have this replica's files.
+    /// A member without a report is down. It is taken to have this replica's files.
     pub(super) fn build_configuration(
         &self,
         bank: BankId,

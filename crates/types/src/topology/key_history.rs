@@ -1,5 +1,4 @@
-//! What a topology records of former keys. It has its own file, since release b509b2b refuses a
-//! topology file with an unknown member.
+//! What a topology records of former keys. It has its own file.
 
 use std::{
     collections::{BTreeMap, BTreeSet},

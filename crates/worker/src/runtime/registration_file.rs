@@ -1,6 +1,4 @@
 //! The file that names the owner of a data directory, and its group's registered key.
-//!
-//! It is apart from the key file, which the previous release must still read after a rollback.
 
 use std::{
     fs,
