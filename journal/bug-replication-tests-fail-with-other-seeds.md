@@ -16,6 +16,8 @@ Demoting a leader that had been slow for over 400 ms failed: the loss often depo
 In seed 174, the lossy replica leads again. The guess was that late requests had lengthened the others' timeouts by more than its own extra wait. That defect was real:
 a follower now grants a slow candidate's pre-vote only after its own timeout (`a_demoted_replica_does_not_lead_before_followers_with_longer_timeouts`). Seed 174 still fails, for an unknown cause.
 
+Since [the new clock rule](ledger-time-needs-three-clocks.md) changed the schedules, the first failing seeds are 99 and 1030.
+
 **Cost.** After a loss on all links, a leader that stays lossy alone is found up to 1.8 s later.
 
 **Test.** `a_uniform_loss_causes_no_election_with_any_seed` in `crates/consensus/tests/simulation/slow_replicas.rs` is expected to fail. So is

@@ -160,11 +160,11 @@ fn packet_loss_is_attributed_to_the_right_replica() {
     simulate(46, |world| measure_handover_ms(world, Slowness::Loss));
 }
 
-/// The range starts at a failing seed, and continues since other code gives other runs.
+/// A failing seed comes first. The range follows, since other code gives other runs.
 #[test]
 #[should_panic(expected = "TEST4: a uniform loss has caused an election")]
 fn a_uniform_loss_causes_no_election_with_any_seed() {
-    for seed in read_seed_range_or(85..1000) {
+    for seed in [99].into_iter().chain(read_seed_range_or(85..1000)) {
         let election_count = simulate(seed, |world| count_elections(world, 20, 0.05));
         assert!(
             election_count == 0,
@@ -173,11 +173,11 @@ fn a_uniform_loss_causes_no_election_with_any_seed() {
     }
 }
 
-/// TEST4. The range starts at a failing seed too.
+/// TEST4. About one seed in 1,000 fails: if this test becomes slow, find a new one with `SIMULATION_SEEDS`.
 #[test]
 #[should_panic(expected = "the slow replica leads again")]
 fn a_lossy_leader_does_not_return_with_any_seed() {
-    for seed in read_seed_range_or(174..1000) {
+    for seed in [1030].into_iter().chain(read_seed_range_or(174..1000)) {
         println!("seed {seed}");
         simulate(seed, |world| measure_handover_ms(world, Slowness::Loss));
     }
