@@ -40,7 +40,7 @@ A switch needs two passes over the shards. With one, shard 1 can record the book
 
 | Case | Two inputs that look the same |
 |---|---|
-| A plain rename at a paused agent, or while it loads the file | To its sibling: a rename; no rename. Only `book switch` confirms. |
+| A plain rename at an agent that is paused, or has not looked at the file yet | To its sibling: a rename; no rename. Only `book switch` confirms. |
 | An old export with a new `as_of`, or a trial cluster's plain file with a new modification time | That; a new export in which those loans are repaid |
 | An `as_of` in the future is accepted once that time has come, if the file is still at `PATH` | That; a book that arrived just then |
 

@@ -22,6 +22,6 @@ The following were in `csv_file/tests.rs`. Their successors are in `types/src/bo
 |---|---|
 | `older_book_replaces_no_newer_one_by_a_switch_a_rename_or_a_restart` | The same name, on a cluster |
 | `stamp_from_a_wrong_clock_…` | `future_book_locks_no_bank_out`, `agent_with_a_fast_clock_leaves_no_sibling_on_the_replaced_book` |
-| `new_copy_of_a_book_that_a_sibling_has_replaced_…`, `new_copy_of_the_last_book_…` | `agent_with_an_empty_data_directory_revives_no_replaced_book`. **Weaker for plain files:** without `as_of`, a new copy of a book that only a sibling has replaced counts as the newest. |
+| `new_copy_of_a_book_that_a_sibling_has_replaced_…`, `new_copy_of_the_last_book_…` | `agent_with_an_empty_data_directory_revives_no_replaced_book`. For plain files: the first name in `cluster/books.rs`, and `new_copy_of_a_plain_book_is_no_newer_until_it_is_confirmed`. |
 | `copy_that_preserves_its_times_…`, `copy_that_ends_with_an_older_time_…`, `copy_of_the_former_book_…` | `refused_file_suspends_the_former_book_until_its_agent_has_a_valid_one`, `earlier_book_with_the_same_rows_is_current` |
-| `sibling_refuses_its_book_while_a_newer_one_is_loaded` | **Weaker:** a file's `as_of` is unknown until it is read, so after a plain rename the siblings answer during the load. `book switch` has no such interval: `contribution_from_before_a_switch_is_collected_again`. |
+| `sibling_refuses_its_book_while_a_newer_one_is_loaded` | `last_book_is_marked_as_replaced_while_its_successor_is_loaded`, with `refused_file_suspends_the_former_book_…` |

@@ -164,7 +164,7 @@ pub fn check_book(
             let data_directory = &node.config.data_directory;
             let guard = BookGuard::new(config, data_directory);
             guard.check_book(path, &book)?;
-            check_acceptable(data_directory, version)?;
+            check_acceptable(data_directory, book.get_version())?;
             if !guard.get_baseline_path().exists() {
                 let message = format!(
                     "the book is not compared with a previous one, since {} does not exist; pass the agent's --data-directory, if it has one",

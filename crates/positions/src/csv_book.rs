@@ -123,6 +123,8 @@ pub struct CsvBook {
     book: Book,
     statistics: CsvStatistics,
     version: BookVersion,
+    /// The `as_of` of an earlier plain file of which this one is an unconfirmed copy.
+    pub(super) original_as_of: parking_lot::RwLock<Option<Timestamp>>,
     /// What the file lacks of the contract, as instructions. Only a plain book can lack anything.
     contract_gaps: Vec<String>,
     pub(super) profile: BookProfile,
@@ -229,6 +231,7 @@ impl CsvBook {
                 has_row_count: summary.has_row_count(),
                 first_bad_amount: summary.find_bad_amount().map(RowError::to_string),
             },
+            original_as_of: None.into(),
             version: BookVersion {
                 as_of: as_of.unwrap_or(modified_at),
                 digest: book.get_digest(),
@@ -314,9 +317,19 @@ impl CsvBook {
         self.book.get_rules()
     }
 
-    /// Returns the book's version. The modification time stands in for the `as_of` that a plain book lacks.
+    /// Returns the time from which the book's age counts. The modification time stands in for the
+    /// `as_of` that a plain book lacks.
+    pub fn get_as_of(&self) -> Timestamp {
+        self.version.as_of
+    }
+
+    /// Returns what orders the book among the bank's. A copy of a plain book is no newer than its original.
     pub fn get_version(&self) -> BookVersion {
-        self.version
+        let as_of = self.original_as_of.read().unwrap_or(self.version.as_of);
+        BookVersion {
+            as_of,
+            ..self.version
+        }
     }
 
     /// Returns what a plain book must add to satisfy the contract, if anything.

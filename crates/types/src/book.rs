@@ -8,7 +8,6 @@
 //! every shard.
 
 mod agreement;
-mod claim_prefix;
 mod record;
 #[cfg(test)]
 mod tests;
@@ -19,11 +18,8 @@ pub use self::{
     agreement::{BookAgreement, BookRefusal, Exchange, PendingSwitch},
     record::{BookRecord, BookReport, BookStatus, NewestBook},
 };
+pub use crate::book_claim::{BookClaim, MAX_AS_OF_SKEW_MS};
 use crate::time::Timestamp;
-
-/// How far the clock of a booking system may be ahead of ledger time. A wrong `as_of` can delay the
-/// bank's next book by this much.
-pub const MAX_AS_OF_SKEW_MS: u64 = 60_000;
 
 /// One file or snapshot of a bank's loans. It stays on the bank's machines, since `digest` tests a guess of the rows.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -41,22 +37,6 @@ pub struct BookVersions {
     pub active: Option<BookVersion>,
     /// The book to which it can switch at once.
     pub staged: Option<BookVersion>,
-    /// The last active book, while the file that has replaced it is refused.
+    /// The last active book, while the file that has replaced it is being read or is refused.
     pub replaced: Option<BookVersion>,
-}
-
-/// What submitters, shards and workers learn of a book.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub struct BookClaim {
-    /// Orders the bank's books.
-    pub as_of: Timestamp,
-    /// Of `as_of` and the rows, under the bank's secret. It does not show whether two books have the same rows.
-    pub digest: [u8; 6],
-}
-
-impl BookClaim {
-    /// Returns whether `as_of` is too far ahead of `ledger_time`.
-    pub fn is_in_future(&self, ledger_time: Timestamp) -> bool {
-        self.as_of > ledger_time.add_ms(MAX_AS_OF_SKEW_MS)
-    }
 }

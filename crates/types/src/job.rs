@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     MAX_CONTRIBUTOR_COUNT,
-    book::BookClaim,
+    book_claim::BookClaim,
     ids::{BankId, Digest, EpochId, FencingToken, GroupId, JobId},
     reference::SealedReference,
     subject::get_max_missing_count,
@@ -117,6 +117,14 @@ impl JobHeader {
 /// One bank's values, shared for each candidate, and sealed to each worker. Opaque to the ledger.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SealedInput(pub Bytes);
+
+impl SealedInput {
+    /// Returns the claim of a position, and the bytes after it.
+    pub fn split_claim(&self) -> (Option<BookClaim>, &[u8]) {
+        BookClaim::parse_prefix(&self.0)
+            .map_or((None, &self.0), |(claim, rest)| (Some(claim), rest))
+    }
+}
 
 /// Most bytes of one [`SealedInput`].
 pub const MAX_SEALED_INPUT_BYTES: usize = 6400;

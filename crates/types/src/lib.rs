@@ -3,6 +3,7 @@
 
 pub mod application;
 pub mod book;
+mod book_claim;
 pub mod borrower_id;
 pub mod config;
 pub mod ids;

@@ -715,3 +715,19 @@ async fn second_agent_approves_no_debtor_while_the_first_refuses_a_newer_book() 
     assert_eq!(fixture.run_check("b-2").await, Declined);
     fixture.cluster.stop().await;
 }
+
+#[tokio::test]
+async fn new_copy_of_a_book_that_a_sibling_has_replaced_needs_a_confirmation() {
+    let fixture = Fixture::start_with_two_agents().await;
+    fixture.stage_debtor("second.csv", "b-2");
+    fixture.switch_book(SECOND_AGENT).await;
+    fixture.replace_book(&fs::read_to_string(&fixture.path).unwrap());
+    assert_eq!(fixture.run_check("b-2").await, Declined);
+    fixture
+        .wait_for_readiness(503, "older than another book")
+        .await;
+    fixture.confirm_book("bank-01.csv").await;
+    fixture.wait_for_readiness(200, "ready").await;
+    assert_eq!(fixture.run_check("b-2").await, Approved);
+    fixture.cluster.stop().await;
+}

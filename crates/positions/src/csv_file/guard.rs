@@ -33,7 +33,8 @@ pub struct StagingReport {
     pub version: FileVersion,
     /// Of `PATH.confirm`, before the agent decided.
     pub confirmation_version: Option<FileVersion>,
-    pub result: Result<(BookProfile, BookVersion), String>,
+    /// With the time from which the age counts.
+    pub result: Result<(BookProfile, BookVersion, Timestamp), String>,
 }
 
 /// The last book that the agent accepted.
@@ -45,6 +46,9 @@ pub struct Baseline {
     pub version: Option<FileVersion>,
     /// Absent in a file of release 1ae7cd0 or earlier.
     pub book_version: Option<BookVersion>,
+    /// Whether the book is older than the one before it. A `touch` then makes it the newest.
+    #[serde(default)]
+    pub is_rollback: bool,
 }
 
 /// The digests of the books that the agent has accepted.
@@ -130,9 +134,9 @@ impl BookGuard {
         }) else {
             return Ok(None);
         };
-        let (profile, book_version) = report.result.map_err(anyhow::Error::msg)?;
+        let (profile, book_version, as_of) = report.result.map_err(anyhow::Error::msg)?;
         check_version(book_version)?;
-        self.check_as_of(&path, book_version.as_of)?;
+        self.check_as_of(&path, as_of)?;
         self.check_changes(&path, version, &profile)?;
         // The `as_of` of a file that the agent is loading or has refused is unknown, and may be later.
         let accepted_file = read_json_file::<Baseline>(&self.baseline_path)
@@ -179,7 +183,18 @@ impl BookGuard {
         let history =
             BookHistory::new(book.profile.digest, read_json_file(&self.history_path).ok());
         write_json_file(&self.history_path, &history)?;
+        let previous = read_json_file::<Baseline>(&self.baseline_path).ok();
         let baseline = Baseline {
+            is_rollback: previous.is_some_and(|previous| {
+                match previous.profile.digest == book.profile.digest {
+                    true => {
+                        previous.is_rollback && previous.book_version == Some(book.get_version())
+                    }
+                    false => previous
+                        .book_version
+                        .is_some_and(|former| former.as_of > book.get_as_of()),
+                }
+            }),
             profile: book.profile.clone(),
             version: Some(version),
             book_version: Some(book.get_version()),
@@ -195,7 +210,27 @@ impl BookGuard {
         book: &CsvBook,
     ) -> Result<(), CsvError> {
         self.check_age(path, version, book)?;
-        self.check_changes(path, version, &book.profile)
+        self.check_changes(path, version, &book.profile)?;
+        let original_as_of = self.find_original_as_of(version, book)?;
+        *book.original_as_of.write() = original_as_of;
+        Ok(())
+    }
+
+    /// Returns the `as_of` of the last accepted book, if `book` is an unconfirmed copy of it without its own
+    /// `as_of`. A repeated download must not supersede a book that only another agent has.
+    pub(super) fn find_original_as_of(
+        &self,
+        version: FileVersion,
+        book: &CsvBook,
+    ) -> Result<Option<Timestamp>, CsvError> {
+        let original_as_of = (read_json_file::<Baseline>(&self.baseline_path).ok())
+            .filter(|baseline| {
+                baseline.profile.digest == book.profile.digest && !baseline.is_rollback
+            })
+            .and_then(|baseline| Some(baseline.book_version?.as_of))
+            .filter(|&as_of| book.get_statistics().as_of.is_none() && as_of < book.get_as_of());
+        let is_confirmed = original_as_of.is_some() && self.is_confirmed(version, &book.profile)?;
+        Ok(original_as_of.filter(|_| !is_confirmed))
     }
 
     pub(super) fn check_age(
@@ -208,7 +243,7 @@ impl BookGuard {
             let cause = "the file's modification time is in the future, so its age is unknown; correct the clock that set it";
             return Err(CsvError::new(path, cause));
         }
-        self.check_as_of(path, book.get_version().as_of)
+        self.check_as_of(path, book.get_as_of())
     }
 
     pub(super) fn check_as_of(&self, path: &Path, as_of: Timestamp) -> Result<(), CsvError> {

@@ -62,13 +62,12 @@ impl Loader {
         let was_requested = self.start_requested_activation();
         let result = (self.find_activated_book()).map_or_else(|| self.load_book(), Ok);
         let active = result.as_ref().ok().map(|book| book.get_version());
-        let replaced = active
-            .is_none()
-            .then(|| self.find_replaced_version())
-            .flatten();
+        let replaced = (self.current.as_ref())
+            .filter(|loaded| active.is_none() && !loaded.is_accepted)
+            .and_then(|loaded| self.find_replaced_version(loaded.version));
         let loaded_book = (self.current.as_ref()).and_then(|loaded| loaded.result.as_ref().ok());
-        if let Some(version) = active.or(loaded_book.map(|book| book.get_version())) {
-            let age_ms = Timestamp::from(SystemTime::now()).get_ms_since(version.as_of);
+        if let Some(book) = result.as_ref().ok().or(loaded_book) {
+            let age_ms = Timestamp::from(SystemTime::now()).get_ms_since(book.get_as_of());
             self.age_gauge.set(age_ms as f64 / 1000.0);
         }
         self.source.versions.send_if_modified(|versions| {
@@ -112,17 +111,16 @@ impl Loader {
                 );
                 FileVersion::find(path).is_some_and(|file| Some(file) != *superseded_file)
                     || rules.as_ref() != Ok(book.get_rules())
-                    || guard.check_as_of(path, book.get_version().as_of).is_err()
+                    || guard.check_as_of(path, book.get_as_of()).is_err()
             },
         );
         Some(self.activation.as_ref()?.book.clone())
     }
 
-    /// Returns the version of the last accepted book, if another file has been read since.
-    fn find_replaced_version(&self) -> Option<BookVersion> {
-        let loaded = self.current.as_ref().filter(|loaded| !loaded.is_accepted)?;
+    /// Returns the version of the last accepted book, unless `file` is its own.
+    fn find_replaced_version(&self, file: FileVersion) -> Option<BookVersion> {
         let baseline = read_json_file::<Baseline>(&self.source.guard.baseline_path).ok()?;
-        let is_same_file = baseline.version?.has_same_content(loaded.version);
+        let is_same_file = baseline.version?.has_same_content(file);
         baseline.book_version.filter(|_| !is_same_file)
     }
 
@@ -154,7 +152,15 @@ impl Loader {
                 {
                     Loaded { version, ..staged }
                 }
-                _ => Loaded::read(path, version, config, &topology.settings),
+                _ => {
+                    // The bank's other agents must not use the former book during a long read either.
+                    if let Some(replaced) = self.find_replaced_version(version) {
+                        (self.source.versions).send_modify(|versions| {
+                            versions.replaced = versions.active.take().or(Some(replaced))
+                        });
+                    }
+                    Loaded::read(path, version, config, &topology.settings)
+                }
             });
             // A rename during the read is no fault of either file.
             if FileVersion::read(path)?.is_same_file(version) {
@@ -173,6 +179,11 @@ impl Loader {
         let (guard, book) = (&self.source.guard, loaded.result.clone()?);
         let path = &guard.config.path;
         guard.check_age(path, loaded.version, &book)?;
+        let is_copy = book.original_as_of.read().is_some();
+        if is_copy && guard.find_original_as_of(loaded.version, &book)?.is_none() {
+            // The copy has been confirmed since.
+            loaded.is_accepted = false;
+        }
         if !loaded.is_accepted {
             let has_new_trailer = (self.accepted_trailers.as_ref()).is_some_and(|former| {
                 book.trailers

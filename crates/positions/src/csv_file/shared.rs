@@ -99,7 +99,7 @@ impl Source {
             confirmation_version,
             result: (result
                 .as_ref()
-                .map(|book| (book.profile.clone(), book.get_version())))
+                .map(|book| (book.profile.clone(), book.get_version(), book.get_as_of())))
             .map_err(ToString::to_string),
         };
         if let Err(error) = write_json_file(&self.guard.report_path, &report) {

@@ -981,3 +981,50 @@ fn baseline_and_history_of_1ae7cd0_still_apply() {
     fixture.replace_book(&build_rows(102));
     assert_eq!(get_balance(loader), Ok(102));
 }
+
+#[test]
+fn new_copy_of_a_plain_book_is_no_newer_until_it_is_confirmed() {
+    let fixture = Fixture::new();
+    let original = get_versions(&fixture.start_with_rows(1)).active.unwrap();
+    wait_for_timer_tick();
+    fixture.replace_book(&build_rows(1));
+    let loader = &mut fixture.start_loader();
+    assert_eq!(loader.get_book().unwrap().get_version(), original);
+    fixture.confirm_book();
+    assert!(loader.get_book().unwrap().get_version().as_of > original.as_of);
+}
+
+#[test]
+fn touch_makes_an_earlier_plain_export_the_newest() {
+    let fixture = Fixture::new();
+    let (loader, path) = (&mut fixture.start_with_rows(2), &fixture.config.path);
+    let as_of = get_versions(loader).active.unwrap().as_of;
+    fixture.replace_book(&build_rows(1));
+    set_modification_time(path, SystemTime::now() - Duration::from_hours(1));
+    assert!(loader.get_book().unwrap().get_version().as_of < as_of);
+    wait_for_timer_tick();
+    touch_file(path);
+    assert!(loader.get_book().unwrap().get_version().as_of > as_of);
+}
+
+#[tokio::test]
+async fn last_book_is_marked_as_replaced_while_its_successor_is_loaded() {
+    let fixture = Fixture::new();
+    let mut loader = fixture.start_with_rows(1);
+    let (former, mut versions) = (
+        get_versions(&loader).active,
+        loader.source.versions.subscribe(),
+    );
+    fixture.replace_book(&build_rows(2));
+    // The loader cannot decide on the book until this FIFO has had a writer.
+    let history_path = fixture.directory.path().join("newest-book.json");
+    fs::remove_file(&history_path).unwrap();
+    rustix::fs::mkfifoat(CWD, &history_path, Mode::RWXU).unwrap();
+    let load = thread::spawn(move || drop(loader.get_book()));
+    let change =
+        versions.wait_for(|versions| (versions.active, versions.replaced) == (None, former));
+    let is_marked = timeout(LOAD_TIMEOUT, change).await.is_ok();
+    fs::write(history_path, "").unwrap();
+    load.join().unwrap();
+    assert!(is_marked);
+}

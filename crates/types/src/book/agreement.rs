@@ -18,7 +18,7 @@ use crate::{ids::ShardId, keys::RootSecret, time::Timestamp, wire};
 #[allow(missing_docs, reason = "the messages describe the variants")]
 pub enum BookRefusal {
     #[error(
-        "the book is older than another book of the bank: its as_of is {as_of}, and an agent has had a book with as_of {newest_as_of}, or has refused one; give this agent that book or a later one"
+        "the book is older than another book of the bank: its as_of is {as_of}, and an agent has had a book with as_of {newest_as_of}, or is loading or has refused one; give this agent that book or a later one"
     )]
     Superseded {
         as_of: Timestamp,
