@@ -10,7 +10,7 @@ use bulwark_types::{
     time::Timestamp,
 };
 
-use super::{Event, LedgerState, TerminalEntry, bank::Bank, job::LiveJob};
+use super::{Event, LedgerState, TerminalEntry, job::LiveJob};
 
 /// The first entry of an epoch has its copy's time. The second replaces this value with its own.
 const PENDING_TIME: Timestamp = Timestamp(u64::MAX);
@@ -136,7 +136,7 @@ impl LedgerState {
             self.parameters.version = self.parameters.version.max(5);
             self.banks
                 .values_mut()
-                .for_each(Bank::forget_absent_webhooks);
+                .for_each(|bank| bank.forget_absent_webhooks());
         }
         // A lost leader may have replaced an uncertified entry, and decided its jobs otherwise.
         while let Some(decision) = self.uncertified_decisions.pop_back_if(|_| is_lossy) {
