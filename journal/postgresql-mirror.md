@@ -35,6 +35,9 @@ It omits the `xmin` of `pg_class`, since a `GRANT` would then cost a snapshot.
   The archiver's `stats_reset` changes (`changes::commit_that_a_crash_loses_is_undone`). That is cheap to read only from version 15.
 - A snapshot counts as a read for the checks that arrived before it. Otherwise a small table that is reloaded every 100 ms would never answer.
 
+A model's test of the first version found three more ways to approve a debtor. A view also follows a renamed column, view or function, so all their names are now recorded. A trigger formatted a key under
+the writer's `DateStyle` and `TimeZone`, so it now has the agent's. A virtual generated column of version 18 is NULL in a trigger, so it is refused as a key.
+
 ## Totals
 
 A control record of the day's end would refuse every book after the first booking, and skipping it after a booking would accept a half-loaded table. So the record must be right in every snapshot.

@@ -14,6 +14,56 @@ const COLUMN_QUERY: &str = "
     FROM pg_attribute JOIN pg_type ON pg_type.oid = atttypid
     WHERE attrelid = $1::regclass AND attnum > 0 AND NOT attisdropped ORDER BY attnum";
 
+const USED_COLUMN_QUERY: &str = "
+    SELECT DISTINCT attrelid, attnum, format('%s.%I', relnamespace::regnamespace, relname), attname::text
+    FROM pg_depend JOIN pg_attribute ON (attrelid, attnum) = (refobjid, refobjsubid) JOIN pg_class ON pg_class.oid = attrelid
+    WHERE refclassid = 'pg_class'::regclass AND (classid, objid) IN (
+        SELECT 'pg_rewrite'::regclass::oid, oid FROM pg_rewrite WHERE ev_class = ANY ($1::oid[]) AND ev_type = '1'
+        UNION ALL SELECT 'pg_proc'::regclass::oid, unnest($2::oid[]))
+    ORDER BY 3, 4";
+
+/// A column that a view or a function reads. It keeps doing so after the column is renamed.
+pub struct UsedColumn {
+    pub table_oid: u32,
+    pub number: i16,
+    pub table_name: String,
+    pub name: String,
+}
+
+/// Returns the text of an SQL array.
+pub fn format_array(numbers: impl IntoIterator<Item = impl ToString>) -> String {
+    format!(
+        "{{{}}}",
+        Vec::from_iter(numbers.into_iter().map(|number| number.to_string())).join(",")
+    )
+}
+
+pub async fn list_used_columns(
+    connection: &Connection,
+    dependencies: &[Dependency],
+) -> Result<Vec<UsedColumn>> {
+    let [relations, functions] = [false, true].map(|is_function| {
+        format_array(
+            (dependencies.iter())
+                .filter(|object| object.kind.is_function() == is_function)
+                .map(|object| object.oid),
+        )
+    });
+    let rows = connection
+        .query_rows(USED_COLUMN_QUERY, &[&relations, &functions])
+        .await?;
+    (rows.iter())
+        .map(|row| {
+            Ok(UsedColumn {
+                table_oid: row.try_get(0)?,
+                number: row.try_get(1)?,
+                table_name: row.try_get(2)?,
+                name: row.try_get(3)?,
+            })
+        })
+        .collect()
+}
+
 /// The relation that a setting names.
 #[derive(Clone, PartialEq, Eq)]
 pub struct Relation {

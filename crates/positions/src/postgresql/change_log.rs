@@ -11,7 +11,7 @@ use regex::{Captures, Regex};
 use serde_json::{Value, json};
 
 use super::{
-    catalog::{Dependency, ObjectKind},
+    catalog::{Dependency, ObjectKind, format_array},
     connection::{Connection, format_settings},
     layout::Layout,
     timing::{CHANGE_RETENTION, SNAPSHOT_TIMEOUT},
@@ -119,7 +119,13 @@ impl<'a> ChangeLog<'a> {
             .tables
             .iter()
             .map(|(table, key)| json!({"name": table.to_string(), "key": key}));
+        let objects = (self.layout.list_followed_objects().into_iter())
+            .filter(|object| object.oid == object.root_oid);
+        let columns = (self.layout.used_columns.iter())
+            .map(|column| format!("{}.{}", column.table_name, column.name));
         json!({
+            "used_names": BTreeSet::from_iter(objects.map(Dependency::to_string).chain(columns)),
+            "text_settings": self.layout.text_settings,
             "format_version": FORMAT_VERSION,
             "relation": self.layout.relation.name,
             "columns": self.layout.columns.cells,
@@ -169,11 +175,22 @@ impl<'a> ChangeLog<'a> {
                     key
                 }
             };
+            if key.is_some() {
+                let message = format!(
+                    "the key that tables declares for {table} reads a virtual generated column, which is NULL in a trigger; write that column's expression instead"
+                );
+                let [name, expression, message] =
+                    [&table.quote_name(), expression, &message].map(escape_literal);
+                key_checks += &format!(
+                    "\nDO $bulwark$ BEGIN\n    IF EXISTS (SELECT FROM pg_attribute WHERE attrelid = {name}::regclass AND attgenerated = 'v'\n        AND regexp_split_to_array(lower(attname::text), '[^a-z0-9_]+') <@ regexp_split_to_array(lower({expression}), '[^a-z0-9_]+'))\n    THEN RAISE USING MESSAGE = {message}; END IF;\nEND $bulwark$;\n"
+                );
+            }
             table_functions += &fill_template(
                 include_str!("sql/record_change.sql"),
                 &[
                     ("schema", schema),
                     ("search_path", &search_path),
+                    ("text_settings", &self.layout.text_settings.join(" ")),
                     ("table_index", &index.to_string()),
                     ("alias", &escape_identifier(&table.name)),
                     ("key", expression),
@@ -217,6 +234,13 @@ impl<'a> ChangeLog<'a> {
                             format!("\n        UNION ALL\n        {query}")
                         }),
                 ),
+                (
+                    "local_text_settings",
+                    &String::from_iter(
+                        (self.layout.text_settings.iter())
+                            .map(|clause| clause.replacen("SET", "SET LOCAL", 1) + ";\n"),
+                    ),
+                ),
                 ("key_checks", &key_checks),
                 ("table_functions", &table_functions),
                 ("mapped_indexes", &mapped_indexes.join(", ")),
@@ -256,7 +280,7 @@ impl<'a> ChangeLog<'a> {
         for (name, expected) in self.build_definition().as_object().into_iter().flatten() {
             ensure!(
                 installed[name] == *expected,
-                "the change log was installed for {name} = {}, but that is now {expected}; if a reload has renamed a table, replace the view, and otherwise {INSTALL_ADVICE}",
+                "the change log was installed for {name} = {}, but that is now {expected}; if the view has followed a renamed object, replace the view, and otherwise {INSTALL_ADVICE}",
                 installed[name]
             );
         }
@@ -277,10 +301,12 @@ impl<'a> ChangeLog<'a> {
         for dependency in dependencies {
             oids[usize::from(dependency.kind.is_function())].push(dependency.oid);
         }
-        let [relations, functions] =
-            oids.map(|oids| Vec::from_iter(oids.iter().map(u32::to_string)).join(","));
+        let [relations, functions] = oids.map(format_array);
+        let columns = &self.layout.used_columns;
+        let tables = format_array(columns.iter().map(|column| column.table_oid));
+        let numbers = format_array(columns.iter().map(|column| column.number));
         Ok(format!(
-            "SELECT concat_ws(' ', to_regclass({})::oid, {schema}.get_fingerprint('{{{relations}}}', '{{{functions}}}'))",
+            "SELECT concat_ws(' ', to_regclass({})::oid, {schema}.get_fingerprint('{relations}', '{functions}', '{tables}', '{numbers}'))",
             escape_literal(relation_setting)
         ))
     }

@@ -5,18 +5,25 @@ use std::collections::HashSet;
 use anyhow::{Context, Result, bail, ensure};
 
 use super::{
-    catalog::{Dependency, ObjectKind, Relation},
+    catalog::{Dependency, ObjectKind, Relation, UsedColumn, list_used_columns},
     columns::LoanColumns,
     connection::Connection,
     control::ControlQuery,
 };
 use crate::config::PostgresqlConfig;
 
+const TEXT_SETTING_QUERY: &str = "
+    SELECT format('SET %s = %L', name, current_setting(name))
+    FROM unnest(ARRAY['DateStyle', 'TimeZone', 'IntervalStyle', 'extra_float_digits', 'bytea_output']) AS name";
+
 /// The relation of loans and its control relation, as one transaction sees them.
 pub struct Layout {
     pub relation: Relation,
     pub columns: LoanColumns,
     pub dependencies: Vec<Dependency>,
+    pub used_columns: Vec<UsedColumn>,
+    /// A `SET` clause for each setting of the agent's session on which the text of a value depends.
+    pub text_settings: Vec<String>,
     pub control_query: ControlQuery,
     control_dependencies: Vec<Dependency>,
     /// The control relation reads none of the loans' tables, so it shows rows that those have lost.
@@ -68,7 +75,10 @@ impl Layout {
             has_independent_control &=
                 object.kind != ObjectKind::OpaqueFunction && !stored_oids.contains(&object.oid);
         }
+        let setting_rows = connection.query_rows(TEXT_SETTING_QUERY, &[]).await?;
         Ok(Self {
+            used_columns: list_used_columns(connection, &dependencies).await?,
+            text_settings: setting_rows.iter().map(|row| row.get(0)).collect(),
             relation,
             columns,
             dependencies,

@@ -128,6 +128,7 @@ async fn read_snapshot(
     };
     let started_at = Instant::now();
     let (layout, snapshot) = begin_snapshot(&connection, context, host.server).await?;
+    table_names::check_renames(&connection, context, host.server, &layout).await?;
     let mut notes = Vec::new();
     let mut installation = None;
     if config.mode == PostgresqlMode::Follow {
@@ -143,8 +144,6 @@ async fn read_snapshot(
             fingerprint,
             change_log.list_reload_causes(),
         ));
-    } else {
-        table_names::check_renames(&connection, context, host.server, &layout).await?;
     }
     if !layout.has_independent_control {
         notes.push("the control relation reads the loans' own tables, so it cannot show that those are half loaded".into());

@@ -182,6 +182,56 @@ fn renamed_key_column_fails_no_statement_of_the_bank() {
     server.run_sql(&format!(
         "ALTER TABLE loans RENAME id TO number; {NEW_LOAN}"
     ));
+    source.assert_refused("public.loans.number");
+    server
+        .install_and_follow("tables.loans.loan_id = 'number'")
+        .assert_balance(APPLICANT, NEW_DEBT);
+}
+
+#[test]
+fn key_has_the_same_text_under_any_settings_of_the_writer() {
+    let server = Server::start();
+    let rows = "(SELECT id || '/' || opened AS id, borrower, balance, payment FROM loans) l";
+    server.run_sql(&format!(
+        "ALTER TABLE loans ADD opened timestamptz DEFAULT now(); {} {}",
+        define_view(rows),
+        derive_control(rows)
+    ));
+    let source = server.install_and_follow("tables.loans.loan_id = \"id || '/' || opened\"");
+    source.assert_balance(DEBTOR, DEBT);
+    for (setting, balance) in [
+        ("DateStyle = German", 1),
+        ("TimeZone = 'Pacific/Chatham'", 2),
+    ] {
+        server.run_sql(&format!(
+            "SET {setting}; UPDATE loans SET balance = {balance}"
+        ));
+        source.assert_balance(CUSTOMER, balance);
+    }
+}
+
+/// Version 18 has virtual generated columns.
+#[test]
+fn generated_key_is_followed_or_not_installed() {
+    let server = Server::start();
+    let addition = "ALTER TABLE loans ADD code bigint GENERATED ALWAYS AS (id + 100)";
+    let is_virtual = server.try_sql(addition).is_ok();
+    if !is_virtual {
+        server.run_sql(&format!("{addition} STORED"));
+    }
+    let rows = "(SELECT code AS id, borrower, balance, payment FROM loans) l";
+    server.run_sql(&(define_view(rows) + &derive_control(rows)));
+    let mut settings = "tables.loans.loan_id = 'code'";
+    if is_virtual {
+        assert_contains(
+            &server.install_change_log(settings).unwrap_err(),
+            "virtual generated column",
+        );
+        settings = "tables.loans.loan_id = 'id + 100'";
+    }
+    let source = server.install_and_follow(settings);
+    source.assert_balance(APPLICANT, 0);
+    server.run_sql(NEW_LOAN);
     source.assert_balance(APPLICANT, NEW_DEBT);
 }
 

@@ -105,6 +105,42 @@ fn view_of_a_renamed_table_is_refused() {
 }
 
 #[test]
+fn view_of_a_renamed_column_view_or_function_is_refused() {
+    let server = Server::start();
+    let rows = "(SELECT id, borrower, balance * get_rate() AS balance, payment FROM listed) l";
+    let views = define_view(rows) + &derive_control(rows);
+    let inner_view =
+        "CREATE VIEW listed AS SELECT id, borrower, balance AS balance, payment FROM loans;";
+    let function = "CREATE FUNCTION get_rate() RETURNS int RETURN 1;";
+    for settings in [FOLLOW, SNAPSHOTS] {
+        for (migration, repair) in [
+            (
+                "ALTER TABLE loans ADD next bigint; UPDATE loans SET next = 2 * balance;
+                 ALTER TABLE loans RENAME balance TO former; ALTER TABLE loans RENAME next TO balance".into(),
+                format!("DROP VIEW listed CASCADE; {inner_view}"),
+            ),
+            (format!("ALTER VIEW listed RENAME TO former; {}", inner_view.replace("balance AS", "2 * balance AS")), String::new()),
+            (format!("ALTER FUNCTION get_rate RENAME TO former; {}", function.replace('1', "2")), String::new()),
+        ] {
+            server.reset_book();
+            server.run_sql(&format!("{inner_view} {function} {views}"));
+            server.install_change_log(FOLLOW).unwrap();
+            let source = server.open_source(settings);
+            source.assert_balance(DEBTOR, DEBT);
+            server.run_sql(&migration);
+            if settings == FOLLOW {
+                source.assert_refused("former, which was named");
+                server.open_source(settings).assert_refused("installed for used_names");
+            } else {
+                source.wait_until_refused("former, which was named");
+            }
+            server.run_sql(&(repair + &views));
+            source.assert_balance(DEBTOR, 2 * DEBT);
+        }
+    }
+}
+
+#[test]
 fn table_that_is_the_relation_can_be_swapped() {
     let server = Server::start();
     server.run_sql(&format!(

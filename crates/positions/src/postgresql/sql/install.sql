@@ -3,7 +3,7 @@
 -- It can be run again. DROP SCHEMA {schema} CASCADE removes everything, including the triggers.
 BEGIN;
 SET LOCAL lock_timeout = '5s';
-CREATE SCHEMA IF NOT EXISTS {schema};
+{local_text_settings}CREATE SCHEMA IF NOT EXISTS {schema};
 
 -- A key names a changed row. NULL means that any loan may have changed.
 CREATE TABLE IF NOT EXISTS {schema}.loan_changes (transaction_id xid8 NOT NULL, table_index int NOT NULL, key text);
@@ -19,7 +19,7 @@ DECLARE
     former regprocedure;
 BEGIN
     FOR former IN SELECT oid FROM pg_proc WHERE pronamespace = '{schema}'::regnamespace
-        AND proname ~ '^((record_change|find_loans)_[0-9]+|read_changes)$'
+        AND proname ~ '^((record_change|find_loans)_[0-9]+|read_changes|get_fingerprint)$'
     LOOP
         EXECUTE format('DROP FUNCTION %s CASCADE', former);
     END LOOP;
@@ -90,19 +90,23 @@ BEGIN
     END IF;
 END $bulwark$;
 
--- Changes with whatever can alter the relations $1 or the functions $2 without firing a trigger.
+-- Changes with whatever can alter the relations $1, the functions $2 or the columns $4 of the tables $3 without firing a trigger.
 -- A crash resets the archiver's statistics, also if the postmaster keeps running.
-CREATE OR REPLACE FUNCTION {schema}.get_fingerprint(oid[], oid[]) RETURNS text
+CREATE OR REPLACE FUNCTION {schema}.get_fingerprint(oid[], oid[], oid[], int2[]) RETURNS text
 LANGUAGE plpgsql STABLE SET enable_seqscan = off SET plan_cache_mode = force_generic_plan AS $bulwark$
 BEGIN
     RETURN (SELECT sum(hashtextextended(item, 0)) FROM (
         SELECT concat_ws(' ', current_database(), pg_is_in_recovery(), extract(epoch FROM pg_postmaster_start_time()),
-            extract(epoch FROM (pg_stat_get_archiver()).stats_reset))
+            extract(epoch FROM (pg_stat_get_archiver()).stats_reset), current_setting('DateStyle'), current_setting('TimeZone'),
+            current_setting('IntervalStyle'), current_setting('extra_float_digits'), current_setting('bytea_output'))
         UNION ALL
         SELECT concat_ws(' ', oid, relnamespace::regnamespace, relname, relfilenode, relowner, relrowsecurity, relforcerowsecurity)
         FROM pg_class WHERE oid = ANY ($1)
         UNION ALL
         SELECT concat_ws(' ', attnum, attname, atttypid) FROM pg_attribute WHERE attrelid = $1[1] AND attnum > 0
+        UNION ALL
+        SELECT concat_ws(' ', id, number, (SELECT attname FROM pg_attribute WHERE attrelid = id AND attnum = number))
+        FROM unnest($3, $4) AS used (id, number)
         UNION ALL
         SELECT concat_ws(' ', inhrelid, xmin) FROM pg_inherits WHERE inhparent = ANY ($1)
         UNION ALL

@@ -1,6 +1,7 @@
 
 CREATE FUNCTION {schema}.record_change_{table_index}() RETURNS trigger
-LANGUAGE plpgsql SECURITY DEFINER SET search_path = {search_path} AS $bulwark$
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = {search_path}
+{text_settings} AS $bulwark$
 #variable_conflict use_column
 DECLARE
     change_count int := coalesce(nullif(current_setting('{schema}.change_count', true), ''), '0');
