@@ -55,3 +55,15 @@ A switch needs two passes over the shards. With one, shard 1 can record the book
 
 `book switch` of a book that is already staged, on an idle local cluster with two agents for each bank, in a development build on three cores: 0.23 to 1.05 s for 200 rows, and 0.17 to 0.53 s for a million,
 in four runs each. An idle agent looks at its file once a second.
+
+## Files that arrive without a switch
+
+The first version ignored a file until it had a valid `as_of`. That was weaker than 1ae7cd0 in three ways, each of which could approve a debtor:
+
+| Case | Now |
+|---|---|
+| Siblings used the former book while a renamed file loaded | The agent first reports a successor 1 ms after the former book |
+| They used it for good if that file's `as_of` was in the future or unchanged | The same report stands. Any later valid book ends it, so no bank is locked out. |
+| A new copy of a plain file superseded a book that only a sibling had | The copy is ordered as its original until it is confirmed |
+
+The cost: a rename of an older export over `PATH` can also suspend the bank's book, until that agent has the current one again.

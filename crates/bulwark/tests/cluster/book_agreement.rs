@@ -337,3 +337,35 @@ async fn backup_from_before_a_switch_revives_no_replaced_book() {
     fixture.wait_for_fault(1, "older than another book").await;
     fixture.assert_outcomes("declined").await;
 }
+
+#[tokio::test]
+async fn renamed_book_whose_as_of_is_refused_suspends_the_former_one_at_all_agents() {
+    let fixture = Fixture::start(1, 2).await;
+    for (offset_seconds, cause) in [
+        (3600, "in the future"),
+        (0, "a correction needs a later as_of"),
+    ] {
+        let as_of = SystemTime::now();
+        let format_rows = |as_of, has_debtor| {
+            format_book(as_of, has_debtor).replace("L0,", &format!("M{offset_seconds},"))
+        };
+        let rename_book = |index, book: &str| {
+            fixture.stage_book(index, book);
+            fs::rename(
+                fixture.get_book_path(index).with_extension("next"),
+                fixture.get_book_path(index),
+            )
+            .unwrap();
+        };
+        for command in [1, 0].map(|index| fixture.stage_book(index, &format_rows(as_of, false))) {
+            run_successfully(&fixture.workspace, &command).await;
+        }
+        rename_book(
+            1,
+            &format_rows(as_of + Duration::from_secs(offset_seconds), true),
+        );
+        fixture.wait_for_fault(0, "has refused one").await;
+        fixture.assert_outcomes("refused").await;
+        fixture.wait_for_fault(1, cause).await;
+    }
+}

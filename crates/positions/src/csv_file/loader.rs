@@ -34,6 +34,8 @@ pub struct Loader {
     /// Of the file that the last call of `load_book` was about, even if it could not be read.
     last_file: Option<FileVersion>,
     activation: Option<Activation>,
+    /// The book that `current` has replaced without a switch, which would have checked its `as_of`.
+    predecessor: Option<BookVersion>,
     /// Of the last book that this process accepted.
     accepted_trailers: Option<Vec<Control>>,
     /// Whether no book has been read since the start, before which the file was not watched.
@@ -51,6 +53,7 @@ impl Loader {
             current: None,
             last_file: None,
             activation: None,
+            predecessor: None,
             accepted_trailers: None,
             is_starting: true,
             age_gauge: gauge!("bulwark_agent_book_age_seconds"),
@@ -64,7 +67,8 @@ impl Loader {
         let active = result.as_ref().ok().map(|book| book.get_version());
         let replaced = (self.current.as_ref())
             .filter(|loaded| active.is_none() && !loaded.is_accepted)
-            .and_then(|loaded| self.find_replaced_version(loaded.version));
+            .and_then(|loaded| self.find_replaced_version(loaded.version))
+            .or(active.and(self.predecessor));
         let loaded_book = (self.current.as_ref()).and_then(|loaded| loaded.result.as_ref().ok());
         if let Some(book) = result.as_ref().ok().or(loaded_book) {
             let age_ms = Timestamp::from(SystemTime::now()).get_ms_since(book.get_as_of());
@@ -150,13 +154,15 @@ impl Loader {
                 Some(staged)
                     if hash_file(path).is_ok_and(|hash| staged.file_hash == Some(hash)) =>
                 {
+                    self.predecessor = None;
                     Loaded { version, ..staged }
                 }
                 _ => {
                     // The bank's other agents must not use the former book during a long read either.
                     if let Some(replaced) = self.find_replaced_version(version) {
                         (self.source.versions).send_modify(|versions| {
-                            versions.replaced = versions.active.take().or(Some(replaced))
+                            self.predecessor = versions.active.take().or(Some(replaced));
+                            versions.replaced = self.predecessor;
                         });
                     }
                     Loaded::read(path, version, config, &topology.settings)

@@ -153,6 +153,13 @@ impl BookAgreement {
             if newest.claim == self.build_refused_file_claim(version, newest_as_of) {
                 // This agent has the book again, as after a copy over it.
                 claim = self.build_claim(version, newest_as_of.add_ms(1));
+            } else if newest_as_of == as_of.add_ms(1)
+                && (self.own_books.replaced).is_some_and(|book| {
+                    newest.claim == self.build_refused_file_claim(book, newest_as_of)
+                })
+            {
+                // That record stands for this very book.
+                return Err(BookRefusal::Conflict(as_of));
             } else if claim != newest.claim {
                 return Err(BookRefusal::Superseded {
                     as_of,
@@ -265,7 +272,13 @@ impl BookAgreement {
                 book.claim != self.build_refused_file_claim(version, book.claim.as_of)
             })
         };
-        let refused_claim = (self.own_books.replaced.filter(is_unreported)).and_then(|version| {
+        // An older book says nothing against the one that it has replaced.
+        let is_older = matches!(own_claim, Some(Err(BookRefusal::Superseded { .. })));
+        let refused_claim = (self
+            .own_books
+            .replaced
+            .filter(|version| !is_older && is_unreported(version)))
+        .and_then(|version| {
             let as_of = self.check_book(version).ok()?.as_of.add_ms(1);
             Some(self.build_refused_file_claim(version, as_of))
         });
