@@ -362,7 +362,8 @@ impl Allocator {
         self.is_congested() && (self.is_load_unproven || self.congested_fraction > 0.5)
     }
 
-    fn advance_time(&mut self, now: Timestamp) {
+    /// Ages the estimates up to ledger time `now`.
+    pub fn advance_time(&mut self, now: Timestamp) {
         if now.get_ms_since(self.advanced_at) < UPDATE_INTERVAL_MS {
             return;
         }

@@ -75,6 +75,8 @@ impl Admission {
         request: AdmissionRequest<'_>,
         now: Timestamp,
     ) -> Result<(), Refusal> {
+        // A refused job gives no new sample, so without this only heartbeats would end the refusals.
+        self.allocator.advance_time(now);
         let remaining_ms = request.cutoff.get_ms_since(now);
         let (live_bytes, bank_bytes) = state.measure_live_bytes(request.header.submitter);
         let can_lease = |&group: &GroupId| {
