@@ -1,0 +1,29 @@
+# Simulating changes of the whole cluster
+
+## Problem
+
+At 1ae7cd0 the shard simulator ran no restore, recovery, change of members or rollout. Each combination needed its own test on real processes, and each review found a combination that had none.
+
+## Design
+
+`--mixed` runs three shards of five real replicas and five real workers for 12 s of faults. The authority publishes 3 to 12 random revisions, which each operator installs late or never. Each shard
+is backed up nine times and recovered up to three times, from any backup that the record permits or from the longest surviving log, while the other two replicas still run in the former epoch.
+
+| Choice | Reason |
+|---|---|
+| Each client request starts with a random revision of the record | Agents that gossip are current within a second, so few requests would be outdated. |
+| The agent is a model that calls `route_key` and `merge_lookups` | The real one needs sockets. Its use of those two is tested on real processes. |
+| The existing job checker learns what a recovery announced | A second checker would have lost the verdict, deadline and fee checks. A job decided before the announced time must be unchanged, and one seen before it must keep its key. |
+| One group in each shard | A seed still takes about 5 CPU-seconds, and its profile is flat. |
+
+It runs no retention, forked record, witness or adoption. Tests on real processes cover those.
+
+## What it found
+
+| Seeds | Finding | Fix |
+|---|---|---|
+| 5 of 48 | A rollout after a recovery admitted the restored policy version again | A new epoch [forgets the logged versions](policy-activation.md) |
+| 2 of 1,100 | A recovered shard leased blocks that a lost lease had taken, from the copy's offer. The workers refused the lease, so no triple was used twice. | A new epoch leases no block from before its start |
+| 4 of 2,100 | After a burst of expiries a leader refused every job for good. Only heartbeats aged its estimates, and the model agents send none. | Each submission ages them |
+
+It did not find, in 200 seeds, that a lost outcome at a previous owner hid a later job. That came from reading the code, and has a test of its own.
