@@ -8,7 +8,7 @@ So was `1-0234-0567` beside `01-0234-0567` under `[0-9]{1,2}-[0-9]{4}-[0-9]{4}`.
 **Cause.** A zero counted as optional only if at most a check character followed its run of digits.
 
 **Fix.** Groups of thousands before a check character are one number, so its optional zero is ignored in a book and refused in a request.
-In any other ID with several fields, the other paddings are [ambiguous IDs](../docs/borrower-ids.md#ambiguous-ids), whose debt fails the check.
+In any other ID with several fields, the other paddings are [ambiguous IDs](../docs/borrower-ids.md), whose debt fails the check.
 
 **Rejected.** Counting a single separator as grouping changed the canonical form of `X-01.0000`, as a comparison with 94ab1ff showed.
 

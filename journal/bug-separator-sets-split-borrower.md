@@ -22,7 +22,7 @@ Under such a pattern a PostgreSQL table with the separators is unavailable, as i
 
 **Symptom.** `X-12-3456` missed the debt of `X-123456` under `X-[0-9]{2,3}-?[0-9]{3,4}`, as did `X-1234` that of `X.1234` under `X[-.][0-9]{4}`.
 
-**Fix.** Search keys are unchanged. A lookup also asks for each [ambiguous ID](../docs/borrower-ids.md#ambiguous-ids), and fails if one has debt; the contributor
+**Fix.** Search keys are unchanged. A lookup also asks for each [ambiguous ID](../docs/borrower-ids.md), and fails if one has debt; the contributor
 logs the cause. Those IDs result from inserting, then replacing, then removing separators, so `X-12-3456` and `X-123-456` stay two borrowers. `X-123456`
 abbreviates both, and gets 422.
 
