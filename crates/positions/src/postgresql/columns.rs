@@ -1,6 +1,7 @@
 //! Maps a relation's columns to the book's contract. Every cell is read as text, and no amount is rounded.
 
 use anyhow::{Context, Result, bail, ensure};
+use bulwark_types::borrower_id::IdSchemes;
 use postgres_protocol::escape::escape_identifier;
 
 use super::catalog::Column;
@@ -18,6 +19,8 @@ pub const UNITS_PER_CENT: i128 = 10_i128.pow(FRACTION_DIGIT_COUNT as u32);
 pub struct LoanColumns {
     pub cells: Vec<String>,
     pub loan_id_type: String,
+    /// The name of a holder's column whose type has no leading zeros.
+    numeric_holder_column: Option<String>,
 }
 
 impl LoanColumns {
@@ -26,11 +29,16 @@ impl LoanColumns {
         let loan_id = columns.take_column("loan_id")?;
         let mut cells = vec![format_id(&loan_id)?];
         cells.extend(columns.take_amounts()?);
+        let mut numeric_holder_column = None;
         for name in ["borrower_id"]
             .into_iter()
             .chain(config.co_borrower_columns.iter().map(String::as_str))
         {
-            cells.push(format_id(&columns.take_column(name)?)?);
+            let column = columns.take_column(name)?;
+            cells.push(format_id(&column)?);
+            if is_integer(&column) || column.output_function == "numeric_out" {
+                numeric_holder_column = Some(column.name);
+            }
         }
         if let Some(column) =
             (columns.0.iter()).find(|column| !config.ignored_columns.contains(&column.name))
@@ -43,7 +51,18 @@ impl LoanColumns {
         Ok(Self {
             cells,
             loan_id_type: loan_id.type_name,
+            numeric_holder_column,
         })
+    }
+
+    /// Fails if the type of a holder's column gives two IDs of `id_schemes` one value.
+    pub fn check_holder_types(&self, id_schemes: &IdSchemes) -> Result<()> {
+        match &self.numeric_holder_column {
+            Some(name) if id_schemes.needs_leading_zeros() => bail!(
+                "the column {name} is numeric, but under the consortium's ID schemes an ID without its leading zeros is another borrower's; pad each ID to the length of its own scheme with lpad"
+            ),
+            _ => Ok(()),
+        }
     }
 }
 

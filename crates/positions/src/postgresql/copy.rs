@@ -26,6 +26,7 @@ pub async fn copy_book(
     layout: &Layout,
     rules: BookRules,
 ) -> Result<(Book, UnusableTotals, Control)> {
+    layout.columns.check_holder_types(&rules.id_schemes)?;
     let (cells, relation_name) = (&layout.columns.cells, &layout.relation.name);
     let (sender, receiver) = mpsc::sync_channel(4 * PARSER_THREAD_COUNT);
     let cell_count = cells.len();

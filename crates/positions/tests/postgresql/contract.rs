@@ -11,6 +11,35 @@ fn define_columns(columns: &str) -> String {
 const COLUMNS: &str = "id loan_id, borrower borrower_id, balance balance_cents, 0 variable_rate_balance_cents, payment monthly_payment_cents";
 
 #[test]
+fn numeric_id_column_is_refused_if_a_lost_zero_names_another_borrower() {
+    let server = Server::start();
+    let open_source = |expression: &str, templates: &[&str]| {
+        server.run_sql(&define_view(&format!(
+            "(SELECT id, {expression} AS borrower, balance, payment FROM loans) l"
+        )));
+        let source = server.install_and_follow(FOLLOW);
+        let declarations = (templates.iter().enumerate())
+            .map(|(index, template)| format!("{index}.templates = ['{template}']\n"));
+        let schemes = toml::from_str(&String::from_iter(declarations)).unwrap();
+        source.topology.send_modify(|topology| {
+            std::sync::Arc::make_mut(topology)
+                .settings
+                .borrower_id_schemes = schemes;
+        });
+        source
+    };
+    for templates in [&["9{8}", "9{9}"][..], &["99#{6,7}"]] {
+        for expression in ["borrower::int", "borrower::numeric"] {
+            open_source(expression, templates).assert_refused("leading zeros");
+        }
+        open_source("lpad(borrower::int::text, 9, '0')", templates).assert_balance(DEBTOR, DEBT);
+    }
+    for templates in [&["#{1,9}"][..], &["9{9}", "A9{9}"]] {
+        open_source("borrower::int", templates).assert_balance(DEBTOR, DEBT);
+    }
+}
+
+#[test]
 fn invalid_relation_is_refused_with_its_remedy() {
     let server = Server::start();
     let define_control =

@@ -111,6 +111,8 @@ pub(super) struct Matcher {
     /// The lengths of the masks that match a text of only digits. It is empty if several schemes have
     /// such masks, since the leading zeros of a number then select its scheme.
     pub number_lengths: Vec<usize>,
+    /// The lengths of the IDs of only digits that can be another borrower's without their leading zeros.
+    pub zero_dependent_lengths: Vec<usize>,
 }
 
 impl Matcher {
@@ -151,6 +153,17 @@ impl Matcher {
         }
         let has_digit = |set: &CharacterSet| set.find_common(&CharacterSet::DIGITS).is_some();
         let numbers = (masks.iter()).filter(|(_, _, sets)| sets.iter().all(has_digit));
+        let zero_dependent_lengths = (numbers.clone().cartesian_product(numbers.clone()))
+            .filter(|((mask, _, sets), (short_mask, _, short_sets))| {
+                let first_field = schemes[mask.scheme_index].fields.0.first();
+                let is_same_number = mask.scheme_index == short_mask.scheme_index
+                    && matches!(first_field, Some(Element::OptionalDigits { .. }));
+                let prefix = &sets[..sets.len().saturating_sub(short_sets.len())];
+                !is_same_number && !prefix.is_empty() && prefix.iter().all(|set| set.contains('0'))
+            })
+            .map(|((_, _, sets), _)| sets.len())
+            .unique()
+            .collect();
         let number_lengths = match numbers.clone().map(|mask| mask.0.scheme_index).all_equal() {
             true => numbers.map(|(_, _, sets)| sets.len()).collect(),
             false => Vec::new(),
@@ -163,6 +176,7 @@ impl Matcher {
             schemes,
             masks: masks_by_length,
             number_lengths,
+            zero_dependent_lengths,
         })
     }
 

@@ -75,6 +75,11 @@ fn list_readings(matcher: &Matcher, text: &str, origin: Origin) -> Vec<String> {
     }
     let is_group = |part: &str| part.is_empty() || (is_digits(part) && !is_id(part));
     if !numbers.is_empty() || can_be_other_number(text) {
+        // A formatted number has lost any leading zeros, also if it is an ID without them.
+        for digits in numbers.iter().filter(|digits| !is_list && is_id(digits)) {
+            let lengths = matcher.zero_dependent_lengths.iter();
+            readings.extend(lengths.map(|length| format!("{digits:0>length$}")));
+        }
         return readings;
     }
     if text.split(DIGIT_GROUP_SEPARATORS).all(is_group) {

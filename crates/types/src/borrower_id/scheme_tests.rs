@@ -318,10 +318,16 @@ fn lost_zeros_are_not_guessed_between_two_numeric_schemes() {
     for cell in ["4306900010", "043069000100", "1043069000100"] {
         assert_eq!(parse_cell(&schemes, cell), Err(NoTemplate), "{cell}");
     }
-    assert_eq!(
-        parse_cell(&schemes, "43069000100.0").as_deref(),
-        Ok("43069000100")
-    );
+    for cell in ["43069000100.0", "+43069000100", "43,069,000,100"] {
+        assert_eq!(parse_cell(&schemes, cell), Err(TwoReadings), "{cell}");
+    }
+    for (cell, expected) in [
+        ("43069000100", "43069000100"),
+        ("430.690.001-00", "43069000100"),
+        ("10043069000100.0", "10043069000100"),
+    ] {
+        assert_eq!(parse_cell(&schemes, cell).as_deref(), Ok(expected));
+    }
     assert_eq!(
         parse_cell(&declare_scheme(&["999#{1,5}"]), "12"),
         Err(TwoReadings)

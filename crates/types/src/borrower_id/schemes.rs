@@ -79,6 +79,11 @@ impl IdSchemes {
             .is_some_and(|schemes| schemes.values().all(|scheme| scheme.check_digit.is_some()))
     }
 
+    /// Returns whether an ID without its leading zeros can be that of another borrower.
+    pub fn needs_leading_zeros(&self) -> bool {
+        (self.get_matcher()).is_some_and(|matcher| !matcher.zero_dependent_lengths.is_empty())
+    }
+
     fn get_declarations(&self) -> Option<&Declarations> {
         self.0.as_deref().map(|(declarations, _)| declarations)
     }
