@@ -13,7 +13,7 @@ A successor of the form `module::name` is in `crates/positions/tests/postgresql`
 | `invalid_query_is_refused`, `valid_query_is_accepted`, `agent_does_not_start_without_a_probe_and_a_unit` | `contract::invalid_relation_is_refused_with_its_remedy`, `contract::invalid_settings_name_what_to_add` |
 | `decimal_amounts_are_read_in_the_declared_unit`, `float_is_read_with_the_precision_of_its_type` | `contract::amounts_are_read_in_the_unit_of_their_column`. Changed: `real` is refused, and `money` is read. |
 | `probe_confirms_the_scale_of_every_column`, `probe_of_each_branch_confirms_its_scale`, `variable_rate_balance_of_an_unconfirmed_unit_is_not_used` | `hidden_debt::view_that_merges_drops_or_repeats_loans_is_refused`, `hidden_debt::faulty_batch_job_is_refused_by_the_totals_of_its_source`. Weaker: a unit that is wrong in both the relation and its control record is not detected, where a probe's stated debt showed it. |
-| `number_that_the_column_cannot_hold_is_no_customer`, `lookup_uses_the_index` | No ID reaches the server. `hidden_debt::id_in_any_type_and_spelling_has_its_debt` has the types. |
+| `number_that_the_column_cannot_hold_is_no_customer`, `lookup_uses_the_index`, and both tests of `parameters.rs` | No ID reaches the server. `hidden_debt::id_in_any_type_and_spelling_has_its_debt` has the types. |
 | `row_security_is_refused_until_the_role_bypasses_it` | The same name in `hidden_debt` |
 | `row_security_that_the_server_does_not_report_hides_the_probe`, `function_that_hides_only_other_rows_is_refused`, `function_that_reads_a_table_in_a_condition_is_opaque`, `sum_in_a_function_or_behind_a_foreign_table_is_refused` | `hidden_debt::function_that_hides_rows_needs_independent_totals`, `snapshots::foreign_table_needs_the_totals_of_its_original` |
 | `probe_detects_missing_debt_in_the_same_lookup` | `reloads::half_loaded_table_is_refused_at_once`, `reloads::emptied_table_is_refused_with_any_totals` |
@@ -30,6 +30,7 @@ A successor of the form `module::name` is in `crates/positions/tests/postgresql`
 | Those that refuse a `LIMIT`, an aggregate, a `DISTINCT`, a grouping, a recursion or a `UNION` | `hidden_debt::view_that_merges_drops_or_repeats_loans_is_refused` |
 | Those that refuse a join or a search with a number's text | `hidden_debt::condition_or_join_that_excludes_loans_is_refused` |
 | Those on the type, the padding or the spellings of `$1` | `hidden_debt::id_in_any_type_and_spelling_has_its_debt` |
+| `numeric_column_of_a_table_has_ids_of_both_lengths` | `contract::numeric_id_column_is_refused_if_a_lost_zero_names_another_borrower`. Weaker: a view that casts the number to text has the rows of a right book of the shorter ID. The former query gave that debt to both IDs. |
 | Those on opaque functions | `hidden_debt::function_that_hides_rows_needs_independent_totals`, `changes::table_without_a_key_is_followed_by_snapshots`. Changed: the mode `follow` also refuses a harmless function without an SQL body. |
 | Those that require the inspection to accept a right query, including its expected failures, and those on probes | There is no inspection and no probe. Each case in `hidden_debt` has a right view that is accepted. |
 | `source_needs_a_declared_format`, `probes_follow_a_change_of_the_format` | `contract::book_follows_a_change_of_the_id_schemes` |
@@ -49,6 +50,7 @@ A test that is not listed has the same name, or nearly, in `connections`, `tls` 
 
 | Former tests | Successor or reason |
 |---|---|
+| `url_with_ca_file_and_unix_socket` | `tls::url_works_with_ca_file_and_without_one_on_loopback`. Most other tests connect through a Unix socket. |
 | `untrusted_certificate_is_not_queried` | `tls::certificates_of_the_postgresql_manual_are_verified` |
 | The three `pgbouncer_…`, `statements_are_not_compiled` | `connections::pooler_in_transaction_mode_keeps_no_state_and_gets_no_cancel_request` |
 | `locked_table_keeps_the_connection_limit`, `retries_of_one_bank_fail_no_check_of_another` | `connections::lookups_of_a_locked_table_share_the_connections` |
