@@ -168,11 +168,14 @@ def configure_database(config_file: Path, content: bytes, connection: bytes) -> 
     topology = json.loads(topology_file.read_text())
     topology["settings"]["borrower_id_format"] = {"pattern": "[0-9A-Z]{16}"}
     topology_file.write_text(json.dumps(topology))
-    positions = b"""[agent.positions]
+    positions = (
+        b"""[agent.positions]
         source = "postgresql"
         connection = "%s"
         tables.loans.loan_id = "id"
-    """ % connection
+    """
+        % connection
+    )
     config_file.write_bytes(re.sub(rb"\[agent.positions\][^\[]*", positions, content))
 
 
