@@ -24,6 +24,7 @@ It runs no retention, forked record, witness or adoption. Tests on real processe
 |---|---|---|
 | 5 of 48 | A rollout after a recovery admitted the restored policy version again | A new epoch [forgets the logged versions](policy-activation.md) |
 | 2 of 1,100 | A recovered shard leased blocks that a lost lease had taken, from the copy's offer. The workers refused the lease, so no triple was used twice. | A new epoch leases no block from before its start |
+| 3 of 1,700 | That fix stopped a group for good if its coordinator took up a term that it had claimed before the recovery. The scenario noticed only if the shard had no success at all, and now requires every job after the faults to finish. | A worker coordinates no such term |
 | 4 of 2,100 | After a burst of expiries a leader refused every job for good. Only heartbeats aged its estimates, and the model agents send none. | Each submission ages them |
 
 It did not find, in 200 seeds, that a lost outcome at a previous owner hid a later job. That came from reading the code, and has a test of its own.

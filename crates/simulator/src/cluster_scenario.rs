@@ -7,7 +7,13 @@ mod authority;
 mod desks;
 mod recovery;
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::BTreeMap,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
+};
 
 use bulwark_simulation_runtime::{Random, run_in_virtual_time, sleep_ms};
 use bulwark_types::{
@@ -44,8 +50,10 @@ struct Cluster {
     random: Random,
     changes: Changes,
     fault_phase_ms: u64,
-    /// Whether every saved job must finish.
+    /// Whether every saved job must finish, even during the faults.
     is_tolerated: bool,
+    /// Whether the faults have ended, so that every new job must finish.
+    is_healthy: AtomicBool,
     worlds: Vec<Arc<World>>,
     /// Every revision, with the time of its publication.
     records: Mutex<Vec<(SignedRecord, Timestamp)>>,
@@ -76,6 +84,7 @@ pub fn run_cluster_seed(seed: u64, changes: Changes) -> Summary {
             changes,
             fault_phase_ms,
             is_tolerated: changes == Changes::Growth && random.draw_bool(0.4),
+            is_healthy: AtomicBool::new(false),
             records: vec![(worlds[0].first_record.clone(), worlds[0].get_true_time())].into(),
             worlds,
             min_slot_revisions: Mutex::default(),
@@ -153,6 +162,7 @@ impl Cluster {
         self.barrier.wait().await;
 
         sleep_ms(DEFAULT_TIMEOUT_MS).await;
+        self.is_healthy.store(true, Ordering::Relaxed);
         let key_ids = [draw_keys(KEY_COUNT / 2), key_ids].concat();
         let retries = (0..).zip(&key_ids);
         join_all(retries.map(|(index, &key_id)| submit_later(key_id, 20 * index))).await;

@@ -426,7 +426,10 @@ impl Worker {
         self.election.set_ledger_term(record.term);
         let is_own = (leadership.member, leadership.incarnation)
             == (self.context.id.member, self.context.incarnation);
+        // The ledger leases no block of a term that was claimed before a recovery, so the group claims another.
+        let is_obsolete = record.term < record.oldest_epoch.term;
         if is_own
+            && !is_obsolete
             && leadership == self.election.get_leadership()
             && record.term > self.coordinated_term
         {

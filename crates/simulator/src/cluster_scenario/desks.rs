@@ -1,6 +1,9 @@
 //! Submits idempotency keys by the production routing rules, and checks that each has one job.
 
-use std::{collections::BTreeSet, sync::Arc};
+use std::{
+    collections::BTreeSet,
+    sync::{Arc, atomic::Ordering},
+};
 
 use bulwark_messages::{
     key_lookup::merge_lookups,
@@ -289,7 +292,8 @@ impl Desk<'_> {
         )
         .await;
         (self.records.offer_record(&cluster.draw_record())).expect("the records form a chain");
-        let job = agent.track_job(world.draw_consortium_job(&check), cluster.is_tolerated);
+        let must_finish = cluster.is_tolerated || cluster.is_healthy.load(Ordering::Relaxed);
+        let job = agent.track_job(world.draw_consortium_job(&check), must_finish);
         let header = &job.header;
         (cluster
             .keys
