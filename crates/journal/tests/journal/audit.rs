@@ -73,6 +73,31 @@ fn closed_segments_can_be_shipped_at_any_time_without_losing_a_line_or_a_charge(
 }
 
 #[test]
+fn data_directory_continues_the_archived_segments_before_it() {
+    let (mut agent, archive) = (TestAgent::start(), tempfile::tempdir().unwrap());
+    for job in 0..4 {
+        agent.charge_query(build_query(job, job)).unwrap();
+        agent.restart();
+    }
+    agent.charge_query(build_query(4, 4)).unwrap();
+    let segments = agent.list_files("segment");
+    for path in &segments {
+        fs::copy(path, archive.path().join(path.file_name().unwrap())).unwrap();
+    }
+    (segments[..2].iter()).for_each(|path| fs::remove_file(path).unwrap());
+    let archived = list_files(archive.path());
+    let export_archive = |numbers: std::ops::Range<usize>| {
+        let (lines, gaps) = export_paths(&[&archived[numbers], &[agent.get_path("")]].concat());
+        (lines.len(), gaps)
+    };
+    assert_eq!(export_archive(0..2), (5, Vec::new()));
+    let gap = "segment 1 is missing or has no valid header".to_owned();
+    assert_eq!(export_archive(0..1), (4, vec![gap]));
+    // A later segment among the paths hides no line of the data directory.
+    assert_eq!(export_archive(3..4).0, 4);
+}
+
+#[test]
 fn retention_keeps_budgets_and_the_newest_dates_across_clock_steps() {
     let mut agent = TestAgent::start();
     agent.settings.retention_days = NonZeroUsize::new(2);

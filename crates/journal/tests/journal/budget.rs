@@ -166,7 +166,7 @@ fn charge_covers_no_deadline_between_those_of_its_contributions() {
 
 #[test]
 fn refunds_leave_the_level_of_the_leased_jobs_alone() {
-    for seed in 0..20 {
+    for seed in 0..200 {
         let mut rng = ChaCha8Rng::seed_from_u64(seed);
         let (mut agent, mut reference) = (TestAgent::start(), TestAgent::start());
         for _ in 0..12 {
@@ -198,13 +198,13 @@ fn refunds_leave_the_level_of_the_leased_jobs_alone() {
 #[test]
 fn bucket_has_a_bounded_size_and_counts_the_jobs_that_it_drops() {
     let mut agent = TestAgent::create();
-    agent.settings.limits.max_query_count = 300;
+    agent.settings.limits.max_query_count = 1002;
     agent.restart();
-    assert_eq!(agent.exhaust_budget(1), 300);
+    assert_eq!(agent.exhaust_budget(1), 1002);
     agent.restart();
     assert_eq!(agent.list_refundable_charges(1).len(), 32);
     agent.advance_time(UNIT_MS);
-    assert_eq!(agent.exhaust_budget(1), 100);
+    assert_eq!(agent.exhaust_budget(1), 334);
 }
 
 fn build_formatted_query(borrower: u32, format_hash: Option<u32>) -> Query {
@@ -274,5 +274,29 @@ fn merges_keep_every_live_budget_and_remove_the_restored_ones() {
     for borrower in 0..3 * BORROWER_COUNT {
         let expected_count = [3, 3, 2, 1, 2, 3][(2 * borrower / BORROWER_COUNT) as usize];
         assert_eq!(agent.exhaust_budget(borrower), expected_count, "{borrower}");
+    }
+}
+
+#[test]
+fn budget_continues_after_a_return_to_a_former_format() {
+    let mut agent = TestAgent::create();
+    agent.settings.limits.max_query_count = 5;
+    let mut jobs = 1..;
+    // The first two are two borrowers. Then the format changes, changes back, and changes again.
+    for (format_hash, borrower, query_count, expected_count) in [
+        (1, 1, 2, 2),
+        (1, 2, 3, 3),
+        (2, 3, 1, 1),
+        (1, 2, 5, 1),
+        (3, 4, 5, 0),
+    ] {
+        agent.restart();
+        for (index, job) in (0..query_count).zip(&mut jobs) {
+            let mut query = build_formatted_query(borrower, Some(format_hash));
+            query.request.job_id = build_job_id(job);
+            let is_charged = agent.charge_query(query).is_ok();
+            assert_eq!(is_charged, index < expected_count, "borrower {borrower}");
+        }
+        agent.stop();
     }
 }

@@ -218,3 +218,32 @@ fn truncation_under_a_running_agent_is_reported_and_changes_no_budget() {
         ["segment 1 is missing or has no valid header"]
     );
 }
+
+/// Uses one query of borrower 1, ships its segment, and restarts without an index. Returns that segment.
+fn lose_index_after_shipping(agent: &mut TestAgent) -> (std::path::PathBuf, Vec<u8>) {
+    agent.charge_query(build_query(1, 1)).unwrap();
+    agent.restart();
+    agent.stop();
+    let path = agent.list_files("segment").remove(0);
+    let content = fs::read(&path).unwrap();
+    fs::remove_file(&path).unwrap();
+    fs::remove_dir_all(agent.get_path("journal/index")).unwrap();
+    agent.restart();
+    (path, content)
+}
+
+#[test]
+fn returned_segments_give_exact_budgets_after_the_loss_of_the_index() {
+    let mut agent = TestAgent::start();
+    let (path, content) = lose_index_after_shipping(&mut agent);
+    assert_eq!(agent.exhaust_budget(2), 0);
+    agent.stop();
+    fs::write(path, content).unwrap();
+    fs::remove_dir_all(agent.get_path("journal/index")).unwrap();
+    request_loss_acceptance(agent.directory.path()).unwrap();
+    agent.restart();
+    assert_eq!(
+        [1, 2].map(|borrower| agent.exhaust_budget(borrower)),
+        [2, 3]
+    );
+}

@@ -1,6 +1,6 @@
 //! The budget stores and audit files of earlier releases. The cluster tests open their real files.
 
-use std::fs;
+use std::{fs, path::Path};
 
 use bulwark_journal::Denial;
 use bulwark_types::{ids::compute_sha256, time::Timestamp};
@@ -145,24 +145,156 @@ fn damaged_store_restores_no_query() {
             1 => write_store_v1(&agent, START.wall_time),
             _ => write_store_v2(&agent, 0),
         }
-        let mut backup = agent.create_backup();
-        for (_, content) in backup
-            .iter_mut()
-            .filter(|(path, _)| path.ends_with("0.jnl"))
-        {
-            content.truncate(content.iter().rposition(|&byte| byte != 0).unwrap() + 1);
-        }
+        let backup = back_up_store(&agent);
         for (path, content) in &backup {
             for index in (0..content.len()).step_by(content.len() / 8 + 1) {
-                let mut content = content.clone();
-                content[index] ^= 1;
-                agent.restore_backup(&backup);
-                fs::write(path, content).unwrap();
-                if agent.try_restart().or_else(|_| agent.try_restart()).is_ok() {
-                    assert_eq!(agent.exhaust_budget(1), 1, "{path:?} at {index}");
-                }
+                check_import(
+                    &mut agent,
+                    &backup,
+                    path,
+                    Some(&flip_bit(content, index * 8)),
+                );
             }
         }
+    }
+}
+
+/// Writes a store of 1ae7cd0 whose only table has a base of two queries for the borrowers 0 to 11.
+fn write_flushed_store(agent: &TestAgent) {
+    write_store_v2(agent, 0);
+    let checkpoint_path = agent.get_path("query-budget/checkpoint");
+    let mut checkpoint = fs::read(&checkpoint_path).unwrap()[..224].to_vec();
+    fs::remove_dir_all(agent.get_path("query-budget")).unwrap();
+    let database = (fjall::Database::builder(agent.get_path("query-budget")).open()).unwrap();
+    let keyspace = database.keyspace("buckets-v2", Default::default).unwrap();
+    let mut ingestion = keyspace.start_ingestion().unwrap();
+    for key in std::collections::BTreeSet::from_iter((0..12).map(build_key)) {
+        let bucket = encode((0u8, (Some(2.0f64), 500u64), Vec::<u8>::new()));
+        ingestion.write(key, bucket).unwrap();
+    }
+    ingestion.finish().unwrap();
+    // The commit count is 0, so that no missing link reveals the damage.
+    checkpoint[2] = 0;
+    checkpoint.extend(compute_sha256(&checkpoint).0);
+    fs::write(checkpoint_path, checkpoint).unwrap();
+}
+
+/// Returns the agent's files, without the preallocated zeros of fjall's journal.
+fn back_up_store(agent: &TestAgent) -> Backup {
+    let mut backup = agent.create_backup();
+    for (_, content) in (backup.iter_mut()).filter(|(path, _)| path.ends_with("0.jnl")) {
+        content.truncate((content.iter().rposition(|&byte| byte != 0)).map_or(0, |last| last + 1));
+    }
+    backup
+}
+
+fn flip_bit(content: &[u8], bit_index: usize) -> Vec<u8> {
+    let mut content = content.to_vec();
+    content[bit_index / 8] ^= 1 << (bit_index % 8);
+    content
+}
+
+/// Imports `backup` with `content` at `path`, or without that file. Returns whether the store was
+/// accepted, in which case borrower 1 must have exactly one query.
+fn check_import(
+    agent: &mut TestAgent,
+    backup: &Backup,
+    path: &Path,
+    content: Option<&[u8]>,
+) -> bool {
+    agent.restore_backup(backup);
+    match content {
+        Some(content) => fs::write(path, content).unwrap(),
+        None => fs::remove_file(path).unwrap(),
+    }
+    let is_accepted = agent.try_restart().or_else(|_| agent.try_restart()).is_ok();
+    if is_accepted {
+        assert_eq!(agent.exhaust_budget(1), 1, "{path:?} with {content:?}");
+    }
+    is_accepted
+}
+
+#[test]
+fn no_damage_to_a_table_or_a_manifest_restores_a_query_or_panics() {
+    let mut agent = TestAgent::create();
+    write_flushed_store(&agent);
+    let backup = back_up_store(&agent);
+    let table = list_files(&agent.get_path("query-budget/keyspaces/1/tables")).remove(0);
+    let manifest = list_files(&agent.get_path("query-budget/keyspaces/0"))
+        .pop()
+        .unwrap();
+    assert!(
+        manifest
+            .file_name()
+            .unwrap()
+            .as_encoded_bytes()
+            .starts_with(b"v")
+    );
+    for (path, bit_step) in [(table, 131), (manifest, 8)] {
+        let (_, bytes) = backup.iter().find(|(other, _)| *other == path).unwrap();
+        assert!(check_import(&mut agent, &backup, &path, Some(bytes)));
+        let zeros = vec![0; bytes.len()];
+        for content in [
+            None,
+            Some(&[][..]),
+            Some(&zeros[..]),
+            Some(&bytes[..bytes.len() / 2]),
+        ] {
+            check_import(&mut agent, &backup, &path, content);
+        }
+        for bit_index in (0..bytes.len() * 8).step_by(bit_step) {
+            check_import(
+                &mut agent,
+                &backup,
+                &path,
+                Some(&flip_bit(bytes, bit_index)),
+            );
+        }
+    }
+}
+
+/// A record of fjall's journal starts with a tag, an item count and a sequence number, which have no checksum.
+#[test]
+fn no_wrong_sequence_number_in_the_journal_restores_a_query() {
+    let mut agent = TestAgent::create();
+    write_store_v2(&agent, 0);
+    let backup = back_up_store(&agent);
+    let (path, bytes) = backup
+        .iter()
+        .find(|(path, _)| path.ends_with("0.jnl"))
+        .unwrap();
+    assert!(check_import(&mut agent, &backup, path, Some(bytes)));
+    let is_record_start = |&offset: &usize| offset == 0 || bytes[..offset].ends_with(b"FJL\x03");
+    let offsets = Vec::from_iter((0..bytes.len()).filter(is_record_start));
+    assert_eq!(offsets.len(), 4);
+    for offset in offsets {
+        for bit_index in [3, 4, 20, 63] {
+            let content = flip_bit(bytes, (offset + 5) * 8 + bit_index);
+            check_import(&mut agent, &backup, path, Some(&content));
+        }
+    }
+}
+
+#[test]
+fn chain_that_has_wrapped_around_is_not_taken_for_damage() {
+    const LINK_COUNT: u64 = 1 << 18;
+    for commit_count in LINK_COUNT - 2..=LINK_COUNT + 1 {
+        let mut agent = TestAgent::create();
+        write_store_v2(&agent, 0);
+        let build_link = |number: u64| {
+            let index = (number % LINK_COUNT) as u32;
+            (
+                [&[0xff; 8][..], &index.to_be_bytes()].concat(),
+                commit_count.min(number + 1).to_le_bytes().into(),
+            )
+        };
+        write_store(
+            &agent,
+            "buckets-v2",
+            (0..=commit_count).map(build_link).collect(),
+        );
+        agent.restart();
+        assert_eq!(agent.exhaust_budget(1), 1, "commit_count {commit_count}");
     }
 }
 

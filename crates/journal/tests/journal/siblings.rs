@@ -397,3 +397,37 @@ fn race_for_the_last_units_grants_exactly_those() {
         3
     );
 }
+
+/// See `journal/bug-one-agent-stops-its-sibling.md`.
+#[test]
+#[should_panic(expected = "SIBLING1: the fenced agent refuses a borrower with an unused budget")]
+fn fenced_agent_keeps_its_share_of_other_budgets_while_its_sibling_is_down() {
+    let mut bank = TestBank::start(2, 1, 3);
+    bank.agents[0].journal = None;
+    assert_eq!(bank.exhaust_budget(1, 1), 3);
+    bank.agents[1].stop();
+    bank.restart_agent(0);
+    bank.settle();
+    assert_eq!(bank.exhaust_budget(0, 1), 0);
+    assert!(
+        bank.exhaust_budget(0, 2) > 0,
+        "SIBLING1: the fenced agent refuses a borrower with an unused budget"
+    );
+}
+
+/// See `journal/bug-one-agent-stops-its-sibling.md`.
+#[test]
+#[should_panic(expected = "SIBLING2: the intact agent has lost its share")]
+fn loss_of_charges_within_one_share_leaves_the_share_of_the_sibling() {
+    let mut bank = TestBank::start(2, 1, 3);
+    bank.agents[1].journal = None;
+    assert!(bank.request_contribution(0, build_query(1, 1)));
+    bank.agents[0].journal = None;
+    (bank.agents[0].list_files("open").iter()).for_each(|path| fs::remove_file(path).unwrap());
+    (0..2).for_each(|index| bank.restart_agent(index));
+    bank.settle();
+    assert!(
+        bank.exhaust_budget(1, 2) > 0,
+        "SIBLING2: the intact agent has lost its share"
+    );
+}
