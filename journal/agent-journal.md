@@ -45,8 +45,10 @@ lets its operator choose otherwise. A replaced root secret gets the same treatme
 so the only safe answer is that 10-day outage, during which no consortium-wide check is approved, after any disk failure at any of 60 banks. A real fix needs a copy of the journal
 outside the bank or on a second disk, which is not built.
 
-**One unit for `input_out_of_range` is a limit.** Take a submitter that asks about a borrower and gets that failure. It has learned that a contributor knows the borrower. If the unit is refunded, the same
-submitter can ask about every ID, as often as it likes, and watch who becomes a customer. So no rule gives both "such a failure is free" and "a submitter learns about a borrower only for budget".
+**One unit for `input_out_of_range` is a limit.** Take a submitter that asks about a borrower and gets that failure. It has learned that a contributor knows the borrower. If the unit is refunded, it
+learns that in addition to a whole budget of verdicts. So no rule gives both "such a failure is free" and "a submitter learns about a borrower only for budget". The gain would be that one fact, not unlimited probing, since a
+check of any borrower without an unusable row gives a verdict and costs a unit. A refund once the row is repaired does not help either: only the lender knows of the repair, so the
+other contributors would keep their units, and the one that refunds would show that it is the lender.
 
 ## What went wrong
 

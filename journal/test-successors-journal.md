@@ -8,13 +8,14 @@ Successors without a path are in `crates/journal/tests/journal/`.
 | `power_losses_cost_the_reservation_once_until_it_expires`, `power_loss_never_leaves_more_budget_than_the_answered_queries_do`, `unused_share_allows_a_query_after_a_crash_with_a_configured_reservation` | No reservation exists. The test above, `torn_tail_costs_no_query_and_is_no_gap`, and the cluster's `no_contribution_leaves_before_its_audit_line_is_synced` |
 | `sync_of_a_reopened_store_does_not_confirm_an_earlier_charge`, `requests_during_a_sync_share_the_next_one_and_its_result` | A row and its sync are one step of one thread. |
 | `uptime_restores_queries_across_a_restart_and_a_reboot_restores_none`, `lower_uptime_under_one_boot_id_restores_queries_from_then_on`, `rebuild_during_a_forward_clock_step_restores_no_query` | `uptime_restores_queries_across_a_restart_and_neither_a_reboot_nor_the_wall_clock_does`, `idle_uptime_outlasts_a_power_loss`. A rebuild reads the budget time from the log. |
-| `version_1_opens_with_its_counts_whatever_the_wall_clock_shows`, `retry_is_free_only_while_the_ledger_remembers_every_job_with_its_id`, `refunds_leave_the_level_of_the_leased_jobs_alone`, `bucket_has_a_bounded_size_and_counts_the_jobs_that_it_drops`, `budget_continues_across_formats_and_stays_separate_within_one` | The same names |
+| `version_1_opens_with_its_counts_whatever_the_wall_clock_shows`, `retry_is_free_only_while_the_ledger_remembers_every_job_with_its_id`, `refunds_leave_the_level_of_the_leased_jobs_alone`, `bucket_has_a_bounded_size_and_counts_the_jobs_that_it_drops`, `budget_continues_across_formats_and_stays_separate_within_one` | The same names, and `budget_continues_after_a_return_to_a_former_format` |
 | `charge_covers_no_deadline_between_those_of_its_contributions` (expected to fail) | The same name, unmarked |
 | `version_1_counts_of_a_spelling_move_to_the_canonical_id_once`, `budget_continues_from_a_former_bucket_without_a_peak_level` | `version_1_counts_of_a_spelling_count_once_for_the_canonical_id`, `budget_continues_from_an_inherited_or_former_bucket` |
 | `refund_and_extended_deadline_outlast_a_power_loss`, `answer_about_a_later_first_deadline_refunds_nothing`, `answer_about_an_earlier_deadline_refunds_nothing` | `refund_outlasts_a_crash_and_does_not_apply_after_a_further_retry` |
 | `compaction_removes_only_empty_buckets`, `memtable_is_flushed_during_a_compaction` | `merges_keep_every_live_budget_and_remove_the_restored_ones`. The second tested fjall's worker threads. |
 | `stored_formats_keep_their_bytes` | `files_of_version_1_open_with_their_budgets_and_lines`, `version_2_keeps_its_counts_refunds_peaks_time_and_unreleased_reservation`, and the cluster's `released_budgets_and_audit_digests_match` |
-| The eight tests of `budget/tests/damage.rs` | `no_damage_to_a_file_restores_a_query_or_silently_loses_a_line` for the journal, and `damaged_store_restores_no_query` for the import. No test imports a chain that has wrapped around, or damages a flushed table of a former store. |
+| The eight tests of `budget/tests/damage.rs` | `no_damage_to_a_file_restores_a_query_or_silently_loses_a_line` for the journal, and for the import `damaged_store_restores_no_query`, `no_damage_to_a_table_or_a_manifest_restores_a_query_or_panics`, `no_wrong_sequence_number_in_the_journal_restores_a_query` and `chain_that_has_wrapped_around_is_not_taken_for_damage`. No store is created any more. |
+| `measure_charges_after_a_crash` (ignored) | A benchmark: `examples/journal_rate.rs` |
 | `new_store_counts_audited_contributions_and_is_exhausted_after_a_missing_file`, `only_the_longest_copy_of_a_file_counts_and_a_short_one_is_a_gap`, `records_from_a_rollback_are_a_gap` | `outdated_store_is_refused_until_it_is_deleted_and_the_audit_files_then_count`, `audit_line_without_a_search_digest_exhausts_every_budget`, `rebuilt_index_counts_a_missing_segment_only_within_the_window` |
 | `outdated_copy_of_the_store_is_refused_until_it_is_deleted`, `copy_from_before_a_rebuild_is_refused` | `deleted_or_outdated_directory_exhausts_budgets_until_time_or_the_operator_restores_them` |
 | `start_does_not_wait_for_a_rebuild` | The cluster's `bank_whose_budget_store_fails_or_hangs_is_missing_and_not_ready`, whose agent starts without a journal |

@@ -36,3 +36,4 @@
 | The transport's list of accepted connections | A replica of another shard is now refused |
 | The simulator's `--growth` | The same faults, keys and retries, under records. Each attempt is a consortium-wide job with its own ID. That an agent without the shard is awaited moved to `two_shards_join_under_load_and_faults_and_every_key_keeps_its_job`. |
 | The mutations `admit-forwarded-key`, `skip-earlier-shard`, `admit-replaced-policy`, `ignore-policy-in-force` | The same bugs, planted in the new code |
+| The agent's `highest_version_survives_a_restart_and_a_changed_digit_is_ignored` | Its file is gone, since the record has the version in force: `restore_from_before_a_rollout_needs_no_record_of_an_agent` |

@@ -18,7 +18,7 @@ const MAX_POLL_COUNT: usize = 10;
 pub enum JournalCommand {
     /// Print the audit log as JSON Lines. Fails after the last line if any are missing.
     Export {
-        /// An agent's data directory, also while it runs, or shipped segments in ascending order.
+        /// Shipped segments in ascending order, an agent's data directory (also while it runs), or both.
         #[arg(required = true, value_name = "PATH")]
         paths: Vec<PathBuf>,
     },

@@ -14,10 +14,13 @@ use serde::Serialize;
 use crate::{
     audit_files::{list_audit_files, read_lines},
     error::{Result, WithPath},
-    log::{Event, Head, describe_missing_end, describe_missing_segments, read_log, read_segment},
+    log::{
+        Event, Head, JOURNAL_DIRECTORY, describe_missing_end, describe_missing_segments, read_log,
+        read_segment,
+    },
     position::Position,
     record::{Frame, Outcome, Record},
-    segment::Segment,
+    segment::{Segment, list_segments},
 };
 
 const AUDIT_LINE_VERSION: u32 = 2;
@@ -119,8 +122,12 @@ pub fn export_audit_lines(paths: &[PathBuf], output: &mut impl Write) -> Result<
         };
         if is_directory {
             let head = Head::read(path)?;
+            let names = list_segments(&path.join(JOURNAL_DIRECTORY))?;
+            // The directory continues the segments before it in `paths`, and skips none of its own.
+            let first_number =
+                (names.into_keys()).fold(expected_number.take().unwrap_or(0), u64::min);
             let start = Position {
-                segment: head.map_or(0, |head| head.first_retained_segment),
+                segment: first_number.max(head.map_or(0, |head| head.first_retained_segment)),
                 ..Position::default()
             };
             if read_log(path, head, start, handle_event)?.next_segment == 0 && audit_file_count == 0
