@@ -70,6 +70,18 @@ pub(crate) fn decode_snapshot(log: &StoredLog) -> Result<LedgerState, FormatErro
     (log.snapshot.as_deref()).map_or_else(|| Ok(LedgerState::default()), LedgerState::decode)
 }
 
+/// Returns the ledger time before which `log`, whose snapshot is `state`, has every decision of its shard.
+pub(crate) fn compute_complete_before(
+    state: &LedgerState,
+    log: &StoredLog,
+) -> Result<Timestamp, FormatError> {
+    let commands = log.commands.iter().map(|bytes| Command::decode(bytes));
+    let rollback_time = state.find_rollback_time(&commands.collect::<Result<Vec<_>, _>>()?);
+    let end =
+        (state.find_withdrawal_time(log.commit_index)).unwrap_or(Timestamp(log.committed_time_ms));
+    Ok(rollback_time.map_or(end, |time| time.min(end)))
+}
+
 fn list_group_keys(log: &StoredLog) -> Result<BTreeMap<GroupId, PublicKey>, FormatError> {
     let mut keys = BTreeMap::from_iter(decode_snapshot(log)?.list_group_keys());
     for bytes in &log.commands {
@@ -205,8 +217,7 @@ impl ShardEpochs<'_> {
             shard: self.shard,
             recovery_id: identity.recovery_id,
             position: build_position(identity.epoch, log.last_position.unwrap_or_default()),
-            complete_before: (decode_snapshot(&log)?.find_withdrawal_time(log.commit_index))
-                .unwrap_or(Timestamp(log.committed_time_ms)),
+            complete_before: compute_complete_before(&decode_snapshot(&log)?, &log)?,
             digest,
         })
     }

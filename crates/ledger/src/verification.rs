@@ -9,7 +9,7 @@ use bulwark_types::{REPLICA_COUNT, time::Timestamp};
 use crate::{
     command::Command,
     data_directory::block_on,
-    epoch::decode_snapshot,
+    epoch::{compute_complete_before, decode_snapshot},
     store::{DiskStore, TerminalStore},
 };
 
@@ -37,5 +37,5 @@ pub(crate) fn verify_directory(directory: &Path) -> Result<Timestamp> {
         }
     }
     store.verify_entries(retained)?;
-    Ok((state.find_withdrawal_time(log.commit_index)).unwrap_or(Timestamp(log.committed_time_ms)))
+    Ok(compute_complete_before(&state, &log)?)
 }

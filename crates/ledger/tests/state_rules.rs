@@ -859,13 +859,7 @@ fn a_reported_rollback_loses_only_the_decisions_of_jobs_that_were_live_across_an
         scenario.submit_job(100, 3000);
         scenario.0.is_new_term = true;
         let expired = scenario.decide_job(60_000);
-        (scenario.0).append_entry(
-            1,
-            &[Command::RecordLostEntry {
-                bank: reporter,
-                time,
-            }],
-        );
+        (scenario.0).append_entry(1, &[scenario.0.state.build_loss_report(reporter, time)]);
         assert!(!scenario.0.state.is_lost(&expired));
         scenario.start_epoch();
         let state = &scenario.0.state;

@@ -4,7 +4,10 @@ use std::{collections::BTreeMap, fs, path::Path, process::Command, time::Duratio
 
 use bulwark_deploy::{LocalCluster, Signal};
 use bulwark_messages::document::{DocumentState, JobDocument};
-use bulwark_types::ids::NodeId;
+use bulwark_types::{
+    ids::{NodeId, ShardId},
+    record::{RECORD_FILE, SignedRecord},
+};
 use serde_json::{Value, json};
 
 use crate::{
@@ -254,6 +257,15 @@ async fn rolled_back_disks_expire_no_decided_job_before_or_after_a_recovery() {
     cluster.stop_process(replicas[0]).await;
     back_up_replica(&cluster, 0, 0, "backup").await;
     recover_shard(&cluster, 0, "backup").await;
+    let path = (cluster.get_directory())
+        .join("authority/public")
+        .join(RECORD_FILE);
+    let record = SignedRecord::from_json(&fs::read_to_string(path).unwrap()).unwrap();
+    let complete_before = record.recoveries[&ShardId(0)][0].get_copy().complete_before;
+    assert!(
+        Some(complete_before) <= decided.decided_at,
+        "VIOLATION: the loss is announced from {complete_before} on, after the lost decision"
+    );
     cluster.wait_until_ready(TIMEOUT).await.unwrap();
     let job = desk.run_check("new", &build_request("new")).await;
     assert_approved(&job, &desk.fetch_jwks().await);

@@ -169,6 +169,8 @@ define_stored_types! {
         uncertified_decisions: std::collections::VecDeque::new(),
         rule_copies: Default::default(),
         slot_changes: Vec::new(),
+        term_gaps: Vec::new(),
+        lost_since: None,
     };
 }
 

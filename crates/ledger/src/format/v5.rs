@@ -125,7 +125,7 @@ define_stored_types! {
         SetPolicy { name: String, previous_version: Option<u32>, policy: PolicyInForce },
         RecordForcedRecoveries(ids: Vec<u64>),
         StartEpoch { recovery_id: u64 },
-        RecordLostEntry { bank: u16, time: u64 },
+        RecordLostEntry { bank: u16, time: u64, lost_since: u64 },
         AddForwardingRule(rule: ForwardingRule),
         SetWebhook { bank: u16, agent_index: u8, has_webhook: bool },
         DiscardCallbacks { bank: u16, end_sequence: u64 },
@@ -234,6 +234,8 @@ define_stored_types! {
         resumed_decisions: Vec<Decision>,
         rule_copies: Vec<(u16, RuleCopy)>,
         slot_changes: Vec<SlotChange>,
+        term_gaps: Vec<(u64, u64)>,
+        lost_since: Option<u64>,
         record: Option<LoggedRecord>,
     };
 }

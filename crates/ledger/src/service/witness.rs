@@ -6,7 +6,7 @@ use bulwark_messages::ledger_api::{BankRequest, CommittedEntry, LedgerResponse};
 use bulwark_types::{ids::AgentId, record::RecordId};
 
 use super::{Ledger, RequestError};
-use crate::{command::Command, epoch::build_position};
+use crate::epoch::build_position;
 
 impl Ledger {
     /// Like [`Self::serve_bank`], if the log has `seen`. The response names an entry that covers its content.
@@ -50,15 +50,15 @@ impl Ledger {
                 .then_some(false)
                 .ok_or(RequestError::NotLeader);
         }
-        // The shard may since have given the lost position to another entry.
         if self.shared.core.lock().state.get_lost_entry_time(bank) == Some(time) {
             return Ok(true);
         }
+        // The shard may since have given the lost position to another entry.
         let has_entry = || {
             self.replica.has_applied(Position {
                 term: position.term,
                 index: position.index,
-            })
+            }) && !self.shared.core.lock().state.has_skipped_time(time)
         };
         if has_entry() {
             return Ok(false);
@@ -71,8 +71,8 @@ impl Ledger {
         let logged_time = self.shared.core.lock().state.get_lost_entry_time(bank);
         if logged_time.is_none_or(|logged_time| time < logged_time) {
             tracing::error!(%agent, %position, %time, "an agent has seen a committed entry that this shard lacks");
-            self.propose_command(Command::RecordLostEntry { bank, time })
-                .await?;
+            let report = self.shared.core.lock().state.build_loss_report(bank, time);
+            self.propose_command(report).await?;
         }
         Ok(true)
     }

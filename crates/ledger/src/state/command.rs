@@ -95,6 +95,8 @@ pub enum Command {
         bank: BankId,
         /// The entry's ledger time.
         time: Timestamp,
+        /// The time of this log's last entry before the rollback.
+        lost_since: Timestamp,
     },
     /// Admits no further job that the rule covers, unless a rule with its target exists. Only replayed.
     AddForwardingRule(ForwardingRule),

@@ -19,6 +19,7 @@ pub(crate) mod range_set;
 mod record;
 pub(crate) mod recovery;
 mod retention;
+mod rollback;
 pub(crate) mod slots;
 mod terminal_entry;
 
@@ -60,6 +61,10 @@ pub struct LedgerState {
     /// The start and the end of the newest outage or change of leader.
     pub(crate) suspended_at: Timestamp,
     pub(crate) resumed_at: Timestamp,
+    /// The times of the entries before and after each change of leader in this epoch, from version 6 on.
+    pub(crate) term_gaps: Vec<(Timestamp, Timestamp)>,
+    /// The earliest `lost_since` of this epoch's [`Command::RecordLostEntry`].
+    pub(crate) lost_since: Option<Timestamp>,
     pub(crate) jobs: BTreeMap<JobKey, LiveJob>,
     pub(crate) cutoffs: BTreeSet<(Timestamp, JobKey)>,
     /// The newest token of each job that has been leased and has no result.
@@ -130,6 +135,9 @@ impl LedgerState {
         commands: Vec<Command>,
         events: &mut Vec<Event>,
     ) -> Vec<CommandResult> {
+        if entry.is_first_of_term && self.parameters.version >= 6 {
+            self.term_gaps.push((self.time, Timestamp(entry.time_ms)));
+        }
         self.index = entry.index;
         self.time = Timestamp(entry.time_ms);
         self.seed = entry.seed;
@@ -294,10 +302,12 @@ impl LedgerState {
                 self.start_epoch(recovery_id, events);
                 CommandResult::Done
             }
-            Command::RecordLostEntry { bank, time } => {
-                let lost_time =
-                    (self.banks.entry(bank).or_default().lost_entry_time).get_or_insert(time);
-                *lost_time = time.min(*lost_time);
+            Command::RecordLostEntry {
+                bank,
+                time,
+                lost_since,
+            } => {
+                self.record_lost_entry(bank, time, lost_since);
                 CommandResult::Done
             }
             Command::RecordForcedRecoveries(ids) => {

@@ -81,6 +81,7 @@ impl LedgerState {
             bank.lost_entry_time = None;
             bank.forget_absent_webhooks();
         }
+        (self.term_gaps, self.lost_since) = Default::default();
         // The copy's versions may have been replaced long ago, and must get no second grace period.
         self.policies.clear();
         self.forced_recovery_ids.insert(recovery_id);

@@ -13,3 +13,4 @@ mod requests;
 mod settings;
 mod slots;
 mod support;
+mod witness;

@@ -1,0 +1,56 @@
+//! Locates the entries that a silent rollback has removed from the log.
+//!
+//! A rolled-back shard can elect the same leader in the same term again, and so reuse their positions.
+//!
+//! Invariant: no entry of this epoch's log has a time strictly inside one of `term_gaps`. A rollback takes a
+//! restart and an election, so the times of the entries that it removes are in such a gap.
+
+use bulwark_types::{ids::BankId, time::Timestamp};
+
+use super::LedgerState;
+use crate::command::Command;
+
+impl LedgerState {
+    /// Returns the first gap that ends after `time`.
+    fn find_term_gap(&self, time: Timestamp) -> Option<&(Timestamp, Timestamp)> {
+        (self.term_gaps).get(self.term_gaps.partition_point(|&(_, end)| end <= time))
+    }
+
+    /// Returns whether the log has passed `time` between two leaders, so that it has no entry with that time.
+    pub fn has_skipped_time(&self, time: Timestamp) -> bool {
+        (self.find_term_gap(time)).is_some_and(|&(start, _)| start < time)
+    }
+
+    /// Returns the report that an agent of `bank` has seen an entry with `time`, which the log lacks.
+    pub fn build_loss_report(&self, bank: BankId, time: Timestamp) -> Command {
+        let gap = self.find_term_gap(time).or(self.term_gaps.last());
+        let lost_since = gap.map_or(time, |&(start, _)| start.min(time));
+        Command::RecordLostEntry {
+            bank,
+            time,
+            lost_since,
+        }
+    }
+
+    pub(super) fn record_lost_entry(
+        &mut self,
+        bank: BankId,
+        time: Timestamp,
+        lost_since: Timestamp,
+    ) {
+        let lost_time = (self.banks.entry(bank).or_default().lost_entry_time).get_or_insert(time);
+        *lost_time = time.min(*lost_time);
+        self.lost_since = self.lost_since.into_iter().chain([lost_since]).min();
+    }
+
+    /// Returns the time from which this epoch's log is reported to lack entries, after the `commands` that follow this state.
+    pub fn find_rollback_time(&self, commands: &[Command]) -> Option<Timestamp> {
+        (commands.iter()).fold(self.lost_since, |earliest, command| match *command {
+            Command::RecordLostEntry { lost_since, .. } => {
+                earliest.into_iter().chain([lost_since]).min()
+            }
+            Command::StartEpoch { .. } => None,
+            _ => earliest,
+        })
+    }
+}
