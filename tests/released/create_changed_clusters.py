@@ -1,4 +1,4 @@
-"""Saves released clusters with an added shard, with two recoveries, and with a declared ID format.
+"""Saves released clusters with an added shard, with recoveries, and with a declared ID format.
 
 README.md in this directory has the command and describes the output.
 """
@@ -127,6 +127,22 @@ def create_recovered_cluster(binary: Path, directory: Path) -> Answers:
         return record_answers(cluster, {}) | {"lost_jobs": lost_jobs}
 
 
+def create_abandoned_cluster(binary: Path, directory: Path) -> Answers:
+    jobs: list[Any] = []
+    for backup in ["kept", "abandoned", "current"]:
+        for name in REPLICAS if backup == "current" else []:
+            shutil.rmtree(directory / name / "data")
+            options = f"--config {name}/node.toml --backup backup-kept --accept-data-loss"
+            subprocess.run(
+                [binary, "ledger", "restore", *options.split()], cwd=directory, check=True
+            )
+        with run_cluster(binary, directory, [] if backup == "abandoned" else jobs) as cluster:
+            run_checks(cluster, backup, 2)
+            answers = record_answers(cluster, {})
+        cluster.run_command(f"ledger backup --config ledger-0-0/node.toml --output backup-{backup}")
+    return answers
+
+
 def create_formatted_cluster(binary: Path, directory: Path) -> Answers:
     settings = directory.with_name("settings.toml")
     settings.write_text(ID_FORMAT + "require_consortium_wide = false\n")
@@ -147,6 +163,7 @@ def main() -> None:
     creators: dict[str, Callable[[Path, Path], Answers]] = {
         "grown": create_grown_cluster,
         "recovered": create_recovered_cluster,
+        "abandoned": create_abandoned_cluster,
         "formatted": create_formatted_cluster,
     }
     for name, create_cluster in creators.items():

@@ -2,7 +2,8 @@
 //!
 //! That release put the time of a recovery into the high bits of the term. Nothing changes those bits now.
 
-use crate::types::{Ballot, Lineage};
+use crate::Position;
+use crate::types::{Ballot, Lineage, LogId};
 
 const TIME_SHIFT: u32 = 20;
 const LOSSY_BIT: u64 = 1 << (TIME_SHIFT - 1);
@@ -44,4 +45,13 @@ pub(crate) fn find_recovery(
         id: mark.id,
         ..loss.unwrap_or(mark)
     })
+}
+
+/// Returns the entries just before and just after each recovery in `lineage`.
+pub(crate) fn list_recoveries(lineage: &Lineage, replica_count: u8) -> Vec<[Position; 2]> {
+    (lineage.list_leader_changes())
+        .filter(|(last, ballot)| ballot.term >> TIME_SHIFT > last.leader_id.term >> TIME_SHIFT)
+        .map(|(last, ballot)| [last, LogId::new(ballot, last.index + 1)])
+        .map(|log_ids| log_ids.map(|log_id| Position::new(log_id, replica_count)))
+        .collect()
 }

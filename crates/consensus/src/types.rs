@@ -177,6 +177,14 @@ impl Lineage {
         self.first_log_ids.iter().rev().map(|first| first.leader_id)
     }
 
+    /// Iterates over the last entry of each former leader, with the ballot of the next one.
+    pub fn list_leader_changes(&self) -> impl Iterator<Item = (LogId, Ballot)> {
+        self.first_log_ids.windows(2).map(|pair| {
+            let last_log_id = LogId::new(pair[0].leader_id, pair[1].index - 1);
+            (last_log_id, pair[1].leader_id)
+        })
+    }
+
     /// Returns whether another leader's entry is known at the index of `log_id`, which is applied.
     pub fn contradicts_entry(&self, log_id: LogId) -> bool {
         (self.first_log_ids.iter())

@@ -4,9 +4,13 @@ use std::path::Path;
 
 use anyhow::{Result, ensure};
 use bulwark_consensus::{STORAGE_DIRECTORY, decode_frame, lock_intact_storage};
-use bulwark_types::{record::LoggedFacts, time::Timestamp, topology::Topology};
+use bulwark_types::{
+    record::{AdoptedRecovery, LoggedFacts},
+    time::Timestamp,
+    topology::Topology,
+};
 
-use crate::{command::Command, state::LedgerState, verification::read_log};
+use crate::{command::Command, epoch::build_position, state::LedgerState, verification::read_log};
 
 /// Returns the ledger time of the last committed entry in `directory`, and the facts of all its entries.
 pub fn read_logged_facts(directory: &Path) -> Result<(Timestamp, LoggedFacts)> {
@@ -14,8 +18,14 @@ pub fn read_logged_facts(directory: &Path) -> Result<(Timestamp, LoggedFacts)> {
     let log = read_log(directory)?;
     let snapshot = log.snapshot.as_deref().map(LedgerState::decode);
     let commands = log.commands.iter().map(|bytes| Command::decode(bytes));
-    let facts = (snapshot.transpose()?.unwrap_or_default())
+    let mut facts = (snapshot.transpose()?.unwrap_or_default())
         .replay_logged_facts(commands.collect::<Result<_, _>>()?);
+    facts.recoveries = (log.released_recoveries.iter())
+        .map(|&[last_kept, next]| AdoptedRecovery {
+            last_kept: build_position(0, last_kept),
+            next_term: next.term,
+        })
+        .collect();
     Ok((Timestamp(log.committed_time_ms), facts))
 }
 

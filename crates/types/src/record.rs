@@ -17,7 +17,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 
 pub use self::{
-    adoption::{AdoptionError, LoggedFacts},
+    adoption::{AdoptedRecovery, AdoptionError, LoggedFacts},
     keys::{KEY_SET_FILE, KeyError, KeySetFile},
     members::{Member, MemberRole, NoBookStatement},
     recovery::{Consent, FOUNDER_COUNT, LogPosition, Recovery, RecoveryError, ShardCopy},
@@ -60,6 +60,9 @@ pub struct ClusterRecord {
     pub members: BTreeMap<BankId, Member>,
     /// The declared recoveries of each shard, oldest first.
     pub recoveries: BTreeMap<ShardId, Vec<Recovery>>,
+    /// The recoveries of each shard from before its adoption, all of which are in epoch 0.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub adopted_recoveries: BTreeMap<ShardId, Vec<AdoptedRecovery>>,
     /// The present and previous owners of each idempotency key.
     pub slots: SlotTable,
     /// The version in force of each policy, by name.
@@ -174,6 +177,7 @@ impl ClusterRecord {
             draining_groups: BTreeSet::new(),
             members: BTreeMap::new(),
             recoveries: BTreeMap::new(),
+            adopted_recoveries: BTreeMap::new(),
             slots: SlotTable::new(topology.shard_table.clone()),
             policies: BTreeMap::new(),
             group_keys: BTreeMap::new(),

@@ -270,6 +270,25 @@ async fn a_released_recovery_id_and_its_cursors_stay_valid() {
 }
 
 #[tokio::test]
+async fn a_backup_that_a_released_restore_abandoned_is_refused() {
+    let (workspace, _) = adopt_fixture("1ae7cd0/abandoned").await;
+    let directory = workspace.join("cluster");
+    let build_consent = |backup| {
+        let data_directory = directory.join("ledger-0-0/data");
+        fs::remove_dir_all(&data_directory).unwrap();
+        fs::create_dir(&data_directory).unwrap();
+        format!(
+            "ledger consent --config ledger-0-0/node.toml --backup backup-{backup} --output {backup}.json --accept-data-loss"
+        )
+    };
+    let command = build_consent("abandoned");
+    assert_refused(&directory, &command, &["abandoned timeline"]).await;
+    for backup in ["kept", "current"] {
+        run_successfully(&directory, &build_consent(backup)).await;
+    }
+}
+
+#[tokio::test]
 async fn released_ledger_data_is_refused_in_another_shard() {
     let (workspace, _) = adopt_fixture("1ae7cd0/grown").await;
     let arguments =

@@ -10,6 +10,7 @@ use super::incarnation_file::INCARNATION_FILE;
 use super::load::load_storage;
 use super::segment::{Record, Segment};
 use crate::exclusion::Exclusion;
+use crate::released_recovery::list_recoveries;
 use crate::types::{Batch, Entry, LogId, compute_first_ballot, convert_to_term};
 use crate::{Disk, Identity, Position, StoredIdentity};
 
@@ -27,6 +28,8 @@ pub struct StoredLog {
     pub commit_index: u64,
     /// The ledger time of the last entry that is known to be committed.
     pub committed_time_ms: u64,
+    /// The entries just before and just after each recovery under 1ae7cd0.
+    pub released_recoveries: Vec<[Position; 2]>,
 }
 
 /// Loads `disk`, of a shard with `replica_count` replicas, with the checksums of a boot. It writes nothing.
@@ -37,7 +40,14 @@ pub async fn read_stored_log(disk: &dyn Disk, replica_count: u8) -> io::Result<S
         _ => None,
     });
     let commit_index = batches.clone().map(|(_, batch)| batch.commit_index).max();
+    let mut lineage = (loaded.snapshot.as_ref())
+        .map(|snapshot| snapshot.lineage.clone())
+        .unwrap_or_default();
+    for entry in &loaded.entries {
+        lineage.record_entry(entry.log_id);
+    }
     let mut log = StoredLog {
+        released_recoveries: list_recoveries(&lineage, replica_count),
         is_intact: loaded.is_intact,
         last_position: (loaded.get_last_log_id()).map(|id| Position::new(id, replica_count)),
         commit_index: commit_index.unwrap_or(0),

@@ -54,6 +54,7 @@ impl LedgerState {
     pub(crate) fn get_logged_facts(&self) -> LoggedFacts {
         let (policies, copies) = (self.policies.iter(), self.rule_copies.iter());
         LoggedFacts {
+            recoveries: Vec::new(),
             group_keys: self.list_group_keys().collect(),
             policy_versions: (policies.map(|(name, policy)| (name.clone(), policy.version)))
                 .collect(),

@@ -5,7 +5,9 @@
 
 use std::collections::BTreeMap;
 
-use super::{ActivePolicy, ClusterRecord};
+use serde::{Deserialize, Serialize};
+
+use super::{ActivePolicy, ClusterRecord, LogPosition};
 use crate::{
     ids::{GroupId, PublicKey, ShardId},
     slot_table::ForwardingRule,
@@ -24,6 +26,27 @@ pub struct LoggedFacts {
     pub rule_copies: BTreeMap<ShardId, (u32, ForwardingRule)>,
     /// Whether the shard has ever admitted a job.
     pub has_jobs: bool,
+    /// The shard's restores and forced recoveries. Only its log has them, and its state does not.
+    pub recoveries: Vec<AdoptedRecovery>,
+}
+
+/// A restore or a forced recovery under 1ae7cd0, which raised the term above all earlier ones.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct AdoptedRecovery {
+    /// The last entry that the recovery kept.
+    pub last_kept: LogPosition,
+    /// The term of the next entry.
+    pub next_term: u64,
+}
+
+impl AdoptedRecovery {
+    /// Returns whether the entry at `position` is older than this recovery, which did not keep it.
+    pub(super) fn has_abandoned(&self, position: LogPosition) -> bool {
+        position.epoch == 0
+            && position.term < self.next_term
+            && (position.term > self.last_kept.term || position.index > self.last_kept.index)
+    }
 }
 
 /// A record and a shard's [`LoggedFacts`] disagree.
@@ -57,6 +80,10 @@ impl ClusterRecord {
         let mut rules = BTreeMap::<_, Vec<_>>::new();
         for (&shard, facts) in facts {
             rules.insert(shard, facts.forwarding_rules.clone());
+            match facts.recoveries.is_empty() {
+                true => self.adopted_recoveries.remove(&shard),
+                false => (self.adopted_recoveries).insert(shard, facts.recoveries.clone()),
+            };
             for (&group, &key) in &facts.group_keys {
                 self.group_keys.entry(group).or_insert(key);
             }

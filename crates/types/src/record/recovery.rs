@@ -245,7 +245,9 @@ impl ClusterRecord {
             let previous = self.find_recovery(shard, end.epoch)?.get_copy().position;
             (previous.epoch < end.epoch).then_some(previous)
         });
+        let mut adopted_recoveries = self.adopted_recoveries.get(&shard).into_iter().flatten();
         let is_on_timeline = copy.recovery_id == self.get_recovery_id(shard, position.epoch)
+            && !adopted_recoveries.any(|recovery| recovery.has_abandoned(position))
             && ends.any(|end| {
                 position.epoch == end.epoch
                     && position.term <= end.term
