@@ -44,6 +44,9 @@ A switch needs two passes over the shards. With one, shard 1 can record the book
 | An old export with a new `as_of`, or a trial cluster's plain file with a new modification time | That; a new export in which those loans are repaid |
 | An `as_of` in the future is accepted once that time has come, if the file is still at `PATH` | That; a book that arrived just then |
 
+A second attempt at the plain rename: a contributor could have each sibling `stat` its file first. A sibling that does not answer is either dead or paused with a renamed file. Waiting for it ends the failover for which siblings exist,
+and not waiting uses the former book. So a round trip in every contribution would only shorten the interval, and no protocol closes it.
+
 ## What failed
 
 - A seeded test of 150 random histories passed with each of four conditions removed (the second pass, the order of a relay, and the two conditions on unused shards). Each now has a directed test that fails without it.

@@ -52,4 +52,18 @@ every 100 ms without an fsync, since a lost one only weakens the check.
 ## What stays of 1ae7cd0
 
 `released_recovery.rs` and `replay_recovery` read the packed terms, because a log can hold a recovery after its last snapshot. `identity.v1` is read by `authority adopt` only, before the cluster has an ID.
-Timelines that 1ae7cd0 abandoned are all epoch 0, so their backups are not recognized as abandoned.
+
+Timelines that 1ae7cd0 abandoned are all epoch 0, and the first version called their backups unrecognizable. That was wrong: its snapshots list each leader's first entry, and each of its recoveries raised the term's high bits.
+So adoption records the last kept entry and the next term of each recovery, and `check_copy` refuses a copy that ends between them. Refusing every older term was rejected, since that includes the restored backup.
+`a_backup_that_a_released_restore_abandoned_is_refused` uses three backups that 1ae7cd0 wrote, and failed without the fix.
+Earlier releases stored no such list. After a snapshot, their logs no longer show where a restore branched, so that stays a limit.
+
+## Open: a witness that returns after the recovery
+
+This is fixable, and neither built nor tested. `start_epoch` discards the resumed decisions of the banks that have not reported, and the leader ignores a seen entry of a former epoch. The design:
+
+1. `start_epoch` keeps those decisions, with their epoch. That changes the stored state.
+2. The leader checks a seen entry of a former epoch against the copy's history, before it serves that agent or gives it a callback.
+3. If the copy lacks the entry, it logs a command that loses that bank's kept decisions from after the entry's time. An ordinary backup has none that late.
+
+Losing every bank's resumed decisions at one bank's report takes one line, and was rejected: a lying bank could then cancel other banks' outcomes, and it does nothing if only a fenced replica showed the rollback.
