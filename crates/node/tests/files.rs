@@ -153,6 +153,15 @@ async fn a_root_secret_is_reloaded_only_if_it_keeps_the_former_versions_and_is_l
         wait_for_reload().await;
         assert_eq!(get_secret_text(), rotated);
     }
+    // `second_line` has no checksum, as b509b2b wrote it, so a start needs the file's fingerprint.
+    let error = installation.open_context().err().unwrap();
+    assert!(error.to_string().contains("pin-root-secret"), "{error}");
+    let secret = rotated.parse::<RootSecret>().unwrap();
+    let record = revise_record(&context.records.get_record(), |record| {
+        let (key, fingerprint) = (secret.derive_verifying_key(), secret.compute_fingerprint());
+        record.secret_fingerprints.insert(key, fingerprint);
+    });
+    installation.replace_file(RECORD_FILE, &record.to_json());
     let restarted = installation.open_context().unwrap();
     assert_eq!(*restarted.root_secret.borrow().to_hex(), rotated);
 }

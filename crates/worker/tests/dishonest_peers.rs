@@ -62,6 +62,11 @@ fn count_rejection_signers(alter_job: impl FnOnce(&mut Job)) -> usize {
         Message::Start(lease, plan) => Some((lease.clone(), *plan)),
         _ => None,
     });
+    // A member keeps the first copy of a lease, so the original must not precede the altered one.
+    let mut record_start = std::mem::replace(&mut world.filter, Box::new(|_, _, _| true));
+    world.filter = Box::new(move |sender, recipient, message| {
+        record_start(sender, recipient, message) && !matches!(message, Message::Start(..))
+    });
     let job = world.build_job();
     world.submit_job(job);
     for _ in 0..100 {

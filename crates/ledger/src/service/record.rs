@@ -120,6 +120,16 @@ impl Ledger {
         Ok(self.get_record())
     }
 
+    /// Returns whether the shard asks a bank that this replica's operator has removed.
+    fn has_unapproved_removal(&self) -> bool {
+        let topology = (self.get_view)().topology;
+        self.get_logged_record().is_some_and(|logged| {
+            let is_removed = |bank| !topology.banks.contains_key(bank);
+            logged.approved_revision < topology.revision
+                && logged.asked_banks.iter().any(is_removed)
+        })
+    }
+
     /// Answers the `request` of `agent`, whose newest record has `record_id`.
     pub(super) async fn serve_bank(
         &self,
@@ -132,6 +142,11 @@ impl Ledger {
             topology.banks.contains_key(&bank),
             "{bank} is not a member bank"
         );
+        // The periodic poll may not yet have seen the installation that completes the approval.
+        if matches!(request, BankRequest::Submit { .. }) && self.has_unapproved_removal() {
+            self.require_leadership()?;
+            self.fetch_majority_installations().await;
+        }
         if !self.commit_record().await?.includes_record(record_id) {
             return Ok(LedgerResponse::RecordMismatch);
         }
