@@ -14,3 +14,10 @@ Wire version 6 is the only one, so no process of an earlier release can join a c
 | The tests of retired keys in `worker/tests/revisions.rs` | The same assertions. The retirement is now a logged record, and both jobs are sealed before it. |
 | `a_restart_needs_the_former_lines_of_a_secret_that_the_previous_release_rotated` | The same name, with the record's fingerprint and an empty data directory |
 | Helpers of `ledger/tests/shard` and `signing/tests/group_key.rs`; the simulator's corrupted requests | Three members register a key. `ScanJobs` replaces `ListJobs`, and no test waits for the rules' version. |
+
+## Repairs after the first full run
+
+| Test | Change |
+|---|---|
+| `a_root_secret_is_reloaded_only_if_it_keeps_the_former_versions_and_is_listed` | Its secret has no checksum. The restart is now refused, and succeeds once the record has the fingerprint. |
+| `members_sign_no_rejection_of_inputs_that_they_can_read`, `members_sign_no_rejection_of_inputs_that_the_coordinator_has_altered` | The original `Start` is dropped. It had begun to arrive before the altered one, which hid the open bug LEAK22. |
