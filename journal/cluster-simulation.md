@@ -27,4 +27,6 @@ It runs no retention, forked record, witness or adoption. Tests on real processe
 | 3 of 1,700 | That fix stopped a group for good if its coordinator took up a term that it had claimed before the recovery. The scenario noticed only if the shard had no success at all, and now requires every job after the faults to finish. | A worker coordinates no such term |
 | 4 of 2,100 | After a burst of expiries a leader refused every job for good. Only heartbeats aged its estimates, and the model agents send none. | Each submission ages them |
 
+With these fixes, one of about 3,200 seeds failed: a job that was submitted 3 s or more after the last fault expired. Its cause is not known.
+
 It did not find, in 200 seeds, that a lost outcome at a previous owner hid a later job. That came from reading the code, and has a test of its own.
