@@ -37,6 +37,6 @@ pub struct BookVersions {
     pub active: Option<BookVersion>,
     /// The book to which it can switch at once.
     pub staged: Option<BookVersion>,
-    /// The book that a file has replaced without a switch. No agent may use it, even if that file is refused.
+    /// The book that a file has replaced. No agent may use it, even if that file is refused.
     pub replaced: Option<BookVersion>,
 }

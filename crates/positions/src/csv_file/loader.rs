@@ -34,7 +34,7 @@ pub struct Loader {
     /// Of the file that the last call of `load_book` was about, even if it could not be read.
     last_file: Option<FileVersion>,
     activation: Option<Activation>,
-    /// The book that `current` has replaced without a switch, which would have checked its `as_of`.
+    /// The book that `current` has replaced. It stays out of use if the `as_of` of `current` is refused.
     predecessor: Option<BookVersion>,
     /// Of the last book that this process accepted.
     accepted_trailers: Option<Vec<Control>>,
@@ -154,7 +154,7 @@ impl Loader {
                 Some(staged)
                     if hash_file(path).is_ok_and(|hash| staged.file_hash == Some(hash)) =>
                 {
-                    self.predecessor = None;
+                    self.predecessor = self.find_replaced_version(version);
                     Loaded { version, ..staged }
                 }
                 _ => {

@@ -1028,3 +1028,18 @@ async fn last_book_is_marked_as_replaced_while_its_successor_is_loaded() {
     load.join().unwrap();
     assert!(is_marked);
 }
+
+/// `book switch` checks the `as_of` of a staged file, but `mv` does not.
+#[test]
+fn renamed_staged_file_marks_the_last_book_as_replaced() {
+    let fixture = build_deployed_fixture();
+    let (path, staged_path) = (&fixture.config.path, get_staged_path(&fixture.config.path));
+    export_book(path, 1, 2);
+    let loader = &mut fixture.start_loader();
+    let former_version = loader.get_book().unwrap().get_version();
+    export_book(&staged_path, 2, 1);
+    loader.source.update_staged_book().unwrap();
+    fs::rename(staged_path, path).unwrap();
+    assert_eq!(get_balance(loader), Ok(2));
+    assert_eq!(get_versions(loader).replaced, Some(former_version));
+}

@@ -318,3 +318,17 @@ fn faults_that_the_totals_share_equal_right_books() {
         assert_eq!(faulty, right);
     }
 }
+
+#[test]
+#[should_panic(expected = "wrong-key: a committed loan is hidden")]
+fn loan_that_the_declared_key_does_not_name_is_not_hidden() {
+    let server = Server::start();
+    let source = server.install_and_follow("tables.loans.loan_id = 'id % 4'");
+    source.assert_balance(DEBTOR, DEBT);
+    server.run_sql(NEW_LOAN);
+    assert_ne!(
+        source.read_balance(APPLICANT),
+        Ok(0),
+        "wrong-key: a committed loan is hidden"
+    );
+}

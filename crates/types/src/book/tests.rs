@@ -370,3 +370,20 @@ fn no_shard_admits_a_book_from_before_an_exclusive_one() {
     }
     assert!(switch_count > 100, "{switch_count}");
 }
+
+#[test]
+#[should_panic(expected = "future-book: a refused book has superseded its correction")]
+fn future_book_stays_refused_after_its_as_of_has_passed() {
+    let mut world = World::new(1);
+    world.books[0] = build_book(NOW.0 + 3_600_000, 2);
+    world.settle_agents(&[0, 1]);
+    world.books[1] = build_book(NOW.0, 3);
+    world.settle_agents(&[0, 1]);
+    assert_eq!(world.check_exclusive(1), Ok(()));
+    world.now = world.books[0].as_of;
+    world.settle_agents(&[0, 1]);
+    assert!(
+        world.claim_book(0, 0).is_err(),
+        "future-book: a refused book has superseded its correction"
+    );
+}
