@@ -77,6 +77,18 @@ async fn refusal_after_an_unknown_outcome_is_not_a_4xx() {
     assert_eq!(status, 503);
 }
 
+#[tokio::test]
+async fn conflict_with_a_job_that_then_disappears_is_not_a_4xx() {
+    let mut world = TestWorld::start().await;
+    let response = world.post_check("key", "bank-00");
+    let get_response = |request: &BankRequest| match request {
+        BankRequest::Submit { .. } => BankResponse::Conflict,
+        _ => BankResponse::NotFound,
+    };
+    let result = world.answer_until_finished(response, get_response).await;
+    assert_eq!(result.unwrap().0, 503);
+}
+
 fn build_heartbeat_response(
     available_cost: u32,
     reserved_time_ms: Option<u32>,

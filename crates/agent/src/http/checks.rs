@@ -92,18 +92,26 @@ pub async fn submit_check(
     let (secret, canonical_request) = (agent.get_secret(), encode_canonically(&request));
     let digest = secret.derive_request_digest(job_id, &canonical_request);
     // The job may have been saved under another version of the root secret.
-    let find_repeated_job = async || {
+    let is_repeated = |record: &JobRecord| {
         let digests = secret.list_request_digests(job_id, &canonical_request);
-        let record = agent.find_job_by_key(job_id).await?;
-        Ok::<_, Problem>(record.filter(|record| digests.contains(&record.header.request_digest)))
+        digests.contains(&record.header.request_digest)
     };
     let record = match Check::new(request, &agent.get_topology(), &agent.get_record()) {
         Ok(check) => match submit_to_owner(&agent, job_id, digest, check, arrived_at).await {
-            Err(error @ SubmitError::Conflict) => find_repeated_job().await?.ok_or(error)?,
+            Err(error @ SubmitError::Conflict) => match agent.find_job_by_key(job_id).await? {
+                Some(record) if is_repeated(&record) => Ok(record),
+                Some(_) => Err(error),
+                None => Err(SubmitError::Unknown(
+                    "a recovery or retention removed the key's job during this request".into(),
+                )),
+            }?,
             result => result?,
         },
         // The job may have been saved under another revision or release, or with another `timeout_ms`.
-        Err(error) => find_repeated_job().await?.ok_or(error)?,
+        Err(error) => {
+            let record = agent.find_job_by_key(job_id).await?;
+            record.filter(is_repeated).ok_or(error)?
+        }
     };
     let job_id = record.header.job_id;
     let location = [(header::LOCATION, format!("/v1/checks/{job_id}"))];
