@@ -2,6 +2,7 @@
 //! [`bulwark_types::wire`] has the encoding. Nothing here opens a socket or reads a clock.
 
 pub mod agent_api;
+pub mod batch_api;
 pub mod document;
 pub mod heartbeat;
 pub mod key_lookup;

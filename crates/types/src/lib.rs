@@ -2,6 +2,7 @@
 //! and receipts. Nothing here opens a socket or reads a clock.
 
 pub mod application;
+pub mod batch;
 pub mod book;
 mod book_claim;
 pub mod borrower_id;

@@ -6,17 +6,24 @@
 
 use std::ops::Range;
 
-use crate::{ids::JobId, job::JobHeader};
+use crate::{
+    ids::{Digest, JobId},
+    job::JobHeader,
+    time::Timestamp,
+};
 
 /// The first `document_revision` whose `job_id` is masked.
-const UNIQUE_ID_REVISION: u8 = 2;
+pub(crate) const UNIQUE_ID_REVISION: u8 = 2;
 /// The other bytes select the shard, so both IDs select the same one.
 const MASKED_BYTES: Range<usize> = 2..9;
 
 impl JobHeader {
     /// Replaces `job_id`, which is the submission ID, by the public ID.
     pub fn assign_unique_id(&mut self) {
-        (self.job_id, self.document_revision) = (self.apply_id_mask(), UNIQUE_ID_REVISION);
+        (self.job_id, self.document_revision) = (
+            apply_id_mask(self.job_id, self.request_digest, self.deadline),
+            UNIQUE_ID_REVISION,
+        );
     }
 
     /// Returns whether `job_id` differs from the submission ID.
@@ -27,28 +34,29 @@ impl JobHeader {
     /// Returns the ID that derives from the idempotency key. It is part of the ledger's stored format.
     pub fn get_submission_id(&self) -> JobId {
         match self.has_unique_id() {
-            true => self.apply_id_mask(),
+            true => apply_id_mask(self.job_id, self.request_digest, self.deadline),
             false => self.job_id,
         }
     }
+}
 
-    fn apply_id_mask(&self) -> JobId {
-        let mask = blake3::keyed_hash(&self.request_digest.0, &self.deadline.0.to_be_bytes());
-        let mut job_id = self.job_id;
-        for index in MASKED_BYTES {
-            job_id.0[index] ^= mask.as_bytes()[index];
-        }
-        job_id
+/// Maps a submission ID to its job ID, and a job ID to its submission ID.
+pub(crate) fn apply_id_mask(
+    mut job_id: JobId,
+    request_digest: Digest,
+    deadline: Timestamp,
+) -> JobId {
+    let mask = blake3::keyed_hash(&request_digest.0, &deadline.0.to_be_bytes());
+    for index in MASKED_BYTES {
+        job_id.0[index] ^= mask.as_bytes()[index];
     }
+    job_id
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{
-        ids::{BankId, Digest, ShardId},
-        time::Timestamp,
-    };
+    use crate::ids::{BankId, ShardId};
 
     #[test]
     fn public_id_never_changes_and_keeps_the_shard_of_the_submission_id() {

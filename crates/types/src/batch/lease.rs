@@ -1,0 +1,131 @@
+//! The grant of some rows of a batch, with their inputs and triples, to its group.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use super::{header::BatchHeader, row_set::RowSet};
+use crate::{
+    ids::{AgentId, Digest, FencingToken},
+    job::{BlockRange, JobHeader},
+    subject::JobSubject,
+    submission_id::UNIQUE_ID_REVISION,
+    wire,
+};
+
+/// What an input contains.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum InputKind {
+    /// A contributor's position for each row.
+    Positions,
+    /// The submitter's application and verdict mask for each row.
+    Applications,
+}
+
+/// One input of a lease.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct InputReference {
+    /// The agent that sealed it.
+    pub agent: AgentId,
+    /// What it contains.
+    pub kind: InputKind,
+    /// It is bound to [`BatchHeader::select_rows`] of these.
+    pub sealed_rows: RowSet,
+    /// The leased rows in which it counts.
+    pub used_rows: RowSet,
+    /// See [`super::BatchInput::compute_digest`].
+    pub digest: Digest,
+}
+
+/// The submitter draws it each time that it seals a row. The job's `verdict_key` derives from it.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct VerdictNonce(pub [u8; 16]);
+
+/// The public facts of one sealed application. Its MACs cover them.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ApplicationFacts {
+    /// The receipt's `application_commitment`.
+    pub commitment: Digest,
+    /// The nonce of its verdict mask.
+    pub verdict_nonce: VerdictNonce,
+}
+
+/// All that determines an evaluation. Any change takes another token and other blocks.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BatchLease {
+    /// Chosen by the leader. It is unique only among committed leases.
+    pub token: FencingToken,
+    /// The whole batch.
+    pub header: BatchHeader,
+    /// The rows to evaluate. The commit can admit fewer. No row of a batch is in two leases.
+    pub rows: RowSet,
+    /// The blocks of `rows`, in their order.
+    pub blocks: BlockRange,
+    /// Drawn by the leader after the inputs were sealed.
+    pub challenge: Digest,
+    /// The revision of the shard's cluster record.
+    pub admission_revision: u64,
+    /// Bit `i` is set if the inputs were sent to member `i`. These three run the first plan.
+    pub member_mask: u8,
+    /// Each row uses one application of its submitter, and at most one position of each asked bank.
+    pub inputs: Vec<InputReference>,
+    /// For each of `rows`.
+    pub applications: Vec<ApplicationFacts>,
+}
+
+/// A lease that the log has committed. Nothing else permits the opening of a validity or a verdict.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CommittedLease {
+    /// The lease as it was proposed, which fixes its digest and each row's blocks.
+    pub lease: Arc<BatchLease>,
+    /// The rows that the commit granted, or those of them that are still live.
+    pub admitted_rows: RowSet,
+}
+
+impl BatchLease {
+    /// Returns the digest that members compare.
+    pub fn compute_digest(&self) -> Digest {
+        Digest(blake3::derive_key(
+            "bulwark v1 batch lease",
+            &wire::encode(self),
+        ))
+    }
+
+    /// Returns the header that the receipt of `row_index` signs, without its reference, or `None` if
+    /// that row is not leased or is malformed. An asked bank without a used position is missing.
+    pub fn build_job_header(&self, row_index: usize) -> Option<JobHeader> {
+        let row = self.header.rows.get(row_index)?;
+        let policy = self.header.policies.get(usize::from(row.policy_index))?;
+        let (_, application) =
+            (self.rows.iter().zip(&self.applications)).find(|&(index, _)| index == row_index)?;
+        let mut counted_banks = Vec::from_iter(
+            (self.inputs.iter())
+                .filter(|input| input.kind == InputKind::Positions)
+                .filter(|input| input.used_rows.contains(row_index))
+                .map(|input| input.agent.bank),
+        );
+        counted_banks.sort_unstable();
+        let (contributors, missing_contributors) = (self.header.get_asked_banks(row).iter())
+            .partition::<Vec<_>, _>(|bank| counted_banks.binary_search(bank).is_ok());
+        let header = JobHeader {
+            job_id: row.job_id,
+            submitter: row.submitter,
+            request_digest: row.request_digest,
+            policy_digest: policy.digest,
+            deadline: row.deadline,
+            contributors,
+            candidates: vec![self.header.group],
+            subject: Some(Box::new(JobSubject {
+                policy: policy.id.clone(),
+                borrower_commitment: row.borrower_commitment,
+                application_commitment: application.commitment,
+                consortium_wide: row.named_contributors.is_none(),
+                missing_contributors,
+            })),
+            document_revision: UNIQUE_ID_REVISION,
+            reference: None,
+        };
+        (header.contributors == counted_banks && header.get_valid_subject().is_ok())
+            .then_some(header)
+    }
+}
