@@ -46,9 +46,6 @@ Nothing inside the shard can show that loss, so agents name the newest entry tha
 - By the time the agent reports, the shard has expired the jobs that were live on the rolled-back disks. A recovery from that state would deliver the expiries after all. So the state lists its last 16,384 decisions of jobs
   that were live across an outage, and the next epoch loses those of each reporting bank. Losing them at the report was rejected: a lying bank would get refunds after every failover. As it is, it gains them only if operators declare a recovery.
 
-What remains needs more faults than the assumptions allow, and no agent that has seen the lost entries: an agent that stays down from the rollback until the recovery reports nothing. An agent writes its entry
-every 100 ms without an fsync, since a lost one only weakens the check.
-
 ## What stays of 1ae7cd0
 
 `released_recovery.rs` and `replay_recovery` read the packed terms, because a log can hold a recovery after its last snapshot. `identity.v1` is read by `authority adopt` only, before the cluster has an ID.
@@ -58,12 +55,36 @@ So adoption records the last kept entry and the next term of each recovery, and 
 `a_backup_that_a_released_restore_abandoned_is_refused` uses three backups that 1ae7cd0 wrote, and failed without the fix.
 Earlier releases stored no such list. After a snapshot, their logs no longer show where a restore branched, so that stays a limit.
 
-## Open: a witness that returns after the recovery
+## A witness that returns after the recovery
 
-This is fixable, and neither built nor tested. `start_epoch` discards the resumed decisions of the banks that have not reported, and the leader ignores a seen entry of a former epoch. The design:
+`start_epoch` discarded the resumed decisions of the banks that had not reported, and the leader ignored a seen entry of a former epoch. So a bank whose agents were down got the expiry of a job whose success it had.
+`a_witness_that_returns_after_the_recovery_gets_no_second_result` received that callback before the fix.
 
-1. `start_epoch` keeps those decisions, with their epoch. That changes the stored state.
-2. The leader checks a seen entry of a former epoch against the copy's history, before it serves that agent or gives it a callback.
-3. If the copy lacks the entry, it logs a command that loses that bank's kept decisions from after the entry's time. An ordinary backup has none that late.
+Now each bank keeps its resumed decisions of former epochs until they are pruned. If the log lacks an agent's entry of a former epoch, the leader logs `LoseFormerOutcomes` before it answers. That loses the decisions
+of the bank's jobs that were live at the entry's time. The first design lost every decision after that time. It was wrong: after two ordinary restores, an agent that was down for both would lose those of the epoch between them.
+A lying bank gains what it gained before: refunds of its own jobs that were live across an outage, and only after a declared recovery.
 
-Losing every bank's resumed decisions at one bank's report takes one line, and was rejected: a lying bank could then cancel other banks' outcomes, and it does nothing if only a fenced replica showed the rollback.
+The attempt to prove the rest impossible found four more ways to the same expiry, all by reading:
+
+| Gap | Fix | Cost |
+|---|---|---|
+| The agent wrote its entry every 100 ms without an fsync, "since a lost one only weakens the check". An agent that crashes with the shard then forgets exactly the entries of its last results. | An fsync before a terminal state leaves the agent. Concurrent responses share it. | One `fdatasync` of an overwritten block before each page of callbacks. Its effect on p99 is not measured. |
+| Later changes of leader pushed a decision out of the list of 16,384 while its bank was down | A decision with a pending callback stays | The outbox bounds the list |
+| A second recovery, from a copy that predates the report, undid the report after the agent had replaced its entry | The agent keeps and names one entry for each epoch, so it reports again | About 15 bytes in each request for each recovery |
+| A lost entry in the millisecond of the last kept one went unnoticed if the same ballot won again | A term gap has the last kept index, and a response names the index and the time of one entry | None |
+
+Storing a time ahead of the entries would take the fsync off the callback's path. It was rejected: after an ordinary power failure, that time lies in a term gap, and would stop the bank for a loss that never happened.
+An agent that cannot write the file logs a warning and delivers, since a full disk is far likelier than three rollbacks.
+
+### What no design can fix
+
+The bank has the result, but no agent that runs knows a lost entry: the file is gone or was never written, or its agent A is down and sibling B saw nothing.
+
+1. Job J is live when three disks are copied. J succeeds, and A delivers that. All replicas stop, and the three disks return to their copies. The other two are lost.
+2. J is live when all replicas stop, at the moment of those copies. The other two disks are lost, which the assumptions allow.
+
+The shard restarts after J's deadline. Every disk and every message of the shard and of the bank's running agents is the same in both. In history 2, P1 and P2 require J's expiry and its callback, without waiting for A,
+which may never return. So history 1 gets them too.
+
+Another bank's report does not separate them: in history 2 a lying bank sends the same one, and would cancel honest banks' outcomes. Losing every resumed decision at every recovery does not either, since B delivers the expiry
+before anyone declares one.

@@ -2,6 +2,7 @@
 
 use std::{
     collections::BTreeMap,
+    path::Path,
     sync::{Arc, LazyLock},
     time::Duration,
 };
@@ -17,7 +18,7 @@ use bulwark_messages::{
     worker_keys::ShardConfiguration,
 };
 use bulwark_node::log_limit::LogLimit;
-use bulwark_transport::LedgerClient;
+use bulwark_transport::{LedgerClient, Network};
 use bulwark_types::{
     book::{BookReport, BookStatus},
     ids::{AgentId, BankId, GroupId, JobId, PublicKey, ShardId},
@@ -26,6 +27,8 @@ use bulwark_types::{
     policy::PolicySet,
     sibling_register::{SiblingRegister, SiblingWrite},
 };
+
+use crate::witness::Witness;
 
 /// Covers a change of leader several times over. A long poll gets its wait on top.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(3);
@@ -149,15 +152,22 @@ fn get_long_poll_timeout(wait_ms: u32) -> Duration {
     REQUEST_TIMEOUT + Duration::from_millis(wait_ms.into())
 }
 
-pub struct Ledger(pub LedgerClient);
+pub struct Ledger(pub LedgerClient, Witness);
 
 impl Ledger {
+    pub fn connect(network: &Network, shard: ShardId, data_directory: &Path) -> Self {
+        let client = LedgerClient::new(network.clone(), shard);
+        let witness = Witness::open(&client, shard, data_directory);
+        Self(client, witness)
+    }
+
     async fn send_request(
         &self,
         request: BankRequest,
         timeout: Duration,
     ) -> Result<BankResponse, LedgerError> {
         let reply = self.0.request_as_bank(request, timeout).await?;
+        self.1.persist_entries_for(&reply.response).await;
         expect_bank_response(reply.response)
     }
 
@@ -172,6 +182,7 @@ impl Ledger {
             .0
             .submit_job(job.into(), route_revision, statements, REQUEST_TIMEOUT))
         .await?;
+        self.1.persist_entries_for(&reply.response).await;
         self.fetch_record_if_moved(&reply.response).await;
         match expect_bank_response(reply.response)?.try_into()? {
             Admission::Overloaded { .. }
@@ -203,6 +214,7 @@ impl Ledger {
             route_revision,
         };
         let reply = self.0.request_as_bank(request, REQUEST_TIMEOUT).await?;
+        self.1.persist_entries_for(&reply.response).await;
         self.fetch_record_if_moved(&reply.response).await;
         match reply.response {
             LedgerResponse::Bank(response) => Ok(response),

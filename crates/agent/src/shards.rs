@@ -15,7 +15,6 @@ use crate::{
     key_set::KeySet,
     ledger::{Ledger, LedgerError},
     shard::Shard,
-    witness::connect_ledger,
 };
 
 /// A shard is *used* if it can have jobs: the slot table gives it keys, or has done so.
@@ -46,7 +45,7 @@ impl Shards {
             slot.get_or_init(|| {
                 Shard::new(
                     id,
-                    Ledger(connect_ledger(network, id, &self.data_directory)),
+                    Ledger::connect(network, id, &self.data_directory),
                     self.key_set.clone(),
                 )
                 .into()

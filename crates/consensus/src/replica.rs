@@ -180,6 +180,13 @@ impl<R: Send + 'static> Replica<R> {
         (log_id.map(|id| Position::new(id, shared.config.replica_count))).unwrap_or_default()
     }
 
+    /// Returns the position of the applied entry with `index`. It is known for every entry of a serving leader.
+    pub fn find_position(&self, index: u64) -> Option<Position> {
+        let shared = &self.0.shared;
+        let log_id = shared.log.lock().lineage.find_log_id(index)?;
+        Some(Position::new(log_id, shared.config.replica_count))
+    }
+
     /// Returns whether the entries up to [`Self::get_applied_position`] include `position`.
     pub fn has_applied(&self, position: Position) -> bool {
         let shared = &self.0.shared;

@@ -187,9 +187,16 @@ impl Lineage {
 
     /// Returns whether another leader's entry is known at the index of `log_id`, which is applied.
     pub fn contradicts_entry(&self, log_id: LogId) -> bool {
-        (self.first_log_ids.iter())
-            .rfind(|first| first.index <= log_id.index)
-            .is_some_and(|first| first.leader_id != log_id.leader_id)
+        (self.find_log_id(log_id.index)).is_some_and(|known| known != log_id)
+    }
+
+    /// Returns the ID of the applied entry with `index`, if its leader is known.
+    pub fn find_log_id(&self, index: u64) -> Option<LogId> {
+        let first = self
+            .first_log_ids
+            .iter()
+            .rfind(|first| first.index <= index)?;
+        Some(LogId::new(first.leader_id, index))
     }
 }
 

@@ -878,3 +878,66 @@ fn a_reported_rollback_loses_only_the_decisions_of_jobs_that_were_live_across_an
         );
     }
 }
+
+#[test]
+fn a_late_report_loses_only_the_jobs_of_its_bank_that_were_live_at_its_time() {
+    let mut scenario = Scenario::new();
+    scenario.turn_on_version(6);
+    let outages = [0, 1].map(|number| {
+        scenario.append_tick(1);
+        scenario.submit_job(number, 3000);
+        scenario.0.is_new_term = true;
+        (scenario.0.now, scenario.decide_job(60_000))
+    });
+    scenario.append_tick(1);
+    scenario.start_epoch();
+    let time = outages[0].0;
+    for (bank, lost_count) in [(BankId(1), 0), (BANK, 1), (BANK, 1)] {
+        (scenario.0).append_entry(1, &[Command::LoseFormerOutcomes { bank, time }]);
+        let state = &scenario.0.state;
+        let are_lost = outages.each_ref().map(|(_, entry)| state.is_lost(entry));
+        assert_eq!(are_lost, [lost_count == 1, false]);
+        assert_eq!(state.has_former_outcomes(BANK, time), lost_count == 0);
+        assert_eq!(state.count_callbacks(), 2 - lost_count);
+        assert_eq!(state.get_account(BANK).refunded_count, 2 - lost_count);
+    }
+}
+
+#[test]
+fn later_outages_evict_no_resumed_decision_whose_callback_is_pending() {
+    for is_pending in [true, false] {
+        let mut scenario = Scenario::new();
+        scenario.turn_on_version(6);
+        let time = scenario.0.now;
+        for numbers in [0..1, 1..16_385, 16_385..16_386] {
+            for number in numbers {
+                assert_eq!(scenario.submit_job(number, 3000), CommandResult::Admitted);
+            }
+            scenario.0.is_new_term = true;
+            scenario.append_tick(60_000);
+            let sequences = if is_pending { vec![] } else { vec![1] };
+            (scenario.0).append_entry(
+                1,
+                &[Command::AcknowledgeCallbacks {
+                    bank: BANK,
+                    sequences,
+                }],
+            );
+        }
+        scenario.start_epoch();
+        assert_eq!(scenario.0.state.has_former_outcomes(BANK, time), is_pending);
+    }
+}
+
+#[test]
+fn a_lost_entry_is_recognized_in_the_millisecond_of_the_last_kept_one() {
+    let mut scenario = Scenario::new();
+    scenario.turn_on_version(6);
+    let (index, time) = (scenario.0.index, scenario.0.now);
+    scenario.0.is_new_term = true;
+    scenario.append_tick(1000);
+    let state = &scenario.0.state;
+    assert!(state.has_skipped_entry(index + 1, time));
+    assert!(!state.has_skipped_entry(index, time));
+    assert!(!state.has_skipped_entry(index + 1, scenario.0.now));
+}

@@ -40,9 +40,9 @@ pub enum LedgerRequest {
     /// A request of an agent to the leader, which first logs the named record or a successor of it.
     /// Answered with [`LedgerResponse::RecordMismatch`] if it has neither.
     Bank(RecordId, BankRequest),
-    /// Like `Bank`, with the newest entry that the agent has seen. Answered with
+    /// Like `Bank`, with the newest entry that the agent has seen of each epoch, in order. Answered with
     /// [`LedgerResponse::Witnessed`] or [`LedgerResponse::EntryLost`].
-    Witnessed(Option<CommittedEntry>, RecordId, BankRequest),
+    Witnessed(Vec<CommittedEntry>, RecordId, BankRequest),
     /// Answered by any replica with [`LedgerResponse::Record`].
     ExchangeRecords(RecordOffer),
     /// A request of a worker to the leader.

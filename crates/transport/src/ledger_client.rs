@@ -75,8 +75,8 @@ struct LeaderTracker {
     hints: Mutex<[Option<LeaderHint>; REPLICA_COUNT]>,
     leader: watch::Sender<Option<LeaderHint>>,
     holders: HolderSelector,
-    /// The newest entry that a response has named.
-    seen_entry: watch::Sender<Option<CommittedEntry>>,
+    /// The newest entry that a response has named of each epoch, in order.
+    seen_entries: watch::Sender<Vec<CommittedEntry>>,
 }
 
 impl LeaderTracker {
@@ -188,7 +188,7 @@ impl LedgerClient {
             network,
             shard,
             hints: Mutex::default(),
-            seen_entry: watch::Sender::new(None),
+            seen_entries: watch::Sender::default(),
             leader: watch::Sender::new(None),
         });
         let tasks = (0..REPLICA_COUNT as u8)
@@ -214,20 +214,25 @@ impl LedgerClient {
         }
     }
 
-    /// Returns a receiver of the newest committed entry that this client has seen.
-    pub fn watch_seen_entry(&self) -> watch::Receiver<Option<CommittedEntry>> {
-        self.tracker.seen_entry.subscribe()
+    /// Returns a receiver of the newest committed entry that this client has seen of each epoch, in order.
+    pub fn watch_seen_entries(&self) -> watch::Receiver<Vec<CommittedEntry>> {
+        self.tracker.seen_entries.subscribe()
     }
 
-    /// Makes every later request of a bank fail with `EntryLost` if the shard lacks `entry`.
+    /// Makes the shard check for `entry` before it answers any later request of a bank.
     pub fn record_seen_entry(&self, entry: CommittedEntry) {
-        self.tracker
-            .seen_entry
-            .send_if_modified(|seen| std::mem::replace(seen, Some(entry).max(*seen)) < Some(entry));
+        self.tracker.seen_entries.send_if_modified(|entries| {
+            match entries.binary_search_by_key(&entry.position.epoch, |seen| seen.position.epoch) {
+                Ok(index) if entries[index] >= entry => return false,
+                Ok(index) => entries[index] = entry,
+                Err(index) => entries.insert(index, entry),
+            }
+            true
+        });
     }
 
     fn build_bank_request(&self, request: BankRequest) -> LedgerRequest {
-        let seen = *self.tracker.seen_entry.borrow();
+        let seen = self.tracker.seen_entries.borrow().clone();
         LedgerRequest::Witnessed(seen, self.tracker.network.get_records().get_id(), request)
     }
 

@@ -6,10 +6,10 @@ mod support;
 use std::time::Duration;
 
 use bulwark_messages::ledger_api::{
-    BankRequest, BankResponse, LeaderHint, LedgerRequest, LedgerResponse,
+    BankRequest, BankResponse, CommittedEntry, LeaderHint, LedgerRequest, LedgerResponse,
 };
 use bulwark_transport::{LedgerClient, LedgerError, LedgerReply, Responder, testing::TestNetwork};
-use bulwark_types::{ids::ShardId, wire};
+use bulwark_types::{ids::ShardId, record::LogPosition, time::Timestamp, wire};
 use support::{TIMEOUT, build_network, parse_node};
 use tokio::{
     sync::{mpsc, watch},
@@ -126,4 +126,26 @@ async fn a_request_without_any_replica_had_no_effect() {
         .unwrap()
         .unwrap_err();
     assert!(!error.had_unknown_outcome);
+}
+
+#[tokio::test]
+async fn the_newest_seen_entry_of_each_epoch_is_kept() {
+    let cluster = build_network();
+    let (network, _inbox) = cluster.start_node(parse_node("bank:bank-00"));
+    let client = LedgerClient::new(network, ShardId(0));
+    let build_entry = |(epoch, index)| CommittedEntry {
+        position: LogPosition {
+            epoch,
+            term: 1,
+            index,
+        },
+        time: Timestamp(index),
+    };
+    for entry in [(2, 5), (0, 8), (2, 7), (0, 9), (2, 6)].map(build_entry) {
+        client.record_seen_entry(entry);
+    }
+    assert_eq!(
+        *client.watch_seen_entries().borrow(),
+        [(0, 9), (2, 7)].map(build_entry)
+    );
 }

@@ -4,6 +4,8 @@ use std::{collections::BTreeMap, fs, path::Path, process::Command, time::Duratio
 
 use bulwark_deploy::{LocalCluster, Signal};
 use bulwark_messages::document::{DocumentState, JobDocument};
+use bulwark_messages::ledger_api::CommittedEntry;
+use bulwark_storage::decode_frame;
 use bulwark_types::{
     ids::{NodeId, ShardId},
     record::{RECORD_FILE, SignedRecord},
@@ -269,6 +271,65 @@ async fn rolled_back_disks_expire_no_decided_job_before_or_after_a_recovery() {
     cluster.wait_until_ready(TIMEOUT).await.unwrap();
     let job = desk.run_check("new", &build_request("new")).await;
     assert_approved(&job, &desk.fetch_jwks().await);
+    let has_callback = async || !webhook.list_callbacks(job.job_id).is_empty();
+    wait_until("the new job has its callback", has_callback).await;
+    assert_outcome_lost(&desk, &webhook, &key, &decided).await;
+}
+
+/// The agent is killed as soon as it has answered with the success, and starts again after the recovery.
+#[tokio::test]
+async fn an_agent_that_is_down_from_a_rollback_until_the_recovery_delivers_no_expiry() {
+    const TIMEOUT_MS: u64 = 20_000;
+    let workspace = Workspace::acquire().await;
+    let (cluster, webhook) = start_with_webhook(&workspace).await;
+    let (desk, replicas) = (connect_desk(&cluster), list_replicas());
+    let agent = parse_node("bank:bank-00");
+    let get_path = |replica| cluster.get_process(replica).unwrap().data_directory;
+    let job = submit_to_paused_workers(&cluster, TIMEOUT_MS)
+        .await
+        .remove(0);
+    let deadline = tokio::time::sleep(Duration::from_millis(TIMEOUT_MS + 1000));
+    let key = find_key(&desk, &job).await;
+    for &replica in &replicas[..3] {
+        cluster.pause_process(replica).unwrap();
+        copy_directory(
+            &get_path(replica),
+            &get_path(replica).with_extension("copy"),
+        );
+    }
+    resume_processes(&cluster);
+    let decided = desk.wait_until_terminal(job.job_id).await;
+    cluster.kill_process(agent).unwrap();
+    assert_eq!(decided.state, DocumentState::Succeeded);
+    let content = fs::read(get_path(agent).join("seen-entry-0.v1")).unwrap();
+    let (entries, _): (Vec<CommittedEntry>, _) = decode_frame(1, &content).unwrap();
+    assert!(
+        Some(entries[0].time) >= decided.decided_at,
+        "VIOLATION: the stored entries {entries:?} do not cover the delivered result"
+    );
+
+    for replica in replicas {
+        cluster.kill_process(replica).unwrap();
+        fs::remove_dir_all(get_path(replica)).unwrap();
+    }
+    deadline.await;
+    for (index, replica) in replicas.into_iter().enumerate() {
+        if index < 3 {
+            fs::rename(get_path(replica).with_extension("copy"), get_path(replica)).unwrap();
+        }
+        cluster.spawn_process(replica).unwrap();
+    }
+    for replica in replicas {
+        (cluster.wait_until_process_ready(replica, TIMEOUT).await).unwrap();
+    }
+    // The copy has the certified expiry, and no report of this bank.
+    tokio::time::sleep(Duration::from_secs(1)).await;
+    cluster.stop_process(replicas[0]).await;
+    back_up_replica(&cluster, 0, 0, "backup").await;
+    recover_shard(&cluster, 0, "backup").await;
+    cluster.spawn_process(agent).unwrap();
+    cluster.wait_until_ready(TIMEOUT).await.unwrap();
+    let job = desk.run_check("new", &build_request("new")).await;
     let has_callback = async || !webhook.list_callbacks(job.job_id).is_empty();
     wait_until("the new job has its callback", has_callback).await;
     assert_outcome_lost(&desk, &webhook, &key, &decided).await;

@@ -151,6 +151,7 @@ define_stored_types! {
         webhooks: Default::default(),
         lost_sequences: Default::default(),
         lost_entry_time: None,
+        former_decisions: Vec::new(),
         withdrawn_sequences: Default::default(),
         book: bulwark_types::book::BookRecord::default(),
         redeliveries: Default::default(),

@@ -136,6 +136,7 @@ define_stored_types! {
         MoveEntries { first_sequence: u64, entries: Vec<TerminalEntry> },
         ReportBook { bank: u16, report: BookReport, agent_index: u8, required_agent_count: u8 },
         ExpireEntries { bank: u16, sequences: Vec<u64> },
+        LoseFormerOutcomes { bank: u16, time: u64 },
     } without { SetSettings };
 
     struct TerminalEntry = state::TerminalEntry {
@@ -197,12 +198,15 @@ define_stored_types! {
         withdrawn_sequences: Vec<u64>,
         lost_sequences: Vec<u64>,
         lost_entry_time: Option<u64>,
+        former_decisions: Vec<ResumedDecision>,
         book: BookRecord,
     };
     struct SlotChange = state::slots::SlotChange { revision: u64, last_cutoff: u64, end_sequence: Option<u64> };
     struct Decision = state::recovery::Decision {
         index: u64, decided_at: u64, bank: u16, bank_sequence: u64, fee_cents: u64, is_charged: bool,
     };
+    struct ResumedDecision = state::recovery::ResumedDecision { admitted_at: u64, decision: Decision };
+    struct TermGap = state::rollback::TermGap { last_index: u64, start: u64, end: u64 };
     struct LedgerState = state::LedgerState {
         index: u64,
         time: u64,
@@ -231,10 +235,10 @@ define_stored_types! {
         live_aliases: Vec<(JobKey, JobKey)>,
         recent_aliases: Vec<(u64, JobKey)>,
         uncertified_decisions: Vec<Decision>,
-        resumed_decisions: Vec<Decision>,
+        resumed_decisions: Vec<ResumedDecision>,
         rule_copies: Vec<(u16, RuleCopy)>,
         slot_changes: Vec<SlotChange>,
-        term_gaps: Vec<(u64, u64)>,
+        term_gaps: Vec<TermGap>,
         lost_since: Option<u64>,
         record: Option<LoggedRecord>,
     };

@@ -1,41 +1,93 @@
 //! Three rolled-back disks lose committed entries without a sign inside the shard. So each agent names
-//! the newest entry that it has seen, and gets no answer from a log of that epoch which lacks it.
+//! the newest entry that it has seen of each epoch.
+//!
+//! Invariant: an agent gets no answer from a log that lacks its entry of the present epoch. If the log lacks one of
+//! a former epoch, it first loses each outcome of the agent's bank that the lost entries can contradict.
+
+use std::cmp::Ordering;
 
 use bulwark_consensus::Position;
 use bulwark_messages::ledger_api::{BankRequest, CommittedEntry, LedgerResponse};
 use bulwark_types::{ids::AgentId, record::RecordId};
 
 use super::{Ledger, RequestError};
-use crate::epoch::build_position;
+use crate::{command::Command, epoch::build_position};
 
 impl Ledger {
-    /// Like [`Self::serve_bank`], if the log has `seen`. The response names an entry that covers its content.
+    /// Like [`Self::serve_bank`], after a check of `seen_entries`. The response names an entry that covers its content.
     pub(super) async fn serve_witness(
         &self,
         agent: AgentId,
-        seen: Option<CommittedEntry>,
+        seen_entries: Vec<CommittedEntry>,
         record_id: RecordId,
         request: BankRequest,
     ) -> Result<LedgerResponse, RequestError> {
-        if let Some(seen) = seen
-            && self.has_lost_entry(agent, seen).await?
+        let epoch = self.config.identity.epoch;
+        if !seen_entries.is_sorted_by(|first, second| first.position.epoch < second.position.epoch)
         {
-            return Ok(LedgerResponse::EntryLost(seen));
+            return Err(RequestError::Rejected(
+                "the epochs of the seen entries must increase".into(),
+            ));
+        }
+        for seen in seen_entries {
+            match seen.position.epoch.cmp(&epoch) {
+                Ordering::Less => self.check_former_entry(agent, seen).await?,
+                Ordering::Equal if self.has_lost_entry(agent, seen).await? => {
+                    return Ok(LedgerResponse::EntryLost(seen));
+                }
+                Ordering::Equal => {}
+                Ordering::Greater => return Err(RequestError::NotLeader),
+            }
         }
         let result = self.serve_bank(agent, record_id, request).await;
         Ok(
             match result.unwrap_or_else(|error| self.convert_error(error)) {
                 LedgerResponse::Bank(response) => {
-                    let time = self.shared.core.lock().state.get_time();
-                    let position = build_position(
-                        self.config.identity.epoch,
-                        self.replica.get_applied_position(),
-                    );
+                    let (index, time) = {
+                        let state = &self.shared.core.lock().state;
+                        (state.index, state.time)
+                    };
+                    let position = self
+                        .replica
+                        .find_position(index)
+                        .ok_or(RequestError::OutcomeUnknown)?;
+                    let position = build_position(epoch, position);
                     LedgerResponse::Witnessed(CommittedEntry { position, time }, response)
                 }
                 response => response,
             },
         )
+    }
+
+    /// Returns whether the log lacks `seen`. The shard may since have given its position to another entry.
+    async fn lacks_entry(&self, seen: CommittedEntry) -> Result<bool, RequestError> {
+        let (term, index) = (seen.position.term, seen.position.index);
+        let has_entry = || {
+            self.replica.has_applied(Position { term, index })
+                && !(self.shared.core.lock().state).has_skipped_entry(index, seen.time)
+        };
+        if has_entry() {
+            return Ok(false);
+        }
+        // A deposed leader lacks entries too.
+        self.replica.wait_for_linearizable_read().await?;
+        Ok(!has_entry())
+    }
+
+    async fn check_former_entry(
+        &self,
+        agent: AgentId,
+        seen: CommittedEntry,
+    ) -> Result<(), RequestError> {
+        let (CommittedEntry { position, time }, bank) = (seen, agent.bank);
+        // A follower may not have applied the start of its epoch.
+        self.require_leadership()?;
+        let has_outcomes = (self.shared.core.lock().state).has_former_outcomes(bank, time);
+        if has_outcomes && self.lacks_entry(seen).await? {
+            tracing::error!(%agent, %position, %time, "an agent has seen a committed entry that a rollback removed before a recovery");
+            (self.propose_command(Command::LoseFormerOutcomes { bank, time })).await?;
+        }
+        Ok(())
     }
 
     async fn has_lost_entry(
@@ -44,28 +96,10 @@ impl Ledger {
         seen: CommittedEntry,
     ) -> Result<bool, RequestError> {
         let (CommittedEntry { position, time }, bank) = (seen, agent.bank);
-        let epoch = self.config.identity.epoch;
-        if position.epoch != epoch {
-            return (position.epoch < epoch)
-                .then_some(false)
-                .ok_or(RequestError::NotLeader);
-        }
         if self.shared.core.lock().state.get_lost_entry_time(bank) == Some(time) {
             return Ok(true);
         }
-        // The shard may since have given the lost position to another entry.
-        let has_entry = || {
-            self.replica.has_applied(Position {
-                term: position.term,
-                index: position.index,
-            }) && !self.shared.core.lock().state.has_skipped_time(time)
-        };
-        if has_entry() {
-            return Ok(false);
-        }
-        // A deposed leader lacks entries too.
-        self.replica.wait_for_linearizable_read().await?;
-        if has_entry() {
+        if !self.lacks_entry(seen).await? {
             return Ok(false);
         }
         let logged_time = self.shared.core.lock().state.get_lost_entry_time(bank);

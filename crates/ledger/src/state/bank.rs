@@ -5,7 +5,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use bulwark_messages::ledger_api::Account;
 use bulwark_types::{book::BookRecord, sibling_register::SiblingRegister, time::Timestamp};
 
-use super::{Parameters, range_set::RangeSet, recovery::Decision};
+use super::{
+    Parameters,
+    range_set::RangeSet,
+    recovery::{Decision, ResumedDecision},
+};
 
 /// A bank's terminal entries are numbered from 1. The outbox holds only their numbers.
 #[derive(Debug, Clone, Default, PartialEq)]
@@ -21,6 +25,8 @@ pub(crate) struct Bank {
     pub lost_sequences: BTreeSet<u64>,
     /// See [`super::LedgerState::get_lost_entry_time`].
     pub lost_entry_time: Option<Timestamp>,
+    /// The unpruned resumed decisions of former epochs, which a witness can still dispute.
+    pub former_decisions: Vec<ResumedDecision>,
     /// For each redelivery in the outbox, the bank sequence number of its job's own entry.
     pub redeliveries: BTreeMap<u64, u64>,
     /// Which of the bank's agents contribute without which.
@@ -76,6 +82,25 @@ impl Bank {
             && self.lost_sequences.insert(sequence)
     }
 
+    /// Like [`Self::lose_outcome`], and reverses the settlement of the fee.
+    pub fn lose_decision(&mut self, decision: Decision) {
+        if self.lose_outcome(decision.bank_sequence) {
+            self.reverse_settlement(decision);
+        }
+    }
+
+    /// Loses those of `former_decisions` whose jobs were live at `time`.
+    pub fn lose_former_outcomes(&mut self, time: Timestamp) {
+        let disputed = (self.former_decisions).extract_if(.., |resumed| resumed.was_live_at(time));
+        for resumed in Vec::from_iter(disputed) {
+            self.lose_decision(resumed.decision);
+        }
+    }
+
+    pub fn has_callback(&self, sequence: u64) -> bool {
+        (self.outbox.list_within(sequence..sequence + 1).next()).is_some()
+    }
+
     /// A recovery may have lost the report of a webhook, so each agent must report again that it has none.
     pub fn forget_absent_webhooks(&mut self) {
         self.webhooks.retain(|_, has_webhook| *has_webhook);
@@ -125,6 +150,8 @@ impl Bank {
         self.pruned_count =
             (first_sequence.saturating_sub(1)).clamp(self.pruned_count, self.entry_count);
         self.discard_callbacks(self.pruned_count + 1);
+        (self.former_decisions)
+            .retain(|resumed| resumed.decision.bank_sequence > self.pruned_count);
         (self.lost_sequences).retain(|&sequence| sequence > self.pruned_count);
         (self.withdrawn_sequences).retain(|&sequence| sequence > self.pruned_count);
     }

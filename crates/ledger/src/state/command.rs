@@ -98,6 +98,14 @@ pub enum Command {
         /// The time of this log's last entry before the rollback.
         lost_since: Timestamp,
     },
+    /// An agent has seen a committed entry of a former epoch that this log lacks. Loses the outcomes of
+    /// its bank's jobs that were live at that entry's time, and that the log has decided since.
+    LoseFormerOutcomes {
+        /// The agent's bank.
+        bank: BankId,
+        /// The entry's ledger time.
+        time: Timestamp,
+    },
     /// Admits no further job that the rule covers, unless a rule with its target exists. Only replayed.
     AddForwardingRule(ForwardingRule),
     /// Records whether an agent delivers callbacks.

@@ -19,7 +19,7 @@ pub(crate) mod range_set;
 mod record;
 pub(crate) mod recovery;
 mod retention;
-mod rollback;
+pub(crate) mod rollback;
 pub(crate) mod slots;
 mod terminal_entry;
 
@@ -38,7 +38,14 @@ use bulwark_types::{
     time::Timestamp,
 };
 
-use self::{bank::Bank, group::Group, job::LiveJob, recovery::Decision, slots::SlotChange};
+use self::{
+    bank::Bank,
+    group::Group,
+    job::LiveJob,
+    recovery::{Decision, ResumedDecision},
+    rollback::TermGap,
+    slots::SlotChange,
+};
 pub use self::{
     forwarding::RuleCopy, group::GroupLoad, job::JobKey, job::LoggedJob, job::LoggedLease,
     lease_cursors::LeaseCursors, parameters::Parameters, policies::PolicyInForce,
@@ -61,8 +68,8 @@ pub struct LedgerState {
     /// The start and the end of the newest outage or change of leader.
     pub(crate) suspended_at: Timestamp,
     pub(crate) resumed_at: Timestamp,
-    /// The times of the entries before and after each change of leader in this epoch, from version 6 on.
-    pub(crate) term_gaps: Vec<(Timestamp, Timestamp)>,
+    /// Each change of leader, from version 6 on.
+    pub(crate) term_gaps: Vec<TermGap>,
     /// The earliest `lost_since` of this epoch's [`Command::RecordLostEntry`].
     pub(crate) lost_since: Option<Timestamp>,
     pub(crate) jobs: BTreeMap<JobKey, LiveJob>,
@@ -73,8 +80,8 @@ pub struct LedgerState {
     pub(crate) provisional: VecDeque<(u64, JobKey)>,
     /// The decisions of the entries after the newest certified one, from version 5 on.
     pub(crate) uncertified_decisions: VecDeque<Decision>,
-    /// The newest decisions of jobs that were live across an outage or a change of leader, from version 6 on.
-    pub(crate) resumed_decisions: VecDeque<Decision>,
+    /// This epoch's decisions of jobs that were live across an outage or a change of leader, from version 6 on.
+    pub(crate) resumed_decisions: VecDeque<ResumedDecision>,
     pub(crate) groups: BTreeMap<GroupId, Group>,
     pub(crate) banks: BTreeMap<BankId, Bank>,
     pub(crate) live_bytes: u64,
@@ -136,7 +143,11 @@ impl LedgerState {
         events: &mut Vec<Event>,
     ) -> Vec<CommandResult> {
         if entry.is_first_of_term && self.parameters.version >= 6 {
-            self.term_gaps.push((self.time, Timestamp(entry.time_ms)));
+            self.term_gaps.push(TermGap {
+                last_index: self.index,
+                start: self.time,
+                end: Timestamp(entry.time_ms),
+            });
         }
         self.index = entry.index;
         self.time = Timestamp(entry.time_ms);
@@ -151,6 +162,7 @@ impl LedgerState {
             self.time.get_ms_since(certified_time) > self.parameters.outage_threshold_ms;
         if entry.is_first_of_term || is_outage {
             (self.suspended_at, self.resumed_at) = (certified_time, self.time);
+            self.trim_resumed_decisions();
             let expires_at = self.compute_lease_expiry();
             for group in self.groups.values_mut() {
                 group.extend_leases(expires_at);
@@ -308,6 +320,10 @@ impl LedgerState {
                 lost_since,
             } => {
                 self.record_lost_entry(bank, time, lost_since);
+                CommandResult::Done
+            }
+            Command::LoseFormerOutcomes { bank, time } => {
+                (self.banks.entry(bank).or_default()).lose_former_outcomes(time);
                 CommandResult::Done
             }
             Command::RecordForcedRecoveries(ids) => {

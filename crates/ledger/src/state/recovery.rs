@@ -15,7 +15,7 @@ use super::{Event, LedgerState, TerminalEntry, job::LiveJob};
 /// The first entry of an epoch has its copy's time. The second replaces this value with its own.
 const PENDING_TIME: Timestamp = Timestamp(u64::MAX);
 /// Several seconds of a shard's decisions.
-const MAX_RESUMED_DECISION_COUNT: usize = 16_384;
+const RECENT_RESUMED_DECISION_COUNT: usize = 16_384;
 
 /// The terminal transition of one job, by the log entry with `index`.
 #[derive(Debug, Clone, Copy, PartialEq)]
@@ -26,6 +26,19 @@ pub(crate) struct Decision {
     pub bank_sequence: u64,
     pub fee_cents: u64,
     pub is_charged: bool,
+}
+
+/// The decision of a job that was live across an outage. If that was a rollback, it can be the job's second.
+#[derive(Debug, Clone, Copy, PartialEq)]
+pub(crate) struct ResumedDecision {
+    pub admitted_at: Timestamp,
+    pub decision: Decision,
+}
+
+impl ResumedDecision {
+    pub fn was_live_at(&self, time: Timestamp) -> bool {
+        (self.admitted_at..self.decision.decided_at).contains(&time)
+    }
 }
 
 impl LedgerState {
@@ -44,11 +57,22 @@ impl LedgerState {
             self.uncertified_decisions.push_back(decision);
         }
         if self.parameters.version >= 6 && job.admitted_at < self.resumed_at {
-            if self.resumed_decisions.len() == MAX_RESUMED_DECISION_COUNT {
-                self.resumed_decisions.pop_front();
-            }
-            self.resumed_decisions.push_back(decision);
+            self.resumed_decisions.push_back(ResumedDecision {
+                admitted_at: job.admitted_at,
+                decision,
+            });
         }
+    }
+
+    /// Keeps the newest resumed decisions, and each whose callback is pending, since its bank may be down.
+    pub(super) fn trim_resumed_decisions(&mut self) {
+        let mut newer_count = self.resumed_decisions.len();
+        self.resumed_decisions
+            .retain(|ResumedDecision { decision, .. }| {
+                newer_count -= 1;
+                newer_count < RECENT_RESUMED_DECISION_COUNT
+                    || self.banks[&decision.bank].has_callback(decision.bank_sequence)
+            });
     }
 
     pub(super) fn start_epoch(&mut self, recovery_id: u64, events: &mut Vec<Event>) {
@@ -65,23 +89,24 @@ impl LedgerState {
             bank.lose_outcome(bank.entry_count);
         }
         // After a silent rollback, the shard has decided the jobs that were live a second time.
-        let mut decisions = std::mem::take(&mut self.resumed_decisions);
-        decisions.retain(|decision| {
-            (self.get_lost_entry_time(decision.bank)).is_some_and(|time| time < decision.decided_at)
-        });
-        // A lost leader may have replaced an uncertified entry, and decided its jobs otherwise.
-        decisions.append(&mut self.uncertified_decisions);
-        for decision in decisions {
+        for resumed in std::mem::take(&mut self.resumed_decisions) {
+            let decision = resumed.decision;
             let bank = self.banks.entry(decision.bank).or_default();
-            if bank.lose_outcome(decision.bank_sequence) {
-                bank.reverse_settlement(decision);
+            if (bank.lost_entry_time).is_some_and(|time| time < decision.decided_at) {
+                bank.lose_decision(decision);
+            } else {
+                bank.former_decisions.push(resumed);
             }
+        }
+        // A lost leader may have replaced an uncertified entry, and decided its jobs otherwise.
+        for decision in std::mem::take(&mut self.uncertified_decisions) {
+            (self.banks.entry(decision.bank).or_default()).lose_decision(decision);
         }
         for bank in self.banks.values_mut() {
             bank.lost_entry_time = None;
             bank.forget_absent_webhooks();
         }
-        (self.term_gaps, self.lost_since) = Default::default();
+        self.lost_since = None;
         // The copy's versions may have been replaced long ago, and must get no second grace period.
         self.policies.clear();
         self.forced_recovery_ids.insert(recovery_id);

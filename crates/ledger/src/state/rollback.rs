@@ -2,7 +2,7 @@
 //!
 //! A rolled-back shard can elect the same leader in the same term again, and so reuse their positions.
 //!
-//! Invariant: no entry of this epoch's log has a time strictly inside one of `term_gaps`. A rollback takes a
+//! Invariant: no entry of the log has a time strictly inside one of `term_gaps`. A rollback takes a
 //! restart and an election, so the times of the entries that it removes are in such a gap.
 
 use bulwark_types::{ids::BankId, time::Timestamp};
@@ -10,21 +10,39 @@ use bulwark_types::{ids::BankId, time::Timestamp};
 use super::LedgerState;
 use crate::command::Command;
 
+/// The interval between one leader's last entry and the next one's first.
+#[derive(Debug, Clone, Copy, PartialEq)]
+pub(crate) struct TermGap {
+    /// The index of the entry at `start`.
+    pub last_index: u64,
+    pub start: Timestamp,
+    pub end: Timestamp,
+}
+
 impl LedgerState {
     /// Returns the first gap that ends after `time`.
-    fn find_term_gap(&self, time: Timestamp) -> Option<&(Timestamp, Timestamp)> {
-        (self.term_gaps).get(self.term_gaps.partition_point(|&(_, end)| end <= time))
+    fn find_term_gap(&self, time: Timestamp) -> Option<&TermGap> {
+        (self.term_gaps).get(self.term_gaps.partition_point(|gap| gap.end <= time))
     }
 
-    /// Returns whether the log has passed `time` between two leaders, so that it has no entry with that time.
-    pub fn has_skipped_time(&self, time: Timestamp) -> bool {
-        (self.find_term_gap(time)).is_some_and(|&(start, _)| start < time)
+    /// Returns whether an entry with `index` and `time` would lie between two leaders, so that the log lacks it.
+    pub fn has_skipped_entry(&self, index: u64, time: Timestamp) -> bool {
+        (self.find_term_gap(time)).is_some_and(|gap| (gap.start, gap.last_index) < (time, index))
+    }
+
+    /// Returns whether [`Command::LoseFormerOutcomes`] with `bank` and `time` would have an effect.
+    pub fn has_former_outcomes(&self, bank: BankId, time: Timestamp) -> bool {
+        (self.banks.get(&bank)).is_some_and(|bank| {
+            bank.former_decisions
+                .iter()
+                .any(|resumed| resumed.was_live_at(time))
+        })
     }
 
     /// Returns the report that an agent of `bank` has seen an entry with `time`, which the log lacks.
     pub fn build_loss_report(&self, bank: BankId, time: Timestamp) -> Command {
         let gap = self.find_term_gap(time).or(self.term_gaps.last());
-        let lost_since = gap.map_or(time, |&(start, _)| start.min(time));
+        let lost_since = gap.map_or(time, |gap| gap.start.min(time));
         Command::RecordLostEntry {
             bank,
             time,

@@ -1,26 +1,102 @@
 //! What a shard answers to an agent that names a committed entry.
 
-use std::time::{Duration, UNIX_EPOCH};
+use std::{
+    fs,
+    process::Command,
+    time::{Duration, UNIX_EPOCH},
+};
 
-use bulwark_messages::ledger_api::{BankRequest, CommittedEntry, LedgerRequest, LedgerResponse};
+use bulwark_ledger::testing::{build_callback_poll, build_job_id};
+use bulwark_messages::ledger_api::{
+    BankRequest, BankResponse, CommittedEntry, JobState, LedgerRequest, LedgerResponse,
+};
 use bulwark_types::{REPLICA_COUNT, ids::NodeId, time::Timestamp};
 use futures::future::join_all;
 
-use crate::support::client::{BANK, Client};
+use crate::support::{
+    REPLICA_INDEXES, Shard,
+    client::{BANK, Client, expect_variant},
+};
 
-/// Returns the entry that the response names, or `None` if the shard lacks `seen`.
-async fn fetch_entry(client: &Client, seen: Option<CommittedEntry>) -> Option<CommittedEntry> {
+/// Returns the response and the entry that it names, or `None` if the shard lacks `seen`.
+async fn call_as_witness(
+    client: &Client,
+    seen: Option<CommittedEntry>,
+    request: BankRequest,
+) -> Option<(CommittedEntry, BankResponse)> {
     let request =
-        LedgerRequest::Witnessed(seen, client.shard.records.get_id(), BankRequest::GetAccount);
+        LedgerRequest::Witnessed(Vec::from_iter(seen), client.shard.records.get_id(), request);
     match client
         .shard
         .send_request(NodeId::Agent(BANK.into()), request)
         .await
     {
-        LedgerResponse::Witnessed(entry, _) => Some(entry),
+        LedgerResponse::Witnessed(entry, response) => Some((entry, response)),
         LedgerResponse::EntryLost(_) => None,
         response => panic!("unexpected response {response:?}"),
     }
+}
+
+async fn fetch_entry(client: &Client, seen: Option<CommittedEntry>) -> Option<CommittedEntry> {
+    let reply = call_as_witness(client, seen, BankRequest::GetAccount).await;
+    reply.map(|(entry, _)| entry)
+}
+
+/// Stops every replica, awaits `action`, and starts them again.
+async fn run_while_stopped(shard: &Shard, action: impl Future<Output = ()>) {
+    shard.wait_for_voters().await;
+    for result in join_all(REPLICA_INDEXES.map(|index| shard.stop_replica(index))).await {
+        assert_eq!(result, Ok(()));
+    }
+    action.await;
+    join_all(REPLICA_INDEXES.map(|index| shard.start_replica(index))).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_witness_that_returns_after_the_recovery_gets_no_second_result() {
+    let client = Client::create().await;
+    let shard = &client.shard;
+    let directories = REPLICA_INDEXES.map(|index| shard.get_directory(index));
+    shard.wait_for_voters().await;
+    client.submit_job(0, 12_000).await;
+    let kept = fetch_entry(&client, None).await;
+    run_while_stopped(shard, async {
+        for directory in directories.clone() {
+            let paths = [&directory, &directory.with_extension("copy")];
+            let status = Command::new("cp").arg("-a").args(paths).status();
+            assert!(status.unwrap().success());
+        }
+    })
+    .await;
+    client.run_jobs(0..0).await;
+    client.check_history(1).await;
+    let lost = fetch_entry(&client, kept).await;
+
+    run_while_stopped(shard, async {
+        for directory in directories {
+            fs::remove_dir_all(&directory).unwrap();
+            fs::rename(directory.with_extension("copy"), directory).unwrap();
+        }
+    })
+    .await;
+    let expired = expect_variant!(client.get_job(BANK, 0, 60_000).await, BankResponse::Job);
+    assert!(matches!(expired.state, JobState::Expired { .. }));
+    // The entries of a new leader certify the expiry on every replica.
+    run_while_stopped(shard, async {}).await;
+    client.send_report(Vec::new()).await;
+    for _ in 0..2 {
+        run_while_stopped(shard, shard.declare_recovery(0)).await;
+    }
+
+    // An agent whose entry the log has is no witness of a loss.
+    for (seen, expected_count) in [(kept, 1), (lost, 0), (lost, 0)] {
+        let reply = call_as_witness(&client, seen, build_callback_poll(1, u32::MAX, 0)).await;
+        let page = expect_variant!(reply.unwrap().1, BankResponse::Callbacks);
+        assert_eq!(page.callbacks.len() as u64, expected_count, "{page:?}");
+        assert_eq!(client.get_account().await.refunded_count, expected_count);
+    }
+    let job_id = expect_variant!(client.get_job(BANK, 0, 0).await, BankResponse::OutcomeLost);
+    assert_eq!(job_id, build_job_id(0));
 }
 
 /// After a rollback, the same leader can win the same term again, and append up to the lost index.
