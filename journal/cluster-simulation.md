@@ -27,6 +27,11 @@ It runs no retention, forked record, witness or adoption. Tests on real processe
 | 3 of 1,700 | That fix stopped a group for good if its coordinator took up a term that it had claimed before the recovery. The scenario noticed only if the shard had no success at all, and now requires every job after the faults to finish. | A worker coordinates no such term |
 | 4 of 2,100 | After a burst of expiries a leader refused every job for good. Only heartbeats aged its estimates, and the model agents send none. | Each submission ages them |
 
-With these fixes, one of about 3,200 seeds failed: a job that was submitted 3 s or more after the last fault expired. Its cause is not known.
+With these fixes, one of about 3,200 seeds failed. In seed 3206, a job that was submitted 3 s after the last fault expired. That looked like one late job, since the checker stops at the first. It was no lost job either:
+the shard's only group got no lease again, and every job expired and was refunded.
+
+The copy held a claim whose answer had not reached its worker. The new leader answered a read between the epoch's first entry, which changes the recovery ID, and its second, which raises `oldest_epoch`.
+So the worker took up the term under the new recovery ID, and passed both existing checks. It compared the term with `oldest_epoch` only then. Now a coordinator gives up its term at any record that shows it obsolete,
+which takes at most one `RECORD_INTERVAL`. `a_term_that_is_taken_up_at_the_start_of_an_epoch_is_replaced` failed without that.
 
 It did not find, in 200 seeds, that a lost outcome at a previous owner hid a later job. That came from reading the code, and has a test of its own.

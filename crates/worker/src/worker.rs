@@ -428,6 +428,10 @@ impl Worker {
             == (self.context.id.member, self.context.incarnation);
         // The ledger leases no block of a term that was claimed before a recovery, so the group claims another.
         let is_obsolete = record.term < record.oldest_epoch.term;
+        // An earlier record can be from the recovery's first entry, which does not raise `oldest_epoch` yet.
+        if self.coordinated_term < record.oldest_epoch.term {
+            self.coordinator = None;
+        }
         if is_own
             && !is_obsolete
             && leadership == self.election.get_leadership()

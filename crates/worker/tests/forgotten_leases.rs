@@ -94,3 +94,25 @@ fn no_block_from_before_a_recovery_is_used_after_it() {
         assert!(stock_block_count < world.config.pool_block_count * 5 / 4);
     }
 }
+
+/// The ledger raises `oldest_epoch` only with an epoch's second entry, and can answer before that.
+#[test]
+fn a_term_that_is_taken_up_at_the_start_of_an_epoch_is_replaced() {
+    for seed in 0..4 {
+        let mut world = World::start(seed, 1);
+        let worker = world.get_coordinator();
+        let record = world.ledger.get_record(worker.group);
+        let claim = Command::ClaimCoordinator {
+            worker,
+            previous_term: record.term,
+            incarnation: record.incarnation,
+        };
+        for command in [claim, Command::StartEpoch { recovery_id: 7 }] {
+            world.ledger.append_entry(world.now, &[command]);
+        }
+        world.run_for(to_duration(1000));
+        let job = world.build_job();
+        world.submit_job(job);
+        world.check_verdicts();
+    }
+}
