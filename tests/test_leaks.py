@@ -172,7 +172,6 @@ def configure_database(config_file: Path, content: bytes, connection: bytes) -> 
         b"""[agent.positions]
         source = "postgresql"
         connection = "%s"
-        tables.loans.loan_id = "id"
     """
         % connection
     )

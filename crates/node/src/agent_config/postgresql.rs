@@ -1,7 +1,6 @@
 //! The settings of a PostgreSQL position source.
 
 use std::{
-    collections::BTreeMap,
     num::{NonZeroU32, NonZeroU64},
     path::PathBuf,
 };
@@ -12,9 +11,9 @@ use super::{DEFAULT_MAX_AGE_SECONDS, SecretString};
 
 const QUERY_REMOVED_MESSAGE: &str = "the agent copies a whole relation, and runs no query for each borrower. \
     (1) Create the view bulwark_loans from the query, without its condition on $1, and with the further columns loan_id and borrower_id. \
-    (2) Create the view bulwark_control, with one row of as_of, row_count and the totals of the three amounts. \
+    (2) Create the view bulwark_control, with loan_id, as_of, row_count and the three amounts. \
     (3) Remove query, amount_unit, probes, lag_query, max_standby_lag_seconds, allow_sum_within_loan, allow_distinct_by_loan and allow_opaque_sources. \
-    (4) Under [agent.positions.tables], add TABLE = { loan_id = \"COLUMN\" } for each table of loans, and run the SQL that `bulwark book print-sql` prints; \
+    (4) Run the SQL that `bulwark book print-sql` prints; \
     for a standby or a copy, set mode = \"snapshots\" and max_age_seconds instead. docs/postgresql.md has an example";
 
 /// The settings of a PostgreSQL position source.
@@ -32,9 +31,6 @@ pub struct PostgresqlConfig {
     /// How the book is kept current.
     #[serde(default)]
     pub mode: PostgresqlMode,
-    /// Which loans a change of each table affects. A change of any other table needs a snapshot.
-    #[serde(default)]
-    pub tables: BTreeMap<String, TableKey>,
     /// The schema of the SQL that `bulwark book print-sql` prints.
     #[serde(default = "get_default_change_log_schema")]
     pub change_log_schema: String,
@@ -93,27 +89,6 @@ pub enum PostgresqlMode {
     Follow,
     /// Periodic snapshots alone. They need no triggers, and lack the loans after their `as_of`.
     Snapshots,
-}
-
-/// Which loans a changed row of a table affects.
-#[derive(Debug, Clone, Serialize, Deserialize)]
-#[serde(untagged, deny_unknown_fields)]
-#[serde(
-    expecting = "each entry of tables must be { loan_id = \"COLUMN\" } or { key = \"COLUMN\", loan_ids = \"QUERY\" }"
-)]
-pub enum TableKey {
-    /// One loan.
-    LoanId {
-        /// An SQL expression of the row's columns that equals the relation's `loan_id`.
-        loan_id: String,
-    },
-    /// Any number of loans.
-    Query {
-        /// An SQL expression of the row's columns.
-        key: String,
-        /// A query that gets the text of `key` as `$1`, and returns each affected `loan_id`.
-        loan_ids: String,
-    },
 }
 
 fn get_default_relation() -> String {

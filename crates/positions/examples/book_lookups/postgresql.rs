@@ -128,7 +128,7 @@ pub fn run_benchmark(workload: Workload, options: Options) -> Result<()> {
     writer_runtime.block_on(create_book(&server, workload, options.partition_count))?;
     let interval_seconds = SNAPSHOT_RUN_SECONDS + workload.seconds;
     let settings = format!(
-        "tables.loans.loan_id = 'id'\nco_borrower_columns = ['co_borrower']\nsnapshot_interval_seconds = {interval_seconds}\nmax_row_count = {}",
+        "co_borrower_columns = ['co_borrower']\nsnapshot_interval_seconds = {interval_seconds}\nmax_row_count = {}",
         2 * workload.loan_count
     );
     server

@@ -1,11 +1,11 @@
 //! The SQL that a bank installs, and the check that it is installed.
 //!
 //! Invariant: every table that the relation reads has a trigger that logs, in the writer's transaction,
-//! either the key of each changed row or the need for a snapshot.
+//! either the keys of each changed row or the need for a snapshot.
 
 use std::collections::{BTreeSet, HashSet};
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use postgres_protocol::escape::{escape_identifier, escape_literal};
 use regex::{Captures, Regex};
 use serde_json::{Value, json};
@@ -13,17 +13,22 @@ use serde_json::{Value, json};
 use super::{
     catalog::{Dependency, ObjectKind, format_array},
     connection::{Connection, format_settings},
+    definitions::Definitions,
+    determinism::check_determinism,
+    keys::{Key, derive_keys},
     layout::Layout,
     timing::{CHANGE_RETENTION, SNAPSHOT_TIMEOUT},
 };
-use crate::config::{PostgresqlConfig, TableKey};
+use crate::config::PostgresqlConfig;
 
 /// Changes with the interface between the agent and the installed SQL.
-const FORMAT_VERSION: u32 = 1;
+const FORMAT_VERSION: u32 = 2;
 /// A transaction that changes more rows logs the need for a snapshot, and then nothing.
 const MAX_TRANSACTION_CHANGE_COUNT: u32 = 100_000;
 /// A read that finds this many changes asks for a snapshot, which is then faster.
 const MAX_READ_CHANGE_COUNT: u32 = 500_000;
+/// Delimits the bodies of the installed functions.
+const DOLLAR_QUOTE: &str = "$bulwark$";
 const INSTALL_ADVICE: &str = "run the SQL that `bulwark book print-sql --config node.toml` prints";
 /// The row triggers that fire after every `INSERT`, `UPDATE` and `DELETE`, whatever the session's role.
 const TRIGGER_QUERY: &str = "
@@ -37,24 +42,23 @@ const OBJECT_QUERY: &str = "
 pub struct ChangeLog<'a> {
     layout: &'a Layout,
     schema: &'a str,
-    /// The tables that the relation names, each with its entry in the setting `tables`.
-    tables: Vec<(&'a Dependency, Option<TableKey>)>,
+    /// The tables that the relation names. A change of one without keys needs a snapshot.
+    tables: Vec<(&'a Dependency, BTreeSet<Key>)>,
+    reads_date: bool,
+    alterable_type_oids: BTreeSet<u32>,
 }
 
 impl<'a> ChangeLog<'a> {
-    /// Fails if the relation can change without a write to a local table.
-    pub fn new(layout: &'a Layout, config: &'a PostgresqlConfig) -> Result<Self> {
+    /// Fails if the relation can change without a write to a local table or a change of the fingerprint.
+    pub async fn derive(
+        connection: &Connection,
+        layout: &'a Layout,
+        config: &'a PostgresqlConfig,
+    ) -> Result<Self> {
         let relation = &layout.relation;
-        let mut tables = Vec::new();
-        for dependency in layout.list_followed_objects() {
+        let objects = layout.list_followed_objects();
+        for dependency in &objects {
             let cause = match dependency.kind {
-                ObjectKind::Table if dependency.oid == dependency.root_oid => {
-                    let key = TableKey::LoanId {
-                        loan_id: "loan_id".into(),
-                    };
-                    tables.push((dependency, (dependency.oid == relation.oid).then_some(key)));
-                    continue;
-                }
                 ObjectKind::Table | ObjectKind::View | ObjectKind::Function => continue,
                 ObjectKind::OpaqueFunction => {
                     "a function whose tables PostgreSQL does not record; give it an SQL body (RETURN or BEGIN ATOMIC)"
@@ -75,41 +79,50 @@ impl<'a> ChangeLog<'a> {
                 || config.compare_totals_at_snapshots_only,
             "the control relation sums the loans' own tables, which is too slow for each read; remove its aggregates, and give it a row for each loan, with the column loan_id"
         );
-        let table_list =
-            Vec::from_iter(tables.iter().map(|(table, _)| table.to_string())).join(", ");
-        for (name, key) in &config.tables {
-            let mut matches = (tables.iter_mut())
-                .filter(|(table, _)| table.name == *name || table.to_string() == *name);
-            match (matches.next(), matches.next()) {
-                (Some((_, entry)), None) => *entry = Some(key.clone()),
-                _ => bail!(
-                    "tables has {name:?}, which is not exactly one of the tables that {} reads ({table_list}); if a reload has renamed that table, replace the view",
-                    relation.name
-                ),
-            }
-        }
-        Ok(Self {
+        let definitions = Definitions::read(connection, &objects).await?;
+        let reads_date = check_determinism(&definitions, &layout.dependencies).with_context(|| {
+            format!(
+                "{} can change without a write, so it cannot be followed; use current_date or a value that is stored in a table, or set mode = \"snapshots\" and max_age_seconds",
+                relation.name
+            )
+        })?;
+        let mut keys = derive_keys(&definitions, &objects, &layout.list_followed_relations())?;
+        let tables = (objects.into_iter())
+            .filter(|object| object.kind == ObjectKind::Table && object.oid == object.root_oid)
+            .map(|table| (table, keys.remove(&table.oid).unwrap_or_default()));
+        let change_log = Self {
             layout,
             schema: &config.change_log_schema,
-            tables,
-        })
+            tables: tables.collect(),
+            reads_date,
+            alterable_type_oids: definitions.alterable_type_oids,
+        };
+        ensure!(
+            !change_log
+                .build_definition()
+                .to_string()
+                .contains(DOLLAR_QUOTE),
+            "a name or a literal in {} contains {DOLLAR_QUOTE}, which the change log's SQL reserves",
+            relation.name
+        );
+        Ok(change_log)
     }
 
     /// Returns, for each table, why its change can need a snapshot.
     pub fn list_reload_causes(&self) -> Vec<String> {
-        let describe_table = |(table, key): &(&Dependency, Option<TableKey>)| match key {
-            Some(_) => format!(
-                "a transaction changed over {MAX_TRANSACTION_CHANGE_COUNT} rows, or the key that tables declares for {table} failed"
+        let describe_table = |(table, keys): &(&Dependency, BTreeSet<Key>)| match keys.is_empty() {
+            false => format!(
+                "a change of {table} affects too many loans, or a row whose key is NULL or cannot be computed"
             ),
-            None => format!("{table} has changed, and tables declares no key for it"),
+            true => format!("{table} has changed, and has no key"),
         };
         self.tables.iter().map(describe_table).collect()
     }
 
     /// Returns a note for each table without a key.
     pub fn list_notes(&self) -> Vec<String> {
-        (self.tables.iter().filter(|(_, key)| key.is_none()))
-            .map(|(table, _)| format!("each change of {table} makes the agent copy the whole relation, since tables declares no key for it"))
+        (self.tables.iter().filter(|(_, keys)| keys.is_empty()))
+            .map(|(table, _)| format!("each change of {table} makes the agent copy the whole relation, since not every use of it is joined to loan_id by equal columns; if it changes often, see docs/postgresql.md#keys"))
             .collect()
     }
 
@@ -118,7 +131,7 @@ impl<'a> ChangeLog<'a> {
         let tables = self
             .tables
             .iter()
-            .map(|(table, key)| json!({"name": table.to_string(), "key": key}));
+            .map(|(table, keys)| json!({"name": table.to_string(), "keys": keys}));
         let objects = (self.layout.list_followed_objects().into_iter())
             .filter(|object| object.oid == object.root_oid);
         let columns = (self.layout.used_columns.iter())
@@ -143,58 +156,39 @@ impl<'a> ChangeLog<'a> {
             &self.layout.columns,
         );
         let loan_id_type = &columns.loan_id_type;
-        let schemas = BTreeSet::from_iter(
-            (self.tables.iter()).map(|(table, _)| escape_identifier(&table.schema) + ", "),
-        );
-        let search_path = format!("pg_catalog, {}pg_temp", String::from_iter(schemas));
-        let [mut key_checks, mut table_functions, mut mapped_changes] =
-            [const { String::new() }; 3];
-        let mut mapped_indexes = Vec::new();
-        for (index, (table, key)) in self.tables.iter().enumerate() {
-            let expression = match key {
-                None => "NULL",
-                Some(TableKey::LoanId { loan_id }) => {
-                    let name = table.quote_name();
-                    let message = escape_literal(&format!(
-                        "the loan_id that tables declares for {table} matches no loan_id of {relation}; correct or remove it"
-                    ));
-                    key_checks += &format!(
-                        "\nDO $bulwark$ BEGIN\n    IF EXISTS (TABLE {name}) AND NOT EXISTS (SELECT FROM (SELECT ({loan_id})::text::{loan_id_type} FROM {name}) AS keys (id)\n        JOIN {relation} AS source ON source.loan_id = keys.id)\n    THEN RAISE USING MESSAGE = {message}; END IF;\nEND $bulwark$;\n"
-                    );
-                    loan_id
-                }
-                Some(TableKey::Query { key, loan_ids }) => {
-                    table_functions += &format!(
-                        "\nCREATE FUNCTION {schema}.find_loans_{index}(text) RETURNS SETOF text LANGUAGE sql STABLE SET search_path = {search_path} AS $bulwark$\n    SELECT id::text FROM ({}\n    ) AS loans (id) WHERE id IS NOT NULL\n$bulwark$;\n",
-                        loan_ids.trim().trim_end_matches(';')
-                    );
-                    mapped_changes += &format!(
-                        "\n    UNION ALL\n    SELECT table_index, {schema}.find_loans_{index}(key) FROM (SELECT DISTINCT * FROM changes WHERE table_index = {index} AND key IS NOT NULL) AS keys"
-                    );
-                    mapped_indexes.push(index.to_string());
-                    key
-                }
-            };
-            if key.is_some() {
-                let message = format!(
-                    "the key that tables declares for {table} reads a virtual generated column, which is NULL in a trigger; write that column's expression instead"
+        let [mut table_functions, mut joined_changes] = [const { String::new() }; 2];
+        let mut direct_keys = String::new();
+        for (index, (_, keys)) in self.tables.iter().enumerate() {
+            for (number, key) in (1..).zip(keys) {
+                let condition = format!("(table_index, key_number) = ({index}, {number})");
+                let Some(query) = key.format_loan_query() else {
+                    direct_keys += &format!(" OR {condition}");
+                    continue;
+                };
+                let function = format!("{schema}.find_loans_{index}_{number}");
+                table_functions += &fill_template(
+                    include_str!("sql/find_loans.sql"),
+                    &[
+                        ("function", &function),
+                        ("query", &query),
+                        ("max_read_change_count", &MAX_READ_CHANGE_COUNT.to_string()),
+                    ],
                 );
-                let [name, expression, message] =
-                    [&table.quote_name(), expression, &message].map(escape_literal);
-                key_checks += &format!(
-                    "\nDO $bulwark$ BEGIN\n    IF EXISTS (SELECT FROM pg_attribute WHERE attrelid = {name}::regclass AND attgenerated = 'v'\n        AND regexp_split_to_array(lower(attname::text), '[^a-z0-9_]+') <@ regexp_split_to_array(lower({expression}), '[^a-z0-9_]+'))\n    THEN RAISE USING MESSAGE = {message}; END IF;\nEND $bulwark$;\n"
+                joined_changes += &format!(
+                    "\n    UNION ALL\n    SELECT {index}, {function}(array_agg(DISTINCT key)) FROM changes WHERE {condition}"
                 );
             }
             table_functions += &fill_template(
                 include_str!("sql/record_change.sql"),
                 &[
                     ("schema", schema),
-                    ("search_path", &search_path),
                     ("text_settings", &self.layout.text_settings.join(" ")),
                     ("table_index", &index.to_string()),
-                    ("alias", &escape_identifier(&table.name)),
-                    ("key", expression),
-                    ("is_undeclared", &key.is_none().to_string()),
+                    (
+                        "keys",
+                        &Vec::from_iter(keys.iter().map(Key::format_logged_value)).join(", "),
+                    ),
+                    ("has_no_key", &keys.is_empty().to_string()),
                     (
                         "max_transaction_change_count",
                         &MAX_TRANSACTION_CHANGE_COUNT.to_string(),
@@ -234,17 +228,9 @@ impl<'a> ChangeLog<'a> {
                             format!("\n        UNION ALL\n        {query}")
                         }),
                 ),
-                (
-                    "local_text_settings",
-                    &String::from_iter(
-                        (self.layout.text_settings.iter())
-                            .map(|clause| clause.replacen("SET", "SET LOCAL", 1) + ";\n"),
-                    ),
-                ),
-                ("key_checks", &key_checks),
                 ("table_functions", &table_functions),
-                ("mapped_indexes", &mapped_indexes.join(", ")),
-                ("mapped_changes", &mapped_changes),
+                ("direct_keys", &direct_keys),
+                ("joined_changes", &joined_changes),
                 ("max_read_change_count", &MAX_READ_CHANGE_COUNT.to_string()),
                 ("retention_seconds", &CHANGE_RETENTION.as_secs().to_string()),
                 (
@@ -305,8 +291,14 @@ impl<'a> ChangeLog<'a> {
         let columns = &self.layout.used_columns;
         let tables = format_array(columns.iter().map(|column| column.table_oid));
         let numbers = format_array(columns.iter().map(|column| column.number));
+        let types = format_array(self.alterable_type_oids.iter().chain([&relation.oid]));
+        let date = if self.reads_date {
+            "current_date"
+        } else {
+            "NULL"
+        };
         Ok(format!(
-            "SELECT concat_ws(' ', to_regclass({})::oid, {schema}.get_fingerprint('{relations}', '{functions}', '{tables}', '{numbers}'))",
+            "SELECT concat_ws(' ', {date}, to_regclass({})::oid, {schema}.get_fingerprint('{relations}', '{functions}', '{tables}', '{numbers}', '{types}'))",
             escape_literal(relation_setting)
         ))
     }

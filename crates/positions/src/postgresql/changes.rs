@@ -131,7 +131,7 @@ impl Cursor {
             all_rows
                 .pop()
                 .is_some_and(|row| row.get(0) == Some(&self.fingerprint)),
-            "a table, a view, a trigger or the server has changed"
+            "a table, a view, a trigger, the date or the server has changed"
         );
         let (mut snapshot, mut rows, mut control_rows) = (None, Vec::new(), Vec::new());
         let mut subtotal = None;

@@ -113,8 +113,8 @@ impl PostgresqlCommands {
             );
             let role = connection.query_row(&statements).await?;
             let layout = Layout::read(&connection, config).await?;
+            let change_log = ChangeLog::derive(&connection, &layout, config).await?;
             connection.run_statements("COMMIT", READ_TIMEOUT).await?;
-            let change_log = ChangeLog::new(&layout, config)?;
             let notes = change_log
                 .list_notes()
                 .into_iter()

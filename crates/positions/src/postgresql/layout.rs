@@ -25,6 +25,7 @@ pub struct Layout {
     /// A `SET` clause for each setting of the agent's session on which the text of a value depends.
     pub text_settings: Vec<String>,
     pub control_query: ControlQuery,
+    control_oid: u32,
     control_dependencies: Vec<Dependency>,
     /// The control relation reads none of the loans' tables, so it shows rows that those have lost.
     pub has_independent_control: bool,
@@ -83,12 +84,20 @@ impl Layout {
             columns,
             dependencies,
             control_query,
+            control_oid: control.oid,
             control_dependencies,
             has_independent_control,
         })
     }
 
-    /// Returns what must be followed: also a control relation that has a row for each loan.
+    /// Returns the OIDs of the relation, and of a control relation that has a row for each loan.
+    pub fn list_followed_relations(&self) -> Vec<u32> {
+        let control_oid =
+            (self.control_query.changed_loans_query.as_ref()).map(|_| self.control_oid);
+        [self.relation.oid].into_iter().chain(control_oid).collect()
+    }
+
+    /// Returns the dependencies of [`Self::list_followed_relations`].
     pub fn list_followed_objects(&self) -> Vec<&Dependency> {
         let has_loan_rows = self.control_query.changed_loans_query.is_some();
         let mut keys = HashSet::new();

@@ -469,6 +469,6 @@ async fn report_missed_change(
     let loan_id = timeout(SNAPSHOT_TIMEOUT, find_id).await.ok().flatten();
     tracing::error!(
         loan_id,
-        "a snapshot has corrected a change that the change log did not name; check the keys in tables"
+        "a snapshot has corrected a change that the change log did not name; check the indexes with amcheck, and that nothing else writes to the change log"
     );
 }

@@ -132,7 +132,7 @@ async fn read_snapshot(
     let mut notes = Vec::new();
     let mut installation = None;
     if config.mode == PostgresqlMode::Follow {
-        let change_log = ChangeLog::new(&layout, config)?;
+        let change_log = ChangeLog::derive(&connection, &layout, config).await?;
         let fingerprint_query = change_log
             .check_installation(&connection, &config.relation)
             .await?;

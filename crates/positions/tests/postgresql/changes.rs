@@ -94,13 +94,7 @@ fn joined_and_united_tables_are_followed_by_their_keys() {
               UNION ALL SELECT 'C' || id, 1, balance, payment FROM \"Cards\") AS united"
         ).replace("1 AS row_count", "holder_count AS row_count")
     ));
-    let source = server.install_and_follow(
-        r#"[tables]
-        loans = { loan_id = "'L' || id" }
-        "public.holders" = { loan_id = "'L' || loan" }
-        Cards = { loan_id = "'C' || id" }
-        customers = { key = "id", loan_ids = "SELECT 'L' || loan FROM holders WHERE customer = $1::int;" }"#,
-    );
+    let source = server.install_and_follow(FOLLOW);
     source.assert_balance(DEBTOR, DEBT);
     server.run_sql(
         "INSERT INTO holders VALUES (3, 1); INSERT INTO \"Cards\" VALUES (1, '200000001', 30, 1)",
@@ -142,7 +136,7 @@ fn loan_ids_are_compared_as_their_type_compares_them() {
         define_view("named"),
         derive_control("named")
     ));
-    let source = server.install_and_follow("tables.named.loan_id = 'id'");
+    let source = server.install_and_follow(FOLLOW);
     source.assert_balance(DEBTOR, DEBT);
     server.run_sql("UPDATE named SET id = upper(id)");
     source.assert_balance(DEBTOR, DEBT);
@@ -151,24 +145,19 @@ fn loan_ids_are_compared_as_their_type_compares_them() {
 }
 
 #[test]
-fn key_that_names_no_loan_is_not_installed() {
+fn change_log_with_the_key_of_a_former_view_is_refused() {
     let server = Server::start();
-    for (settings, cause) in [
-        ("tables.loans.loan_id = 'id + 100'", "matches no loan_id"),
-        (
-            "tables.loans.loan_id = 'number'",
-            "\"number\" does not exist",
-        ),
-        (
-            "tables.laons.loan_id = 'id'",
-            "not exactly one of the tables",
-        ),
-    ] {
-        assert_contains(&server.install_change_log(settings).unwrap_err(), cause);
-    }
     let source = server.open_source(FOLLOW);
     source.assert_refused("bulwark book print-sql");
-    server.install_change_log("").unwrap();
+    let define_views = |prefix: &str| {
+        let rows =
+            format!("(SELECT '{prefix}' || id AS id, borrower, balance, payment FROM loans) l");
+        server.run_sql(&(define_view(&rows) + &derive_control(&rows)));
+    };
+    define_views("A");
+    server.install_change_log(FOLLOW).unwrap();
+    source.assert_balance(DEBTOR, DEBT);
+    define_views("B");
     source.assert_refused("the change log was installed for tables");
     server.install_change_log(FOLLOW).unwrap();
     source.assert_balance(DEBTOR, DEBT);
@@ -182,54 +171,48 @@ fn renamed_key_column_fails_no_statement_of_the_bank() {
     server.run_sql(&format!(
         "ALTER TABLE loans RENAME id TO number; {NEW_LOAN}"
     ));
-    source.assert_refused("public.loans.number");
+    source.assert_refused(r#"now [{"keys":[{"expressions":["number"]"#);
     server
-        .install_and_follow("tables.loans.loan_id = 'number'")
+        .install_and_follow(FOLLOW)
         .assert_balance(APPLICANT, NEW_DEBT);
 }
 
 #[test]
 fn key_has_the_same_text_under_any_settings_of_the_writer() {
     let server = Server::start();
-    let rows = "(SELECT id || '/' || opened AS id, borrower, balance, payment FROM loans) l";
-    server.run_sql(&format!(
-        "ALTER TABLE loans ADD opened timestamptz DEFAULT now(); {} {}",
-        define_view(rows),
-        derive_control(rows)
-    ));
-    let source = server.install_and_follow("tables.loans.loan_id = \"id || '/' || opened\"");
-    source.assert_balance(DEBTOR, DEBT);
-    for (setting, balance) in [
-        ("DateStyle = German", 1),
-        ("TimeZone = 'Pacific/Chatham'", 2),
-    ] {
+    for expression in ["id || '/' || opened_on", "opened_at"] {
+        server.reset_book();
+        let rows = format!("(SELECT {expression} AS id, borrower, balance, payment FROM loans) l");
         server.run_sql(&format!(
-            "SET {setting}; UPDATE loans SET balance = {balance}"
+            "ALTER TABLE loans ADD opened_on date DEFAULT now(), ADD opened_at timestamptz; UPDATE loans SET opened_at = to_timestamp(id); {} {}",
+            define_view(&rows),
+            derive_control(&rows)
         ));
-        source.assert_balance(CUSTOMER, balance);
+        let source = server.install_and_follow(FOLLOW);
+        source.assert_balance(DEBTOR, DEBT);
+        for (setting, balance) in [
+            ("DateStyle = German", 1),
+            ("TimeZone = 'Pacific/Chatham'", 2),
+        ] {
+            server.run_sql(&format!(
+                "SET {setting}; UPDATE loans SET balance = {balance}"
+            ));
+            source.assert_balance(CUSTOMER, balance);
+        }
     }
 }
 
 /// Version 18 has virtual generated columns.
 #[test]
-fn generated_key_is_followed_or_not_installed() {
+fn generated_key_is_followed() {
     let server = Server::start();
     let addition = "ALTER TABLE loans ADD code bigint GENERATED ALWAYS AS (id + 100)";
-    let is_virtual = server.try_sql(addition).is_ok();
-    if !is_virtual {
+    if server.try_sql(addition).is_err() {
         server.run_sql(&format!("{addition} STORED"));
     }
     let rows = "(SELECT code AS id, borrower, balance, payment FROM loans) l";
     server.run_sql(&(define_view(rows) + &derive_control(rows)));
-    let mut settings = "tables.loans.loan_id = 'code'";
-    if is_virtual {
-        assert_contains(
-            &server.install_change_log(settings).unwrap_err(),
-            "virtual generated column",
-        );
-        settings = "tables.loans.loan_id = 'id + 100'";
-    }
-    let source = server.install_and_follow(settings);
+    let source = server.install_and_follow(FOLLOW);
     source.assert_balance(APPLICANT, 0);
     server.run_sql(NEW_LOAN);
     source.assert_balance(APPLICANT, NEW_DEBT);
@@ -280,14 +263,30 @@ fn periodic_snapshots_refuse_no_bookings_and_prune_the_log() {
     server.wait_until_true("SELECT next_horizon > '0' FROM bulwark.change_log_state");
 }
 
+/// The limit in docs/postgresql.md: the server answers for a row that its index lacks as for a deleted row.
 #[test]
-fn periodic_snapshot_corrects_what_a_wrong_key_misses() {
+fn periodic_snapshot_corrects_what_a_damaged_index_hides() {
     let server = Server::start();
-    let source = server
-        .install_and_follow("tables.loans.loan_id = 'least(id, 3)'\nsnapshot_interval_seconds = 1");
-    source.assert_balance(APPLICANT, 0);
-    server.run_sql(NEW_LOAN);
-    source.wait_for_balance(APPLICANT, NEW_DEBT);
+    let set_index_ready = |is_ready: bool| {
+        server.run_sql(&format!(
+            "UPDATE pg_index SET indisready = {is_ready} WHERE indexrelid = 'loans_pkey'::regclass"
+        ))
+    };
+    let [damaged, deleted] = [true, false].map(|is_damaged| {
+        server.reset_book();
+        let source = server.install_and_follow("snapshot_interval_seconds = 1");
+        source.assert_balance(APPLICANT, 0);
+        let cursor = server.run_sql("SELECT pg_current_snapshot()");
+        set_index_ready(!is_damaged);
+        server.run_sql(&format!(
+            "{NEW_LOAN}; DELETE FROM loans WHERE id = 4 AND NOT {is_damaged}"
+        ));
+        set_index_ready(true);
+        source.wait_for_balance(APPLICANT, if is_damaged { NEW_DEBT } else { 0 });
+        server.run_sql(&format!("SELECT * FROM bulwark.read_changes('{cursor}')"))
+    });
+    assert_contains(&damaged, "loan|4|");
+    assert_eq!(damaged, deleted);
 }
 
 #[test]

@@ -45,7 +45,7 @@ fn silent_first_host_is_skipped() {
 #[test]
 fn pooler_in_transaction_mode_keeps_no_state_and_gets_no_cancel_request() {
     let server = Server::start();
-    server.run_sql(&define_view(
+    server.run_sql(&derive_control(
         "loans WHERE current_setting('jit') = 'off' OR current_user = 'owner'",
     ));
     server.install_change_log(FOLLOW).unwrap();

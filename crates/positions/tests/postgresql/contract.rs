@@ -227,7 +227,6 @@ fn invalid_settings_name_what_to_add() {
             "expected less than max_age_seconds",
         ),
         ("change_log_schema = 'a b'", "change_log_schema is"),
-        ("tables.loans = 'id'", "{ loan_id = \"COLUMN\" }"),
     ] {
         assert_contains(&server.build_commands(settings).err().unwrap(), expected);
     }
@@ -256,6 +255,7 @@ fn check_database_reports_what_an_agent_would_and_writes_nothing() {
         &check_database(SNAPSHOTS).unwrap(),
         "usable, with 3 loans of 2 borrowers",
     );
+    server.run_sql(&define_view("(TABLE loans LIMIT 9) l"));
     server.install_change_log("").unwrap();
     assert_contains(
         &check_database("").unwrap(),

@@ -108,7 +108,7 @@ fn new_loan_that_the_view_excludes_is_refused_at_once() {
         define_view("loans JOIN holders USING (id)"),
         derive_control("(TABLE loans UNION ALL TABLE cards) l")
     ));
-    let source = server.install_and_follow(&format!("{FOLLOW}tables.holders.loan_id = 'id'"));
+    let source = server.install_and_follow(FOLLOW);
     source.assert_balance(APPLICANT, 0);
     server.run_sql(NEW_LOAN);
     source.assert_refused(MISMATCH);
@@ -161,7 +161,7 @@ fn faulty_batch_job_is_refused_by_the_totals_of_its_source() {
         define_view("book"),
         store_control("loans")
     ));
-    let source = server.install_and_follow("tables.book.loan_id = 'id'");
+    let source = server.install_and_follow(FOLLOW);
     for (fault, cause) in [
         ("DELETE FROM book WHERE id = 1", MISMATCH),
         (
@@ -320,15 +320,17 @@ fn faults_that_the_totals_share_equal_right_books() {
 }
 
 #[test]
-#[should_panic(expected = "wrong-key: a committed loan is hidden")]
-fn loan_that_the_declared_key_does_not_name_is_not_hidden() {
+fn loan_whose_id_is_not_its_primary_key_is_not_hidden() {
     let server = Server::start();
-    let source = server.install_and_follow("tables.loans.loan_id = 'id % 4'");
-    source.assert_balance(DEBTOR, DEBT);
-    server.run_sql(NEW_LOAN);
-    assert_ne!(
-        source.read_balance(APPLICANT),
-        Ok(0),
-        "wrong-key: a committed loan is hidden"
-    );
+    for expression in ["id % 4", "'L' || id", "'é' || id", "borrower || id"] {
+        server.reset_book();
+        let rows = format!("(SELECT {expression} AS id, borrower, balance, payment FROM loans) l");
+        server.run_sql(&(define_view(&rows) + &derive_control(&rows)));
+        let source = server.install_and_follow(FOLLOW);
+        source.assert_balance(DEBTOR, DEBT);
+        server.run_sql(NEW_LOAN);
+        source.assert_balance(APPLICANT, NEW_DEBT);
+    }
+    let error = server.install_change_log("tables.loans.loan_id = 'id % 4'");
+    assert_contains(&error.unwrap_err(), "unknown field `tables`");
 }

@@ -15,7 +15,7 @@ use crate::support::*;
 
 const WRITER_COUNT: u64 = 8;
 const LOANS_PER_WRITER: usize = 16;
-const SETTINGS: &str = "tables.loans.loan_id = 'id'\nsnapshot_interval_seconds = 1";
+const SETTINGS: &str = "snapshot_interval_seconds = 1";
 const TABLE: &str = "
     CREATE TABLE loans (id bigint PRIMARY KEY, borrower text, balance bigint, payment numeric) PARTITION BY RANGE (id);
     CREATE TABLE low PARTITION OF loans FOR VALUES FROM (0) TO (1000); CREATE TABLE high PARTITION OF loans DEFAULT;";

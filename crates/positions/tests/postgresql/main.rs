@@ -9,6 +9,7 @@ mod connections;
 mod contract;
 mod failover;
 mod hidden_debt;
+mod keys;
 mod load;
 mod reloads;
 mod snapshots;

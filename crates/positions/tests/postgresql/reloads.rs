@@ -78,11 +78,7 @@ fn missing_trigger_refuses_the_book() {
 #[test]
 fn view_of_a_renamed_table_is_refused() {
     let server = Server::start();
-    for (settings, repair) in [
-        (FOLLOW, "CALL bulwark.install_triggers()"),
-        ("", "CALL bulwark.install_triggers()"),
-        (SNAPSHOTS, ""),
-    ] {
+    for (settings, repair) in [(FOLLOW, "CALL bulwark.install_triggers()"), (SNAPSHOTS, "")] {
         server.reset_book();
         if settings != SNAPSHOTS {
             server.install_change_log(settings).unwrap();
@@ -174,11 +170,10 @@ fn read_that_waits_for_a_truncated_table_deletes_no_loan() {
         "CREATE TABLE notes AS SELECT id, 0 AS note FROM loans; {}",
         define_view("loans JOIN notes USING (id)")
     ));
-    let settings = format!("{FOLLOW}tables.notes.loan_id = 'id'");
-    server.install_change_log(&settings).unwrap();
+    server.install_change_log(FOLLOW).unwrap();
     let source = Source::open(
         &(server.get_connection() + " options='-c default_transaction_isolation=serializable'"),
-        &settings,
+        FOLLOW,
     );
     source.assert_balance(DEBTOR, DEBT);
     let reload = server.begin_transaction(

@@ -3,27 +3,29 @@
 -- It can be run again. DROP SCHEMA {schema} CASCADE removes everything, including the triggers.
 BEGIN;
 SET LOCAL lock_timeout = '5s';
-{local_text_settings}CREATE SCHEMA IF NOT EXISTS {schema};
+CREATE SCHEMA IF NOT EXISTS {schema};
 
--- A key names a changed row. NULL means that any loan may have changed.
-CREATE TABLE IF NOT EXISTS {schema}.loan_changes (transaction_id xid8 NOT NULL, table_index int NOT NULL, key text);
 CREATE TABLE IF NOT EXISTS {schema}.change_log_state (
     id int PRIMARY KEY DEFAULT 1 CHECK (id = 1),
     definition jsonb NOT NULL,
     pruned_before xid8 NOT NULL DEFAULT '0',
     next_horizon xid8 NOT NULL DEFAULT '0',
     next_horizon_at timestamptz NOT NULL DEFAULT now());
-{key_checks}
+
 DO $bulwark$
 DECLARE
     former regprocedure;
 BEGIN
     FOR former IN SELECT oid FROM pg_proc WHERE pronamespace = '{schema}'::regnamespace
-        AND proname ~ '^((record_change|find_loans)_[0-9]+|read_changes|get_fingerprint)$'
+        AND proname ~ '^((record_change|find_loans)_[0-9_]+|read_changes|get_fingerprint)$'
     LOOP
         EXECUTE format('DROP FUNCTION %s CASCADE', former);
     END LOOP;
 END $bulwark$;
+
+-- A key names a changed row. NULL means that any loan may have changed. Agents take a snapshot after this script.
+DROP TABLE IF EXISTS {schema}.loan_changes;
+CREATE TABLE {schema}.loan_changes (transaction_id xid8 NOT NULL, table_index int NOT NULL, key_number int, key text);
 {table_functions}
 -- Call this in each transaction that replaces a table, or adds a child table with INHERITS.
 CREATE OR REPLACE PROCEDURE {schema}.install_triggers() LANGUAGE plpgsql AS $bulwark$
@@ -45,7 +47,7 @@ BEGIN
     END LOOP;
 END $bulwark$;
 CALL {schema}.install_triggers();
-CREATE INDEX IF NOT EXISTS loan_changes_by_transaction ON {schema}.loan_changes (transaction_id);
+CREATE INDEX loan_changes_by_transaction ON {schema}.loan_changes (transaction_id);
 ALTER TABLE {schema}.loan_changes REPLICA IDENTITY FULL;
 
 -- The loans that were changed by the transactions that the snapshot $1 does not see.
@@ -54,17 +56,17 @@ LANGUAGE plpgsql STABLE SECURITY DEFINER SET search_path = pg_catalog, pg_temp A
 BEGIN
     RETURN QUERY
     WITH changes AS MATERIALIZED (
-        SELECT table_index, key FROM {schema}.loan_changes
+        SELECT table_index, key_number, key FROM {schema}.loan_changes
         WHERE transaction_id >= pg_snapshot_xmax($1) AND transaction_id < pg_snapshot_xmax(pg_current_snapshot())
         UNION ALL
-        SELECT table_index, key FROM {schema}.loan_changes WHERE transaction_id = ANY (ARRAY(SELECT pg_snapshot_xip($1)))
+        SELECT table_index, key_number, key FROM {schema}.loan_changes WHERE transaction_id = ANY (ARRAY(SELECT pg_snapshot_xip($1)))
         LIMIT {max_read_change_count})
     SELECT NULL::int, NULL::text FROM changes HAVING count(*) = {max_read_change_count}
     UNION ALL
     SELECT NULL, NULL FROM {schema}.change_log_state
     WHERE pruned_before > pg_snapshot_xmin($1) AND pruned_before <= pg_snapshot_xmax(pg_current_snapshot())
     UNION ALL
-    SELECT table_index, key FROM changes WHERE key IS NULL OR table_index <> ALL (ARRAY[{mapped_indexes}]::int[]){mapped_changes};
+    SELECT table_index, key FROM changes WHERE key IS NULL{direct_keys}{joined_changes};
 END $bulwark$;
 
 -- The current rows of those loans with their control totals, or the index of a table whose change needs a snapshot.
@@ -90,20 +92,24 @@ BEGIN
     END IF;
 END $bulwark$;
 
--- Changes with whatever can alter the relations $1, the functions $2 or the columns $4 of the tables $3 without firing a trigger.
+-- Changes with whatever can alter the relations $1, the functions $2, the columns $4 of the tables $3,
+-- or the enums and row types $5, without firing a trigger.
 -- A crash resets the archiver's statistics, also if the postmaster keeps running.
-CREATE OR REPLACE FUNCTION {schema}.get_fingerprint(oid[], oid[], oid[], int2[]) RETURNS text
+CREATE OR REPLACE FUNCTION {schema}.get_fingerprint(oid[], oid[], oid[], int2[], oid[]) RETURNS text
 LANGUAGE plpgsql STABLE SET enable_seqscan = off SET plan_cache_mode = force_generic_plan AS $bulwark$
 BEGIN
     RETURN (SELECT sum(hashtextextended(item, 0)) FROM (
         SELECT concat_ws(' ', current_database(), pg_is_in_recovery(), extract(epoch FROM pg_postmaster_start_time()),
             extract(epoch FROM (pg_stat_get_archiver()).stats_reset), current_setting('DateStyle'), current_setting('TimeZone'),
-            current_setting('IntervalStyle'), current_setting('extra_float_digits'), current_setting('bytea_output'))
+            current_setting('IntervalStyle'), current_setting('extra_float_digits'), current_setting('bytea_output'),
+            current_setting('lc_monetary'), current_setting('lc_numeric'), current_setting('lc_time'))
         UNION ALL
         SELECT concat_ws(' ', oid, relnamespace::regnamespace, relname, relfilenode, relowner, relrowsecurity, relforcerowsecurity)
         FROM pg_class WHERE oid = ANY ($1)
         UNION ALL
-        SELECT concat_ws(' ', attnum, attname, atttypid) FROM pg_attribute WHERE attrelid = $1[1] AND attnum > 0
+        SELECT concat_ws(' ', attnum, attname, atttypid) FROM pg_attribute WHERE attrelid = ANY ($5) AND attnum > 0
+        UNION ALL
+        SELECT concat_ws(' ', oid, enumlabel) FROM pg_enum WHERE enumtypid = ANY ($5)
         UNION ALL
         SELECT concat_ws(' ', id, number, (SELECT attname FROM pg_attribute WHERE attrelid = id AND attnum = number))
         FROM unnest($3, $4) AS used (id, number)

@@ -25,7 +25,7 @@ pub const NEW_LOAN: &str = "INSERT INTO loans VALUES (4, '300000003', 700, 7)";
 pub const NEW_DEBT: u64 = 700;
 pub const USE_STORED_TOTALS: &str =
     "DROP VIEW bulwark_control; CREATE VIEW bulwark_control AS TABLE totals;";
-pub const FOLLOW: &str = "tables.loans.loan_id = 'id'\n";
+pub const FOLLOW: &str = "mode = 'follow'\n";
 pub const SNAPSHOTS: &str =
     "mode = 'snapshots'\nmax_age_seconds = 3600\nsnapshot_interval_seconds = 1\n";
 
