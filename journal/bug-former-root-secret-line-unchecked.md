@@ -16,6 +16,5 @@ job and fee, and exhausted query budgets were full again.
 recorded line now has other lines before it. The error names the record, which the operator can delete, so an intact secret is never locked out. That is why a checksum in
 the ledger was rejected. `a_restart_needs_the_former_lines_of_a_secret_that_the_previous_release_rotated` failed without the record.
 
-**Open.** Damage goes unnoticed if it precedes the first start of this release, or if `data/` is lost too. The topology and the authority of b509b2b keep no key of a former line,
-and retention deletes the jobs that it sealed, so nothing is left to compare with. The next rotation ends that for intact lines.
-`a_secret_that_the_previous_release_rotated_needs_its_former_lines` is expected to fail.
+**Earlier damage.** The topology and the authority of b509b2b keep no key of a former line, so the agent [compares the file with its retained jobs](root-secret-evidence.md).
+The authority has no jobs, so `a_secret_that_the_previous_release_rotated_needs_its_former_lines`, which asks it to refuse such a file, is still expected to fail.

@@ -19,4 +19,4 @@ other's rotation requests, so `bulwark rotate` must be run with the authority's 
 
 **Open.** A line that b509b2b added is 32 random bytes, as a first line is, and nothing else records the lines before it. So a file without its first line
 is exactly the file of a bank that never rotated. The next rotation protects the lines. `a_secret_that_the_previous_release_rotated_needs_its_former_lines`
-is expected to fail.
+is expected to fail. The agent refuses such a file while a [retained job contradicts it](root-secret-evidence.md).

@@ -37,7 +37,7 @@ The topology pins a secret of one line, and a later line has a checksum of the e
 can supply that. `check-upgrade` compares it with the file that 1ae7cd0 kept. Damage from before that file's first write is not detected at the start: the line is 32 random bytes, and
 no release stored its key. Only a retained job of that line shows the damage, when its verdict fails to unmask. The bank must compare the file with its backup.
 
-A second attempt found this fixable, since retention is unlimited by default. Not built: before an agent with such a file first submits or contributes, it reads its bank's oldest retained success in each shard, from after any recorded loss of a secret.
+A second attempt found this fixable, since retention is unlimited by default. The design, [since extended and built](root-secret-evidence.md): before an agent with such a file first submits or contributes, it reads its bank's oldest retained success in each shard, from after any recorded loss of a secret.
 A damaged line cannot unmask that verdict, so the agent refuses to serve. That checks the first line, from which job IDs and budgets derive; a job's reference digest checks it too. Only if retention has deleted all such jobs
 does the ledger have nothing that tells the line from any other 32 bytes.
 
@@ -46,6 +46,6 @@ does the ledger have nothing that tells the line from any other 32 bytes.
 A failure without a reference has no value that the secret decrypts, so only a tag in its request digest names the secret. The first version had none, and now every digest has one.
 For an older untagged failure, every stored value is a keyed hash of a request that the agent no longer has, so it cannot tell a right `request_key` from a wrong one, and omits it.
 
-A second attempt confirmed that the job alone cannot tell, and found that the bank can. The case arises only if an earlier release installed the present secret, and the loss is recorded later. Not built: `authority replace`
+A second attempt confirmed that the job alone cannot tell, and found that the bank can. The case arises only if an earlier release installed the present secret, and the loss is recorded later. The design, [since built](root-secret-evidence.md): `authority replace`
 takes the time at which the last agent with the lost secret stopped, and an untagged failure is readable if its deadline is more than the longest timeout after that. A read by idempotency key needs no time, since the job's ID derives from the secret.
 The time of the command cannot serve, since it follows those jobs. Nor can the first success that the present secret unmasks, since a former agent may still have run.

@@ -32,6 +32,7 @@ use crate::{
     pending_submissions::PendingSubmissions,
     reachability::Reachability,
     readers::Readers,
+    secret_evidence::{SecretError, SecretEvidence},
     shard::{Shard, ShardView},
     shards::Shards,
 };
@@ -44,6 +45,7 @@ pub struct Agent {
     pub bank: BankId,
     pub network: Network,
     pub shards: Shards,
+    pub secret_evidence: SecretEvidence,
     pub contributor: Contributor,
     pub book_agreement: watch::Sender<BookAgreement>,
     pub reachability: Reachability,
@@ -74,6 +76,11 @@ impl Agent {
             secret: context.root_secret.clone(),
             network: context.network.clone(),
             shards: Shards::new(&topology, &context.network, &context.config.data_directory),
+            secret_evidence: SecretEvidence::load(
+                &context.config.data_directory,
+                &secret,
+                context.records.get_record().slots.list_used_shards(),
+            ),
             contributor,
             book_agreement: watch::Sender::new(BookAgreement::new(&secret, id.index)),
             reachability: Reachability::default(),
@@ -163,18 +170,24 @@ impl Agent {
         )
     }
 
+    /// Waits until the root secret may be used for `job_id`.
+    pub async fn wait_for_verified_secret(&self, job_id: JobId) -> Result<(), SecretError> {
+        let shard = self.topology.borrow().get_job_shard(job_id);
+        self.secret_evidence.wait_until_verified(shard).await
+    }
+
     pub fn build_document(&self, record: &JobRecord) -> Result<JobDocument, UnmaskError> {
         let secret = self.get_secret();
-        match self.has_lost_secret() {
+        match self.may_have_lost_secret(&record.header) {
             true => Ok(JobDocument::build_after_secret_loss(record, &secret)),
             false => JobDocument::build(record, &secret),
         }
     }
 
-    /// Returns whether the bank's root secret has replaced a lost one.
-    fn has_lost_secret(&self) -> bool {
+    /// Returns whether a secret that the bank has lost can have submitted the job `header`.
+    pub fn may_have_lost_secret(&self, header: &JobHeader) -> bool {
         (self.get_topology().banks.get(&self.bank))
-            .is_some_and(|entry| entry.secret_lost_at.is_some())
+            .is_some_and(|entry| entry.may_have_lost_secret(header.deadline))
     }
 
     pub fn seal_application(

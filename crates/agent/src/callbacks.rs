@@ -340,6 +340,7 @@ async fn deliver_callback(
     webhook: &Webhook,
     record: &JobRecord,
 ) -> anyhow::Result<()> {
+    agent.wait_for_verified_secret(record.header.job_id).await?;
     let document = agent.build_document(record)?;
     // An earlier attempt may have delivered the whole body, which must not change.
     if document.unreadable {

@@ -58,6 +58,7 @@ async fn build_contribution(
     let schemes = &(topology.settings.get_id_schemes().cloned()).unwrap_or_default();
     let borrower_id = &topology.settings.parse_borrower_id(&request.borrower_id)?;
     let ledger_time = check_deadline(agent, header).await?;
+    (agent.wait_for_verified_secret(header.job_id).await).map_err(|_| Refusal::UnverifiedSecret)?;
     if sender != agent.bank {
         check_candidates(agent, header).await?;
         *query = Some(Query {

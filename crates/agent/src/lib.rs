@@ -31,6 +31,8 @@ mod readers;
 mod revisions;
 mod routing;
 mod runtime;
+mod secret_evidence;
+mod secret_scan;
 mod shard;
 mod shards;
 mod submission;

@@ -33,6 +33,7 @@ use crate::{
     policies::{report_policies_forever, update_policy_fault},
     positions::PositionSource,
     revisions::{report_disconnected_banks_forever, update_topology_fault},
+    secret_scan::verify_root_secret,
     shard::Shard,
 };
 
@@ -162,6 +163,7 @@ async fn run_shard_tasks(
         (agent.shards).connect_shards(&topology.borrow_and_update(), &agent.network);
         let ids = agent.shards.values().map(|shard| shard.id);
         for id in ids.filter(|&id| started_ids.insert(id)) {
+            background_tasks.spawn(verify_root_secret(agent.clone(), id));
             background_tasks.spawn(exchange_books_forever(agent.clone(), id));
             background_tasks.spawn(send_heartbeats_forever(agent.clone(), id));
             background_tasks.spawn(report_policies_forever(agent.clone(), id));

@@ -17,6 +17,7 @@ use bulwark_types::{
     ids::{BankId, Digest, GroupId, NodeId, ShardId},
     policy::Policy,
     record::{KEY_SET_FILE, KeySetFile, MemberRole},
+    time::Timestamp,
 };
 
 use bulwark_transport::certificates::CERTIFICATE_VALIDITY;
@@ -102,6 +103,9 @@ pub enum AuthorityCommand {
         /// Accept an agent with another root secret, after the bank has lost its own. The bank's earlier jobs become unreadable.
         #[arg(long)]
         accept_data_loss: bool,
+        /// Record a loss that preceded the bank's present secret: a time by which every agent with the lost one had stopped, such as 2027-01-31T09:00:00Z.
+        #[arg(long, value_name = "TIME", requires = "accept_data_loss", value_parser = parse_timestamp)]
+        lost_secret_used_until: Option<Timestamp>,
     },
     /// Give the added shards their part of the new checks. Run it once they are ready.
     Rebalance {
@@ -274,13 +278,16 @@ pub fn run_authority_command(command: AuthorityCommand) -> anyhow::Result<()> {
         Replace {
             requests,
             accept_data_loss,
+            lost_secret_used_until,
             ..
         } => {
             let requests = load_requests(&requests)?;
-            if !accept_data_loss {
-                (requests.iter()).try_for_each(|request| check_root_secret(&authority, request))?;
+            if lost_secret_used_until.is_none() {
+                (requests.iter()).try_for_each(|request| {
+                    check_root_secret(&authority, request, accept_data_loss)
+                })?;
             }
-            authority.replace_processes(&requests, accept_data_loss)?
+            authority.replace_processes(&requests, lost_secret_used_until)?
         }
         Rebalance { status, .. } => rebalance_slots(&authority, &status)?,
         ActivatePolicy { status, policy, .. } => {
@@ -374,9 +381,26 @@ fn recover_shard(
     Ok(())
 }
 
-fn check_root_secret(authority: &Authority, request: &JoinRequest) -> anyhow::Result<()> {
+fn parse_timestamp(text: &str) -> serde_json::Result<Timestamp> {
+    serde_json::from_value(text.into())
+}
+
+/// Fails unless an agent's `request` has another root secret exactly if `is_secret_lost`.
+fn check_root_secret(
+    authority: &Authority,
+    request: &JoinRequest,
+    is_secret_lost: bool,
+) -> anyhow::Result<()> {
+    let has_other_secret =
+        (request.find_bank_with_other_secret(&authority.bundle.read_topology()?)).is_some();
     anyhow::ensure!(
-        (request.find_bank_with_other_secret(&authority.bundle.read_topology()?)).is_none(),
+        !is_secret_lost || has_other_secret || !matches!(request.name, NodeId::Agent(_)),
+        "{} keeps its bank's root secret; omit --accept-data-loss, or record the loss of an earlier secret with \
+         --lost-secret-used-until, a time by which every agent with that secret had stopped",
+        request.name
+    );
+    anyhow::ensure!(
+        is_secret_lost || !has_other_secret,
         "{} has another root secret, under which the bank's jobs are unreadable; pass the former one to \
          `keygen --root-secret` and then use `bulwark rotate root-secret`, or --accept-data-loss if it is lost",
         request.name

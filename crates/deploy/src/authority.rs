@@ -19,11 +19,12 @@ use bulwark_types::{
     MAX_CONTRIBUTOR_COUNT,
     config::CA_CERTIFICATE_FILE,
     ids::{GroupId, NodeId, compute_sha256},
+    time::Timestamp,
     topology::{ClusterSettings, Endpoint, GroupEntry, TOPOLOGY_FORMAT_VERSION, Topology},
 };
 use rcgen::PublicKeyData;
 
-use self::record::activate_first_policy;
+use self::{keys::record_lost_secret, record::activate_first_policy};
 use crate::{
     DeployError, JoinRequest, JoinRole, Plan, PublicBundle,
     error::WithPath,
@@ -182,16 +183,16 @@ impl Authority {
 
     /// Like [`Self::replace_processes`], for one process.
     pub fn replace_process(&self, request: &JoinRequest) -> Result<(), DeployError> {
-        self.replace_processes(std::slice::from_ref(request), false)
+        self.replace_processes(std::slice::from_ref(request), None)
     }
 
     /// Publishes a revision in which `requests` replace the processes of their names. Every process
     /// that has the revision refuses the former TLS keys, and a worker's group refreshes its key shares.
-    /// `has_lost_secret` records a lost root secret also if an earlier release has replaced it.
+    /// `lost_secret_used_until` records the loss of a root secret that the bank's present one replaced earlier.
     pub fn replace_processes(
         &self,
         requests: &[JoinRequest],
-        has_lost_secret: bool,
+        lost_secret_used_until: Option<Timestamp>,
     ) -> Result<(), DeployError> {
         let get_bank = |request: &JoinRequest| match request.name {
             NodeId::Agent(id) => Some(id.bank),
@@ -207,7 +208,7 @@ impl Authority {
         }
         self.revise_topology(|topology| {
             let former_endpoints = (requests.iter())
-                .map(|request| retire_process(topology, request, has_lost_secret))
+                .map(|request| retire_process(topology, request, lost_secret_used_until))
                 .collect::<Result<Vec<_>, _>>()?;
             let certificates = insert_processes(&self.load_issuer(CERTIFICATE_VALIDITY)?, topology, requests)?;
             for (request, endpoint) in requests.iter().zip(former_endpoints) {
@@ -282,7 +283,7 @@ pub fn merge_settings(current: &ClusterSettings, mut settings: ClusterSettings) 
 fn retire_process(
     topology: &mut Topology,
     request: &JoinRequest,
-    has_lost_secret: bool,
+    lost_secret_used_until: Option<Timestamp>,
 ) -> Result<Endpoint, DeployError> {
     let endpoint = (topology.get_endpoint(request.name).cloned())
         .ok_or(DeployError::UnknownProcess(request.name))?;
@@ -310,12 +311,7 @@ fn retire_process(
     {
         topology.revoked_keys.insert(key);
     }
-    if let NodeId::Agent(id) = request.name
-        && (has_lost_secret || request.find_bank_with_other_secret(topology).is_some())
-    {
-        (topology.banks.entry(id.bank))
-            .and_modify(|entry| entry.secret_lost_at = Some(SystemTime::now().into()));
-    }
+    record_lost_secret(topology, request, lost_secret_used_until)?;
     Ok(endpoint)
 }
 

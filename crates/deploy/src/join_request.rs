@@ -233,6 +233,7 @@ impl Membership {
                         further_endpoints: Vec::new(),
                         first_added_index: None,
                         secret_lost_at: None,
+                        lost_secret_used_until: None,
                         verifying_key,
                     },
                 )),
@@ -258,6 +259,7 @@ impl Membership {
             topology.banks.entry(bank).and_modify(|entry| {
                 let has_grown = entry.list_endpoints().count() > count;
                 entry.secret_lost_at = previous.secret_lost_at;
+                entry.lost_secret_used_until = previous.lost_secret_used_until;
                 entry.first_added_index =
                     (previous.first_added_index).or(has_grown.then_some(count as u8));
             });

@@ -202,12 +202,18 @@ impl JobDocument {
         Ok(document)
     }
 
-    /// Like [`Self::build`] for a bank that has lost another secret, whose jobs are `unreadable`.
+    /// Like [`Self::build`] for a job that may be of a lost secret, and is then `unreadable`.
     pub fn build_after_secret_loss(record: &JobRecord, secret: &RootSecret) -> Self {
         // Only the tag of its request digest identifies the secret of a failure without a reference.
         let is_readable = |document: &Self| match record.header.reference {
             Some(_) => document.reference.is_some(),
-            None => document.error.is_none() || secret.has_tagged(record.header.request_digest),
+            None => {
+                document.error.is_none()
+                    || document.request_key.is_none()
+                    || secret
+                        .find_tagged_version(record.header.request_digest)
+                        .is_some()
+            }
         };
         (Self::build(record, secret).ok().filter(is_readable)).unwrap_or_else(|| Self {
             unreadable: true,

@@ -178,14 +178,33 @@ impl RootSecret {
 
     /// Returns the SHA-256 of the verifying keys of the versions up to the one in use.
     pub fn compute_fingerprint(&self) -> Digest {
-        let keys = self.list_verifying_keys().take(self.get_active_index() + 1);
-        compute_sha256(&Vec::from_iter(keys.flat_map(|key| key.0)))
+        self.hash_verifying_keys(self.get_active_index() + 1)
     }
 
     /// Returns whether the version in use has no checksum of its former ones, since b509b2b added it.
     pub fn needs_fingerprint(&self) -> bool {
         let index = self.get_active_index();
         index > 0 && !is_chained(self.versions[index])
+    }
+
+    /// Returns how many versions precede the last one that b509b2b added. Their damage fails no checksum
+    /// if it is older than the next rotation.
+    pub fn count_unchecked_versions(&self) -> usize {
+        let is_unchained = |&version: &[u8; 32]| !is_chained(version);
+        (self.versions[..=self.get_active_index()]
+            .iter()
+            .rposition(is_unchained))
+        .unwrap_or(0)
+    }
+
+    /// Like [`Self::compute_fingerprint`], up to the last version that b509b2b added, so no later rotation changes it.
+    pub fn compute_unchecked_fingerprint(&self) -> Digest {
+        self.hash_verifying_keys(self.count_unchecked_versions() + 1)
+    }
+
+    fn hash_verifying_keys(&self, version_count: usize) -> Digest {
+        let keys = self.list_verifying_keys().take(version_count);
+        compute_sha256(&Vec::from_iter(keys.flat_map(|key| key.0)))
     }
 
     fn derive_signing_seed(&self, index: usize) -> Zeroizing<[u8; 32]> {
@@ -232,9 +251,10 @@ impl RootSecret {
         )
     }
 
-    /// Returns whether `request_digest` has the tag of a version of this secret.
-    pub fn has_tagged(&self, request_digest: Digest) -> bool {
-        (self.versions.iter()).any(|version| tag_digest(version, request_digest) == request_digest)
+    /// Returns the index of the version whose tag `request_digest` has.
+    pub fn find_tagged_version(&self, request_digest: Digest) -> Option<usize> {
+        (self.versions.iter())
+            .rposition(|version| tag_digest(version, request_digest) == request_digest)
     }
 
     /// Returns the digests that a saved job of `canonical_request` can have.

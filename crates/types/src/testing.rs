@@ -75,6 +75,7 @@ pub fn generate_topology(
                 further_endpoints: Vec::new(),
                 first_added_index: None,
                 secret_lost_at: None,
+                lost_secret_used_until: None,
                 verifying_key: secret.derive_verifying_key(),
             },
         );

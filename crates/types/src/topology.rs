@@ -167,6 +167,9 @@ pub struct BankEntry {
     /// When the authority last accepted an unrelated root secret, which cannot read earlier jobs.
     #[serde(skip)]
     pub secret_lost_at: Option<crate::time::Timestamp>,
+    /// No agent has run with a lost secret after this time. Only a loss that was recorded late has it.
+    #[serde(skip)]
+    pub lost_secret_used_until: Option<crate::time::Timestamp>,
     /// The Ed25519 key that verifies the contributions of all of the bank's agents.
     pub verifying_key: PublicKey,
 }

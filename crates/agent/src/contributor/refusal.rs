@@ -40,6 +40,8 @@ pub enum Refusal {
     SourceUnavailable,
     #[error("it cannot record the request")]
     StorageFailed,
+    #[error("its root secret is not verified")]
+    UnverifiedSecret,
     #[error("it cannot reach the ledger")]
     LedgerUnavailable,
     #[error("its topology and those of the members of candidate group {0} have different keys")]
@@ -93,7 +95,9 @@ impl Refusal {
                 ContributionFailureReason::BudgetExhausted
             }
             Self::SourceUnavailable => ContributionFailureReason::SourceUnavailable,
-            Self::StorageFailed | Self::CatchingUp => ContributionFailureReason::StorageFailed,
+            Self::StorageFailed | Self::UnverifiedSecret | Self::CatchingUp => {
+                ContributionFailureReason::StorageFailed
+            }
             Self::LedgerUnavailable => ContributionFailureReason::LedgerUnavailable,
         }
     }

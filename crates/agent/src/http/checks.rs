@@ -37,11 +37,25 @@ use crate::{
 const LONG_POLL_GRACE_PERIOD: Duration = Duration::from_millis(500);
 
 pub(super) fn build_document(agent: &Agent, record: &JobRecord) -> Result<JobDocument, Problem> {
+    agent.secret_evidence.check_secret()?;
     agent.build_document(record).map_err(|error| {
         let job_id = record.header.job_id;
         let detail = format!("job {job_id}: {error}; the bank's root secret may have changed");
         Problem::new(ProblemCode::Internal, detail)
     })
+}
+
+/// Like [`build_document`] for the job of an idempotency key. Its ID derives from the present secret's
+/// first line, so only an unchecked later line of that secret can be a lost one.
+pub(super) fn build_key_document(
+    agent: &Agent,
+    record: &JobRecord,
+) -> Result<JobDocument, Problem> {
+    let (document, secret) = (build_document(agent, record)?, agent.get_secret());
+    match document.unreadable && secret.count_unchecked_versions() <= 1 {
+        true => Ok(JobDocument::build(record, &secret).unwrap_or(document)),
+        false => Ok(document),
+    }
 }
 
 fn build_found_document(agent: &Agent, record: Option<JobRecord>) -> Result<JobDocument, Problem> {
@@ -115,7 +129,7 @@ pub async fn submit_check(
     };
     let job_id = record.header.job_id;
     let location = [(header::LOCATION, format!("/v1/checks/{job_id}"))];
-    let document = build_document(&agent, &record)?;
+    let document = build_key_document(&agent, &record)?;
     Ok((StatusCode::ACCEPTED, location, Json(document)))
 }
 
@@ -139,6 +153,9 @@ async fn submit_to_owner(
 /// Returns the submission ID of the canonical `key`, unless an earlier release saved a job under another spelling.
 pub(super) async fn resolve_job_id(agent: &Agent, key: &[u8]) -> Result<JobId, Problem> {
     let (canonical_key, spellings) = canonicalize_key(key);
+    let job_id = agent.get_secret().derive_job_id(&canonical_key);
+    let submission_id = agent.route_key(job_id)?.submission_id;
+    agent.wait_for_verified_secret(submission_id).await?;
     for spelling in spellings {
         let job_id = agent.get_secret().derive_job_id(&spelling);
         // A later release's job belongs to another key, whose canonical form is this spelling.
@@ -148,7 +165,6 @@ pub(super) async fn resolve_job_id(agent: &Agent, key: &[u8]) -> Result<JobId, P
             return Ok(job_id);
         }
     }
-    let job_id = agent.get_secret().derive_job_id(&canonical_key);
     match find_repeated_key(&canonical_key) {
         // Release 1ae7cd0 took the whole list for a key.
         Some(key) if agent.find_job_by_key(job_id).await?.is_none() => {

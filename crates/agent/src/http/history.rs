@@ -17,7 +17,7 @@ use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
 use super::{
-    checks::{build_document, resolve_job_id},
+    checks::{build_document, build_key_document, resolve_job_id},
     extract::{MAX_IDEMPOTENCY_KEY_LENGTH, Parameters, find_parameter_bytes, has_key_length},
     problem::{Problem, ProblemCode},
 };
@@ -78,6 +78,8 @@ pub struct JobPage {
 }
 
 fn build_documents(agent: &Agent, page: &Page) -> Result<Vec<JobDocument>, Problem> {
+    // Under a damaged secret, a search by reference finds no job.
+    agent.secret_evidence.check_secret()?;
     let records = page.records.iter();
     records
         .map(|record| build_document(agent, record))
@@ -119,7 +121,7 @@ pub async fn list_checks(
         let record = agent
             .find_job_by_key(resolve_job_id(&agent, &key).await?)
             .await?;
-        let document = record.map(|record| build_document(&agent, &record));
+        let document = record.map(|record| build_key_document(&agent, &record));
         return Ok(Json(JobPage {
             jobs: Vec::from_iter(document.transpose()?),
             next_cursor: Cursor::default().to_string(),

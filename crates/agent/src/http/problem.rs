@@ -11,6 +11,7 @@ use utoipa::ToSchema;
 
 use crate::{
     ledger::{LedgerError, OutcomeLost},
+    secret_evidence::SecretError,
     submit_error::SubmitError,
     validation::FieldError,
 };
@@ -143,6 +144,12 @@ impl From<LedgerError> for Problem {
             LedgerError::OutcomeLost(error) => error.into(),
             error => Self::new(ProblemCode::Unavailable, error),
         }
+    }
+}
+
+impl From<SecretError> for Problem {
+    fn from(error: SecretError) -> Self {
+        Self::new(ProblemCode::Unavailable, error)
     }
 }
 

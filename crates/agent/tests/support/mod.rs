@@ -5,6 +5,7 @@
 
 use std::{
     net::{Ipv4Addr, SocketAddr, TcpListener},
+    path::Path,
     sync::{
         Arc,
         atomic::{AtomicBool, Ordering},
@@ -16,17 +17,18 @@ use bulwark_messages::{
     agent_api::{AgentRequest, ContributionReply, ContributionRequest, ContributionResponse},
     heartbeat::{Heartbeat, HeartbeatResponse},
     ledger_api::{
-        BankRequest, BankResponse, Directory, GroupStatus, LeaderHint, LedgerRequest,
+        BankRequest, BankResponse, Directory, GroupStatus, JobScan, LeaderHint, LedgerRequest,
         LedgerResponse,
     },
     worker_keys::ShardConfiguration,
 };
-use bulwark_node::NodeContext;
 use bulwark_node::agent_config::{AgentConfig, PositionSourceConfig};
+use bulwark_node::{NodeContext, Readiness};
 use bulwark_sealing::testing::TestCluster;
 use bulwark_transport::{Channel, Inbox, Incoming, Network, Responder, testing::TestNetwork};
 use bulwark_types::{
     ids::{BankId, GroupId, NodeId, ReplicaId, ShardId},
+    keys::RootSecret,
     policy::{Policy, PolicyFile, PolicySet},
     shard_settings::ShardSettings,
     time::Timestamp,
@@ -72,7 +74,16 @@ impl LedgerCall {
     }
 }
 
+/// The past of bank 0. The test answers the scans of its jobs.
+pub struct History {
+    pub secret: RootSecret,
+    pub secret_lost_at: Option<Timestamp>,
+    pub lost_secret_used_until: Option<Timestamp>,
+    pub data_files: Vec<(&'static str, Vec<u8>)>,
+}
+
 pub struct TestWorld {
+    pub readiness: Readiness,
     pub cluster: TestCluster,
     pub policy: Policy,
     pub started_at: Instant,
@@ -94,14 +105,37 @@ impl TestWorld {
     }
 
     pub async fn start_with_positions(positions: PositionSourceConfig) -> Self {
+        Self::start_agent(positions, None).await
+    }
+
+    /// Returns once the agent is ready or has a fault.
+    pub async fn start_with_history(history: History) -> Self {
+        Self::start_agent(PositionSourceConfig::None {}, Some(history)).await
+    }
+
+    pub fn get_data_directory(&self) -> &Path {
+        self._resources.1.path()
+    }
+
+    async fn start_agent(positions: PositionSourceConfig, history: Option<History>) -> Self {
         let mut rng = ChaCha8Rng::seed_from_u64(1);
-        let cluster = TestCluster::new(10, 2, &mut rng);
+        let mut cluster = TestCluster::new(10, 2, &mut rng);
+        let (node, has_history) = (NodeId::Agent(BankId(0).into()), history.is_some());
+        let directory = TempDir::new().unwrap();
+        if let Some(history) = history {
+            let entry = cluster.topology.banks.get_mut(&BankId(0)).unwrap();
+            entry.verifying_key = history.secret.derive_verifying_key();
+            entry.secret_lost_at = history.secret_lost_at;
+            entry.lost_secret_used_until = history.lost_secret_used_until;
+            cluster.secrets.insert(node, history.secret);
+            for (name, content) in history.data_files {
+                std::fs::write(directory.path().join(name), content).unwrap();
+            }
+        }
         let network = TestNetwork::new(cluster.topology.clone());
         let policy = Policy::new(PolicyFile::default()).unwrap();
         let mut policies = PolicySet::default();
         policies.insert(policy.clone()).unwrap();
-        let directory = tempfile::tempdir().unwrap();
-        let node = NodeId::Agent(BankId(0).into());
         let secret = cluster.secrets[&node].clone();
         let mut context =
             NodeContext::build_for_test(&network, node, secret, policies, directory.path());
@@ -132,9 +166,10 @@ impl TestWorld {
             is_group_1_available.clone(),
             sender,
             heartbeat_sender,
+            has_history,
         ));
         let agent = tokio::spawn(async { bulwark_agent::run(context).await.unwrap() });
-        while !readiness.is_ready() {
+        while !(readiness.is_ready() || has_history && readiness.has_fault()) {
             assert!(!agent.is_finished() && started_at.elapsed() < WAIT_TIMEOUT);
             sleep(Duration::from_millis(5)).await;
         }
@@ -152,6 +187,7 @@ impl TestWorld {
             }
         });
         Self {
+            readiness,
             cluster,
             policy,
             started_at,
@@ -289,6 +325,7 @@ async fn serve_ledger(
     is_group_1_available: Arc<AtomicBool>,
     calls: mpsc::UnboundedSender<LedgerCall>,
     heartbeats: mpsc::UnboundedSender<LedgerCall>,
+    has_history: bool,
 ) {
     let mut long_polls = Vec::new();
     while let Some(incoming) = inbox.recv().await {
@@ -310,6 +347,15 @@ async fn serve_ledger(
             LedgerRequest::Witnessed(_, _, request @ BankRequest::GetConfiguration { .. }) => {
                 LedgerCall { request, responder }
                     .respond(BankResponse::Configuration(configuration.clone()));
+            }
+            // The verification of the root secret. A listing asks for at least two jobs.
+            LedgerRequest::Witnessed(
+                _,
+                _,
+                request @ BankRequest::ScanJobs(JobScan { max_count: 1, .. }),
+            ) if !has_history => {
+                LedgerCall { request, responder }
+                    .respond(BankResponse::JobBatch(Default::default()));
             }
             LedgerRequest::Witnessed(_, _, request @ BankRequest::Heartbeat(_)) => {
                 drop(heartbeats.send(LedgerCall { request, responder }));

@@ -6,7 +6,7 @@ use std::{
 };
 
 use bulwark_deploy::{ClusterOptions, LocalCluster};
-use bulwark_types::ids::BankId;
+use bulwark_types::{ids::BankId, time::Timestamp};
 use serde_json::Value;
 use tokio::process::Command;
 
@@ -99,12 +99,33 @@ async fn loss_of_a_root_secret_can_be_recorded_after_its_replacement() {
     fs::rename(directory.join("bank-01"), directory.join("former")).unwrap();
     let options = "--root-secret former/identity/root-secret";
     let request = generate_keys(&cluster, vec![plan_agent(&cluster, agent)], options).await;
+    let replace = format!("replace {request} --accept-data-loss");
+    for (options, expected) in [
+        ("", "--lost-secret-used-until"),
+        (
+            "--lost-secret-used-until 2999-01-01T00:00:00Z",
+            "expected a time before",
+        ),
+    ] {
+        let command = format!("authority {replace} --directory authority {options}");
+        assert_refused(directory, command.trim(), &[expected]).await;
+    }
+    let replace = format!("{replace} --lost-secret-used-until 1970-01-01T00:00:05Z");
+    run_authority(&cluster, &replace).await;
+    let entry = cluster.get_topology().banks[&BankId(1)].clone();
+    assert!(entry.secret_lost_at.is_some());
+    assert_eq!(entry.lost_secret_used_until, Some(Timestamp(5000)));
+    run_authority(&cluster, "remove bank-01").await;
+    run_authority(&cluster, &format!("add {request}")).await;
+    assert_eq!(cluster.get_topology().banks[&BankId(1)], entry);
+
+    // The time does not bound the jobs of a secret that is lost later.
+    fs::remove_dir_all(directory.join("bank-01")).unwrap();
+    let request = generate_keys(&cluster, vec![plan_agent(&cluster, agent)], "").await;
+    let command = format!("authority {replace} --directory authority");
+    assert_refused(directory, &command, &["omit it"]).await;
     run_authority(&cluster, &format!("replace {request} --accept-data-loss")).await;
-    assert!(
-        cluster.get_topology().banks[&BankId(1)]
-            .secret_lost_at
-            .is_some()
-    );
+    assert!(cluster.get_topology().banks[&BankId(1)].may_have_lost_secret(Timestamp(u64::MAX)));
 }
 
 #[tokio::test]

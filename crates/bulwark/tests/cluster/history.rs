@@ -130,7 +130,9 @@ async fn recording_a_lost_secret_leaves_the_jobs_of_the_present_one_readable() {
     fs::rename(directory.join("bank-00"), directory.join("former")).unwrap();
     let options = "--root-secret former/identity/root-secret";
     let request = generate_keys(cluster, vec![plan_agent(cluster, agent)], options).await;
-    revise_topology(cluster, &format!("replace {request} --accept-data-loss")).await;
+    let now = bulwark_types::time::Timestamp::from(std::time::SystemTime::now());
+    let command = format!("replace {request} --accept-data-loss --lost-secret-used-until {now}");
+    revise_topology(cluster, &command).await;
     start_agent(cluster, agent).await;
     assert_eq!(
         connect_desk(cluster)

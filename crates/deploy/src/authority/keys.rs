@@ -1,9 +1,42 @@
-//! The revisions that record groups' keys and root secrets' fingerprints.
+//! The revisions that record groups' keys, and root secrets' fingerprints and losses.
 
-use bulwark_types::ids::{BankId, Digest, NodeId};
+use std::time::SystemTime;
+
+use bulwark_types::{
+    ids::{BankId, Digest, NodeId},
+    time::Timestamp,
+    topology::Topology,
+};
 
 use super::{Authority, record::Certificates};
-use crate::DeployError;
+use crate::{DeployError, JoinRequest};
+
+/// Records a loss if `request` has another secret than its bank, or an earlier one was `used_until` a time.
+pub(super) fn record_lost_secret(
+    topology: &mut Topology,
+    request: &JoinRequest,
+    used_until: Option<Timestamp>,
+) -> Result<(), DeployError> {
+    let (name, now) = (request.name, Timestamp::from(SystemTime::now()));
+    let has_other_secret = request.find_bank_with_other_secret(topology).is_some();
+    if used_until.is_some() && (has_other_secret || !matches!(name, NodeId::Agent(_))) {
+        return Err(DeployError::Invalid(format!(
+            "--lost-secret-used-until needs an agent that keeps its bank's root secret, which {name} is not; omit it"
+        )));
+    }
+    if let Some(time) = used_until.filter(|&time| time > now) {
+        return Err(DeployError::Invalid(format!(
+            "--lost-secret-used-until is {time}, expected a time before {now}"
+        )));
+    }
+    if let NodeId::Agent(id) = name
+        && (has_other_secret || used_until.is_some())
+        && let Some(entry) = topology.banks.get_mut(&id.bank)
+    {
+        (entry.secret_lost_at, entry.lost_secret_used_until) = (Some(now), used_until);
+    }
+    Ok(())
+}
 
 impl Authority {
     /// Publishes the `fingerprint` of the root secret that `bank` uses.

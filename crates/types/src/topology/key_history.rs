@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{BankEntry, Topology};
 use crate::{
+    TIMEOUT_RANGE_MS,
     ids::{BankId, NodeId, PublicKey},
     time::Timestamp,
 };
@@ -28,6 +29,21 @@ pub struct KeyHistory {
     revoked_keys: BTreeSet<PublicKey>,
     replacement_revisions: BTreeMap<NodeId, u64>,
     secret_lost_at: BTreeMap<BankId, Timestamp>,
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    lost_secret_used_until: BTreeMap<BankId, Timestamp>,
+}
+
+impl BankEntry {
+    /// Returns the latest deadline that a job of a lost secret can have, if the authority has recorded a bound.
+    pub fn get_last_lost_deadline(&self) -> Option<Timestamp> {
+        Some((self.lost_secret_used_until?).add_ms((*TIMEOUT_RANGE_MS.end()).into()))
+    }
+
+    /// Returns whether a lost secret can have submitted a job with `deadline`.
+    pub fn may_have_lost_secret(&self, deadline: Timestamp) -> bool {
+        self.secret_lost_at.is_some()
+            && (self.get_last_lost_deadline()).is_none_or(|last| deadline <= last)
+    }
 }
 
 impl KeyHistory {
@@ -53,6 +69,9 @@ impl Topology {
             secret_lost_at: (self.banks.iter().chain(&self.removed_entries))
                 .filter_map(|(&bank, entry)| Some((bank, entry.secret_lost_at?)))
                 .collect(),
+            lost_secret_used_until: (self.banks.iter().chain(&self.removed_entries))
+                .filter_map(|(&bank, entry)| Some((bank, entry.lost_secret_used_until?)))
+                .collect(),
         }
     }
 
@@ -69,6 +88,7 @@ impl Topology {
         }
         for (bank, entry) in self.banks.iter_mut().chain(&mut self.removed_entries) {
             entry.secret_lost_at = history.secret_lost_at.get(bank).copied();
+            entry.lost_secret_used_until = history.lost_secret_used_until.get(bank).copied();
         }
         self
     }
