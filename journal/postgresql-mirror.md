@@ -22,7 +22,7 @@ The log has keys, never rows: the agent reads each changed loan again through th
 A key is mapped to loans when it is read, not in the trigger. A trigger on `customers` cannot see a loan that a concurrent transaction adds, and would miss it
 (`changes::joined_and_united_tables_are_followed_by_their_keys`).
 
-A table's key has no default. Taking a column named `loan_id` would be wrong without an error under `'M-' || loan_id`. A table without a key costs a snapshot for each change, which is slow and right.
+Keys were first declared, and are now [derived](bug-postgresql-unnamed-changes.md). Taking a column named `loan_id` would be wrong without an error under `'M-' || loan_id`. A table without a key costs a snapshot for each change, which is slow and right.
 
 ## What fires no trigger
 
@@ -36,7 +36,7 @@ It omits the `xmin` of `pg_class`, since a `GRANT` would then cost a snapshot.
 - A snapshot counts as a read for the checks that arrived before it. Otherwise a small table that is reloaded every 100 ms would never answer.
 
 A model's test of the first version found three more ways to approve a debtor. A view also follows a renamed column, view or function, so all their names are now recorded. A trigger formatted a key under
-the writer's `DateStyle` and `TimeZone`, so it now has the agent's. A virtual generated column of version 18 is NULL in a trigger, so it is refused as a key.
+the writer's `DateStyle` and `TimeZone`, so it now has the agent's. A virtual generated column of version 18 is NULL in a trigger, so it is no key.
 
 ## Totals
 

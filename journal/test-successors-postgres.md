@@ -12,7 +12,7 @@ A successor of the form `module::name` is in `crates/positions/tests/postgresql`
 | `unusable_position_costs_budget`, `text_of_the_server_reaches_no_log_and_no_readiness` | Kept. The failed cast is in `contract::text_of_the_server_that_can_quote_a_row_is_in_no_error`. |
 | `invalid_query_is_refused`, `valid_query_is_accepted`, `agent_does_not_start_without_a_probe_and_a_unit` | `contract::invalid_relation_is_refused_with_its_remedy`, `contract::invalid_settings_name_what_to_add` |
 | `decimal_amounts_are_read_in_the_declared_unit`, `float_is_read_with_the_precision_of_its_type` | `contract::amounts_are_read_in_the_unit_of_their_column`. Changed: `real` is refused, and `money` is read. |
-| `probe_confirms_the_scale_of_every_column`, `probe_of_each_branch_confirms_its_scale`, `variable_rate_balance_of_an_unconfirmed_unit_is_not_used` | `hidden_debt::view_that_merges_drops_or_repeats_loans_is_refused`, `hidden_debt::faulty_batch_job_is_refused_by_the_totals_of_its_source`. Weaker: a unit that is wrong in both the relation and its control record is not detected, where a probe's stated debt showed it. |
+| `probe_confirms_the_scale_of_every_column`, `probe_of_each_branch_confirms_its_scale`, `variable_rate_balance_of_an_unconfirmed_unit_is_not_used` | `hidden_debt::view_that_merges_drops_or_repeats_loans_is_refused`, `hidden_debt::faulty_batch_job_is_refused_by_the_totals_of_its_source`. `contract::unit_that_is_wrong_in_both_views_is_refused`. Weaker: a unit that is wrong in only one branch of both views may not move the mean enough, where that branch's probe showed it. |
 | `number_that_the_column_cannot_hold_is_no_customer`, `lookup_uses_the_index`, and both tests of `parameters.rs` | No ID reaches the server. `hidden_debt::id_in_any_type_and_spelling_has_its_debt` has the types. |
 | `row_security_is_refused_until_the_role_bypasses_it` | The same name in `hidden_debt` |
 | `row_security_that_the_server_does_not_report_hides_the_probe`, `function_that_hides_only_other_rows_is_refused`, `function_that_reads_a_table_in_a_condition_is_opaque`, `sum_in_a_function_or_behind_a_foreign_table_is_refused` | `hidden_debt::function_that_hides_rows_needs_independent_totals`, `snapshots::foreign_table_needs_the_totals_of_its_original` |

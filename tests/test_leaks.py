@@ -172,6 +172,7 @@ def configure_database(config_file: Path, content: bytes, connection: bytes) -> 
         b"""[agent.positions]
         source = "postgresql"
         connection = "%s"
+        expected_mean_cents = {}
     """
         % connection
     )

@@ -106,7 +106,7 @@ def test_snapshot_reports_a_change_that_the_log_did_not_name(
 
         wait_until(change_loan, "two snapshots have been compared")
         assert "postgresql_snapshot_mismatches_total 0" in read_metrics(source)
-        server.run_sql("UPDATE loans SET balance = 1; DELETE FROM bulwark.loan_changes")
+        server.run_sql("UPDATE loans SET balance = 300000; DELETE FROM bulwark.loan_changes")
         wait_until(lambda: "did not name" in source.contributor.read_log(), "the loan is logged")
         assert '"loan_id":"1"' in source.contributor.read_log()
         assert "postgresql_snapshot_mismatches_total 1" in read_metrics(source)

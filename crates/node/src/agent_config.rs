@@ -17,7 +17,7 @@ use rand::CryptoRng;
 use serde::{Deserialize, Serialize};
 use zeroize::ZeroizeOnDrop;
 
-pub use self::postgresql::{PostgresqlConfig, PostgresqlMode};
+pub use self::postgresql::{ExpectedMeans, PostgresqlConfig, PostgresqlMode};
 
 const DEFAULT_MAX_AGE_SECONDS: u64 = 7 * 24 * 3600;
 /// Starts a Standard Webhooks secret.

@@ -209,6 +209,11 @@ impl Book {
         Ok(())
     }
 
+    /// Returns the current mean of each amount over the usable loans in which it is positive, if there are any.
+    pub(crate) fn get_mean_cents(&self) -> [Option<i128>; VALUE_COUNT] {
+        (self.totals.positive_amounts).map(|(sum, count)| sum.checked_div(count.into()))
+    }
+
     /// Checks that the current rows have the count and the totals of `control`.
     pub fn check_control(&self, control: &ControlRecord) -> Result<(), BookError> {
         let (expected, actual) = (control.row_count, self.get_row_count() as u64);

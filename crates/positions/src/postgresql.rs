@@ -29,6 +29,7 @@ mod terms;
 mod timelines;
 mod timing;
 mod tls;
+mod units;
 
 use std::{
     path::{Path, PathBuf},
@@ -51,7 +52,7 @@ use self::{
 };
 use crate::{
     BookRules, Lookup,
-    config::{PostgresqlConfig, PostgresqlMode},
+    config::{ExpectedMeans, PostgresqlConfig, PostgresqlMode},
 };
 
 /// Leaves room in the names of the triggers, which start with it.
@@ -72,6 +73,7 @@ impl From<anyhow::Error> for PostgresqlError {
 struct SourceContext {
     config: PostgresqlConfig,
     hosts: Hosts,
+    expected_means: ExpectedMeans,
     max_age: Duration,
     snapshot_interval: Duration,
     data_directory: PathBuf,
@@ -114,6 +116,9 @@ impl SourceContext {
         Ok(Self {
             config: config.clone(),
             hosts: Hosts::new(config, base_directory).context("connection")?,
+            expected_means: config.expected_mean_cents.context(
+                "expected_mean_cents is missing, so amounts in a wrong unit would look right; from the bank's own reports, add the approximate means of a loan, such as expected_mean_cents = { balance = 20_000_000, variable_rate_balance = 20_000_000, monthly_payment = 150_000 }",
+            )?,
             max_age,
             snapshot_interval,
             data_directory: data_directory.to_owned(),

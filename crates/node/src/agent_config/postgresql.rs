@@ -12,7 +12,7 @@ use super::{DEFAULT_MAX_AGE_SECONDS, SecretString};
 const QUERY_REMOVED_MESSAGE: &str = "the agent copies a whole relation, and runs no query for each borrower. \
     (1) Create the view bulwark_loans from the query, without its condition on $1, and with the further columns loan_id and borrower_id. \
     (2) Create the view bulwark_control, with loan_id, as_of, row_count and the three amounts. \
-    (3) Remove query, amount_unit, probes, lag_query, max_standby_lag_seconds, allow_sum_within_loan, allow_distinct_by_loan and allow_opaque_sources. \
+    (3) Remove query, amount_unit, probes, lag_query, max_standby_lag_seconds, allow_sum_within_loan, allow_distinct_by_loan and allow_opaque_sources, and add expected_mean_cents. \
     (4) Run the SQL that `bulwark book print-sql` prints; \
     for a standby or a copy, set mode = \"snapshots\" and max_age_seconds instead. docs/postgresql.md has an example";
 
@@ -31,6 +31,8 @@ pub struct PostgresqlConfig {
     /// How the book is kept current.
     #[serde(default)]
     pub mode: PostgresqlMode,
+    /// Confirms the unit of each amount. A source does not start without it.
+    pub expected_mean_cents: Option<ExpectedMeans>,
     /// The schema of the SQL that `bulwark book print-sql` prints.
     #[serde(default = "get_default_change_log_schema")]
     pub change_log_schema: String,
@@ -89,6 +91,26 @@ pub enum PostgresqlMode {
     Follow,
     /// Periodic snapshots alone. They need no triggers, and lack the loans after their `as_of`.
     Snapshots,
+}
+
+/// The approximate mean of each amount, over the loans in which it is positive.
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+#[serde(untagged, deny_unknown_fields)]
+#[serde(
+    expecting = "expected_mean_cents must have the positive integers balance, variable_rate_balance and monthly_payment"
+)]
+pub enum ExpectedMeans {
+    /// A book is refused unless each mean is within a factor of 10.
+    Stated {
+        /// In cents.
+        balance: NonZeroU64,
+        /// In cents.
+        variable_rate_balance: NonZeroU64,
+        /// In cents.
+        monthly_payment: NonZeroU64,
+    },
+    /// For a book that has too few loans for stable means.
+    Unchecked {},
 }
 
 fn get_default_relation() -> String {

@@ -20,6 +20,8 @@ pub struct Totals {
     unattributed_cents: i128,
     loan_sums: [i128; VALUE_COUNT],
     row_sums: [i128; VALUE_COUNT],
+    /// The sum and the count of the positive amounts of the usable loans.
+    pub positive_amounts: [(i128, i64); VALUE_COUNT],
     pub content_hash: u64,
 }
 
@@ -45,6 +47,15 @@ impl Totals {
                     *sum += i128::from(cents.unwrap_or(0));
                 }
             }
+        }
+        if let Some(position) = holdings
+            .first()
+            .map(|holding| amount_rules.build_position(holding.amounts))
+            && position.is_usable()
+        {
+            totals.positive_amounts = position
+                .get_amounts()
+                .map(|cents| (cents.into(), (cents > 0).into()));
         }
         totals.loan_sums = match totals.row_count {
             ..=1 => totals.row_sums,
@@ -74,6 +85,8 @@ impl Totals {
         for index in 0..VALUE_COUNT {
             self.loan_sums[index] += i128::from(sign) * other.loan_sums[index];
             self.row_sums[index] += i128::from(sign) * other.row_sums[index];
+            self.positive_amounts[index].0 += i128::from(sign) * other.positive_amounts[index].0;
+            self.positive_amounts[index].1 += sign * other.positive_amounts[index].1;
         }
         let hash = other.content_hash.wrapping_mul(sign as u64);
         self.content_hash = self.content_hash.wrapping_add(hash);

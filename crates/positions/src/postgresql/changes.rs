@@ -17,8 +17,9 @@ use super::{
     copy::build_row,
     hosts::Host,
     timing::READ_TIMEOUT,
+    units::check_units,
 };
-use crate::Book;
+use crate::{Book, config::ExpectedMeans};
 
 /// The columns of `read_changes` before a row's cells: its kind and its subject.
 const CELL_OFFSET: usize = 2;
@@ -45,6 +46,7 @@ pub struct Cursor {
     /// Set if `as_of` is stored.
     pub expiry: Option<Expiry>,
     pub max_age: Duration,
+    pub expected_means: ExpectedMeans,
 }
 
 /// The result of one read.
@@ -174,6 +176,7 @@ impl Cursor {
             control.check_book(book, self.unusable_totals)?;
             self.expiry = Some(control.build_expiry(changes.started_at, self.max_age)?);
         }
+        check_units(book, self.expected_means)?;
         self.expiry.iter().try_for_each(Expiry::check_age)?;
         self.snapshot.clone_from(&changes.snapshot);
         Ok(())

@@ -23,6 +23,7 @@ use super::{
     layout::{Layout, resolve_relations},
     table_names,
     timing::SNAPSHOT_TIMEOUT,
+    units::check_units,
 };
 use crate::{Book, BookRules, config::PostgresqlMode};
 
@@ -176,6 +177,7 @@ async fn read_snapshot(
         "connection lists unrelated servers, so one can be an outdated copy, but as_of is the current time; store as_of with the loans"
     );
     control.check_book(&book, unusable_totals)?;
+    check_units(&book, context.expected_means)?;
     ensure!(
         control.has_stored_as_of() || !host.server.is_standby || replayed_at.is_some(),
         "the standby reports no replayed commit, so its lag is unknown; commit a heartbeat on its primary, or store as_of"
@@ -209,6 +211,7 @@ async fn read_snapshot(
                 unusable_totals,
                 expiry: control.has_stored_as_of().then_some(expiry),
                 max_age: context.max_age,
+                expected_means: context.expected_means,
             };
             let mut connection = Some(connection);
             for _ in 0..MAX_CATCH_UP_READ_COUNT {

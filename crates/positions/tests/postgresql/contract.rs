@@ -129,6 +129,32 @@ fn amounts_are_read_in_the_unit_of_their_column() {
 }
 
 #[test]
+fn unit_that_is_wrong_in_both_views_is_refused() {
+    let server = Server::start();
+    let settings = "expected_mean_cents = { balance = 1000, variable_rate_balance = 1000, monthly_payment = 10 }";
+    let source = server.install_and_follow(settings);
+    source.assert_balance(DEBTOR, DEBT);
+    server.run_sql("UPDATE loans SET balance = balance / 100");
+    source.assert_refused("the mean of balance_cents");
+    // An unusable amount does not count in a mean.
+    server.run_sql("UPDATE loans SET balance = CASE id WHEN 3 THEN 1e15 ELSE balance * 100 END");
+    source.assert_balance(DEBTOR, DEBT);
+    for view in ["bulwark_loans", "bulwark_control"] {
+        server.run_sql(&format!(
+            "ALTER VIEW {view} RENAME monthly_payment_cents TO monthly_payment_dollars"
+        ));
+    }
+    server.install_change_log(settings).unwrap();
+    for mode in [FOLLOW, SNAPSHOTS] {
+        server
+            .open_source(&format!("{mode}{settings}"))
+            .assert_refused("the mean of monthly_payment_cents");
+        // Without stated means, nothing shows the fault.
+        server.open_source(mode).assert_balance(DEBTOR, DEBT);
+    }
+}
+
+#[test]
 fn declared_columns_add_a_holder_or_do_not_count() {
     let server = Server::start();
     server.run_sql(&format!(
@@ -225,6 +251,11 @@ fn invalid_settings_name_what_to_add() {
         (
             "mode = 'snapshots'\nmax_age_seconds = 9\nsnapshot_interval_seconds = 9",
             "expected less than max_age_seconds",
+        ),
+        ("# expected_mean_cents", "expected_mean_cents is missing"),
+        (
+            "expected_mean_cents.balance = 1",
+            "must have the positive integers",
         ),
         ("change_log_schema = 'a b'", "change_log_schema is"),
     ] {

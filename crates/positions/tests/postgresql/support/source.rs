@@ -119,7 +119,12 @@ impl Server {
 }
 
 pub fn parse_config(connection: &str, settings: &str) -> Result<PostgresqlConfig, String> {
-    toml::from_str(&format!("connection = {connection:?}\n{settings}"))
+    let means = if settings.contains("expected_mean_cents") {
+        ""
+    } else {
+        "expected_mean_cents = {}\n"
+    };
+    toml::from_str(&format!("connection = {connection:?}\n{means}{settings}"))
         .map_err(|error| error.to_string())
 }
 
