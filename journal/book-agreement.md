@@ -42,7 +42,7 @@ A switch needs two passes over the shards. With one, shard 1 can record the book
 |---|---|
 | A plain rename at an agent that is paused, or has not looked at the file yet | To its sibling: a rename; no rename. Only `book switch` confirms. |
 | An old export with a new `as_of`, or a trial cluster's plain file with a new modification time | That; a new export in which those loans are repaid |
-| An `as_of` in the future is accepted once that time has come, if the file is still at `PATH` | That; a book that arrived just then |
+| A file with a future `as_of` is copied after that time, with a new modification time, to an agent that never read it or has lost `data/` | That; a book that was exported just then |
 
 A second attempt at the plain rename: a contributor could have each sibling `stat` its file first. A sibling that does not answer is either dead or paused with a renamed file. Waiting for it ends the failover for which siblings exist,
 and not waiting uses the former book. So a round trip in every contribution would only shorten the interval, and no protocol closes it.
@@ -70,3 +70,43 @@ The first version ignored a file until it had a valid `as_of`. That was weaker t
 | A new copy of a plain file superseded a book that only a sibling had | The copy is ordered as its original until it is confirmed |
 
 The cost: a rename of an older export over `PATH` can also suspend the bank's book, until that agent has the current one again.
+
+## A future `as_of` stays refused
+
+The refusal depended on the present time alone. So a file with a wrong UTC offset came into force an hour later, and superseded the correction that only a sibling had.
+I had listed that as undecidable, which was wrong: the agent has seen the file earlier, and the file system knows when it was written.
+
+| Option | Survives a restart | A lost `data/` | A new copy or `touch` | Decision |
+|---|---|---|---|---|
+| The agent stores `as_of` and the digest | Yes | No | Yes | Chosen |
+| `as_of` may not follow the file's modification or change time | Yes | Yes | No | Chosen too. It also covers an agent that was down until that time. |
+| The change time alone | Yes | Yes | No, nor `chmod` or a restore | Rejected |
+| The shards store refused claims | Yes | Yes | Yes | Not built: a list that a bank can grow in the replicated state, for the case that both others fail |
+
+These times only refuse, and never order. The cost: a file whose modification time is wrongly over a minute before its `as_of` needs `touch`, and a valid book that an
+agent read while its estimate of ledger time was over a minute behind needs another `as_of`.
+
+## Agents that follow PostgreSQL
+
+A follower sealed no claim and reported nothing, so its sibling approved from a file for up to 7 days.
+
+| Option | Decision |
+|---|---|
+| The follower reports a claim with the current time every second | Rejected: a log entry each second for each bank and shard, and an export from within the allowed skew is admitted for a minute. |
+| One marker as the newest claim | Rejected: the next export replaces it, and then lacks the day's loans. |
+| A timeout after which a silent follower no longer counts | Rejected: a follower that is cut off from one shard still answers for another. |
+| An entry for each agent: whether it follows, and since when | Chosen. Only its agent writes it, so tables merge by time, and the relay that confirms a recovered shard carries them. A claim is unchanged. |
+
+The cost: while all followers are down, the bank is missing although a sibling has a file. A bank's only agent reports nothing, as for a refused file, so it changes its source freely.
+Until a new follower reaches a shard, that shard and the sibling see the same as if it were down.
+
+## An `as_of` from the clock: a second attempt
+
+| Idea | The correct input that is the same |
+|---|---|
+| Refuse unchanged rows under a later `as_of`, or count the age from their first appearance | A weekend, or a small lender without bookings |
+| Refuse an `as_of` that equals the file's time or a midnight | An export of the live system; a day-end close |
+| Require a booking sequence number or the time of the last booking | A replica that has stopped shows a constant one, as a quiet bank does. One that lags by a day shows an increasing one. |
+
+Bank A exports on Tuesday from a replica that lags by a day, and writes Tuesday as `as_of`. Bank B made each of A's bookings one day later, and exports correctly. Every file and every file time of the two
+is equal, on every day. So the case stays in the manual's limits. The decidable part, a return to the rows of a book that the agent has replaced, already needs a confirmation.

@@ -15,3 +15,11 @@ what their parser entry point applied. Patterns became the equivalent templates,
 | `debt_of_an_ambiguous_id_is_neither_missed_nor_merged` | No ID is ambiguous, since a declaration with two readings of one text is refused (`types/src/borrower_id/`). |
 | `default_settings_require_totals_and_a_row_count`, `cut_overwritten_or_reordered_book_never_has_less_debt_under_default_settings`, `book_needs_a_declared_id_format_under_default_settings` | The same tests, whose books have a `loan_id` and an `as_of`. The refusal by `book check` is asserted in `book_contract`. |
 | `older_book_replaces_no_newer_one_by_a_switch_a_rename_or_a_restart`, `stamp_from_a_wrong_clock_*`, `new_copy_of_*`, `sibling_refuses_its_book_*`, `copy_that_*`, `copy_of_the_former_book_*` | Stamps of file times are gone. `test-successors-ids.md` has the successors for the agreement by `as_of`. The source's part is in `csv_file/tests.rs`: `refused_or_unfinished_successor_marks_the_last_book_as_replaced_also_after_a_restart`, `switch_replaces_no_later_unread_file_and_installs_no_rejected_version`. |
+
+## Postdated files and IDs in a numeric type
+
+| Test | Change |
+|---|---|
+| `all_spellings_of_a_scheme_share_their_debt_and_a_budget_that_outlasts_a_change` | `011-24567` without its zero is the debtor's ID. Its check now fails by default, and is approved under `has_exact_ids`. |
+| `age_and_version_of_an_export_depend_on_its_as_of_and_not_on_its_modification_time` | It also asserts that a modification time before `as_of` marks the book as postdated. |
+| `future_book_locks_no_bank_out` | The agent restarts before it gets a wrong ledger time, since it would otherwise remember the book and report nothing. |

@@ -1,6 +1,7 @@
 """Verdicts of a cluster from a PostgreSQL source. `crates/positions` tests the source itself."""
 
 import base64
+import json
 import os
 import subprocess
 import threading
@@ -8,12 +9,15 @@ import time
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
+from datetime import UTC, datetime, timedelta
 from functools import partial
+from pathlib import Path
 
 import httpx
 import pytest
 from postgresql import (
     DEBTOR,
+    SETTINGS,
     UNKNOWN,
     Server,
     Source,
@@ -21,7 +25,14 @@ from postgresql import (
     start_pgbouncer,
     start_server,
 )
-from support import submit_check, wait_until
+from support import (
+    CSV_HEADER,
+    WebhookReceiver,
+    replace_file,
+    start_cluster,
+    submit_check,
+    wait_until,
+)
 
 from bulwark_client import ApiError
 
@@ -80,6 +91,38 @@ def test_snapshots_of_a_standby_give_verdicts(server: Server, source: Source) ->
         source.assert_working()
         server.run_sql(f"INSERT INTO loans VALUES ('{UNKNOWN}', 400000, 3000)")
         wait_until(lambda: source.get_outcome(UNKNOWN) == "declined", "the loan counts")
+
+
+def test_file_of_a_sibling_is_unused_while_an_agent_follows(
+    server: Server, tmp_path: Path, receiver: WebhookReceiver
+) -> None:
+    path, settings = tmp_path / "positions/bank-05.csv", tmp_path / "settings.toml"
+    path.parent.mkdir()
+    path.write_text(f"{CSV_HEADER}Total,0,0,0\n")
+    settings.write_text(SETTINGS)
+    with start_cluster(
+        tmp_path / "cluster",
+        path.parent,
+        receiver.server_port,
+        agents_per_bank=2,
+        settings=settings,
+    ) as cluster:
+        source, manifest = Source(cluster), json.loads(cluster.manifest_file.read_text())
+        follower = source.contributor
+        sibling = next(p for p in manifest["processes"] if p["name"] == f"bank:{follower.id}:1")
+        readiness_url = f"{sibling['admin_url']}/readyz"
+        with source.start_agent(server.build_connection()):
+            source.install_change_log(server)
+            source.wait_until_ready()
+            assert source.get_outcome() == "declined"
+            follower.stop_agent()
+            assert source.get_outcome() == "refused"
+            assert "follows PostgreSQL" in httpx.get(readiness_url, trust_env=False).text
+        source.assert_unavailable("older than another book")
+        # The agent's estimate of ledger time can be slightly ahead of the file system's clock.
+        as_of = (datetime.now(UTC) + timedelta(seconds=5)).isoformat()
+        replace_file(path, f"{CSV_HEADER}{DEBTOR},40000000,0,300000\nas_of,{as_of}\n")
+        source.assert_working()
 
 
 def test_unusable_position_costs_budget(server: Server, source: Source) -> None:

@@ -10,7 +10,7 @@ use bulwark_node::{NodeContext, Readiness};
 use bulwark_sealing::{SealError, Sealer, VALUE_COUNT};
 use bulwark_transport::Network;
 use bulwark_types::{
-    book::{BookAgreement, BookClaim},
+    book::{BookAgreement, BookClaim, FutureBooks},
     ids::{AgentId, BankId, Digest, JobId},
     job::{JobHeader, SealedInput},
     keys::RootSecret,
@@ -66,7 +66,12 @@ pub struct Agent {
 }
 
 impl Agent {
-    pub fn new(id: AgentId, context: &NodeContext, contributor: Contributor) -> Self {
+    pub fn new(
+        id: AgentId,
+        context: &NodeContext,
+        contributor: Contributor,
+        future_books: FutureBooks,
+    ) -> Self {
         let bank = id.bank;
         let topology = context.topology.borrow().clone();
         let secret = context.root_secret.borrow().clone();
@@ -82,7 +87,7 @@ impl Agent {
                 context.records.get_record().slots.list_used_shards(),
             ),
             contributor,
-            book_agreement: watch::Sender::new(BookAgreement::new(&secret, id.index)),
+            book_agreement: watch::Sender::new(BookAgreement::new(&secret, id.index, future_books)),
             reachability: Reachability::default(),
             pending_submissions: PendingSubmissions::default(),
             batch_schedule: BatchSchedule::default(),

@@ -1,5 +1,5 @@
 //! Tells the `book` commands what the running agent has found about its books, through a file in its
-//! data directory. The agent never reads that file.
+//! data directory. The next run of the agent reads only the books that were refused for a future `as_of`.
 
 use std::{
     path::{Path, PathBuf},
@@ -9,7 +9,7 @@ use std::{
 
 use bulwark_storage::{FileFormat, ReadError};
 use bulwark_types::{
-    book::{BookAgreement, BookRefusal, BookVersion, BookVersions, PendingSwitch},
+    book::{BookAgreement, BookRefusal, BookVersion, BookVersions, FutureBooks, PendingSwitch},
     time::Timestamp,
 };
 use serde::{Deserialize, Serialize};
@@ -43,6 +43,7 @@ pub enum BookStatusError {
 
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 struct Findings {
+    future_books: FutureBooks,
     newest_as_of: Option<Timestamp>,
     active: Option<(BookVersion, Result<(), PendingSwitch>)>,
     staged: Option<(BookVersion, Result<(), BookRefusal>)>,
@@ -50,10 +51,15 @@ struct Findings {
 
 impl Findings {
     fn build(agreement: &BookAgreement, versions: BookVersions) -> Self {
+        let future_books = agreement.get_future_books().clone();
         if agreement.list_used_shards().is_empty() {
-            return Self::default();
+            return Self {
+                future_books,
+                ..Self::default()
+            };
         }
         Self {
+            future_books,
             newest_as_of: agreement.find_newest_book().map(|book| book.claim.as_of),
             active: (versions.active).map(|book| (book, agreement.check_exclusive(book))),
             staged: (versions.staged).map(|book| (book, agreement.check_book(book).map(drop))),
@@ -80,6 +86,14 @@ impl Findings {
     }
 }
 
+/// Returns the books that earlier runs have refused. Without them, a file's own times still refuse it.
+pub(crate) fn read_future_books(data_directory: &Path) -> FutureBooks {
+    Findings::read(data_directory)
+        .inspect_err(|error| tracing::warn!(%error, "cannot read {FILE_NAME}"))
+        .unwrap_or_default()
+        .future_books
+}
+
 /// Reads the findings until `is_final` holds or `timeout` has passed, and returns the last.
 fn poll_findings(
     data_directory: &Path,
@@ -102,6 +116,9 @@ pub fn check_acceptable(
     version: BookVersion,
 ) -> Result<(), BookStatusError> {
     let (findings, as_of) = (Findings::read(data_directory)?, version.as_of);
+    if findings.future_books.contains(&(as_of, version.digest)) {
+        return Err(BookRefusal::Future(as_of).into());
+    }
     let current = (findings.active.map(|(book, _)| book))
         .filter(|&book| findings.find_result(book) == Some(Ok(())));
     let has_other_rows = current.is_some_and(|book| book.digest != version.digest);

@@ -60,12 +60,11 @@ impl Agent {
         else {
             return;
         };
-        // Only siblings need to learn of a refused file.
+        // Only siblings need to learn of a refused file, or that this agent follows.
         versions.replaced.take_if(|_| !self.has_sibling());
-        self.book_agreement.send_if_modified(|agreement| {
-            agreement.set_ledger_time(ledger_time.unwrap_or_default());
-            agreement.set_own_books(versions)
-        });
+        versions.is_following &= self.has_sibling();
+        (self.book_agreement)
+            .send_if_modified(|agreement| agreement.update_own_books(versions, ledger_time));
         if let Some(staged) =
             (versions.staged).filter(|&book| self.book_agreement.borrow().should_activate(book))
         {

@@ -19,7 +19,7 @@ use tokio_util::sync::CancellationToken;
 
 use crate::{
     agent::Agent,
-    book_status::report_findings_forever,
+    book_status::{read_future_books, report_findings_forever},
     books::exchange_books_forever,
     callbacks::{Webhook, deliver_callbacks, report_webhook_forever, restore_pause},
     contribution::{
@@ -67,7 +67,8 @@ pub async fn run(mut context: NodeContext) -> anyhow::Result<()> {
     config.query_budget.validate()?;
     let contributor = Contributor::open(id, &config, positions.clone(), &context)?;
     contributor.report_health(&context.readiness).await;
-    let agent = Arc::new(Agent::new(id, &context, contributor));
+    let future_books = read_future_books(&context.config.data_directory);
+    let agent = Arc::new(Agent::new(id, &context, contributor, future_books));
     let router = build_router(agent.clone(), credentials.clone());
     let server = Server::bind(&config, base_directory)?;
 

@@ -154,7 +154,7 @@ pub fn check_book(
     let version = book.get_version();
     let latest_as_of = Timestamp::from(SystemTime::now()).add_ms(MAX_AS_OF_SKEW_MS);
     ensure!(
-        version.as_of <= latest_as_of,
+        version.as_of <= latest_as_of && !version.is_postdated,
         BookRefusal::Future(version.as_of)
     );
     match node {

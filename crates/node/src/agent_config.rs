@@ -166,6 +166,11 @@ pub struct CsvConfig {
     /// a spreadsheet rounds IDs so; set it if they are issued so (journal/bug-rounded-id-found-first.md).
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub allow_trailing_zero_ids: bool,
+    /// States that no ID has passed through a numeric type, so that no check fails for a row under its ID
+    /// without zeros or rounded. It is off by default because such a row would hide debt; set it if IDs are
+    /// text from booking to export (journal/bug-numeric-type-hides-debt.md).
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_exact_ids: bool,
     /// Needed only if a character of the file can contain the delimiter's byte.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub encoding: Option<CsvEncoding>,

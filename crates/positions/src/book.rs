@@ -84,6 +84,9 @@ impl Book {
 
     /// Returns the sums over the loans that any of `borrower_ids` holds. A shared loan counts once.
     pub fn get_joint_position(&self, borrower_ids: &[&BorrowerId]) -> Position {
+        if borrower_ids.iter().any(|id| self.has_ambiguous_row(id)) {
+            return Position::UNUSABLE;
+        }
         // The schemes may have changed since a request was parsed, and with them the key of its ID.
         let parse_id = |id: &&BorrowerId| self.rules.id_schemes.parse_cell(id.as_submitted());
         match borrower_ids
@@ -94,6 +97,17 @@ impl Book {
             Ok(borrowers) => self.find_position(&borrowers).unwrap_or_default(),
             Err(_) => Position::UNUSABLE,
         }
+    }
+
+    /// Returns whether another borrower's row can be one of `borrower_id` that has lost zeros or digits.
+    fn has_ambiguous_row(&self, borrower_id: &BorrowerId) -> bool {
+        !self.rules.has_exact_ids
+            && (self
+                .rules
+                .id_schemes
+                .list_numeric_aliases(borrower_id.as_submitted())
+                .into_iter())
+            .any(|alias| self.has_borrower(alias))
     }
 
     /// Returns the joint position of `borrowers`, unless none of them has a row.

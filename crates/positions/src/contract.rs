@@ -29,6 +29,9 @@ pub struct BookRules {
     pub max_unattributed_balance_cents: u64,
     /// Whether a negative balance is no debt. Otherwise it fails the checks of its holders.
     pub allow_credit_balances: bool,
+    /// Whether no ID has passed through a numeric type. Otherwise a check fails if the book has a row under
+    /// another ID that such a type makes of the borrower's.
+    pub has_exact_ids: bool,
     /// The most pairs of a loan and a holder.
     pub max_row_count: usize,
     /// With `false`, as for a plain book, a `loan_id` can be empty or repeated, and every row counts.
@@ -44,6 +47,7 @@ impl BookRules {
                 .clone(),
             max_unattributed_balance_cents: settings.max_unattributed_balance_cents,
             allow_credit_balances: false,
+            has_exact_ids: false,
             max_row_count: crate::config::DEFAULT_MAX_ROW_COUNT,
             require_unique_loans: true,
         })

@@ -17,12 +17,13 @@ use std::{
     fmt,
     fs::File,
     io::{self, Read, Seek},
+    os::unix::fs::MetadataExt,
     path::{Path, PathBuf},
 };
 
 use bulwark_types::{
-    book::BookVersion,
-    borrower_id::{BorrowerId, canonicalize_spelling},
+    book::{BookVersion, MAX_AS_OF_SKEW_MS},
+    borrower_id::BorrowerId,
     time::Timestamp,
     topology::ClusterSettings,
 };
@@ -32,7 +33,6 @@ use self::{
     as_of::AS_OF_COLUMN,
     chunks::RowError,
     header::{Preamble, normalize_name},
-    id_cell::{is_rounded_number, list_rounded_numbers},
     pass::CsvInput,
     profile::{Contents, MIN_DESCRIBED_ROW_COUNT},
     rows::RowSink,
@@ -112,6 +112,7 @@ pub struct CsvStatistics {
 pub fn build_rules(config: &CsvConfig, settings: &ClusterSettings) -> Result<BookRules, BookError> {
     Ok(BookRules {
         allow_credit_balances: config.allows_credit_balances(),
+        has_exact_ids: config.has_exact_ids,
         max_row_count: config.get_max_row_count(),
         require_unique_loans: config.requires_totals(),
         ..BookRules::new(settings)?
@@ -130,8 +131,6 @@ pub struct CsvBook {
     pub(super) profile: BookProfile,
     /// The controls that follow the rows.
     pub(super) trailers: Vec<Control>,
-    /// Whether the IDs look as if a spreadsheet had rounded them.
-    has_rounded_ids: bool,
 }
 
 impl CsvBook {
@@ -144,15 +143,16 @@ impl CsvBook {
         let read_file = || {
             let file = File::open(path)?;
             let metadata = file.metadata()?;
-            Self::parse(
-                file,
-                metadata.len() as usize,
-                metadata.modified()?.into(),
-                config,
-                settings,
-            )
+            let (byte_count, modified_at) = (metadata.len() as usize, metadata.modified()?.into());
+            let mut book = Self::parse(file, byte_count, modified_at, config, settings)?;
+            // A copy can keep the modification time of an exporter whose clock is ahead, but not the change time.
+            let changed_at = Timestamp((metadata.ctime() as u64).saturating_mul(1000))
+                .add_ms(metadata.ctime_nsec() as u64 / 1_000_000);
+            let max_as_of = changed_at.min(modified_at).add_ms(MAX_AS_OF_SKEW_MS);
+            book.version.is_postdated = book.statistics.as_of > Some(max_as_of);
+            Ok(book)
         };
-        read_file().map_err(|error| error.with_path(path))
+        read_file().map_err(|error: ReadError| error.with_path(path))
     }
 
     fn parse(
@@ -235,10 +235,10 @@ impl CsvBook {
             version: BookVersion {
                 as_of: as_of.unwrap_or(modified_at),
                 digest: book.get_digest(),
+                is_postdated: false,
             },
             contract_gaps,
             trailers: summary.list_trailers(),
-            has_rounded_ids: summary.has_rounded_ids(),
             book,
         })
     }
@@ -288,24 +288,7 @@ impl CsvBook {
 
     /// Returns the sums over the loans that any of `borrower_ids` holds. A shared loan counts once.
     pub fn get_joint_position(&self, borrower_ids: &[&BorrowerId]) -> Position {
-        match self.has_rounded_ids && borrower_ids.iter().any(|id| self.may_have_rounded_row(id)) {
-            true => Position::UNUSABLE,
-            false => self.book.get_joint_position(borrower_ids),
-        }
-    }
-
-    /// Returns whether the file has a row under what a spreadsheet makes of `borrower_id`.
-    fn may_have_rounded_row(&self, borrower_id: &BorrowerId) -> bool {
-        let schemes = &self.book.get_rules().id_schemes;
-        let has_row = |id: &str| {
-            schemes
-                .parse_cell(id)
-                .is_ok_and(|key| self.book.has_borrower(key))
-        };
-        let canonical = canonicalize_spelling(borrower_id.as_submitted()).unwrap_or_default();
-        // Rounding moves no row of an ID that ends in zeros to another one.
-        !(is_rounded_number(&canonical) == Some(true) && has_row(borrower_id.as_submitted()))
-            && list_rounded_numbers(&canonical).any(|number| has_row(&number))
+        self.book.get_joint_position(borrower_ids)
     }
 
     /// Returns whether the file has `loan_id` with a positive balance that counts for all its holders.

@@ -134,6 +134,7 @@ impl SourceContext {
         );
         Ok(BookRules {
             allow_credit_balances: self.config.allow_credit_balances,
+            has_exact_ids: self.config.has_exact_ids,
             max_row_count: (self.config.max_row_count)
                 .map_or(rules.max_row_count, |count| count.get() as usize),
             ..rules
@@ -161,7 +162,10 @@ impl PostgresqlSource {
         let context = Arc::new(SourceContext::new(config, base_directory, data_directory)?);
         let barrier = Arc::new(Barrier::new(config.mode));
         let (host_sender, hosts) = watch::channel(Ok(Vec::new()));
-        let (version_sender, versions) = watch::channel(BookVersions::default());
+        let (version_sender, versions) = watch::channel(BookVersions {
+            is_following: config.mode == PostgresqlMode::Follow,
+            ..BookVersions::default()
+        });
         let mirror = Mirror::new(
             context.clone(),
             barrier.clone(),

@@ -5,17 +5,22 @@
 //!
 //! Each contribution is sealed with a [`BookClaim`]. Each shard keeps a [`BookRecord`] of the bank's newest
 //! claim, and admits no older one. Each agent runs a [`BookAgreement`], which carries the newest claim to
-//! every shard.
+//! every shard. An agent that follows a database seals no claim, and supersedes every book that has one
+//! through the [`FollowerTable`].
 
 mod agreement;
+mod followers;
 mod record;
 #[cfg(test)]
 mod tests;
+
+use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 
 pub use self::{
     agreement::{BookAgreement, BookRefusal, Exchange, PendingSwitch},
+    followers::FollowerTable,
     record::{BookRecord, BookReport, BookStatus, NewestBook},
 };
 pub use crate::book_claim::{BookClaim, MAX_AS_OF_SKEW_MS};
@@ -28,7 +33,12 @@ pub struct BookVersion {
     pub as_of: Timestamp,
     /// Equal for books with the same rows, in any order and under any ID schemes.
     pub digest: [u8; 16],
+    /// Whether the file was written over [`MAX_AS_OF_SKEW_MS`] before `as_of`, so that it cannot have every booking.
+    pub is_postdated: bool,
 }
+
+/// The `as_of` and the digest of each book that an agent has had before that time.
+pub type FutureBooks = BTreeSet<(Timestamp, [u8; 16])>;
 
 /// The books that a position source has validated.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
@@ -39,4 +49,6 @@ pub struct BookVersions {
     pub staged: Option<BookVersion>,
     /// The book that a file has replaced. No agent may use it, even if that file is refused.
     pub replaced: Option<BookVersion>,
+    /// Whether it follows a database instead, whose book has no version.
+    pub is_following: bool,
 }

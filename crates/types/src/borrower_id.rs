@@ -10,6 +10,7 @@ mod conversion;
 mod format;
 mod free_form;
 mod matcher;
+mod numeric_loss;
 mod placeholder;
 mod repair;
 mod schemes;
@@ -27,6 +28,7 @@ pub use self::{
     format::BorrowerIdFormat,
     free_form::build_free_form_key_text,
     matcher::{SchemeDeclaration, SchemeError},
+    numeric_loss::is_rounded_number,
     schemes::IdSchemes,
     template::TemplateError,
 };

@@ -10,7 +10,7 @@ use bulwark_deploy::{ClusterOptions, Launcher, LocalCluster, Signal};
 use bulwark_harness::shim::{ShimControl, ShimState, install_library};
 use bulwark_messages::document::JobDocument;
 use bulwark_node::agent_config::PositionSourceConfig;
-use bulwark_types::time::Timestamp;
+use bulwark_types::{book::MAX_AS_OF_SKEW_MS, time::Timestamp};
 use futures::future::join_all;
 use tokio::time::timeout;
 
@@ -367,5 +367,36 @@ async fn renamed_book_whose_as_of_is_refused_suspends_the_former_one_at_all_agen
         fixture.wait_for_fault(0, "has refused one").await;
         fixture.assert_outcomes("refused").await;
         fixture.wait_for_fault(1, cause).await;
+    }
+}
+
+#[tokio::test]
+async fn future_book_supersedes_no_correction_after_a_new_copy_or_a_lost_data_directory() {
+    let (fixture, agent) = (Fixture::start(1, 2).await, parse_node(AGENTS[0]));
+    let (path, written_at) = (fixture.get_book_path(0), SystemTime::now());
+    let admissible_at = written_at + Duration::from_secs(10);
+    let as_of = admissible_at + Duration::from_millis(MAX_AS_OF_SKEW_MS);
+    fixture.stage_book(0, &format_book(as_of, false).replace("L0,", "M0,"));
+    fs::rename(path.with_extension("next"), &path).unwrap();
+    fixture.wait_for_fault(0, "in the future").await;
+    let command = fixture.stage_book(1, &format_book(SystemTime::now(), true));
+    run_successfully(&fixture.workspace, &command).await;
+    wait_until("as_of is within the allowed skew", async || {
+        SystemTime::now() > admissible_at
+    })
+    .await;
+
+    for (modified_at, is_data_lost) in [(SystemTime::now(), false), (written_at, true)] {
+        fixture.cluster.stop_process(agent).await;
+        fs::File::open(&path)
+            .unwrap()
+            .set_modified(modified_at)
+            .unwrap();
+        if is_data_lost {
+            fs::remove_dir_all(fixture.cluster.get_process(agent).unwrap().data_directory).unwrap();
+        }
+        crate::agents::start_agent(&fixture.cluster, agent).await;
+        fixture.assert_outcomes("declined").await;
+        fixture.wait_for_fault(0, "in the future").await;
     }
 }

@@ -3,9 +3,12 @@
 use std::fs;
 
 use bulwark_deploy::{Authority, ProcessDirectory, Signal};
+use bulwark_node::agent_config::PositionSourceConfig;
 use serde_json::{Value, json};
 
-use crate::support::{CSV_HEADER, Workspace, assert_refused, desk::build_request, up::Up};
+use crate::support::{
+    CSV_HEADER, Workspace, assert_refused, desk::build_request, parse_node, up::Up,
+};
 
 const OPTIONS: &str = "--groups 1 --banks 3 --positions .";
 
@@ -15,7 +18,7 @@ fn write_book(workspace: &Workspace, ids: &[&str]) {
     fs::write(workspace.join("bank-01.csv"), format!("{CSV_HEADER}{rows}")).unwrap();
 }
 
-/// Runs a consortium-wide check. Returns its verdict, or the field or the reason of its refusal.
+/// Runs a consortium-wide check. Returns its verdict or error, or the field or the reason of its refusal.
 async fn run_check(up: &Up, borrower_id: &str) -> String {
     let (key, mut request) = (
         rand::random::<u64>().to_string(),
@@ -34,7 +37,10 @@ async fn run_check(up: &Up, borrower_id: &str) -> String {
             .unwrap()
             .into();
     }
-    let verdict = up.desk.run_check(&key, &request).await.verdict.unwrap();
+    let job = up.desk.run_check(&key, &request).await;
+    let Some(verdict) = job.verdict else {
+        return json!(job.error).as_str().unwrap().into();
+    };
     assert_eq!(verdict.complete, Some(true));
     (if verdict.approved {
         "approved"
@@ -175,10 +181,20 @@ async fn all_spellings_of_a_scheme_share_their_debt_and_a_budget_that_outlasts_a
         ("1124567", "declined"),
         ("112-4567", "declined"),
         ("11204567", "budget_exhausted"),
-        ("011-24567", "approved"),
+        // Without its leading zero, this ID is the debtor's.
+        ("011-24567", "input_out_of_range"),
     ] {
         assert_eq!(run_check(&up, id).await, expected, "{id}");
     }
+    assert!(up.end_with(Signal::TERM).await.success());
+    let directory = ProcessDirectory::new(&workspace.join("cluster"), parse_node("bank:bank-01"));
+    let mut config = directory.read_config().unwrap();
+    if let PositionSourceConfig::Csv(config) = &mut config.agent.as_mut().unwrap().positions {
+        config.has_exact_ids = true;
+    }
+    directory.write_config(&config).unwrap();
+    let up = Up::start(&workspace, "").await;
+    assert_eq!(run_check(&up, "011-24567").await, "approved");
 }
 
 #[tokio::test]

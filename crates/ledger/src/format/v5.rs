@@ -103,9 +103,10 @@ define_stored_types! {
     struct LoggedRecord = state::LoggedRecord { record: SignedRecord, approved_revision: u64, asked_banks: Vec<u16> };
     struct BookClaim = book::BookClaim { as_of: u64, digest: [u8; 6] };
     struct NewestBook = book::NewestBook { claim: BookClaim, key_id: u32 };
-    struct BookReport = book::BookReport { newest: Option<NewestBook>, has_own_book: bool, relayed_history: Option<u64> };
+    struct FollowerTable = book::FollowerTable { following_mask: u8, changed_at: [u64; 8] };
+    struct BookReport = book::BookReport { newest: Option<NewestBook>, followers: FollowerTable, has_own_book: bool, relayed_history: Option<u64> };
     struct BookRecord = book::BookRecord {
-        newest: Option<NewestBook>, recorded_at: u64,
+        newest: Option<NewestBook>, followers: FollowerTable, recorded_at: u64,
         history: Option<u64>, first_reported_at: u64, agent_mask: u8, is_confirmed: bool,
     };
     enum BookCheck = command::BookCheck { PassedAt(time: u64), Claims(claims: Vec<Option<BookClaim>>) };

@@ -73,6 +73,7 @@ impl Ledger {
         let (record, history) = (state.get_book_record(bank), state.get_recovery_id());
         BookStatus {
             newest: record.newest,
+            followers: record.followers,
             history,
             is_confirmed: record.is_confirmed_in(history),
             has_former_jobs: state.has_jobs_of_former_book(bank),

@@ -48,6 +48,11 @@ pub struct PostgresqlConfig {
     /// the same; set it if the relation has credit balances (journal/postgresql-mirror.md).
     #[serde(default)]
     pub allow_credit_balances: bool,
+    /// States that no ID has passed through a numeric type, so that no check fails for a row under its ID
+    /// without zeros or rounded. It is off by default because such a row would hide debt; set it if IDs are
+    /// text from booking to export (journal/bug-numeric-type-hides-debt.md).
+    #[serde(default)]
+    pub has_exact_ids: bool,
     /// Columns with the ID of a further borrower, who owes the row's amounts in full.
     #[serde(default)]
     pub co_borrower_columns: Vec<String>,

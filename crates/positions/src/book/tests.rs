@@ -344,3 +344,40 @@ fn changed_book_equals_its_model_and_a_rebuilt_book() {
         );
     }
 }
+
+#[test]
+fn id_that_a_numeric_type_has_changed_hides_no_debt() {
+    for (templates, debtor_id, cell) in [
+        (&["9{11}", "9{14}"][..], "00043069000100", "43069000100"),
+        (&["9{11}", "9{14}"], "00003069000100", "03069000100"),
+        (&["9{9}", "9{10}"], "0551011230", "551011230"),
+        (&["9{16}"], "4000000000000113", "4000000000000110"),
+        (&["9{16}"], "4000000000000117", "4000000000000120"),
+        (&["9{18}"], "004000000000000113", "4000000000000110"),
+        (&["9{18}"], "123456789012345678", "123456789012345680"),
+        (&["9{19}"], "1234567890123456789", "1234567890123456768"),
+        (&["9{19}"], "1234567890123456789", "1234567890123456800"),
+    ] {
+        let schemes =
+            (templates.iter()).map(|&text| (text, serde_json::json!({"templates": [text]})));
+        let mut rules = BookRules {
+            id_schemes: serde_json::from_value(schemes.collect()).unwrap(),
+            ..build_rules()
+        };
+        let (debt, no_debt, other_id) =
+            (Some([7, 0, 1]), Some([0; 3]), "7".repeat(debtor_id.len()));
+        for (holder, has_exact_ids, expected) in [
+            (cell, false, [None, no_debt]),
+            (debtor_id, false, [debt, no_debt]),
+            (cell, true, [no_debt, no_debt]),
+        ] {
+            rules.has_exact_ids = has_exact_ids;
+            let book = build_book(&rules, &[build_row("L1", &[holder], [7, 0, 1])]).unwrap();
+            let amounts = [debtor_id, &other_id].map(|id| get_amounts(&book, &[id]));
+            assert_eq!(
+                amounts, expected,
+                "{holder}, has_exact_ids = {has_exact_ids}"
+            );
+        }
+    }
+}

@@ -3,7 +3,7 @@
 use bulwark_sealing::VALUE_COUNT;
 use bulwark_types::{
     MAX_AMOUNT_CENTS,
-    borrower_id::{BorrowerIdError, IdSchemes, canonicalize_spelling},
+    borrower_id::{BorrowerIdError, IdSchemes, canonicalize_spelling, is_rounded_number},
 };
 use memchr::memmem;
 
@@ -11,7 +11,7 @@ use super::{
     as_of::{AS_OF_COLUMN, parse_as_of, parse_as_of_line},
     chunks::{Chunk, RowError},
     header::{Header, TextLine, is_header},
-    id_cell::{is_rounded_number, is_totals_label},
+    id_cell::is_totals_label,
     records::{Field, RecordReader},
     row_count::{is_control_label, parse_row_count, parse_trailer_row},
     summary::{Control, Summary},

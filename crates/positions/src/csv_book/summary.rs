@@ -187,7 +187,7 @@ impl Summary {
     }
 
     /// Returns whether the long numeric IDs look as if a spreadsheet had rounded them.
-    pub fn has_rounded_ids(&self) -> bool {
+    fn has_rounded_ids(&self) -> bool {
         is_evidence(self.rounded_number_count, self.long_number_count * 9 / 10)
     }
 

@@ -859,15 +859,35 @@ fn age_and_version_of_an_export_depend_on_its_as_of_and_not_on_its_modification_
     export_book(path, 1, 8 * 24);
     assert_refused(loader, "older than max_age_seconds");
     let (as_of, year) = (export_book(path, 2, 6 * 24), Duration::from_hours(365 * 24));
-    for time in [
-        SystemTime::now() - year,
-        SystemTime::now(),
-        SystemTime::now() + year,
+    for (time, is_postdated) in [
+        (SystemTime::now() - year, true),
+        (SystemTime::now(), false),
+        (SystemTime::now() + year, false),
     ] {
         set_modification_time(path, time);
         assert_eq!(get_balance(loader), Ok(2));
-        assert_eq!(get_versions(loader).active.unwrap().as_of, as_of);
+        let version = get_versions(loader).active.unwrap();
+        assert_eq!((version.as_of, version.is_postdated), (as_of, is_postdated));
     }
+}
+
+#[test]
+fn file_of_an_exporter_with_a_fast_clock_is_postdated() {
+    let fixture = build_deployed_fixture();
+    let (path, as_of) = (
+        &fixture.config.path,
+        SystemTime::now() + Duration::from_hours(1),
+    );
+    replace_deployed_file(path, "L1,b-1,1,0,0\nTotal,,1,0,0\nTRL,1", as_of);
+    set_modification_time(path, as_of);
+    assert!(
+        fixture
+            .start_loader()
+            .get_book()
+            .unwrap()
+            .get_version()
+            .is_postdated
+    );
 }
 
 #[test]

@@ -193,6 +193,7 @@ async fn read_snapshot(
             BookVersion {
                 as_of: control.as_of,
                 digest: book.get_digest(),
+                is_postdated: false,
             },
             expiry,
         ),

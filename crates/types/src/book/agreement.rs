@@ -1,7 +1,7 @@
 //! An agent's side: what to tell each shard, and whether the agent's own book may be used.
 //!
-//! It keeps nothing on disk, and orders its exchanges by a counter, so neither an empty data directory
-//! nor the agent's clock affects it.
+//! It learns the order of books from the shards, and orders its exchanges by a counter, so neither an empty
+//! data directory nor the agent's clock affects that order.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -9,7 +9,8 @@ use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
 
 use super::{
-    BookClaim, BookReport, BookStatus, BookVersion, BookVersions, MAX_AS_OF_SKEW_MS, NewestBook,
+    BookClaim, BookReport, BookStatus, BookVersion, BookVersions, FollowerTable, FutureBooks,
+    MAX_AS_OF_SKEW_MS, NewestBook,
 };
 use crate::{ids::ShardId, keys::RootSecret, time::Timestamp, wire};
 
@@ -28,8 +29,12 @@ pub enum BookRefusal {
         "the bank already has a book with as_of {0} and other rows; a correction needs a later as_of"
     )]
     Conflict(Timestamp),
-    #[error("the book's as_of {0} is over {skew} s in the future; check the clock and the UTC offset of the export", skew = MAX_AS_OF_SKEW_MS / 1000)]
+    #[error("the book's as_of {0} was over {skew} s in the future when the book was written or read; check the clocks and the UTC offset, and export it again with another as_of", skew = MAX_AS_OF_SKEW_MS / 1000)]
     Future(Timestamp),
+    #[error(
+        "agent {0} of the bank follows PostgreSQL, so a file or snapshot lacks loans that it has; set mode = \"follow\" at all of the bank's agents, or at none"
+    )]
+    Followed(u8),
     #[error("shard {0} has not told this agent the bank's newest book")]
     NoAnswer(ShardId),
     #[error(
@@ -79,6 +84,10 @@ pub struct BookAgreement {
     key_id: u32,
     agent_index: u8,
     own_books: BookVersions,
+    future_books: FutureBooks,
+    /// The merge of every table that a shard has sent.
+    followers: FollowerTable,
+    /// It is 0 until a shard has answered.
     ledger_time: Timestamp,
     shards: BTreeMap<ShardId, ShardState>,
     finished_count: u64,
@@ -87,14 +96,16 @@ pub struct BookAgreement {
 }
 
 impl BookAgreement {
-    /// Starts without any knowledge. All agents of the bank have `secret`.
-    pub fn new(secret: &RootSecret, agent_index: u8) -> Self {
+    /// Starts with only the `future_books` of the agent's last run. All agents of the bank have `secret`.
+    pub fn new(secret: &RootSecret, agent_index: u8, future_books: FutureBooks) -> Self {
         let key_id = secret.derive_bytes("bulwark v1 book key ID", &[]);
         Self {
             key: secret.derive_bytes("bulwark v1 book claim", &[]),
             key_id: u32::from_le_bytes(std::array::from_fn(|index| key_id[index])),
             agent_index,
             own_books: BookVersions::default(),
+            future_books,
+            followers: FollowerTable::default(),
             ledger_time: Timestamp::default(),
             shards: BTreeMap::new(),
             finished_count: 0,
@@ -102,14 +113,38 @@ impl BookAgreement {
         }
     }
 
-    /// Records the agent's books, and returns whether they have changed.
-    pub fn set_own_books(&mut self, versions: BookVersions) -> bool {
-        std::mem::replace(&mut self.own_books, versions) != versions
+    /// Records the agent's books and its estimate of ledger time. Returns whether the books or
+    /// [`Self::get_future_books`] have changed.
+    pub fn update_own_books(
+        &mut self,
+        versions: BookVersions,
+        ledger_time: Option<Timestamp>,
+    ) -> bool {
+        let mut has_changed = std::mem::replace(&mut self.own_books, versions) != versions;
+        if let Some(ledger_time) = ledger_time {
+            self.ledger_time = ledger_time;
+            for book in versions.active.into_iter().chain(versions.staged) {
+                if book.as_of > ledger_time.add_ms(MAX_AS_OF_SKEW_MS) {
+                    has_changed |= self.future_books.insert((book.as_of, book.digest));
+                }
+            }
+        }
+        has_changed
     }
 
-    /// Records the agent's estimate of ledger time.
-    pub fn set_ledger_time(&mut self, ledger_time: Timestamp) {
-        self.ledger_time = ledger_time;
+    /// Returns the books that stay refused after their `as_of` has passed. The agent stores them.
+    pub fn get_future_books(&self) -> &FutureBooks {
+        &self.future_books
+    }
+
+    fn build_follower_table(&self) -> FollowerTable {
+        let mut table = self.followers;
+        table.update_agent(
+            self.agent_index,
+            self.own_books.is_following,
+            self.ledger_time,
+        );
+        table
     }
 
     fn hash_content(&self, as_of: Timestamp, content: impl Serialize) -> BookClaim {
@@ -141,8 +176,15 @@ impl BookAgreement {
     /// newest one is that book, whatever its own `as_of`.
     pub fn check_book(&self, version: BookVersion) -> Result<BookClaim, BookRefusal> {
         let (as_of, mut claim) = (version.as_of, self.build_claim(version, version.as_of));
-        if claim.is_in_future(self.ledger_time) {
+        if version.is_postdated
+            || claim.is_in_future(self.ledger_time)
+            || self.future_books.contains(&(as_of, version.digest))
+        {
             return Err(BookRefusal::Future(as_of));
+        }
+        let followers = self.build_follower_table();
+        if let Some(agent_index) = followers.find_follower() {
+            return Err(BookRefusal::Followed(agent_index));
         }
         if let Some(newest) = self
             .find_newest_book()
@@ -166,6 +208,12 @@ impl BookAgreement {
                     newest_as_of,
                 });
             }
+        }
+        if followers.supersedes_book(claim.as_of) {
+            return Err(BookRefusal::Superseded {
+                as_of,
+                newest_as_of: followers.get_last_change_time(),
+            });
         }
         let has_other_rows = |book: NewestBook| {
             book.key_id == self.key_id && book.claim.as_of == claim.as_of && book.claim != claim
@@ -286,7 +334,9 @@ impl BookAgreement {
             newest: (own_claim.and_then(Result::ok).or(refused_claim))
                 .map(|claim| NewestBook { claim, key_id })
                 .or(self.find_newest_book()),
-            has_own_book: !matches!(own_claim, None | Some(Err(BookRefusal::Future(_))))
+            followers: self.build_follower_table(),
+            has_own_book: (self.own_books.is_following
+                || !matches!(own_claim, None | Some(Err(BookRefusal::Future(_)))))
                 && self.list_used_shards().contains(&shard),
             relayed_history: relayed.map(|state| state.status.history),
         }
@@ -312,6 +362,7 @@ impl BookAgreement {
     /// Records the linearizable `status` with which a shard has answered `exchange`.
     pub fn finish_exchange(&mut self, exchange: Exchange, status: BookStatus) {
         self.finished_count += 1;
+        self.followers.merge_table(&status.followers);
         let previous = (self.shards.get(&exchange.shard))
             .filter(|state| state.status.history == status.history);
         let is_unchanged = previous.is_some_and(|ShardState { status: known, .. }| {

@@ -12,7 +12,7 @@ use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 
-use super::BookClaim;
+use super::{BookClaim, FollowerTable, MAX_AS_OF_SKEW_MS};
 use crate::{ids::ShardId, time::Timestamp};
 
 /// A claim, and the secret under which its digest can be compared.
@@ -29,6 +29,8 @@ pub struct NewestBook {
 pub struct BookReport {
     /// The newest of the agent's own book and all shards' records.
     pub newest: Option<NewestBook>,
+    /// The agent's own entry, merged with all shards' tables.
+    pub followers: FollowerTable,
     /// Whether the agent has a book, and makes no switch without this shard.
     pub has_own_book: bool,
     /// A history of this shard, after the start of which the agent has read another shard's confirmed record.
@@ -40,6 +42,8 @@ pub struct BookReport {
 pub struct BookStatus {
     /// The recorded book.
     pub newest: Option<NewestBook>,
+    /// The recorded followers.
+    pub followers: FollowerTable,
     /// Changes whenever the shard may have lost entries.
     pub history: u64,
     /// Whether the shard admits any claim of the bank.
@@ -55,7 +59,9 @@ pub struct BookStatus {
 pub struct BookRecord {
     /// Its `as_of` never decreases.
     pub newest: Option<NewestBook>,
-    /// The ledger time at which `newest` was recorded.
+    /// The merge of all reported tables.
+    pub followers: FollowerTable,
+    /// The ledger time of the last change of `newest` or `followers`.
     pub recorded_at: Timestamp,
     /// The shard's history at the last report, to which the following fields belong.
     pub history: Option<u64>,
@@ -76,6 +82,7 @@ impl BookRecord {
     /// Returns whether a job may have a contribution with `claim`.
     pub fn admits_claim(&self, claim: BookClaim, history: u64) -> bool {
         self.is_confirmed_in(history)
+            && !self.followers.supersedes_book(claim.as_of)
             && (self.newest)
                 .is_none_or(|newest| claim == newest.claim || claim.as_of > newest.claim.as_of)
     }
@@ -90,30 +97,41 @@ impl BookRecord {
         history: u64,
         ledger_time: Timestamp,
     ) {
-        let Some(reported) = report
-            .newest
-            .filter(|book| !book.claim.is_in_future(ledger_time))
-        else {
+        let has_book_after =
+            |time| (report.newest).is_some_and(|book| book.claim.is_in_future(time));
+        let is_empty = report.newest.is_none() && report.followers == FollowerTable::default();
+        if is_empty
+            || has_book_after(ledger_time)
+            || report.followers.get_last_change_time() > ledger_time.add_ms(MAX_AS_OF_SKEW_MS)
+        {
             return;
-        };
+        }
         if self.history != Some(history) {
             (self.history, self.first_reported_at) = (Some(history), ledger_time);
             (self.agent_mask, self.is_confirmed) = (0, false);
         }
         let is_relayed = report.relayed_history == Some(history);
         // Of two books with one `as_of`, the first that a shard has confirmed stays.
-        let is_newer = self.newest.is_none_or(|newest| {
-            let wins_tie = reported.key_id != newest.key_id || (is_relayed && !self.is_confirmed);
-            (reported.claim.as_of, wins_tie) > (newest.claim.as_of, false)
-        });
-        if is_newer && self.newest != Some(reported) {
-            (self.newest, self.recorded_at) = (Some(reported), ledger_time);
+        let is_newer = |reported: NewestBook| {
+            self.newest.is_none_or(|newest| {
+                let wins_tie =
+                    reported.key_id != newest.key_id || (is_relayed && !self.is_confirmed);
+                (reported.claim.as_of, wins_tie) > (newest.claim.as_of, false)
+            })
+        };
+        let former = (self.newest, self.followers);
+        if report.newest.is_some_and(is_newer) {
+            self.newest = report.newest;
+        }
+        self.followers.merge_table(&report.followers);
+        if (self.newest, self.followers) != former {
+            self.recorded_at = ledger_time;
         }
         if !self.is_confirmed {
             self.agent_mask |= u8::from(report.has_own_book).unbounded_shl(agent_index.into());
             self.is_confirmed = is_relayed
                 || self.agent_mask.trailing_ones() >= required_agent_count.into()
-                || reported.claim.is_in_future(self.first_reported_at);
+                || has_book_after(self.first_reported_at);
         }
     }
 }

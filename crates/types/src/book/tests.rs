@@ -6,14 +6,16 @@ use crate::{ids::ShardId, keys::RootSecret};
 
 const NOW: Timestamp = Timestamp(1_000_000);
 
-fn build_secret(seed: u64) -> RootSecret {
-    RootSecret::generate(&mut ChaCha8Rng::seed_from_u64(seed))
+fn build_agreement(secret_seed: u64, agent_index: u8) -> BookAgreement {
+    let secret = RootSecret::generate(&mut ChaCha8Rng::seed_from_u64(secret_seed));
+    BookAgreement::new(&secret, agent_index, FutureBooks::new())
 }
 
 fn build_book(as_of_ms: u64, rows: u8) -> BookVersion {
     BookVersion {
         as_of: Timestamp(as_of_ms),
         digest: [rows; 16],
+        is_postdated: false,
     }
 }
 
@@ -31,6 +33,7 @@ struct World {
     books: [BookVersion; 2],
     /// Whether a refused file has replaced the book of each agent.
     is_replaced: [bool; 2],
+    is_following: [bool; 2],
     now: Timestamp,
 }
 
@@ -42,9 +45,10 @@ impl World {
         };
         let mut world = Self {
             shards: vec![shard; shard_count.into()],
-            agents: [0, 1].map(|index| BookAgreement::new(&build_secret(0), index)),
+            agents: [0, 1].map(|index| build_agreement(0, index)),
             books: [build_book(1, 1); 2],
             is_replaced: [false; 2],
+            is_following: [false; 2],
             now: NOW,
         };
         world.settle_agents(&[0, 1]);
@@ -52,16 +56,18 @@ impl World {
     }
 
     fn restart_agent(&mut self, agent: usize) {
-        self.agents[agent] = BookAgreement::new(&build_secret(0), agent as u8);
+        self.agents[agent] = build_agreement(0, agent as u8);
     }
 
     fn begin_exchange(&mut self, agent: usize, shard: usize) -> Exchange {
-        self.agents[agent].set_own_books(BookVersions {
-            active: (!self.is_replaced[agent]).then_some(self.books[agent]),
+        let versions = BookVersions {
+            is_following: self.is_following[agent],
+            active: (!self.is_replaced[agent] && !self.is_following[agent])
+                .then_some(self.books[agent]),
             staged: None,
             replaced: self.is_replaced[agent].then_some(self.books[agent]),
-        });
-        self.agents[agent].set_ledger_time(self.now);
+        };
+        self.agents[agent].update_own_books(versions, Some(self.now));
         self.agents[agent].begin_exchange(ShardId(shard as u16))
     }
 
@@ -75,6 +81,7 @@ impl World {
         (shard.record).apply_report(report, agent as u8, required_count, shard.history, self.now);
         BookStatus {
             newest: shard.record.newest,
+            followers: shard.record.followers,
             history: shard.history,
             is_confirmed: shard.record.is_confirmed_in(shard.history),
             has_former_jobs: false,
@@ -101,8 +108,8 @@ impl World {
 
     /// Returns whether `shard` admits `book` from an agent that has heard of no other.
     fn admits_book(&self, shard: usize, book: BookVersion) -> bool {
-        let mut agent = BookAgreement::new(&build_secret(0), 0);
-        agent.set_ledger_time(self.now);
+        let mut agent = build_agreement(0, 0);
+        agent.update_own_books(BookVersions::default(), Some(self.now));
         let shard = &self.shards[shard];
         shard
             .record
@@ -185,7 +192,12 @@ fn future_book_locks_no_bank_out() {
         Err(BookRefusal::Future(_))
     ));
     // The shard also refuses it from an agent whose estimate of ledger time is wrong.
-    world.agents[0].set_ledger_time(NOW.add_ms(1));
+    world.restart_agent(0);
+    let versions = BookVersions {
+        active: Some(world.books[0]),
+        ..BookVersions::default()
+    };
+    world.agents[0].update_own_books(versions, Some(NOW.add_ms(1)));
     let report = world.agents[0].begin_exchange(ShardId(0)).report;
     assert_eq!(report.newest.unwrap().claim.as_of, world.books[0].as_of);
     world.serve_report(0, 0, report);
@@ -295,7 +307,7 @@ fn shard_that_a_switch_can_omit_is_not_confirmed() {
 #[test]
 fn book_stays_current_under_a_new_root_secret() {
     let mut world = World::new(2);
-    world.agents = [0, 1].map(|index| BookAgreement::new(&build_secret(1), index));
+    world.agents = [0, 1].map(|index| build_agreement(1, index));
     world.settle_agents(&[0, 1]);
     assert_eq!(world.check_exclusive(1), Ok(()));
 }
@@ -372,7 +384,6 @@ fn no_shard_admits_a_book_from_before_an_exclusive_one() {
 }
 
 #[test]
-#[should_panic(expected = "future-book: a refused book has superseded its correction")]
 fn future_book_stays_refused_after_its_as_of_has_passed() {
     let mut world = World::new(1);
     world.books[0] = build_book(NOW.0 + 3_600_000, 2);
@@ -382,8 +393,75 @@ fn future_book_stays_refused_after_its_as_of_has_passed() {
     assert_eq!(world.check_exclusive(1), Ok(()));
     world.now = world.books[0].as_of;
     world.settle_agents(&[0, 1]);
-    assert!(
-        world.claim_book(0, 0).is_err(),
-        "future-book: a refused book has superseded its correction"
+    assert_eq!(world.claim_book(0, 0), Err(BookRefusal::Future(world.now)));
+    assert_eq!(world.check_exclusive(1), Ok(()));
+}
+
+#[test]
+fn postdated_file_is_refused_by_an_agent_that_starts_after_its_as_of() {
+    let mut world = World::new(1);
+    world.books[0] = BookVersion {
+        is_postdated: true,
+        ..build_book(NOW.0, 2)
+    };
+    world.restart_agent(0);
+    world.settle_agents(&[0, 1]);
+    assert_eq!(world.claim_book(0, 0), Err(BookRefusal::Future(NOW)));
+    assert_eq!(world.check_exclusive(1), Ok(()));
+}
+
+#[test]
+fn follower_supersedes_every_book_from_before_it_stopped_following() {
+    let mut world = World::new(2);
+    world.is_following[0] = true;
+    world.settle_agents(&[0]);
+    // The follower is down while its sibling gets a later export.
+    world.now = NOW.add_ms(1000);
+    world.books = [build_book(world.now.0, 2); 2];
+    world.restart_agent(1);
+    world.settle_agents(&[1]);
+    assert_eq!(world.claim_book(1, 0), Err(BookRefusal::Followed(0)));
+    assert!((0..2).all(|shard| !world.admits_book(shard, world.books[1])));
+
+    (world.now, world.is_following[0]) = (NOW.add_ms(2000), false);
+    world.restart_agent(0);
+    world.settle_agents(&[0, 1]);
+    for index in 0..2 {
+        assert!(world.claim_book(index, 0).is_err() && !world.admits_book(index, world.books[1]));
+    }
+    world.books[1] = build_book(world.now.0, 2);
+    world.settle_agents(&[0, 1]);
+    assert_eq!(
+        [0, 1].map(|agent| world.check_exclusive(agent)),
+        [Ok(()); 2]
     );
+    assert!((0..2).all(|shard| world.admits_book(shard, world.books[1])));
+}
+
+#[test]
+fn restored_shard_admits_no_book_from_before_a_follower() {
+    for shard_count in [1, 2] {
+        let mut world = World::new(shard_count);
+        let backup = world.shards[0];
+        world.is_following[0] = true;
+        world.settle_agents(&[0]);
+        world.shards[0] = Shard {
+            history: 1,
+            ..backup
+        };
+        for agent in [1, 0] {
+            world.restart_agent(agent);
+            world.settle_agents(&[agent]);
+            assert!(!world.admits_book(0, world.books[1]));
+        }
+        assert!(world.shards[0].record.is_confirmed_in(1));
+    }
+}
+
+#[test]
+fn future_follower_entry_locks_no_bank_out() {
+    let (mut world, mut report) = (World::new(1), BookReport::default());
+    (report.followers).update_agent(0, true, NOW.add_ms(MAX_AS_OF_SKEW_MS + 1));
+    world.serve_report(0, 0, report);
+    assert!(world.admits_book(0, world.books[1]));
 }

@@ -10,6 +10,7 @@ use super::{
     canonical::{canonicalize_id, canonicalize_spelling, is_digits, is_invisible},
     free_form::{build_free_form_key, canonicalize_free_form},
     matcher::{IdText, Matcher, SchemeDeclaration, SchemeError},
+    numeric_loss::list_rounded_numbers,
     repair::{Origin, read_id},
     template::CharacterSet,
 };
@@ -82,6 +83,33 @@ impl IdSchemes {
     /// Returns whether an ID without its leading zeros can be that of another borrower.
     pub fn needs_leading_zeros(&self) -> bool {
         (self.get_matcher()).is_some_and(|matcher| !matcher.zero_dependent_lengths.is_empty())
+    }
+
+    /// Lists the other borrowers whose IDs a numeric type can make of `id`, by dropping leading zeros or by
+    /// rounding. It is empty for free-form IDs.
+    pub fn list_numeric_aliases(&self, id: &str) -> Vec<BorrowerKey> {
+        if self.is_free_form() {
+            return Vec::new();
+        }
+        let list_aliases = |key, digits: &str| {
+            if !is_digits(digits) {
+                return Vec::new();
+            }
+            let significant = digits.trim_start_matches('0');
+            let zeros = &digits[..digits.len() - significant.len()];
+            let mut numbers = Zeroizing::new(list_rounded_numbers(significant));
+            let mut min_zero_count = zeros.len();
+            if self.needs_leading_zeros() {
+                numbers.push(significant.to_owned());
+                min_zero_count = 0;
+            }
+            // An export can pad a number again, also to the length of another scheme.
+            itertools::iproduct!(numbers.iter(), min_zero_count..=zeros.len())
+                .map(|(number, zero_count)| Zeroizing::new([&zeros[..zero_count], number].concat()))
+                .filter_map(|cell| self.parse_cell(&cell).ok().filter(|&alias| alias != key))
+                .collect()
+        };
+        self.parse_cell_with(id, list_aliases).unwrap_or_default()
     }
 
     fn get_declarations(&self) -> Option<&Declarations> {
