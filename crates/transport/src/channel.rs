@@ -19,17 +19,20 @@ pub enum Channel {
     WorkerBulk,
     /// Between banks.
     Agent,
+    /// From a replica to any agent or a worker of its shard, and from an agent to any worker.
+    Batch,
 }
 
 impl Channel {
     /// Every channel.
-    pub const ALL: [Self; 6] = [
+    pub const ALL: [Self; 7] = [
         Self::Raft,
         Self::Ledger,
         Self::Inputs,
         Self::Worker,
         Self::WorkerBulk,
         Self::Agent,
+        Self::Batch,
     ];
 
     /// Returns the channel's name in ALPN, logs and metrics.
@@ -41,6 +44,7 @@ impl Channel {
             Self::Worker => "worker",
             Self::WorkerBulk => "worker_bulk",
             Self::Agent => "agent",
+            Self::Batch => "batch",
         }
     }
 
@@ -48,7 +52,7 @@ impl Channel {
     pub fn get_max_request_length(self) -> usize {
         match self {
             Self::Raft | Self::WorkerBulk => 8 * MIB,
-            Self::Worker | Self::Inputs => 4 * MIB,
+            Self::Worker | Self::Inputs | Self::Batch => 4 * MIB,
             Self::Ledger | Self::Agent => MIB,
         }
     }
@@ -71,9 +75,12 @@ impl Channel {
         };
         let is_role_allowed = match (self, client, server) {
             (Self::Ledger | Self::Inputs, Agent(_), Ledger(_))
-            | (Self::Agent, Agent(_), Agent(_)) => true,
+            | (Self::Agent, Agent(_), Agent(_))
+            | (Self::Batch, Ledger(_), Agent(_))
+            | (Self::Batch, Agent(_), Worker(_)) => true,
             (Self::Raft | Self::Ledger | Self::Inputs, Ledger(_), Ledger(_))
             | (Self::Ledger | Self::Inputs, Worker(_), Ledger(_))
+            | (Self::Batch, Ledger(_), Worker(_))
             | (Self::Worker | Self::WorkerBulk, Worker(_), Worker(_)) => {
                 get_shard(client) == get_shard(server)
             }

@@ -112,7 +112,10 @@ impl Link {
         Ok(())
     }
 
-    pub(crate) fn start_call(self: Arc<Self>, payload: Bytes) -> Result<Call, SendError> {
+    pub(crate) fn start_call(
+        self: Arc<Self>,
+        [prefix, payload]: [Bytes; 2],
+    ) -> Result<Call, SendError> {
         let (sender, receiver) = oneshot::channel();
         let mut state = self.state.lock();
         if state.calls.len() >= MAX_CALL_COUNT {
@@ -120,7 +123,11 @@ impl Link {
         }
         let call_id = state.next_call_id;
         state.next_call_id = call_id.wrapping_add(1);
-        self.push_locked(&mut state, Frame::new(FrameKind::Request, call_id, payload))?;
+        let frame = Frame {
+            prefix,
+            ..Frame::new(FrameKind::Request, call_id, payload)
+        };
+        self.push_locked(&mut state, frame)?;
         state.calls.insert(
             call_id,
             PendingCall {

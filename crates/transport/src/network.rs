@@ -2,7 +2,10 @@
 
 use std::{
     collections::HashMap,
-    sync::{Arc, Weak},
+    sync::{
+        Arc, Weak,
+        atomic::{AtomicBool, Ordering},
+    },
     time::Duration,
 };
 
@@ -39,6 +42,8 @@ struct Shared {
     records: RecordStore,
     runtime: Handle,
     links: RwLock<HashMap<(NodeId, Channel), LinkEntry>>,
+    /// Whether the links of [`Channel::Batch`] are kept open.
+    is_batch_channel_open: AtomicBool,
     server_task: AbortHandle,
 }
 
@@ -79,6 +84,7 @@ impl Network {
             records,
             runtime: Handle::current(),
             links: RwLock::default(),
+            is_batch_channel_open: false.into(),
             server_task: tokio::spawn(server.run(listener)).abort_handle(),
         };
         let shared = Arc::new(shared);
@@ -89,13 +95,15 @@ impl Network {
 
     /// Makes `runtime` serve the connections that peers open on `channel`, and returns the inbox of
     /// their frames. A peer that has connected before this call keeps the first inbox.
+    /// For [`Channel::Batch`], `runtime` also serves the links that this process opens afterwards.
     pub fn route_channel(&self, channel: Channel, runtime: Handle) -> Inbox {
         self.0.server.add_route(channel, runtime)
     }
 
     /// Returns a future that ends when the first connection attempt on `channel` to each allowed peer
-    /// has succeeded or failed. These links stay open.
+    /// has succeeded or failed. These links stay open, also if the future is dropped.
     pub fn open_channel(&self, channel: Channel) -> impl Future<Output = ()> + Send + use<> {
+        (self.0.is_batch_channel_open).fetch_or(channel == Channel::Batch, Ordering::SeqCst);
         let topology = self.0.server.topology.borrow().clone();
         let links: Vec<_> = (topology.list_endpoints())
             .filter_map(|(peer, _)| self.keep_link_open(peer, channel))
@@ -203,8 +211,19 @@ impl Network {
         payload: Bytes,
         timeout: Duration,
     ) -> impl Future<Output = Result<Bytes, CallError>> + Send + use<> {
+        self.call_parts(to, channel, [Bytes::new(), payload], timeout)
+    }
+
+    /// Like [`Self::call`], for a request that is the concatenation of two parts. It copies neither.
+    pub fn call_parts(
+        &self,
+        to: NodeId,
+        channel: Channel,
+        parts: [Bytes; 2],
+        timeout: Duration,
+    ) -> impl Future<Output = Result<Bytes, CallError>> + Send + use<> {
         let deadline = Instant::now() + timeout;
-        let call = self.start_call(to, channel, payload);
+        let call = (self.get_link(to, channel)).and_then(|link| link.start_call(parts));
         async move { call?.wait_until(deadline).await }
     }
 
@@ -214,7 +233,8 @@ impl Network {
         channel: Channel,
         payload: Bytes,
     ) -> Result<Call, SendError> {
-        self.get_link(to, channel)?.start_call(payload)
+        self.get_link(to, channel)?
+            .start_call([Bytes::new(), payload])
     }
 
     fn get_link(&self, to: NodeId, channel: Channel) -> Result<Arc<Link>, SendError> {
@@ -229,8 +249,9 @@ impl Network {
         let (link, _) = links.entry((to, channel)).or_insert_with(|| {
             let link = Link::new(channel.get_max_request_length());
             let (server, task_link) = (shared.server.clone(), link.clone());
-            let task = shared
-                .runtime
+            let route = shared.server.routes.lock().get(&channel).cloned();
+            let task = (route.filter(|_| channel == Channel::Batch))
+                .map_or_else(|| shared.runtime.clone(), |(runtime, _)| runtime)
                 .spawn(async move { run_link(&server, to, channel, &task_link).await });
             (link, task.abort_handle())
         });
@@ -247,7 +268,11 @@ async fn prepare_links(shared: Weak<Shared>, mut topology: watch::Receiver<Arc<T
             let is_allowed = |channel: &Channel| channel.is_allowed(&current_topology, node, peer);
             for channel in Channel::ALL.into_iter().filter(is_allowed) {
                 network.0.server.dialer.prefetch_name(&endpoint.address);
-                if !matches!(peer, NodeId::Worker(_)) {
+                let is_kept_open = match channel {
+                    Channel::Batch => network.0.is_batch_channel_open.load(Ordering::SeqCst),
+                    _ => !matches!(peer, NodeId::Worker(_)),
+                };
+                if is_kept_open {
                     network.keep_link_open(peer, channel);
                 }
             }

@@ -52,6 +52,8 @@ async fn each_role_is_refused_on_every_other_roles_channel() {
     }
     let expected = [
         "bank:bank-01 agent bank:bank-00",
+        "ledger:0:1 batch bank:bank-00",
+        "ledger:1:1 batch bank:bank-00",
         "bank:bank-01 ledger ledger:0:0",
         "bank:bank-01 inputs ledger:0:0",
         "ledger:0:1 raft ledger:0:0",
@@ -59,6 +61,8 @@ async fn each_role_is_refused_on_every_other_roles_channel() {
         "ledger:0:1 inputs ledger:0:0",
         "worker:1:1 ledger ledger:0:0",
         "worker:1:1 inputs ledger:0:0",
+        "bank:bank-01 batch worker:0:0",
+        "ledger:0:1 batch worker:0:0",
         "worker:1:1 worker worker:0:0",
         "worker:1:1 worker_bulk worker:0:0",
     ];
