@@ -31,7 +31,7 @@ pub struct Ticket {
 
 /// The answer to a request for a credit.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub enum Decision {
+pub enum CreditDecision {
     /// The job holds a credit until [`CreditAccount::release_credit`].
     Granted,
     /// The job waits until [`CreditAccount::poll_granted`] returns it.
@@ -104,15 +104,15 @@ impl<T> CreditAccount<T> {
         deadline: Instant,
         now: Instant,
         waiter: T,
-    ) -> Decision {
+    ) -> CreditDecision {
         let remaining_time = deadline.saturating_duration_since(now);
         let shard_delay = Duration::from_millis(self.credits.delay_ms.into());
         if self.is_shard_overloaded() && remaining_time < shard_delay {
-            return Decision::Refused;
+            return CreditDecision::Refused;
         }
         if self.has_credit() {
             self.held_cost += u64::from(cost);
-            return Decision::Granted;
+            return CreditDecision::Granted;
         }
         // A job keeps three fifths of its time, and twice the delay of the bottleneck's queue.
         let reserved_time =
@@ -131,11 +131,11 @@ impl<T> CreditAccount<T> {
         let is_last = (self.queue.last_key_value()).is_some_and(|(last, _)| *last < ticket);
         let expected_wait_ms = TARGET_DELAY_MS * self.queued_cost as f64 / limit_cost;
         if is_last && expected_wait_ms > convert_to_ms(max_wait) {
-            return Decision::Refused;
+            return CreditDecision::Refused;
         }
         self.queued_cost += u64::from(cost);
         self.queue.insert(ticket, (cost, waiter));
-        Decision::Queued(ticket)
+        CreditDecision::Queued(ticket)
     }
 
     /// Returns a queued job that now holds a credit. The caller repeats this after each

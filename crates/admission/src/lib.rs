@@ -1,6 +1,8 @@
 //! Admission control. `docs/admission.md` describes the rule.
 //!
-//! The work in flight is limited to what has recently been finished within the target delay. The
+//! The [`Scheduler`] admits batches.
+//!
+//! Without batches, the work in flight is limited to what has recently been finished within the target delay. The
 //! leader's [`Allocator`] applies this to its shard, and divides the result into fair credits. Each
 //! agent's [`CreditAccount`] spends them. Neither has a socket or a clock; [`CreditPool`] adds the
 //! waiting. `journal/admission-one-window.md` has what each constant gains.
@@ -10,6 +12,7 @@ mod allocator;
 mod average;
 mod fair_share;
 mod pool;
+mod scheduler;
 mod service_rate;
 mod window;
 
@@ -17,9 +20,12 @@ use std::{iter, time::Duration};
 
 use bulwark_messages::heartbeat::HEARTBEAT_INTERVAL_MS;
 
-pub use account::{CreditAccount, Decision, Ticket};
+pub use account::{CreditAccount, CreditDecision, Ticket};
 pub use allocator::{Allocator, EndedJob, ShardLoad, Supply};
 pub use pool::{Credit, CreditPool, NoCredit};
+pub use scheduler::{
+    Decision, GroupSupply, Refusal, RowClass, RowDemand, SILENT_BANK_MS, Scheduler, StageRate,
+};
 
 /// The delay at which an overloaded shard is held: 40% of the default timeout. It is above the
 /// unloaded delay of every supported network.

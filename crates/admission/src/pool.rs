@@ -7,7 +7,7 @@ use tokio::{
     time::{Instant, timeout_at},
 };
 
-use crate::{CreditAccount, Decision, Ticket};
+use crate::{CreditAccount, CreditDecision, Ticket};
 
 /// Bounds the memory of the jobs that wait for a late bank, which no credit does.
 const MAX_SUSPENDED_COUNT: usize = 2048;
@@ -112,9 +112,9 @@ impl Credit<'_> {
         let (deadline, now) = (self.deadline.into_std(), Instant::now().into_std());
         let decision = (account.lock()).request_credit(self.cost, deadline, now, sender);
         let is_refused = match decision {
-            Decision::Granted => false,
-            Decision::Refused => true,
-            Decision::Queued(ticket) => {
+            CreditDecision::Granted => false,
+            CreditDecision::Refused => true,
+            CreditDecision::Queued(ticket) => {
                 self.state = State::Queued(ticket);
                 timeout_at(ticket.expires_at.into(), receiver).await.ok();
                 account.lock().cancel_ticket(ticket)

@@ -10,8 +10,8 @@ use std::{
 };
 
 use bulwark_admission::{
-    Allocator, BACKLOG_RETRY_DELAY, CreditAccount, Decision, EndedJob, ShardLoad, Supply, Ticket,
-    compute_job_cost, compute_max_wait, list_backlog_waits,
+    Allocator, BACKLOG_RETRY_DELAY, CreditAccount, CreditDecision, EndedJob, ShardLoad, Supply,
+    Ticket, compute_job_cost, compute_max_wait, list_backlog_waits,
 };
 use bulwark_messages::heartbeat::HEARTBEAT_INTERVAL_MS;
 use bulwark_types::{
@@ -342,12 +342,12 @@ impl Model<'_> {
         );
         let account = &mut self.accounts[self.jobs[index].agent_index];
         match account.request_credit(get_job_cost(), deadline, now, index) {
-            Decision::Granted => self.use_credit(index),
-            Decision::Queued(ticket) => {
+            CreditDecision::Granted => self.use_credit(index),
+            CreditDecision::Queued(ticket) => {
                 let time_ms = (ticket.expires_at - self.start).as_millis() as u64;
                 self.schedule_event(time_ms, Event::TicketExpiry(index, ticket));
             }
-            Decision::Refused => self.refuse_job(index),
+            CreditDecision::Refused => self.refuse_job(index),
         }
     }
 

@@ -1,0 +1,118 @@
+//! Measured rates and delays.
+//!
+//! Invariant: each estimate returns to its initial value without samples, so a refusal cannot perpetuate itself.
+
+use bulwark_types::time::Timestamp;
+
+use super::constants::{MEMORY_MS, SMOOTHING_MS};
+
+/// Returns the part of a sample's weight that remains after `elapsed_ms`.
+pub fn compute_decay(elapsed_ms: u64, time_constant_ms: f64) -> f64 {
+    (-(elapsed_ms as f64) / time_constant_ms).exp()
+}
+
+/// The rate at which a group, or the collection, finishes work while it has some. That is a lower bound on its
+/// capacity: idle time does not lower it, and slow rows that finish together do not raise it.
+#[derive(Debug, Clone, Copy, Default)]
+pub struct StageRate {
+    cost: f64,
+    busy_ms: f64,
+    /// The sum of cost times duration.
+    weighted_duration_ms: f64,
+    peak_cost_per_ms: f64,
+    last_result_at: Timestamp,
+}
+
+impl StageRate {
+    /// Records a row that left the stage at `now`, after `duration_ms`. For a group, `cost` is its block count.
+    pub fn record_result(&mut self, cost: u64, duration_ms: u64, now: Timestamp) {
+        let elapsed_ms = now.get_ms_since(std::mem::replace(&mut self.last_result_at, now));
+        let (decay, cost) = (compute_decay(elapsed_ms, SMOOTHING_MS), cost as f64);
+        self.cost = decay * self.cost + cost;
+        self.busy_ms = (decay * self.busy_ms + duration_ms.min(elapsed_ms) as f64).max(1.0);
+        self.weighted_duration_ms = decay * self.weighted_duration_ms + cost * duration_ms as f64;
+        self.peak_cost_per_ms = (self.peak_cost_per_ms * compute_decay(elapsed_ms, MEMORY_MS))
+            .max(self.cost / self.busy_ms);
+    }
+
+    fn compute_weight(&self, now: Timestamp) -> f64 {
+        compute_decay(now.get_ms_since(self.last_result_at), MEMORY_MS)
+    }
+
+    /// Returns the mean duration of the recent rows.
+    pub(super) fn compute_duration_ms(&self, now: Timestamp) -> f64 {
+        self.compute_weight(now) * self.weighted_duration_ms / self.cost.max(1.0)
+    }
+
+    /// Returns the cost in flight that passes within `target_ms`, by Little's law. If rows now take a longer
+    /// `duration_ms`, the stage is saturated and the peak rate is outdated.
+    pub(super) fn compute_window(&self, target_ms: f64, duration_ms: f64, now: Timestamp) -> f64 {
+        let cost_per_ms = match duration_ms > target_ms {
+            true => self.cost / self.busy_ms.max(1.0),
+            false => self.peak_cost_per_ms,
+        };
+        self.compute_weight(now) * cost_per_ms * target_ms
+    }
+}
+
+/// The lowest of the latest delays. A burst does not raise it; a standing queue or a slow network does.
+#[derive(Default)]
+pub struct RecentMinimum {
+    /// Of the previous and of the current period.
+    minimums_ms: [u64; 2],
+    period_start: Option<Timestamp>,
+}
+
+impl RecentMinimum {
+    fn measure_age_ms(&self, now: Timestamp) -> f64 {
+        (self.period_start).map_or(f64::INFINITY, |start| now.get_ms_since(start) as f64)
+    }
+
+    pub fn add_sample(&mut self, delay_ms: u64, now: Timestamp) {
+        let (age_ms, [_, current_ms]) = (self.measure_age_ms(now), self.minimums_ms);
+        if age_ms < SMOOTHING_MS / 2.0 {
+            self.minimums_ms[1] = current_ms.min(delay_ms);
+            return;
+        }
+        self.period_start = Some(now);
+        self.minimums_ms = match age_ms < MEMORY_MS {
+            true => [current_ms, delay_ms],
+            false => [delay_ms; 2],
+        };
+    }
+
+    pub fn get_delay_ms(&self, now: Timestamp) -> f64 {
+        match self.measure_age_ms(now) < MEMORY_MS {
+            true => self.minimums_ms[0].min(self.minimums_ms[1]) as f64,
+            false => 0.0,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn rows_that_finish_together_prove_their_cost_over_their_duration() {
+        for duration_ms in [50, 2000] {
+            let (mut rate, now) = (StageRate::default(), Timestamp(60_000));
+            (0..8).for_each(|_| rate.record_result(100, duration_ms, now));
+            let compute_window = |time| rate.compute_window(1000.0, 0.0, time);
+            assert_eq!(compute_window(now), 800_000.0 / duration_ms as f64);
+            assert_eq!(rate.compute_duration_ms(now), duration_ms as f64);
+            assert!(compute_window(now.add_ms(10_000)) < compute_window(now) / 100.0);
+        }
+    }
+
+    #[test]
+    fn minimum_ignores_a_burst_follows_a_lasting_delay_and_expires() {
+        let mut minimum = RecentMinimum::default();
+        for (time_ms, delay_ms, expected_ms) in [(0, 20, 20.0), (300, 400, 20.0), (600, 500, 400.0)]
+        {
+            minimum.add_sample(delay_ms, Timestamp(time_ms));
+            assert_eq!(minimum.get_delay_ms(Timestamp(time_ms)), expected_ms);
+        }
+        assert_eq!(minimum.get_delay_ms(Timestamp(3000)), 0.0);
+    }
+}

@@ -1,0 +1,171 @@
+//! Single decisions of the scheduler.
+
+use bulwark_admission::{
+    Decision, GroupSupply, Refusal, RowClass, RowDemand, Scheduler, StageRate,
+};
+use bulwark_types::{
+    ids::{BankId, GroupId},
+    time::Timestamp,
+};
+
+const START: Timestamp = Timestamp(1_000_000);
+const BLOCK_COUNT: u64 = 100;
+
+/// Returns a group with a high proven rate, and triples for `stock_row_count` rows.
+fn build_group(index: u16, stock_row_count: u64) -> GroupSupply {
+    let mut rate = StageRate::default();
+    rate.record_result(100 * BLOCK_COUNT, 10, START);
+    GroupSupply {
+        group: GroupId(index),
+        is_available: true,
+        stock_block_count: stock_row_count * BLOCK_COUNT,
+        peak_block_count: stock_row_count * BLOCK_COUNT,
+        production_blocks_per_second: 100 * BLOCK_COUNT,
+        leased_row_count: 0,
+        leased_block_count: 0,
+        rate,
+    }
+}
+
+fn build_demand(bank: u16, remaining_ms: u64, class: RowClass) -> RowDemand {
+    RowDemand {
+        bank: BankId(bank),
+        cutoff: START.add_ms(remaining_ms),
+        block_count: BLOCK_COUNT,
+        contributor_count: 60,
+        class,
+    }
+}
+
+/// Returns a scheduler with one row for each of `demands`, whose key is its index.
+fn create_scheduler(demands: impl IntoIterator<Item = RowDemand>) -> Scheduler<usize> {
+    let mut scheduler = Scheduler::default();
+    for (key, demand) in demands.into_iter().enumerate() {
+        scheduler.enqueue_row(key, demand, START);
+    }
+    scheduler
+}
+
+fn build_batch(group: u16, rows: &[usize]) -> Decision<usize> {
+    Decision::Collect {
+        group: GroupId(group),
+        rows: rows.into(),
+    }
+}
+
+fn build_lease(group: u16, rows: &[usize]) -> Decision<usize> {
+    Decision::Lease {
+        group: GroupId(group),
+        rows: rows.into(),
+    }
+}
+
+fn poll_at(
+    scheduler: &mut Scheduler<usize>,
+    groups: &[GroupSupply],
+    elapsed_ms: u64,
+) -> Vec<Decision<usize>> {
+    scheduler.poll_decisions(groups, |_, _| true, START.add_ms(elapsed_ms))
+}
+
+#[test]
+fn idle_leader_forms_a_batch_at_once_and_the_next_after_the_interval() {
+    let (groups, demand) = (
+        [build_group(0, 100), build_group(1, 100)],
+        build_demand(0, 3000, RowClass::New),
+    );
+    let scheduler = &mut create_scheduler([demand]);
+    assert_eq!(poll_at(scheduler, &groups, 0), [build_batch(0, &[0])]);
+    for key in [1, 2] {
+        scheduler.enqueue_row(key, demand, START.add_ms(1));
+    }
+    assert_eq!(poll_at(scheduler, &groups, 1), []);
+    assert_eq!(scheduler.get_next_timeout(), Some(START.add_ms(8)));
+    assert_eq!(poll_at(scheduler, &groups, 8), [build_batch(1, &[1, 2])]);
+    (0..3).for_each(|key| scheduler.mark_ready(key, START.add_ms(9)));
+    assert_eq!(
+        poll_at(scheduler, &groups, 9),
+        [build_lease(0, &[0]), build_lease(1, &[1, 2])]
+    );
+    assert_eq!(scheduler.get_next_timeout(), None);
+}
+
+#[test]
+fn saved_rows_go_first_and_banks_alternate_with_their_earliest_cutoffs() {
+    let scheduler = &mut create_scheduler([
+        build_demand(0, 3000, RowClass::New),
+        build_demand(0, 1000, RowClass::New),
+        build_demand(0, 2000, RowClass::New),
+        build_demand(1, 9000, RowClass::New),
+        build_demand(0, 9000, RowClass::Repeated),
+        build_demand(0, 9000, RowClass::Saved),
+    ]);
+    assert_eq!(
+        poll_at(scheduler, &[build_group(0, 5)], 0),
+        [build_batch(0, &[5, 4, 1, 3, 2])]
+    );
+}
+
+#[test]
+fn row_gets_only_a_permitted_group_and_only_an_unsaved_row_is_refused_without_one() {
+    let classes = [RowClass::New, RowClass::New, RowClass::New, RowClass::Saved];
+    let mut scheduler = create_scheduler(
+        (0..)
+            .zip(classes)
+            .map(|(bank, class)| build_demand(bank, 3000, class)),
+    );
+    let groups = [build_group(0, 100), build_group(1, 100)];
+    let mut poll_decisions = |elapsed_ms| {
+        let is_permitted = |key, group: GroupId| key == usize::from(1 - group.0);
+        scheduler.poll_decisions(&groups, is_permitted, START.add_ms(elapsed_ms))
+    };
+    assert_eq!(
+        poll_decisions(0),
+        [Decision::Refuse(2, Refusal::NoGroup), build_batch(1, &[0])]
+    );
+    assert_eq!(poll_decisions(8), [build_batch(0, &[1])]);
+    assert_eq!(poll_decisions(5000), []);
+    assert_eq!(scheduler.count_queued_rows(), 1);
+}
+
+#[test]
+fn small_rows_leave_the_stock_for_which_a_large_row_waits() {
+    let large_demand = RowDemand {
+        block_count: 7 * BLOCK_COUNT,
+        ..build_demand(0, 3000, RowClass::New)
+    };
+    let scheduler = &mut create_scheduler([large_demand, build_demand(1, 3000, RowClass::New)]);
+    assert_eq!(poll_at(scheduler, &[build_group(0, 6)], 0), []);
+    assert_eq!(
+        poll_at(scheduler, &[build_group(0, 7)], 1),
+        [build_batch(0, &[0])]
+    );
+}
+
+#[test]
+fn suspended_row_releases_its_stock_and_is_leased_by_its_cutoff() {
+    let scheduler = &mut create_scheduler(
+        [2000, 3000].map(|remaining_ms| build_demand(0, remaining_ms, RowClass::New)),
+    );
+    let groups = [build_group(0, 1)];
+    assert_eq!(poll_at(scheduler, &groups, 0), [build_batch(0, &[0])]);
+    assert_eq!(poll_at(scheduler, &groups, 250), []);
+    scheduler.suspend_row(0, START.add_ms(250));
+    assert_eq!(poll_at(scheduler, &groups, 250), [build_batch(0, &[1])]);
+    for key in [1, 0] {
+        scheduler.mark_ready(key, START.add_ms(500));
+    }
+    assert_eq!(poll_at(scheduler, &groups, 500), [build_lease(0, &[0])]);
+    assert_eq!(
+        poll_at(scheduler, &groups, 2999),
+        [Decision::Refuse(1, Refusal::Cutoff)]
+    );
+}
+
+#[test]
+fn bank_that_fills_its_memory_leaves_some_for_the_others() {
+    let mut scheduler = create_scheduler(vec![build_demand(0, 60_000, RowClass::New); 32_769]);
+    scheduler.enqueue_row(40_000, build_demand(1, 60_000, RowClass::New), START);
+    let decisions = poll_at(&mut scheduler, &[build_group(0, 0)], 0);
+    assert_eq!(decisions, [Decision::Refuse(32_768, Refusal::Memory)]);
+}

@@ -1,0 +1,3 @@
+//! The scheduler of batches.
+
+mod decisions;
