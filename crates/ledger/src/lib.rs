@@ -7,6 +7,7 @@
 mod admission;
 mod adoption;
 mod backup;
+mod batch_network;
 mod data_directory;
 mod epoch;
 mod format;
@@ -24,6 +25,7 @@ mod verification;
 
 pub use adoption::{check_released_identity, read_logged_facts};
 pub use backup::{consent_to_recovery, create_backup, inspect_backup, restore_backup};
+pub use batch_network::BatchNetwork;
 pub use data_directory::{Inspection, RELEASED_RESTORE_MARKER, inspect_replica};
 pub use epoch::{EpochError, ShardEpochs};
 pub use format::FormatError;

@@ -126,6 +126,9 @@ pub async fn run(context: NodeContext) -> Result<()> {
 async fn serve_replica(mut context: NodeContext, client_runtime: &Handle) -> Result<()> {
     let client_inboxes = [Channel::Ledger, Channel::Inputs]
         .map(|channel| (context.network).route_channel(channel, client_runtime.clone()));
+    // A replica only opens the connections of this channel.
+    drop((context.network).route_channel(Channel::Batch, client_runtime.clone()));
+    drop(context.network.open_channel(Channel::Batch));
     let NodeId::Ledger(ReplicaId { shard, replica }) = context.config.node else {
         bail!("{} is not a ledger replica", context.config.node);
     };
@@ -217,6 +220,7 @@ async fn start_ledger(
         environment,
         network: build_network(Channel::Raft),
         input_network: build_network(Channel::Inputs),
+        batch_network: Arc::new(context.network.clone()),
         input_disk: Arc::new(input_disk),
         store: Arc::new(store),
         records: context.records.clone(),

@@ -17,7 +17,7 @@ use bulwark_types::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::agent_api::ContributionFailure;
+use crate::contribution_failure::ContributionFailure;
 
 /// A borrower that exactly the asked banks can read.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]

@@ -9,11 +9,14 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
+    batch_api::CheckSubmission,
+    contribution_failure::ContributionFailure,
     heartbeat::{AgentReport, Heartbeat, HeartbeatResponse, SubmissionCounts},
     worker_keys::{ShardConfiguration, WorkerKeys},
 };
 use bulwark_types::{
     GROUP_SIZE,
+    batch::BatchInput,
     book::{BookReport, BookStatus},
     ids::{
         AgentId, BankId, Digest, EpochId, FencingToken, GroupId, JobId, NodeId, PublicKey,
@@ -54,6 +57,13 @@ pub enum LedgerRequest {
     ReportKeys(Arc<WorkerKeys>),
     /// Answered by any replica with [`LedgerResponse::VoterStatus`].
     GetVoterStatus,
+    /// A member's request for an input that it lacks. Answered by any replica with [`LedgerResponse::Input`].
+    FetchInput {
+        /// The agent that sealed the input.
+        agent: AgentId,
+        /// The input's digest.
+        digest: Digest,
+    },
 }
 
 /// A replica's response.
@@ -87,6 +97,8 @@ pub enum LedgerResponse {
     NoCopy,
     /// Whether the replica has recovered, and so counts toward the shard's majority.
     VoterStatus(bool),
+    /// `None` if the agent does not answer, or no longer has the input.
+    Input(Option<BatchInput>),
 }
 
 /// The sender's newest cluster record.
@@ -202,6 +214,9 @@ pub enum BankRequest {
     },
     /// Answered with `DirectoryWithReports`.
     GetDirectoryWithReports,
+    /// Collects the inputs of a check, and saves its job. Answered with `Job`, `Conflict` or `Moved`, or, after a
+    /// linearizable read has found no job of its key, with `Overloaded`, `ContributorFailed` or `Unavailable`.
+    SubmitCheck(Arc<CheckSubmission>),
 }
 
 /// Selects terminal jobs of the caller's bank.
@@ -335,6 +350,10 @@ pub enum BankResponse {
     OutdatedBooks(Vec<BankId>),
     /// The directory, and the agents' reports that its `submissions` include.
     DirectoryWithReports(Box<Directory>, Vec<(AgentId, AgentReport)>),
+    /// The job was not saved, since this bank has not contributed and may not be missing.
+    ContributorFailed(BankId, ContributionFailure),
+    /// The job was not saved, for a transient cause such as a change of keys, policy files or books.
+    Unavailable(String),
 }
 
 /// Identifies a callback of one bank, even after a forced recovery has reused its sequence number.

@@ -3,6 +3,7 @@
 
 pub mod agent_api;
 pub mod batch_api;
+mod contribution_failure;
 pub mod document;
 pub mod heartbeat;
 pub mod key_lookup;

@@ -1,6 +1,7 @@
 //! One replica's request handling, over any network, disk and clock.
 
 mod absences;
+mod agent_calls;
 mod bank;
 mod books;
 mod callback_leases;
@@ -57,6 +58,7 @@ use tokio::{
 };
 
 use crate::{
+    BatchNetwork,
     command::{Command, CommandResult},
     inputs::{Announcements, InputStore},
     machine::{Machine, Shared},
@@ -90,6 +92,8 @@ pub struct LedgerOptions {
     pub network: Arc<dyn Network>,
     /// Like `network`, on connections of its own, for the messages about sealed inputs.
     pub input_network: Arc<dyn Network>,
+    /// Reaches agents and workers.
+    pub batch_network: Arc<dyn BatchNetwork>,
     /// Holds the sealed inputs.
     pub input_disk: Arc<dyn Disk>,
     /// Holds the terminal jobs.
@@ -109,6 +113,7 @@ pub struct Ledger {
     shared: Arc<Shared>,
     network: Arc<dyn Network>,
     input_network: Arc<dyn Network>,
+    batch_network: Arc<dyn BatchNetwork>,
     inputs: Arc<InputStore>,
     has_repaired_inputs: watch::Sender<bool>,
     announcements: Arc<Announcements>,
@@ -202,6 +207,7 @@ impl Ledger {
             shared,
             network: options.network,
             input_network: options.input_network,
+            batch_network: options.batch_network,
             inputs: inputs.into(),
             book_changes: watch::Sender::default(),
             has_repaired_inputs: watch::Sender::default(),
@@ -241,7 +247,9 @@ impl Ledger {
         }
         let is_for_holder = matches!(
             request,
-            LedgerRequest::StoreInputs(_) | LedgerRequest::Group(GroupRequest::FetchInputs(_))
+            LedgerRequest::FetchInput { .. }
+                | LedgerRequest::StoreInputs(_)
+                | LedgerRequest::Group(GroupRequest::FetchInputs(_))
         );
         if !is_for_holder {
             self.wait_for_first_commit().await;
@@ -271,6 +279,9 @@ impl Ledger {
                 return LedgerResponse::Leader(self.wait_for_leader(known_term, wait_ms).await);
             }
             (_, LedgerRequest::GetVoterStatus) => Ok(LedgerResponse::VoterStatus(self.is_voter())),
+            (NodeId::Worker(_), LedgerRequest::FetchInput { agent, digest }) => {
+                Ok(LedgerResponse::Input(self.fetch_input(agent, digest).await))
+            }
             (NodeId::Worker(worker), LedgerRequest::ReportKeys(keys)) => {
                 self.record_worker_keys(worker, keys);
                 Ok(LedgerResponse::KeysRecorded)

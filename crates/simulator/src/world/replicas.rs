@@ -5,10 +5,17 @@ use std::{sync::Arc, time::Duration};
 use bulwark_consensus::{
     Clock, Config, Environment, Network, NetworkError, ReplicaIndex, Role, Status,
 };
-use bulwark_ledger::{ClusterView, Ledger, LedgerOptions, ShardEpochs, store::MemoryStore};
+use bulwark_ledger::{
+    BatchNetwork, ClusterView, Ledger, LedgerOptions, ShardEpochs, store::MemoryStore,
+};
 use bulwark_simulation_runtime::{Files, ProcessExecutor, ProcessIndex, SimulatedDisk};
 use bulwark_transport::RecordStore;
-use bulwark_types::{REPLICA_COUNT, record::SignedRecord, topology::Topology};
+use bulwark_types::{
+    REPLICA_COUNT,
+    ids::{AgentId, WorkerId},
+    record::SignedRecord,
+    topology::Topology,
+};
 use bytes::Bytes;
 use futures::future::BoxFuture;
 use rand::Rng;
@@ -96,6 +103,19 @@ impl Network for ReplicaEnvironment {
                 .ok_or_else(|| NetworkError("no response".into()))
         })
     }
+}
+
+impl BatchNetwork for ReplicaEnvironment {
+    fn call_agent(
+        &self,
+        agent: AgentId,
+        _: [Bytes; 2],
+        _: Duration,
+    ) -> BoxFuture<'static, Result<Bytes, NetworkError>> {
+        Box::pin(async move { Err(NetworkError(format!("{agent} accepts no calls"))) })
+    }
+
+    fn send_to_worker(&self, _: WorkerId, _: Bytes) {}
 }
 
 impl World {
@@ -278,6 +298,7 @@ impl World {
                 random_seed: self.random.lock_rng().random(),
             },
             network: environment.clone(),
+            batch_network: environment.clone(),
             input_network: environment,
             input_disk: Arc::new(self.input_disks[usize::from(replica)].clone()),
             store: self.replicas[usize::from(replica)].lock().store.clone(),

@@ -20,14 +20,15 @@ use bulwark_consensus::{
     Config, Environment, FileDisk, Network, NetworkError, ReplicaIndex, StartError,
 };
 use bulwark_ledger::{
-    ClusterView, INPUT_DIRECTORY, Ledger, LedgerOptions, ShardEpochs, store::DiskStore,
+    BatchNetwork, ClusterView, INPUT_DIRECTORY, Ledger, LedgerOptions, ShardEpochs,
+    store::DiskStore,
 };
 use bulwark_messages::ledger_api::{BankRequest, LedgerRequest, LedgerResponse};
 use bulwark_sealing::testing::TestCluster;
 use bulwark_transport::{HolderSelector, RecordStore};
 use bulwark_types::{
     REPLICA_COUNT,
-    ids::{BankId, NodeId, ReplicaId, ShardId},
+    ids::{AgentId, BankId, NodeId, ReplicaId, ShardId, WorkerId},
     job::Job,
     outage::OutageStatement,
     policy::{Policy, PolicyFile, PolicySet},
@@ -67,6 +68,19 @@ impl Network for InProcessNetwork {
             }
         })
     }
+}
+
+impl BatchNetwork for InProcessNetwork {
+    fn call_agent(
+        &self,
+        agent: AgentId,
+        _: [Bytes; 2],
+        _: Duration,
+    ) -> BoxFuture<'static, Result<Bytes, NetworkError>> {
+        Box::pin(async move { Err(NetworkError(format!("{agent} accepts no calls"))) })
+    }
+
+    fn send_to_worker(&self, _: WorkerId, _: Bytes) {}
 }
 
 pub struct Shard {
@@ -168,6 +182,7 @@ impl Shard {
             },
             environment,
             network: network.clone(),
+            batch_network: network.clone(),
             input_network: network,
             input_disk: Arc::new(input_disk.expect("a usable directory")),
             store: Arc::new(store::StallableStore {
