@@ -80,6 +80,32 @@ pub(crate) const PARTS: [Part; 8] = [
     Part::Outputs,
 ];
 
+/// The most that a round reveals.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum OpeningKind {
+    /// Values under masks of their own, which reveal nothing.
+    Masked,
+    /// Whether the inputs are valid.
+    Validity,
+    /// The circuit's outputs.
+    Outputs,
+}
+
+impl Part {
+    fn get_kind(self) -> OpeningKind {
+        match self {
+            Self::MaskedInputs
+            | Self::MaskedScores
+            | Self::BlindedFactors
+            | Self::MaskedOperands
+            | Self::MaskedDigits
+            | Self::MaskedError => OpeningKind::Masked,
+            Self::Validity => OpeningKind::Validity,
+            Self::Outputs => OpeningKind::Outputs,
+        }
+    }
+}
+
 /// Builds a [`Circuit`]. Each gate is scheduled in the earliest round that its operands allow.
 #[derive(Debug, Default)]
 pub struct CircuitBuilder {
@@ -90,6 +116,7 @@ pub struct CircuitBuilder {
     multiplication_count: usize,
     requirements: Vec<Wire>,
     proofs: Vec<Wire>,
+    has_external_error: bool,
 }
 
 impl CircuitBuilder {
@@ -178,6 +205,12 @@ impl CircuitBuilder {
         self.requirements.push(difference);
     }
 
+    /// Makes the evaluation end as invalid unless the value of [`crate::Evaluator::set_external_error`] is
+    /// zero. That value is not needed in the first rounds, so a proof can be checked beside them.
+    pub fn require_no_external_error(&mut self) {
+        self.has_external_error = true;
+    }
+
     /// Finishes a circuit that opens its validity, and in the next round its `outputs`.
     pub fn build(mut self, outputs: &[Wire]) -> Circuit {
         let error_depth = self.proofs.first().map_or(0, |_| PROOF_ROUND + 1);
@@ -194,6 +227,7 @@ impl CircuitBuilder {
             inputs: self.inputs,
             layers: self.layers,
             proofs: self.proofs,
+            has_external_error: self.has_external_error,
             requirements: self.requirements,
             outputs: outputs.to_vec(),
             block_count,
@@ -218,6 +252,7 @@ pub struct Circuit {
     pub(crate) layers: Vec<Layer>,
     /// The first of the consecutive input wires of each range proof.
     pub(crate) proofs: Vec<Wire>,
+    pub(crate) has_external_error: bool,
     /// The wires that are zero for valid inputs.
     pub(crate) requirements: Vec<Wire>,
     pub(crate) outputs: Vec<Wire>,
@@ -248,6 +283,17 @@ impl Circuit {
     /// Returns whether `round` opens the validity or the outputs. These are the last two rounds.
     pub fn is_output_round(&self, round: usize) -> bool {
         (self.layers.len() - 2..self.layers.len()).contains(&round)
+    }
+
+    /// Returns what `round` reveals. A round after the last counts as the outputs.
+    pub fn get_opening_kind(&self, round: usize) -> OpeningKind {
+        if round >= self.layers.len() {
+            return OpeningKind::Outputs;
+        }
+        let parts = (PARTS.into_iter()).filter(|part| self.get_part_length(round, *part) > 0);
+        parts
+            .map(Part::get_kind)
+            .fold(OpeningKind::Masked, Ord::max)
     }
 
     /// Returns the number of values that `round` opens, or zero if there is no such round.

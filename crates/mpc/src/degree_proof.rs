@@ -9,8 +9,8 @@ use std::array;
 use rand::CryptoRng;
 use zeroize::Zeroizing;
 
-use crate::field::{ELEMENT_LENGTH, Fp};
-use crate::shamir::{self, MEMBER_COUNT, Polynomial};
+use crate::field::{ELEMENT_LENGTH, Fp, count_encoded_bytes, decode_elements, encode_elements};
+use crate::shamir::{self, MEMBER_COUNT, Polynomial, QUORUM_SIZE};
 
 /// The number of combinations. A dealer can try hashes offline, so one would be too few.
 pub const BLINDING_COUNT: usize = 2;
@@ -19,6 +19,22 @@ pub const BLINDING_COUNT: usize = 2;
 pub type BlindingShares = [Fp; BLINDING_COUNT];
 /// The polynomial of each combination.
 pub type DegreeProof = [Polynomial; BLINDING_COUNT];
+
+/// The length of an encoded proof.
+pub const PROOF_LENGTH: usize = count_encoded_bytes(BLINDING_COUNT * QUORUM_SIZE);
+
+/// Encodes `proof` in [`PROOF_LENGTH`] bytes.
+pub fn encode_proof(proof: &DegreeProof) -> bytes::Bytes {
+    encode_elements(proof.map(|polynomial| polynomial.0).as_flattened())
+}
+
+/// Decodes the result of [`encode_proof`], and refuses all other bytes.
+pub fn decode_proof(bytes: &[u8; PROOF_LENGTH]) -> Option<DegreeProof> {
+    let elements = decode_elements(bytes).ok()?;
+    Some(array::from_fn(|index| {
+        Polynomial(elements.as_chunks().0[index])
+    }))
+}
 
 /// Returns each member's shares of new blinding values. They serve one proof only.
 pub fn draw_blinding(rng: &mut impl CryptoRng) -> Zeroizing<[BlindingShares; MEMBER_COUNT]> {
@@ -38,15 +54,20 @@ pub fn prove_degree(
     blinding: &[BlindingShares; MEMBER_COUNT],
     context: &[u8; 32],
 ) -> DegreeProof {
-    let points = [0, 1, 2].map(|member| {
-        (
-            member,
-            combine_shares(shares[member], &blinding[member], context),
-        )
-    });
+    interpolate_combinations(array::from_fn(|member| {
+        combine_shares(shares[member], &blinding[member], context)
+    }))
+}
+
+/// Returns the proof on which the first three members' `combinations` lie.
+pub(crate) fn interpolate_combinations(
+    combinations: [[Fp; BLINDING_COUNT]; QUORUM_SIZE],
+) -> DegreeProof {
     array::from_fn(|index| {
-        Polynomial::interpolate(points.map(|(member, sums)| (member, sums[index])))
-            .expect("the members are distinct")
+        Polynomial::interpolate(array::from_fn(|member| {
+            (member, combinations[member][index])
+        }))
+        .expect("the members are distinct")
     })
 }
 
@@ -62,7 +83,7 @@ pub fn is_valid_share(
         == proof.map(|polynomial| polynomial.get_share(member))
 }
 
-fn combine_shares(
+pub(crate) fn combine_shares(
     shares: &[Fp],
     blinding: &BlindingShares,
     context: &[u8; 32],

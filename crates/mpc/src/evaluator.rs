@@ -39,6 +39,9 @@ pub enum EvaluatorError {
     /// Every round has been opened, or the inputs are invalid and the outputs stay secret.
     #[error("the evaluation ended before round {0}")]
     Finished(usize),
+    /// The round opens the masked error, which needs [`Evaluator::set_external_error`].
+    #[error("round {0} needs the external error")]
+    MissingExternalError(usize),
     /// The opening is false, since no true factor of a sign test is zero.
     #[error("round {0} opens a factor of a sign test as zero")]
     ZeroFactor(usize),
@@ -65,6 +68,7 @@ pub struct Evaluator {
     blocks: BlockRange,
     coefficient_key: [u8; 32],
     wires: Zeroizing<Vec<Fp>>,
+    external_error: Zeroizing<Option<Fp>>,
     openings: Vec<Vec<Fp>>,
 }
 
@@ -97,6 +101,7 @@ impl Evaluator {
             wires[wire.0] = *share;
         }
         let mut evaluator = Self {
+            external_error: (!circuit.has_external_error).then_some(Fp::ZERO).into(),
             circuit,
             blocks,
             coefficient_key: blake3::keyed_hash(&challenge, &input_digest).into(),
@@ -105,6 +110,24 @@ impl Evaluator {
         };
         evaluator.evaluate_combinations();
         Ok(evaluator)
+    }
+
+    /// Sets this member's `share` of the value of [`require_no_external_error`]. Only the first call
+    /// counts. The value must not depend on an opening of this evaluation.
+    ///
+    /// [`require_no_external_error`]: crate::circuit::CircuitBuilder::require_no_external_error
+    pub fn set_external_error(&mut self, share: Fp) {
+        self.external_error.get_or_insert(share);
+    }
+
+    /// Returns whether a later round needs [`Self::set_external_error`].
+    pub fn needs_external_error(&self) -> bool {
+        self.external_error.is_none()
+    }
+
+    /// Returns the circuit.
+    pub fn get_circuit(&self) -> &Circuit {
+        &self.circuit
     }
 
     /// Returns this member's share of a random combination of the inputs plus a random mask.
@@ -185,6 +208,13 @@ impl Evaluator {
                 round,
                 current_round,
             })
+        } else if self.needs_external_error()
+            && !self
+                .circuit
+                .locate_part(round, Part::MaskedError)
+                .is_empty()
+        {
+            Err(EvaluatorError::MissingExternalError(round))
         } else {
             Ok(())
         }
@@ -271,6 +301,7 @@ impl Evaluator {
             .map(|wire| self.wires[wire.0]);
         let errors = Zeroizing::new(Vec::from_iter(proof_errors.chain(differences)));
         self.combine_randomly(b"bulwark validity coefficients v1", errors.iter().copied())
+            + self.external_error.unwrap_or_default()
     }
 
     fn list_proof_inputs(&self) -> impl Iterator<Item = &[Fp]> {

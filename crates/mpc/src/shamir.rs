@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::field::{Fp, sum_products};
+use crate::field::{Fp, decode_elements, sum_products};
 use crate::simd::vectorize;
 
 /// The number of members in a group.
@@ -58,6 +58,16 @@ pub fn reconstruct(shares: [(usize, &[Fp]); QUORUM_SIZE]) -> Result<Vec<Fp>, Sha
         },
     );
     Ok(secrets)
+}
+
+/// Reconstructs a vector of secrets from one member's `own` shares and the encoded shares of two `peers`.
+/// Returns `None` if those are malformed, or the members are not distinct.
+pub fn open_shares(
+    own: (usize, &[Fp]),
+    peers: [(usize, &[u8]); QUORUM_SIZE - 1],
+) -> Option<Vec<Fp>> {
+    let [first, second] = peers.map(|(_, bytes)| decode_elements(bytes).ok());
+    reconstruct([own, (peers[0].0, &first?), (peers[1].0, &second?)]).ok()
 }
 
 /// A polynomial of degree at most 2, as its coefficients from the constant term up.

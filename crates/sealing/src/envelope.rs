@@ -2,7 +2,7 @@
 
 use aws_lc_rs::digest::{Context, SHA256};
 
-use bulwark_types::{book::BookClaim, ids::Digest, job::JobHeader, wire};
+use bulwark_types::{batch::InputKind, book::BookClaim, ids::Digest, job::JobHeader, wire};
 
 const ENVELOPE_VERSION: u8 = 4;
 /// The version and the nonce.
@@ -32,6 +32,15 @@ impl Binding {
             "bulwark v4 application binding",
             &fields,
         ))
+    }
+
+    /// `header_digest` is that of the header of exactly the input's rows.
+    pub(crate) fn for_batch(header_digest: &Digest, kind: InputKind) -> Self {
+        let label: &[u8] = match kind {
+            InputKind::Positions => b"bulwark v6 positions binding",
+            InputKind::Applications => b"bulwark v6 applications binding",
+        };
+        Self(blake3::keyed_hash(&header_digest.0, label).into())
     }
 
     /// No range proof of an application can pass as the submitter's position.

@@ -8,10 +8,17 @@
 //! every other member's MAC, and any three members include one whose keys two operators lack.
 
 mod application;
+mod batch_input;
+mod borrower_cipher;
 mod envelope;
+mod evaluation;
 mod position;
+mod request_cipher;
+mod row_application;
+mod row_plaintext;
 mod sealer;
 mod seed_exchange;
+mod seed_prefix;
 mod seed_table;
 mod share_keys;
 #[cfg(feature = "testing")]
@@ -21,7 +28,13 @@ mod tests;
 mod unsealer;
 
 pub use self::{
+    borrower_cipher::BorrowerCipher,
+    evaluation::{
+        Circuits, LeaseEvaluation, MemberContext, RoundMessage, RoundShares, RowError, RowState,
+    },
     position::trim_job,
+    request_cipher::{RequestSecrets, decrypt_request, decrypt_row_request, encrypt_request},
+    row_plaintext::DecryptError,
     sealer::{SealError, Sealer},
     seed_exchange::{SeedExchange, SeedMessage},
     seed_table::{SeedTables, compute_table_id},
@@ -29,4 +42,4 @@ pub use self::{
 };
 
 /// Amounts in a position.
-pub const VALUE_COUNT: usize = bulwark_mpc::range_proof::VALUE_COUNT;
+pub const VALUE_COUNT: usize = bulwark_mpc::batch_proof::VALUE_COUNT;

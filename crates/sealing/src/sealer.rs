@@ -1,5 +1,7 @@
 //! The agent's side of sealing.
 
+mod batch;
+
 use std::{array, collections::BTreeMap};
 
 use bulwark_mpc::seeded_sharing::{OWN_SEED_COUNT, SEED_COUNT, Seed};
@@ -11,15 +13,17 @@ use super::{
     VALUE_COUNT,
     application::{CandidateShares, encode_application},
     envelope::Binding,
-    position::{SeedSource, append_section, get_section_length},
+    position::{append_section, get_section_length},
+    seed_prefix::SeedSource,
     seed_table::{MasterSeed, compute_table_digest, shorten_digest},
     share_keys::{KeyContext, ShareKeys},
 };
 use bulwark_types::{
     GROUP_SIZE,
     application::Application,
+    batch::MAX_ROW_COUNT,
     book::BookClaim,
-    ids::{BankId, GroupId, PublicKey, SeedTableId, WorkerId},
+    ids::{BankId, GroupId, PublicKey, SeedTableId, ShardId, WorkerId},
     job::{JobHeader, SealedInput},
     keys::{AgreementKey, RootSecret},
     topology::Topology,
@@ -34,6 +38,9 @@ pub enum SealError {
     /// The bank's topology does not have the group in the job's shard.
     #[error("candidate group {0} is not in the job's shard in this bank's topology")]
     UnknownGroup(GroupId),
+    /// A batch has no row or too many, or the caller's values are not one for each row.
+    #[error("a batch must have 1 to {MAX_ROW_COUNT} rows, and one value for each")]
+    InvalidRowCount,
     /// The topology holds a sealing key of small order.
     #[error("the sealing_key of worker:{}:{} is invalid", .0.group, .0.member)]
     InvalidSealingKey(WorkerId),
@@ -55,6 +62,18 @@ struct GroupKeys {
 }
 
 impl GroupKeys {
+    /// Returns the table `reported_id` if this bank has derived it, and otherwise records.
+    fn select_source<'a>(
+        &'a self,
+        reported_id: Option<SeedTableId>,
+        deal_seed: &'a dyn Fn(usize, Seed) -> Seed,
+    ) -> SeedSource<'a> {
+        match &self.table {
+            Some((id, seeds)) if reported_id == Some(*id) => SeedSource::Table(*id, seeds),
+            _ => SeedSource::Records(deal_seed),
+        }
+    }
+
     /// Derives the table of `topology` if that is `reported_id`. A table stays valid for as long as the
     /// group reports it and has these `sealing_keys`, whichever other keys change.
     fn update_table(&mut self, topology: &Topology, group: GroupId, reported_id: SeedTableId) {
@@ -189,10 +208,7 @@ impl Sealer {
         let mut envelope = Vec::with_capacity(table_ids.len() * get_section_length(true));
         for (group, reported_id) in table_ids {
             let keys = &self.groups[group];
-            let source = match &keys.table {
-                Some((id, seeds)) if *reported_id == Some(*id) => SeedSource::Table(*id, seeds),
-                _ => SeedSource::Records(deal_seed),
-            };
+            let source = keys.select_source(*reported_id, deal_seed);
             let nonce = rng.random();
             append_section(
                 &mut envelope,
@@ -226,25 +242,37 @@ impl Sealer {
                 .iter()
                 .map(|&group| (group, get_table_id(group))),
         );
-        // A table has the seeds of the key in the bank's entry, not those of its other key in a rotation.
-        let has_listed_key =
-            topology.list_verifying_keys(self.bank).next() == Some(self.verifying_key);
+        let shard = topology.get_job_shard(header.job_id);
         for &(group, reported_id) in &table_ids {
-            let entry = (topology.groups.get(&group))
-                .filter(|entry| entry.shard == topology.get_job_shard(header.job_id))
-                .ok_or(SealError::UnknownGroup(group))?;
-            let sealing_keys = entry.members.each_ref().map(|worker| worker.sealing_key);
-            if (self.groups.get(&group)).is_none_or(|keys| keys.sealing_keys != sealing_keys) {
-                let keys = self.derive_group_keys(group, sealing_keys)?;
-                self.groups.insert(group, keys);
-            }
-            if let (Some(keys), Some(id)) = (self.groups.get_mut(&group), reported_id)
-                && has_listed_key
-            {
-                keys.update_table(topology, group, id);
-            }
+            self.prepare_group(topology, shard, group, reported_id)?;
         }
         Ok(table_ids)
+    }
+
+    /// Returns the keys of `group`, which must be in `shard`, with the table `reported_id` if it can be derived.
+    fn prepare_group(
+        &mut self,
+        topology: &Topology,
+        shard: ShardId,
+        group: GroupId,
+        reported_id: Option<SeedTableId>,
+    ) -> Result<&GroupKeys, SealError> {
+        let entry = (topology.groups.get(&group))
+            .filter(|entry| entry.shard == shard)
+            .ok_or(SealError::UnknownGroup(group))?;
+        let sealing_keys = entry.members.each_ref().map(|worker| worker.sealing_key);
+        if (self.groups.get(&group)).is_none_or(|keys| keys.sealing_keys != sealing_keys) {
+            let keys = self.derive_group_keys(group, sealing_keys)?;
+            self.groups.insert(group, keys);
+        }
+        let keys = self.groups.get_mut(&group).expect("the group has keys");
+        // A table has the seeds of the key in the bank's entry, not those of its other key in a rotation.
+        if let Some(id) = reported_id
+            && topology.list_verifying_keys(self.bank).next() == Some(self.verifying_key)
+        {
+            keys.update_table(topology, group, id);
+        }
+        Ok(keys)
     }
 
     fn derive_group_keys(

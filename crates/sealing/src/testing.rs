@@ -1,9 +1,13 @@
 //! A cluster description with all of its secrets, for tests and simulators.
 
+mod batch;
+mod group;
+
 use std::collections::BTreeMap;
 
 use rand::CryptoRng;
 
+pub use self::{batch::TestCheck, group::TestMember};
 use crate::{SealError, Sealer, SeedExchange, VALUE_COUNT};
 use bulwark_types::{
     GROUP_SIZE,

@@ -20,7 +20,8 @@ use super::{
     InputShares, SeedExchange, UnsealError, Unsealer,
     application::{ApplicationView, BLINDING_OFFSET, CandidateShares, encode_application},
     envelope::Binding,
-    position::{Section, SeedSource, append_section},
+    position::{Section, append_section},
+    seed_prefix::{SeedSource, get_prefix_length},
     share_keys::{KeyContext, MAC_LENGTH, ShareKeys},
     trim_job,
 };
@@ -125,7 +126,7 @@ fn shares_replaced_under_two_members_keys_are_invalid_at_the_other_three() {
         let section = Section::find(original, 0).unwrap();
         let mut envelope = original.to_vec();
         // The first record, or without records the first correction.
-        envelope[locate_part(original, section.get_record(0))] ^= 1;
+        envelope[get_prefix_length(true)] ^= 1;
         let binding = Binding::for_position(&original_job.header);
         let body_digest = binding.compute_digest(&envelope[..section.get_body().len()]);
         for member in 0..2 {

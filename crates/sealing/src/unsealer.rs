@@ -2,7 +2,11 @@
 
 use std::collections::{BTreeMap, HashMap};
 
-use bulwark_mpc::{field::Fp, range_proof};
+use bulwark_mpc::{
+    field::Fp,
+    range_proof,
+    seeded_sharing::{MEMBER_SEED_COUNT, Seed},
+};
 use bulwark_programs::loan;
 use zeroize::Zeroizing;
 
@@ -10,6 +14,7 @@ use super::{
     application::ApplicationView,
     envelope::Binding,
     position::Section,
+    seed_prefix::SeedPrefix,
     seed_table::SeedTables,
     share_keys::{KeyContext, ShareKeys},
 };
@@ -54,6 +59,23 @@ pub struct InputShares {
     /// Whether all members that can unseal the job hold shares of the same amounts, digits and proofs,
     /// because every position uses a seed table. The application has its degree proof.
     pub is_consistent: bool,
+}
+
+/// The parts of an input from which a member gets its seeds.
+pub(crate) struct SeedRequest<'a> {
+    pub(crate) bank: BankId,
+    pub(crate) binding: &'a Binding,
+    pub(crate) prefix: SeedPrefix<'a>,
+    /// A hash of `binding` and of the whole input without its MACs.
+    pub(crate) body_digest: Digest,
+    pub(crate) mac: &'a [u8],
+}
+
+/// What a member has of an authentic input.
+pub(crate) struct MemberSeeds<'a> {
+    pub(crate) seeds: Zeroizing<[Seed; MEMBER_SEED_COUNT]>,
+    pub(crate) context: Digest,
+    pub(crate) keys: &'a ShareKeys,
 }
 
 /// Authenticates and decrypts the inputs that are sealed to one worker.
@@ -158,28 +180,16 @@ impl Unsealer {
             let invalid = UnsealError::Invalid(bank);
             let section = Section::find(envelope, candidate_index).ok_or(invalid)?;
             let body_digest = binding.compute_digest(section.get_body());
-            let keys = self.select_share_keys(
-                topology,
+            let request = SeedRequest {
                 bank,
-                &body_digest,
-                section.get_mac(member),
-                admission_revision,
-            )?;
-            let context = binding.compute_digest(section.get_prefix());
-            let seeds = match section.table_id {
-                Some(id) => tables.derive_seeds(id, bank, &context),
-                None => section.decrypt_seeds(member, keys, &binding),
+                binding: &binding,
+                prefix: section.prefix,
+                body_digest,
+                mac: section.get_mac(member),
             };
-            let is_authentic = keys.is_valid_mac(&body_digest, section.get_mac(member));
-            let seeds = match (seeds, is_authentic) {
-                (Some(seeds), true) => seeds,
-                (Some(_), false) => return Err(invalid),
-                (None, true) if section.table_id.is_some() => {
-                    return Err(UnsealError::MissingTable(bank));
-                }
-                (None, _) => return Err(UnsealError::Unreadable(bank)),
-            };
-            is_consistent &= section.table_id.is_some();
+            let MemberSeeds { seeds, context, .. } =
+                self.read_seeds(topology, tables, admission_revision, request)?;
+            is_consistent &= section.prefix.table_id.is_some();
             digests.push(body_digest);
             let corrections = section.read_corrections().ok_or(invalid)?;
             shares.extend(*range_proof::derive_inputs(
@@ -195,6 +205,40 @@ impl Unsealer {
             mask_commitment,
             is_consistent,
         })
+    }
+
+    /// Authenticates an input, and returns this member's seeds.
+    pub(crate) fn read_seeds(
+        &mut self,
+        topology: &Topology,
+        tables: &SeedTables,
+        admission_revision: u64,
+        request: SeedRequest,
+    ) -> Result<MemberSeeds<'_>, UnsealError> {
+        let SeedRequest {
+            bank,
+            binding,
+            prefix,
+            body_digest,
+            mac,
+        } = request;
+        let member = usize::from(self.worker.member);
+        let keys = self.select_share_keys(topology, bank, &body_digest, mac, admission_revision)?;
+        let context = binding.compute_digest(prefix.bytes);
+        let seeds = match prefix.table_id {
+            Some(id) => tables.derive_seeds(id, bank, &context),
+            None => prefix.decrypt_seeds(member, keys, binding),
+        };
+        match (seeds, keys.is_valid_mac(&body_digest, mac)) {
+            (Some(seeds), true) => Ok(MemberSeeds {
+                seeds,
+                context,
+                keys,
+            }),
+            (Some(_), false) => Err(UnsealError::Invalid(bank)),
+            (None, true) if prefix.table_id.is_some() => Err(UnsealError::MissingTable(bank)),
+            (None, _) => Err(UnsealError::Unreadable(bank)),
+        }
     }
 
     /// Returns the keys of the bank's entry, unless `mac` is from its other key in a rotation or a retired one.

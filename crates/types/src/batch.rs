@@ -5,6 +5,7 @@
 //! lease names each input by its digest. So one range of triples meets one set of inputs.
 
 mod header;
+mod input;
 mod lease;
 mod row_set;
 
@@ -13,11 +14,15 @@ use serde::{Deserialize, Serialize};
 
 pub use self::{
     header::{BatchHeader, BatchId, BatchPolicy, BatchRow},
+    input::{BatchInput, HashedInput, MAX_BATCH_INPUT_BYTES},
     lease::{
         ApplicationFacts, BatchLease, CommittedLease, InputKind, InputReference, VerdictNonce,
     },
     row_set::{MAX_ROW_COUNT, RowSet},
 };
+
+/// Most bytes of a check's borrower IDs, with one between each two.
+pub const MAX_BORROWER_LIST_BYTES: usize = 4 * crate::borrower_id::MAX_BORROWER_ID_LENGTH;
 
 /// A check's borrower IDs and salt, padded, under a key of its own. It is never stored.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -26,7 +31,7 @@ pub struct EncryptedBorrower(pub Bytes);
 /// The key of an [`EncryptedBorrower`], encrypted for one contributor. It is never stored.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct WrappedKey {
-    /// Identifies the contributor's public key. Zeros if the submitter has none.
+    /// Identifies the public keys of both banks. Zeros if the submitter lacks the contributor's.
     pub key_id: [u8; 4],
     /// The key, XOR a pad.
     pub ciphertext: [u8; 16],
@@ -37,13 +42,20 @@ pub struct WrappedKey {
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct EncryptedRequest(pub Bytes);
 
-/// One bank's positions or applications for some rows of a batch. All five members get the same bytes.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub struct BatchInput(pub Bytes);
+impl EncryptedBorrower {
+    /// The length with the longest IDs.
+    pub const MAX_LENGTH: usize = 32 + MAX_BORROWER_LIST_BYTES;
+}
 
-impl BatchInput {
-    /// Returns the digest by which a vote and a lease name the input.
-    pub fn compute_digest(&self) -> crate::ids::Digest {
-        crate::ids::Digest(blake3::hash(&self.0).into())
-    }
+impl WrappedKey {
+    /// The entry of a bank for which the submitter has no key.
+    pub const ABSENT: Self = Self {
+        key_id: [0; 4],
+        ciphertext: [0; 16],
+    };
+}
+
+impl EncryptedRequest {
+    /// The length of every request: a version, a nonce, four amounts, the padded IDs and a tag.
+    pub const LENGTH: usize = 1 + 12 + 32 + MAX_BORROWER_LIST_BYTES + 16;
 }

@@ -12,10 +12,12 @@ use rand::CryptoRng;
 use zeroize::{ZeroizeOnDrop, Zeroizing};
 
 use crate::{
+    batch::{BatchRow, VerdictNonce},
     ids::{Digest, JobId, PublicKey, compute_sha256},
     job::JobHeader,
     reference::SealedReference,
     subject::RequestKey,
+    time::Timestamp,
     verdict::VerdictKey,
 };
 
@@ -295,7 +297,12 @@ impl RootSecret {
     /// Returns the key that opens the subject of the bank's job `header`. It does not depend on
     /// `header.subject`, which is built with it.
     pub fn derive_request_key(&self, header: &JobHeader) -> RequestKey {
-        RequestKey(*self.derive_job_bytes("bulwark v2 request key", header))
+        self.get_job_secret(header).derive_request_key()
+    }
+
+    /// Returns the `verdict_key` of a job of a batch. `nonce` is that of the lease whose result was issued.
+    pub fn derive_batch_verdict_key(&self, header: &JobHeader, nonce: VerdictNonce) -> VerdictKey {
+        self.get_job_secret(header).derive_verdict_key(nonce)
     }
 
     /// Returns the digest under which the ledger indexes the bank's jobs with `reference`.
@@ -315,13 +322,29 @@ impl RootSecret {
     }
 
     fn derive_job_bytes(&self, purpose: &'static str, header: &JobHeader) -> Zeroizing<[u8; 32]> {
-        let input = [
-            &header.job_id.0[..],
-            &header.request_digest.0,
-            &header.deadline.0.to_be_bytes(),
-        ];
-        let version = &self.versions[self.find_version(header.request_digest)];
-        evaluate_prf(version, purpose, &input.concat())
+        self.get_job_secret(header).derive_bytes(purpose)
+    }
+
+    /// Returns the secret of the bank's job `header`.
+    pub fn get_job_secret(&self, header: &JobHeader) -> JobSecret<'_> {
+        self.build_job_secret(header.job_id, header.request_digest, header.deadline)
+    }
+
+    /// Returns the secret of the bank's job in `row`.
+    pub fn get_row_secret(&self, row: &BatchRow) -> JobSecret<'_> {
+        self.build_job_secret(row.job_id, row.request_digest, row.deadline)
+    }
+
+    fn build_job_secret(
+        &self,
+        job_id: JobId,
+        request_digest: Digest,
+        deadline: Timestamp,
+    ) -> JobSecret<'_> {
+        JobSecret {
+            version: &self.versions[self.find_version(request_digest)],
+            identity: [&job_id.0[..], &request_digest.0, &deadline.0.to_be_bytes()].concat(),
+        }
     }
 
     /// Returns a bank's `verifying_key` for the topology.
@@ -340,7 +363,22 @@ impl RootSecret {
 
     /// Returns a bank's signing key as an X25519 key, whose public key is [`convert_verifying_key`].
     pub fn derive_bank_agreement_key(&self) -> AgreementKey {
-        let hash = digest(&SHA512, &*self.derive_signing_seed(self.get_active_index()));
+        self.derive_version_agreement_key(self.get_active_index())
+    }
+
+    /// Iterates over the verifying key and the agreement key of every version, the one in use first.
+    pub fn list_bank_agreement_keys(&self) -> impl Iterator<Item = (PublicKey, AgreementKey)> {
+        let next_index = self.get_active_index() + 1;
+        ((0..next_index).rev().chain(next_index..self.versions.len())).map(|index| {
+            (
+                self.derive_version_key(index),
+                self.derive_version_agreement_key(index),
+            )
+        })
+    }
+
+    fn derive_version_agreement_key(&self, index: usize) -> AgreementKey {
+        let hash = digest(&SHA512, &*self.derive_signing_seed(index));
         AgreementKey::from_seed(&Zeroizing::new(std::array::from_fn(|index| {
             hash.as_ref()[index]
         })))
@@ -349,6 +387,34 @@ impl RootSecret {
     /// Returns a worker's sealing key pair.
     pub fn derive_agreement_key(&self) -> AgreementKey {
         AgreementKey::from_seed(&self.derive_bytes("bulwark v1 sealing key", &[]))
+    }
+}
+
+/// The source of one job's keys: the version of the root secret that its request digest names, and its identity.
+pub struct JobSecret<'a> {
+    version: &'a [u8; 32],
+    identity: Vec<u8>,
+}
+
+impl JobSecret<'_> {
+    /// Evaluates the job's PRF for `purpose`, a constant that no other use shares.
+    pub fn derive_bytes(&self, purpose: &'static str) -> Zeroizing<[u8; 32]> {
+        evaluate_prf(self.version, purpose, &self.identity)
+    }
+
+    /// Returns the key that opens the job's subject. It is the same in every attempt.
+    pub fn derive_request_key(&self) -> RequestKey {
+        RequestKey(*self.derive_bytes("bulwark v2 request key"))
+    }
+
+    /// Returns the key of the verdict mask that the submitter sealed with `nonce`.
+    pub fn derive_verdict_key(&self, nonce: VerdictNonce) -> VerdictKey {
+        let input = [&self.identity[..], &nonce.0].concat();
+        VerdictKey::from_bytes(*evaluate_prf(
+            self.version,
+            "bulwark v6 verdict key",
+            &input,
+        ))
     }
 }
 

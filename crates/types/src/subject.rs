@@ -91,7 +91,7 @@ impl fmt::Debug for RequestKey {
 
 /// Opens a `borrower_commitment`, and nothing else. Contributors receive it with the ID.
 #[derive(Clone, Default, ZeroizeOnDrop, Serialize, Deserialize)]
-pub struct BorrowerSalt([u8; 32]);
+pub struct BorrowerSalt(pub [u8; 32]);
 
 impl BorrowerSalt {
     /// Returns the SHA-256 of the salt and `borrower_id`, exactly as it was submitted: banks may

@@ -13,7 +13,8 @@ use super::{CONTRIBUTOR, Fixture};
 use crate::{
     Sealer,
     envelope::{Binding, Nonce, PREAMBLE_LENGTH},
-    position::{Section, SeedSource, append_section},
+    position::{Section, append_section},
+    seed_prefix::SeedSource,
     seed_table::MasterSeed,
 };
 use bulwark_types::{

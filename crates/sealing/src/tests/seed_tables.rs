@@ -116,7 +116,10 @@ fn jobs_are_readable_at_every_step_of_a_replacement() {
     // The banks have the new topology first. The former member knows the reported table.
     let job = fixture.seal_job();
     assert_eq!(
-        Section::find(&job.contributions[0].0, 0).unwrap().table_id,
+        Section::find(&job.contributions[0].0, 0)
+            .unwrap()
+            .prefix
+            .table_id,
         None
     );
     fixture.assert_readable(&job, [0, 1, 3]);

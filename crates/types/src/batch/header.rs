@@ -84,6 +84,11 @@ impl BatchHeader {
         row.named_contributors.as_deref().unwrap_or(&self.lenders)
     }
 
+    /// Returns the policy of `row`, or `None` if its index is out of range.
+    pub fn get_policy(&self, row: &BatchRow) -> Option<&BatchPolicy> {
+        self.policies.get(usize::from(row.policy_index))
+    }
+
     /// Returns the header that an agent gets when it is asked for `rows`.
     pub fn select_rows(&self, rows: RowSet) -> Self {
         Self {

@@ -4,7 +4,10 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use super::{header::BatchHeader, row_set::RowSet};
+use super::{
+    header::{BatchHeader, BatchRow},
+    row_set::RowSet,
+};
 use crate::{
     ids::{AgentId, Digest, FencingToken},
     job::{BlockRange, JobHeader},
@@ -91,11 +94,31 @@ impl BatchLease {
         ))
     }
 
+    /// Returns each of `rows` with its blocks, or `None` unless their block counts add up to `blocks`.
+    pub fn list_row_blocks(&self) -> Option<Vec<(usize, BlockRange)>> {
+        let mut end = self.blocks.start;
+        let take_blocks = |row_index| {
+            let row: &BatchRow = self.header.rows.get(row_index)?;
+            let start = end;
+            end = start.checked_add(self.header.get_policy(row)?.block_count)?;
+            Some((
+                row_index,
+                BlockRange {
+                    start,
+                    end,
+                    ..self.blocks
+                },
+            ))
+        };
+        let row_blocks = self.rows.iter().map(take_blocks).collect::<Option<_>>();
+        row_blocks.filter(|_| end == self.blocks.end)
+    }
+
     /// Returns the header that the receipt of `row_index` signs, without its reference, or `None` if
     /// that row is not leased or is malformed. An asked bank without a used position is missing.
     pub fn build_job_header(&self, row_index: usize) -> Option<JobHeader> {
         let row = self.header.rows.get(row_index)?;
-        let policy = self.header.policies.get(usize::from(row.policy_index))?;
+        let policy = self.header.get_policy(row)?;
         let (_, application) =
             (self.rows.iter().zip(&self.applications)).find(|&(index, _)| index == row_index)?;
         let mut counted_banks = Vec::from_iter(

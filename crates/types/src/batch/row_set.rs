@@ -14,7 +14,7 @@ pub struct RowSet(pub u64);
 impl RowSet {
     /// Returns the set of the first `row_count` rows.
     pub fn from_count(row_count: usize) -> Self {
-        (0..row_count.min(MAX_ROW_COUNT)).collect()
+        Self(!u64::MAX.unbounded_shl(row_count.min(MAX_ROW_COUNT) as u32))
     }
 
     /// Returns whether the set has `row_index`.
@@ -34,6 +34,11 @@ impl RowSet {
     /// Returns the number of rows.
     pub fn len(self) -> usize {
         self.0.count_ones() as usize
+    }
+
+    /// Returns the number of rows below `row_index`, which is that row's index in a header of these rows.
+    pub fn count_rows_below(self, row_index: usize) -> usize {
+        (self & Self::from_count(row_index)).len()
     }
 
     /// Returns whether the set has no row.
