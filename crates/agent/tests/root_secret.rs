@@ -79,6 +79,7 @@ fn build_job(world: &TestWorld, digits: &str, kind: JobKind, deadline: Timestamp
         },
     };
     let result = SignedResult {
+        verdict_nonce: None,
         group: GroupId(0),
         attempt: 0,
         outcome,

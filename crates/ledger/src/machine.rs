@@ -29,7 +29,7 @@ use crate::{
     command::{Command, CommandResult},
     format::{FormatError, check_rules},
     peer::{MAX_FETCH_COUNT, fetch_entries},
-    state::{Event, JobKey, LeaseCursors, LedgerState},
+    state::{Event, JobKey, LeaseCursors, LedgerState, ShareCollector},
     store::{EntryKey, StoreError, TerminalEntry, TerminalStore},
 };
 
@@ -42,6 +42,7 @@ pub(crate) enum Topic {
     TerminalState(JobKey),
     Callback(BankId),
     Lease(GroupId),
+    BatchLease(GroupId),
 }
 
 /// The state, and what must change atomically with it.
@@ -50,6 +51,7 @@ pub(crate) struct Core {
     pub state: LedgerState,
     pub admission: Admission,
     pub lease_cursors: LeaseCursors,
+    pub shares: ShareCollector,
     /// For each group, the jobs that its next poll without a lease returns.
     pub upcoming_jobs: BTreeMap<GroupId, Vec<InputLocation>>,
     /// Dropping a sender wakes its subscribers.
@@ -79,6 +81,8 @@ pub(crate) struct Shared {
     pub core: Mutex<Core>,
     pub store: Arc<dyn TerminalStore>,
     pub entry_applied: Notify,
+    /// Changes with each applied entry.
+    pub state_changes: watch::Sender<()>,
     /// Whether the state has every entry that the replica applied before its restart.
     pub has_replayed_log: AtomicBool,
 }
@@ -116,6 +120,7 @@ impl Shared {
             core: Core::default().into(),
             store,
             entry_applied: Default::default(),
+            state_changes: Default::default(),
             has_replayed_log: Default::default(),
         }
     }
@@ -251,8 +256,12 @@ impl StateMachine for Machine {
                     take_topic(Topic::Callback(key.bank));
                     self.shared.store.append_entry(entry);
                 }
-                Event::Leased { group, .. } | Event::CoordinatorChanged(group) => {
+                Event::Leased { group, .. } => take_topic(Topic::Lease(group)),
+                Event::BatchLeased(group) => take_topic(Topic::BatchLease(group)),
+                Event::RowFinished { .. } => {}
+                Event::CoordinatorChanged(group) => {
                     take_topic(Topic::Lease(group));
+                    take_topic(Topic::BatchLease(group));
                 }
                 Event::LeaseExpired(group) => {
                     if self.shared.has_replayed_log.load(Ordering::Relaxed) {
@@ -267,6 +276,7 @@ impl StateMachine for Machine {
         }
         drop(guard);
         self.shared.entry_applied.notify_one();
+        self.shared.state_changes.send_replace(());
         Ok(results)
     }
 

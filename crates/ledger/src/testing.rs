@@ -8,6 +8,7 @@ use bulwark_messages::ledger_api::{
 };
 use bulwark_types::{
     GROUP_SIZE,
+    batch::{BatchLease, BatchRow, EncryptedRequest},
     ids::{BankId, Digest, EpochId, FencingToken, GroupId, JobId, WorkerId},
     job::{BlockRange, InputLocation, Job, JobHeader, Lease, Outcome, SealedInput, SignedResult},
     policy::{DEFAULT_POLICY_NAME, Policy, PolicyFile, PolicyId},
@@ -17,8 +18,8 @@ use bulwark_types::{
 use bytes::Bytes;
 
 use crate::{
-    command::{Command, CommandResult, Submission},
-    state::{Event, LedgerState, LoggedJob},
+    command::{Command, CommandResult, LeaseCommand, NewJob, Submission},
+    state::{Event, JobKey, LedgerState, LoggedJob},
     store::TerminalEntry,
 };
 
@@ -95,6 +96,7 @@ pub fn build_result<J>(lease: &Lease<J>) -> SignedResult {
             mask_commitment: lease.challenge,
         },
         signature: Bytes::from(lease.challenge.0.repeat(2)),
+        verdict_nonce: None,
     }
 }
 
@@ -128,6 +130,7 @@ pub fn build_terminal_entry(sequence: u64) -> TerminalEntry {
         appended_at: decided_at,
         is_redelivery: false,
         has_no_opened_verdict: false,
+        counted_banks: Vec::new(),
         record: JobRecord {
             header: lease.job.header.clone(),
             fee_cents: FEE_CENTS,
@@ -148,6 +151,7 @@ pub fn build_report(term: u64, sequence: u64, end: u64, max_lease_count: u32) ->
         completions: Vec::new(),
         releases: Vec::new(),
         renewals: Vec::new(),
+        batches: Default::default(),
         offer: Offer {
             ranges: vec![BlockRange {
                 epoch,
@@ -155,6 +159,7 @@ pub fn build_report(term: u64, sequence: u64, end: u64, max_lease_count: u32) ->
                 end,
             }],
             max_lease_count,
+            member_masks: Vec::new(),
         },
         health: GroupHealth {
             live_members: [true; GROUP_SIZE],
@@ -259,6 +264,30 @@ impl TestLog {
             route_revision: 0,
             job: LoggedJob::new(&manifest, Some(inputs)).into(),
         }
+    }
+
+    /// Returns the command that grants `lease`, with a skew bound of 100 ms. A row is new unless its job is live.
+    pub fn build_lease_command(&self, lease: BatchLease) -> Command {
+        let rows = lease.rows.iter().map(|index| &lease.header.rows[index]);
+        Command::GrantLease(LeaseCommand {
+            new_jobs: rows.map(|row| self.build_new_job(row)).collect(),
+            book_claims: vec![None; lease.inputs.len()],
+            fee_cents: FEE_CENTS,
+            clock_skew_bound_ms: 100,
+            lease: lease.into(),
+        })
+    }
+
+    /// Returns the facts with which `row` is admitted, or `None` if its job is live.
+    pub fn build_new_job(&self, row: &BatchRow) -> Option<NewJob> {
+        let (bank, job_id) = (row.submitter, row.job_id);
+        (!self.state.is_live(JobKey { bank, job_id })).then(|| NewJob {
+            request: EncryptedRequest(Bytes::copy_from_slice(&job_id.0)),
+            reference: None,
+            timeout_ms: row.deadline.get_ms_since(self.now) as u32,
+            route_revision: 0,
+            checked_sequence: self.state.get_retained_sequences().end,
+        })
     }
 
     /// Returns the command by which member 0 takes the next coordinator term of `group`.

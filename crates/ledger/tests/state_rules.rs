@@ -201,7 +201,8 @@ fn expired_lease_moves_to_the_other_candidate_and_is_fenced() {
     assert_eq!(
         renewal,
         CommandResult::Reported {
-            lost_tokens: vec![first.token]
+            lost_tokens: vec![first.token],
+            live_rows: Vec::new()
         }
     );
     scenario.complete_lease(&first);

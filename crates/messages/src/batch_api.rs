@@ -12,12 +12,13 @@ use bulwark_types::{
     },
     book::BookClaim,
     ids::{Digest, FencingToken},
-    job::{JobHeader, Outcome},
+    job::JobHeader,
     time::Timestamp,
 };
 use serde::{Deserialize, Serialize};
 
 use crate::contribution_failure::ContributionFailure;
+pub use crate::lease_api::{LeaseShares, RowShare};
 
 /// A borrower that exactly the asked banks can read.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -154,26 +155,4 @@ pub enum MemberMessage {
         /// The rows whose validity and verdict may be opened.
         admitted_rows: RowSet,
     },
-}
-
-/// One member's part of the signatures of a lease's first plan, which it sends the leader. It may be lost.
-#[derive(Debug, Clone, Serialize, Deserialize)]
-pub struct LeaseShares {
-    /// The lease's token.
-    pub token: FencingToken,
-    /// The rows that the member has signed, in ascending order.
-    pub rows: Vec<RowShare>,
-}
-
-/// One member's part of one receipt's signature.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub struct RowShare {
-    /// The index in the batch.
-    pub row_index: u8,
-    /// What the member signed.
-    pub outcome: Outcome,
-    /// The first half of the signature.
-    pub group_commitment: [u8; 32],
-    /// A scalar. The sum of the three members' is the second half.
-    pub share: [u8; 32],
 }

@@ -8,15 +8,17 @@ use std::{collections::BTreeMap, ops::Range, sync::Arc};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+pub use crate::lease_api::ReleaseReason;
 use crate::{
     batch_api::CheckSubmission,
     contribution_failure::ContributionFailure,
     heartbeat::{AgentReport, Heartbeat, HeartbeatResponse, SubmissionCounts},
+    lease_api::{BatchReport, LeaseShares},
     worker_keys::{ShardConfiguration, WorkerKeys},
 };
 use bulwark_types::{
     GROUP_SIZE,
-    batch::BatchInput,
+    batch::{BatchInput, CommittedLease, RowSet},
     book::{BookReport, BookStatus},
     ids::{
         AgentId, BankId, Digest, EpochId, FencingToken, GroupId, JobId, NodeId, PublicKey,
@@ -255,6 +257,8 @@ pub struct ContributionSpan {
     pub since: Timestamp,
     /// No contribution has a later deadline.
     pub last_deadline: Timestamp,
+    /// The `attempt` of the rows that the contributions were for.
+    pub attempt: u8,
 }
 
 /// All that a contributor learns about a [`ContributionSpan`].
@@ -262,11 +266,11 @@ pub struct ContributionSpan {
 pub enum ContributionUse {
     /// `last_deadline` has not passed. The answer depends on no job, unless the ID's key has moved.
     Pending,
-    /// No job with one of the contributions was leased, and none ever will be.
+    /// The bank counted in no lease of this attempt, and never will.
     Unused,
-    /// Such a job was leased, or the shard's history since the span's start is incomplete.
+    /// It counted in such a lease, or the shard's history since the span's start is incomplete.
     PossiblyUsed,
-    /// The job's only lease ended in `input_out_of_range`, so it opened no verdict.
+    /// This attempt ended the job in `input_out_of_range`, so it opened no verdict.
     OutOfRange,
 }
 
@@ -578,6 +582,7 @@ pub struct GroupHealth {
 
 /// What a worker asks of the ledger.
 #[derive(Debug, Clone, Serialize, Deserialize)]
+#[allow(clippy::large_enum_variant, reason = "most requests are reports")]
 pub enum GroupRequest {
     /// Reads the group's key and coordinator, linearizably. Answered with `Group`.
     GetGroup,
@@ -607,6 +612,18 @@ pub enum GroupRequest {
     },
     /// Reads a leased job. Answered by any replica with `Inputs`, or with [`LedgerResponse::NoCopy`].
     FetchInputs(InputLocation),
+    /// Like `PollLeases`, for batch leases, whose tokens are a sequence of their own. Answered with
+    /// `BatchLeases` or `Group`.
+    PollBatchLeases {
+        /// The coordinator's term.
+        term: u64,
+        /// The highest token that the coordinator has received in this term, or 0.
+        after_token: FencingToken,
+        /// The longest wait.
+        wait_ms: u32,
+    },
+    /// A member's signature shares, of any plan. Answered with `SharesReceived`.
+    SubmitShares(LeaseShares),
 }
 
 /// The ledger's response to a worker.
@@ -618,6 +635,8 @@ pub enum GroupResponse {
     Reported {
         /// The renewed tokens that are no longer live.
         lost_tokens: Vec<FencingToken>,
+        /// For each batch lease that the report names, the rows that still need a result.
+        live_rows: Vec<(FencingToken, RowSet)>,
     },
     /// Committed leases.
     Leases(PolledLeases),
@@ -626,17 +645,21 @@ pub enum GroupResponse {
     UpcomingJobs(Vec<InputLocation>),
     /// The job whose inputs have this digest.
     Inputs(Digest, Arc<Job>),
+    /// Committed batch leases, with the rows that still need a result. Those include lapsed rows.
+    BatchLeases(PolledLeases<CommittedLease>),
+    /// The leader has the shares. Nothing is committed yet.
+    SharesReceived,
 }
 
 /// The response to one of several polls. A coordinator that lacks the previous one polls with a `wait_ms` of 0.
-#[derive(Debug, Clone, Default, Serialize, Deserialize)]
-pub struct PolledLeases {
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct PolledLeases<L = Lease<InputLocation>> {
     /// As in [`GroupRecord`].
     pub recovery_id: u64,
     /// The last token of the previous response, and at least the poll's `after_token`.
     pub previous_token: FencingToken,
     /// The live leases above `previous_token`, in token order.
-    pub leases: Vec<Lease<InputLocation>>,
+    pub leases: Vec<L>,
 }
 
 /// A group's threshold public key.
@@ -667,6 +690,8 @@ pub struct GroupRecord {
     pub oldest_epoch: EpochId,
     /// The live leases. `PollLeases` returns their jobs.
     pub live_leases: Vec<(FencingToken, BlockRange)>,
+    /// The leases that `PollBatchLeases` returns.
+    pub live_batch_leases: Vec<(FencingToken, BlockRange)>,
 }
 
 /// One message of a coordinator to the ledger. The ledger applies the completions first and the offer last.
@@ -682,19 +707,12 @@ pub struct GroupReport {
     pub releases: Vec<(FencingToken, ReleaseReason)>,
     /// Leases to extend.
     pub renewals: Vec<FencingToken>,
+    /// The same three lists for batch leases.
+    pub batches: BatchReport,
     /// The standing offer.
     pub offer: Offer,
     /// The group's health.
     pub health: GroupHealth,
-}
-
-/// Why a group gives up a lease.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub enum ReleaseReason {
-    /// Fewer than three live members hold the range. The group can take the job again.
-    TriplesLost,
-    /// The group cannot evaluate this job at all, so it does not get the job again.
-    Unsupported,
 }
 
 /// Stock against which the ledger grants leases as jobs arrive, until it is replaced or becomes stale.
@@ -705,8 +723,13 @@ pub struct Offer {
     pub ranges: Vec<BlockRange>,
     /// The most live leases that the group accepts.
     pub max_lease_count: u32,
+    /// At most [`MAX_MEMBER_MASK_COUNT`] sets of three members, which the leader uses in turn for
+    /// first plans. Without any, it takes the first three live members.
+    pub member_masks: Vec<u8>,
 }
 
+/// The number of sets of three members of a group.
+pub const MAX_MEMBER_MASK_COUNT: usize = 10;
 /// Most ranges in one [`Offer`].
 pub const MAX_OFFER_RANGE_COUNT: usize = 8;
 /// How long a lease lasts after its grant or renewal, at least. The leader adds the network's delay.

@@ -7,5 +7,6 @@ mod contribution_failure;
 pub mod document;
 pub mod heartbeat;
 pub mod key_lookup;
+pub mod lease_api;
 pub mod ledger_api;
 pub mod worker_keys;

@@ -422,6 +422,7 @@ impl SignedJob {
     fn sign_outcome(&self, outcome: Outcome) -> Result<JobDocument, UnmaskError> {
         let input = build_signing_input(&self.header, Self::GROUP, Self::ATTEMPT, &outcome);
         let result = SignedResult {
+            verdict_nonce: None,
             group: Self::GROUP,
             attempt: Self::ATTEMPT,
             outcome,

@@ -7,6 +7,7 @@ mod key_share;
 mod manager;
 mod nonces;
 mod repair;
+mod share_sum;
 mod signer;
 #[cfg(feature = "testing")]
 pub mod testing;
@@ -21,6 +22,7 @@ pub use crate::{
     key_share::KeyShare,
     manager::{KeyAction, KeyManager, KeyMessage},
     nonces::{Commitment, Nonces},
+    share_sum::add_shares,
     signer::{SignatureShare, SigningSession},
 };
 

@@ -60,6 +60,7 @@ fn stored_key_shares_reproduce_the_stored_receipt() {
         SigningSession::new(aggregator_key, message.as_bytes(), &commitments, None).unwrap();
     let shares = signers.map(|(member, key, nonces)| (member, session.sign(key, nonces).unwrap()));
     let result = SignedResult {
+        verdict_nonce: None,
         group,
         attempt,
         outcome,

@@ -208,7 +208,7 @@ pub struct InputLocation {
 }
 
 /// The triple blocks `start..end` of one epoch.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct BlockRange {
     /// The epoch that generated the blocks.
     pub epoch: EpochId,
@@ -278,6 +278,10 @@ pub enum Outcome {
     Failed(FailureReason),
 }
 
+/// The submitter draws it each time that it seals a row. The job's `verdict_key` derives from it.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct VerdictNonce(pub [u8; 16]);
+
 /// A group's threshold-signed result. With the job's header it determines the receipt.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SignedResult {
@@ -289,4 +293,6 @@ pub struct SignedResult {
     pub outcome: Outcome,
     /// The 64-byte Ed25519 signature of the receipt's JWS signing input.
     pub signature: Bytes,
+    /// The nonce of the lease's verdict mask, if it was a batch lease. The signature does not cover it.
+    pub verdict_nonce: Option<VerdictNonce>,
 }

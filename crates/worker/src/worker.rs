@@ -164,10 +164,10 @@ impl Worker {
                     tracing::warn!(%digest, "ignored a fetched job that has another digest");
                 }
             }
-            (GroupResponse::Reported { lost_tokens }, Some(coordinator)) => {
+            (GroupResponse::Reported { lost_tokens, .. }, Some(coordinator)) => {
                 coordinator.handle_reported(&self.context, call, &lost_tokens)
             }
-            (_, None) => {}
+            (GroupResponse::BatchLeases(_) | GroupResponse::SharesReceived, _) | (_, None) => {}
         }
     }
 

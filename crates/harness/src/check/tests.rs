@@ -118,6 +118,7 @@ impl Fixture {
         self.build_document(JobState::Completed {
             decided_at: START_TIME.add_ms(decided_ms),
             result: SignedResult {
+                verdict_nonce: None,
                 group: GROUP,
                 attempt: 0,
                 outcome,

@@ -59,6 +59,7 @@ impl Charge {
             job_id: self.job_id,
             since: self.since.add_ms(first_ms),
             last_deadline: self.since.add_ms(last_ms),
+            attempt: 0,
         })
     }
 

@@ -6,6 +6,7 @@ use std::{
 };
 
 use bulwark_types::{
+    batch::{EncryptedRequest, RowSet, VerdictNonce},
     ids::{BankId, Digest, FencingToken, GroupId, JobId, PublicKey, SeedTableId, ShardId},
     job::SealedInput,
     record::SignedRecord,
@@ -119,6 +120,9 @@ convert_scalars! {
     Bytes as Bytes: |value| value, value.clone();
     SignedRecord as SignedRecord: |value| value, value.clone();
     SealedInput as Bytes: |value| Self(value), value.0.clone();
+    EncryptedRequest as Bytes: |value| Self(value), value.0.clone();
+    RowSet as u64: |value| Self(value), value.0;
+    VerdictNonce as [u8; 16]: |value| Self(value), value.0;
     BankId as u16: |value| Self(value), value.0;
     ShardId as u16: |value| Self(value), value.0;
     GroupId as u16: |value| Self(value), value.0;

@@ -53,7 +53,7 @@ define_stored_types! {
         Succeeded { masked_verdict: u64, mask_commitment: [u8; 32] },
         Failed(reason: FailureReason),
     };
-    struct SignedResult = job::SignedResult { group: u16, attempt: u8, outcome: Outcome, signature: Bytes };
+    struct SignedResult = job::SignedResult { group: u16, attempt: u8, outcome: Outcome, signature: Bytes } defaults { verdict_nonce: None };
 
     enum JobState = ledger_api::JobState {
         Queued,
@@ -80,7 +80,7 @@ define_stored_types! {
         seed_table_id: Option<u64>,
     };
     enum ReleaseReason = ledger_api::ReleaseReason { TriplesLost, Unsupported };
-    struct Offer = ledger_api::Offer { ranges: Vec<BlockRange>, max_lease_count: u32 };
+    struct Offer = ledger_api::Offer { ranges: Vec<BlockRange>, max_lease_count: u32 } defaults { member_masks: Vec::new() };
     struct GroupReport = ledger_api::GroupReport {
         term: u64,
         sequence: u64,
@@ -89,7 +89,7 @@ define_stored_types! {
         renewals: Vec<u64>,
         offer: Offer,
         health: GroupHealth,
-    };
+    } defaults { batches: Default::default() };
 
     struct ForwardingRule = slot_table::ForwardingRule { target: u16, share_ppm: u32 };
     struct Submission = command::Submission { job: LoggedJob, fee_cents: u64, cutoff: u64, checked_sequence: u64 }
@@ -115,7 +115,7 @@ define_stored_types! {
         is_redelivery: bool,
         has_no_opened_verdict: bool,
         record: JobRecord,
-    };
+    } defaults { counted_banks: Vec::new() };
 
     struct Parameters = state::Parameters {
         version: u8,
@@ -135,7 +135,7 @@ define_stored_types! {
         attempt_counts: [u8; 2],
         grant: Option<Grant>,
         result: Option<SignedResult>,
-    } defaults { admission_revision: 0 };
+    } defaults { batch: None, admission_revision: 0 };
     struct LiveLease = state::group::LiveLease {
         key: JobKey, attempt: u8, blocks: BlockRange, challenge: [u8; 32], expires_at: u64,
     };
@@ -157,7 +157,7 @@ define_stored_types! {
         peak_block_count: u64,
         health: GroupHealth,
         earlier_discarded_block_count: u64,
-    };
+    } defaults { batch_leases: Default::default(), newest_batch_token: Default::default() };
     struct Bank = state::bank::Bank {
         account: Account, live_bytes: u64, pruned_count: u64, entry_count: u64, outbox: Vec<(u64, u64)>,
     } defaults {

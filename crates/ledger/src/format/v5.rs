@@ -1,8 +1,9 @@
 //! Format version 5, the newest. It can change until a release has written it.
 
-use bulwark_messages::ledger_api;
+use bulwark_messages::{lease_api, ledger_api};
 use bulwark_types::{
-    book, ids, job, policy, record::SignedRecord, reference, sibling_register, slot_table, subject,
+    batch, book, ids, job, policy, record::SignedRecord, reference, sibling_register, slot_table,
+    subject,
 };
 use bytes::Bytes;
 
@@ -60,7 +61,42 @@ define_stored_types! {
         Succeeded { masked_verdict: u64, mask_commitment: [u8; 32] },
         Failed(reason: FailureReason),
     };
-    struct SignedResult = job::SignedResult { group: u16, attempt: u8, outcome: Outcome, signature: Bytes };
+    struct SignedResult = job::SignedResult {
+        group: u16, attempt: u8, outcome: Outcome, signature: Bytes, verdict_nonce: Option<[u8; 16]>,
+    };
+
+    struct BatchId = batch::BatchId { shard: u16, recovery_id: u64, term: u64, sequence: u64 };
+    struct BatchPolicy = batch::BatchPolicy { id: PolicyId, digest: [u8; 32], block_count: u64 };
+    struct BatchRow = batch::BatchRow {
+        job_id: [u8; 16],
+        submitter: u16,
+        request_digest: [u8; 32],
+        deadline: u64,
+        borrower_commitment: [u8; 32],
+        policy_index: u8,
+        named_contributors: Option<Vec<u16>>,
+        attempt: u8,
+    };
+    struct BatchHeader = batch::BatchHeader {
+        id: BatchId, group: u16, lenders: Vec<u16>, policies: Vec<BatchPolicy>, rows: Vec<BatchRow>,
+    };
+    struct AgentId = ids::AgentId { bank: u16, index: u8 };
+    enum InputKind = batch::InputKind { Positions, Applications };
+    struct InputReference = batch::InputReference {
+        agent: AgentId, kind: InputKind, sealed_rows: u64, used_rows: u64, digest: [u8; 32],
+    };
+    struct ApplicationFacts = batch::ApplicationFacts { commitment: [u8; 32], verdict_nonce: [u8; 16] };
+    struct BatchLease = batch::BatchLease {
+        token: u64,
+        header: BatchHeader,
+        rows: u64,
+        blocks: BlockRange,
+        challenge: [u8; 32],
+        admission_revision: u64,
+        member_mask: u8,
+        inputs: Vec<InputReference>,
+        applications: Vec<ApplicationFacts>,
+    };
 
     enum JobState = ledger_api::JobState {
         Queued,
@@ -87,13 +123,19 @@ define_stored_types! {
         seed_table_id: Option<u64>,
     };
     enum ReleaseReason = ledger_api::ReleaseReason { TriplesLost, Unsupported };
-    struct Offer = ledger_api::Offer { ranges: Vec<BlockRange>, max_lease_count: u32 };
+    struct Offer = ledger_api::Offer { ranges: Vec<BlockRange>, max_lease_count: u32, member_masks: Vec<u8> };
+    struct RowCompletion = lease_api::RowCompletion { token: u64, row_index: u8, outcome: Outcome, signature: Bytes };
+    struct RowRelease = lease_api::RowRelease { token: u64, rows: u64, reason: ReleaseReason, has_no_opened_verdict: bool };
+    struct BatchReport = lease_api::BatchReport {
+        completions: Vec<RowCompletion>, releases: Vec<RowRelease>, renewals: Vec<(u64, u64)>,
+    };
     struct GroupReport = ledger_api::GroupReport {
         term: u64,
         sequence: u64,
         completions: Vec<(u64, SignedResult)>,
         releases: Vec<(u64, ReleaseReason)>,
         renewals: Vec<u64>,
+        batches: BatchReport,
         offer: Offer,
         health: GroupHealth,
     };
@@ -112,6 +154,16 @@ define_stored_types! {
     enum BookCheck = command::BookCheck { PassedAt(time: u64), Claims(claims: Vec<Option<BookClaim>>) };
     struct Submission = command::Submission {
         job: LoggedJob, fee_cents: u64, cutoff: u64, checked_sequence: u64, route_revision: u64, book_check: BookCheck,
+    };
+    struct NewJob = command::NewJob {
+        request: Bytes, reference: Option<SealedReference>, timeout_ms: u32, route_revision: u64, checked_sequence: u64,
+    };
+    struct LeaseCommand = command::LeaseCommand {
+        lease: BatchLease,
+        new_jobs: Vec<Option<NewJob>>,
+        book_claims: Vec<Option<BookClaim>>,
+        fee_cents: u64,
+        clock_skew_bound_ms: u64,
     };
     enum Command = command::Command {
         Submit(submission: Submission),
@@ -138,6 +190,8 @@ define_stored_types! {
         ReportBook { bank: u16, report: BookReport, agent_index: u8, required_agent_count: u8 },
         ExpireEntries { bank: u16, sequences: Vec<u64> },
         LoseFormerOutcomes { bank: u16, time: u64 },
+        GrantLease(command: LeaseCommand),
+        CompleteRows { group: u16, completions: Vec<RowCompletion> },
     } without { SetSettings };
 
     struct TerminalEntry = state::TerminalEntry {
@@ -146,6 +200,7 @@ define_stored_types! {
         appended_at: u64,
         is_redelivery: bool,
         has_no_opened_verdict: bool,
+        counted_banks: Vec<Vec<u16>>,
         record: JobRecord,
     };
 
@@ -159,6 +214,21 @@ define_stored_types! {
     struct PolicyInForce = state::PolicyInForce { version: u32, grace_version: u32, grace_end: u64 };
     struct JobKey = state::JobKey { bank: u16, job_id: [u8; 16] };
     struct Grant = state::job::Grant { token: u64, group: u16, attempt: u8, granted_at: u64 };
+    struct RowGrant = state::batch_job::RowGrant {
+        group: u16, token: u64, row_index: u8, attempt: u8, verdict_nonce: [u8; 16], granted_at: u64,
+    };
+    struct BatchJob = state::batch_job::BatchJob {
+        request: Bytes,
+        timeout_ms: u32,
+        grant: RowGrant,
+        lease_count: u8,
+        next_attempt: u8,
+        counted_banks: Vec<Vec<u16>>,
+        excluded_groups: Vec<u16>,
+    };
+    struct LeasedRows = state::leased_rows::LeasedRows {
+        lease: BatchLease, live_rows: u64, lapsed_rows: u64, released_rows: u64, expiry_times: Vec<u64>,
+    };
     struct LiveJob = state::job::LiveJob {
         job: LoggedJob,
         fee_cents: u64,
@@ -167,6 +237,7 @@ define_stored_types! {
         cutoff: u64,
         attempt_counts: [u8; 2],
         grant: Option<Grant>,
+        batch: Option<BatchJob>,
         result: Option<SignedResult>,
     };
     struct LiveLease = state::group::LiveLease {
@@ -181,6 +252,8 @@ define_stored_types! {
         leased_ends: Vec<(EpochId, u64)>,
         oldest_epoch: EpochId,
         leases: Vec<(u64, LiveLease)>,
+        batch_leases: Vec<(u64, LeasedRows)>,
+        newest_batch_token: u64,
         queue: Vec<((u64, JobKey), QueuedJob)>,
         queued_shares: u64,
         queued_block_shares: u64,

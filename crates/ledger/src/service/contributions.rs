@@ -3,10 +3,10 @@
 //! A job's absence shows that only from `complete_since` on, which retention and recoveries raise.
 
 use bulwark_messages::ledger_api::{
-    ContributionSpan, ContributionUse, HistoryBounds, JobState, MAX_CONTRIBUTION_SPAN_COUNT,
+    ContributionSpan, ContributionUse, HistoryBounds, JobRecord, MAX_CONTRIBUTION_SPAN_COUNT,
     ShardSummary,
 };
-use bulwark_types::{ids::BankId, job::JobHeader};
+use bulwark_types::ids::BankId;
 
 use super::{
     Ledger, RequestError,
@@ -90,21 +90,20 @@ impl Ledger {
         span: &ContributionSpan,
     ) -> Result<ContributionUse, RequestError> {
         let job_id = span.job_id;
-        let has_contribution = |header: &JobHeader| {
-            header.contributors.contains(&contributor)
-                && (span.since..=span.last_deadline).contains(&header.deadline)
+        let is_in_span = |record: &JobRecord| {
+            (span.since..=span.last_deadline).contains(&record.header.deadline)
         };
         let usage = match self.look_up_job(JobKey { bank, job_id }).await? {
-            Lookup::Live { record, .. } | Lookup::Terminal(record) | Lookup::Lost(record)
-                if has_contribution(&record.header) =>
+            Lookup::Terminal(entry) if is_in_span(&entry.record) => {
+                entry.find_contribution_use(contributor, span.attempt)
+            }
+            // A lease that this log lacks may count any bank that was asked.
+            Lookup::Live { record, .. } | Lookup::Lost(record)
+                if is_in_span(&record)
+                    && (record.header.get_requested_header().contributors)
+                        .contains(&contributor) =>
             {
                 ContributionUse::PossiblyUsed
-            }
-            Lookup::Unopened(record)
-                if has_contribution(&record.header)
-                    && matches!(record.state, JobState::Completed { .. }) =>
-            {
-                ContributionUse::OutOfRange
             }
             _ => ContributionUse::Unused,
         };

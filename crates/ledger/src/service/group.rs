@@ -49,6 +49,18 @@ impl Ledger {
                     .await
                     .map(LedgerResponse::Group);
             }
+            GroupRequest::PollBatchLeases {
+                term,
+                after_token,
+                wait_ms,
+            } => {
+                let poll = self.poll_batch_leases(group, term, after_token, wait_ms);
+                return poll.await.map(LedgerResponse::Group);
+            }
+            GroupRequest::SubmitShares(shares) => {
+                self.add_shares(worker, shares).await?;
+                return Ok(LedgerResponse::Group(GroupResponse::SharesReceived));
+            }
             GroupRequest::RegisterKey(key) => {
                 check_key(&key)?;
                 self.check_key_owner(group, key.public_key)?;
@@ -68,13 +80,22 @@ impl Ledger {
             GroupRequest::Report(mut report) => {
                 check_report(&report)?;
                 report.completions = self.verify_completions(worker, report.completions).await;
+                report.batches.completions = self
+                    .verify_row_completions(worker, report.batches.completions)
+                    .await;
                 Command::Report { worker, report }
             }
         };
         Ok(LedgerResponse::Group(
             match self.propose_command(command).await? {
                 CommandResult::Group(record) => GroupResponse::Group(*record),
-                CommandResult::Reported { lost_tokens } => GroupResponse::Reported { lost_tokens },
+                CommandResult::Reported {
+                    lost_tokens,
+                    live_rows,
+                } => GroupResponse::Reported {
+                    lost_tokens,
+                    live_rows,
+                },
                 _ => return Err(RequestError::OutcomeUnknown),
             },
         ))

@@ -24,9 +24,7 @@ pub(super) enum Lookup {
         record: JobRecord,
         cutoff: Timestamp,
     },
-    Terminal(JobRecord),
-    /// Terminal, and no group has opened its verdict.
-    Unopened(JobRecord),
+    Terminal(Arc<TerminalEntry>),
     /// A recovery has lost its outcome, so the record's state means nothing.
     Lost(JobRecord),
     /// The job is not live, and has no retained entry below `checked_sequence`.
@@ -55,13 +53,9 @@ impl Ledger {
                 .filter(|entry| !self.is_withdrawn(entry));
             match entry {
                 Some(entry) if retained.contains(&entry.sequence) => {
-                    let entry = Arc::unwrap_or_clone(entry);
-                    if self.is_lost(&entry) {
-                        return Ok(Lookup::Lost(entry.record));
-                    }
-                    return Ok(match entry.has_no_opened_verdict {
-                        true => Lookup::Unopened(entry.record),
-                        false => Lookup::Terminal(entry.record),
+                    return Ok(match self.is_lost(&entry) {
+                        true => Lookup::Lost(Arc::unwrap_or_clone(entry).record),
+                        false => Lookup::Terminal(entry),
                     });
                 }
                 // The job ended after the state was read.
@@ -113,9 +107,8 @@ impl Ledger {
                 Lookup::Lost(record) => {
                     return Err(RequestError::OutcomeLost(record.header.job_id));
                 }
-                Lookup::Unopened(record) => return Ok(Some(record)),
                 // A terminal state is final, so reading it needs no proof of leadership.
-                Lookup::Terminal(record) => return Ok(Some(record)),
+                Lookup::Terminal(entry) => return Ok(Some(Arc::unwrap_or_clone(entry).record)),
                 Lookup::Live { .. } if Instant::now() < deadline => deadline,
                 lookup if !is_confirmed => {
                     self.replica.wait_for_linearizable_read().await?;

@@ -5,7 +5,10 @@ use bulwark_types::ids::{FencingToken, GroupId};
 use tokio::time::Instant;
 
 use super::{Ledger, RequestError, compute_wait_deadline};
-use crate::{machine::Topic, state::LoggedJob};
+use crate::{
+    machine::{Core, Topic},
+    state::LoggedJob,
+};
 
 impl Ledger {
     /// Lets the likely lessee of `job` fetch its inputs during the commit, which also takes a round trip.
@@ -25,6 +28,43 @@ impl Ledger {
         after_token: FencingToken,
         wait_ms: u32,
     ) -> Result<GroupResponse, RequestError> {
+        let take_response = |core: &mut Core, has_timed_out| {
+            let polled = (core.lease_cursors).take_leases(&core.state, group, after_token, wait_ms);
+            match has_timed_out || !polled.leases.is_empty() {
+                true => Some(GroupResponse::Leases(polled)),
+                false => (core.upcoming_jobs.remove(&group)).map(GroupResponse::UpcomingJobs),
+            }
+        };
+        (self.wait_for_leases(group, term, wait_ms, Topic::Lease(group), take_response)).await
+    }
+
+    /// Like [`Self::poll_leases`].
+    pub(super) async fn poll_batch_leases(
+        &self,
+        group: GroupId,
+        term: u64,
+        after_token: FencingToken,
+        wait_ms: u32,
+    ) -> Result<GroupResponse, RequestError> {
+        let take_response = |core: &mut Core, has_timed_out: bool| {
+            let polled =
+                (core.lease_cursors).take_batch_leases(&core.state, group, after_token, wait_ms);
+            (has_timed_out || !polled.leases.is_empty())
+                .then_some(GroupResponse::BatchLeases(polled))
+        };
+        let topic = Topic::BatchLease(group);
+        (self.wait_for_leases(group, term, wait_ms, topic, take_response)).await
+    }
+
+    /// Calls `take_response` at each event of `topic` and after `wait_ms`, while `term` is that of `group`.
+    async fn wait_for_leases(
+        &self,
+        group: GroupId,
+        term: u64,
+        wait_ms: u32,
+        topic: Topic,
+        take_response: impl Fn(&mut Core, bool) -> Option<GroupResponse>,
+    ) -> Result<GroupResponse, RequestError> {
         let deadline = compute_wait_deadline(wait_ms);
         loop {
             let subscription = {
@@ -32,15 +72,10 @@ impl Ledger {
                 if core.state.get_group_term(group) != term {
                     break;
                 }
-                let polled =
-                    (core.lease_cursors).take_leases(&core.state, group, after_token, wait_ms);
-                if !polled.leases.is_empty() || Instant::now() >= deadline {
-                    return Ok(GroupResponse::Leases(polled));
+                if let Some(response) = take_response(core, Instant::now() >= deadline) {
+                    return Ok(response);
                 }
-                if let Some(jobs) = core.upcoming_jobs.remove(&group) {
-                    return Ok(GroupResponse::UpcomingJobs(jobs));
-                }
-                core.subscribe_topic(Topic::Lease(group))
+                core.subscribe_topic(topic)
             };
             self.wait_for_event(subscription, deadline).await?;
         }

@@ -3,6 +3,8 @@
 mod absences;
 mod agent_calls;
 mod bank;
+#[allow(dead_code, reason = "only the sequencer calls it")]
+mod batch_leases;
 mod books;
 mod callback_leases;
 mod contributions;
@@ -21,6 +23,7 @@ mod outbox;
 pub(crate) mod parameters;
 mod policies;
 mod record;
+mod results;
 mod retention;
 mod settings;
 mod sibling_registers;
@@ -63,6 +66,7 @@ use crate::{
     inputs::{Announcements, InputStore},
     machine::{Machine, Shared},
     peer::{PEER_REQUEST_TAG, PeerRequest, PeerResponse},
+    state::LeaseAssigner,
     store::{StoreError, TerminalStore},
 };
 
@@ -133,6 +137,9 @@ pub struct Ledger {
     key_reports: parking_lot::Mutex<worker_keys::KeyReports>,
     bank_probes: parking_lot::Mutex<absences::BankProbes>,
     callback_leases: callback_leases::CallbackLeases,
+    lease_assigner: Arc<parking_lot::Mutex<LeaseAssigner>>,
+    /// The secret from which the challenges of batch leases derive.
+    challenge_seed: [u8; 32],
     /// Changes whenever this replica, as leader, has logged a report of a book.
     book_changes: watch::Sender<()>,
     store_failure: watch::Sender<Option<StoreError>>,
@@ -188,6 +195,10 @@ impl Ledger {
         let inputs = InputStore::open(options.input_disk).await?;
         let executor = options.environment.executor.clone();
         let clock = options.environment.clock.clone();
+        let challenge_seed = blake3::derive_key(
+            "bulwark v1 lease challenges",
+            &options.environment.random_seed,
+        );
         let replica = Replica::start(
             options.config.clone(),
             options.environment,
@@ -226,6 +237,8 @@ impl Ledger {
             key_reports: Default::default(),
             bank_probes: absences::BankProbes::create_shared(),
             callback_leases: Default::default(),
+            lease_assigner: Default::default(),
+            challenge_seed,
             store_failure: watch::Sender::default(),
         }))
     }

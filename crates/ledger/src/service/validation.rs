@@ -1,8 +1,10 @@
 //! Checks of what agents and workers send, before any of it reaches the log.
 
-use bulwark_messages::ledger_api::{GroupKey, GroupReport, MAX_BATCH_COUNT, MAX_OFFER_RANGE_COUNT};
+use bulwark_messages::ledger_api::{
+    GroupKey, GroupReport, MAX_BATCH_COUNT, MAX_MEMBER_MASK_COUNT, MAX_OFFER_RANGE_COUNT,
+};
 use bulwark_types::{
-    GROUP_SIZE, MAX_CANDIDATE_COUNT, MAX_CONTRIBUTOR_COUNT, TIMEOUT_RANGE_MS,
+    GROUP_QUORUM, GROUP_SIZE, MAX_CANDIDATE_COUNT, MAX_CONTRIBUTOR_COUNT, TIMEOUT_RANGE_MS,
     ids::{BankId, ShardId},
     job::{JobHeader, JobManifest, MAX_SEALED_INPUT_BYTES},
     reference::MAX_CIPHERTEXT_BYTES,
@@ -176,6 +178,22 @@ pub(super) fn check_report(report: &GroupReport) -> Result<(), RequestError> {
         MAX_OFFER_RANGE_COUNT,
     )?;
     check_count("health.guests", report.health.guests.len(), GROUP_SIZE)?;
+    let batches = &report.batches;
+    check_count(
+        "batches.completions",
+        batches.completions.len(),
+        MAX_BATCH_COUNT,
+    )?;
+    check_count("batches.releases", batches.releases.len(), MAX_BATCH_COUNT)?;
+    check_count("batches.renewals", batches.renewals.len(), MAX_BATCH_COUNT)?;
+    let masks = &report.offer.member_masks;
+    check_count("offer.member_masks", masks.len(), MAX_MEMBER_MASK_COUNT)?;
+    for mask in masks {
+        require!(
+            mask.count_ones() as usize == GROUP_QUORUM && mask >> GROUP_SIZE == 0,
+            "offer.member_masks has {mask:#b}, expected {GROUP_QUORUM} of the lowest {GROUP_SIZE} bits"
+        );
+    }
     let max_lease_count = report.offer.max_lease_count;
     require!(
         max_lease_count as usize <= MAX_BATCH_COUNT,

@@ -33,7 +33,7 @@ impl LedgerState {
         let recorded_at = self.get_book_record(bank).recorded_at;
         self.time <= recorded_at.add_ms(self.max_timeout_ms)
             && (self.jobs.values()).any(|job| {
-                job.admitted_at <= recorded_at && job.job.header.contributors.contains(&bank)
+                job.get_input_time() <= recorded_at && job.job.header.contributors.contains(&bank)
             })
     }
 

@@ -5,10 +5,16 @@
 
 use std::sync::Arc;
 
-use bulwark_messages::ledger_api::{GroupKey, GroupRecord, GroupReport, JobRecord};
+use bulwark_messages::{
+    lease_api::RowCompletion,
+    ledger_api::{GroupKey, GroupRecord, GroupReport, JobRecord},
+};
 use bulwark_types::{
+    batch::{BatchLease, EncryptedRequest, RowSet},
     book::{BookClaim, BookReport},
     ids::{BankId, FencingToken, GroupId, ShardId, WorkerId},
+    job::JobHeader,
+    reference::SealedReference,
     sibling_register::SiblingWrite,
     slot_table::ForwardingRule,
     time::Timestamp,
@@ -21,6 +27,15 @@ use crate::state::{LoggedJob, LoggedRecord, Parameters, PolicyInForce, RuleCopy,
 pub enum Command {
     /// Admits a job and holds its fee.
     Submit(Submission),
+    /// Admits the new rows of a batch lease and holds their fees, and grants its saved rows again.
+    GrantLease(LeaseCommand),
+    /// Records provisional results, whose signatures the leader has verified.
+    CompleteRows {
+        /// The signing group.
+        group: GroupId,
+        /// The results.
+        completions: Vec<RowCompletion>,
+    },
     /// Replaces an agent's row in its bank's register, unless the write is outdated.
     SwapSiblingRegister {
         /// The register's owner.
@@ -193,6 +208,61 @@ pub struct Submission {
     pub book_check: BookCheck,
 }
 
+/// A batch lease, with what the admission of its rows needs. The jobs' headers derive from the lease.
+#[derive(Debug, Clone)]
+pub struct LeaseCommand {
+    /// The lease as the members get it.
+    pub lease: Arc<BatchLease>,
+    /// For each of the lease's rows. `None` for a saved job.
+    pub new_jobs: Vec<Option<NewJob>>,
+    /// For each of the lease's inputs.
+    pub book_claims: Vec<Option<BookClaim>>,
+    /// The fee to hold for each new job.
+    pub fee_cents: u64,
+    /// The time from a new job's cut-off to its deadline.
+    pub clock_skew_bound_ms: u64,
+}
+
+impl LeaseCommand {
+    pub(crate) fn compute_cutoff(&self, header: &JobHeader) -> Timestamp {
+        header.deadline.subtract_ms(self.clock_skew_bound_ms)
+    }
+}
+
+/// The facts of a new job that its row lacks.
+#[derive(Debug, Clone)]
+pub struct NewJob {
+    /// For collecting the job again.
+    pub request: EncryptedRequest,
+    /// As in the job's header.
+    pub reference: Option<Box<SealedReference>>,
+    /// The request's timeout.
+    pub timeout_ms: u32,
+    /// The submitter has asked the key's previous owners up to this revision of the slot table.
+    pub route_revision: u64,
+    /// The proposer found no retained entry of this job below this sequence number.
+    pub checked_sequence: u64,
+}
+
+/// Why a row of a lease had no effect.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub enum RowRefusal {
+    /// The new job exists, its key has moved or `checked_sequence` is too old. The proposer looks it up again.
+    PossibleDuplicate,
+    /// The shard's lenders have changed since the new job's validation.
+    OtherLenders,
+    /// The new job's cut-off has passed.
+    PastCutoff,
+    /// The shard does not admit the books of these contributors.
+    OutdatedBooks(Vec<BankId>),
+    /// The saved job needs no lease, or can get none with the row's `attempt`.
+    NotCollectable,
+    /// The group is unavailable, or lacks the blocks.
+    NoStock,
+    /// The row has no valid header or no application, or differs from its saved job.
+    Malformed,
+}
+
 /// How the state machine checks the book claims of a job.
 #[derive(Debug, Clone, PartialEq)]
 pub enum BookCheck {
@@ -223,7 +293,11 @@ pub enum CommandResult {
     Reported {
         /// The renewed tokens that are not live.
         lost_tokens: Vec<FencingToken>,
+        /// For each batch lease that the report names, the rows that still need a result.
+        live_rows: Vec<(FencingToken, RowSet)>,
     },
+    /// For each row of the lease, its job under that lease.
+    Granted(Vec<Result<Arc<LoggedJob>, RowRefusal>>),
     /// The command is applied.
     Done,
     /// The redelivery had no effect, because retention has removed the job.

@@ -5,12 +5,13 @@ use std::collections::BTreeMap;
 use bulwark_messages::ledger_api::{GroupHealth, GroupKey, Offer};
 use bulwark_types::{
     GROUP_QUORUM, MAX_CANDIDATE_COUNT,
+    batch::RowSet,
     ids::{Digest, EpochId, FencingToken},
     job::BlockRange,
     time::Timestamp,
 };
 
-use super::{JobKey, Parameters};
+use super::{JobKey, Parameters, batch_job::RowGrant, leased_rows::LeasedRows};
 
 #[derive(Debug, Clone, PartialEq)]
 pub(crate) struct LiveLease {
@@ -37,6 +38,8 @@ pub(crate) struct Group {
     pub leased_ends: BTreeMap<EpochId, u64>,
     pub oldest_epoch: EpochId,
     pub leases: BTreeMap<FencingToken, LiveLease>,
+    pub batch_leases: BTreeMap<FencingToken, LeasedRows>,
+    pub newest_batch_token: FencingToken,
     /// The queued jobs that this group can lease, by cut-off.
     pub queue: BTreeMap<(Timestamp, JobKey), QueuedJob>,
     /// The sums of `share` and of `share * block_count` over `queue`.
@@ -93,6 +96,8 @@ impl Group {
         self.report_sequence = None;
         self.earlier_discarded_block_count = self.build_health().discarded_block_count;
         self.health.discarded_block_count = 0;
+        // The new coordinator can continue the evaluations, which costs no attempt.
+        (self.batch_leases.values_mut()).for_each(|rows| rows.lapsed_rows = RowSet::default());
         self.extend_leases(leases_expire_at);
     }
 
@@ -113,6 +118,37 @@ impl Group {
         for lease in self.leases.values_mut() {
             lease.expires_at = expires_at;
         }
+        for rows in self.batch_leases.values_mut() {
+            rows.renew_rows(rows.get_running_rows(), expires_at);
+        }
+    }
+
+    /// Fences the row of `grant`, and forgets a lease with its last row.
+    pub fn remove_row(&mut self, grant: RowGrant) {
+        if let Some(rows) = self.batch_leases.get_mut(&grant.token) {
+            rows.live_rows = rows.live_rows - RowSet::from_iter([grant.row_index.into()]);
+            if rows.live_rows.is_empty() {
+                self.batch_leases.remove(&grant.token);
+            }
+        }
+    }
+
+    pub fn has_leases(&self) -> bool {
+        !self.leases.is_empty() || !self.batch_leases.is_empty()
+    }
+
+    /// Returns the number of rows that `select_rows` finds in the batch leases.
+    pub fn count_rows(&self, select_rows: fn(&LeasedRows) -> RowSet) -> usize {
+        (self
+            .batch_leases
+            .values()
+            .map(|rows| select_rows(rows).len()))
+        .sum()
+    }
+
+    pub fn has_quorum(&self) -> bool {
+        let live_members = self.health.live_members.iter().filter(|&&is_live| is_live);
+        live_members.count() >= GROUP_QUORUM
     }
 
     /// Replaces the offer and the health if `sequence` is new.
@@ -143,7 +179,7 @@ impl Group {
     }
 
     /// Iterates over the nonempty parts of the offer that no lease has overlapped.
-    fn list_unleased(&self) -> impl Iterator<Item = BlockRange> {
+    pub fn list_unleased(&self) -> impl Iterator<Item = BlockRange> {
         (self.offer.ranges.iter())
             .filter(|range| range.epoch >= self.oldest_epoch && range.epoch.term <= self.term)
             .map(|range| BlockRange {
@@ -183,13 +219,23 @@ impl Group {
         (self.list_unleased()).fold(0, |sum, range| sum.saturating_add(range.end - range.start))
     }
 
-    pub fn insert_lease(&mut self, token: FencingToken, lease: LiveLease, parameters: &Parameters) {
-        self.leased_ends
-            .insert(lease.blocks.epoch, lease.blocks.end);
+    /// Returns whether no lease can have overlapped `blocks`.
+    pub fn is_unleased(&self, blocks: BlockRange) -> bool {
+        blocks.epoch >= self.oldest_epoch
+            && blocks.epoch.term <= self.term
+            && blocks.start >= *self.leased_ends.get(&blocks.epoch).unwrap_or(&0)
+    }
+
+    pub fn raise_leased_end(&mut self, epoch: EpochId, end: u64, parameters: &Parameters) {
+        self.leased_ends.insert(epoch, end);
         while self.leased_ends.len() > parameters.max_epoch_count as usize {
             self.leased_ends.pop_first();
             self.oldest_epoch = *self.leased_ends.keys().next().expect("epochs remain");
         }
+    }
+
+    pub fn insert_lease(&mut self, token: FencingToken, lease: LiveLease, parameters: &Parameters) {
+        self.raise_leased_end(lease.blocks.epoch, lease.blocks.end, parameters);
         self.leases.insert(token, lease);
     }
 
@@ -232,14 +278,14 @@ impl Group {
     /// Counts only the queued jobs up to `cutoff`, since no later one is leased before them.
     pub fn measure_load(&self, cutoff: Timestamp) -> GroupLoad {
         let (queued_shares, queued_block_shares) = self.sum_queue_until(cutoff);
-        let live_count = self.health.live_members.iter().filter(|&&is_live| is_live);
         GroupLoad {
             reported_at: self.reported_at,
-            has_quorum: live_count.count() >= GROUP_QUORUM,
+            has_quorum: self.has_quorum(),
             stock_block_count: self.count_stock(),
             production_blocks_per_second: self.health.production_blocks_per_second,
             max_lease_count: self.offer.max_lease_count,
-            leased_count: self.leases.len() as u32,
+            leased_count: (self.leases.len() + self.count_rows(LeasedRows::get_running_rows))
+                as u32,
             queued_count: queued_shares as f64 / MAX_CANDIDATE_COUNT as f64,
             queued_block_count: queued_block_shares as f64 / MAX_CANDIDATE_COUNT as f64,
         }

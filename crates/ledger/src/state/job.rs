@@ -5,10 +5,13 @@ use std::sync::Arc;
 use bulwark_messages::ledger_api::{JobRecord, JobState};
 use bulwark_types::{
     MAX_CANDIDATE_COUNT,
+    batch::EncryptedRequest,
     ids::{BankId, FencingToken, GroupId, JobId},
     job::{FailureReason, InputLocation, JobHeader, JobManifest, Lease, Outcome, SignedResult},
     time::Timestamp,
 };
+
+use super::batch_job::BatchJob;
 
 /// Approximates the memory of a live job without its sealed inputs. Snapshots hold sums of it,
 /// so it is part of the stored format.
@@ -83,6 +86,20 @@ impl LoggedJob {
             inputs,
         }
     }
+
+    /// Returns the job of a batch's row, of which the ledger stores `request` and no input.
+    pub(crate) fn from_row(
+        header: JobHeader,
+        block_count: u64,
+        request: &EncryptedRequest,
+    ) -> Self {
+        Self {
+            header,
+            block_count,
+            byte_count: JOB_OVERHEAD_BYTES + request.0.len() as u64,
+            inputs: None,
+        }
+    }
 }
 
 /// A job's newest lease, live or not.
@@ -105,6 +122,8 @@ pub(crate) struct LiveJob {
     /// The attempts that each candidate has used.
     pub attempt_counts: [u8; MAX_CANDIDATE_COUNT],
     pub grant: Option<Grant>,
+    /// Replaces the two fields above for a job that a batch lease admitted.
+    pub batch: Option<Box<BatchJob>>,
     /// The provisional result.
     pub result: Option<SignedResult>,
 }
@@ -128,13 +147,24 @@ impl LiveJob {
 
     /// A job that has been leased stays `Leased` for readers, so the visible state never regresses.
     pub fn get_visible_state(&self) -> JobState {
-        match self.grant {
-            Some(_) => JobState::Leased,
-            None => JobState::Queued,
+        match self.grant.is_some() || self.batch.is_some() {
+            true => JobState::Leased,
+            false => JobState::Queued,
         }
     }
 
-    /// Returns whether no lease can have opened the verdict of a job that ends in `state`.
+    /// Returns the time of the entry that fixed the inputs from which the job can get its result.
+    pub fn get_input_time(&self) -> Timestamp {
+        (self.batch.as_ref()).map_or(self.admitted_at, |batch| batch.grant.granted_at)
+    }
+
+    /// Returns the value of [`super::TerminalEntry::counted_banks`].
+    pub fn list_counted_banks(&self) -> Vec<Vec<BankId>> {
+        (self.batch.as_ref().filter(|batch| batch.lease_count > 1))
+            .map_or_else(Vec::new, |batch| batch.counted_banks.clone())
+    }
+
+    /// Returns whether no lease of the last attempt can have opened the verdict of a job that ends in `state`.
     pub fn has_no_opened_verdict(&self, state: &JobState) -> bool {
         // An earlier lease could have opened it with other members' shares of the inputs.
         let has_one_lease = self
@@ -145,6 +175,9 @@ impl LiveJob {
             == 1;
         let is_out_of_range = matches!(state, JobState::Completed { result, .. }
             if result.outcome == Outcome::Failed(FailureReason::InputOutOfRange));
+        if self.batch.is_some() {
+            return is_out_of_range;
+        }
         // A replayed job must give the entry that its release stored: a job of format version 1 has
         // no subject, and one of version 2 no digest.
         (self.job.header.subject.is_some() && self.grant.is_none())

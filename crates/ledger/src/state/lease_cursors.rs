@@ -3,24 +3,26 @@
 use std::collections::BTreeMap;
 
 use bulwark_messages::ledger_api::PolledLeases;
-use bulwark_types::ids::{FencingToken, GroupId};
+use bulwark_types::{
+    batch::CommittedLease,
+    ids::{FencingToken, GroupId},
+};
 
 use super::LedgerState;
 
 /// For each group, the coordinator term and the last lease of the newest response to its polls.
 #[derive(Default)]
-pub struct LeaseCursors(BTreeMap<GroupId, (u64, FencingToken)>);
+struct Cursors(BTreeMap<GroupId, (u64, FencingToken)>);
 
-impl LeaseCursors {
-    /// Returns the live leases above `after_token` for the current coordinator of `group`. Unless
-    /// `wait_ms` is 0, they continue where the previous response ended.
-    pub fn take_leases(
+impl Cursors {
+    fn take_leases<L, I: Iterator<Item = (FencingToken, L)>>(
         &mut self,
         state: &LedgerState,
         group: GroupId,
         after_token: FencingToken,
         wait_ms: u32,
-    ) -> PolledLeases {
+        list_leases: impl FnOnce(FencingToken) -> I,
+    ) -> PolledLeases<L> {
         let term = state.get_group_term(group);
         let previous_token = match self.0.get(&group) {
             Some(&(polled_term, token)) if polled_term == term && wait_ms > 0 => {
@@ -28,15 +30,49 @@ impl LeaseCursors {
             }
             _ => after_token,
         };
-        let leases: Vec<_> = (state.list_leases(group, previous_token))
-            .filter_map(|lease| Some(lease.replace_job(lease.job.inputs?)))
-            .collect();
-        let last_token = leases.last().map_or(previous_token, |lease| lease.token);
-        self.0.insert(group, (term, last_token));
+        let (mut tokens, leases): (Vec<_>, _) = list_leases(previous_token).unzip();
+        (self.0).insert(group, (term, tokens.pop().unwrap_or(previous_token)));
         PolledLeases {
             recovery_id: state.get_recovery_id(),
             previous_token,
             leases,
         }
+    }
+}
+
+/// The cursors of both kinds of poll.
+#[derive(Default)]
+pub struct LeaseCursors {
+    jobs: Cursors,
+    batches: Cursors,
+}
+
+impl LeaseCursors {
+    /// Returns the live leases above `after_token` for the current coordinator of `group`. Unless
+    /// `wait_ms` is 0, they continue where the previous response ended.
+    pub fn take_batch_leases(
+        &mut self,
+        state: &LedgerState,
+        group: GroupId,
+        after_token: FencingToken,
+        wait_ms: u32,
+    ) -> PolledLeases<CommittedLease> {
+        (self.batches).take_leases(state, group, after_token, wait_ms, |token| {
+            (state.list_batch_leases(group, token)).map(|lease| (lease.lease.token, lease))
+        })
+    }
+
+    /// Like [`Self::take_batch_leases`], for the leases of single jobs.
+    pub fn take_leases(
+        &mut self,
+        state: &LedgerState,
+        group: GroupId,
+        after_token: FencingToken,
+        wait_ms: u32,
+    ) -> PolledLeases {
+        (self.jobs).take_leases(state, group, after_token, wait_ms, |token| {
+            (state.list_leases(group, token))
+                .filter_map(|lease| Some((lease.token, lease.replace_job(lease.job.inputs?))))
+        })
     }
 }

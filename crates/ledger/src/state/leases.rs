@@ -72,6 +72,9 @@ impl LedgerState {
     /// Removes job `key` from the queues, ends its lease and invalidates its token.
     pub(super) fn unschedule_job(&mut self, key: JobKey) {
         let job = &self.jobs[&key];
+        if let Some(batch) = &job.batch {
+            return (self.groups.entry(batch.grant.group).or_default()).remove_row(batch.grant);
+        }
         for group_id in &job.job.header.candidates {
             let Some(group) = self.groups.get_mut(group_id) else {
                 continue;
@@ -205,6 +208,7 @@ impl LedgerState {
         for (token, result) in report.completions {
             self.complete_job(group_id, token, result);
         }
+        self.complete_rows(group_id, &report.batches.completions, events);
         let group = self.groups.entry(group_id).or_default();
         if report.term == 0 || (report.term, worker.member) != (group.term, group.coordinator) {
             self.dispatch_queue(group_id, events);
@@ -229,7 +233,10 @@ impl LedgerState {
             self.schedule_job(key, None, events);
         }
         self.dispatch_queue(group_id, events);
-        CommandResult::Reported { lost_tokens }
+        CommandResult::Reported {
+            lost_tokens,
+            live_rows: self.apply_batch_report(group_id, &report.batches),
+        }
     }
 
     /// Records a provisional result, if `token` is the newest of its job.
@@ -237,10 +244,7 @@ impl LedgerState {
         let Some((key, _)) = self.find_grant(group, token, &result) else {
             return;
         };
-        self.unschedule_job(key);
-        let job = self.jobs.get_mut(&key).expect("tokens name live jobs");
-        job.result = Some(result);
-        self.provisional.push_back((self.index, key));
+        self.record_result(key, result);
     }
 
     /// Returns the job that `result` completes when `group` reports it under `token`.

@@ -4,11 +4,14 @@ use std::sync::Arc;
 
 use bulwark_admission::EndedJob;
 use bulwark_messages::ledger_api::{JobRecord, JobState};
-use bulwark_types::job::Outcome;
+use bulwark_types::{
+    job::{JobHeader, Outcome, SignedResult},
+    time::Timestamp,
+};
 
-use super::{Event, JobKey, LedgerState, job::LiveJob};
+use super::{Event, JobKey, LedgerState, LoggedJob, batch_job::BatchJob, job::LiveJob};
 use crate::{
-    command::{CommandResult, Submission},
+    command::{CommandResult, RowRefusal, Submission},
     state::TerminalEntry,
 };
 
@@ -19,49 +22,85 @@ impl LedgerState {
         events: &mut Vec<Event>,
     ) -> CommandResult {
         let header = &submission.job.header;
-        let key = JobKey::from(header);
-        if !JobKey::list_keys(header)
-            .all(|key| self.is_absent_since(key, submission.checked_sequence))
-        {
-            return CommandResult::PossibleDuplicate;
-        }
-        let submission_id = header.get_submission_id();
-        let route = self.check_route(submission_id, submission.route_revision);
-        if route.is_err() || self.is_forwarded(submission_id) {
-            return CommandResult::PossibleDuplicate;
-        }
-        if (self.record.as_ref()).is_some_and(|logged| !logged.accepts_contributors(header)) {
-            return CommandResult::OtherLenders;
-        }
-        if self.time >= submission.cutoff {
-            return CommandResult::PastCutoff;
+        let (key, cutoff) = (JobKey::from(header), submission.cutoff);
+        let (sequence, revision) = (submission.checked_sequence, submission.route_revision);
+        match self.check_admission(header, sequence, revision, cutoff) {
+            Ok(()) => {}
+            Err(RowRefusal::OtherLenders) => return CommandResult::OtherLenders,
+            Err(RowRefusal::PastCutoff) => return CommandResult::PastCutoff,
+            Err(_) => return CommandResult::PossibleDuplicate,
         }
         if !self.passes_book_check(&header.contributors, &submission.book_check) {
             return CommandResult::BookChanged;
         }
-        let byte_count = submission.job.byte_count;
+        self.insert_job(submission.job, submission.fee_cents, cutoff, None);
+        self.schedule_job(key, None, events);
+        CommandResult::Admitted
+    }
+
+    /// Checks what can have changed since the leader validated the new job `header`, except the books.
+    pub(super) fn check_admission(
+        &self,
+        header: &JobHeader,
+        checked_sequence: u64,
+        route_revision: u64,
+        cutoff: Timestamp,
+    ) -> Result<(), RowRefusal> {
+        if !JobKey::list_keys(header).all(|key| self.is_absent_since(key, checked_sequence)) {
+            return Err(RowRefusal::PossibleDuplicate);
+        }
+        let submission_id = header.get_submission_id();
+        let route = self.check_route(submission_id, route_revision);
+        if route.is_err() || self.is_forwarded(submission_id) {
+            return Err(RowRefusal::PossibleDuplicate);
+        }
+        if (self.record.as_ref()).is_some_and(|logged| !logged.accepts_contributors(header)) {
+            return Err(RowRefusal::OtherLenders);
+        }
+        match self.time < cutoff {
+            true => Ok(()),
+            false => Err(RowRefusal::PastCutoff),
+        }
+    }
+
+    /// The only entry to `jobs`. It holds the fee.
+    pub(super) fn insert_job(
+        &mut self,
+        job: Arc<LoggedJob>,
+        fee_cents: u64,
+        cutoff: Timestamp,
+        batch: Option<Box<BatchJob>>,
+    ) {
+        let key = JobKey::from(&job.header);
         let bank = self.banks.entry(key.bank).or_default();
-        bank.hold_fee(submission.fee_cents);
-        bank.live_bytes += byte_count;
-        self.live_bytes += byte_count;
+        bank.hold_fee(fee_cents);
+        bank.live_bytes += job.byte_count;
+        self.live_bytes += job.byte_count;
         self.totals.admitted_count += 1;
-        let timeout_ms = submission.job.header.deadline.get_ms_since(self.time);
+        let timeout_ms = job.header.deadline.get_ms_since(self.time);
         self.max_timeout_ms = self.max_timeout_ms.max(timeout_ms);
-        self.cutoffs.insert((submission.cutoff, key));
-        (self.live_aliases).extend(JobKey::find_alias(header).map(|alias| (alias, key)));
+        self.cutoffs.insert((cutoff, key));
+        (self.live_aliases).extend(JobKey::find_alias(&job.header).map(|alias| (alias, key)));
         let job = LiveJob {
-            job: submission.job,
-            fee_cents: submission.fee_cents,
+            job,
+            fee_cents,
             admitted_at: self.time,
             admission_revision: self.get_record().map_or(0, |record| record.revision),
-            cutoff: submission.cutoff,
+            cutoff,
             attempt_counts: Default::default(),
             grant: None,
+            batch,
             result: None,
         };
         self.jobs.insert(key, job);
-        self.schedule_job(key, None, events);
-        CommandResult::Admitted
+    }
+
+    /// Records the provisional result of job `key`, and ends its lease.
+    pub(super) fn record_result(&mut self, key: JobKey, result: SignedResult) {
+        self.unschedule_job(key);
+        let job = self.jobs.get_mut(&key).expect("tokens name live jobs");
+        job.result = Some(result);
+        self.provisional.push_back((self.index, key));
     }
 
     /// Issues the results that a majority held before their cut-offs. The others expire.
@@ -177,6 +216,7 @@ impl LedgerState {
             is_redelivery: ended_job.is_none(),
             has_no_opened_verdict: ended_job
                 .is_some_and(|job| job.has_no_opened_verdict(&record.state)),
+            counted_banks: ended_job.map_or_else(Vec::new, LiveJob::list_counted_banks),
             record,
         };
         self.emit_entry(entry, events);

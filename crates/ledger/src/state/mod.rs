@@ -4,12 +4,17 @@
 //! never reads one back, so applying an entry needs no I/O.
 
 pub(crate) mod bank;
+pub(crate) mod batch_job;
+mod batch_leases;
 mod books;
 pub mod command;
 mod forwarding;
+mod grants;
 pub(crate) mod group;
 pub(crate) mod job;
+mod lease_assigner;
 mod lease_cursors;
+pub(crate) mod leased_rows;
 mod leases;
 mod life_cycle;
 mod parameters;
@@ -20,6 +25,7 @@ mod record;
 pub(crate) mod recovery;
 mod retention;
 pub(crate) mod rollback;
+mod share_collector;
 pub(crate) mod slots;
 mod terminal_entry;
 
@@ -47,9 +53,23 @@ use self::{
     slots::SlotChange,
 };
 pub use self::{
-    forwarding::RuleCopy, group::GroupLoad, job::JobKey, job::LoggedJob, job::LoggedLease,
-    lease_cursors::LeaseCursors, parameters::Parameters, policies::PolicyInForce,
-    record::LoggedRecord, terminal_entry::TerminalEntry,
+    batch_leases::CollectableJob,
+    command::{NewJob, RowRefusal},
+    forwarding::RuleCopy,
+    group::GroupLoad,
+    job::JobKey,
+    job::LoggedJob,
+    job::LoggedLease,
+    lease_assigner::{
+        AssignedLease, Assignment, GroupCapacity, LeaseAssigner, LeaseRequest, LeaseSettings,
+        ReadyRow,
+    },
+    lease_cursors::LeaseCursors,
+    parameters::Parameters,
+    policies::PolicyInForce,
+    record::LoggedRecord,
+    share_collector::ShareCollector,
+    terminal_entry::TerminalEntry,
 };
 use crate::command::{Command, CommandResult};
 
@@ -125,6 +145,17 @@ pub enum Event {
         /// The size of the lease's range.
         block_count: u64,
     },
+    /// A group has a new batch lease.
+    BatchLeased(GroupId),
+    /// A row has a provisional result.
+    RowFinished {
+        /// The signing group.
+        group: GroupId,
+        /// The row's blocks.
+        block_count: u64,
+        /// The ledger time since its lease's entry.
+        duration_ms: u64,
+    },
     /// A live job became terminal.
     Ended(EndedJob),
     /// A lease ended without a result or a release.
@@ -176,6 +207,7 @@ impl LedgerState {
         self.expire_jobs(events);
         self.record_slot_change_ends();
         self.expire_leases(events);
+        self.expire_rows(events);
         (commands.into_iter())
             .map(|command| self.apply_command(command, events))
             .collect()
@@ -197,6 +229,9 @@ impl LedgerState {
         for command in commands {
             match command {
                 Command::Submit(_) => self.totals.admitted_count += 1,
+                Command::GrantLease(command) => {
+                    self.totals.admitted_count += command.new_jobs.iter().flatten().count() as u64
+                }
                 Command::RegisterKey { .. }
                 | Command::SetPolicy { .. }
                 | Command::AddForwardingRule(_)
@@ -213,6 +248,11 @@ impl LedgerState {
     fn apply_command(&mut self, command: Command, events: &mut Vec<Event>) -> CommandResult {
         match command {
             Command::Submit(submission) => self.submit_job(submission, events),
+            Command::GrantLease(command) => self.grant_batch_lease(&command, events),
+            Command::CompleteRows { group, completions } => {
+                self.complete_rows(group, &completions, events);
+                CommandResult::Done
+            }
             Command::AcknowledgeCallbacks { bank, sequences } => {
                 if let Some(bank) = self.banks.get_mut(&bank) {
                     bank.acknowledge_callbacks(sequences, &self.parameters);

@@ -15,6 +15,7 @@ use bulwark_types::{
 
 use super::{
     GroupLoad, JobKey, LEASE_TICK_INTERVAL_MS, LedgerState, LoggedJob, LoggedLease, Parameters,
+    group::Group, leased_rows::LeasedRows,
 };
 
 impl LedgerState {
@@ -41,9 +42,7 @@ impl LedgerState {
         };
         Some(if !self.provisional.is_empty() {
             self.time
-        } else if has_uncertified_decision
-            || self.groups.values().any(|group| !group.leases.is_empty())
-        {
+        } else if has_uncertified_decision || self.groups.values().any(Group::has_leases) {
             cutoff.min(self.time.add_ms(LEASE_TICK_INTERVAL_MS))
         } else {
             cutoff
@@ -180,9 +179,13 @@ impl LedgerState {
                 live_leases: (group.leases.iter())
                     .map(|(&token, lease)| (token, lease.blocks))
                     .collect(),
+                live_batch_leases: Vec::new(),
             });
         GroupRecord {
             recovery_id: self.get_recovery_id(),
+            live_batch_leases: (self.list_batch_leases(group, FencingToken::default()))
+                .map(|committed| (committed.lease.token, committed.lease.blocks))
+                .collect(),
             ..record
         }
     }
@@ -220,14 +223,17 @@ impl LedgerState {
         result: &SignedResult,
     ) -> Option<(Arc<LoggedJob>, PublicKey)> {
         let (key, _) = self.find_grant(group, token, result)?;
-        let group_key = self.groups.get(&group)?.key.as_ref()?.public_key;
-        Some((self.jobs[&key].job.clone(), group_key))
+        Some((self.jobs[&key].job.clone(), self.get_group_key(group)?))
+    }
+
+    /// Returns the key that verifies the receipts of `group`.
+    pub fn get_group_key(&self, group: GroupId) -> Option<PublicKey> {
+        Some(self.groups.get(&group)?.key.as_ref()?.public_key)
     }
 
     /// Returns whether `group` has a live lease or a queued job.
     pub fn has_jobs(&self, group: GroupId) -> bool {
-        (self.groups.get(&group))
-            .is_some_and(|group| !group.leases.is_empty() || !group.queue.is_empty())
+        (self.groups.get(&group)).is_some_and(|group| group.has_leases() || !group.queue.is_empty())
     }
 
     /// Returns whether a job with `cutoff` can wait for spare capacity at ledger time `now`.
@@ -263,7 +269,8 @@ impl LedgerState {
                 coordinator: group.coordinator,
                 stock_block_count: load.stock_block_count,
                 leased_count: load.leased_count,
-                queued_count: group.queue.len() as u32,
+                queued_count: (group.queue.len() + group.count_rows(LeasedRows::get_stalled_rows))
+                    as u32,
                 health: group.build_health(),
             }
         })
@@ -272,10 +279,23 @@ impl LedgerState {
     /// Returns the time since a group's newest offer, or since the ledger resumed if the group was
     /// reporting before the outage.
     pub fn measure_silence_ms(&self, load: &GroupLoad, now: Timestamp) -> u64 {
-        if self.suspended_at.get_ms_since(load.reported_at) < self.parameters.offer_lifetime_ms {
-            now.get_ms_since(load.reported_at.max(self.resumed_at))
+        self.measure_time_since_report(load.reported_at, now)
+    }
+
+    pub(super) fn measure_time_since_report(&self, reported_at: Timestamp, now: Timestamp) -> u64 {
+        if self.suspended_at.get_ms_since(reported_at) < self.parameters.offer_lifetime_ms {
+            now.get_ms_since(reported_at.max(self.resumed_at))
         } else {
-            now.get_ms_since(load.reported_at)
+            now.get_ms_since(reported_at)
         }
+    }
+
+    /// Returns whether `group` can get a batch lease at ledger time `now`, if it has the blocks.
+    pub(super) fn is_group_available(&self, group: &Group, now: Timestamp) -> bool {
+        let silence_ms = self.measure_time_since_report(group.reported_at, now);
+        group.report_sequence.is_some()
+            && group.has_quorum()
+            && group.offer.max_lease_count > 0
+            && silence_ms < self.parameters.offer_lifetime_ms
     }
 }

@@ -23,6 +23,7 @@ fn build_span(number: u64, since: Timestamp, last_deadline: Timestamp) -> Contri
         job_id: build_job_id(number),
         since,
         last_deadline,
+        attempt: 0,
     }
 }
 

@@ -340,6 +340,7 @@ impl Desk<'_> {
                 job_id,
                 since: header.deadline.subtract_ms(DEFAULT_TIMEOUT_MS),
                 last_deadline: header.deadline,
+                attempt: 0,
             }],
         };
         let contributor = agent.clone_as_bank(header.contributors[0]);

@@ -79,7 +79,7 @@ async fn fetch_inputs(
     let (started_at, recipients) = (Instant::now(), Mutex::new(Vec::new()));
     let fetch_copy = |index: u8| {
         recipients.lock().push(index);
-        let response = LedgerResponse::Group(GroupResponse::Leases(Default::default()));
+        let response = LedgerResponse::Group(GroupResponse::SharesReceived);
         answer_call(replicas[usize::from(index)], response).boxed()
     };
     let response = selector.fetch_inputs(0, 0b11100, &fetch_copy).await;

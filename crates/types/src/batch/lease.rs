@@ -8,6 +8,7 @@ use super::{
     header::{BatchHeader, BatchRow},
     row_set::RowSet,
 };
+pub use crate::job::VerdictNonce;
 use crate::{
     ids::{AgentId, Digest, FencingToken},
     job::{BlockRange, JobHeader},
@@ -39,10 +40,6 @@ pub struct InputReference {
     /// See [`super::BatchInput::compute_digest`].
     pub digest: Digest,
 }
-
-/// The submitter draws it each time that it seals a row. The job's `verdict_key` derives from it.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub struct VerdictNonce(pub [u8; 16]);
 
 /// The public facts of one sealed application. Its MACs cover them.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]

@@ -106,6 +106,7 @@ impl LeaseRun {
             attempt,
             outcome,
             signature,
+            verdict_nonce: None,
         })
     }
 

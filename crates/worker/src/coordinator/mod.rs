@@ -291,6 +291,7 @@ impl Coordinator {
                 ranges: assessment.ranges,
                 max_lease_count: count_lease_slots(&context.config, min_round_trip)
                     + self.fetches.count_idle_leases(),
+                member_masks: Vec::new(),
             },
             false => Offer::default(),
         };
@@ -357,6 +358,7 @@ impl Coordinator {
             completions: Vec::new(),
             releases: Vec::new(),
             renewals: Vec::new(),
+            batches: Default::default(),
             offer,
             health,
         };

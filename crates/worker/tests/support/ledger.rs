@@ -132,6 +132,7 @@ impl Ledger {
                 });
                 return self.responses.extend(response);
             }
+            GroupRequest::PollBatchLeases { .. } | GroupRequest::SubmitShares(_) => return,
             GroupRequest::RegisterKey(key) => Command::RegisterKey { group, key },
             GroupRequest::ClaimCoordinator {
                 previous_term,
@@ -150,7 +151,13 @@ impl Ledger {
         };
         let response = match self.append_entry(now, &[command]).unwrap() {
             CommandResult::Group(record) => GroupResponse::Group(*record),
-            CommandResult::Reported { lost_tokens } => GroupResponse::Reported { lost_tokens },
+            CommandResult::Reported {
+                lost_tokens,
+                live_rows,
+            } => GroupResponse::Reported {
+                lost_tokens,
+                live_rows,
+            },
             result => panic!("{result:?} is no response to a worker"),
         };
         self.responses.push((worker, call, response));

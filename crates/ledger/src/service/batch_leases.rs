@@ -1,0 +1,129 @@
+//! Takes a batch's ready rows to a committed lease, and tells the members of its first plan.
+//!
+//! Invariant: a member learns that a row is admitted only after the log has committed that.
+
+use std::sync::Arc;
+
+use bulwark_messages::{
+    batch_api::MemberMessage,
+    ledger_api::{JobRecord, JobState},
+};
+use bulwark_types::{
+    GROUP_SIZE,
+    batch::{BatchLease, RowSet},
+    ids::WorkerId,
+    wire,
+};
+use bytes::Bytes;
+use futures::future::BoxFuture;
+use tokio::sync::watch;
+
+use super::{Ledger, RequestError};
+use crate::{
+    command::{Command, CommandResult, RowRefusal},
+    state::{GroupCapacity, LeaseRequest, LeaseSettings},
+};
+
+/// `Ok` if the row's lease is committed. The record has the current fee, so it is that of a new job only.
+pub(super) type RowResult = Result<JobRecord, RowRefusal>;
+
+pub(super) struct LeaseProposal {
+    /// The rows that are in no lease, and so can be proposed again with the same inputs.
+    pub refusals: Vec<(usize, RowRefusal)>,
+    /// The result of each other row. It also sends the members their messages, so poll it to its end.
+    pub commit: BoxFuture<'static, Result<Vec<(usize, RowResult)>, RequestError>>,
+}
+
+fn send_to_members(
+    send_to_worker: &impl Fn(WorkerId, Bytes),
+    lease: &BatchLease,
+    message: &MemberMessage,
+) {
+    let (group, message) = (lease.header.group, wire::encode(message));
+    for member in (0..GROUP_SIZE as u8).filter(|member| lease.member_mask >> member & 1 == 1) {
+        send_to_worker(WorkerId { group, member }, message.clone());
+    }
+}
+
+impl Ledger {
+    /// Queues the commands that lease the rows of `request`. It fails unless this replica still leads
+    /// in the term of their batch.
+    pub(super) fn propose_lease(
+        &self,
+        request: LeaseRequest,
+        send_to_worker: impl Fn(WorkerId, Bytes) + Send + 'static,
+    ) -> Result<LeaseProposal, RequestError> {
+        let (term, settings) = (request.header.id.term, self.get_settings());
+        let settings = LeaseSettings {
+            now: self.get_leader_time()?,
+            fee_cents: settings.fee_cents,
+            clock_skew_bound_ms: settings.clock_skew_bound_ms,
+            seed: self.challenge_seed,
+        };
+        // The lock also keeps the commands in the order of their tokens.
+        let mut assigner = self.lease_assigner.lock();
+        if self.status.borrow().term != term {
+            return Err(RequestError::NotLeader);
+        }
+        let assignment = {
+            let state = &self.shared.core.lock().state;
+            (assigner.enter_term(term)).assign_leases(state, request, settings)
+        };
+        let proposals = Vec::from_iter(assignment.proposals.into_iter().map(|assigned| {
+            let lease = assigned.command.lease.clone();
+            let commit = (self.replica).propose(Command::GrantLease(assigned.command).encode());
+            (lease, commit)
+        }));
+        drop(assigner);
+
+        let assigner = self.lease_assigner.clone();
+        let commit = async move {
+            let (mut row_results, mut is_outcome_known) = (Vec::new(), true);
+            for (lease, commit) in proposals {
+                let result = commit.await;
+                assigner.lock().end_proposal(&lease);
+                let Ok(CommandResult::Granted(results)) = result else {
+                    is_outcome_known = false;
+                    continue;
+                };
+                let results = Vec::from_iter(lease.rows.iter().zip(results));
+                let admitted_rows = RowSet::from_iter(
+                    (results.iter()).filter_map(|(index, result)| result.is_ok().then_some(*index)),
+                );
+                if !admitted_rows.is_empty() {
+                    let start = MemberMessage::Start {
+                        lease: Arc::clone(&lease),
+                        admitted_rows: Some(admitted_rows),
+                    };
+                    send_to_members(&send_to_worker, &lease, &start);
+                }
+                row_results.extend(results.into_iter().map(|(row_index, result)| {
+                    let record = result.map(|job| JobRecord {
+                        header: job.header.clone(),
+                        fee_cents: settings.fee_cents,
+                        state: JobState::Leased,
+                    });
+                    (row_index, record)
+                }));
+            }
+            (is_outcome_known.then_some(row_results)).ok_or(RequestError::OutcomeUnknown)
+        };
+        Ok(LeaseProposal {
+            refusals: assignment.refusals,
+            commit: Box::pin(commit),
+        })
+    }
+
+    pub(super) fn list_group_capacities(&self) -> Result<Vec<GroupCapacity>, RequestError> {
+        let now = self.get_leader_time()?;
+        let mut assigner = self.lease_assigner.lock();
+        let term = self.status.borrow().term;
+        let state = &self.shared.core.lock().state;
+        Ok(assigner.enter_term(term).list_capacities(state, now))
+    }
+
+    /// Returns a receiver that changes with the groups' capacities and the collectable jobs.
+    pub(super) fn watch_groups(&self) -> watch::Receiver<()> {
+        self.shared.state_changes.subscribe()
+    }
+}
