@@ -13,6 +13,7 @@ use std::{
     },
 };
 
+use bulwark_admission::StageRate;
 use bulwark_consensus::{
     AppliedEntry, Network, ReplicaIndex, RestoreSource, SnapshotFuture, StateMachine,
     StateMachineError,
@@ -50,6 +51,8 @@ pub(crate) enum Topic {
 pub(crate) struct Core {
     pub state: LedgerState,
     pub admission: Admission,
+    /// Followers keep them too, so that a new leader starts with proven rates.
+    pub group_rates: BTreeMap<GroupId, StageRate>,
     pub lease_cursors: LeaseCursors,
     pub shares: ShareCollector,
     /// For each group, the jobs that its next poll without a lease returns.
@@ -258,7 +261,14 @@ impl StateMachine for Machine {
                 }
                 Event::Leased { group, .. } => take_topic(Topic::Lease(group)),
                 Event::BatchLeased(group) => take_topic(Topic::BatchLease(group)),
-                Event::RowFinished { .. } => {}
+                Event::RowFinished {
+                    group,
+                    block_count,
+                    duration_ms,
+                } => {
+                    let rate = core.group_rates.entry(group).or_default();
+                    rate.record_result(block_count, duration_ms, core.state.get_time());
+                }
                 Event::CoordinatorChanged(group) => {
                     take_topic(Topic::Lease(group));
                     take_topic(Topic::BatchLease(group));

@@ -28,6 +28,8 @@ mod retention;
 mod settings;
 mod sibling_registers;
 mod submit;
+#[allow(dead_code, reason = "only the sequencer calls it")]
+mod supplies;
 mod validation;
 mod witness;
 mod worker_keys;
