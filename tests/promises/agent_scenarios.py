@@ -15,11 +15,13 @@ AGENT_ACTIONS = ("pause", "kill", "terminate", "isolate")
 
 
 async def restart_agents_with_links(run: Run) -> list[Link]:
-    agents = run.cluster.list_processes("bank:")
+    """Also restarts the replicas, which connect to the agents."""
+    agents, replicas = map(run.cluster.list_processes, ["bank:", "ledger:"])
     await stop_processes(agents, signal.SIGTERM)
+    await stop_processes(replicas, signal.SIGTERM)
     links = await install_links(run.cluster)
-    for agent in agents:
-        agent.restart()
+    for process in replicas + agents:
+        process.restart()
     await run.faults.wait_for_recovery(run.cluster.processes)
     return links
 

@@ -1,4 +1,4 @@
-"""Carries every connection of the agents through TCP proxies, so that links can be blocked."""
+"""Carries every connection from or to an agent through TCP proxies, which can block it."""
 
 import asyncio
 import json
@@ -11,7 +11,7 @@ READ_LENGTH = 2**16
 
 
 class Link:
-    """The connections from one agent to one process. While blocked, it delays all their bytes."""
+    """The connections from one process to another. While blocked, it delays all their bytes."""
 
     def __init__(self, source: Process, destination: Process) -> None:
         self.source = source
@@ -80,15 +80,18 @@ async def block_links(links: Iterable[Link]) -> AsyncIterator[None]:
 
 
 async def install_links(cluster: Cluster) -> list[Link]:
-    """Puts proxies into each agent's topology, for its next start. They end with the event loop."""
+    """Puts proxies into the topology of each agent and replica, for its next start.
+
+    They end with the event loop.
+    """
     agents, links = cluster.list_processes("bank:"), []
-    for agent in agents:
-        topology = agent.topology_file.read_text()
-        for peer in agents + cluster.list_processes("ledger:"):
-            if peer is not agent:
-                links.append(link := Link(agent, peer))
+    for source in agents + cluster.list_processes("ledger:"):
+        topology = source.topology_file.read_text()
+        for peer in cluster.processes if source in agents else agents:
+            if peer is not source:
+                links.append(link := Link(source, peer))
                 server = await asyncio.start_server(link.accept_connection, "127.0.0.1", 0)
                 address = f"127.0.0.1:{server.sockets[0].getsockname()[1]}"
                 topology = topology.replace(json.dumps(peer.address), json.dumps(address))
-        agent.replace_topology(topology)
+        source.replace_topology(topology)
     return links

@@ -19,7 +19,7 @@ pub enum Channel {
     WorkerBulk,
     /// Between banks.
     Agent,
-    /// From a replica to any agent or a worker of its shard, and from an agent to any worker.
+    /// From a replica to any agent or a member of a group of its shard, and from an agent to any member.
     Batch,
 }
 
@@ -74,6 +74,7 @@ impl Channel {
             Worker(id) => topology.get_worker_shard(id),
         };
         let is_role_allowed = match (self, client, server) {
+            (Self::Batch, _, Worker(worker)) if worker.is_spare() => false,
             (Self::Ledger | Self::Inputs, Agent(_), Ledger(_))
             | (Self::Agent, Agent(_), Agent(_))
             | (Self::Batch, Ledger(_), Agent(_))

@@ -47,8 +47,8 @@ struct State {
     is_closed: bool,
     /// Whether a frame has passed since the last idle check.
     is_active: bool,
-    /// Whether the link has a connection even while it is idle.
-    is_kept_open: bool,
+    /// The time from which the link has a connection even while it is idle.
+    open_time: Option<Instant>,
 }
 
 pub(crate) struct Link {
@@ -152,24 +152,25 @@ impl Link {
     /// Waits for frames, or until `retry_time` if the link is kept open.
     pub(crate) async fn wait_for_demand(&self, retry_time: Instant) {
         while self.state.lock().queue.is_empty() {
-            if !self.state.lock().is_kept_open {
-                self.has_frames.notified().await;
-            } else if timeout_at(retry_time, self.has_frames.notified())
-                .await
-                .is_err()
-            {
+            let (open_time, frames) = (self.state.lock().open_time, self.has_frames.notified());
+            let Some(open_time) = open_time else {
+                frames.await;
+                continue;
+            };
+            if timeout_at(retry_time.max(open_time), frames).await.is_err() {
                 return;
             }
         }
     }
 
-    pub(crate) fn keep_open(&self) {
-        self.state.lock().is_kept_open = true;
+    /// Keeps the link open from `open_time` on, or from that of an earlier call.
+    pub(crate) fn keep_open(&self, open_time: Instant) {
+        self.state.lock().open_time.get_or_insert(open_time);
         self.has_frames.notify_one();
     }
 
     pub(crate) fn is_kept_open(&self) -> bool {
-        self.state.lock().is_kept_open
+        self.state.lock().open_time.is_some()
     }
 
     pub(crate) fn record_attempt(&self) {
@@ -220,7 +221,7 @@ impl Link {
     /// previous check.
     pub(crate) fn check_idle(&self) -> bool {
         let mut state = self.state.lock();
-        !std::mem::take(&mut state.is_active) && state.calls.is_empty() && !state.is_kept_open
+        !std::mem::take(&mut state.is_active) && state.calls.is_empty() && state.open_time.is_none()
     }
 
     pub(crate) fn drop_stale_messages(&self) {

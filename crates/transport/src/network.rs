@@ -29,6 +29,9 @@ use crate::{
 };
 
 const RECORD_EXCHANGE_TIMEOUT: Duration = Duration::from_secs(1);
+/// The links of [`Channel::Batch`] open at random times within this duration for each group of the
+/// topology. So an agent spends about an eighth of a core on handshakes, and a worker gets few at once.
+const BATCH_OPEN_DURATION_PER_GROUP: Duration = Duration::from_millis(25);
 
 /// One process's connections. Dropping the last clone closes them and the listener.
 #[derive(Clone)]
@@ -42,7 +45,7 @@ struct Shared {
     records: RecordStore,
     runtime: Handle,
     links: RwLock<HashMap<(NodeId, Channel), LinkEntry>>,
-    /// Whether the links of [`Channel::Batch`] are kept open.
+    /// Whether the links of [`Channel::Batch`] are kept open, as they are from the channel's first use.
     is_batch_channel_open: AtomicBool,
     server_task: AbortHandle,
 }
@@ -121,7 +124,12 @@ impl Network {
             return None;
         }
         let link = self.get_link(peer, channel).ok()?;
-        link.keep_open();
+        let group_count = self.0.server.topology.borrow().groups.len() as u32;
+        let max_delay = match channel {
+            Channel::Batch => BATCH_OPEN_DURATION_PER_GROUP * group_count,
+            _ => Duration::ZERO,
+        };
+        link.keep_open(Instant::now() + max_delay.mul_f64(rand::random()));
         Some(link)
     }
 
@@ -244,6 +252,9 @@ impl Network {
         }
         if !channel.is_allowed(&shared.server.topology.borrow(), self.get_node(), to) {
             return Err(SendError::NotAllowed);
+        }
+        if channel == Channel::Batch && !shared.is_batch_channel_open.load(Ordering::SeqCst) {
+            drop(self.open_channel(channel));
         }
         let mut links = shared.links.write();
         let (link, _) = links.entry((to, channel)).or_insert_with(|| {

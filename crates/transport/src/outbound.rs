@@ -26,11 +26,16 @@ pub(crate) async fn run_link(
     let mut reconnect_interval = MIN_RECONNECT_INTERVAL;
     let mut logged_failure = None;
     let mut idle_retry_time = Instant::now();
+    // No peer opens `Batch` in the opposite direction, but each connects to the replicas at its start.
+    let start_channel = match channel {
+        Channel::Batch => Channel::Ledger,
+        _ => channel,
+    };
     loop {
         tokio::select! {
             () = link.wait_for_demand(idle_retry_time) => {}
             // The peer has started, so a link that is kept open need not wait for its retry time.
-            () = server.wait_for_client(node, channel), if link.is_kept_open() => {}
+            () = server.wait_for_client(node, start_channel), if link.is_kept_open() => {}
         }
         let started_at = Instant::now();
         idle_retry_time = started_at + IDLE_RECONNECT_INTERVAL;

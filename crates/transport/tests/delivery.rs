@@ -177,6 +177,54 @@ async fn send_until_received(network: &Network, to: NodeId, inbox: &mut Inbox) {
     assert_eq!(timeout(TIMEOUT, attempts).await, Ok(network.get_node()));
 }
 
+async fn wait_for_batch_link(network: &Network, peer: NodeId, is_open: bool) {
+    let polls = async {
+        while network.has_outbound_connection(peer, Channel::Batch) != is_open {
+            tokio::time::sleep(Duration::from_millis(5)).await;
+        }
+    };
+    (timeout(TIMEOUT, polls).await).expect("the link reaches the expected state");
+}
+
+#[tokio::test]
+async fn the_first_batch_message_opens_the_links_to_all_members_and_they_reopen() {
+    let cluster = build_network();
+    let [agent, first, other] = ["bank:bank-00", "worker:0:0", "worker:1:4"].map(parse_node);
+    let (network, _) = cluster.start_node(agent);
+    let worker = cluster.start_node(other);
+    tokio::time::sleep(Duration::from_millis(200)).await;
+    assert!(!network.has_outbound_connection(other, Channel::Batch));
+
+    network.send(first, Channel::Batch, Bytes::new()).unwrap();
+    wait_for_batch_link(&network, other, true).await;
+    drop(worker);
+    wait_for_batch_link(&network, other, false).await;
+    let _worker = cluster.start_node(other);
+    wait_for_batch_link(&network, other, true).await;
+}
+
+#[tokio::test]
+async fn a_replica_connects_to_a_peer_that_starts_without_waiting_for_its_retry_time() {
+    let cluster = build_network();
+    let (replica, _) = cluster.start_node(parse_node("ledger:0:3"));
+    let peers = ["bank:bank-00", "worker:0:0"].map(parse_node);
+    drop(replica.open_channel(Channel::Batch));
+    for peer in peers {
+        drop(cluster.get_listener(peer).accept().await.unwrap());
+    }
+    tokio::time::sleep(Duration::from_millis(100)).await;
+
+    // The paused clock does not advance while this task is runnable.
+    tokio::time::pause();
+    let _peers = peers.map(|peer| cluster.start_node(peer));
+    let (start, mut remaining_step_count) = (std::time::Instant::now(), 20);
+    while !(peers.iter()).all(|&peer| replica.has_outbound_connection(peer, Channel::Batch)) {
+        assert!(start.elapsed() < TIMEOUT);
+        tokio::time::advance(Duration::from_millis(u64::from(remaining_step_count > 0))).await;
+        remaining_step_count -= 1;
+    }
+}
+
 #[tokio::test]
 async fn a_routed_channel_is_served_while_the_first_runtime_is_blocked() {
     let cluster = build_network();
